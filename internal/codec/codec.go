@@ -1,0 +1,211 @@
+// Package codec turns values into bytes and back with one method for both
+// directions, so that an encoder and its decoder cannot drift apart.
+//
+// Integers are minimal unsigned varints, byte strings and lists carry their
+// length first, and a point is its two coordinates. Every value has one
+// encoding. Decoded byte strings alias the input.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+// ErrMalformed means that the input is not the encoding of any value.
+var ErrMalformed = errors.New("malformed encoding")
+
+// A Walker passes each of its fields to c in a fixed order. When c encodes,
+// Walk must not write to its receiver, which other goroutines may be reading.
+type Walker interface{ Walk(c *C) }
+
+// C is an encoder or a decoder. After a decoding error it reads only zeros.
+type C struct {
+	buf      []byte
+	decoding bool
+	err      error
+}
+
+// Append appends the encoding of w to dst.
+func Append(dst []byte, w Walker) []byte {
+	c := C{buf: dst}
+	w.Walk(&c)
+	return c.buf
+}
+
+// Decode fills w, which must be a zero value, from the whole of data.
+func Decode(data []byte, w Walker) error {
+	c := C{buf: data, decoding: true}
+	w.Walk(&c)
+	if len(c.buf) > 0 {
+		c.Fail("trailing bytes")
+	}
+	return c.err
+}
+
+// Decoding reports whether c fills values rather than reads them.
+func (c *C) Decoding() bool { return c.decoding }
+
+// Fail rejects the input being decoded. It does nothing when encoding.
+func (c *C) Fail(why string) {
+	if c.decoding && c.err == nil {
+		c.err, c.buf = fmt.Errorf("%w: %s", ErrMalformed, why), nil
+	}
+}
+
+func (c *C) take(n uint64) []byte {
+	if n > uint64(len(c.buf)) {
+		c.Fail("too short")
+		return nil
+	}
+	b := c.buf[:n:n]
+	c.buf = c.buf[n:]
+	return b
+}
+
+// Uint walks an unsigned integer.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *C, v *T) {
+	if !c.decoding {
+		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		return
+	}
+	x, n := binary.Uvarint(c.buf)
+	if n <= 0 || (n > 1 && c.buf[n-1] == 0) || uint64(T(x)) != x {
+		c.Fail("bad integer")
+		return
+	}
+	*v, c.buf = T(x), c.buf[n:]
+}
+
+// Int walks a signed integer; negative values take ten bytes.
+func Int[T ~int | ~int64](c *C, v *T) {
+	x := uint64(*v)
+	Uint(c, &x)
+	if c.decoding {
+		*v = T(x)
+	}
+}
+
+// Bool walks a truth value.
+func (c *C) Bool(v *bool) {
+	var x uint8
+	if *v {
+		x = 1
+	}
+	Uint(c, &x)
+	if x > 1 {
+		c.Fail("bad boolean")
+	} else if c.decoding {
+		*v = x == 1
+	}
+}
+
+// Version walks a format version, and rejects any other than want.
+func (c *C) Version(want uint8) {
+	got := want
+	Uint(c, &got)
+	if got != want {
+		c.Fail(fmt.Sprintf("format version %d, want %d", got, want))
+	}
+}
+
+// Fixed walks bytes whose length both sides know.
+func (c *C) Fixed(v []byte) {
+	if c.decoding {
+		copy(v, c.take(uint64(len(v))))
+	} else {
+		c.buf = append(c.buf, v...)
+	}
+}
+
+// Bytes walks a byte string. An empty one decodes as nil.
+func (c *C) Bytes(v *[]byte) {
+	n := uint64(len(*v))
+	Uint(c, &n)
+	if !c.decoding {
+		c.buf = append(c.buf, *v...)
+	} else if n > 0 {
+		*v = c.take(n)
+	}
+}
+
+// String walks a string.
+func (c *C) String(v *string) {
+	b := []byte(*v)
+	c.Bytes(&b)
+	if c.decoding {
+		*v = string(b)
+	}
+}
+
+// Point walks a curve point, uncompressed because decompression would cost
+// more than the bytes do. Decoding checks that it lies on the curve.
+func (c *C) Point(p *bn254.G1Affine) {
+	c.coordinate(&p.X)
+	c.coordinate(&p.Y)
+	if c.decoding && !p.IsOnCurve() {
+		c.Fail("point is not on the curve")
+	}
+}
+
+func (c *C) coordinate(x *fp.Element) {
+	if !c.decoding {
+		b := x.Bytes()
+		c.buf = append(c.buf, b[:]...)
+	} else if b := c.take(fp.Bytes); b != nil && x.SetBytesCanonical(b) != nil {
+		c.Fail("coordinate out of range")
+	}
+}
+
+// maxPrealloc bounds what a length alone can make a decoder allocate.
+const maxPrealloc = 1024
+
+// Each walks a list, calling walk for each element. An element must take at
+// least one byte.
+func Each[T any](c *C, list *[]T, walk func(*C, *T)) {
+	n := uint64(len(*list))
+	Uint(c, &n)
+	if !c.decoding {
+		for i := range *list {
+			walk(c, &(*list)[i])
+		}
+		return
+	}
+	if n > uint64(len(c.buf)) {
+		c.Fail("list longer than its input")
+		return
+	}
+	*list = slices.Grow(*list, int(min(n, maxPrealloc)))
+	for i := 0; i < int(n) && c.err == nil; i++ {
+		var zero T
+		*list = append(*list, zero)
+		walk(c, &(*list)[i])
+	}
+}
+
+type walkerPointer[T any] interface {
+	*T
+	Walker
+}
+
+// List walks a list of Walkers.
+func List[T any, P walkerPointer[T]](c *C, list *[]T) {
+	Each(c, list, func(c *C, v *T) { P(v).Walk(c) })
+}
+
+// Optional walks a pointer that may be nil.
+func Optional[T any, P walkerPointer[T]](c *C, v **T) {
+	present := *v != nil
+	c.Bool(&present)
+	if !present {
+		return
+	}
+	if c.decoding {
+		*v = new(T)
+	}
+	P(*v).Walk(c)
+}
