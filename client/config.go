@@ -1,0 +1,96 @@
+package client
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+)
+
+// ConfigVersion is the version of the client.json format.
+const ConfigVersion = 1
+
+// Config is the content of a client.json file. It names no other file, so it
+// can be copied anywhere, and it checks receipts after the cluster is gone.
+//
+//	{
+//	  "version": 1,
+//	  "registry_key": "c2hhcmRyb290...",
+//	  "seeds": ["http://10.0.0.1:7400", "http://10.0.0.2:7400"],
+//	  "ca": "-----BEGIN CERTIFICATE-----\n...",
+//	  "certificate": "-----BEGIN CERTIFICATE-----\n...",
+//	  "key": "-----BEGIN PRIVATE KEY-----\n..."
+//	}
+type Config struct {
+	Version int `json:"version"`
+	// RegistryKey is the encoded verify.RegistryKey: all that a reader trusts.
+	RegistryKey []byte `json:"registry_key"`
+	// Seeds are the public URLs of some nodes. The client learns the rest.
+	Seeds []string `json:"seeds"`
+	// CA is the registry's certificate authority in PEM. Writes need it.
+	CA string `json:"ca,omitempty"`
+	// Certificate and Key are a publisher's credential in PEM. A client
+	// without them can only read.
+	Certificate string `json:"certificate,omitempty"`
+	Key         string `json:"key,omitempty"`
+}
+
+// LoadConfig reads a client.json file.
+func LoadConfig(path string) (Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Config{}, err
+	}
+	c, err := ParseConfig(data)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return c, nil
+}
+
+// ParseConfig decodes the content of a client.json file.
+func ParseConfig(data []byte) (Config, error) {
+	var c Config
+	if err := json.Unmarshal(data, &c); err != nil {
+		return Config{}, fmt.Errorf("not a client config: %w", err)
+	}
+	switch {
+	case len(c.RegistryKey) == 0:
+		return Config{}, errors.New("not a client config: it has no registry_key")
+	case c.Version != ConfigVersion:
+		return Config{}, fmt.Errorf("client config has version %d, want %d", c.Version, ConfigVersion)
+	}
+	return c, nil
+}
+
+// Save writes c in the current version of the format. A new file is readable
+// by its owner alone, since it may hold a private key.
+func (c Config) Save(path string) error {
+	c.Version = ConfigVersion
+	data, err := json.MarshalIndent(c, "", "  ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(data, '\n'), 0o600)
+}
+
+// TLS returns the settings for connections to the nodes' HTTPS ports.
+func (c Config) TLS() (*tls.Config, error) {
+	settings := &tls.Config{MinVersion: tls.VersionTLS13}
+	if c.CA != "" {
+		settings.RootCAs = x509.NewCertPool()
+		if !settings.RootCAs.AppendCertsFromPEM([]byte(c.CA)) {
+			return nil, errors.New("client config: ca holds no PEM certificate")
+		}
+	}
+	if c.Certificate != "" || c.Key != "" {
+		pair, err := tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key))
+		if err != nil {
+			return nil, fmt.Errorf("client config: publisher's credential: %w", err)
+		}
+		settings.Certificates = []tls.Certificate{pair}
+	}
+	return settings, nil
+}
