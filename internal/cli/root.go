@@ -1,0 +1,165 @@
+// Package cli is the shardroot command line. Each command has a file, which
+// calls register from an init function.
+package cli
+
+import (
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// An app holds what every command shares: the streams and the global flags.
+type app struct {
+	stdin          io.Reader
+	stdout, stderr io.Writer
+
+	config string
+	json   bool
+	hex    bool
+}
+
+// The groups under which help lists commands.
+const (
+	groupStart   = "start"
+	groupRecords = "records"
+	groupOperate = "operate"
+)
+
+var commands []func(*app) *cobra.Command
+
+// register adds a command to a group of the help text.
+func register(group string, build func(*app) *cobra.Command) {
+	commands = append(commands, func(a *app) *cobra.Command {
+		cmd := build(a)
+		cmd.GroupID = group
+		return cmd
+	})
+}
+
+// Main runs one command and returns its exit code. The first SIGINT or SIGTERM
+// ends the command's context, and the second ends the process.
+func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := (&app{stdin: stdin, stdout: stdout, stderr: stderr}).rootCommand()
+	root.SetArgs(args)
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitDone
+	}
+	// Every error from a command's own work has a code, so one without is cobra's.
+	exit := &exitError{code: exitUsage, err: err}
+	errors.As(err, &exit)
+	if exit.err != nil {
+		fmt.Fprintf(stderr, "shardroot: %v\n", err)
+	}
+	if exit.code == exitUsage {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return exit.code
+}
+
+func (a *app) rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "shardroot",
+		Short: "A sharded state store whose every answer is checked against one 32-byte root",
+		Long: "A sharded state store whose every answer is checked against one 32-byte root.\n\n" +
+			"Exit codes: 0 done; 1 failed; 2 wrong usage; 3 proven absent; 4 refused;\n" +
+			"5 a proof did not verify; 6 outcome unknown; 7 superseded.",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		root.Version = info.Main.Version
+	}
+	root.SetIn(a.stdin)
+	root.SetOut(a.stdout)
+	root.SetErr(a.stderr)
+	flags := root.PersistentFlags()
+	flags.StringVar(&a.config, "config", "", "the client's config `file` (default $SHARDROOT_CONFIG, else that of the default dev folder)")
+	flags.BoolVar(&a.json, "json", false, "print one JSON object a line")
+	flags.BoolVar(&a.hex, "hex", false, "read keys as hex")
+	root.AddGroup(
+		&cobra.Group{ID: groupStart, Title: "Try it:"},
+		&cobra.Group{ID: groupRecords, Title: "Write, prove and verify:"},
+		&cobra.Group{ID: groupOperate, Title: "Run a registry:"},
+	)
+	for _, build := range commands {
+		root.AddCommand(withExitCodes(build(a)))
+	}
+	return root
+}
+
+// withExitCodes makes the plain errors of cmd and its subcommands mean "failed".
+func withExitCodes(cmd *cobra.Command) *cobra.Command {
+	if run := cmd.RunE; run != nil {
+		cmd.RunE = func(cmd *cobra.Command, args []string) error {
+			err := run(cmd, args)
+			if _, coded := errors.AsType[*exitError](err); err != nil && !coded {
+				return withCode(exitFailed, err)
+			}
+			return err
+		}
+	}
+	for _, sub := range cmd.Commands() {
+		withExitCodes(sub)
+	}
+	return cmd
+}
+
+// defaultDevDir returns the folder that dev uses when it is given none.
+func defaultDevDir() (string, error) {
+	home, err := os.UserHomeDir()
+	if err != nil {
+		return "", fmt.Errorf("find the default dev folder: %w", err)
+	}
+	return filepath.Join(home, ".shardroot", "dev"), nil
+}
+
+// configPath returns where the client's config file should be.
+func (a *app) configPath() (string, error) {
+	if a.config != "" {
+		return a.config, nil
+	}
+	if path := os.Getenv("SHARDROOT_CONFIG"); path != "" {
+		return path, nil
+	}
+	dir, err := defaultDevDir()
+	return filepath.Join(dir, "client.json"), err
+}
+
+// key returns the bytes that an argument stands for, as --hex says.
+func (a *app) key(arg string) ([]byte, error) {
+	if !a.hex {
+		return []byte(arg), nil
+	}
+	key, err := hex.DecodeString(arg)
+	if err != nil {
+		return nil, usageErrorf("%q is not hex: %w", arg, err)
+	}
+	return key, nil
+}
+
+// print writes one result: object as a line of JSON with --json, and otherwise
+// the formatted text and a newline.
+func (a *app) print(object any, format string, args ...any) error {
+	if a.json {
+		encoder := json.NewEncoder(a.stdout)
+		encoder.SetEscapeHTML(false)
+		return encoder.Encode(object)
+	}
+	_, err := fmt.Fprintf(a.stdout, format+"\n", args...)
+	return err
+}
