@@ -1,0 +1,101 @@
+// Package page defines pages and their digests.
+//
+// A page is the sorted records between two fence keys. Further fences, derived
+// from the keys, cut it into cells of one record each, and the cells are the
+// leaves of a balanced hash tree. One cell therefore settles every key between
+// its fences: the key is the cell's own, or it is absent. docs/formats.md gives
+// the bytes.
+package page
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"sort"
+)
+
+// MaxKeyBytes is the length of the longest key, and so of the longest fence.
+const MaxKeyBytes = 1024
+
+// A Record is a key, which is never empty, and the SHA-256 of its value.
+type Record struct {
+	Key       []byte
+	ValueHash [32]byte
+}
+
+// A Page holds all the records in [Lo, Hi), in ascending order. An empty Hi
+// means no bound.
+type Page struct {
+	Lo, Hi  []byte
+	Records []Record
+}
+
+// A Cell says that Record is the only record in [Lo, Hi). The one cell of an
+// empty page has the zero Record.
+type Cell struct {
+	Lo, Hi []byte
+	Record
+}
+
+// Cells returns how many cells p has.
+func (p *Page) Cells() int { return max(1, len(p.Records)) }
+
+// Cell returns cell i of p.
+func (p *Page) Cell(i int) Cell {
+	c := Cell{Lo: p.fence(i), Hi: p.fence(i + 1)}
+	if len(p.Records) > 0 {
+		c.Record = p.Records[i]
+	}
+	return c
+}
+
+// fence returns the key at which cell i starts, or Hi after the last cell.
+func (p *Page) fence(i int) []byte {
+	switch {
+	case i == 0:
+		return p.Lo
+	case i >= len(p.Records):
+		return p.Hi
+	}
+	return Fence(p.Records[i-1].Key, p.Records[i].Key)
+}
+
+// Find returns the index of the cell that holds key, which lies in p's range.
+func (p *Page) Find(key []byte) int {
+	return sort.Search(p.Cells()-1, func(i int) bool { return bytes.Compare(key, p.fence(i+1)) < 0 })
+}
+
+// Fence returns the shortest prefix of right that sorts after left. It needs
+// left < right, and the result aliases right.
+func Fence(left, right []byte) []byte {
+	n := min(Shared(left, right)+1, len(right))
+	return right[:n:n]
+}
+
+// Shared returns the length of the longest common prefix of a and b.
+func Shared(a, b []byte) int {
+	n, i := min(len(a), len(b)), 0
+	for ; i+8 <= n; i += 8 {
+		if x := binary.LittleEndian.Uint64(a[i:]) ^ binary.LittleEndian.Uint64(b[i:]); x != 0 {
+			return i + bits.TrailingZeros64(x)/8
+		}
+	}
+	for i < n && a[i] == b[i] {
+		i++
+	}
+	return i
+}
+
+// Below reports whether key sorts before the bound hi. An empty hi is no bound.
+func Below(key, hi []byte) bool { return len(hi) == 0 || bytes.Compare(key, hi) < 0 }
+
+// Within reports whether key lies in [lo, hi).
+func Within(key, lo, hi []byte) bool { return bytes.Compare(key, lo) >= 0 && Below(key, hi) }
+
+// MinBound returns the lower of two upper bounds.
+func MinBound(a, b []byte) []byte {
+	if len(a) > 0 && Below(a, b) {
+		return a
+	}
+	return b
+}
