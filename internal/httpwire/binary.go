@@ -2,6 +2,8 @@ package httpwire
 
 import (
 	"encoding/binary"
+	"fmt"
+	"io"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
@@ -209,12 +211,26 @@ func (w *Writes) Walk(c *codec.C) {
 	walkAtMost(c, &w.Writes, MaxBatchWrites, (*wire.Write).Walk)
 }
 
-// Results holds one result for each write, in order. An Error in its place
-// means that this attempt applied none of them.
+// A Decided is the result of the write at Index in its batch.
+type Decided struct {
+	Index uint32
+	wire.Result
+}
+
+// Walk implements codec.Walker.
+func (d *Decided) Walk(c *codec.C) {
+	codec.Uint(c, &d.Index)
+	d.Result.Walk(c)
+}
+
+// Results is one frame of the reply to Writes. Frames come as writes are
+// decided, so that a slow shard delays no other, and name each write once. A
+// write that no frame names has an unknown outcome. An Error in place of the
+// frames means that this attempt applied nothing.
 type Results struct {
 	Epoch      uint64 // the newest that the node knows
 	MapVersion uint64
-	Results    []wire.Result
+	Decided    []Decided
 }
 
 // Walk implements codec.Walker.
@@ -222,7 +238,39 @@ func (r *Results) Walk(c *codec.C) {
 	c.Version(Version)
 	codec.Uint(c, &r.Epoch)
 	codec.Uint(c, &r.MapVersion)
-	walkAtMost(c, &r.Results, MaxBatchWrites, (*wire.Result).Walk)
+	walkAtMost(c, &r.Decided, MaxBatchWrites, (*Decided).Walk)
+}
+
+const (
+	frameHeaderBytes = 4
+	maxFrameBytes    = 64 + 20*MaxBatchWrites
+)
+
+// AppendFrame appends r after its length in four big-endian bytes.
+func (r *Results) AppendFrame(dst []byte) []byte {
+	start := len(dst) + frameHeaderBytes
+	dst = codec.Append(append(dst, make([]byte, frameHeaderBytes)...), r)
+	binary.BigEndian.PutUint32(dst[start-frameHeaderBytes:], uint32(len(dst)-start))
+	return dst
+}
+
+// ReadResults reads the next frame of a reply. It returns io.EOF at the end.
+// The caller checks each Index against its batch.
+func ReadResults(body io.Reader) (*Results, error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(body, header[:]); err != nil {
+		return nil, err
+	}
+	size := binary.BigEndian.Uint32(header[:])
+	if size > maxFrameBytes {
+		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
+	}
+	frame := make([]byte, size)
+	if _, err := io.ReadFull(body, frame); err != nil {
+		return nil, fmt.Errorf("%w: %v", io.ErrUnexpectedEOF, err) //nolint:errorlint // A cut frame must not pass for io.EOF.
+	}
+	r := new(Results)
+	return r, codec.Decode(frame, r)
 }
 
 const idBytes = 8 + len(wire.RequestID{}.Nonce)

@@ -28,7 +28,7 @@ const (
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too
-	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; Results
+	PathWrites      = "/v1/writes"       // POST Writes to a node's WriteURL; frames of Results
 	PathLive        = "/livez"
 	PathReady       = "/readyz"
 	PathMetrics     = "/metrics"
