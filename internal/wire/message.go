@@ -25,6 +25,10 @@ const MaxMessageBytes = 64 << 20
 // not be changed once sent.
 type Message interface{ codec.Walker }
 
+// A Heartbeat is a stream message that, when IsHeartbeat says so, may overtake
+// others. It then does not wait behind a large message.
+type Heartbeat interface{ IsHeartbeat() bool }
+
 var (
 	kindOf = map[reflect.Type]uint8{}
 	typeOf = map[uint8]reflect.Type{}

@@ -85,3 +85,6 @@ func (r *Replicate) Walk(c *codec.C) {
 	codec.Each(c, &r.Batches, (*codec.C).Bytes)
 	codec.List(c, &r.Resends)
 }
+
+// IsHeartbeat implements Heartbeat. Batches stay in order.
+func (r *Replicate) IsHeartbeat() bool { return len(r.Batches) == 0 }
