@@ -25,7 +25,7 @@ const (
 // Digest returns the value that a slot holds for p. It is never zero. It
 // allocates nothing unless a key is longer than about 200 bytes.
 func Digest(params scheme.Params, shard, slot uint32, p *Page) scheme.Scalar {
-	return TreeDigest(params, shard, slot, p.Cells(), p.Subtree(0, p.Cells()))
+	return TreeDigest(params, shard, slot, p.Cells(), p.subtree(0, p.Cells(), nil))
 }
 
 // TreeDigest returns the digest of a page from the top of its tree.
@@ -42,14 +42,41 @@ func TreeDigest(params scheme.Params, shard, slot uint32, cells int, top Hash) s
 // [from, to).
 func Middle(from, to int) int { return from + (to-from+1)/2 }
 
-// Subtree returns the hash of the subtree over the cells [from, to) of p.
-func (p *Page) Subtree(from, to int) Hash {
+// subtree returns the hash of the subtree over the cells [from, to) of p, and
+// records every hash on the way in keep unless that is nil.
+func (p *Page) subtree(from, to int, keep Tree) (h Hash) {
 	if to-from == 1 {
 		c := p.Cell(from)
-		return c.Hash()
+		h = c.Hash()
+	} else {
+		mid := Middle(from, to)
+		h = Join(p.subtree(from, mid, keep), p.subtree(mid, to, keep))
 	}
-	mid := Middle(from, to)
-	return Join(p.Subtree(from, mid), p.Subtree(mid, to))
+	if keep != nil {
+		keep[treeIndex(from, to)] = h
+	}
+	return h
+}
+
+// A Tree holds every hash of a page's tree, in order from left to right. Whoever
+// makes many proofs from one page keeps it, at 52 bytes a record.
+type Tree []Hash
+
+// Tree hashes p.
+func (p *Page) Tree() Tree {
+	t := make(Tree, 2*p.Cells()-1)
+	p.subtree(0, p.Cells(), t)
+	return t
+}
+
+// Subtree returns the hash of the subtree over the cells [from, to).
+func (t Tree) Subtree(from, to int) Hash { return t[treeIndex(from, to)] }
+
+func treeIndex(from, to int) int {
+	if to-from == 1 {
+		return 2 * from
+	}
+	return 2*Middle(from, to) - 1
 }
 
 // Join returns the hash of an inner node.

@@ -1,7 +1,6 @@
 package scheme
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -75,37 +74,6 @@ func (p Params) Deed(lo, hi []byte) Scalar {
 	in = append(in, p.ID[:]...)
 	in = binary.BigEndian.AppendUint16(in, uint16(len(lo)))
 	return HashToScalar(append(append(in, lo...), hi...))
-}
-
-// HalfBits bounds each half of a HashToScalar result.
-const HalfBits = 104
-
-// lambda is the cube root of unity modulo the group order by which G1's
-// endomorphism (x, y) -> (beta*x, y) multiplies.
-var lambda = func() (l Scalar) {
-	if _, err := l.SetString("4407920970296243842393367215006156084916469457145843978461"); err != nil {
-		panic(err)
-	}
-	return l
-}()
-
-// HashToScalar returns 1 + x + lambda*y, where x and y are the first two
-// 104-bit numbers in the SHA-256 of data.
-//
-// No nonzero (x, y) below 2^126 has x + lambda*y = 0, so the result is never
-// zero, and two results are equal only if 208 bits of their hashes are. A result,
-// and the difference of two, splits along the endomorphism into halves of 104
-// bits, where a random scalar's have 127. That shortens every multiplication.
-func HashToScalar(data []byte) Scalar {
-	const halfBytes = HalfBits / 8
-	sum := sha256.Sum256(data)
-	var x, y, one Scalar
-	var wide [fr.Bytes]byte
-	copy(wide[fr.Bytes-halfBytes:], sum[:halfBytes])
-	x.SetBytes(wide[:])
-	copy(wide[fr.Bytes-halfBytes:], sum[halfBytes:])
-	y.SetBytes(wide[:])
-	return *y.Mul(&y, &lambda).Add(&y, &x).Add(&y, one.SetOne())
 }
 
 // A VerifyingKey is the public half of a setup's secrets.

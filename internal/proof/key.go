@@ -1,0 +1,56 @@
+package proof
+
+import (
+	"bytes"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/scheme"
+)
+
+// AppendKey appends the proof of key's record, or of its absence, to dst. The
+// key lies in o's page. If the page has a record for it, value is that record's.
+func AppendKey(dst []byte, o *Opened, key, value []byte) []byte {
+	i := o.Page.Find(key)
+	cell := Cell{Cell: o.Page.Cell(i), Value: value}
+	cell.HasValue = bytes.Equal(cell.Key, key)
+	r := o.run(i, []Cell{cell})
+	return r.appendKey(dst, key)
+}
+
+func (r *Run) appendKey(dst, key []byte) []byte {
+	return codec.Append(dst, walker(func(c *codec.C) { r.walkKey(c, scheme.Shape{}, key) }))
+}
+
+// ParseKey parses a proof about key. The run has one cell. In a record proof
+// that cell has the key and a value; in an absence proof it has no value.
+func ParseKey(data []byte, shape scheme.Shape, key []byte) (*Run, error) {
+	r := &Run{Cells: make([]Cell, 1)}
+	if err := decode(data, func(c *codec.C) { r.walkKey(c, shape, key) }); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Run) walkKey(c *codec.C, shape scheme.Shape, key []byte) {
+	cell := &r.Cells[0]
+	format := uint8(formatAbsence)
+	if cell.HasValue {
+		format = formatRecord
+	}
+	codec.Uint(c, &format)
+	if format != formatRecord && format != formatAbsence {
+		c.Fail("not a record or absence proof of version 1")
+	}
+	r.walkPosition(c, shape)
+	walkOpening(c, &r.Opening, shape.Levels(), nil)
+	for _, fence := range [...]*[]byte{&r.DeedLo, &r.DeedHi, &cell.Lo, &cell.Hi} {
+		walkNear(c, fence, key)
+	}
+	r.walkPath(c)
+	if format == formatAbsence {
+		walkNear(c, &cell.Key, key)
+	} else if c.Decoding() {
+		cell.Key, cell.HasValue = key, true
+	}
+	walkValue(c, cell)
+}

@@ -1,0 +1,121 @@
+// Package rootlog builds what package verify checks of the root log: its hashes,
+// signed roots, successions of sealers, and the notes that witnesses exchange.
+//
+// The log is an RFC 6962 tree whose leaf number E is epoch E's header. Its owner
+// stores hashes by tlog's stored hash index and lends them as a tlog.HashReader.
+package rootlog
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Append returns the hashes that h adds to a log that holds all earlier epochs,
+// and the stored hash index of the first. The others follow it without gaps.
+func Append(h verify.Header, log tlog.HashReader) (first int64, hashes []tlog.Hash, err error) {
+	hashes, err = tlog.StoredHashes(int64(h.Epoch), h.Leaf(), log)
+	return tlog.StoredHashIndex(0, int64(h.Epoch)), hashes, err
+}
+
+// Head returns the checkpoint of the log's first size epochs.
+func Head(size uint64, log tlog.HashReader) (verify.Checkpoint, error) {
+	hash, err := tlog.TreeHash(int64(size), log)
+	return verify.Checkpoint{Size: size, Hash: hash}, err
+}
+
+// ProveConsistency returns the proof for verify.CheckConsistency.
+func ProveConsistency(oldSize, newSize uint64, log tlog.HashReader) ([]tlog.Hash, error) {
+	return tlog.ProveTree(int64(newSize), int64(oldSize), log)
+}
+
+// ErrNotSealer means that a private key has no say in the epoch in question,
+// because its sealer has not yet joined or has been replaced.
+var ErrNotSealer = errors.New("not one of the epoch's sealers")
+
+// Sign returns a sealer's signature of c. Sign only what is committed (R4).
+func Sign(key *verify.RegistryKey, private ed25519.PrivateKey, c verify.Checkpoint) (verify.Signature, error) {
+	return sign(key.Sealers(c.Size-1), private, key.CheckpointText(c))
+}
+
+// SignSuccession returns a sealer's consent that sealers take over from the
+// given epoch. A majority of them, put in order by Sorted, make the Succession
+// for key.Succeed.
+func SignSuccession(key *verify.RegistryKey, private ed25519.PrivateKey, epoch uint64, sealers []ed25519.PublicKey) (verify.Signature, error) {
+	return sign(key.Sealers(epoch), private, key.SuccessionText(epoch, sealers))
+}
+
+func sign(sealers []ed25519.PublicKey, private ed25519.PrivateKey, text []byte) (verify.Signature, error) {
+	i := slices.IndexFunc(sealers, func(k ed25519.PublicKey) bool { return k.Equal(private.Public()) })
+	if i < 0 {
+		return verify.Signature{}, ErrNotSealer
+	}
+	return verify.Signature{Sealer: uint8(i), Bytes: [ed25519.SignatureSize]byte(ed25519.Sign(private, text))}, nil
+}
+
+// Signed reports whether s is a good signature of c by one of its sealers.
+func Signed(key *verify.RegistryKey, c verify.Checkpoint, s verify.Signature) bool {
+	sealers := key.Sealers(c.Size - 1)
+	return int(s.Sealer) < len(sealers) && ed25519.Verify(sealers[s.Sealer], key.CheckpointText(c), s.Bytes[:])
+}
+
+// Sorted returns signatures in the order that verifiers require, one for each sealer.
+func Sorted(signatures []verify.Signature) []verify.Signature {
+	sorted := slices.SortedStableFunc(slices.Values(signatures), func(a, b verify.Signature) int { return cmp.Compare(a.Sealer, b.Sealer) })
+	return slices.CompactFunc(sorted, func(a, b verify.Signature) bool { return a.Sealer == b.Sealer })
+}
+
+// Assemble returns the signed root of h under c, a checkpoint of log that ends
+// with h or later. The signatures of c, in any order, have each passed Signed.
+func Assemble(key *verify.RegistryKey, h verify.Header, c verify.Checkpoint, signatures []verify.Signature, log tlog.HashReader) (*verify.SignedRoot, error) {
+	signatures = Sorted(signatures)
+	majority := len(key.Sealers(c.Size-1))/2 + 1
+	if len(signatures) < majority {
+		return nil, fmt.Errorf("checkpoint of size %d has %d signatures and needs %d", c.Size, len(signatures), majority)
+	}
+	inclusion, err := tlog.ProveRecord(int64(c.Size), int64(h.Epoch), log)
+	if err != nil {
+		return nil, fmt.Errorf("prove epoch %d in the root log: %w", h.Epoch, err)
+	}
+	s := &verify.SignedRoot{Header: h, Checkpoint: c, Inclusion: inclusion, Signatures: signatures[:majority]}
+	for _, succession := range key.Successions() {
+		if succession.Epoch < c.Size {
+			s.Successions = append(s.Successions, succession)
+		}
+	}
+	return s, nil
+}
+
+// ErrNotKept means that a log in memory lacks a hash. A sealer has them all.
+var ErrNotKept = errors.New("that part of the root log is not kept here")
+
+// Memory is a whole log in memory. The zero value is empty.
+type Memory []tlog.Hash
+
+// Add appends h, which must be the header of the next epoch.
+func (m *Memory) Add(h verify.Header) error {
+	first, hashes, err := Append(h, *m)
+	if err != nil || first != int64(len(*m)) {
+		return fmt.Errorf("epoch %d is not the next of the root log", h.Epoch)
+	}
+	*m = append(*m, hashes...)
+	return nil
+}
+
+// ReadHashes implements tlog.HashReader.
+func (m Memory) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
+	hashes := make([]tlog.Hash, len(indexes))
+	for i, index := range indexes {
+		if index < 0 || index >= int64(len(m)) {
+			return nil, ErrNotKept
+		}
+		hashes[i] = m[index]
+	}
+	return hashes, nil
+}

@@ -1,0 +1,20 @@
+package scheme
+
+import (
+	"errors"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+)
+
+// PointBytes is the length of a compressed point.
+const PointBytes = bn254.SizeOfG1AffineCompressed
+
+// Decompress is the inverse of Point.Bytes. It accepts the identity, and one
+// encoding of each point (condition 6).
+func Decompress(b [PointBytes]byte) (Point, error) {
+	var p Point
+	if _, err := p.SetBytes(b[:]); err != nil || p.Bytes() != b {
+		return Point{}, errors.New("not a compressed point")
+	}
+	return p, nil
+}

@@ -1,0 +1,157 @@
+package verify
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/proof"
+)
+
+// A Question asks for the records in [Start, End).
+type Question struct {
+	Start, End []byte // an empty Start is the first key; an empty End means no bound
+	Limit      int    // the most records wanted; 0 means all
+	KeysOnly   bool   // each value's hash is sent in its place
+}
+
+// Prefix returns the question for all keys that start with prefix.
+func Prefix(prefix []byte) Question {
+	end := bytes.Clone(prefix)
+	for len(end) > 0 && end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	if len(end) > 0 {
+		end[len(end)-1]++
+	}
+	return Question{Start: prefix, End: end}
+}
+
+// Validate returns why q cannot be asked, or nil.
+func (q Question) Validate() error {
+	switch {
+	case len(q.Start) > page.MaxKeyBytes || len(q.End) > page.MaxKeyBytes:
+		return fmt.Errorf("the bounds of a range have at most %d bytes", page.MaxKeyBytes)
+	case !page.Below(q.Start, q.End):
+		return errors.New("the range's end is not after its start")
+	case q.Limit < 0:
+		return errors.New("the limit is negative")
+	}
+	return nil
+}
+
+// After returns what is left to ask of q once r, the result of
+// [Verifier.CheckSegment] for q, is in hand. It reports false if nothing is.
+func (q Question) After(r *Range) (Question, bool) {
+	if r.Complete || q.filled(r) {
+		return Question{}, false
+	}
+	q.Start = r.Next
+	if q.Limit > 0 {
+		q.Limit -= len(r.Records)
+	}
+	return q, true
+}
+
+func (q Question) filled(r *Range) bool { return q.Limit > 0 && len(r.Records) >= q.Limit }
+
+// A Record is a key with its value.
+type Record struct {
+	Key       []byte
+	Value     []byte   // nil if the question was KeysOnly
+	ValueHash [32]byte // the SHA-256 of the value
+}
+
+// A Range holds all the records from a question's Start to its End if Complete,
+// and otherwise all those before Next. Next need not be a record's key, and there
+// may be no record after it.
+type Range struct {
+	Records  []Record
+	Complete bool
+	Next     []byte
+	Shards   []Shard // the owners of the keys covered, in order
+}
+
+// CheckRange returns the answer to q under root. Each segment starts where the
+// one before it ends, and they may come from different nodes. Together they must
+// reach q.End or q.Limit.
+func (v *Verifier) CheckRange(root Root, q Question, segments [][]byte) (*Range, error) {
+	r, err := v.checkSegments(root, q, segments)
+	if err != nil {
+		return nil, err
+	}
+	if _, more := q.After(r); more {
+		return nil, invalid("the range proof stops short")
+	}
+	return r, nil
+}
+
+// CheckSegment returns the start of the answer to q under root, as far as one
+// segment shows it. That is always past q.Start. [Question.After] says what to
+// ask next, so a range of any length can be checked in bounded memory.
+func (v *Verifier) CheckSegment(root Root, q Question, segment []byte) (*Range, error) {
+	return v.checkSegments(root, q, [][]byte{segment})
+}
+
+func (v *Verifier) checkSegments(root Root, q Question, segments [][]byte) (*Range, error) {
+	if err := q.Validate(); err != nil {
+		return nil, err
+	}
+	r := &Range{Next: q.Start}
+	var unchecked []proof.Run
+	for i, segment := range segments {
+		runs, err := proof.ParseRange(segment, v.key.params.Shape)
+		if err != nil {
+			return nil, invalid("%w", err)
+		}
+		for j := range runs {
+			if err := r.extend(q, &runs[j]); err != nil {
+				return nil, err
+			}
+		}
+		// Short segments share a pairing check. A forger cannot make much pile up unchecked.
+		unchecked = append(unchecked, runs...)
+		if i == len(segments)-1 || len(unchecked) >= maxUnchecked {
+			if err := v.checkRuns(root, unchecked); err != nil {
+				return nil, err
+			}
+			unchecked = nil
+		}
+	}
+	return r, nil
+}
+
+// maxUnchecked is how many pages of a range may wait for a pairing check when
+// another segment is parsed.
+const maxUnchecked = 8
+
+// extend moves r.Next through the cells of run, and collects their records.
+func (r *Range) extend(q Question, run *proof.Run) error {
+	if n := len(r.Shards); n == 0 || r.Shards[n-1].Number != run.Shard {
+		r.Shards = append(r.Shards, shardOf(run))
+	}
+	for i := range run.Cells {
+		if r.Complete || q.filled(r) {
+			return invalid("the range proof goes on past its end")
+		}
+		cell := &run.Cells[i]
+		if err := checkHolds(run, cell, r.Next); err != nil {
+			return err
+		}
+		// A cell is believed only inside its shard's deed (condition 4).
+		reach := page.MinBound(page.MinBound(cell.Hi, run.DeedHi), q.End)
+		wanted := len(cell.Key) > 0 && page.Within(cell.Key, r.Next, reach)
+		if cell.HasValue != (wanted && !q.KeysOnly) {
+			return invalid("the range proof lacks a value, or has one that was not asked for")
+		}
+		if wanted {
+			r.Records = append(r.Records, Record{Key: cell.Key, Value: cell.Value, ValueHash: cell.ValueHash})
+		}
+		r.Next = reach
+		if bytes.Equal(reach, q.End) {
+			r.Complete, r.Next = true, nil
+		}
+	}
+	return nil
+}

@@ -1,0 +1,111 @@
+package verify
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/proof"
+)
+
+// A Verifier checks proofs for one registry. It is safe for concurrent use.
+// The values in its answers alias the proofs.
+type Verifier struct {
+	key   *RegistryKey
+	fixed []lines // of [b]_2, [1]_2 and each level's [a_i]_2
+}
+
+// NewVerifier returns a verifier for key's registry. It takes a few
+// milliseconds, so keep the result.
+func NewVerifier(key *RegistryKey) *Verifier {
+	return &Verifier{key: key, fixed: precompute(&key.vk)}
+}
+
+// Key returns the key that v was made from.
+func (v *Verifier) Key() *RegistryKey { return v.key }
+
+// A Shard is a shard's number and the key range [Lo, Hi) that it is shown to own
+// under a root. An empty Hi means no bound.
+type Shard struct {
+	Number uint32
+	Lo, Hi []byte
+}
+
+// An Answer is what a proof shows of one key.
+type Answer struct {
+	Present bool
+	Value   []byte // if Present; an empty value is a record
+	Shard   Shard  // the key's owner
+}
+
+// CheckKey returns what p shows of key under root: its record, or its absence.
+func (v *Verifier) CheckKey(root Root, key, p []byte) (Answer, error) {
+	answers, err := v.CheckKeys(root, [][]byte{key}, [][]byte{p})
+	if err != nil {
+		return Answer{}, err
+	}
+	return answers[0], nil
+}
+
+// CheckRecord returns nil only if p shows that key has value under root.
+func (v *Verifier) CheckRecord(root Root, key, value, p []byte) error {
+	a, err := v.CheckKey(root, key, p)
+	if err == nil && (!a.Present || !bytes.Equal(a.Value, value)) {
+		return invalid("the proof shows that the key has another value, or none")
+	}
+	return err
+}
+
+// CheckAbsence returns nil only if p shows that key has no record under root.
+func (v *Verifier) CheckAbsence(root Root, key, p []byte) error {
+	a, err := v.CheckKey(root, key, p)
+	if err == nil && a.Present {
+		return invalid("the proof shows that the key has a record")
+	}
+	return err
+}
+
+// CheckKeys is CheckKey for many keys under one root, with one pairing check for
+// all of them. If any proof is bad it fails, and does not say which.
+func (v *Verifier) CheckKeys(root Root, keys, proofs [][]byte) ([]Answer, error) {
+	if len(keys) != len(proofs) {
+		return nil, invalid("%d proofs for %d keys", len(proofs), len(keys))
+	}
+	answers := make([]Answer, len(keys))
+	runs := make([]proof.Run, len(keys))
+	for i, key := range keys {
+		if len(key) == 0 || len(key) > page.MaxKeyBytes {
+			return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), page.MaxKeyBytes)
+		}
+		r, err := proof.ParseKey(proofs[i], v.key.params.Shape, key)
+		if err != nil {
+			return nil, invalid("%w", err)
+		}
+		if err := checkHolds(r, &r.Cells[0], key); err != nil {
+			return nil, err
+		}
+		cell := r.Cells[0]
+		if !cell.HasValue && bytes.Equal(cell.Key, key) {
+			return nil, invalid("an absence proof shows the key itself")
+		}
+		answers[i], runs[i] = Answer{Present: cell.HasValue, Value: cell.Value, Shard: shardOf(r)}, *r
+	}
+	if err := v.checkRuns(root, runs); err != nil {
+		return nil, err
+	}
+	return answers, nil
+}
+
+// checkHolds returns nil if a cell of r holds key, and its shard may speak of
+// that key (condition 4).
+func checkHolds(r *proof.Run, cell *proof.Cell, key []byte) error {
+	if !page.Within(key, r.DeedLo, r.DeedHi) {
+		return invalid("shard %d speaks of a key outside its deed", r.Shard)
+	}
+	if !page.Within(key, cell.Lo, cell.Hi) {
+		return invalid("the proof shows another part of the key space")
+	}
+	return nil
+}
+
+func shardOf(r *proof.Run) Shard { return Shard{Number: r.Shard, Lo: r.DeedLo, Hi: r.DeedHi} }
