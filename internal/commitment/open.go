@@ -1,0 +1,181 @@
+package commitment
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+)
+
+// ErrMismatch means that a replica's slot values are not those of the sealed
+// data. It must not answer for that state, and needs repair.
+var ErrMismatch = errors.New("the slot values do not match the sealed commitment")
+
+// reviveAfter is how many openings a thin version derives before it is made
+// full, beside one for each family of slots. By then they have cost about as
+// much as that does.
+const reviveAfter = 8
+
+// Open returns the lower levels' opening of a slot that is in use, in the sealed
+// state after batch seq. data is D_s as the sealers gave it, and the opening is
+// good only with a top opening that was checked for that data (R15).
+func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Opening, error) {
+	if value := values.Get(slot); value.IsZero() {
+		return Opening{}, fmt.Errorf("shard %d, seq %d: slot %d is not in use", p.slice.shard, seq, slot)
+	}
+	opening, err := p.tryOpen(seq, values, data, slot)
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMismatch) {
+		// The cache may be at fault. Only an answer from nothing settles it.
+		p.slice.unload()
+		p.change(func([]*version) []*version { return nil })
+		opening, err = p.tryOpen(seq, values, data, slot)
+	}
+	if err != nil {
+		return Opening{}, fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, seq, err)
+	}
+	return opening, nil
+}
+
+func (p *Prover) tryOpen(seq uint64, values Vector, data Point, slot uint32) (opening Opening, err error) {
+	c := p.slice.checker
+	v := p.find(seq, data)
+	if v == nil || (v.full == nil && int(v.derived.Add(1)) > reviveAfter+v.span/c.under(len(c.lower)-1)) {
+		if v, err = p.derive(seq, values, data, v); err != nil {
+			return Opening{}, err
+		}
+	}
+	switch {
+	case int(slot) >= v.span || (v.full != nil && v.full.values.Get(slot) != values.Get(slot)):
+		return Opening{}, ErrMismatch
+	case v.full != nil:
+		opening = v.openFull(c, int(slot))
+	default:
+		if opening, err = v.openThin(p.slice, values, int(slot)); err != nil {
+			return Opening{}, err
+		}
+	}
+	if !onCurve(opening.B) || !onCurve(opening.A...) {
+		return Opening{}, ErrDamaged
+	}
+	return opening, nil
+}
+
+// derive makes the version of a sealed state that is missing, or a full one in
+// place of thin. A missing version is made thin if a newer one is full.
+func (p *Prover) derive(seq uint64, values Vector, data Point, thin *version) (*version, error) {
+	p.deriving.Lock()
+	defer p.deriving.Unlock()
+	if v := p.find(seq, data); v != nil && v != thin {
+		return v, nil
+	}
+	s := &step{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
+	s.thin = thin == nil && s.from != nil && s.from.seq > seq
+	if err := advance([]*step{s}); err != nil {
+		return nil, err
+	}
+	if s.to.data() != data {
+		return nil, ErrMismatch
+	}
+	p.change(func(all []*version) []*version {
+		p.sealed = max(p.sealed, seq)
+		if thin != nil {
+			p.revived = seq
+		}
+		return insert(all, s.to)
+	})
+	return s.to, nil
+}
+
+func (v *version) openFull(c *Checker, slot int) Opening {
+	f := v.full
+	f.reading.Do(func() {
+		f.shares = make([]atomic.Pointer[share], len(v.upper)/2)
+		f.openings = make([]atomic.Pointer[cachedOpening], v.span)
+	})
+	cell := &f.openings[slot]
+	if cell.Load() == nil && cell.CompareAndSwap(nil, new(cachedOpening)) {
+		f.opened.Add(1)
+	}
+	cached := cell.Load()
+	cached.once.Do(func() {
+		cached.Opening = v.open(c, slot, split(f.leaves[slot/c.under(len(c.lower)-1)]), f.shares)
+	})
+	return cached.Opening
+}
+
+// openThin derives the terms of the slot's siblings from their values. Those are
+// right if their U's add up to their parent's, which was checked. Weighting the
+// values first gives the level's share without making the terms one by one.
+func (v *version) openThin(s *Slice, values Vector, slot int) (Opening, error) {
+	c := s.checker
+	depth := len(c.lower)
+	l := &c.lower[depth-1]
+	var family difference
+	var weighted []Scalar
+	for t := slot - slot%l.radix; t/l.radix == slot/l.radix; t++ {
+		if value := values.Get(uint32(t)); !value.IsZero() {
+			var w Scalar
+			w.SetInt64(l.weights[l.radix-1+t-slot] * l.scale[0])
+			family.slots, family.deltas = append(family.slots, uint32(t)), append(family.deltas, value)
+			weighted = append(weighted, *w.Mul(&w, &value))
+		}
+	}
+	bases, err := family.columns(s, Bases)
+	if err != nil {
+		return Opening{}, err
+	}
+	keys, err := family.columns(s, Keys)
+	if err != nil {
+		return Opening{}, err
+	}
+	var b batch
+	var parent Point
+	var last share
+	b.move(&parent, bases, family.deltas)
+	b.move(&last.a, bases, weighted)
+	b.move(&last.b, keys[len(keys)-len(bases):], weighted)
+	b.run()
+	if u, _ := v.term(c, depth-1, slot/l.radix); parent != *u {
+		return Opening{}, ErrMismatch
+	}
+	opening := v.open(c, slot, terms{}, nil)
+	opening.A[depth-1] = last.a
+	opening.B.Sub(&opening.B, &last.b)
+	return opening, nil
+}
+
+// open returns a slot's opening, given the terms of its family. cache, unless it
+// is nil, holds the shares of the nodes above the slots.
+func (v *version) open(c *Checker, slot int, family terms, cache []atomic.Pointer[share]) Opening {
+	var o opener
+	shares := make([]share, len(c.lower))
+	var missed []int
+	index := func(i int) int { return c.nodesAbove(i+1, v.span) + slot/c.lower[i].under }
+	for i := range c.lower {
+		l := &c.lower[i]
+		node := slot / l.under
+		switch {
+		case i == len(c.lower)-1:
+			if family.u != nil {
+				o.open(&shares[i], l, node, family)
+			}
+		case v.span <= l.under: // The node has no siblings.
+		case cache != nil && cache[index(i)].Load() != nil:
+			shares[i] = *cache[index(i)].Load()
+		default:
+			o.open(&shares[i], l, node, v.level(c, i+1).siblings(node, l.radix))
+			missed = append(missed, i)
+		}
+	}
+	o.run()
+	if cache != nil {
+		for _, i := range missed {
+			cache[index(i)].Store(new(shares[i]))
+		}
+	}
+	opening := Opening{A: make([]Point, len(shares))}
+	for i := range shares {
+		opening.A[i] = shares[i].a
+		opening.B.Add(&opening.B, &shares[i].b)
+	}
+	return opening
+}

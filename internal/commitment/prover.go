@@ -1,0 +1,219 @@
+package commitment
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Limits on the versions that one Prover keeps.
+const (
+	maxUnsealed = 32
+	// fullSealed versions stay full: the newest, and the one that its readers are leaving.
+	fullSealed = 2
+	// dropsPerChange old versions go at each change while the budget is overdrawn.
+	// A change adds one at most, so every busy Prover gives way at the same pace.
+	dropsPerChange = 2
+)
+
+// What the Budget is charged.
+const (
+	pointBytes   = 64
+	versionBytes = 96
+	openingBytes = 128 // beside its A's
+)
+
+// A Budget bounds the memory that Provers spend on opening terms and cached
+// openings. They meet it by dropping old versions, which a read then has to
+// derive. Each keeps its newest versions regardless.
+type Budget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// NewBudget returns a Budget for Provers to share.
+func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+
+// UsedBytes returns what the Provers held when each last changed.
+func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
+
+// A Prover opens the lower levels of one replica's slots. It is a cache: its
+// answers never depend on which versions it was told of, only their cost does.
+// It is safe for concurrent use, and only Prepare and Open compute or read a disk.
+type Prover struct {
+	slice  *Slice
+	budget *Budget
+	// versions is in ascending order of seq, and is replaced whole, so that
+	// readers take no lock.
+	versions atomic.Pointer[[]*version]
+	deriving sync.Mutex // makes readers of a missing version wait for the first
+
+	mu           sync.Mutex
+	sealed       uint64 // the highest seq known to be sealed
+	revived      uint64 // the old version that was last made full for its readers
+	chargedBytes int64
+	closed       bool
+}
+
+// NewProver returns a Prover that holds nothing yet.
+func NewProver(slice *Slice, budget *Budget) *Prover {
+	p := &Prover{slice: slice, budget: budget, revived: math.MaxUint64}
+	p.versions.Store(new([]*version))
+	return p
+}
+
+// A Job names the state of a shard after one batch.
+type Job struct {
+	Prover *Prover
+	Seq    uint64
+	Values Vector
+}
+
+// Prepare moves each Prover's terms to its job's state, by deltas from the
+// nearest state that it holds, checks them, and returns the reports for the
+// sealers. The jobs share one pairing check of about 0.5 ms, and must be of one
+// registry. A primary prepares every batch. Other replicas may, to keep reads cheap.
+func Prepare(jobs []Job) ([]Report, error) {
+	steps := make([]*step, len(jobs))
+	for i, j := range jobs {
+		steps[i] = &step{slice: j.Prover.slice, from: j.Prover.nearest(j.Seq), seq: j.Seq, values: j.Values}
+	}
+	if err := advance(steps); err != nil {
+		return nil, err
+	}
+	reports := make([]Report, len(jobs))
+	for i, s := range steps {
+		reports[i] = Report{s.to.data(), slices.Clone(s.to.full.report)}
+		jobs[i].Prover.change(func(all []*version) []*version { return insert(all, s.to) })
+	}
+	return reports, nil
+}
+
+// Sealed says that the state after batch seq was sealed, and that none between
+// it and the last one sealed will be read.
+func (p *Prover) Sealed(seq uint64) {
+	p.change(func(all []*version) []*version {
+		if seq <= p.sealed {
+			return all
+		}
+		lo, _ := search(all, p.sealed+1)
+		hi, _ := search(all, seq)
+		p.sealed = seq
+		// The newest stays in any case, for the next to be moved from.
+		return slices.Delete(all, lo, max(lo, min(hi, len(all)-1)))
+	})
+}
+
+// DropAfter says that the batches after seq were abandoned.
+func (p *Prover) DropAfter(seq uint64) {
+	p.change(func(all []*version) []*version {
+		return slices.DeleteFunc(all, func(v *version) bool { return v.seq > seq })
+	})
+}
+
+// Forget says that the states before seq have left the proof window.
+func (p *Prover) Forget(before uint64) {
+	if all := *p.versions.Load(); len(all) == 0 || all[0].seq >= before {
+		return
+	}
+	p.change(func(all []*version) []*version {
+		return slices.DeleteFunc(all, func(v *version) bool { return v.seq < before })
+	})
+}
+
+// Close gives the Prover's memory back to the budget. Later calls work, but cache nothing.
+func (p *Prover) Close() {
+	p.change(func(all []*version) []*version {
+		p.closed = true
+		return all
+	})
+}
+
+func search(all []*version, seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(all, seq, func(v *version, seq uint64) int { return cmp.Compare(v.seq, seq) })
+}
+
+func insert(all []*version, v *version) []*version {
+	i, found := search(all, v.seq)
+	if !found {
+		return slices.Insert(all, i, v)
+	}
+	all[i] = v
+	return all
+}
+
+// find returns the version of seq if it has the given data, or nil.
+func (p *Prover) find(seq uint64, data Point) *version {
+	all := *p.versions.Load()
+	if i, found := search(all, seq); found && all[i].data() == data {
+		return all[i]
+	}
+	return nil
+}
+
+// nearest returns the full version that is closest to seq, or nil.
+func (p *Prover) nearest(seq uint64) (best *version) {
+	distance := func(v *version) uint64 { return max(v.seq, seq) - min(v.seq, seq) }
+	for _, v := range slices.Backward(*p.versions.Load()) {
+		if best != nil && distance(v) > distance(best) {
+			break
+		}
+		if v.full != nil {
+			best = v
+		}
+	}
+	return best
+}
+
+// change edits a copy of the list of versions with p.mu held, then applies the
+// limits and publishes it.
+func (p *Prover) change(edit func([]*version) []*version) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	old := *p.versions.Load()
+	all := edit(append(make([]*version, 0, len(old)+1), old...))
+	if p.closed {
+		all = nil
+	}
+	sealed, found := search(all, p.sealed)
+	if found {
+		sealed++
+	}
+	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
+	older := max(0, sealed-fullSealed)
+	for i, v := range all[:older] {
+		if v.full != nil && v.seq != p.revived {
+			all[i] = v.thinned()
+		}
+	}
+	if p.budget.UsedBytes() > p.budget.limitBytes {
+		all = slices.Delete(all, 0, min(older, dropsPerChange))
+	}
+	bytes := p.bytesOf(all)
+	p.budget.usedBytes.Add(bytes - p.chargedBytes)
+	p.chargedBytes = bytes
+	p.versions.Store(&all)
+}
+
+// bytesOf estimates the memory that the versions hold.
+func (p *Prover) bytesOf(all []*version) int64 {
+	lower := p.slice.checker.lower
+	bytes, shares := 0, false
+	for _, v := range all {
+		bytes += versionBytes + len(v.upper)*pointBytes
+		if v.full == nil {
+			shares = false
+			continue
+		}
+		leaves := len(v.full.leaves)
+		if shares {
+			leaves = v.full.ownLeaves
+		}
+		shares = true
+		bytes += leaves * 2 * lower[len(lower)-1].radix * pointBytes
+		bytes += int(v.full.opened.Load()) * (openingBytes + len(lower)*pointBytes)
+	}
+	return int64(bytes)
+}

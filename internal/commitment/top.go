@@ -1,0 +1,166 @@
+package commitment
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/scheme"
+)
+
+// A Top holds the sums of the top levels at one epoch: what the sealers need
+// for its root and for every shard's top opening. It is immutable, and takes
+// 64 bytes for each shard number and top level, and 64 more.
+type Top struct {
+	levels   []level
+	params   scheme.Params
+	deedKeys []Point
+	root     Point
+	// sums[i][j] has a point for each node of level i. Column 0 is U, and column
+	// 1+j is the part of level j's P that lies under the node, for j up to i.
+	sums [][][]Point
+	// deeds and deedTerms remember each shard's deed, and its product with each of
+	// the shard's deed keys. Tops share them until a deed changes.
+	deeds     []Scalar
+	deedTerms []Point
+}
+
+// A TopChange gives a shard a range, and a report that has passed CheckReports.
+// An empty shard may leave Report zero.
+type TopChange struct {
+	Shard  uint32
+	Lo, Hi []byte
+	Report Report
+}
+
+// NewTop returns the sums of a registry in which no shard number is in use.
+// deedKeys holds, for each shard number, g_s and then W for each top level.
+func NewTop(params scheme.Params, deedKeys []Point) *Top {
+	t := &Top{
+		levels: newLevels(params.Top, params.L()), params: params, deedKeys: deedKeys,
+		deeds: make([]Scalar, params.Shards()), deedTerms: make([]Point, len(deedKeys)),
+	}
+	for i, l := range t.levels {
+		columns := make([][]Point, 2+i)
+		for j := range columns {
+			columns[j] = make([]Point, params.Shards()/l.under)
+		}
+		t.sums = append(t.sums, columns)
+	}
+	return t
+}
+
+// Root returns the sum of all shards' commitments.
+func (t *Top) Root() Point { return t.root }
+
+// Commitment returns C_s, the sum of a shard's deed and data.
+func (t *Top) Commitment(shard uint32) Point { return t.sums[len(t.levels)-1][0][shard] }
+
+// Update returns t after the changes. Of two for one shard, the later counts.
+// Any Top of a registry reaches any epoch, given a change for each shard that differs.
+func (t *Top) Update(changes []TopChange) *Top {
+	if len(changes) == 0 {
+		return t
+	}
+	last := make([]*TopChange, len(t.deeds))
+	for i := range changes {
+		last[changes[i].Shard] = &changes[i]
+	}
+	var shards []uint32
+	for shard, c := range last {
+		if c != nil {
+			shards = append(shards, uint32(shard))
+		}
+	}
+	next := *t
+	next.sums = make([][][]Point, len(t.sums))
+	for i, columns := range t.sums {
+		for _, column := range columns {
+			next.sums[i] = append(next.sums[i], slices.Clone(column))
+		}
+	}
+	next.setDeeds(shards, last)
+
+	var b batch
+	width, bottom := 1+len(t.levels), len(t.levels)-1
+	for _, shard := range shards {
+		report := &last[shard].Report
+		for j, column := range next.sums[bottom] {
+			column[shard] = next.deedTerms[int(shard)*width+j]
+			if j == 0 {
+				b.add(&column[shard], report.Data)
+			} else if report.Terms != nil {
+				b.add(&column[shard], report.Terms[j])
+			}
+		}
+	}
+	b.run()
+	for i := bottom - 1; i >= 0; i-- {
+		under, radix := t.levels[i].under, t.levels[i+1].radix
+		for lo := range runs(shards, under) {
+			node := int(shards[lo]) / under
+			for j, column := range next.sums[i] {
+				column[node] = Point{}
+				b.add(&column[node], next.sums[i+1][j][node*radix:][:radix]...)
+			}
+		}
+		b.run()
+	}
+	next.root = Point{}
+	b.add(&next.root, next.sums[0][0]...)
+	b.run()
+	return &next
+}
+
+// setDeeds brings the deeds of the given shards up to date, in a Top under construction.
+func (t *Top) setDeeds(shards []uint32, changes []*TopChange) {
+	var b batch
+	width, shared := 1+len(t.levels), true
+	for _, shard := range shards {
+		deed := t.params.Deed(changes[shard].Lo, changes[shard].Hi)
+		if deed == t.deeds[shard] {
+			continue
+		}
+		if shared {
+			t.deeds, t.deedTerms, shared = slices.Clone(t.deeds), slices.Clone(t.deedTerms), false
+		}
+		t.deeds[shard] = deed
+		for j := int(shard) * width; j < int(shard+1)*width; j++ {
+			t.deedTerms[j] = Point{}
+			b.move(&t.deedTerms[j], t.deedKeys[j:j+1], t.deeds[shard:shard+1])
+		}
+	}
+	b.run()
+}
+
+// Open returns the top opening of each of the shards. To share the work among
+// cores, give each a stretch of neighbouring shard numbers.
+func (t *Top) Open(shards []uint32) []Opening {
+	m := len(t.levels)
+	shares := make([]map[int]*share, m)
+	var o opener
+	for i := range t.levels {
+		l, nodes := &t.levels[i], terms{t.sums[i][0], t.sums[i][1+i]}
+		shares[i] = make(map[int]*share, len(shards)/l.under)
+		for _, shard := range shards {
+			if node := int(shard) / l.under; shares[i][node] == nil {
+				shares[i][node] = new(share)
+				o.open(shares[i][node], l, node, nodes.siblings(node, l.radix))
+			}
+		}
+	}
+	o.run()
+
+	openings, a, parts := make([]Opening, len(shards)), make([]Point, m*len(shards)), make([]Point, m)
+	var b batch
+	for n, shard := range shards {
+		opening := &openings[n]
+		opening.A = a[n*m:][:m:m]
+		for i, l := range t.levels {
+			s := shares[i][int(shard)/l.under]
+			opening.A[i], parts[i] = s.a, s.b
+		}
+		opening.B = parts[0]
+		b.add(&opening.B, parts[1:]...)
+	}
+	b.run()
+	return openings
+}

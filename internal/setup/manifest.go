@@ -1,0 +1,151 @@
+// Package setup makes, stores and hands out a registry's opening key.
+//
+// A key folder holds a manifest, and a slice for each shard number:
+//
+//	manifest
+//	slices/0
+//	slices/1
+//
+// All of it is public. The manifest must come from a trusted source. A slice may
+// come from anyone, because the manifest has its hash.
+package setup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/scheme"
+)
+
+// Point is an element of G1.
+type Point = commitment.Point
+
+const (
+	manifestName    = "manifest"
+	manifestVersion = 1
+)
+
+// A Manifest describes an opening key. It takes about 290 bytes for each shard number.
+//
+// Its file is the fields in order, in the encoding of package codec, after a
+// version number and before the SHA-256 of all that.
+type Manifest struct {
+	Params       scheme.Params
+	VerifyingKey scheme.VerifyingKey
+	// DeedKeys holds, for each shard number, g_s and then W for each top level.
+	// There is no tag or lower-level key for a g_s (condition 11).
+	DeedKeys []Point
+	// SliceHashes holds the SHA-256 of each slice's header.
+	SliceHashes [][sha256.Size]byte
+}
+
+// Walk implements codec.Walker. Decoding validates the manifest.
+func (m *Manifest) Walk(c *codec.C) {
+	c.Version(manifestVersion)
+	c.Fixed(m.Params.ID[:])
+	codec.Each(c, &m.Params.Top, codec.Int[int])
+	codec.Each(c, &m.Params.Lower, codec.Int[int])
+	WalkG2(c, &m.VerifyingKey.B)
+	codec.Each(c, &m.VerifyingKey.A, WalkG2)
+	codec.Each(c, &m.DeedKeys, (*codec.C).Point)
+	codec.Each(c, &m.SliceHashes, func(c *codec.C, h *[sha256.Size]byte) { c.Fixed(h[:]) })
+	if c.Decoding() {
+		if err := m.validate(); err != nil {
+			c.Fail(err.Error())
+		}
+	}
+}
+
+// WalkG2 walks a compressed point of G2. Decoding checks its subgroup.
+func WalkG2(c *codec.C, q *scheme.G2) {
+	b := q.Bytes()
+	c.Fixed(b[:])
+	if c.Decoding() {
+		if _, err := q.SetBytes(b[:]); err != nil || q.Bytes() != b {
+			c.Fail("not a point of G2")
+		}
+	}
+}
+
+func (m *Manifest) validate() error {
+	if err := m.Params.Validate(); err != nil {
+		return err
+	}
+	if n := m.Params.Shards(); len(m.SliceHashes) != n || len(m.DeedKeys) != n*(1+len(m.Params.Top)) {
+		return errors.New("the lists do not fit the shape")
+	}
+	return m.VerifyingKey.Validate(m.Params.Shape)
+}
+
+// Bytes returns the manifest's file.
+func (m *Manifest) Bytes() []byte {
+	b := codec.Append(nil, m)
+	sum := sha256.Sum256(b)
+	return append(b, sum[:]...)
+}
+
+// Hash names the whole key: it is the SHA-256 that ends the manifest's file.
+func (m *Manifest) Hash() [sha256.Size]byte { return sha256.Sum256(codec.Append(nil, m)) }
+
+// ParseManifest is the inverse of Bytes.
+func ParseManifest(data []byte) (*Manifest, error) {
+	n := len(data) - sha256.Size
+	if n < 0 || sha256.Sum256(data[:n]) != [sha256.Size]byte(data[n:]) {
+		return nil, errors.New("the key's manifest is damaged")
+	}
+	m := new(Manifest)
+	if err := codec.Decode(data[:n], m); err != nil {
+		return nil, fmt.Errorf("the key's manifest: %w", err)
+	}
+	return m, nil
+}
+
+// ReadManifest reads the manifest of a key folder.
+func ReadManifest(fs vfs.FS, dir string) (*Manifest, error) {
+	data, err := ReadFile(fs, fs.PathJoin(dir, manifestName))
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a finished key folder: %w", dir, err)
+	}
+	m, err := ParseManifest(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", dir, err)
+	}
+	return m, nil
+}
+
+// ReadFile returns the whole of a file.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	return data, errors.Join(err, f.Close())
+}
+
+// WriteFile replaces a file. After a crash it is whole, old or new.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
+	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return fs.Rename(path+".new", path)
+}
+
+func syncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
