@@ -171,6 +171,8 @@ type Genesis struct {
 	Settings
 	Nodes  []PeerInfo
 	Shards []ShardState // numbered from 0 in key order, with range, Members and Data
+	// Terms has each shard's Commitment.Terms for that Data.
+	Terms [][]bn254.G1Affine
 }
 
 // Walk implements codec.Walker.
@@ -178,4 +180,5 @@ func (g *Genesis) Walk(c *codec.C) {
 	g.Settings.Walk(c)
 	codec.List(c, &g.Nodes)
 	codec.List(c, &g.Shards)
+	codec.Each(c, &g.Terms, func(c *codec.C, terms *[]bn254.G1Affine) { codec.Each(c, terms, (*codec.C).Point) })
 }
