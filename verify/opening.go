@@ -33,21 +33,42 @@ type equation struct {
 	shifted sum // of p_i*A_i
 	b       sum
 	a       [scheme.MaxLevels]sum
+
+	points map[proof.Point]scheme.Point
+	broken bool
 }
+
+func newEquation() *equation { return &equation{points: map[proof.Point]scheme.Point{}} }
 
 // addOpening adds an opening at digits under root, times weight. The caller
 // subtracts what it opens from e.rest.
-func (e *equation) addOpening(weight scheme.Scalar, root scheme.Point, digits []int, o scheme.Opening) {
-	e.rest.add(root, weight)
-	e.b.add(o.B, weight)
+func (e *equation) addOpening(weight scheme.Scalar, root Root, digits []int, o proof.Opening) {
+	e.rest.add(e.point(root), weight)
+	e.b.add(e.point(o.B), weight)
 	for i, digit := range digits {
 		var w scheme.Scalar
-		e.shifted.add(o.A[i], *w.SetInt64(int64(digit)).Mul(&w, &weight))
-		e.a[i].add(o.A[i], weight)
+		a := e.point(o.A[i])
+		e.shifted.add(a, *w.SetInt64(int64(digit)).Mul(&w, &weight))
+		e.a[i].add(a, weight)
 	}
 }
 
+// point decompresses b, once however often it occurs. If b is no point, the
+// equation no longer holds.
+func (e *equation) point(b proof.Point) scheme.Point {
+	p, ok := e.points[b]
+	if !ok {
+		var err error
+		p, err = scheme.Decompress(b)
+		e.points[b], e.broken = p, e.broken || err != nil
+	}
+	return p
+}
+
 func (v *Verifier) holds(e *equation) bool {
+	if e.broken {
+		return false
+	}
 	var l scheme.Scalar
 	e.shifted.add(e.rest.total(), *l.SetInt64(v.key.params.L()))
 	left := e.shifted.total()
@@ -63,13 +84,9 @@ func (v *Verifier) holds(e *equation) bool {
 // checkRuns returns nil only if root holds each run's page in its slot, and each
 // run's deed. The weights are drawn here, after the proofs are fixed (condition 5).
 func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
-	rootPoint, err := scheme.Decompress(root)
-	if err != nil {
-		return invalid("root: %w", err)
-	}
 	params := v.key.params
 	deedBases := map[uint32]scheme.Point{}
-	var e equation
+	e := newEquation()
 	var weight scheme.Scalar
 	weight.SetOne() // One opening of a batch needs no random weight.
 	for i := range runs {
@@ -83,11 +100,11 @@ func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
 			deedBases[r.Shard] = g
 		}
 		value, deed := r.Digest(params), params.Deed(r.DeedLo, r.DeedHi)
-		e.addOpening(weight, rootPoint, params.Digits(r.Shard, r.Slot), r.Opening)
+		e.addOpening(weight, root, params.Digits(r.Shard, r.Slot), r.Opening)
 		e.rest.add(params.SlotBase(r.Shard, r.Slot), *value.Mul(&value, &weight).Neg(&value))
 		e.rest.add(g, *deed.Mul(&deed, &weight).Neg(&deed))
 	}
-	if !v.holds(&e) {
+	if !v.holds(e) {
 		return invalid("the proof does not match root %v", root)
 	}
 	return nil
@@ -114,22 +131,18 @@ func (v *Verifier) CheckUnchanged(shard uint32, older, newer Root, olderProof, n
 	if uint64(shard) >= uint64(shape.Shards()) {
 		return invalid("the registry has no shard %d", shard)
 	}
-	var e equation
+	e := newEquation()
 	var weight scheme.Scalar
 	weight.SetOne()
 	for i, root := range []Root{older, newer} {
-		point, err := scheme.Decompress(root)
-		if err != nil {
-			return invalid("root: %w", err)
-		}
 		top, err := proof.ParseShard([][]byte{olderProof, newerProof}[i], shape)
 		if err != nil {
 			return invalid("%w", err)
 		}
-		e.addOpening(weight, point, shape.TopDigits(shard), top)
+		e.addOpening(weight, root, shape.TopDigits(shard), top)
 		weight.Neg(&weight)
 	}
-	if !v.holds(&e) {
+	if !v.holds(e) {
 		return invalid("shard %d is not shown to be unchanged", shard)
 	}
 	return nil

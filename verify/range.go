@@ -77,7 +77,7 @@ type Range struct {
 // one before it ends, and they may come from different nodes. Together they must
 // reach q.End or q.Limit.
 func (v *Verifier) CheckRange(root Root, q Question, segments [][]byte) (*Range, error) {
-	r, err := v.checkSegments(root, q, segments)
+	r, err := v.readSegments(q, segments, v.under(root))
 	if err != nil {
 		return nil, err
 	}
@@ -91,10 +91,21 @@ func (v *Verifier) CheckRange(root Root, q Question, segments [][]byte) (*Range,
 // segment shows it. That is always past q.Start. [Question.After] says what to
 // ask next, so a range of any length can be checked in bounded memory.
 func (v *Verifier) CheckSegment(root Root, q Question, segment []byte) (*Range, error) {
-	return v.checkSegments(root, q, [][]byte{segment})
+	return v.readSegments(q, [][]byte{segment}, v.under(root))
 }
 
-func (v *Verifier) checkSegments(root Root, q Question, segments [][]byte) (*Range, error) {
+// UncheckedSegment returns what a segment claims. Like [Verifier.UncheckedKey],
+// IT VERIFIES NOTHING.
+func (v *Verifier) UncheckedSegment(q Question, segment []byte) (*Range, error) {
+	return v.readSegments(q, [][]byte{segment}, func([]proof.Run) error { return nil })
+}
+
+func (v *Verifier) under(root Root) func([]proof.Run) error {
+	return func(runs []proof.Run) error { return v.checkRuns(root, runs) }
+}
+
+// readSegments returns what segments say of q, if every run of them passes check.
+func (v *Verifier) readSegments(q Question, segments [][]byte, check func([]proof.Run) error) (*Range, error) {
 	if err := q.Validate(); err != nil {
 		return nil, err
 	}
@@ -113,7 +124,7 @@ func (v *Verifier) checkSegments(root Root, q Question, segments [][]byte) (*Ran
 		// Short segments share a pairing check. A forger cannot make much pile up unchecked.
 		unchecked = append(unchecked, runs...)
 		if i == len(segments)-1 || len(unchecked) >= maxUnchecked {
-			if err := v.checkRuns(root, unchecked); err != nil {
+			if err := check(unchecked); err != nil {
 				return nil, err
 			}
 			unchecked = nil

@@ -74,26 +74,47 @@ func (v *Verifier) CheckKeys(root Root, keys, proofs [][]byte) ([]Answer, error)
 	answers := make([]Answer, len(keys))
 	runs := make([]proof.Run, len(keys))
 	for i, key := range keys {
-		if len(key) == 0 || len(key) > page.MaxKeyBytes {
-			return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), page.MaxKeyBytes)
-		}
-		r, err := proof.ParseKey(proofs[i], v.key.params.Shape, key)
+		r, err := v.readKey(key, proofs[i])
 		if err != nil {
-			return nil, invalid("%w", err)
-		}
-		if err := checkHolds(r, &r.Cells[0], key); err != nil {
 			return nil, err
 		}
-		cell := r.Cells[0]
-		if !cell.HasValue && bytes.Equal(cell.Key, key) {
-			return nil, invalid("an absence proof shows the key itself")
-		}
-		answers[i], runs[i] = Answer{Present: cell.HasValue, Value: cell.Value, Shard: shardOf(r)}, *r
+		answers[i], runs[i] = answerOf(r), *r
 	}
 	if err := v.checkRuns(root, runs); err != nil {
 		return nil, err
 	}
 	return answers, nil
+}
+
+// UncheckedKey returns what p claims of key. IT VERIFIES NOTHING: anyone can make
+// a proof that passes. It is for tools that already know the answer, such as a
+// load generator that checks only a sample.
+func (v *Verifier) UncheckedKey(key, p []byte) (Answer, error) {
+	r, err := v.readKey(key, p)
+	if err != nil {
+		return Answer{}, err
+	}
+	return answerOf(r), nil
+}
+
+// readKey returns the run in p if it would settle key, were it under the root.
+func (v *Verifier) readKey(key, p []byte) (*proof.Run, error) {
+	if len(key) == 0 || len(key) > page.MaxKeyBytes {
+		return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), page.MaxKeyBytes)
+	}
+	r, err := proof.ParseKey(p, v.key.params.Shape, key)
+	if err != nil {
+		return nil, invalid("%w", err)
+	}
+	cell := &r.Cells[0]
+	if !cell.HasValue && bytes.Equal(cell.Key, key) {
+		return nil, invalid("an absence proof shows the key itself")
+	}
+	return r, checkHolds(r, cell, key)
+}
+
+func answerOf(r *proof.Run) Answer {
+	return Answer{Present: r.Cells[0].HasValue, Value: r.Cells[0].Value, Shard: shardOf(r)}
 }
 
 // checkHolds returns nil if a cell of r holds key, and its shard may speak of

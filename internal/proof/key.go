@@ -14,10 +14,11 @@ func AppendKey(dst []byte, o *Opened, key, value []byte) []byte {
 	cell := Cell{Cell: o.Page.Cell(i), Value: value}
 	cell.HasValue = bytes.Equal(cell.Key, key)
 	r := o.run(i, []Cell{cell})
-	return r.appendKey(dst, key)
+	return r.AppendKey(dst, key)
 }
 
-func (r *Run) appendKey(dst, key []byte) []byte {
+// AppendKey appends r, which has one cell, to dst as a proof about key.
+func (r *Run) AppendKey(dst, key []byte) []byte {
 	return codec.Append(dst, walker(func(c *codec.C) { r.walkKey(c, scheme.Shape{}, key) }))
 }
 
@@ -42,7 +43,7 @@ func (r *Run) walkKey(c *codec.C, shape scheme.Shape, key []byte) {
 		c.Fail("not a record or absence proof of version 1")
 	}
 	r.walkPosition(c, shape)
-	walkOpening(c, &r.Opening, shape.Levels(), nil)
+	r.Opening.walk(c, shape.Levels(), nil)
 	for _, fence := range [...]*[]byte{&r.DeedLo, &r.DeedHi, &cell.Lo, &cell.Hi} {
 		walkNear(c, fence, key)
 	}

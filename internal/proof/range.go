@@ -113,7 +113,7 @@ func walkCount[T any](c *codec.C, list *[]T, limit int) {
 // it, if there is one, has already given.
 func (r *Run) walkHead(c *codec.C, shape scheme.Shape, before *Run) {
 	r.walkPosition(c, shape)
-	var known []scheme.Point
+	var known []Point
 	if before != nil {
 		known = before.Opening.A
 	}
@@ -123,7 +123,7 @@ func (r *Run) walkHead(c *codec.C, shape scheme.Shape, before *Run) {
 		c.Fail("an opening repeats points that were never sent")
 		return
 	}
-	walkOpening(c, &r.Opening, shape.Levels(), known[:same])
+	r.Opening.walk(c, shape.Levels(), known[:same])
 	if equalPrefix(r.Opening.A, known) != int(same) {
 		c.Fail("an opening sends a point twice")
 	}
@@ -135,7 +135,7 @@ func (r *Run) walkHead(c *codec.C, shape scheme.Shape, before *Run) {
 	}
 }
 
-func equalPrefix(a, b []scheme.Point) (n int) {
+func equalPrefix(a, b []Point) (n int) {
 	for n < min(len(a), len(b)) && a[n] == b[n] {
 		n++
 	}

@@ -41,7 +41,7 @@ type Opened struct {
 type Run struct {
 	Shard, Slot    uint32
 	DeedLo, DeedHi []byte
-	Opening        scheme.Opening
+	Opening        Opening
 	PageCells      uint32 // how many cells the whole page has
 	First          uint32 // the index of Cells[0] among them
 	Cells          []Cell
@@ -62,7 +62,7 @@ func (o *Opened) run(first int, cells []Cell) Run {
 		tree = o.Page.Tree()
 	}
 	r := Run{
-		Shard: o.Shard, Slot: o.Slot, DeedLo: o.DeedLo, DeedHi: o.DeedHi, Opening: o.Opening,
+		Shard: o.Shard, Slot: o.Slot, DeedLo: o.DeedLo, DeedHi: o.DeedHi, Opening: Compress(o.Opening),
 		PageCells: uint32(o.Page.Cells()), First: uint32(first), Cells: cells,
 		Path: make([]page.Hash, 0, 8),
 	}
@@ -128,33 +128,6 @@ func (r *Run) walkPath(c *codec.C) {
 	}
 	for i := range r.Path {
 		c.Fixed(r.Path[i][:])
-	}
-}
-
-// walkOpening walks an opening of the given number of levels, but for its first
-// A's, which are those in known.
-func walkOpening(c *codec.C, o *scheme.Opening, levels int, known []scheme.Point) {
-	if c.Decoding() {
-		o.A = make([]scheme.Point, levels)
-		copy(o.A, known)
-	}
-	for i := len(known); i < len(o.A); i++ {
-		walkPoint(c, &o.A[i])
-	}
-	walkPoint(c, &o.B)
-}
-
-func walkPoint(c *codec.C, p *scheme.Point) {
-	var b [scheme.PointBytes]byte
-	if !c.Decoding() {
-		b = p.Bytes()
-	}
-	c.Fixed(b[:])
-	if c.Decoding() {
-		var err error
-		if *p, err = scheme.Decompress(b); err != nil {
-			c.Fail(err.Error())
-		}
 	}
 }
 
