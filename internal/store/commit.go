@@ -1,0 +1,142 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A Step brings a shard's stored state to a sealed version.
+type Step struct {
+	To    *Version
+	Epoch uint64 // the epoch that sealed it
+	Meta  []byte // returned by Load while this is the shard's last step
+	Note  []byte // returned by Notes while the step is kept
+}
+
+// stepEdits is what reading one more step row costs, counted in slot changes.
+const stepEdits = 4
+
+// A plan is a Step ready to be written.
+type plan struct {
+	to        *Version
+	row       storedStep
+	editsLeft int
+}
+
+// Commit stores, atomically, everything from each shard's last committed version
+// to its step's. A shard's steps are given in order, and a step to where the
+// shard already is does nothing. Commit does not sync: a crash before the next
+// Flush may undo it, together with all later calls. After an error nothing has
+// changed.
+func (s *Store) Commit(steps []Step) error {
+	var (
+		plans     = make([]plan, 0, len(steps))
+		last      = make(map[uint32]*plan, len(steps))
+		seen      = make(map[*delta]bool, len(steps))
+		deltas    []*delta
+		sizeBytes int
+	)
+	for _, st := range steps {
+		p, unsaved, err := s.plan(st, last[st.To.shard])
+		if err != nil {
+			return err
+		}
+		if p.to == nil {
+			continue
+		}
+		plans = append(plans, p)
+		last[p.to.shard] = &plans[len(plans)-1]
+		sizeBytes += len(p.row.pages) + len(st.Meta) + len(st.Note) + 2*rowOverheadBytes
+		for _, d := range unsaved {
+			if !seen[d] {
+				seen[d], deltas = true, append(deltas, d)
+				sizeBytes += rowsBytes(d.changes)
+			}
+		}
+	}
+	err := s.db.Write(sizeBytes, func(b *pebble.Batch) error {
+		for _, d := range deltas {
+			if err := putRows(b, d.seq, d.changes); err != nil {
+				return err
+			}
+		}
+		for i := range plans {
+			if err := plans[i].put(b); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("store: committing: %w", err)
+	}
+	// A reader that finds a layer cleared looks on disk, so the rows went first.
+	for i := range plans {
+		s.record(&plans[i])
+	}
+	for _, d := range deltas {
+		for _, digest := range d.retired {
+			s.pages.Remove(digest)
+		}
+	}
+	return nil
+}
+
+// plan prepares a step that follows the plan previous, or if that is nil the
+// shard's stored state. It also returns the batches whose rows the step needs.
+func (s *Store) plan(st Step, previous *plan) (plan, []*delta, error) {
+	v := st.To
+	p := plan{to: v, row: storedStep{epoch: st.Epoch, totals: v.totals, meta: st.Meta, note: st.Note}}
+	p.row.lo, p.row.hi = v.Range()
+	if previous != nil {
+		p.row.link, p.row.previousSeq, p.editsLeft = applied, previous.to.Seq(), previous.editsLeft
+	} else if head, ok := s.head(v.shard); ok {
+		p.row.link, p.row.previousSeq = applied, head.seq
+		s.withHistory(v.shard, func(h *history) { p.editsLeft = h.editsLeft })
+	}
+	if p.row.link == applied && v.Seq() == p.row.previousSeq {
+		return plan{}, nil, nil
+	}
+	if v.Seq() < p.row.previousSeq {
+		return plan{}, nil, v.errorf("batch %d is already committed", p.row.previousSeq)
+	}
+
+	baseSeq, unsaved := v.unsaved()
+	follows := p.row.link == applied && baseSeq == p.row.previousSeq
+	if !follows && baseSeq > 0 && !s.keeps(v, baseSeq) {
+		return plan{}, nil, v.errorf("it builds on batch %d: %w", baseSeq, ErrNotKept)
+	}
+	var edits pageList
+	whole := !follows
+	for _, d := range unsaved {
+		if d.seq == p.row.previousSeq {
+			edits, whole = edits[:0], p.row.link != applied
+			continue
+		}
+		edits, whole = append(edits, d.pages...), whole || d.split
+	}
+	// Storing the whole list once the changes outweigh it bounds both what At
+	// reads and what Commit writes at twice the least possible.
+	if p.editsLeft -= len(edits) + stepEdits; whole || p.editsLeft < 0 {
+		edits, whole, p.editsLeft = v.pageList(), true, v.dir.len()
+	}
+	p.row.setPages(edits, whole)
+	return p, unsaved, nil
+}
+
+func (p *plan) put(b *pebble.Batch) error {
+	return b.Set(stepKey(p.to.shard, p.to.Seq()), p.row.encode(), nil)
+}
+
+// record notes in memory that p has been written.
+func (s *Store) record(p *plan) {
+	s.mu.Lock()
+	h := s.historyOf(p.to.shard)
+	h.add(p.to.Seq(), &p.row)
+	h.newest, h.editsLeft, h.rebuilding = p.to, p.editsLeft, nil
+	s.mu.Unlock()
+	for d := p.to.top.pending.Swap(nil); d != nil; {
+		d = d.below.pending.Swap(nil)
+	}
+}

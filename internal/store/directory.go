@@ -1,0 +1,57 @@
+package store
+
+import (
+	"bytes"
+	"sort"
+)
+
+// A directory lists a shard's pages in key order. Page i covers the keys from
+// fence i to fence i+1. Versions share it until a page splits or merges.
+type directory struct {
+	slots  []uint32
+	ends   []uint32 // where each fence ends in fences; one more than slots
+	fences []byte
+}
+
+func (d *directory) len() int { return len(d.slots) }
+
+func (d *directory) start(i int) uint32 {
+	if i == 0 {
+		return 0
+	}
+	return d.ends[i-1]
+}
+
+func (d *directory) fence(i int) []byte {
+	start, end := d.start(i), d.ends[i]
+	if start == end {
+		return nil
+	}
+	return d.fences[start:end:end]
+}
+
+// find returns the page that holds key, which lies in the shard's range.
+func (d *directory) find(key []byte) int {
+	return sort.Search(d.len()-1, func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 })
+}
+
+// add appends a page. After the last, the caller adds the closing fence.
+func (d *directory) add(slot uint32, lo []byte) {
+	d.slots = append(d.slots, slot)
+	d.addFence(lo)
+}
+
+func (d *directory) addFence(key []byte) {
+	d.fences = append(d.fences, key...)
+	d.ends = append(d.ends, uint32(len(d.fences)))
+}
+
+// addRun appends the pages [from, to) of old.
+func (d *directory) addRun(old *directory, from, to int) {
+	shift := uint32(len(d.fences)) - old.start(from)
+	d.slots = append(d.slots, old.slots[from:to]...)
+	d.fences = append(d.fences, old.fences[old.start(from):old.start(to)]...)
+	for _, end := range old.ends[from:to] {
+		d.ends = append(d.ends, end+shift)
+	}
+}

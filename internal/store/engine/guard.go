@@ -1,0 +1,208 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// errWrite marks every error that came from changing the disk.
+var errWrite = errors.New("writing to the store")
+
+// A guard stands between Pebble and the disk and decides what a failed write
+// means.
+//
+// A table that finds no room is given up, which frees what it took, and Pebble
+// writes a new one later. Any other file waits for room, because Pebble cannot
+// go on without it. Every other failure is final (R13): it is reported, and
+// from then on nothing on the disk is changed.
+type guard struct {
+	vfs.FS
+	options         Options
+	opened, closing atomic.Bool
+
+	mu      sync.Mutex
+	failure error
+	noFlush bool          // the last flush found no room
+	waiting int           // writes that wait for room
+	changed chan struct{} // closed and replaced when the above change
+}
+
+func newGuard(fs vfs.FS, options Options) *guard {
+	return &guard{FS: fs, options: options, changed: make(chan struct{})}
+}
+
+func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// isDamage reports whether a failed read is the data's fault. An error of the
+// operating system, such as a lack of descriptors, says nothing about the data
+// unless the file is gone or the medium is bad.
+func isDamage(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return !ok || errno == syscall.ENOENT || errno == syscall.EIO || errno == syscall.EBADMSG
+}
+
+// caused reports whether err comes from a failed write.
+func (g *guard) caused(err error) bool { return errors.Is(err, errWrite) }
+
+func (g *guard) state() (<-chan struct{}, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.failure == nil && (g.noFlush || g.waiting > 0) {
+		return g.changed, ErrDiskFull
+	}
+	return g.changed, g.failure
+}
+
+// trouble returns why writes cannot become durable now, or nil.
+func (g *guard) trouble() error {
+	_, err := g.state()
+	return err
+}
+
+// await waits until done, which may be nil, is closed or there is trouble.
+func (g *guard) await(done <-chan struct{}) error {
+	for {
+		changed, err := g.state()
+		if err != nil || done == nil {
+			return err
+		}
+		select {
+		case <-done:
+			done = nil
+		case <-changed:
+		}
+	}
+}
+
+func (g *guard) update(f func()) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f()
+	close(g.changed)
+	g.changed = make(chan struct{})
+}
+
+func (g *guard) flushEnded(err error) {
+	g.update(func() {
+		if full := isFull(err); full != g.noFlush {
+			g.noFlush = full
+			g.options.Log.Warn("room on the store's disk changed", "full", full)
+		}
+	})
+}
+
+// fail stops all writing, and returns the first failure.
+func (g *guard) fail(err error) error {
+	first := false
+	g.update(func() {
+		if first = g.failure == nil; first {
+			g.failure = fmt.Errorf("%w: %w", errWrite, err)
+		}
+		err = g.failure
+	})
+	if first && !g.closing.Load() {
+		g.options.Failed(err)
+	}
+	return err
+}
+
+// pause keeps Pebble, which retries at once, from spinning.
+func (g *guard) pause() {
+	if g.opened.Load() && !g.closing.Load() {
+		time.Sleep(retryPause)
+	}
+}
+
+// change runs an operation that changes the file name. An operation that is not
+// repeatable, such as an fsync, is never run twice.
+func (g *guard) change(name string, repeatable bool, op func() error) error {
+	if err := g.trouble(); g.caused(err) {
+		g.pause()
+		return err
+	}
+	err := op()
+	if isFull(err) && (isTable(name) || !g.opened.Load()) {
+		g.pause()
+		return fmt.Errorf("%w: %w: %w", errWrite, ErrDiskFull, err)
+	}
+	if isFull(err) && repeatable {
+		g.update(func() { g.waiting++ })
+		defer g.update(func() { g.waiting-- })
+		for isFull(err) && !g.closing.Load() {
+			g.pause()
+			err = op()
+		}
+	}
+	if err != nil {
+		return g.fail(err)
+	}
+	return nil
+}
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+func (g *guard) file(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	f := &guardedFile{guard: g, name: name}
+	if err := g.change(name, true, func() (err error) { f.File, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return g.file(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
+}
+
+func (g *guard) OpenDir(name string) (vfs.File, error) {
+	f, err := g.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &guardedFile{File: f, guard: g, name: name}, nil
+}
+
+func (g *guard) Rename(from, to string) error {
+	return g.change(to, true, func() error { return g.FS.Rename(from, to) })
+}
+
+// Remove does nothing after a failure, when Pebble may be wrong about which
+// files the manifest on disk still names.
+func (g *guard) Remove(name string) error {
+	if err := g.trouble(); g.caused(err) {
+		return err
+	}
+	return g.FS.Remove(name)
+}
+
+func (g *guard) Unwrap() vfs.FS { return g.FS }
+
+type guardedFile struct {
+	vfs.File
+	guard *guard
+	name  string
+}
+
+func (f *guardedFile) Write(p []byte) (written int, err error) {
+	err = f.guard.change(f.name, true, func() error {
+		n, err := f.File.Write(p[written:])
+		written += max(n, 0)
+		return err
+	})
+	return written, err
+}
+
+func (f *guardedFile) Sync() error { return f.guard.change(f.name, false, f.File.Sync) }
+
+func (f *guardedFile) SyncData() error { return f.guard.change(f.name, false, f.File.SyncData) }
+
+func (f *guardedFile) SyncTo(length int64) (full bool, err error) {
+	err = f.guard.change(f.name, false, func() (err error) { full, err = f.File.SyncTo(length); return err })
+	return full, err
+}

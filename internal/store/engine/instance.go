@@ -1,0 +1,165 @@
+package engine
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+const (
+	minMemtableBytes = 256 << 10
+	maxMemtableBytes = 256 << 20
+	// memtableShare leaves room for a memtable being filled, one being flushed,
+	// one that Pebble recycles, and as much again for blocks.
+	memtableShare = 4
+	// rowOverheadBytes is about what a memtable spends on a row's links.
+	rowOverheadBytes = 48
+	// retryPause spaces the attempts of background work that keeps failing.
+	retryPause = 100 * time.Millisecond
+)
+
+// An instance is one opening of Pebble.
+type instance struct {
+	pebble        *pebble.DB
+	guard         *guard
+	memtableBytes int
+
+	// Writers wait here and not inside Pebble, where no error can reach them.
+	mu          sync.Mutex
+	filledBytes int             // since the last flush began
+	flushed     <-chan struct{} // closed when that flush has ended
+}
+
+func (db *DB) open(dir string) (*instance, error) {
+	in := &instance{
+		guard:         newGuard(db.fs, db.options),
+		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
+	}
+	options := &pebble.Options{
+		FS:                 in.guard,
+		Cache:              db.cache,
+		Logger:             logger{db.options.Log, in.guard},
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true,
+		MemTableSize:       uint64(in.memtableBytes),
+		// Pebble must never stall a writer: if compactions are stuck on damage
+		// or a full disk, that would be for ever.
+		MemTableStopWritesThreshold: 1 << 10,
+		L0StopWritesThreshold:       math.MaxInt32,
+		L0CompactionThreshold:       8,
+		LBaseMaxBytes:               16 * int64(in.memtableBytes),
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(pebble.DataCorruptionInfo) { db.damaged.Store(true) },
+			BackgroundError: func(err error) {
+				if !in.guard.caused(err) && isDamage(err) && !db.damaged.Swap(true) {
+					db.options.Log.Warn("a compaction met damage", "error", err)
+				}
+			},
+			FlushEnd: func(info pebble.FlushInfo) { in.guard.flushEnded(info.Err) },
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	options.Levels[0].BlockSize = 8 << 10
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	tune(options)
+
+	var err error
+	if in.pebble, err = pebble.Open(dir, options); err != nil {
+		if !in.guard.caused(err) && isDamage(err) {
+			err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	}
+	in.guard.opened.Store(true)
+	return in, nil
+}
+
+var tune = func(*pebble.Options) {}
+
+func (in *instance) write(sizeBytes int, fill func(*pebble.Batch) error) error {
+	b := in.pebble.NewBatchWithSize(sizeBytes)
+	defer b.Close()
+	if err := fill(b); err != nil || b.Empty() {
+		return err
+	}
+	if err := in.makeRoom(b.Len() + int(b.Count())*rowOverheadBytes); err != nil {
+		return err
+	}
+	return b.Commit(pebble.NoSync)
+}
+
+// makeRoom starts a flush when the memtable cannot take sizeBytes more, having
+// waited for the flush before it. So at most two memtables hold rows.
+func (in *instance) makeRoom(sizeBytes int) error {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if err := in.guard.trouble(); err != nil {
+		return err
+	}
+	if in.filledBytes > 0 && in.filledBytes+sizeBytes > in.memtableBytes {
+		if err := in.guard.await(in.flushed); err != nil {
+			return err
+		}
+		if err := in.startFlush(); err != nil {
+			return err
+		}
+	}
+	in.filledBytes += sizeBytes
+	return nil
+}
+
+func (in *instance) startFlush() (err error) {
+	in.flushed, err = in.pebble.AsyncFlush()
+	in.filledBytes = 0
+	return err
+}
+
+func (in *instance) flush() error {
+	in.mu.Lock()
+	err := in.guard.trouble()
+	if err == nil {
+		err = in.startFlush()
+	}
+	flushed := in.flushed
+	in.mu.Unlock()
+	if err != nil {
+		return err
+	}
+	return in.guard.await(flushed)
+}
+
+func (in *instance) close() error {
+	in.guard.closing.Store(true)
+	if err := in.pebble.Close(); err != nil && !in.guard.caused(err) {
+		return err
+	}
+	return nil
+}
+
+// A logger turns what Pebble thinks fatal into a failure of the store.
+type logger struct {
+	log   *slog.Logger
+	guard *guard
+}
+
+func (l logger) Infof(string, ...any) {}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.log.Debug("pebble", "error", fmt.Sprintf(format, args...))
+}
+
+func (l logger) Fatalf(format string, args ...any) {
+	// While opening, the same error also comes back from pebble.Open.
+	if l.guard.opened.Load() {
+		_ = l.guard.fail(errors.New("pebble: " + fmt.Sprintf(format, args...)))
+	}
+}

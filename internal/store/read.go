@@ -1,0 +1,157 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/page"
+)
+
+// Page returns the page of v that holds key, and its slot. The page's keys are
+// shared, and must not be changed.
+func (s *Store) Page(v *Version, key []byte) (slot uint32, p *page.Page, err error) {
+	if lo, hi := v.Range(); !page.Within(key, lo, hi) {
+		return 0, nil, v.errorf("the key is outside the shard's range")
+	}
+	i := v.dir.find(key)
+	p, err = s.PageAt(v, i)
+	return v.dir.slots[i], p, err
+}
+
+// PageAt returns the i'th page of v in key order.
+func (s *Store) PageAt(v *Version, i int) (*page.Page, error) {
+	e, err := s.entriesOf(v, i)
+	if err != nil {
+		return nil, err
+	}
+	records := e.appendRecords(make([]page.Record, 0, e.totals().records))
+	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: records}, nil
+}
+
+func (s *Store) entriesOf(v *Version, i int) (entries, error) {
+	digest := v.values.Get(v.dir.slots[i])
+	if e, ok := s.pages.Get(digest); ok {
+		return e, nil
+	}
+	var found entries
+	err := s.readPages(v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {
+		found = slices.Clone(e)
+		return true
+	})
+	if err == nil {
+		s.pages.Put(digest, found)
+	}
+	return found, err
+}
+
+// readPages reads the pages [from, to) of v from disk, checks each against its
+// slot, and lends it to yield until that returns false.
+func (s *Store) readPages(v *Version, from, to int, checkValues bool, yield func(sc *scanner, i int, e entries) bool) error {
+	baseSeq, deltas := v.unsaved()
+	err := s.scan(v.dir.fence(from), v.dir.fence(to), baseSeq, func(sc *scanner) error {
+		sc.checkValues = checkValues
+		for i := from; i < to; i++ {
+			slot, lo, hi := v.dir.slots[i], v.dir.fence(i), v.dir.fence(i+1)
+			e, err := sc.next(hi)
+			if err != nil {
+				return err
+			}
+			for _, d := range deltas {
+				if changes := within(d.changes, lo, hi); len(changes) > 0 {
+					e = e.with(changes)
+				}
+			}
+			if s.digest(v.shard, slot, lo, hi, e) != v.values.Get(slot) {
+				return fmt.Errorf("%w: the page in slot %d does not match its digest", ErrDamaged, slot)
+			}
+			if !yield(sc, i, e) {
+				break
+			}
+		}
+		return nil
+	})
+	return s.explain(v, baseSeq, err)
+}
+
+// explain completes an error from reading v's rows. Rows that are missing
+// because their version was pruned are no damage.
+func (s *Store) explain(v *Version, baseSeq uint64, err error) error {
+	if err == nil {
+		return nil
+	}
+	if errors.Is(err, ErrDamaged) && !s.keeps(v, baseSeq) {
+		err = ErrNotKept
+	}
+	return v.errorf("%w", err)
+}
+
+// Value returns the value of a record from one of v's pages, checked against
+// its hash.
+func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
+	err = s.EachValue(v, []page.Record{r}, func(b []byte) bool {
+		value = append([]byte{}, b...)
+		return true
+	})
+	return value, err
+}
+
+// EachValue lends yield the values of records in turn, until it returns false.
+// For records in key order it is much cheaper than Value. yield must not call
+// the store.
+func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
+	baseSeq, deltas := v.unsaved()
+	err := s.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
+		key := make([]byte, 0, 128)
+		for _, r := range records {
+			value, found := unsavedValue(deltas, r.Key)
+			if !found {
+				key = appendRowKey(key[:0], r.Key, baseSeq)
+				if it.SeekGE(key) && bytes.HasPrefix(it.Key(), key[:len(key)-seqBytes]) && len(it.Value()) >= sha256.Size {
+					value, found = it.Value()[sha256.Size:], true
+				}
+			}
+			if !found || sha256.Sum256(value) != r.ValueHash {
+				return fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)
+			}
+			if !yield(value) {
+				break
+			}
+		}
+		return nil
+	})
+	return s.explain(v, baseSeq, err)
+}
+
+func unsavedValue(deltas []*delta, key []byte) ([]byte, bool) {
+	for _, d := range slices.Backward(deltas) {
+		if c := from(d.changes, key); len(c) > 0 && bytes.Equal(c[0].Key, key) {
+			return c[0].value, true
+		}
+	}
+	return nil, false
+}
+
+// Scrub checks what the disk holds of v, values included, from the page that
+// holds the key start until it has read about budgetBytes. It returns the key to
+// go on from, or nil at the end of the shard. An empty start is the beginning.
+func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, err error) {
+	first := v.dir.find(start)
+	if head, ok := s.head(v.shard); ok && first == 0 {
+		// A restart will need the page list too.
+		if _, _, err := s.readVersion(v.shard, head.seq); errors.Is(err, ErrDamaged) {
+			return nil, err
+		}
+	}
+	err = s.readPages(v, first, v.dir.len(), true, func(sc *scanner, i int, _ entries) bool {
+		if sc.readBytes >= budgetBytes && i+1 < v.dir.len() {
+			next = slices.Clone(v.dir.fence(i + 1))
+		}
+		return next == nil
+	})
+	return next, err
+}

@@ -1,0 +1,195 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// A Rebuild brings a shard to a sealed version of which only the page list is
+// known, reusing whatever the disk holds of it.
+//
+// It writes only rows that it has checked against the page list, as of that
+// version's seq. They are true history, so a Rebuild can be abandoned or cut
+// short by a crash at any point: the versions before it stay as they were, and
+// the next Rebuild finds that much less to do.
+type Rebuild struct {
+	store *Store
+	to    *Version
+	head  step
+}
+
+// Describe returns the version with the given pages, after checking that they
+// tile [lo, hi). Its records cannot be read before a Rebuild.
+func (s *Store) Describe(shard uint32, seq uint64, lo, hi []byte, list []wire.PageInfo) (*Version, error) {
+	if err := s.checkList(lo, hi, list); err != nil {
+		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
+	}
+	return fromList(shard, seq, hi, list), nil
+}
+
+// Rebuild starts to bring a shard to a version from Describe. The caller must
+// have checked its Values against the sealed commitment.
+func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
+	head, _ := s.head(to.shard)
+	if head.seq > to.Seq() {
+		return nil, to.errorf("batch %d is already committed (R11)", head.seq)
+	}
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	lo, hi := to.Range()
+	s.historyOf(to.shard).rebuilding = &span{lo, hi, to.Seq(), math.MaxUint64}
+	return &Rebuild{store: s, to: to, head: head}, nil
+}
+
+// Differing reads the whole shard from disk, values included, and returns the
+// indexes of the pages that are not yet as they should be.
+func (r *Rebuild) Differing() (pages []uint32, err error) {
+	s, v := r.store, r.to
+	lo, hi := v.Range()
+	err = s.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
+		pages = pages[:0]
+		for i, slot := range v.dir.slots {
+			e, err := sc.next(v.dir.fence(i + 1))
+			if err != nil {
+				return err
+			}
+			if s.digest(v.shard, slot, v.dir.fence(i), v.dir.fence(i+1), e) != v.values.Get(slot) {
+				pages = append(pages, uint32(i))
+			}
+		}
+		return nil
+	})
+	return pages, err
+}
+
+// scanSalvaging is scan with values checked. If it meets an unreadable file, it
+// salvages the database and calls f again.
+func (s *Store) scanSalvaging(lo, hi []byte, seq uint64, f func(*scanner) error) error {
+	checking := func(sc *scanner) error {
+		sc.checkValues = true
+		return f(sc)
+	}
+	err := s.scan(lo, hi, seq, checking)
+	if errors.Is(err, ErrDamaged) {
+		if err = s.Salvage(); err == nil {
+			err = s.scan(lo, hi, seq, checking)
+		}
+	}
+	return err
+}
+
+// SetPages checks that records[k] are the records of page pages[k], where pages
+// ascend. It deletes the stored records that those pages lack, and returns the
+// records that need PutValues.
+func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []page.Record, err error) {
+	s, v := r.store, r.to
+	for k, i := range pages {
+		p := page.Page{Lo: v.dir.fence(int(i)), Hi: v.dir.fence(int(i) + 1), Records: records[k]}
+		if slot := v.dir.slots[i]; !wellFormed(&p) || page.Digest(s.params, v.shard, slot, &p) != v.values.Get(slot) {
+			return nil, v.errorf("the records offered for slot %d do not match its digest", slot)
+		}
+	}
+	var deletions []change
+	lo, hi := v.Range()
+	err = s.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
+		missing, deletions = missing[:0], deletions[:0]
+		for k, i := range pages {
+			if k == 0 || pages[k-1]+1 != i {
+				sc.it.SeekGE(appendLower(nil, v.dir.fence(int(i))))
+			}
+			stored, err := sc.next(v.dir.fence(int(i) + 1))
+			if err != nil {
+				return err
+			}
+			missing, deletions = compare(stored, records[k], missing, deletions)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return missing, r.put(deletions)
+}
+
+// wellFormed reports whether p's keys ascend within its fences, as a digest
+// assumes.
+func wellFormed(p *page.Page) bool {
+	for i, r := range p.Records {
+		if len(r.Key) == 0 || len(r.Key) > wire.MaxKeyBytes || !page.Within(r.Key, p.Lo, p.Hi) ||
+			i > 0 && bytes.Compare(p.Records[i-1].Key, r.Key) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// compare appends to missing the wanted records that are not stored, and to
+// deletions the stored keys that are not wanted.
+func compare(stored entries, want, missing []page.Record, deletions []change) ([]page.Record, []change) {
+	for ; len(stored) > 0; stored = stored.rest() {
+		for len(want) > 0 && bytes.Compare(want[0].Key, stored.key()) < 0 {
+			missing, want = append(missing, want[0]), want[1:]
+		}
+		if len(want) == 0 || !bytes.Equal(want[0].Key, stored.key()) {
+			deletions = append(deletions, change{Record: page.Record{Key: bytes.Clone(stored.key())}, deleted: true})
+		} else if want[0].ValueHash == *stored.hash() {
+			want = want[1:]
+		}
+	}
+	return append(missing, want...), deletions
+}
+
+// PutValues checks and stores values[k] as the value of records[k], which came
+// from SetPages.
+func (r *Rebuild) PutValues(records []page.Record, values [][]byte) error {
+	changes := make([]change, len(values))
+	for k, value := range values {
+		if sha256.Sum256(value) != records[k].ValueHash {
+			return r.to.errorf("a value offered does not match its hash")
+		}
+		changes[k] = change{Record: records[k], value: value}
+	}
+	return r.put(changes)
+}
+
+func (r *Rebuild) put(changes []change) error {
+	return r.store.db.Write(rowsBytes(changes), func(b *pebble.Batch) error { return putRows(b, r.to.Seq(), changes) })
+}
+
+// Finish checks every page against the disk, as Load would, and commits the
+// version as one step. Like Commit, it does not sync.
+func (r *Rebuild) Finish(epoch uint64, meta []byte) (*Version, error) {
+	s, v := r.store, new(*r.to)
+	found, err := s.verify(v)
+	if err != nil {
+		return nil, err
+	}
+	v.totals = totals{found.records, found.bytes, r.head.garbageBytes}
+	p := plan{to: v, row: storedStep{epoch: epoch, link: rebuilt, totals: v.totals, meta: meta}, editsLeft: v.dir.len()}
+	p.row.lo, p.row.hi = v.Range()
+	p.row.setPages(v.pageList(), true)
+
+	s.tidying.Lock()
+	defer s.tidying.Unlock()
+	// A step that is only being mended keeps its place in the history.
+	if _, old, err := s.readVersion(v.shard, v.Seq()); err == nil {
+		p.row.epoch, p.row.link, p.row.previousSeq, p.row.note = old.epoch, old.link, old.previousSeq, old.note
+	} else if s.hasStep(v.shard, v.Seq()) {
+		p.row.epoch = r.head.epoch
+	}
+	if err := s.db.Write(len(p.row.pages), p.put); err != nil {
+		return nil, v.errorf("%w", err)
+	}
+	s.record(&p)
+	return v, nil
+}

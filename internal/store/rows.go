@@ -1,0 +1,147 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// The first byte of each row's key. The rest of a row is:
+//
+//	format  -                              -> format version, registry id
+//	record  escaped key, 00 01, ^seq (8)   -> value hash, value; nothing if deleted
+//	step    shard (4), seq (8)             -> a storedStep
+//
+// Numbers are big-endian, and escaping turns each 00 into 00 ff. So record rows
+// sort by key, and for one key newest first.
+const (
+	formatRow = 'f'
+	recordRow = 'r'
+	stepRow   = 's'
+)
+
+const (
+	seqBytes    = 8
+	suffixBytes = 2 + seqBytes
+	// rowOverheadBytes is about what a record row takes beyond its key and value.
+	rowOverheadBytes = 1 + suffixBytes + sha256.Size + 8
+)
+
+var errBadRow = fmt.Errorf("%w: a row is malformed", ErrDamaged)
+
+// appendLower appends the least row key of key and all later keys.
+func appendLower(dst, key []byte) []byte {
+	dst = append(dst, recordRow)
+	for {
+		i := bytes.IndexByte(key, 0)
+		if i < 0 {
+			return append(dst, key...)
+		}
+		dst, key = append(append(dst, key[:i]...), 0, 0xff), key[i+1:]
+	}
+}
+
+// appendUpper appends the row key that ends a range of keys at the bound hi.
+func appendUpper(dst, hi []byte) []byte {
+	if len(hi) == 0 {
+		return append(dst, recordRow+1)
+	}
+	return appendLower(dst, hi)
+}
+
+func appendRowKey(dst, key []byte, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(appendLower(dst, key), 0, 1), ^seq)
+}
+
+// splitRowKey returns the part of a record row's key that all the rows of one
+// record share, and the row's seq.
+func splitRowKey(row []byte) (name []byte, seq uint64, err error) {
+	if len(row) <= 1+suffixBytes {
+		return nil, 0, errBadRow
+	}
+	return row[:len(row)-suffixBytes], ^binary.BigEndian.Uint64(row[len(row)-seqBytes:]), nil
+}
+
+// unescape returns the key for a name from splitRowKey. It may alias name.
+func unescape(name []byte) []byte {
+	if bytes.IndexByte(name, 0) < 0 {
+		return name[1:]
+	}
+	return bytes.ReplaceAll(name[1:], []byte{0, 0xff}, []byte{0})
+}
+
+// putRows adds the rows that make changes as of batch seq.
+func putRows(b *pebble.Batch, seq uint64, changes []change) error {
+	key := make([]byte, 0, 128)
+	for i := range changes {
+		c, size := &changes[i], 0
+		if !c.deleted {
+			size = sha256.Size + len(c.value)
+		}
+		key = appendRowKey(key[:0], c.Key, seq)
+		op := b.SetDeferred(len(key), size)
+		copy(op.Key, key)
+		copy(op.Value[copy(op.Value, c.ValueHash[:]):], c.value)
+		if err := op.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func rowsBytes(changes []change) (n int) {
+	for i := range changes {
+		n += len(changes[i].Key) + len(changes[i].value) + rowOverheadBytes
+	}
+	return n
+}
+
+// A scanner reads consecutive pages from record rows, as they were after a batch.
+type scanner struct {
+	it  *pebble.Iterator
+	seq uint64
+	// With checkValues, a record whose value does not match its hash is given
+	// the zero hash, so that its page will not match its digest.
+	checkValues bool
+	readBytes   int
+
+	name, end []byte
+	entries   entries
+}
+
+// scan calls f with a scanner that stands at lo and ends at hi.
+func (s *Store) scan(lo, hi []byte, seq uint64, f func(*scanner) error) error {
+	return s.db.Read(appendLower(nil, lo), appendUpper(nil, hi), func(it *pebble.Iterator) error {
+		it.First()
+		return f(&scanner{it: it, seq: seq})
+	})
+}
+
+// next returns the records up to hi. They are valid until the next call.
+func (sc *scanner) next(hi []byte) (entries, error) {
+	sc.end, sc.entries = appendUpper(sc.end[:0], hi), sc.entries[:0]
+	for it := sc.it; it.Valid() && bytes.Compare(it.Key(), sc.end) < 0; it.Next() {
+		name, seq, err := splitRowKey(it.Key())
+		if err != nil {
+			return nil, err
+		}
+		row := it.Value()
+		sc.readBytes += len(name) + len(row)
+		if seq > sc.seq || bytes.Equal(name, sc.name) {
+			continue
+		}
+		sc.name = append(sc.name[:0], name...)
+		if len(row) < sha256.Size {
+			continue
+		}
+		hash, value := (*[sha256.Size]byte)(row), row[sha256.Size:]
+		if sc.checkValues && sha256.Sum256(value) != *hash {
+			hash = new([sha256.Size]byte)
+		}
+		sc.entries = sc.entries.add(unescape(name), hash, len(value))
+	}
+	return sc.entries, sc.it.Error()
+}

@@ -1,0 +1,64 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// SplitKey returns a key that divides v's records about evenly, or nil if there
+// is none or it cannot be read.
+func (s *Store) SplitKey(v *Version) []byte {
+	if v.dir.len() > 1 {
+		return slices.Clone(v.dir.fence(v.dir.len() / 2))
+	}
+	p, err := s.PageAt(v, 0)
+	if err != nil || len(p.Records) < 2 {
+		return nil
+	}
+	middle := len(p.Records) / 2
+	return slices.Clone(page.Fence(p.Records[middle-1].Key, p.Records[middle].Key))
+}
+
+// Split returns the two shards that v becomes when batch seq gives the keys from
+// at onward to the shard child. The left keeps its slots, and the right numbers
+// its own from 0 in key order. Both are committed in one call.
+func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, right *Version, err error) {
+	lo, hi := v.Range()
+	if seq <= v.Seq() || child == v.shard || int(child) >= s.params.Shape.Shards() ||
+		len(at) > wire.MaxKeyBytes || bytes.Compare(at, lo) <= 0 || !page.Below(at, hi) {
+		return nil, nil, v.errorf("batch %d cannot give the keys from %x to shard %d", seq, at, child)
+	}
+	first := v.dir.find(at)
+	kept, d := v.pageList()[:first], &delta{seq: seq, below: v.top, split: true}
+	var given []wire.PageInfo
+	var moved totals
+	for i := first; i < v.dir.len(); i++ {
+		e, err := s.entriesOf(v, i)
+		if err != nil {
+			return nil, nil, err
+		}
+		p := v.PageInfo(i)
+		if bytes.Compare(p.Lo, at) < 0 {
+			tail, _ := e.seek(at)
+			kept = append(kept, s.newPage(v.shard, p.Slot, p.Lo, at, slices.Clone(e[:len(e)-len(tail)])))
+			e, p.Lo = slices.Clone(tail), at
+		}
+		given = append(given, s.newPage(child, uint32(i-first), p.Lo, v.dir.fence(i+1), e))
+		d.retired = append(d.retired, p.Digest)
+		moved.add(e.totals())
+	}
+	left, right = fromList(v.shard, seq, at, kept), fromList(child, seq, hi, given)
+	left.totals = totals{v.records - moved.records, v.bytes - moved.bytes, v.garbageBytes}
+	right.totals = moved
+	left.top = newLayer(d)
+	right.top = left.top
+	return left, right, nil
+}
+
+func (t *totals) add(u totals) {
+	t.records += u.records
+	t.bytes += u.bytes
+}
