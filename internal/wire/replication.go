@@ -74,6 +74,7 @@ func (p *Pulse) Walk(c *codec.C) {
 // Replicate is the one stream message between nodes. It carries whatever the
 // sender has for the receiver, over all the shards they share.
 type Replicate struct {
+	Epoch   uint64 // the newest that the sender knew to be sealed
 	Pulse   *Pulse
 	Batches [][]byte // encoded Batches
 	Resends []Resend
@@ -81,6 +82,7 @@ type Replicate struct {
 
 // Walk implements codec.Walker.
 func (r *Replicate) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
 	codec.Optional(c, &r.Pulse)
 	codec.Each(c, &r.Batches, (*codec.C).Bytes)
 	codec.List(c, &r.Resends)

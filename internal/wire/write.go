@@ -171,17 +171,3 @@ func (r *Result) Walk(c *codec.C) {
 	codec.Uint(c, &r.Reason)
 	codec.Uint(c, &r.Epoch)
 }
-
-// A Decision is the Result of the write at Index in a request. A request's
-// writes are decided one by one, so that a write which must be sent elsewhere
-// does not wait for its neighbours' seal.
-type Decision struct {
-	Index uint32
-	Result
-}
-
-// Walk implements codec.Walker.
-func (d *Decision) Walk(c *codec.C) {
-	codec.Uint(c, &d.Index)
-	d.Result.Walk(c)
-}

@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// Receive takes a batch from a member, or one replayed from the WAL.
+func (r *Replica) Receive(s *Step) {
+	if s.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, s.from)) {
+		return
+	}
+	if r.linked && len(r.loose) == 0 && r.extends(s, r.Head()) {
+		r.link(s)
+		return
+	}
+	same := func(t *Step) bool { return t.Position == s.Position }
+	if slices.ContainsFunc(r.chain, same) || slices.ContainsFunc(r.loose, same) {
+		return
+	}
+	r.loose = append(r.loose, s)
+	if r.base != nil {
+		r.relink()
+	}
+}
+
+// Missing reports whether the replica holds batches beyond a gap.
+func (r *Replica) Missing() bool { return r.linked && len(r.loose) > 0 }
+
+// After returns the chain's batches after seq, for a follower that lacks them.
+func (r *Replica) After(seq uint64) []*Step {
+	i, _ := slices.BinarySearchFunc(r.chain, seq+1, bySeq)
+	return r.chain[i:]
+}
+
+// Shed drops the batches up to the sealed cut from a replica that cannot use
+// them, since it will be repaired past them.
+func (r *Replica) Shed() {
+	r.loose = slices.DeleteFunc(r.loose, func(s *Step) bool { return s.Seq <= r.state.Cut.Seq })
+}
+
+func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
+
+// extends reports whether s is the current primary's next batch after head.
+func (r *Replica) extends(s, head *Step) bool {
+	return s.follows(head) && s.Batch.Generation == r.state.Generation &&
+		(s.from == 0 || s.from == r.state.Primary) && !r.splitting(head)
+}
+
+// splitting reports whether head ended the current generation with a split.
+func (r *Replica) splitting(head *Step) bool {
+	return head.Batch.SplitTo != 0 && head.Batch.Generation == r.state.Generation
+}
+
+func (r *Replica) link(s *Step) {
+	r.chain = append(r.chain, s)
+	if s.linkedAt == 0 {
+		s.linkedEpoch, s.linkedAt = r.epoch, r.host.Now()
+	}
+	if !s.Logged {
+		s.Logged = true
+		r.host.Log(r, s)
+	}
+}
+
+// relink rebuilds the chain: the hash-chain ancestors of the sealed cut, then
+// the current generation's batches. Sequence numbers alone prove nothing (R5).
+func (r *Replica) relink() {
+	if !r.known || r.base == nil {
+		return
+	}
+	pool := append(r.chain, r.loose...) //nolint:gocritic // Both are rebuilt below.
+	slices.SortStableFunc(pool, func(a, b *Step) int { return bySeq(a, b.Seq) })
+	var sealed []*Step
+	sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
+	r.chain, r.loose = nil, nil
+	for _, s := range pool {
+		switch {
+		case len(sealed) > 0 && s == sealed[len(sealed)-1]:
+			sealed = sealed[:len(sealed)-1]
+			r.link(s)
+		case r.linked && len(sealed) == 0 && r.extends(s, r.Head()):
+			r.link(s)
+		case s.Seq <= r.base.Seq:
+			r.release(s, false)
+		case r.linked && (s.Seq <= r.state.Cut.Seq || s.Batch.Generation < r.state.Generation):
+			// Committed state shows that it can never be sealed (R9).
+			r.release(s, true)
+		default:
+			r.release(s, false)
+			r.loose = append(r.loose, s)
+		}
+	}
+}
+
+// ancestors returns the steps from cut back to just after base, newest first,
+// and whether the pool, which is sorted by seq, has them all.
+func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
+	var path []*Step
+	for _, s := range slices.Backward(pool) {
+		if cut.Seq > base.Seq && s.Position == cut {
+			path = append(path, s)
+			cut = wire.Position{Seq: s.Seq - 1, Hash: s.Batch.Previous}
+		}
+	}
+	if cut != base {
+		return nil, false
+	}
+	return path, true
+}
+
+// Splits reports whether the chain holds a split that makes the given shard.
+func (r *Replica) Splits(child uint32) bool {
+	return r.linked && slices.ContainsFunc(r.chain, func(s *Step) bool { return s.Batch.SplitTo == child && child != 0 })
+}

@@ -1,0 +1,95 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+)
+
+// fill gives every field under v a value other than zero.
+func fill(v reflect.Value) {
+	if p, ok := v.Addr().Interface().(*bn254.G1Affine); ok {
+		_, _, *p, _ = bn254.Generators()
+		return
+	}
+	switch v.Kind() {
+	case reflect.Bool:
+		v.SetBool(true)
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		v.SetUint(uint64(IfValueHash))
+	case reflect.Int, reflect.Int64:
+		v.SetInt(300)
+	case reflect.String:
+		v.SetString("text")
+	case reflect.Interface:
+		v.Set(reflect.ValueOf(&Hello{Boot: 1}))
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		fallthrough
+	case reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i))
+		}
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			if field.CanSet() {
+				fill(field)
+			}
+		}
+	default:
+		panic("wire: a message has a field of kind " + v.Kind().String())
+	}
+}
+
+func samples() (all []Message) {
+	for _, t := range typeOf {
+		v := reflect.New(t)
+		fill(v.Elem())
+		all = append(all, v.Interface().(Message))
+	}
+	return all
+}
+
+func TestEveryFieldOfEveryMessageSurvivesEncoding(t *testing.T) {
+	for _, want := range samples() {
+		if got, err := Decode(Append(nil, want)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("%T: got %+v (%v), want %+v", want, got, err, want)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, m := range samples() {
+		f.Add(Append(nil, m))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if m, err := Decode(data); err == nil && !bytes.Equal(Append(nil, m), data) {
+			t.Errorf("%x is a second encoding of %+v", data, m)
+		}
+	})
+}
+
+func TestChecksumCoversEveryFieldOfAWrite(t *testing.T) {
+	for name, change := range map[string]func(*Write){
+		"epoch":     func(w *Write) { w.ID.Epoch++ },
+		"nonce":     func(w *Write) { w.ID.Nonce[15]++ },
+		"boundary":  func(w *Write) { w.Key, w.Value = []byte("ke"), []byte("yvalue") },
+		"value":     func(w *Write) { w.Value = []byte("valuf") },
+		"hash":      func(w *Write) { w.ValueHash[0]++ },
+		"condition": func(w *Write) { w.Condition = IfAbsent },
+	} {
+		w := Write{Key: []byte("key"), Value: []byte("value"), Condition: IfValueHash}
+		w.Checksum = w.Sum()
+		if err := w.Validate(); err != nil {
+			t.Fatal(err)
+		}
+		if change(&w); w.Validate() == nil {
+			t.Errorf("a changed %s went unnoticed", name)
+		}
+	}
+}
