@@ -114,15 +114,6 @@ func (p *Consistency) Walk(c *codec.C) {
 	codec.Each(c, &p.Proof, walkHash)
 }
 
-// A KeyChain holds the founding registry key, then each change to it in order.
-type KeyChain struct{ Keys [][]byte }
-
-// Walk implements codec.Walker.
-func (k *KeyChain) Walk(c *codec.C) {
-	c.Version(Version)
-	codec.Each(c, &k.Keys, (*codec.C).Bytes)
-}
-
 // A Map holds the routes and peers that changed after Query.Since; it may hold
 // more. Each replaces the client's entry for the same shard or peer.
 type Map struct{ wire.Map }

@@ -22,9 +22,10 @@ const (
 	PathRange       = "/v1/range"        // Answer, RangeJSON
 	PathRoot        = "/v1/root"         // Answer without a proof, RootJSON
 	PathConsistency = "/v1/consistency"  // Consistency, ConsistencyJSON
-	PathRegistryKey = "/v1/registry-key" // KeyChain, KeyChainJSON
+	PathRegistryKey = "/v1/registry-key" // the bytes of a verify.RegistryKey, RegistryKeyJSON
 	PathMap         = "/v1/map"          // Map, MapJSON
 	PathCommitments = "/v1/commitments"  // Commitments, CommitmentsJSON
+	PathShard       = "/v1/shard"        // Answer with a shard proof, ShardJSON
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too

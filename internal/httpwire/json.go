@@ -74,9 +74,9 @@ type ConsistencyJSON struct {
 	Consistency []Hex  `json:"consistency"`
 }
 
-// KeyChainJSON is a KeyChain.
-type KeyChainJSON struct {
-	Keys [][]byte `json:"keys"`
+// RegistryKeyJSON holds the registry key with every change of sealers so far.
+type RegistryKeyJSON struct {
+	RegistryKey []byte `json:"registry_key"`
 }
 
 // A Node says where a node or a sealer is.
@@ -123,6 +123,12 @@ type ShardCommitmentJSON struct {
 type CommitmentsJSON struct {
 	RootJSON
 	Shards []ShardCommitmentJSON `json:"shards"`
+}
+
+// ShardJSON holds a shard's top opening, for verify's CheckUnchanged.
+type ShardJSON struct {
+	RootJSON
+	Proof []byte `json:"proof"`
 }
 
 // PageJSON is a Page.

@@ -1,0 +1,54 @@
+package reads
+
+import "sync"
+
+// A cache keeps what was used lately, within a number of bytes. When the newer
+// of its two generations is half that size, the older one is dropped.
+type cache[K comparable, V any] struct {
+	mu                     sync.Mutex
+	newer, older           map[K]sized[V]
+	newerBytes, olderBytes int64
+	limitBytes             int64
+}
+
+type sized[V any] struct {
+	value V
+	bytes int64
+}
+
+func newCache[K comparable, V any](limitBytes int64) *cache[K, V] {
+	return &cache[K, V]{newer: map[K]sized[V]{}, limitBytes: limitBytes}
+}
+
+func (c *cache[K, V]) get(key K) (V, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, ok := c.newer[key]
+	if !ok {
+		if entry, ok = c.older[key]; ok {
+			c.add(key, entry)
+		}
+	}
+	return entry.value, ok
+}
+
+func (c *cache[K, V]) put(key K, value V, bytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.add(key, sized[V]{value, bytes})
+}
+
+func (c *cache[K, V]) add(key K, entry sized[V]) {
+	if c.newerBytes+entry.bytes > c.limitBytes/2 {
+		c.older, c.olderBytes = c.newer, c.newerBytes
+		c.newer, c.newerBytes = map[K]sized[V]{}, 0
+	}
+	c.newerBytes += entry.bytes - c.newer[key].bytes
+	c.newer[key] = entry
+}
+
+func (c *cache[K, V]) bytes() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newerBytes + c.olderBytes
+}

@@ -1,0 +1,191 @@
+package reads
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/proof"
+)
+
+// A Found is the answer to a read of one key.
+type Found struct {
+	Proof   []byte // appended to the caller's buffer
+	Present bool
+	Value   []byte
+}
+
+// Key appends to dst the proof of key's record, or of its absence, at epoch.
+func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
+	src, err := s.source(epoch, key)
+	if err != nil {
+		return Found{}, err
+	}
+	o, err := s.open(src, key)
+	if err != nil {
+		return Found{}, s.failed(src, key, err)
+	}
+	var found Found
+	if record := o.Page.Cell(o.Page.Find(key)).Record; bytes.Equal(record.Key, key) {
+		found.Present = true
+		if found.Value, err = s.cfg.Store.Value(src.state, record); err != nil {
+			return Found{}, s.failed(src, key, err)
+		}
+	}
+	found.Proof = proof.AppendKey(dst, &o.Opened, key, found.Value)
+	s.proofs.Add(1)
+	return found, nil
+}
+
+// Limits on one segment of a range. The last record may pass the bytes.
+const (
+	maxSegmentPages = 64
+	maxSegmentBytes = 512 << 10
+)
+
+// Range appends to dst the first segment of the answer to q at epoch. It ends
+// with the shard that holds q.Start, or sooner. q.Limit is positive.
+func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
+	src, err := s.source(epoch, q.Start)
+	if err != nil {
+		return nil, err
+	}
+	if dst, err = s.appendSegment(dst, src, q); err != nil {
+		return nil, s.failed(src, q.Start, err)
+	}
+	s.proofs.Add(1)
+	return dst, nil
+}
+
+func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byte, error) {
+	var pages []proof.Opened
+	var records []page.Record
+	end := page.MinBound(q.End, src.hi)
+	for from := q.Start; len(pages) < maxSegmentPages && len(records) < q.Limit; {
+		o, err := s.open(src, from)
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, o.Opened)
+		records = append(records, within(o.Page, from, end)...)
+		if from = o.Page.Hi; len(from) == 0 || !page.Below(from, end) {
+			break
+		}
+	}
+	records = records[:min(len(records), q.Limit)]
+	values, _, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(values) < len(records) {
+		q.Limit = len(values)
+	}
+	return proof.AppendRange(dst, pages, q, func(r page.Record) ([]byte, error) {
+		if len(values) == 0 || !bytes.Equal(records[0].Key, r.Key) {
+			return nil, fmt.Errorf("the value of %q was not read", r.Key)
+		}
+		value := values[0]
+		records, values = records[1:], values[1:]
+		return value, nil
+	})
+}
+
+// within returns the records of p in [from, end).
+func within(p *page.Page, from, end []byte) []page.Record {
+	i := sort.Search(len(p.Records), func(i int) bool { return bytes.Compare(p.Records[i].Key, from) >= 0 })
+	j := sort.Search(len(p.Records), func(i int) bool { return !page.Below(p.Records[i].Key, end) })
+	return p.Records[i:max(i, j)]
+}
+
+// values returns the values of records, or with keysOnly their hashes, and the
+// size of the keys and values. It stops once that reaches maxBytes.
+func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBytes int) (values [][]byte, size int, err error) {
+	values = make([][]byte, 0, len(records))
+	add := func(value []byte) bool {
+		size += len(records[len(values)].Key) + len(value)
+		values = append(values, value)
+		return size < maxBytes
+	}
+	if !keysOnly {
+		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool { return add(bytes.Clone(lent)) })
+		return values, size, err
+	}
+	for i := range records {
+		if !add(records[i].ValueHash[:]) {
+			break
+		}
+	}
+	return values, size, nil
+}
+
+// Shard appends to dst the top opening of a shard at epoch. Two of them show
+// that the shard did not change.
+func (s *Service) Shard(dst []byte, epoch uint64, shard uint32) ([]byte, error) {
+	src, _, err := s.shardSource(epoch, shard, nil)
+	if err != nil {
+		return nil, err
+	}
+	return proof.AppendShard(dst, src.top.A, src.top.B), nil
+}
+
+// open returns the page of src that holds key, from the cache if the shard is hot.
+func (s *Service) open(src source, key []byte) (*opened, error) {
+	cache := s.hot.count(src.holding, s.params.Slots())
+	if cache == nil {
+		return s.openAfresh(src, key, nil)
+	}
+	slot := src.state.Slot(key)
+	cached := &cache.slots[slot]
+	if o := cached.at(src.epoch); o != nil && page.Within(key, o.Page.Lo, o.Page.Hi) {
+		return o, nil
+	}
+	digest := src.state.Values().Get(slot)
+	if src.epoch+recentEpochs <= s.view.Load().epoch {
+		return s.openAfresh(src, key, cached.withDigest(&digest))
+	}
+	cached.mu.Lock()
+	defer cached.mu.Unlock()
+	if o := cached.at(src.epoch); o != nil && page.Within(key, o.Page.Lo, o.Page.Hi) {
+		return o, nil
+	}
+	o, err := s.openAfresh(src, key, cached.withDigest(&digest))
+	if err == nil {
+		cached.keep(o, &s.hot, cache)
+	}
+	return o, err
+}
+
+// openAfresh opens the page that holds key. same, unless nil, is that page as
+// opened for another epoch, and saves reading and hashing it.
+func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, err error) {
+	if same != nil && page.Within(key, same.Page.Lo, same.Page.Hi) {
+		o = new(*same)
+	} else if o, err = s.loadPage(src, key); err != nil {
+		return nil, err
+	}
+	s.openingMisses.Add(1)
+	lower, err := src.prover.Open(src.seq, src.state.Values(), src.data, o.Slot)
+	if err != nil {
+		return nil, err
+	}
+	o.epoch, o.DeedLo, o.DeedHi, o.Opening = src.epoch, src.lo, src.hi, commitment.Join(src.top, lower)
+	return o, nil
+}
+
+// loadPage returns the page that holds key, checked against its slot's value,
+// but without an opening.
+func (s *Service) loadPage(src source, key []byte) (*opened, error) {
+	s.pageMisses.Add(1)
+	slot, p, err := s.cfg.Store.Page(src.state, key)
+	if err != nil {
+		return nil, err
+	}
+	o := &opened{Opened: proof.Opened{Shard: src.shard, Slot: slot, Page: p, Tree: p.Tree()}}
+	o.digest = page.TreeDigest(s.params, src.shard, slot, p.Cells(), o.Tree.Subtree(0, p.Cells()))
+	if o.digest != src.state.Values().Get(slot) || !page.Within(key, p.Lo, p.Hi) {
+		return nil, fmt.Errorf("slot %d: %w", slot, errWrongPage)
+	}
+	return o, nil
+}
