@@ -1,13 +1,22 @@
 // Package curve does BN254 G1 arithmetic in batches.
 //
+// A sum is first spread over lists of points, one list for each power of two.
+// The lists are added up in affine coordinates, with thousands of additions
+// sharing one inversion, and Horner's rule then folds them together. The more
+// sums a call carries, the less each costs.
+//
+// That plan is the same on every processor. The few loops under it are a
+// kernel: generated AVX-512 IFMA assembly where the processor has it, and
+// plain Go elsewhere or with the purego build tag. Both give the same results.
+//
 // Every call runs on the caller's goroutine and is safe for concurrent use.
-// The identity, equal points and opposite points are handled exactly. Running
-// time depends on the scalars. Points must be on the curve.
+// Points must be on the curve; the identity, equal points and opposite points
+// are handled exactly. Running time depends on the scalars.
 package curve
 
-import (
-	"math/big"
+//go:generate go run -C _asm . ../ifma_amd64
 
+import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
@@ -19,58 +28,45 @@ type Point = bn254.G1Affine
 // Scalar is an integer modulo the order of G1.
 type Scalar = fr.Element
 
-// Sum stands for Start + Σ Scalars[i]·Points[i].
+// Sum stands for Start + Σ Scalars[i]·Points[i]. The slices have equal lengths.
 type Sum struct {
 	Start   Point
 	Points  []Point
 	Scalars []Scalar
 }
 
-// SmallSum stands for Σ Weights[i]·Points[i].
+// SmallSum stands for Σ Weights[i]·Points[i]. The slices have equal lengths.
 type SmallSum struct {
 	Points  []Point
 	Weights []int64
 }
 
-// Sums sets out[i] to the value of sums[i].
+// Sums sets out[i] to the value of sums[i]. A sum costs less when all its
+// scalars, or their negations, are short. out must not overlap any Points.
 func Sums(out []Point, sums []Sum) {
-	var k big.Int
-	for i := range sums {
-		var acc, term bn254.G1Jac
-		acc.FromAffine(&sums[i].Start)
-		for j := range sums[i].Points {
-			term.FromAffine(&sums[i].Points[j])
-			acc.AddAssign(term.ScalarMultiplication(&term, sums[i].Scalars[j].BigInt(&k)))
-		}
-		out[i].FromJacobian(&acc)
-	}
+	w := workspaces.Get().(*workspace)
+	w.sums(out, sums)
+	workspaces.Put(w)
 }
 
-// SmallSums sets out[i] to the value of sums[i].
+// SmallSums sets out[i] to the value of sums[i]. out must not overlap any Points.
 func SmallSums(out []Point, sums []SmallSum) {
-	var k big.Int
-	for i := range sums {
-		var acc, term bn254.G1Jac
-		for j := range sums[i].Points {
-			term.FromAffine(&sums[i].Points[j])
-			acc.AddAssign(term.ScalarMultiplication(&term, k.SetInt64(sums[i].Weights[j])))
-		}
-		out[i].FromJacobian(&acc)
-	}
+	w := workspaces.Get().(*workspace)
+	w.smallSums(out, sums)
+	workspaces.Put(w)
 }
 
 // ScaleAll sets out[i] to s·points[i]. The two slices may be the same.
 func ScaleAll(out, points []Point, s *Scalar) {
-	k := s.BigInt(new(big.Int))
-	for i := range points {
-		out[i].ScalarMultiplication(&points[i], k)
-	}
+	w := workspaces.Get().(*workspace)
+	w.scaleAll(out, points, s)
+	workspaces.Put(w)
 }
 
-// MapToG1 sets out[i] to the sum of the RFC 9380 images of u[i][0] and u[i][1].
+// MapToG1 sets out[i] to the sum of the RFC 9380 images of u[i][0] and
+// u[i][1]. After hash_to_field, that is the rest of bn254.HashToG1.
 func MapToG1(out []Point, u [][2]fp.Element) {
-	for i := range u {
-		p, q := bn254.MapToG1(u[i][0]), bn254.MapToG1(u[i][1])
-		out[i].Add(&p, &q)
-	}
+	w := workspaces.Get().(*workspace)
+	w.mapper.mapToG1(out, u)
+	workspaces.Put(w)
 }

@@ -1,0 +1,263 @@
+package main
+
+import (
+	"log"
+	"math"
+	"math/big"
+)
+
+// Elements have five limbs of 52 bits, and products are Montgomery products
+// with R = 2^260. R is about 84 times the modulus, so sums need no reduction:
+// the generator tracks their bounds and refuses code that could overflow.
+const (
+	limbs        = 5
+	limbBits     = 52
+	limbMask     = 1<<limbBits - 1
+	elementBytes = limbs * vectorBytes
+
+	// headroom is R divided by the modulus, rounded down.
+	headroom = 84
+	// maxSlack keeps every limb inside a signed word.
+	maxSlack = 1 << (62 - limbBits)
+)
+
+var modulus, _ = new(big.Int).SetString("21888242871839275222246405745257275088696311157297823662689037894645226208583", 10)
+
+func powerOfTwo(n uint) *big.Int { return new(big.Int).Lsh(big.NewInt(1), n) }
+
+func limbsOf(x *big.Int) (out [limbs]uint64) {
+	for i := range out {
+		out[i] = new(big.Int).Rsh(x, uint(i*limbBits)).Uint64() & limbMask
+	}
+	return out
+}
+
+func multipleOfModulus(k int) *big.Int { return new(big.Int).Mul(modulus, big.NewInt(int64(k))) }
+
+// An element is the sum of limb[i]·2^(52i), with signed limbs.
+type element struct {
+	limb    [limbs]*value
+	bound   float64 // The sum lies in [0, bound·modulus].
+	slack   int     // Limbs are below slack·2^52 in size. With 1 they are not negative either.
+	carried *[limbs]*value
+}
+
+func newElement(limb [limbs]*value, bound float64, slack int) *element {
+	if bound >= headroom || slack > maxSlack {
+		log.Panicf("an element may overflow: bound %.1f, slack %d", bound, slack)
+	}
+	return &element{limb: limb, bound: bound, slack: slack}
+}
+
+func eachLimb(f func(i int) *value) (out [limbs]*value) {
+	for i := range out {
+		out[i] = f(i)
+	}
+	return out
+}
+
+func (p *program) integer(x *big.Int, bound float64) *element {
+	return newElement(eachLimb(func(i int) *value { return p.constant(limbsOf(x)[i]) }), bound, 1)
+}
+
+// residue returns the constant x mod the modulus.
+func (p *program) residue(x *big.Int) *element { return p.integer(new(big.Int).Mod(x, modulus), 1) }
+
+func (p *program) loadElement(a address, bound float64) *element {
+	return newElement(eachLimb(func(i int) *value { return p.load(a.plus(i * vectorBytes)) }), bound, 1)
+}
+
+// storeElement stores x for a loadElement with the same bound.
+func (p *program) storeElement(a address, x *element, bound float64) {
+	if x.bound > bound {
+		log.Panicf("stored an element of bound %.2f where %.2f is expected", x.bound, bound)
+	}
+	for i, limb := range p.normal(x).limb {
+		p.storeVector(a.plus(i*vectorBytes), limb)
+	}
+}
+
+// digits returns the base-2^52 digits of x. All but the last have stray bits
+// above the 52nd, which the multiplier ignores.
+func (p *program) digits(x *element) [limbs]*value {
+	if x.slack == 1 {
+		return x.limb
+	}
+	if x.carried == nil {
+		d := x.limb
+		for i := 1; i < limbs; i++ {
+			d[i] = p.add(d[i], p.shift("VPSRAQ", d[i-1], limbBits))
+		}
+		x.carried = &d
+	}
+	return *x.carried
+}
+
+func (p *program) normal(x *element) *element {
+	if x.slack == 1 {
+		return x
+	}
+	d := p.digits(x)
+	for i := range limbs - 1 {
+		d[i] = p.and(d[i], p.constant(limbMask))
+	}
+	return newElement(d, x.bound, 1)
+}
+
+func (p *program) plus(x, y *element) *element {
+	return newElement(eachLimb(func(i int) *value { return p.add(x.limb[i], y.limb[i]) }), x.bound+y.bound, x.slack+y.slack)
+}
+
+// negated subtracts x from a multiple of the modulus.
+func (p *program) negated(x *element) *element {
+	k := math.Ceil(x.bound)
+	offset := p.integer(multipleOfModulus(int(k)), k)
+	return newElement(eachLimb(func(i int) *value { return p.sub(offset.limb[i], x.limb[i]) }), k, x.slack+1)
+}
+
+func (p *program) minus(x, y *element) *element { return p.plus(x, p.negated(y)) }
+
+// shifted returns x·2^bits.
+func (p *program) shifted(x *element, bits int) *element {
+	limb := eachLimb(func(i int) *value { return p.shift("VPSLLQ", x.limb[i], bits) })
+	return newElement(limb, x.bound*float64(int(1)<<bits), x.slack<<bits)
+}
+
+func (p *program) choose(mask *value, yes, no *element) *element {
+	limb := eachLimb(func(i int) *value { return p.blend(mask, yes.limb[i], no.limb[i]) })
+	return newElement(limb, max(yes.bound, no.bound), max(yes.slack, no.slack))
+}
+
+// A product is a double-length integer that has not been reduced yet.
+type product struct {
+	column [2 * limbs]*value
+	bound  float64 // The integer lies in [0, bound·modulus·R].
+	slack  int
+}
+
+func (p *program) accumulate(t *product, column int, a, b *value) {
+	t.column[column] = p.multiplyAdd("L", t.column[column], a, b)
+	t.column[column+1] = p.multiplyAdd("H", t.column[column+1], a, b)
+}
+
+// addProduct returns t + x·y. The zero product is 0.
+func (p *program) addProduct(t product, x, y *element) product {
+	a, b := p.digits(x), p.digits(y)
+	for column := range 2*limbs - 1 {
+		for i := max(0, column-limbs+1); i <= min(column, limbs-1); i++ {
+			p.accumulate(&t, column, a[i], b[column-i])
+		}
+	}
+	t.bound += x.bound * y.bound / headroom
+	t.slack += 2 * limbs
+	return t
+}
+
+func (p *program) squareProduct(x *element) product {
+	t := product{bound: x.bound * x.bound / headroom, slack: 2 * limbs}
+	a := p.digits(x)
+	for j := range a {
+		for i := range j {
+			p.accumulate(&t, i+j, a[i], a[j])
+		}
+	}
+	for i, column := range t.column {
+		if column != nil {
+			t.column[i] = p.add(column, column)
+		}
+	}
+	for i := range a {
+		p.accumulate(&t, 2*i, a[i], a[i])
+	}
+	return t
+}
+
+// negatedProduct subtracts t·2^bits from a multiple of modulus·R.
+func (p *program) negatedProduct(t product, bits int) product {
+	k := math.Ceil(t.bound * float64(int(1)<<bits))
+	var offset [2 * limbs]uint64
+	high := limbsOf(multipleOfModulus(int(k)))
+	copy(offset[limbs:], high[:])
+	for i, column := range t.column {
+		t.column[i] = p.sub(p.constant(offset[i]), p.shift("VPSLLQ", column, bits))
+	}
+	t.bound, t.slack = k, t.slack<<bits+1
+	return t
+}
+
+// reduce returns t/R.
+func (p *program) reduce(t product) *element {
+	base := powerOfTwo(limbBits)
+	negInverse := new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base)).Uint64()
+	q := p.integer(modulus, 1).limb
+	for i := range limbs {
+		m := p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse))
+		// Adding m·q[0] rounds the column up to a multiple of 2^52, so its
+		// carry is known without waiting for m.
+		carry := p.shift("VPSRAQ", p.add(t.column[i], p.constant(limbMask)), limbBits)
+		carry = p.multiplyAdd("H", carry, m, q[0])
+		for j := 1; j < limbs; j++ {
+			p.accumulate(&t, i+j, m, q[j])
+		}
+		t.column[i+1] = p.add(t.column[i+1], carry)
+	}
+	return newElement([limbs]*value(t.column[limbs:]), t.bound+1, t.slack+2*limbs+1)
+}
+
+func (p *program) times(x, y *element) *element { return p.reduce(p.addProduct(product{}, x, y)) }
+func (p *program) squared(x *element) *element  { return p.reduce(p.squareProduct(x)) }
+
+// unpack returns the reduced integer in four 64-bit words, times 2^bits.
+func (p *program) unpack(words []*value, bits int) *element {
+	limb := eachLimb(func(i int) *value {
+		from := i*limbBits - bits
+		if i == limbs-1 {
+			return p.shift("VPSRLQ", words[3], from%64)
+		}
+		v := words[0]
+		if from > 0 {
+			v = p.shiftPair(words[from/64], words[from/64+1], from%64)
+		} else if from < 0 {
+			v = p.shift("VPSLLQ", v, bits)
+		}
+		return p.and(v, p.constant(limbMask))
+	})
+	return newElement(limb, float64(int(1)<<bits), 1)
+}
+
+// pack returns x, fully reduced, as four 64-bit words.
+func (p *program) pack(x *element) []*value {
+	if x.bound >= 2 {
+		x = p.nearlyReduced(x)
+	}
+	q := p.integer(modulus, 1).limb
+	kept := p.digits(x)
+	less := p.digits(&element{limb: eachLimb(func(i int) *value { return p.sub(x.limb[i], q[i]) }), slack: x.slack + 1})
+	negative := p.anyBits(less[limbs-1], p.constant(1<<63))
+	d := eachLimb(func(i int) *value { return p.blend(negative, kept[i], less[i]) })
+
+	const spare = 64 - limbBits
+	words := make([]*value, 4)
+	for i := range words {
+		words[i] = p.shiftPair(p.shift("VPSLLQ", d[i], spare), d[i+1], spare*(i+1))
+	}
+	return words
+}
+
+// nearlyReduced brings x below twice the modulus. The top limb gives the
+// quotient or one less: rounding headroom down loses 0.7%, which far outweighs
+// the carries that the limb has not received. Adding the slack keeps it positive.
+func (p *program) nearlyReduced(x *element) *element {
+	if x.bound >= lanes {
+		log.Panicf("bound %.1f is beyond the table of multiples", x.bound)
+	}
+	quotient := p.multiplyAdd("H", nil, p.add(x.limb[limbs-1], p.constant(2*maxSlack)), p.constant(headroom))
+	limb := eachLimb(func(i int) *value {
+		var table [lanes]uint64
+		for k := range table {
+			table[k] = limbsOf(multipleOfModulus(k))[i]
+		}
+		return p.sub(x.limb[i], p.shuffle("VPERMQ", quotient, p.input(p.data.place(table[:]...), false)))
+	})
+	return newElement(limb, 1.1, x.slack+1)
+}

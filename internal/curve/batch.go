@@ -1,0 +1,138 @@
+package curve
+
+import (
+	"math/bits"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+const (
+	// batchAdditions is the work at which a batch is evaluated: enough to hide
+	// its inversions, while its points stay near the core.
+	batchAdditions = 8192
+	// minPairsPerSum is how many additions a round needs, for each lane that
+	// Horner's rule would keep busy, to be worth an inversion.
+	minPairsPerSum = 12
+)
+
+// A recoding writes weights as digits that each select one point.
+type recoding struct {
+	digitBits int
+	// additions estimates the cost of one term with a weight of length bits.
+	additions func(length int) int
+	// spread gives each job of the batch its lists.
+	spread func(*batch)
+}
+
+// A job is one sum of a batch. Its value is Σ 2^(digitBits·i)·lists[i].
+type job struct {
+	index      int // The place in the caller's output.
+	start      Point
+	from, to   int // The job's terms.
+	weightBits int
+
+	firstList, listCount int
+}
+
+// A batch collects sums that share a recoding, and evaluates them together.
+// Term i is weights[i] times pool[1+i]; neither is zero.
+type batch struct {
+	arena
+	recoding  *recoding
+	weights   []weight
+	jobs      []job
+	additions int
+
+	remainders []remainder
+	results    []bn254.G1Jac
+	zs         []fp.Element
+	inverter   inverter
+}
+
+func (b *batch) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
+	from := len(b.weights)
+	for i := range points {
+		if !weights[i].isZero() && !points[i].X.IsZero() {
+			b.pool, b.weights = append(b.pool, points[i]), append(b.weights, weights[i])
+		}
+	}
+	b.jobs = append(b.jobs, job{index: index, start: *start, from: from, to: len(b.weights), weightBits: weightBits})
+	b.additions += (len(b.weights) - from + 1) * b.recoding.additions(weightBits)
+}
+
+// full reports whether the batch is large enough and would leave no lane idle.
+func (b *batch) full() bool { return b.additions >= batchAdditions && len(b.jobs)%lanes == 0 }
+
+// openJob gives j count lists, and puts its start in the first.
+func (b *batch) openJob(j *job, count int) []list {
+	j.firstList, j.listCount = len(b.lists), count
+	lists := b.open(count, j.to-j.from+1)
+	if !j.start.X.IsZero() {
+		b.push(&lists[0], b.put(&j.start))
+	}
+	return lists
+}
+
+func (a *arena) listsOf(j *job) []list { return a.lists[j.firstList : j.firstList+j.listCount] }
+
+// flush evaluates the queued sums into out and empties the batch.
+func (b *batch) flush(out []Point) {
+	if len(b.jobs) == 0 {
+		return
+	}
+	b.recoding.spread(b)
+	b.collapse(0, minPairsPerSum*min(len(b.jobs), lanes))
+	b.results = resized(b.results, len(b.jobs))
+	b.kernel.fold(b.results, &b.arena, b.jobs, b.recoding.digitBits)
+
+	b.zs = resized(b.zs, len(b.jobs))
+	for i := range b.results {
+		b.zs[i] = b.results[i].Z
+	}
+	b.inverter.invert(b.zs)
+	for i := range b.results {
+		// The identity has z = 0, which inverts to 0 and so gives (0, 0).
+		var zz, zzz fp.Element
+		zzz.Mul(zz.Square(&b.zs[i]), &b.zs[i])
+		p := &out[b.jobs[i].index]
+		p.X.Mul(&b.results[i].X, &zz)
+		p.Y.Mul(&b.results[i].Y, &zzz)
+	}
+
+	b.reset(1)
+	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
+}
+
+// binaryRecoding is the non-adjacent form: digits -1, 0 and 1, of which a
+// third are not 0. It needs no table.
+var binaryRecoding = recoding{
+	digitBits: 1,
+	additions: func(length int) int { return length/3 + 1 },
+	spread:    spreadBinary,
+}
+
+func spreadBinary(b *batch) {
+	for i := range b.jobs {
+		j := &b.jobs[i]
+		lists := b.openJob(j, j.weightBits+1)
+		for term := j.from; term < j.to; term++ {
+			w := &b.weights[term]
+			point := refTo(1+term) | w.sign
+			// The digits of k are the bits of k + k/2, minus the bits of k/2.
+			var carry uint64
+			for word := 0; word <= j.weightBits/64; word++ {
+				half := w.size[word] >> 1
+				if word+1 < len(w.size) {
+					half |= w.size[word+1] << 63
+				}
+				var plus uint64
+				plus, carry = bits.Add64(w.size[word], half, carry)
+				for digits := plus ^ half; digits != 0; digits &= digits - 1 {
+					bit := bits.TrailingZeros64(digits)
+					b.push(&lists[64*word+bit], point^ref(half>>(bit&63))&negated)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package curve
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+// measure runs call and reports its time for each of n units.
+func measure(b *testing.B, n int, unit string, call func()) {
+	b.Helper()
+	call()
+	for b.Loop() {
+		call()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/"+unit)
+}
+
+func BenchmarkSums(b *testing.B) {
+	s := newSource(1)
+	points := s.points(50000)
+	for _, shape := range []struct{ sums, terms, bits int }{
+		{1, 1, 254}, {8, 4, 254}, {512, 1, 254}, {512, 4, 254}, {256, 30, 254},
+		{8, 256, 254}, {8, 512, 254}, {1, 4096, 254},
+		{4, 100, 128}, {1, 10000, 128}, {1, 50000, 128}, {1, 50000, 64},
+	} {
+		sums, out := make([]Sum, shape.sums), make([]Point, shape.sums)
+		for i := range sums {
+			sums[i] = Sum{points[len(points)-1-i], points[i*shape.terms:][:shape.terms], s.scalars(shape.terms, shape.bits)}
+		}
+		b.Run(fmt.Sprintf("%dx%d/%dbit", shape.sums, shape.terms, shape.bits), func(b *testing.B) {
+			measure(b, shape.sums*shape.terms, "term", func() { Sums(out, sums) })
+		})
+	}
+}
+
+func BenchmarkSmallSums(b *testing.B) {
+	points := newSource(1).points(15 * 600)
+	for _, count := range []int{6, 600} {
+		sums, out := make([]SmallSum, count), make([]Point, count)
+		for i := range sums {
+			sums[i] = SmallSum{points[15*i:][:15], openingWeights(int64(3+i/2*5) % 16)}
+		}
+		b.Run(fmt.Sprintf("%dx15", count), func(b *testing.B) {
+			measure(b, count, "sum", func() { SmallSums(out, sums) })
+		})
+	}
+}
+
+func BenchmarkScaleAll(b *testing.B) {
+	s := newSource(1)
+	points, k := s.points(4096), s.scalars(1, 254)
+	measure(b, len(points), "point", func() { ScaleAll(points, points, &k[0]) })
+}
+
+func BenchmarkMapToG1(b *testing.B) {
+	points := newSource(1).points(4096)
+	u := make([][2]fp.Element, len(points))
+	for i, p := range points {
+		u[i] = [2]fp.Element{p.X, p.Y}
+	}
+	measure(b, len(points), "point", func() { MapToG1(points, u) })
+}
+
+func BenchmarkAddPairs(b *testing.B) {
+	k, pool := fastestKernel(), append([]Point{{}}, newSource(1).points(2*maxChords)...)
+	pairs, out := make([]pair, maxChords), make([]Point, maxChords)
+	for i := range pairs {
+		pairs[i] = pair{refTo(1 + 2*i), refTo(2+2*i) | ref(i%2)}
+	}
+	measure(b, len(pairs), "addition", func() { k.addPairs(out, pool, pairs) })
+}

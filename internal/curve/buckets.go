@@ -1,0 +1,115 @@
+package curve
+
+const (
+	// minBucketTerms is the fewest terms for which buckets are considered.
+	minBucketTerms = 32
+	maxBucketWidth = 15
+	// bucketPassTerms is how many digits are sorted at once, if one window has fewer.
+	bucketPassTerms = 16384
+)
+
+// bucketWidth returns the best window for a sum, and the additions it takes.
+func bucketWidth(terms, weightBits int) (width, additions int) {
+	for w := 2; w <= maxBucketWidth; w++ {
+		// Each bucket joins a row and a column, but its first member came free.
+		// Rows and columns then cost a few additions each, and Horner's rule
+		// about two for each bit.
+		cost := (weightBits/w + 1) * (terms + 1<<(w-1) + w<<(w/2) + 2*w)
+		if width == 0 || cost < additions {
+			width, additions = w, cost
+		}
+	}
+	return width, additions
+}
+
+// buckets is Pippenger's method, used to turn a long sum into a short one.
+//
+// In each window, points with the same digit are added into one bucket. The
+// buckets form a grid in which digit = row·columns + column, so their weighted
+// sum is a weighted sum of row totals and column totals. Unlike the usual
+// running sum, those totals are independent additions that can share inversions.
+type buckets struct {
+	arena
+	digits  []int32
+	points  []Point
+	weights []weight
+}
+
+// condense returns few terms, with sparse weights, that have the same sum as
+// the given ones. They are valid until the next call.
+func (b *buckets) condense(points []Point, weights []weight, weightBits, width int) ([]Point, []weight) {
+	b.points, b.weights = b.points[:0], b.weights[:0]
+	b.pool = append(b.pool[:1], points...)
+	windowCount := weightBits/width + 1
+	perPass := max(1, bucketPassTerms/len(points))
+	for first := 0; first < windowCount; first += perPass {
+		count := min(perPass, windowCount-first)
+		b.reset(1 + len(points))
+		for i := range count {
+			b.sortWindow(weights, (first+i)*width, width)
+		}
+		b.collapse(0, 1)
+		b.totalGrids(first, count, width)
+	}
+	return b.points, b.weights
+}
+
+// sortWindow appends a list for each digit size from 0 to 2^(width-1).
+func (b *buckets) sortWindow(weights []weight, shift, width int) {
+	lists := b.open(1<<(width-1)+1, 0)
+	b.digits = resized(b.digits, len(weights))
+	windows(b.digits, weights, shift, width)
+	for _, digit := range b.digits {
+		lists[magnitude(digit)].start++
+	}
+	base := uint32(len(b.refs))
+	next := base
+	for i := range lists {
+		lists[i].start, next = next, next+lists[i].start-base
+	}
+	b.refs = resized(b.refs, int(next))
+	for i, digit := range b.digits {
+		b.push(&lists[magnitude(digit)], refTo(1+i)|weights[i].sign^ref(digit>>31)&negated)
+	}
+	lists[0].length = 0
+}
+
+// magnitude is the absolute value, without a branch that random signs would defeat.
+func magnitude(digit int32) int32 { return (digit ^ digit>>31) - digit>>31 }
+
+// totalGrids turns the collapsed buckets of count windows into terms.
+func (b *buckets) totalGrids(firstWindow, count, width int) {
+	perWindow := 1<<(width-1) + 1
+	columnBits := width / 2
+	columns := 1 << columnBits
+	rows := (perWindow-1)/columns + 1
+
+	firstTotal := len(b.lists)
+	for window := range count {
+		totals := b.open(columns+rows, max(columns, rows))
+		for digit, bucket := range b.lists[window*perWindow:][:perWindow] {
+			if bucket.length == 0 {
+				continue
+			}
+			if column := digit & (columns - 1); column != 0 {
+				b.push(&totals[column], b.refs[bucket.start])
+			}
+			if row := digit >> columnBits; row != 0 {
+				b.push(&totals[columns+row], b.refs[bucket.start])
+			}
+		}
+	}
+	b.collapse(firstTotal, 1)
+
+	for i, total := range b.lists[firstTotal:] {
+		if total.length == 0 {
+			continue
+		}
+		window, digit := i/(columns+rows), i%(columns+rows)
+		if digit >= columns {
+			digit = (digit - columns) * columns
+		}
+		b.points = append(b.points, b.refs[total.start].in(b.pool))
+		b.weights = append(b.weights, shiftedWeight(uint64(digit), (firstWindow+window)*width))
+	}
+}

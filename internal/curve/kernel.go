@@ -1,0 +1,133 @@
+package curve
+
+import (
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+const (
+	// lanes is how many points the vector kernel holds side by side.
+	lanes = 8
+	// maxChords is the most additions that share one inversion.
+	maxChords = 2048
+)
+
+// A kernel runs the inner loops. It owns scratch memory, so it serves one
+// workspace. Outputs do not overlap the inputs that are read.
+type kernel interface {
+	// addPairs sets out[i] to the sum of pairs[i], for at most maxChords pairs.
+	addPairs(out, pool []Point, pairs []pair)
+	// rotate multiplies points by ω and by ω².
+	rotate(once, twice, points []Point)
+	// fold sets out[i] to the value of jobs[i], by Horner's rule.
+	fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int)
+	// squareRoots replaces each element by a square root, or by 0 if it has none.
+	squareRoots(xs []fp.Element)
+}
+
+// plainKernel is the portable kernel, and the reference for the vector one.
+type plainKernel struct {
+	runs     []fp.Element
+	inverter inverter
+}
+
+func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
+	// Until the runs are inverted, out holds the second point's x and the rise.
+	k.runs = resized(k.runs, len(pairs))
+	for i, pr := range pairs {
+		p, q, run := &pool[pr.first>>refShift], pr.second.in(pool), &k.runs[i]
+		run.SetZero() // It stays zero if the sum is known already.
+		switch {
+		case p.X.IsZero():
+			out[i] = q
+		case q.X.IsZero():
+			out[i] = *p
+		case p.X != q.X:
+			run.Sub(&q.X, &p.X)
+			out[i].X = q.X
+			out[i].Y.Sub(&q.Y, &p.Y)
+		case p.Y == q.Y:
+			run.Double(&p.Y)
+			out[i].X = q.X
+			fp.MulBy3(out[i].Y.Square(&p.X))
+		default:
+			out[i] = Point{}
+		}
+	}
+	k.inverter.invert(k.runs)
+	for i, pr := range pairs {
+		if k.runs[i].IsZero() {
+			continue
+		}
+		p, sum := &pool[pr.first>>refShift], &out[i]
+		slope := k.runs[i].Mul(&k.runs[i], &sum.Y)
+		sum.Y.Square(slope).Sub(&sum.Y, &p.X)
+		sum.X.Sub(&sum.Y, &sum.X)
+		sum.Y.Sub(&p.X, &sum.X).Mul(&sum.Y, slope).Sub(&sum.Y, &p.Y)
+	}
+}
+
+// beta is the cube root of one with ω·(x, y) = (βx, y).
+var beta = fp.Element{0x71930c11d782e155, 0xa6bb947cffbe3323, 0xaa303344d4741444, 0x2c3b3f0d26594943}
+
+func (*plainKernel) rotate(once, twice, points []Point) {
+	for i := range points {
+		p := &points[i]
+		once[i].X.Mul(&p.X, &beta)
+		twice[i].X.Add(&p.X, &once[i].X).Neg(&twice[i].X) // 1 + β + β² = 0.
+		once[i].Y, twice[i].Y = p.Y, p.Y
+	}
+}
+
+func (*plainKernel) fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int) {
+	for i := range jobs {
+		acc := &out[i]
+		*acc = bn254.G1Jac{}
+		for _, l := range slices.Backward(a.listsOf(&jobs[i])) {
+			for n := 0; n < digitBits && !acc.Z.IsZero(); n++ {
+				acc.DoubleAssign()
+			}
+			for _, r := range a.members(l) {
+				p := r.in(a.pool)
+				acc.AddMixed(&p)
+			}
+		}
+	}
+}
+
+func (*plainKernel) squareRoots(xs []fp.Element) {
+	for i := range xs {
+		// The Legendre symbol costs far less than a root that fails.
+		if x := &xs[i]; x.Legendre() == 1 {
+			x.Sqrt(x)
+		} else {
+			x.SetZero()
+		}
+	}
+}
+
+// An inverter inverts many elements for the price of one, without allocating.
+type inverter struct{ before []fp.Element }
+
+// invert inverts xs in place. Zeros stay zero.
+func (v *inverter) invert(xs []fp.Element) {
+	v.before = resized(v.before, len(xs))
+	product := one
+	for i := range xs {
+		if !xs[i].IsZero() {
+			v.before[i] = product
+			product.Mul(&product, &xs[i])
+		}
+	}
+	if product != one {
+		product.Inverse(&product)
+	}
+	for i := len(xs) - 1; i >= 0; i-- {
+		if x := xs[i]; !x.IsZero() {
+			xs[i].Mul(&product, &v.before[i])
+			product.Mul(&product, &x)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+//go:build !purego
+
+package curve
+
+import (
+	"math/big"
+	"math/bits"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+	"golang.org/x/sys/cpu"
+)
+
+func fastestKernel() kernel {
+	if x := &cpu.X86; x.HasAVX512IFMA && x.HasAVX512VBMI2 && x.HasAVX512DQ && x.HasAVX512VL {
+		return &vectorKernel{scratch: new(vectorScratch)}
+	}
+	return new(plainKernel)
+}
+
+// The assembly relies on the layout of vector, chords and accumulator.
+
+// A vector is eight field elements as five 52-bit limbs, times 2^260 and not
+// fully reduced.
+type vector [5][lanes]uint64
+
+// chords is sixteen additions that wait for their inversion.
+type chords struct {
+	_        [2][4]vector
+	ordinary uint16 // A clear bit marks a pair with the identity or with equal x's.
+	_        [62]byte
+}
+
+// An accumulator is eight points in Jacobian coordinates.
+type accumulator struct {
+	x, y, z vector
+	started [lanes]uint64 // Zero in the lanes that have only seen the identity.
+}
+
+// vectorScratch is large, has no pointers and has only fields of whole cache
+// lines, so every vector in it is aligned.
+type vectorScratch struct {
+	chords  [maxChords / (2 * lanes)]chords
+	product vector
+	acc     accumulator
+	power   [2]vector
+	powers  [1 << rootWindow][2]vector
+}
+
+// vectorKernel works on eight points at a time. It hands the cases that its
+// formulas do not cover, which it always detects, to the plain kernel.
+type vectorKernel struct {
+	plain   plainKernel
+	scratch *vectorScratch
+
+	special      []int
+	specialPairs []pair
+	specialSums  []Point
+}
+
+var (
+	quarter = fraction(1, 4)
+	// vectorOne is 2^260 modulo the field's modulus, in every lane.
+	vectorOne = func() (v vector) {
+		r := new(big.Int).Lsh(big.NewInt(1), 260)
+		r.Mod(r, fp.Modulus())
+		for limb := range v {
+			for lane := range lanes {
+				v[limb][lane] = new(big.Int).Rsh(r, uint(52*limb)).Uint64() & (1<<52 - 1)
+			}
+		}
+		return v
+	}()
+)
+
+func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
+	const width = 2 * lanes
+	s := k.scratch
+	whole, rest := len(pairs)/width, len(pairs)%width
+
+	s.product = vectorOne
+	for i := range whole {
+		beginChords(&s.chords[i], &s.product, &pool[0], (*[width]pair)(pairs[i*width:]))
+	}
+	if rest > 0 {
+		var last [width]pair
+		copy(last[:], pairs[whole*width:])
+		beginChords(&s.chords[whole], &s.product, &pool[0], &last)
+	}
+
+	var products [lanes]fp.Element
+	storeElements(&products, &s.product)
+	k.plain.inverter.invert(products[:])
+	for i := range products {
+		products[i].Mul(&products[i], &quarter)
+	}
+	loadElements(&s.product, &products)
+
+	if rest > 0 {
+		var last [width]Point
+		finishChords(&s.chords[whole], &s.product, &last)
+		copy(out[whole*width:], last[:rest])
+	}
+	for i := whole - 1; i >= 0; i-- {
+		finishChords(&s.chords[i], &s.product, (*[width]Point)(out[i*width:]))
+	}
+	k.addSpecialPairs(out, pool, pairs)
+}
+
+// addSpecialPairs redoes the pairs that beginChords did not find ordinary.
+func (k *vectorKernel) addSpecialPairs(out, pool []Point, pairs []pair) {
+	k.special, k.specialPairs = k.special[:0], k.specialPairs[:0]
+	for at := 0; at < len(pairs); at += 2 * lanes {
+		for marks := ^k.scratch.chords[at/(2*lanes)].ordinary; marks != 0; marks &= marks - 1 {
+			if i := at + bits.TrailingZeros16(marks); i < len(pairs) {
+				k.special, k.specialPairs = append(k.special, i), append(k.specialPairs, pairs[i])
+			}
+		}
+	}
+	k.specialSums = resized(k.specialSums, len(k.special))
+	k.plain.addPairs(k.specialSums, pool, k.specialPairs)
+	for n, i := range k.special {
+		out[i] = k.specialSums[n]
+	}
+}
+
+func (k *vectorKernel) rotate(once, twice, points []Point) {
+	at := 0
+	for ; at+lanes <= len(points); at += lanes {
+		rotatePoints((*[lanes]Point)(once[at:]), (*[lanes]Point)(twice[at:]), (*[lanes]Point)(points[at:]))
+	}
+	k.plain.rotate(once[at:], twice[at:], points[at:])
+}
+
+func (k *vectorKernel) fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int) {
+	acc := &k.scratch.acc
+	for at := 0; at < len(jobs); at += lanes {
+		group := jobs[at:min(at+lanes, len(jobs))]
+		acc.fold(a, group, digitBits)
+
+		var x, y, z [lanes]fp.Element
+		storeElements(&x, &acc.x)
+		storeElements(&y, &acc.y)
+		storeElements(&z, &acc.z)
+		for i := range group {
+			switch {
+			case acc.started[i] == 0:
+				out[at+i] = bn254.G1Jac{}
+			case z[i].IsZero():
+				k.plain.fold(out[at+i:], a, group[i:i+1], digitBits)
+			default:
+				out[at+i] = bn254.G1Jac{X: x[i], Y: y[i], Z: z[i]}
+			}
+		}
+	}
+}
+
+// fold runs Horner's rule for up to eight jobs, one in each lane.
+func (acc *accumulator) fold(a *arena, jobs []job, digitBits int) {
+	*acc = accumulator{}
+	height := 0
+	for i := range jobs {
+		height = max(height, jobs[i].listCount)
+	}
+	started := false
+	for position := height - 1; position >= 0; position-- {
+		for n := 0; n < digitBits && started; n++ {
+			doubleLanes(acc)
+		}
+		var lists [lanes]list
+		var depth uint32
+		for i := range jobs {
+			if j := &jobs[i]; position < j.listCount {
+				lists[i] = a.lists[j.firstList+position]
+				depth = max(depth, lists[i].length)
+			}
+		}
+		for member := range depth {
+			var refs [lanes]ref
+			for i, l := range &lists {
+				if member < l.length {
+					refs[i] = a.refs[l.start+member]
+				}
+			}
+			addLanes(acc, &a.pool[0], &refs)
+			started = true
+		}
+	}
+}
+
+// rootWindow is the width of the digits of rootExponent, in bits.
+const rootWindow = 4
+
+// rootExponent is (p+1)/4, which takes a square to a root because p is 3 modulo 4.
+var rootExponent = func() (digits []uint8) {
+	e := new(big.Int).Add(fp.Modulus(), big.NewInt(1))
+	for _, b := range e.Rsh(e, 2).Bytes() {
+		digits = append(digits, b>>rootWindow, b&(1<<rootWindow-1))
+	}
+	return digits
+}()
+
+func (k *vectorKernel) squareRoots(xs []fp.Element) {
+	for at := 0; at < len(xs); at += 2 * lanes {
+		group := xs[at:min(at+2*lanes, len(xs))]
+		var roots [2 * lanes]fp.Element
+		copy(roots[:], group)
+		k.scratch.raiseToRootExponent(&roots)
+		for i := range group {
+			var square fp.Element
+			if *square.Square(&roots[i]) != group[i] {
+				roots[i].SetZero()
+			}
+			group[i] = roots[i]
+		}
+	}
+}
+
+func (s *vectorScratch) raiseToRootExponent(xs *[2 * lanes]fp.Element) {
+	s.powers[0] = [2]vector{vectorOne, vectorOne}
+	for half := range 2 {
+		loadElements(&s.powers[1][half], (*[lanes]fp.Element)(xs[half*lanes:]))
+	}
+	for i := 2; i < len(s.powers); i++ {
+		s.powers[i] = s.powers[i-1]
+		mulVectors(&s.powers[i], &s.powers[1])
+	}
+	s.power = s.powers[rootExponent[0]]
+	for _, digit := range rootExponent[1:] {
+		for range rootWindow {
+			squareVectors(&s.power)
+		}
+		if digit != 0 {
+			mulVectors(&s.power, &s.powers[digit])
+		}
+	}
+	for half := range 2 {
+		storeElements((*[lanes]fp.Element)(xs[half*lanes:]), &s.power[half])
+	}
+}

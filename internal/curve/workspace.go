@@ -1,0 +1,84 @@
+package curve
+
+import "sync"
+
+// A workspace holds the scratch memory of one call, and routes each sum to
+// the method that suits it.
+type workspace struct {
+	weights []weight
+	binary  batch // Sums with short or sparse weights.
+	tabled  batch // Sums with few terms and long weights.
+	buckets buckets
+	mapper  mapper
+}
+
+var workspaces = sync.Pool{New: func() any { return newWorkspace(fastestKernel()) }}
+
+func newWorkspace(k kernel) *workspace {
+	return &workspace{
+		binary:  batch{arena: newArena(k), recoding: &binaryRecoding},
+		tabled:  batch{arena: newArena(k), recoding: &eisensteinRecoding},
+		buckets: buckets{arena: newArena(k)},
+		mapper:  mapper{arena: newArena(k)},
+	}
+}
+
+func (w *workspace) sums(out []Point, sums []Sum) {
+	for i := range sums {
+		s := &sums[i]
+		w.weights = resized(w.weights, len(s.Points))
+		for j := range s.Points {
+			w.weights[j] = scalarWeight(&s.Scalars[j])
+		}
+		w.add(out, i, &s.Start, s.Points)
+	}
+	w.flush(out)
+}
+
+func (w *workspace) smallSums(out []Point, sums []SmallSum) {
+	for i, s := range sums {
+		w.weights = resized(w.weights, len(s.Points))
+		for j := range s.Points {
+			w.weights[j] = smallWeight(s.Weights[j])
+		}
+		w.add(out, i, &Point{}, s.Points)
+	}
+	w.flush(out)
+}
+
+func (w *workspace) scaleAll(out, points []Point, s *Scalar) {
+	w.weights = append(w.weights[:0], scalarWeight(s))
+	for i := range points {
+		w.add(out, i, &Point{}, points[i:i+1])
+	}
+	w.flush(out)
+}
+
+// maxBinaryBits is the longest weight for which a table of multiples costs
+// more than it saves.
+const maxBinaryBits = 64
+
+// add queues start + Σ w.weights[i]·points[i] for out[index].
+func (w *workspace) add(out []Point, index int, start *Point, points []Point) {
+	weights := w.weights
+	length := longest(weights)
+	b := &w.tabled
+	if length <= maxBinaryBits {
+		b = &w.binary
+	}
+	if len(points) >= minBucketTerms {
+		if width, additions := bucketWidth(len(points), length); additions < len(points)*b.recoding.additions(length) {
+			points, weights = w.buckets.condense(points, weights, length, width)
+			b, length = &w.binary, longest(weights)
+		}
+	}
+	b.add(index, start, points, weights, length)
+	if b.full() {
+		b.flush(out)
+	}
+}
+
+func (w *workspace) flush(out []Point) {
+	w.binary.flush(out)
+	w.tabled.flush(out)
+}
