@@ -6,7 +6,7 @@ import "github.com/shardroot/shardroot/internal/codec"
 
 func init() {
 	register(30, &Failure{}, &EpochRequest{}, &EpochReply{}, &RootRequest{}, &RootReply{},
-		&MapRequest{}, &Map{}, &StatusRequest{}, &Status{}, &SliceRequest{}, &SliceReply{})
+		&MapRequest{}, &Map{}, &StatusRequest{}, &Status{}, &SliceRequest{}, &SliceReply{}, &ManifestRequest{})
 }
 
 // A FailureCode says why a request was not answered.
@@ -187,3 +187,10 @@ type SliceReply struct{ Data []byte }
 
 // Walk implements codec.Walker.
 func (r *SliceReply) Walk(c *codec.C) { c.Bytes(&r.Data) }
+
+// A ManifestRequest asks any peer for the opening key's manifest, which comes
+// whole in a SliceReply.
+type ManifestRequest struct{}
+
+// Walk implements codec.Walker.
+func (*ManifestRequest) Walk(*codec.C) {}

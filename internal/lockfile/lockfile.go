@@ -1,0 +1,45 @@
+// Package lockfile lets one process at a time use a folder, and lets others
+// learn which. The kernel drops the lock when its holder ends.
+package lockfile
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+const name = "lock"
+
+// Lock takes a folder's lock until the result is closed.
+func Lock(dir string) (io.Closer, error) {
+	f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
+		f.Close()
+		if pid := Holder(dir); pid != 0 {
+			return nil, fmt.Errorf("%s is in use by process %d", dir, pid)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// Holder returns the id of the process that has a folder's lock, or 0. The
+// holder itself must not ask, since closing the file would drop its lock.
+func Holder(dir string) int {
+	f, err := os.Open(filepath.Join(dir, name))
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	lock := unix.Flock_t{Type: unix.F_WRLCK}
+	if unix.FcntlFlock(f.Fd(), unix.F_GETLK, &lock) != nil || lock.Type == unix.F_UNLCK {
+		return 0
+	}
+	return max(int(lock.Pid), 0)
+}
