@@ -2,11 +2,12 @@ package client
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+
+	"github.com/shardroot/shardroot/internal/pki"
 )
 
 // ConfigVersion is the version of the client.json format.
@@ -76,21 +77,16 @@ func (c Config) Save(path string) error {
 	return os.WriteFile(path, append(data, '\n'), 0o600)
 }
 
-// TLS returns the settings for connections to the nodes' HTTPS ports.
+// TLS returns the settings for connections to the nodes' HTTPS ports. They
+// accept any node of the registry, under any host name, and nobody else.
 func (c Config) TLS() (*tls.Config, error) {
-	settings := &tls.Config{MinVersion: tls.VersionTLS13}
-	if c.CA != "" {
-		settings.RootCAs = x509.NewCertPool()
-		if !settings.RootCAs.AppendCertsFromPEM([]byte(c.CA)) {
-			return nil, errors.New("client config: ca holds no PEM certificate")
-		}
-	}
+	var keyPair []byte
 	if c.Certificate != "" || c.Key != "" {
-		pair, err := tls.X509KeyPair([]byte(c.Certificate), []byte(c.Key))
-		if err != nil {
-			return nil, fmt.Errorf("client config: publisher's credential: %w", err)
-		}
-		settings.Certificates = []tls.Certificate{pair}
+		keyPair = []byte(c.Certificate + "\n" + c.Key)
 	}
-	return settings, nil
+	credential, err := pki.NewCredential([]byte(c.CA), keyPair)
+	if err != nil {
+		return nil, fmt.Errorf("client config: %w", err)
+	}
+	return credential.ClientConfig(func(id pki.Identity) bool { return id.Role == pki.Node }), nil
 }

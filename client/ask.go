@@ -1,0 +1,296 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+)
+
+const (
+	// A read asks a second node after hedgeFactor times the usual latency, kept
+	// between minHedgeDelay and maxHedgeDelay.
+	hedgeFactor   = 3
+	minHedgeDelay = 8 * time.Millisecond
+	maxHedgeDelay = 400 * time.Millisecond
+	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
+	// they cannot double the load on a cluster that is slow because of load.
+	hedgeCost  = 20
+	hedgeBurst = 50
+
+	// A read goes through its nodes at most maxRounds times, with pauses that
+	// double from firstPause. A round asks at most maxRoundNodes.
+	maxRounds     = 6
+	firstPause    = 50 * time.Millisecond
+	maxRoundNodes = 24
+)
+
+// A pace tracks the latency of one kind of request, to decide when to hedge.
+// Racing updates may be lost, which does no harm.
+type pace struct {
+	usual atomic.Int64
+	debt  atomic.Int64
+}
+
+func (p *pace) observe(latency time.Duration) {
+	usual := p.usual.Load()
+	p.usual.Store(usual + (int64(min(latency, maxHedgeDelay))-usual)/16)
+	if p.debt.Load() > 0 {
+		p.debt.Add(-1)
+	}
+}
+
+func (p *pace) delay() time.Duration {
+	return min(max(hedgeFactor*time.Duration(p.usual.Load()), minHedgeDelay), maxHedgeDelay)
+}
+
+func (p *pace) mayHedge() bool {
+	if p.debt.Load() >= hedgeCost*hedgeBurst {
+		return false
+	}
+	p.debt.Add(hedgeCost)
+	return true
+}
+
+// An ask puts one question to node after node until an answer is accepted.
+type ask[T any] struct {
+	pace *pace
+	// nodes lists whom to ask in a round, best first.
+	nodes func(round int) []*node
+	// only, unless nil, replaces nodes and is asked once.
+	only *node
+	// fetch gets one node's answer. If start is set it is used instead, and must
+	// deliver at most one reply without blocking.
+	fetch func(ctx context.Context, n *node) (*T, error)
+	start func(ctx context.Context, n *node, replies chan<- reply[T])
+	// accept checks an answer, on the goroutine that called run.
+	accept func(ctx context.Context, n *node, answer *T) error
+
+	// sealed says that the epoch asked for exists, so a node that lacks it lags.
+	sealed bool
+	// blameless says that a slow or bad answer may be the question's fault.
+	blameless bool
+}
+
+type reply[T any] struct {
+	from   *node
+	answer *T
+	err    error
+}
+
+// An attempt is a request whose reply has not come yet.
+type attempt struct {
+	to     *node
+	sentAt time.Duration
+}
+
+// asking is the state of one run of an ask.
+type asking[T any] struct {
+	ask[T]
+	client  *Client
+	replies chan reply[T]
+
+	round     int
+	queue     []*node // this round's nodes; those before next have been asked
+	next      int
+	waiting   []attempt
+	failure   error // the most telling so far
+	transient bool  // some failure in this round may pass
+}
+
+func (a ask[T]) run(ctx context.Context, c *Client) error {
+	if c.life.Err() != nil {
+		return ErrClosed
+	}
+	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	s := asking[T]{ask: a, client: c, replies: make(chan reply[T], spareNodes)}
+	err := s.run(limited)
+	if err != nil && ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+func (s *asking[T]) run(ctx context.Context) error {
+	s.beginRound()
+	s.askNext(ctx)
+	timer := time.NewTimer(s.pace.delay())
+	defer timer.Stop()
+	for {
+		select {
+		case r := <-s.replies:
+			if s.receive(ctx, r) {
+				return nil
+			}
+			switch {
+			case s.askNext(ctx):
+				timer.Reset(s.pace.delay())
+			case len(s.waiting) == 0 && !s.mayRepeat():
+				return s.failure
+			default:
+				timer.Reset(firstPause<<s.round + rand.N(firstPause))
+			}
+		case <-timer.C:
+			timer.Reset(s.onSilence(ctx))
+		case <-s.client.life.Done():
+			return ErrClosed
+		case <-ctx.Done():
+			if s.failure == nil {
+				return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, ctx.Err())
+			}
+			return s.failure
+		}
+	}
+}
+
+func (s *asking[T]) beginRound() {
+	s.next, s.transient = 0, false
+	if s.only != nil {
+		s.queue = []*node{s.only}
+		return
+	}
+	s.queue = s.nodes(s.round)
+	for i, end := 0, len(s.queue); i < end; {
+		if n := s.queue[i]; n.shunned() {
+			s.queue = append(slices.Delete(s.queue, i, i+1), n)
+			end--
+		} else {
+			i++
+		}
+	}
+}
+
+func (s *asking[T]) mayRepeat() bool { return s.only == nil && s.transient && s.round+1 < maxRounds }
+
+// askNext asks the next node of the round, and reports whether there was one.
+func (s *asking[T]) askNext(ctx context.Context) bool {
+	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < cap(s.replies) {
+		n := s.queue[s.next]
+		repeated := slices.Contains(s.queue[:s.next], n)
+		s.next++
+		if repeated || s.waitingFor(n) >= 0 {
+			continue
+		}
+		s.waiting = append(s.waiting, attempt{n, now()})
+		if s.start != nil {
+			s.start(ctx, n, s.replies)
+			return true
+		}
+		go func(fetch func(context.Context, *node) (*T, error), replies chan<- reply[T]) {
+			answer, err := fetch(ctx, n)
+			replies <- reply[T]{n, answer, err}
+		}(s.fetch, s.replies)
+		return true
+	}
+	return false
+}
+
+func (s *asking[T]) waitingFor(n *node) int {
+	return slices.IndexFunc(s.waiting, func(a attempt) bool { return a.to == n })
+}
+
+// onSilence hedges or begins another round, and returns how long to wait next.
+func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
+	if s.next < len(s.queue) && len(s.waiting) > 0 {
+		waited := now() - s.waiting[len(s.waiting)-1].sentAt
+		if waited < maxHedgeDelay && !s.pace.mayHedge() {
+			return min(waited, maxHedgeDelay-waited)
+		}
+	}
+	if s.askNext(ctx) {
+		return s.pace.delay()
+	}
+	if s.mayRepeat() {
+		s.round++
+		s.beginRound()
+		s.askNext(ctx)
+	}
+	return maxHedgeDelay
+}
+
+// receive reports whether r holds an acceptable answer.
+func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
+	i := s.waitingFor(r.from)
+	sentAt := s.waiting[i].sentAt
+	s.waiting = slices.Delete(s.waiting, i, i+1)
+	err := r.err
+	if err == nil {
+		s.pace.observe(now() - sentAt)
+		err = s.accept(ctx, r.from, r.answer)
+	}
+	if err != nil {
+		if ctx.Err() == nil {
+			s.fail(r.from, err)
+		}
+		return false
+	}
+	for _, loser := range s.waiting {
+		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(loser.sentAt) {
+			loser.to.shun()
+		}
+	}
+	return true
+}
+
+func (s *asking[T]) fail(n *node, err error) {
+	if s.failure == nil || telling(err) >= telling(s.failure) {
+		s.failure = err
+	}
+	if errors.Is(err, ErrBadProof) {
+		if !s.blameless {
+			s.client.caughtLying(n, err)
+		}
+		return
+	}
+	refusal, refused := errors.AsType[*Refusal](err)
+	switch code := codeOf(err); {
+	case errors.Is(err, ErrStale):
+		n.shun()
+	case !refused:
+		n.shun()
+		s.transient = true
+	case code == httpwire.NotHeld:
+		s.client.refreshRoutes(false, n)
+		s.transient = true
+	case code == httpwire.Recovering, code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
+		s.transient = true
+	case code == httpwire.FutureEpoch:
+		s.transient = s.transient || s.sealed
+	}
+	if !refused || s.only != nil {
+		return
+	}
+	for _, other := range refusal.others[:min(len(refusal.others), maxRoundNodes)] {
+		if hinted, err := s.client.directory.node(other.URL); err == nil && !slices.Contains(s.queue, hinted) {
+			s.queue = append(s.queue, hinted)
+		}
+	}
+}
+
+// telling ranks failures by how much they tell the caller.
+func telling(err error) int {
+	switch code := codeOf(err); {
+	case errors.Is(err, ErrBadProof):
+		return 4
+	case errors.Is(err, ErrStale), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput:
+		return 3
+	case code == httpwire.NotHeld:
+		return 1
+	case code != "":
+		return 2
+	}
+	return 0
+}
+
+func (c *Client) caughtLying(n *node, err error) {
+	n.shunnedUntil.Store(int64(now() + liarShun))
+	if c.options.OnBadAnswer != nil {
+		c.options.OnBadAnswer(n.url, err)
+	}
+}

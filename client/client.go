@@ -1,0 +1,166 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardroot/shardroot/verify"
+)
+
+// The defaults of Options.
+const (
+	DefaultMaxRootAge      = 5 * time.Minute
+	DefaultReadTimeout     = 10 * time.Second
+	DefaultWritePatience   = 10 * time.Second
+	DefaultMaxPendingBytes = 512 << 20
+
+	minPendingBytes = 2 * (maxFlightBytes + MaxValueBytes)
+	// firstLatency is assumed until some latencies have been seen.
+	firstLatency = 25 * time.Millisecond
+)
+
+// Options adjust a client. The zero value of each field means its default.
+type Options struct {
+	// MaxRootAge is the age at which a root no longer counts as the latest. If
+	// negative, none is too old.
+	MaxRootAge time.Duration
+	// KnownRoot is a signed root from an earlier run, as verify.SignedRoot.Bytes
+	// returns it. The client then accepts only roots of the same log.
+	KnownRoot []byte
+	// ReadTimeout bounds one read, or one segment of a range, with its retries.
+	ReadTimeout time.Duration
+	// WritePatience is for how long a write is sent again after refusals that may
+	// pass, such as during a failover. One whose outcome is in doubt gets three
+	// times as long. If negative, a write has one attempt.
+	WritePatience time.Duration
+	// MaxPendingBytes bounds the memory of writes under way.
+	MaxPendingBytes int64
+	// UnbatchedReads gives each read a request of its own, however many wait.
+	UnbatchedReads bool
+	// OnBadAnswer is told of each answer that did not verify, even if another
+	// node then gave a good one. It may be called concurrently.
+	OnBadAnswer func(nodeURL string, err error)
+}
+
+// A Client is safe for concurrent use, and one is enough for a process.
+type Client struct {
+	options  Options
+	verifier *verify.Verifier
+	seeds    []*node
+
+	life   context.Context // It ends background work at Close.
+	end    context.CancelFunc
+	closed atomic.Bool
+
+	readTransport *http.Transport
+	directory     directory
+	router        router
+	log           rootLog
+	writer        *writer             // nil without a credential
+	starting      *semaphore.Weighted // held to fetch the first map and root
+
+	keyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace pace
+}
+
+// Open returns a client with default options for the config file at path.
+func Open(path string) (*Client, error) {
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(config, Options{})
+}
+
+// New returns a client. It sends nothing until it is used.
+func New(config Config, options Options) (*Client, error) {
+	key, err := verify.ParseRegistryKey(config.RegistryKey)
+	if err != nil {
+		return nil, fmt.Errorf("client config: registry_key: %w", err)
+	}
+	options.MaxRootAge = cmp.Or(options.MaxRootAge, DefaultMaxRootAge)
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
+	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
+	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
+	c := &Client{options: options, verifier: verify.NewVerifier(key), readTransport: newTransport(), starting: semaphore.NewWeighted(1)}
+	if err := c.log.start(key, options.KnownRoot); err != nil {
+		return nil, fmt.Errorf("known root: %w", err)
+	}
+	for _, seed := range config.Seeds {
+		n, err := c.directory.node(seed)
+		if err != nil {
+			return nil, fmt.Errorf("client config: seeds: %w", err)
+		}
+		c.seeds = append(c.seeds, n)
+	}
+	if len(c.seeds) == 0 {
+		return nil, errors.New("client config: it has no seeds")
+	}
+	if err := c.useCredential(config); err != nil {
+		return nil, err
+	}
+	for _, p := range []*pace{&c.keyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
+		p.usual.Store(int64(firstLatency))
+	}
+	c.slowPace.usual.Store(int64(maxHedgeDelay))
+	c.life, c.end = context.WithCancel(context.Background())
+	return c, nil
+}
+
+func (c *Client) useCredential(config Config) error {
+	if config.Certificate == "" && config.Key == "" {
+		return nil
+	}
+	// Reads need no TLS, so an https read URL is a proxy's, with a public certificate.
+	settings, err := config.TLS()
+	if err != nil {
+		return err
+	}
+	c.writer = &writer{
+		client: c, transport: newTransport(), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		queues: map[string]*writeQueue{}, flights: map[*flight]struct{}{},
+	}
+	c.writer.transport.TLSClientConfig = settings
+	return nil
+}
+
+// Close ends reads and writes that are under way, and closes connections.
+func (c *Client) Close() {
+	c.closed.Store(true)
+	c.end()
+	c.readTransport.CloseIdleConnections()
+	if c.writer != nil {
+		c.writer.transport.CloseIdleConnections()
+	}
+}
+
+// Verifier returns the verifier for the client's registry.
+func (c *Client) Verifier() *verify.Verifier { return c.verifier }
+
+// ready makes sure that the client has a shard map, and with needRoot a root.
+func (c *Client) ready(ctx context.Context, needRoot bool) error {
+	if c.router.current.Load() != nil && (!needRoot || c.log.have().Set) {
+		return nil
+	}
+	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	if err := c.starting.Acquire(limited, 1); err != nil {
+		return fmt.Errorf("wait for a seed node: %w", err)
+	}
+	defer c.starting.Release(1)
+	var group errgroup.Group
+	if c.router.current.Load() == nil {
+		group.Go(func() error { return c.loadRoutes(ctx, true) })
+	}
+	if needRoot && !c.log.have().Set {
+		group.Go(func() error { return c.pollRoot(ctx) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A Process is a node or a sealer.
+type Process struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+	Up   bool   `json:"up"` // only in a Status
+}
+
+// Status is the cluster's health as the leading sealer sees it. It is not proven.
+type Status struct {
+	Epoch                 uint64    `json:"epoch"`
+	Leader                string    `json:"leader"`
+	Nodes                 []Process `json:"nodes"`
+	Sealers               []Process `json:"sealers"`
+	Records               uint64    `json:"records"`
+	Shards                int       `json:"shards"`
+	ShardsWithoutQuorum   int       `json:"shards_without_quorum"`
+	ShardsUnderReplicated int       `json:"shards_under_replicated"` // includes those without a quorum
+	ShardsWithoutPrimary  int       `json:"shards_without_primary"`
+	SpareShards           uint32    `json:"spare_shards"` // numbers left for splits
+}
+
+// Status asks any node for the cluster's health.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	var status *Status
+	err := ask[Status]{
+		pace:  &c.slowPace,
+		nodes: func(int) []*node { return c.anyNodes() },
+		fetch: func(ctx context.Context, n *node) (*Status, error) {
+			data, err := c.fetch(ctx, n, httpwire.PathStatus, &httpwire.Query{}, nil)
+			if err != nil {
+				return nil, err
+			}
+			s := new(Status)
+			if err := json.Unmarshal(data, s); err != nil {
+				return nil, fmt.Errorf("%s: status: %w", n.url, err)
+			}
+			return s, nil
+		},
+		accept: func(_ context.Context, _ *node, s *Status) error {
+			status = s
+			return nil
+		},
+	}.run(ctx, c)
+	return status, err
+}
+
+// A Placement says who holds a shard.
+type Placement struct {
+	verify.Shard
+	Holders []string // the URLs of its primary, if it has one, then its other members and mirrors
+}
+
+// A Layout is the shard map. It is not proven.
+type Layout struct {
+	Shards         []Placement // in key order
+	Nodes, Sealers []Process
+}
+
+// Layout fetches the current shard map.
+func (c *Client) Layout(ctx context.Context) (*Layout, error) {
+	if err := c.loadRoutes(ctx, false); err != nil {
+		return nil, err
+	}
+	t := c.router.current.Load()
+	layout := &Layout{Shards: make([]Placement, len(t.routes))}
+	for i, r := range t.routes {
+		layout.Shards[i].Shard = verify.Shard{Number: r.shard, Lo: slices.Clone(r.lo), Hi: slices.Clone(r.hi)}
+		for _, n := range r.holders {
+			layout.Shards[i].Holders = append(layout.Shards[i].Holders, n.url)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
+		p := Process{Name: id.String(), URL: t.peers[id].URL}
+		if id.IsSealer() {
+			layout.Sealers = append(layout.Sealers, p)
+		} else {
+			layout.Nodes = append(layout.Nodes, p)
+		}
+	}
+	return layout, nil
+}

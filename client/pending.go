@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// doubtPatience is how many times Options.WritePatience a write is retried
+// when an attempt is unresolved, since Unknown is the least useful outcome.
+const doubtPatience = 3
+
+// pendingOverheadBytes is about the size of a pending.
+const pendingOverheadBytes = 256
+
+// A submission is one call of Submit.
+type submission struct {
+	ctx  context.Context // The writes outlive the call.
+	done func(int, Result)
+
+	undecided atomic.Int64
+	canceled  atomic.Bool
+	unwatch   func() bool // stops watching ctx
+}
+
+// A pending is a write without a final result. One goroutine owns it at a
+// time: whichever took it from a queue or a flight.
+type pending struct {
+	wire.Write
+	from    *submission
+	index   int
+	invalid error
+
+	startedAt time.Duration
+	attempts  int
+	// inDoubt is set once an attempt is unresolved. From then on a refusal
+	// covers only its own attempt, and the outcome is Unknown (R6).
+	inDoubt bool
+	last    verdict
+}
+
+// A verdict is how one attempt ended.
+type verdict struct {
+	outcome Outcome
+	epoch   uint64
+	reason  Reason
+	detail  string
+}
+
+func verdictOf(r wire.Result) verdict {
+	return verdict{outcome: Outcome(r.Outcome), epoch: r.Epoch, reason: reasonOf(r.Reason)}
+}
+
+func reasonOf(r wire.Reason) Reason { return Reason(r.String()) }
+
+func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendingOverheadBytes }
+
+// decided reports whether the last attempt speaks for the request id, and so
+// for every attempt.
+func (p *pending) decided() bool {
+	v := &p.last
+	return v.outcome == Sealed || v.outcome == Superseded || v.outcome == Refused && v.reason == ConditionFailed
+}
+
+// record notes how an attempt ended, and reports whether to make another.
+// sealedEpoch is the newest that the client has seen.
+func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) (retry bool) {
+	p.last = v
+	p.attempts++
+	switch {
+	case p.decided(), v.reason == Forbidden:
+		return false
+	case v.reason == reasonOf(wire.IDTooOld):
+		if p.inDoubt {
+			return false
+		}
+		// This attempt applied nothing and neither did any other, so the write
+		// may start again as a new one (R7).
+		p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
+		p.Checksum = p.Sum()
+	case v.outcome != Refused:
+		p.inDoubt = true
+	}
+	if p.inDoubt {
+		patience *= doubtPatience
+	}
+	return now()-p.startedAt < patience
+}
+
+func (p *pending) result() Result {
+	r := Result{Outcome: Refused, Reason: p.last.reason, Detail: p.last.detail, ID: RequestID(p.ID), Attempts: p.attempts}
+	if p.decided() {
+		r.Outcome, r.Epoch = p.last.outcome, p.last.epoch
+	} else if p.inDoubt {
+		r.Outcome = Unknown
+	}
+	return r
+}

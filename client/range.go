@@ -1,0 +1,184 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	// A range reads ahead in one more shard for each that it has finished, up to
+	// maxShardsAhead, and holds at most segmentsAhead segments of each.
+	maxShardsAhead = 32
+	segmentsAhead  = 1
+)
+
+// A Segment is one proven piece of a range: all the records from where the one
+// before it ended up to Next, or to the end of the range if Complete.
+type Segment struct {
+	verify.Range
+	Basis
+	Question verify.Question // what Proof answers, for Verifier.CheckSegment
+	Proof    []byte
+}
+
+// AddTo appends s to the receipt of its range, which starts as the zero Receipt
+// with Question set.
+func (s *Segment) AddTo(receipt *verify.Receipt) {
+	if len(receipt.Proofs) == 0 {
+		receipt.SignedRoot = s.signedBytes()
+	}
+	receipt.Proofs = append(receipt.Proofs, s.Proof)
+}
+
+// Range proves the records that q asks for, in key order and all at one epoch,
+// however many shards they span. Memory stays bounded. The last segment is
+// Complete unless q.Limit was reached first. An error ends the sequence.
+func (c *Client) Range(ctx context.Context, q verify.Question, options ...ReadOption) iter.Seq2[*Segment, error] {
+	return func(yield func(*Segment, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if err := c.scan(ctx, q, options, func(s *Segment) bool { return yield(s, nil) }); err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOption, yield func(*Segment) bool) error {
+	if err := q.Validate(); err != nil {
+		return err
+	}
+	r, err := c.beginRead(ctx, options)
+	if err != nil {
+		return err
+	}
+	// The first segment chooses the epoch for shards that are not known yet.
+	r.raiseFloor(c.router.highest.Load())
+	q.Start, q.End = bytes.Clone(q.Start), bytes.Clone(q.End)
+	s, err := r.segment(ctx, q)
+	if err != nil {
+		return err
+	}
+	r.epoch = httpwire.Some(s.Epoch)
+	ahead := readAhead{read: r}
+	for {
+		for _, shard := range s.Shards {
+			r.witness(shard.Lo, s.Epoch)
+		}
+		r.witness(q.Start, s.Epoch)
+		var more bool
+		if q, more = q.After(&s.Range); !yield(s) || !more {
+			return nil
+		}
+		if s = ahead.take(ctx, q); s == nil {
+			if s, err = r.segment(ctx, q); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// segment proves the start of the answer to q.
+func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error) {
+	c := r.client
+	query := r.query()
+	query.Start, query.End, query.KeysOnly, query.Limit = q.Start, q.End, q.KeysOnly, httpwire.MaxRangeRecords
+	if q.Limit > 0 {
+		query.Limit = min(query.Limit, uint64(q.Limit))
+	}
+	s, p := &Segment{Question: q}, &c.rangePace
+	if query.Limit > httpwire.DefaultRangeRecords {
+		p = &c.slowPace
+	}
+	return s, newAsk(r, p, httpwire.PathRange, query, func(round int) []*node { return c.holders(q.Start, round) },
+		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
+			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
+				return err
+			}
+			var proven *verify.Range
+			if r.unchecked {
+				proven, err = c.verifier.UncheckedSegment(q, reply.Proof)
+			} else {
+				proven, err = c.verifier.CheckSegment(s.Root, q, reply.Proof)
+			}
+			if err != nil {
+				return badProof(n, err)
+			}
+			s.Range, s.Proof = *proven, reply.Proof
+			return nil
+		}).run(ctx, c)
+}
+
+// A readAhead fetches and checks the later shards of a range in parallel. It
+// goes by the current map, which need not fit the range's epoch, so take uses a
+// segment only if it is the one that a plain scan would need next.
+type readAhead struct {
+	*read
+	spans []span // in key order
+	width int
+}
+
+// A span yields the segments that start before hi, from where the span before it ends.
+type span struct {
+	hi       []byte
+	segments chan *Segment
+	stop     context.CancelFunc
+}
+
+// take returns the first segment of the answer to q, or nil if it has none.
+func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
+	for len(a.spans) > 0 && !page.Below(q.Start, a.spans[0].hi) {
+		a.spans[0].stop()
+		a.spans = a.spans[1:]
+	}
+	if a.only != nil {
+		return nil
+	}
+	a.extend(ctx, q)
+	for s := range a.spans[0].segments {
+		// A segment that was asked with a higher limit may go on past this one.
+		if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
+			return s
+		}
+		a.spans[0].stop()
+	}
+	return nil
+}
+
+// extend starts spans for the shards from q.Start on.
+func (a *readAhead) extend(ctx context.Context, q verify.Question) {
+	a.width = min(a.width+1, maxShardsAhead)
+	t := a.client.router.current.Load()
+	for len(a.spans) < a.width {
+		if n := len(a.spans); n > 0 {
+			if q.Start = a.spans[n-1].hi; len(q.Start) == 0 || !page.Below(q.Start, q.End) {
+				return
+			}
+		}
+		ctx, stop := context.WithCancel(ctx)
+		s := span{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop}
+		a.spans = append(a.spans, s)
+		go a.fill(ctx, s, q)
+	}
+}
+
+// fill stops at the first error, which the plain scan then meets and reports.
+func (r *read) fill(ctx context.Context, into span, q verify.Question) {
+	defer close(into.segments)
+	for more := true; more && page.Below(q.Start, into.hi); {
+		s, err := r.segment(ctx, q)
+		if err != nil {
+			return
+		}
+		q, more = q.After(&s.Range)
+		select {
+		case into.segments <- s:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

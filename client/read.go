@@ -1,0 +1,214 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A ReadOption changes where or when a read looks. Without any, it looks at the
+// latest epoch, on whichever node answers.
+type ReadOption func(*read)
+
+// AtEpoch reads exactly this epoch, under its signed root.
+func AtEpoch(epoch uint64) ReadOption {
+	return func(r *read) { r.epoch = httpwire.Some(epoch) }
+}
+
+// AtRoot reads an epoch under a root that the caller trusts, and consults no
+// signature.
+func AtRoot(epoch uint64, root verify.Root) ReadOption {
+	return func(r *read) { r.epoch, r.root = httpwire.Some(epoch), &root }
+}
+
+// MinEpoch requires the latest epoch to be at least this one, such as one that
+// another client was acknowledged with.
+func MinEpoch(epoch uint64) ReadOption {
+	return func(r *read) { r.minEpoch = epoch }
+}
+
+// FromNode asks one node's own replica, once, and nobody else.
+func FromNode(url string) ReadOption {
+	return func(r *read) { r.nodeURL = url }
+}
+
+// Unchecked skips the pairing check, which is most of a read's cost, so the
+// node can claim anything. It is for load generators, which check a sample of
+// the proofs afterwards with Client.Verifier.
+func Unchecked() ReadOption {
+	return func(r *read) { r.unchecked = true }
+}
+
+// A Basis says what an answer is proven against, and who sent it.
+type Basis struct {
+	Epoch  uint64
+	Root   verify.Root
+	Signed *verify.SignedRoot // nil with AtRoot; shared, and not to be changed
+	Node   string             // its URL
+}
+
+func (b *Basis) signedBytes() []byte {
+	if b.Signed == nil {
+		return nil
+	}
+	return b.Signed.Bytes()
+}
+
+// A read is the options of one call, and the checks that follow from them.
+type read struct {
+	client *Client
+
+	epoch     httpwire.Optional
+	root      *verify.Root
+	minEpoch  uint64
+	nodeURL   string
+	only      *node
+	unchecked bool
+	anyAge    bool
+}
+
+func (c *Client) newRead(options []ReadOption) (*read, error) {
+	r := &read{client: c}
+	for _, option := range options {
+		option(r)
+	}
+	if r.nodeURL == "" {
+		return r, nil
+	}
+	var err error
+	r.only, err = c.directory.node(r.nodeURL)
+	return r, err
+}
+
+// beginRead is newRead for a question that the shard map routes.
+func (c *Client) beginRead(ctx context.Context, options []ReadOption) (*read, error) {
+	r, err := c.newRead(options)
+	if err == nil && r.only == nil {
+		err = c.ready(ctx, !r.epoch.Set)
+	}
+	return r, err
+}
+
+func (r *read) raiseFloor(epoch uint64) { r.minEpoch = max(r.minEpoch, epoch) }
+
+// query returns the parameters that choose the epoch. Those for a named epoch
+// say little about the client, so that HTTP caches can share the answer.
+func (r *read) query() httpwire.Query {
+	log := &r.client.log
+	if r.epoch.Set {
+		return httpwire.Query{Epoch: r.epoch, Signed: r.root == nil && log.get(r.epoch.N) == nil, Local: true}
+	}
+	r.raiseFloor(log.floor())
+	have := log.have()
+	return httpwire.Query{MinEpoch: r.minEpoch, Have: have, Signed: !have.Set, Local: true}
+}
+
+// basis checks that head names an epoch that r allows, and finds its root.
+func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, error) {
+	at := Basis{Epoch: head.Epoch, Node: n.url}
+	switch {
+	case r.epoch.Set && head.Epoch != r.epoch.N:
+		return at, badProof(n, fmt.Errorf("it answered for epoch %d, not %d", head.Epoch, r.epoch.N))
+	case !r.epoch.Set && head.Epoch < r.minEpoch:
+		return at, fmt.Errorf("%w: %s answered for epoch %d, and epoch %d is known", ErrStale, n.url, head.Epoch, r.minEpoch)
+	case r.root != nil:
+		at.Root = *r.root
+		return at, nil
+	}
+	s, err := r.client.rootOf(ctx, n, head)
+	if err != nil {
+		return at, err
+	}
+	if limit := r.client.options.MaxRootAge; !r.epoch.Set && !r.anyAge && limit >= 0 && time.Since(s.Time) > limit {
+		return at, fmt.Errorf("%w: the latest on %s, of epoch %d, is %v old", ErrStale, n.url, s.Epoch, time.Since(s.Time).Round(time.Second))
+	}
+	if r.only == nil {
+		r.client.sawMapVersion(n, head.MapVersion)
+	}
+	at.Root, at.Signed = s.Root, s
+	return at, nil
+}
+
+// newAsk returns the ask that sends q to path on behalf of r.
+func newAsk[T any, P walker[T]](r *read, p *pace, path string, q httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
+	known := max(r.client.log.have().N, r.client.router.highest.Load())
+	return ask[T]{
+		pace: p, nodes: nodes, only: r.only, accept: accept,
+		fetch: func(ctx context.Context, n *node) (*T, error) {
+			return fetchBinary[T, P](ctx, r.client, n, path, q, nil)
+		},
+		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil,
+	}
+}
+
+// An Answer is a key's record, or its absence, with the proof.
+type Answer struct {
+	verify.Answer
+	Basis
+	Key   []byte
+	Proof []byte // includes the value
+}
+
+// Receipt returns what shows a to anyone who has the registry key.
+func (a *Answer) Receipt() *verify.Receipt {
+	return &verify.Receipt{SignedRoot: a.signedBytes(), Key: a.Key, Proofs: [][]byte{a.Proof}}
+}
+
+// Get proves key's record or its absence. An absence is no error: see
+// Answer.Present.
+func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*Answer, error) {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
+	}
+	r, err := c.beginRead(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	if t := c.router.current.Load(); t != nil {
+		r.raiseFloor(t.find(key).floor.Load())
+	}
+	answer := &Answer{Key: key}
+	q := r.query()
+	q.Key = append([]byte(nil), key...) // A hedged request may outlive this call.
+	a := newAsk(r, &c.keyPace, httpwire.PathKey, q, func(round int) []*node { return c.holders(key, round) },
+		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
+			if answer.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
+				return err
+			}
+			answer.Proof = reply.Proof
+			if r.unchecked {
+				answer.Answer, err = c.verifier.UncheckedKey(key, reply.Proof)
+			} else {
+				answer.Answer, err = c.verifier.CheckKey(answer.Root, key, reply.Proof)
+			}
+			if err != nil {
+				return badProof(n, err)
+			}
+			return nil
+		})
+	if r.epoch.Set {
+		a.pace = &c.oldKeyPace
+	}
+	// A read that may have to wait for its epoch would hold up a whole batch.
+	if a.sealed {
+		a.start = func(ctx context.Context, n *node, replies chan<- reply[httpwire.Answer]) {
+			c.enqueueRead(n, keyRead{ctx, q, replies})
+		}
+	}
+	if err := a.run(ctx, c); err != nil {
+		return nil, err
+	}
+	r.witness(key, answer.Epoch)
+	return answer, nil
+}
+
+// witness keeps later reads of key's shard from going back before epoch. An
+// epoch that only the caller vouches for does not count.
+func (r *read) witness(key []byte, epoch uint64) {
+	if r.root == nil {
+		r.client.router.witness(key, epoch)
+	}
+}

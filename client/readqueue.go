@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/httpwire"
+)
+
+const (
+	// maxReadRequests is how many requests for keys may be on their way to one
+	// node. Reads beyond that wait, and then travel together.
+	maxReadRequests = 4
+	// maxReadBatch is far below the API's limit, since a batch is as slow as
+	// all its reads together.
+	maxReadBatch = 64
+)
+
+// A readQueue holds the reads of single keys that wait for one node.
+type readQueue struct {
+	mu      sync.Mutex
+	reads   []keyRead
+	senders int
+}
+
+type keyRead struct {
+	ctx     context.Context // The queue skips reads that nobody waits for any more.
+	query   httpwire.Query
+	replies chan<- reply[httpwire.Answer]
+}
+
+// enqueueRead never blocks, and delivers at most one reply.
+func (c *Client) enqueueRead(n *node, read keyRead) {
+	q := &n.reads
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.senders < maxReadRequests || c.options.UnbatchedReads {
+		q.senders++
+		go c.sendReads(n, []keyRead{read})
+		return
+	}
+	for len(q.reads) > 0 && q.reads[0].ctx.Err() != nil {
+		q.reads = q.reads[1:]
+	}
+	q.reads = append(q.reads, read)
+}
+
+// take returns the next batch. When that is empty, the caller stops sending.
+func (q *readQueue) take() (batch []keyRead) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for ; len(q.reads) > 0 && len(batch) < maxReadBatch; q.reads = q.reads[1:] {
+		if q.reads[0].ctx.Err() == nil {
+			batch = append(batch, q.reads[0])
+		}
+	}
+	if len(batch) == 0 {
+		q.reads = nil
+		q.senders--
+	}
+	return batch
+}
+
+func (c *Client) sendReads(n *node, batch []keyRead) {
+	for ; len(batch) > 0; batch = n.reads.take() {
+		// The request outlives a read that another node answers first, so that
+		// hedging does not cost a connection.
+		ctx, cancel := context.WithTimeout(c.life, c.options.ReadTimeout)
+		if len(batch) == 1 {
+			c.sendRead(ctx, n, batch[0])
+		} else {
+			c.sendReadBatch(ctx, n, batch)
+		}
+		cancel()
+	}
+}
+
+func (c *Client) sendRead(ctx context.Context, n *node, read keyRead) {
+	answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathKey, read.query, nil)
+	read.replies <- reply[httpwire.Answer]{n, answer, err}
+}
+
+func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
+	q := httpwire.Query{Local: true, Have: c.log.have()}
+	questions := httpwire.Questions{Items: make([]httpwire.Question, len(batch))}
+	for i := range batch {
+		asked := &batch[i].query
+		questions.Items[i] = httpwire.Question{Key: asked.Key, Epoch: asked.Epoch}
+		q.MinEpoch = max(q.MinEpoch, asked.MinEpoch)
+	}
+	answers, err := fetchBinary[httpwire.Answers](ctx, c, n, httpwire.PathKeys, q, codec.Append(nil, &questions))
+	if err == nil && len(answers.Items) != len(batch) {
+		err = badProof(n, errors.New("the reply does not have one item for each key"))
+	}
+	for i, read := range batch {
+		r := reply[httpwire.Answer]{from: n, err: err}
+		switch {
+		case err != nil:
+		case answers.Items[i].Code == httpwire.TooLarge, answers.Items[i].Code == httpwire.NotHeld:
+			// A reply of its own has room for the value, or names who holds the key.
+			go c.sendRead(read.ctx, n, read)
+			continue
+		case answers.Items[i].Code != "":
+			r.err = &Refusal{Node: n.url, Code: string(answers.Items[i].Code)}
+		case read.query.Epoch.Set:
+			r.answer = &httpwire.Answer{Head: httpwire.Head{Epoch: read.query.Epoch.N}, Proof: answers.Items[i].Proof}
+		default:
+			r.answer = &httpwire.Answer{Head: answers.Head, Proof: answers.Items[i].Proof}
+		}
+		read.replies <- r
+	}
+}

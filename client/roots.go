@@ -1,0 +1,252 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	maxCachedRoots = 1024
+	// settleTime is how long after a new epoch is first seen that reads may
+	// still be answered at the one before, by nodes that hear of it a little later.
+	settleTime = 500 * time.Millisecond
+	// followUpTimeout bounds asking a node for the root or the consistency proof
+	// that its answer needs.
+	followUpTimeout = 2 * time.Second
+	// maxIDEpochAge is how long an epoch is used for request ids without looking
+	// for a newer one.
+	maxIDEpochAge = 4 * time.Second
+)
+
+// A rootLog holds signed roots that are all shown to be in one log.
+type rootLog struct {
+	mu    sync.RWMutex
+	key   *verify.RegistryKey
+	tip   verify.Checkpoint // the longest seen
+	roots map[uint64]*verify.SignedRoot
+
+	newest    *verify.SignedRoot
+	settledAt time.Duration // of newest
+
+	polling  atomic.Bool
+	polledAt atomic.Int64
+}
+
+func (l *rootLog) start(key *verify.RegistryKey, known []byte) error {
+	l.key, l.roots = key, map[uint64]*verify.SignedRoot{}
+	l.polledAt.Store(-int64(maxIDEpochAge))
+	if known == nil {
+		return nil
+	}
+	s, err := key.CheckSignedRoot(known)
+	if err == nil {
+		l.add(s, verify.Checkpoint{})
+	}
+	return err
+}
+
+func (l *rootLog) get(epoch uint64) *verify.SignedRoot {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.roots[epoch]
+}
+
+func (l *rootLog) have() httpwire.Optional {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if l.newest == nil {
+		return httpwire.Optional{}
+	}
+	return httpwire.Some(l.newest.Epoch)
+}
+
+// floor returns the oldest epoch that still counts as the latest.
+func (l *rootLog) floor() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	switch {
+	case l.newest == nil:
+		return 0
+	case now() < l.settledAt:
+		return l.newest.Epoch - 1
+	}
+	return l.newest.Epoch
+}
+
+func (l *rootLog) trusted() (*verify.RegistryKey, verify.Checkpoint) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.key, l.tip
+}
+
+// add keeps s, which is consistent with linked. It reports false if the tip has
+// moved since, so that s might extend linked in another way.
+func (l *rootLog) add(s *verify.SignedRoot, linked verify.Checkpoint) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if s.Checkpoint.Size > linked.Size {
+		if l.tip != linked {
+			return false
+		}
+		l.tip = s.Checkpoint
+	}
+	if key, err := l.key.Follow(s.Successions); err == nil {
+		l.key = key
+	}
+	if l.newest == nil {
+		l.newest = s
+	} else if s.Epoch > l.newest.Epoch {
+		l.newest, l.settledAt = s, now()+settleTime
+	}
+	if len(l.roots) >= maxCachedRoots {
+		for epoch := range l.roots {
+			if epoch+maxCachedRoots/2 < l.newest.Epoch {
+				delete(l.roots, epoch)
+			}
+		}
+	}
+	l.roots[s.Epoch] = s
+	return true
+}
+
+// rootOf returns the signed root of head's epoch. A new one must be signed and
+// in the log that the client follows; n supplies whatever head lacks for that.
+func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*verify.SignedRoot, error) {
+	if s := c.log.get(head.Epoch); s != nil {
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
+	defer cancel()
+	signed := head.SignedRoot
+	if len(signed) == 0 {
+		answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{Epoch: httpwire.Some(head.Epoch), Signed: true}, nil)
+		if err != nil {
+			return nil, err
+		}
+		signed = answer.SignedRoot
+	}
+	key, _ := c.log.trusted()
+	s, err := key.CheckSignedRoot(signed)
+	if err != nil {
+		return nil, badProof(n, err)
+	}
+	if s.Epoch != head.Epoch {
+		return nil, badProof(n, fmt.Errorf("it sent the root of epoch %d for epoch %d", s.Epoch, head.Epoch))
+	}
+	for {
+		_, tip := c.log.trusted()
+		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
+			return nil, err
+		}
+		if c.log.add(s, tip) {
+			return s, nil
+		}
+	}
+}
+
+// link shows that one of two checkpoints extends the other, by the offered proof
+// if it fits, and otherwise by one from n.
+func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offered []wire.Hash) error {
+	if a.Size > b.Size {
+		a, b = b, a
+	}
+	if a.Size == 0 || a == b || verify.CheckConsistency(a, b, treeProof(offered)) == nil {
+		return nil
+	}
+	if a.Size == b.Size {
+		return badProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
+	}
+	reply, err := fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: a.Size, NewSize: b.Size}, nil)
+	if err != nil {
+		return err
+	}
+	if err := verify.CheckConsistency(a, b, treeProof(reply.Proof)); err != nil {
+		return badProof(n, err)
+	}
+	return nil
+}
+
+func treeProof(hashes []wire.Hash) []tlog.Hash {
+	proof := make([]tlog.Hash, len(hashes))
+	for i, h := range hashes {
+		proof[i] = tlog.Hash(h)
+	}
+	return proof
+}
+
+// Root returns the latest signed root, or the one that AtEpoch names. With
+// MinEpoch it waits a few seconds for that epoch, which is how to follow the
+// roots as they come. The caller must not change the result.
+func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
+	r, err := c.newRead(options)
+	if err != nil {
+		return nil, err
+	}
+	r.root = nil
+	return r.signedRoot(ctx)
+}
+
+func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
+	c := r.client
+	if s := c.log.get(r.epoch.N); r.epoch.Set && s != nil && r.only == nil {
+		return s, nil
+	}
+	have := c.log.have()
+	waits := r.minEpoch > have.N
+	r.raiseFloor(have.N)
+	var at Basis
+	a := newAsk(r, &c.rootPace, httpwire.PathRoot, r.query(), func(int) []*node { return c.anyNodes() },
+		func(ctx context.Context, n *node, answer *httpwire.Answer) (err error) {
+			at, err = r.basis(ctx, n, &answer.Head)
+			return err
+		})
+	if waits {
+		a.pace, a.blameless = &c.slowPace, true
+	}
+	err := a.run(ctx, c)
+	return at.Signed, err
+}
+
+// pollRoot learns the latest root that some node has, however old it is.
+func (c *Client) pollRoot(ctx context.Context) error {
+	r := read{client: c, anyAge: true}
+	_, err := r.signedRoot(ctx)
+	c.log.polledAt.Store(int64(now()))
+	return err
+}
+
+// refreshRoot calls pollRoot in the background, unless that is being done.
+func (c *Client) refreshRoot() {
+	if c.log.polling.CompareAndSwap(false, true) {
+		go func() {
+			defer c.log.polling.Store(false)
+			_ = c.pollRoot(c.life) // A write with an old id gets a new one.
+		}()
+	}
+}
+
+// recentEpoch readies the client for writes, and returns an epoch for their ids.
+func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
+	if c.closed.Load() {
+		return 0, ErrClosed
+	}
+	if err := c.ready(ctx, true); err != nil {
+		return 0, err
+	}
+	if now()-time.Duration(c.log.polledAt.Load()) >= maxIDEpochAge && c.log.polling.CompareAndSwap(false, true) {
+		defer c.log.polling.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
+		defer cancel()
+		_ = c.pollRoot(ctx) // An old epoch is safe; it only makes Unknown likelier.
+	}
+	return c.log.have().N, nil
+}

@@ -1,0 +1,262 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// A shard that this client reads hotReads times in hotWindow is hot, and
+	// its reads go to all its holders evenly.
+	hotReads  = 100
+	hotWindow = 100 * time.Millisecond
+
+	minRefreshGap = 50 * time.Millisecond
+	minReloadGap  = 3 * time.Second
+	// spareNodes is how many nodes are asked when the map's choice will not do.
+	spareNodes = 6
+)
+
+// A table is one version of the shard map. It never changes, and it is only a
+// hint: a wrong one costs time, never a right answer.
+type table struct {
+	version uint64
+	routes  []route // in key order; the first starts at the empty key
+	nodes   []*node
+
+	shards map[uint32]wire.Route
+	peers  map[wire.Peer]wire.PeerInfo
+}
+
+type route struct {
+	shard    uint32
+	lo, hi   []byte
+	writeURL string  // the primary's; empty if there is none
+	holders  []*node // the primary first
+	mirrored bool
+	*history
+}
+
+// A history is what this client has done with a shard.
+type history struct {
+	floor atomic.Uint64 // the newest epoch in which it has read or written the shard
+
+	windowEnd, reads, hotUntil atomic.Int64
+}
+
+func raise(v *atomic.Uint64, to uint64) {
+	for old := v.Load(); old < to && !v.CompareAndSwap(old, to); {
+		old = v.Load()
+	}
+}
+
+func (t *table) index(key []byte) int {
+	return sort.Search(len(t.routes), func(i int) bool { return bytes.Compare(t.routes[i].lo, key) > 0 }) - 1
+}
+
+func (t *table) find(key []byte) *route { return &t.routes[t.index(key)] }
+
+// readOrder returns the holders in the order to ask them. The primary comes
+// first, because it keeps the openings warm, unless the shard is hot.
+func (r *route) readOrder() []*node {
+	order, at := slices.Clone(r.holders), int64(now())
+	if at > r.windowEnd.Load() {
+		r.windowEnd.Store(at + int64(hotWindow))
+		r.reads.Store(0)
+	}
+	if r.reads.Add(1) == hotReads {
+		r.hotUntil.Store(at + int64(time.Second))
+	}
+	if r.mirrored || at < r.hotUntil.Load() {
+		shuffle(order)
+	} else if len(order) > 0 {
+		shuffle(order[1:])
+	}
+	return order
+}
+
+func shuffle(nodes []*node) {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+}
+
+// A router keeps the table up to date.
+type router struct {
+	current atomic.Pointer[table] // nil until the first load
+	// highest is the greatest floor of any shard.
+	highest atomic.Uint64
+	// swap is held for writing to replace the table, and for reading to raise a
+	// floor, so that no floor is raised on a shard that has just been split.
+	swap sync.RWMutex
+
+	refreshing  atomic.Bool
+	refreshedAt atomic.Int64
+	reloadedAt  atomic.Int64
+}
+
+// witness records that this client has seen key's shard at epoch.
+func (r *router) witness(key []byte, epoch uint64) {
+	r.swap.RLock()
+	defer r.swap.RUnlock()
+	raise(&r.highest, epoch)
+	if t := r.current.Load(); t != nil {
+		raise(&t.find(key).floor, epoch)
+	}
+}
+
+// install makes changes to base the current table. A nil base stands for the
+// empty table, and then the result replaces even a higher version.
+func (r *router) install(base *table, changes *wire.Map, d *directory) error {
+	if base != nil && changes.Version <= base.version {
+		return nil
+	}
+	t, err := buildTable(base, changes, d)
+	if err != nil {
+		return err
+	}
+	r.swap.Lock()
+	defer r.swap.Unlock()
+	old := r.current.Load()
+	if base != nil && old != base {
+		return nil
+	}
+	for i := range t.routes {
+		route := &t.routes[i]
+		if old != nil {
+			if was := old.find(route.lo); bytes.Equal(was.lo, route.lo) && bytes.Equal(was.hi, route.hi) {
+				route.history = was.history
+				continue
+			}
+		}
+		route.history = new(history)
+		route.floor.Store(r.highest.Load())
+	}
+	r.current.Store(t)
+	return nil
+}
+
+func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
+	t := &table{version: changes.Version, shards: map[uint32]wire.Route{}, peers: map[wire.Peer]wire.PeerInfo{}}
+	if base != nil {
+		t.shards, t.peers = maps.Clone(base.shards), maps.Clone(base.peers)
+	}
+	for _, r := range changes.Routes {
+		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
+		t.shards[r.Shard] = r
+	}
+	for _, p := range changes.Peers {
+		t.peers[p.ID] = p
+	}
+	byID := map[wire.Peer]*node{}
+	for id, p := range t.peers {
+		if n, err := d.node(p.URL); err == nil && !id.IsSealer() {
+			byID[id], t.nodes = n, append(t.nodes, n)
+		}
+	}
+	t.routes = make([]route, 0, len(t.shards))
+	for _, r := range t.shards {
+		next := route{shard: r.Shard, lo: r.Lo, hi: r.Hi, writeURL: t.peers[r.Primary].WriteURL, mirrored: len(r.Mirrors) > 0}
+		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Mirrors) {
+			if n := byID[id]; n != nil && !slices.Contains(next.holders, n) {
+				next.holders = append(next.holders, n)
+			}
+		}
+		t.routes = append(t.routes, next)
+	}
+	slices.SortFunc(t.routes, func(a, b route) int { return bytes.Compare(a.lo, b.lo) })
+	var edge []byte
+	for i, r := range t.routes {
+		if !bytes.Equal(r.lo, edge) || i > 0 && len(edge) == 0 {
+			return nil, fmt.Errorf("the shard map has a gap or an overlap at shard %d", r.shard)
+		}
+		edge = r.hi
+	}
+	if len(t.routes) == 0 || len(edge) > 0 {
+		return nil, errors.New("the shard map does not cover every key")
+	}
+	return t, nil
+}
+
+// anyNodes returns first, then a few nodes of the map, then a few seeds.
+func (c *Client) anyNodes(first ...*node) []*node {
+	nodes := slices.Clone(first)
+	if t := c.router.current.Load(); t != nil && len(t.nodes) > 0 {
+		for range spareNodes {
+			nodes = append(nodes, t.nodes[rand.IntN(len(t.nodes))])
+		}
+	}
+	seeds := slices.Clone(c.seeds)
+	shuffle(seeds)
+	return append(nodes, seeds[:min(len(seeds), 2*spareNodes)]...)
+}
+
+// loadRoutes brings the table up to date, from one of first if they answer.
+// With afresh it starts again from nothing, in case a node has lied about the map.
+func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) error {
+	base := c.router.current.Load()
+	var q httpwire.Query
+	if afresh || base == nil {
+		base = nil
+		c.router.reloadedAt.Store(int64(now()))
+	} else {
+		q.Since = base.version
+	}
+	return ask[httpwire.Map]{
+		pace:  &c.mapPace,
+		nodes: func(int) []*node { return c.anyNodes(first...) },
+		fetch: func(ctx context.Context, n *node) (*httpwire.Map, error) {
+			return fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)
+		},
+		accept: func(_ context.Context, n *node, m *httpwire.Map) error {
+			if err := c.router.install(base, &m.Map, &c.directory); err != nil {
+				return fmt.Errorf("%s: %w", n.url, err)
+			}
+			return nil
+		},
+	}.run(ctx, c)
+}
+
+// refreshRoutes calls loadRoutes in the background, unless that is being done
+// or has just been. With suspect, it starts afresh if it has not lately.
+func (c *Client) refreshRoutes(suspect bool, first ...*node) {
+	r := &c.router
+	if now()-time.Duration(r.refreshedAt.Load()) < minRefreshGap || !r.refreshing.CompareAndSwap(false, true) {
+		return
+	}
+	afresh := suspect && now()-time.Duration(r.reloadedAt.Load()) > minReloadGap
+	go func() {
+		defer r.refreshing.Store(false)
+		_ = c.loadRoutes(c.life, afresh, first...) // Whoever needs the map asks again.
+		r.refreshedAt.Store(int64(now()))
+	}()
+}
+
+// sawMapVersion refreshes the table if n knows a newer one.
+func (c *Client) sawMapVersion(n *node, version uint64) {
+	if t := c.router.current.Load(); t != nil && version > t.version {
+		c.refreshRoutes(false, n)
+	}
+}
+
+// holders returns the nodes to ask about key in a round of a read. If a whole
+// round fails, the map may be out of date, and other nodes can name the holders.
+func (c *Client) holders(key []byte, round int) []*node {
+	order := c.router.current.Load().find(key).readOrder()
+	if round == 0 && len(order) > 0 {
+		return order
+	}
+	c.refreshRoutes(round > 1)
+	others := c.anyNodes()
+	return append(order, others[0], others[len(others)-1])
+}
