@@ -1,0 +1,128 @@
+// Package audit recomputes a root from every shard's commitment, and each
+// commitment from the shard's records (promise 2 and condition 9).
+package audit
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/curve"
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// shardsPerCore is how many shards are audited at once for each core, so that
+// the cores have work while replies travel.
+const shardsPerCore = 3
+
+// Options say how deep an audit goes.
+type Options struct {
+	Full     bool // recompute each commitment from the records
+	KeysOnly bool // with Full: take value hashes in place of values
+	// Progress, unless nil, is told of each shard that a full audit finishes.
+	Progress func(done, total int)
+}
+
+// A Report says what an audit covered.
+type Report struct {
+	client.Basis
+	Shards         int
+	Pages, Records int // only in a full audit
+}
+
+// Run audits one epoch. An error that wraps client.ErrBadProof is a finding;
+// any other means that the audit could not be finished.
+func Run(ctx context.Context, c *client.Client, options Options, when ...client.ReadOption) (Report, error) {
+	params := c.Verifier().Key().Params()
+	var report Report
+	var shards []client.Commitment
+	err := c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
+		report.Basis, report.Shards, shards = at, len(claimed), claimed
+		return CheckCommitments(params, at.Root, claimed)
+	}, when...)
+	if err != nil || !options.Full {
+		return report, err
+	}
+	var mu sync.Mutex
+	done := 0
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsPerCore * runtime.GOMAXPROCS(0))
+	for _, shard := range shards {
+		group.Go(func() error {
+			r := NewRecount(params, shard.Shard, options.KeysOnly)
+			if err := r.fetch(ctx, c, report.Epoch, shard); err != nil {
+				return fmt.Errorf("shard %d at epoch %d: %w", shard.Number, report.Epoch, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			report.Pages, report.Records, done = report.Pages+r.Pages(), report.Records+r.Records(), done+1
+			if options.Progress != nil {
+				options.Progress(done, len(shards))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return report, err
+}
+
+// CheckCommitments returns nil only if the shards' ranges tile the key space,
+// and their deeds and data add up to root.
+func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Commitment) error {
+	if len(shards) == 0 || len(shards[len(shards)-1].Hi) > 0 {
+		return errors.New("the shards stop short of the end of the key space")
+	}
+	var data bn254.G1Jac
+	var edge []byte
+	var deeds terms
+	seen := map[uint32]bool{}
+	for i, s := range shards {
+		if uint64(s.Number) >= uint64(params.Shards()) || seen[s.Number] {
+			return fmt.Errorf("shard number %d is repeated or out of range", s.Number)
+		}
+		if !bytes.Equal(s.Lo, edge) || !page.Below(s.Lo, s.Hi) || i > 0 && len(edge) == 0 {
+			return fmt.Errorf("the range of shard %d leaves a gap or overlaps another", s.Number)
+		}
+		var point scheme.Point
+		if _, err := point.SetBytes(s.Data[:]); err != nil {
+			return fmt.Errorf("shard %d: %w", s.Number, err)
+		}
+		seen[s.Number], edge = true, s.Hi
+		data.AddMixed(&point)
+		deeds.add(params.DeedField(s.Number), params.Deed(s.Lo, s.Hi))
+	}
+	total := deeds.sum()
+	total.FromJacobian(data.AddMixed(&total))
+	if got := verify.Root(total.Bytes()); got != root {
+		return fmt.Errorf("the commitments add up to %v, and the root is %v", got, root)
+	}
+	return nil
+}
+
+// terms are multiples of base points, which are given by their field elements.
+type terms struct {
+	bases   [][2]fp.Element
+	scalars []scheme.Scalar
+}
+
+func (t *terms) add(base [2]fp.Element, scalar scheme.Scalar) {
+	t.bases, t.scalars = append(t.bases, base), append(t.scalars, scalar)
+}
+
+func (t *terms) sum() scheme.Point {
+	points := make([]scheme.Point, len(t.bases))
+	curve.MapToG1(points, t.bases)
+	var out [1]scheme.Point
+	curve.Sums(out[:], []curve.Sum{{Points: points, Scalars: t.scalars}})
+	return out[0]
+}

@@ -1,0 +1,99 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
+)
+
+func init() { register(groupRecords, getCommand) }
+
+func getCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "get KEY",
+		Short:   "Prove a record or its absence",
+		Long:    "Prove a record or its absence. A proven absence exits with 3.",
+		Example: "  shardroot get pkg/left-pad --save left-pad.receipt",
+		Args:    cobra.ExactArgs(1),
+	}
+	when := addWhenFlags(cmd, true)
+	save := addSaveFlag(cmd)
+	node := cmd.Flags().String("node", "", "ask only the own replica of the node at this `URL`")
+	raw := cmd.Flags().Bool("raw", false, "write the value's bytes and nothing else")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		key, err := a.key(args[0])
+		if err != nil {
+			return err
+		}
+		if len(key) == 0 || len(key) > client.MaxKeyBytes {
+			return usageErrorf("the key has %d bytes; keys have 1 to %d", len(key), client.MaxKeyBytes)
+		}
+		if *raw && (a.json || isTerminal(a.stdout)) {
+			return usageErrorf("--raw writes to a file or a pipe, and not with --json")
+		}
+		options, err := when.options()
+		if err != nil {
+			return err
+		}
+		c, err := a.connect(client.Options{})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		answer, err := c.Get(cmd.Context(), key, append(options, client.FromNode(*node))...)
+		if err != nil {
+			return clientError(err)
+		}
+		if err := saveReceipt(cmd.Context(), c, *save, answer.Receipt(), answer.Basis); err != nil {
+			return err
+		}
+		switch {
+		case !*raw:
+			return a.showAnswer(key, &answer.Answer, basisOfRead(answer.Basis), len(answer.Proof))
+		case !answer.Present:
+			return withCode(exitAbsent, fmt.Errorf("%s is proven absent", a.showKey(key)))
+		}
+		_, err = a.stdout.Write(answer.Value)
+		return err
+	}
+	return cmd
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}
+
+func basisOfRead(at client.Basis) basis {
+	b := basisOf(at.Root, at.Signed)
+	b.Epoch = &at.Epoch
+	return b
+}
+
+func addSaveFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("save", "", "keep the proof in this `file`, for 'shardroot verify'")
+}
+
+// saveReceipt writes receipt to path, unless that is empty. If the read was
+// under a bare root, it adds that root's signatures when it can get them.
+func saveReceipt(ctx context.Context, c *client.Client, path string, receipt *verify.Receipt, at client.Basis) error {
+	if path == "" {
+		return nil
+	}
+	if at.Signed == nil {
+		if signed, err := c.Root(ctx, client.AtEpoch(at.Epoch), client.FromNode(at.Node)); err == nil && signed.Root == at.Root {
+			receipt.SignedRoot = signed.Bytes()
+		}
+	}
+	if err := os.WriteFile(path, receipt.Bytes(), 0o666); err != nil {
+		return fmt.Errorf("save the receipt: %w", err)
+	}
+	return nil
+}

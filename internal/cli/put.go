@@ -1,0 +1,228 @@
+package cli
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+)
+
+func init() {
+	register(groupRecords, putCommand)
+	register(groupRecords, deleteCommand)
+}
+
+const outcomesHelp = "Only 'sealed' (exit code 0) is an acknowledgement. The other outcomes are\n" +
+	"'refused' (4), 'unknown' (6) and 'superseded' (7)."
+
+func putCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "put KEY VALUE",
+		Short:   "Write a record, wait for the seal and confirm it with a proof",
+		Long:    "Write a record, wait for the seal and confirm it with a proof.\n" + outcomesHelp,
+		Example: "  shardroot put pkg/left-pad 1.3.0 --if-absent\n  shardroot put logo --value-file logo.png",
+		Args:    cobra.RangeArgs(1, 2),
+	}
+	flags := addWriteFlags(cmd)
+	valueFile := cmd.Flags().String("value-file", "", "read the value from this `file` in place of VALUE; - is standard input")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		w, err := flags.write(a, args[0])
+		switch {
+		case err != nil:
+		case (len(args) == 2) == (*valueFile != ""):
+			err = usageErrorf("give either VALUE or --value-file")
+		case len(args) == 2:
+			w.Value = []byte(args[1])
+		default:
+			w.Value, err = a.readValue(*valueFile)
+		}
+		if err != nil {
+			return err
+		}
+		return a.writeAndConfirm(cmd.Context(), w, *flags.save)
+	}
+	return cmd
+}
+
+func deleteCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "delete KEY",
+		Short: "Delete a record, wait for the seal and confirm it with a proof",
+		Long:  "Delete a record, wait for the seal and confirm it with a proof.\n" + outcomesHelp,
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addWriteFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		w, err := flags.write(a, args[0])
+		if err != nil {
+			return err
+		}
+		w.Delete = true
+		return a.writeAndConfirm(cmd.Context(), w, *flags.save)
+	}
+	return cmd
+}
+
+type writeFlags struct {
+	cmd                        *cobra.Command
+	ifAbsent                   *bool
+	ifValueHash, retryOf, save *string
+}
+
+func addWriteFlags(cmd *cobra.Command) writeFlags {
+	f := writeFlags{
+		cmd:         cmd,
+		ifAbsent:    cmd.Flags().Bool("if-absent", false, "only if the key has no record"),
+		ifValueHash: cmd.Flags().String("if-value-hash", "", "only if the SHA-256 of the key's value is this, in `hex`"),
+		retryOf:     cmd.Flags().String("retry-of", "", "repeat the same write, whose outcome was unknown, under its request `id`"),
+		save:        addSaveFlag(cmd),
+	}
+	cmd.MarkFlagsMutuallyExclusive("if-absent", "if-value-hash")
+	return f
+}
+
+func (f writeFlags) write(a *app, key string) (w client.Write, err error) {
+	w.IfAbsent = *f.ifAbsent
+	// An empty hash, as from an unset variable, must not drop the condition.
+	if f.cmd.Flags().Changed("if-value-hash") {
+		hash, err := hex.DecodeString(*f.ifValueHash)
+		if err != nil || len(hash) != sha256.Size {
+			return w, usageErrorf("--if-value-hash takes a SHA-256 in %d hex digits", 2*sha256.Size)
+		}
+		w.IfValueHash = (*[sha256.Size]byte)(hash)
+	}
+	if f.cmd.Flags().Changed("retry-of") {
+		if w.RetryOf, err = client.ParseRequestID(*f.retryOf); err != nil {
+			return w, usageErrorf("--retry-of: %w", err)
+		}
+	}
+	w.Key, err = a.key(key)
+	return w, err
+}
+
+// openInput opens a file, or standard input for "-".
+func (a *app) openInput(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(a.stdin), nil
+	}
+	return os.Open(path)
+}
+
+func (a *app) readValue(path string) ([]byte, error) {
+	file, err := a.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	value, err := io.ReadAll(io.LimitReader(file, client.MaxValueBytes+1))
+	if len(value) > client.MaxValueBytes {
+		err = withCode(exitRefused, fmt.Errorf("%s has more than the %d bytes that a value may have", path, client.MaxValueBytes))
+	}
+	return value, err
+}
+
+var outcomeCodes = map[client.Outcome]int{
+	client.Sealed: exitDone, client.Refused: exitRefused, client.Unknown: exitUnknown, client.Superseded: exitSuperseded,
+}
+
+// outcomeJSON is a client.Result. What an outcome lacks is null.
+type outcomeJSON struct {
+	Outcome string   `json:"outcome"`
+	Epoch   *uint64  `json:"epoch"`
+	Root    *string  `json:"root"`
+	Reason  jsonText `json:"reason"`
+	Detail  jsonText `json:"detail,omitempty"`
+	ID      string   `json:"id,omitempty"`
+}
+
+func outcomeOf(r client.Result) outcomeJSON {
+	o := outcomeJSON{Outcome: r.Outcome.String(), Reason: jsonText(r.Reason), Detail: jsonText(r.Detail)}
+	if r.Epoch > 0 {
+		o.Epoch = &r.Epoch
+	}
+	if r.Attempts > 0 {
+		o.ID = r.ID.String()
+	}
+	return o
+}
+
+func (o outcomeJSON) String() string {
+	text := o.Outcome
+	if o.Epoch != nil {
+		text += fmt.Sprintf(" in epoch %d", *o.Epoch)
+	}
+	if o.Root != nil {
+		text += ", root " + *o.Root
+	}
+	for _, more := range []jsonText{o.Reason, o.Detail} {
+		if more != "" {
+			text += ": " + inline([]byte(more))
+		}
+	}
+	return text
+}
+
+func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) error {
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	results, err := c.Write(ctx, w)
+	if errors.Is(err, client.ErrReadOnly) {
+		results = []client.Result{{Outcome: client.Refused, Reason: client.Forbidden, Detail: err.Error()}}
+	} else if err != nil {
+		return clientError(fmt.Errorf("nothing was written: %w", err))
+	}
+	result := results[0]
+	object, remark := outcomeOf(result), ""
+	var failure error
+	switch result.Outcome {
+	case client.Sealed:
+		var answer *client.Answer
+		if answer, failure = confirm(ctx, c, w, result.Epoch); failure == nil {
+			object.Root = new(answer.Root.String())
+			failure = saveReceipt(ctx, c, save, answer.Receipt(), answer.Basis)
+		}
+	case client.Unknown:
+		remark = "\nThe write may yet be applied. To apply it at most once, repeat the command with --retry-of " + result.ID.String()
+	case client.Superseded:
+		remark = "\nA later write to the key landed in the same epoch."
+	case client.Refused:
+	}
+	if result.Outcome != client.Sealed && result.Epoch > 0 {
+		if signed, err := c.Root(ctx, client.AtEpoch(result.Epoch)); err == nil {
+			object.Root = new(signed.Root.String())
+		}
+	}
+	if err := cmp.Or(a.print(object, "%v%s", object, remark), failure); err != nil || result.Outcome == client.Sealed {
+		return err
+	}
+	return withCode(outcomeCodes[result.Outcome], nil)
+}
+
+// confirm proves that the root of epoch shows w. Its errors never have the exit
+// code of a refusal, which would say that the write was not applied.
+func confirm(ctx context.Context, c *client.Client, w client.Write, epoch uint64) (*client.Answer, error) {
+	answer, err := c.Get(ctx, w.Key, client.AtEpoch(epoch))
+	if err == nil && (answer.Present == w.Delete || !bytes.Equal(answer.Value, w.Value)) {
+		err = fmt.Errorf("%w: the root of that epoch shows something else", client.ErrBadProof)
+	}
+	if err == nil {
+		return answer, nil
+	}
+	err = fmt.Errorf("the primary acknowledged the write, but it is not confirmed: %w", err)
+	if errors.Is(err, client.ErrBadProof) {
+		return nil, withCode(exitBadProof, err)
+	}
+	return nil, err
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
+)
+
+func init() { register(groupRecords, rangeCommand) }
+
+func rangeCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "range START END | --prefix P",
+		Short: "Prove all the records in a range of keys",
+		Long: "Prove all the records in [START, END) at one epoch. An empty END has no bound.\n" +
+			"Records are printed as they are proven; the last line says that none is missing.",
+		Example: "  shardroot range --prefix pkg/ --limit 20\n  shardroot range '' '' --keys-only",
+	}
+	when := addWhenFlags(cmd, true)
+	save := addSaveFlag(cmd)
+	prefix := cmd.Flags().String("prefix", "", "prove all keys that start with `P`")
+	limit := cmd.Flags().Int("limit", 0, "stop after `N` records; 0 means all")
+	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		q, err := a.rangeBounds(args, *prefix, cmd.Flags().Changed("prefix"))
+		if err != nil {
+			return err
+		}
+		q.Limit, q.KeysOnly = *limit, *keysOnly
+		if err := q.Validate(); err != nil {
+			return usageErrorf("%w", err)
+		}
+		options, err := when.options()
+		if err != nil {
+			return err
+		}
+		return a.proveRange(cmd.Context(), q, options, *save)
+	}
+	return cmd
+}
+
+func (a *app) rangeBounds(args []string, prefix string, byPrefix bool) (q verify.Question, err error) {
+	switch {
+	case byPrefix && len(args) == 0:
+		key, err := a.key(prefix)
+		return verify.Prefix(key), err
+	case byPrefix || len(args) != 2:
+		return q, usageErrorf("give START and END, or --prefix")
+	}
+	if q.Start, err = a.key(args[0]); err == nil {
+		q.End, err = a.key(args[1])
+	}
+	return q, err
+}
+
+func (a *app) proveRange(ctx context.Context, q verify.Question, options []client.ReadOption, save string) error {
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	printer, progress := a.rangePrinter(q), a.progress("Records proven")
+	defer progress.clear()
+	receipt := &verify.Receipt{Question: q}
+	var last *client.Segment
+	proofBytes := 0
+	for segment, err := range c.Range(ctx, q, options...) {
+		if err != nil {
+			return clientError(err)
+		}
+		if len(segment.Records) > 0 && isTerminal(a.stdout) {
+			progress.clear()
+		}
+		if err := printer.add(segment.Records); err != nil {
+			return err
+		}
+		progress.set(printer.records, 0)
+		if save != "" {
+			segment.AddTo(receipt)
+		}
+		last, proofBytes = segment, proofBytes+len(segment.Proof)
+	}
+	progress.clear()
+	if err := saveReceipt(ctx, c, save, receipt, last.Basis); err != nil {
+		return err
+	}
+	return printer.finish(&last.Range, basisOfRead(last.Basis), proofBytes)
+}

@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"bufio"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file prints records and what they are proven against. Keys and values
+// are anybody's bytes, so no control character of theirs is printed as it is.
+
+// inline returns b as it is if that is one line of plain text, and otherwise
+// quoted as a Go string.
+func inline(b []byte) string { return plainOrQuoted(string(b), "") }
+
+// block is inline for text that may span lines.
+func block(b []byte) string { return plainOrQuoted(string(b), "\n\t") }
+
+func plainOrQuoted(s, allowed string) string {
+	unsafe := func(r rune) bool { return !unicode.IsGraphic(r) && !strings.ContainsRune(allowed, r) }
+	if s == "" || s[0] == '"' || !utf8.ValidString(s) || strings.ContainsFunc(s, unsafe) {
+		return strconv.QuoteToGraphic(s)
+	}
+	return s
+}
+
+// showKey returns a key for people, in hex if that is how they type it.
+func (a *app) showKey(key []byte) string {
+	if a.hex && len(key) > 0 {
+		return hex.EncodeToString(key)
+	}
+	return inline(key)
+}
+
+// A jsonText is a JSON string in which DEL and the C1 controls are escaped too.
+type jsonText string
+
+func (t jsonText) MarshalJSON() ([]byte, error) {
+	out := append(make([]byte, 0, len(t)+len(t)/8+2), '"')
+	for _, r := range t {
+		switch {
+		case r == '"' || r == '\\':
+			out = append(out, '\\', byte(r))
+		case r == '\n':
+			out = append(out, `\n`...)
+		case unicode.IsControl(r):
+			out = fmt.Appendf(out, `\u%04x`, r)
+		default:
+			out = utf8.AppendRune(out, r)
+		}
+	}
+	return append(out, '"'), nil
+}
+
+// textOrHex returns b as text if it is UTF-8, and otherwise as hex.
+func textOrHex(b []byte) (*jsonText, httpwire.Hex) {
+	text, raw := httpwire.TextOrHex(b)
+	return (*jsonText)(text), raw
+}
+
+type recordJSON struct {
+	Key       *jsonText    `json:"key,omitempty"`
+	KeyHex    httpwire.Hex `json:"key_hex,omitempty"`
+	Value     *jsonText    `json:"value,omitempty"`
+	ValueHex  httpwire.Hex `json:"value_hex,omitempty"`
+	ValueHash httpwire.Hex `json:"value_hash,omitempty"`
+}
+
+func keyJSON(key []byte) (r recordJSON) {
+	r.Key, r.KeyHex = textOrHex(key)
+	return r
+}
+
+// A basis is what a claim is proven against. A bare root has no epoch or time.
+type basis struct {
+	Epoch *uint64    `json:"epoch,omitempty"`
+	Root  string     `json:"root"`
+	Time  *time.Time `json:"time,omitempty"`
+}
+
+func basisOf(root verify.Root, signed *verify.SignedRoot) basis {
+	b := basis{Root: root.String()}
+	if signed != nil {
+		b.Epoch, b.Time = &signed.Epoch, &signed.Time
+	}
+	return b
+}
+
+func (b basis) String() string {
+	switch {
+	case b.Epoch == nil:
+		return "under root " + b.Root
+	case b.Time == nil:
+		return fmt.Sprintf("at epoch %d, root %s", *b.Epoch, b.Root)
+	}
+	return fmt.Sprintf("at epoch %d (%s), root %s", *b.Epoch, b.Time.Format(time.RFC3339), b.Root)
+}
+
+// showAnswer prints a record or an absence, and returns the exit code's error.
+func (a *app) showAnswer(key []byte, answer *verify.Answer, at basis, proofBytes int) error {
+	object := struct {
+		recordJSON
+		Present bool `json:"present"`
+		basis
+		ProofBytes int `json:"proof_bytes"`
+	}{keyJSON(key), answer.Present, at, proofBytes}
+	if !answer.Present {
+		if err := a.print(object, "%s is proven absent %v; proof of %d bytes", a.showKey(key), at, proofBytes); err != nil {
+			return err
+		}
+		return withCode(exitAbsent, nil)
+	}
+	hash := sha256.Sum256(answer.Value)
+	object.Value, object.ValueHex = textOrHex(answer.Value)
+	object.ValueHash = hash[:]
+	return a.print(object, "%s\n%s is proven present %v; proof of %d bytes",
+		strings.TrimSuffix(block(answer.Value), "\n"), a.showKey(key), at, proofBytes)
+}
+
+// A rangePrinter prints a range's records as they are proven, then a summary.
+type rangePrinter struct {
+	app      *app
+	question verify.Question
+	out      *bufio.Writer
+	records  int
+}
+
+func (a *app) rangePrinter(q verify.Question) *rangePrinter {
+	return &rangePrinter{app: a, question: q, out: bufio.NewWriterSize(a.stdout, 1<<16)}
+}
+
+func (p *rangePrinter) add(records []verify.Record) error {
+	p.records += len(records)
+	encoder := json.NewEncoder(p.out)
+	encoder.SetEscapeHTML(false)
+	for i := range records {
+		var err error
+		switch r := &records[i]; {
+		case p.app.json:
+			object := keyJSON(r.Key)
+			if p.question.KeysOnly {
+				object.ValueHash = r.ValueHash[:]
+			} else {
+				object.Value, object.ValueHex = textOrHex(r.Value)
+			}
+			err = encoder.Encode(&object)
+		case p.question.KeysOnly:
+			_, err = fmt.Fprintln(p.out, p.app.showKey(r.Key))
+		default:
+			_, err = fmt.Fprintf(p.out, "%s\t%s\n", p.app.showKey(r.Key), inline(r.Value))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return p.out.Flush()
+}
+
+// finish prints what the records amount to. last is the range's last part.
+func (p *rangePrinter) finish(last *verify.Range, at basis, proofBytes int) error {
+	object := struct {
+		Complete bool         `json:"complete"`
+		Next     *jsonText    `json:"next"`
+		NextHex  httpwire.Hex `json:"next_hex,omitempty"`
+		Start    *jsonText    `json:"start,omitempty"`
+		StartHex httpwire.Hex `json:"start_hex,omitempty"`
+		End      *jsonText    `json:"end,omitempty"`
+		EndHex   httpwire.Hex `json:"end_hex,omitempty"`
+		Records  int          `json:"records"`
+		basis
+		ProofBytes int `json:"proof_bytes"`
+	}{Complete: last.Complete, NextHex: last.Next, Records: p.records, basis: at, ProofBytes: proofBytes}
+	object.Start, object.StartHex = textOrHex(p.question.Start)
+	object.End, object.EndHex = textOrHex(p.question.End)
+	end, rest := p.question.End, ""
+	if !last.Complete {
+		object.Next, _ = textOrHex(last.Next)
+		end, rest = last.Next, "; the limit was reached, and the rest starts at "+p.app.showKey(last.Next)
+	}
+	until := "the end"
+	if len(end) > 0 {
+		until = p.app.showKey(end)
+	}
+	return p.app.print(object, "%s proven to be all from %s up to %s %v; proof of %d bytes%s",
+		count(p.records, "record"), p.app.showKey(p.question.Start), until, at, proofBytes, rest)
+}
+
+// count returns n with a noun that takes an s in the plural.
+func count(n int, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+func totalBytes(proofs [][]byte) (n int) {
+	for _, p := range proofs {
+		n += len(p)
+	}
+	return n
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+)
+
+// maxNamesShown bounds the processes that status names as down, for people.
+const maxNamesShown = 20
+
+func init() { register(groupOperate, statusCommand) }
+
+func statusCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the epoch, the root's age, and the health of nodes and shards",
+		Long: "Show the epoch, the root's age, and the health of nodes and shards. The root is verified;\n" +
+			"the rest is the leading sealer's view, and is not proven.",
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := a.connect(client.Options{MaxRootAge: -1})
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			signed, err := c.Root(cmd.Context())
+			if err != nil {
+				return clientError(err)
+			}
+			age := time.Since(signed.Time).Round(time.Millisecond)
+			status, err := c.Status(cmd.Context())
+			if err != nil {
+				return fmt.Errorf("the latest root is of epoch %d and %v old, but no sealer reports the cluster's health: %w", signed.Epoch, age, err)
+			}
+			status.Epoch = signed.Epoch
+			object := struct {
+				*client.Status
+				Root      string `json:"root"`
+				RootAgeMs int64  `json:"root_age_ms"`
+			}{status, signed.Root.String(), age.Milliseconds()}
+			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nsealers  %s; %s leads\nnodes    %s\nrecords  %d\nshards   %s",
+				signed.Epoch, age, signed.Root, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
+				describeProcesses(status.Nodes), status.Records, describeShards(status))
+		},
+	}
+}
+
+func describeProcesses(all []client.Process) string {
+	var down []string
+	for _, p := range all {
+		if !p.Up {
+			down = append(down, inline([]byte(p.Name)))
+		}
+	}
+	text := fmt.Sprintf("%d of %d up", len(all)-len(down), len(all))
+	if len(down) > maxNamesShown {
+		down = append(down[:maxNamesShown], "...")
+	}
+	if len(down) > 0 {
+		text += " (down: " + strings.Join(down, ", ") + ")"
+	}
+	return text
+}
+
+func describeShards(s *client.Status) string {
+	text := fmt.Sprintf("%d: %d lack a replica, %d a quorum, %d a primary", s.Shards, s.ShardsUnderReplicated, s.ShardsWithoutQuorum, s.ShardsWithoutPrimary)
+	if s.SpareShards == 0 {
+		return text + "\n         no shard number is left for splits, so full shards grow their pages"
+	}
+	return text + fmt.Sprintf("; %d numbers spare for splits", s.SpareShards)
+}

@@ -1,0 +1,206 @@
+// Package importer streams the records of a file into a registry.
+package importer
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+)
+
+const (
+	// The window is how many bytes of records may be unfinished. It grows by
+	// what is sealed at the first attempt, and halves, at most once in
+	// shrinkInterval, when writes need more.
+	firstWindowBytes = 48 << 20
+	minWindowBytes   = 4 << 20
+	maxWindowBytes   = 384 << 20
+	shrinkInterval   = 3 * time.Second
+	// recordOverheadBytes is about the memory that an unfinished record takes
+	// beyond its key and value.
+	recordOverheadBytes = 256
+
+	// maxReadAhead bounds the records parsed and not yet taken in.
+	maxReadAhead      = 4096
+	maxReadAheadBytes = 4 << 20
+
+	// maxStall is how long a record that is refused for overload is sent again
+	// while no record at all is sealed.
+	maxStall = time.Minute
+)
+
+// A Writer is what Run needs of a client.Client.
+type Writer interface {
+	Submit(ctx context.Context, writes []client.Write, done func(i int, r client.Result)) error
+}
+
+// Events are called one at a time, on the goroutine that called Run.
+type Events struct {
+	BadLine  func(*LineError)
+	Unsealed func(Record, client.Result)
+	Progress func(Summary)
+}
+
+// A Summary counts each line that is not blank or a header once.
+type Summary struct {
+	Sealed int `json:"sealed"`
+	// Replaced records gave way to a later line with the same key, unsent.
+	Replaced   int    `json:"replaced"`
+	Superseded int    `json:"superseded"` // by somebody else's write
+	Refused    int    `json:"refused"`
+	Unknown    int    `json:"unknown"`
+	BadLines   int    `json:"bad_lines"`
+	Epoch      uint64 `json:"epoch"` // by which all of Sealed were sealed
+}
+
+// Run writes every record of source, and returns when each has an outcome. A
+// key has one write under way at a time, so its last line wins whatever is
+// retried. After an error, the Summary covers the records read before it.
+func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, error) {
+	r := &run{
+		writer: w, events: events,
+		inbox:  newInbox(),
+		busy:   map[string]*Record{},
+		window: firstWindowBytes, sealedAt: time.Now(),
+	}
+	go r.inbox.fill(source)
+	defer r.inbox.stop()
+	stopped := ctx.Done()
+	for r.err == nil || len(r.busy) > 0 {
+		select {
+		case <-r.inbox.changed:
+		case <-stopped:
+			stopped = nil
+		}
+		if r.err == nil || errors.Is(r.err, io.EOF) && ctx.Err() != nil {
+			r.err = ctx.Err()
+		}
+		for _, e := range r.inbox.takeEndings() {
+			r.end(e)
+		}
+		if r.err == nil && r.unfinishedBytes < r.window {
+			r.takeIn()
+		}
+		r.send(ctx)
+		events.Progress(r.summary)
+	}
+	if errors.Is(r.err, io.EOF) {
+		return r.summary, nil
+	}
+	return r.summary, r.err
+}
+
+type run struct {
+	writer Writer
+	events Events
+	inbox  *inbox
+
+	// busy holds the keys with a write under way, each with its next record or nil.
+	busy            map[string]*Record
+	ready           []Record
+	unfinishedBytes int
+	window          int
+	shrunkAt        time.Time
+	sealedAt        time.Time
+
+	summary Summary
+	err     error // why reading stopped
+}
+
+func (r *Record) weight() int { return len(r.Key) + len(r.Value) + recordOverheadBytes }
+
+func (r *run) takeIn() {
+	for _, line := range r.inbox.takeLines() {
+		if bad, ok := errors.AsType[*LineError](line.err); ok {
+			r.summary.BadLines++
+			r.events.BadLine(bad)
+		} else if line.err != nil {
+			r.err = line.err
+		} else {
+			r.admit(line.Record)
+		}
+	}
+}
+
+func (r *run) admit(record Record) {
+	r.unfinishedBytes += record.weight()
+	next, busy := r.busy[string(record.Key)]
+	if !busy {
+		r.busy[string(record.Key)] = nil
+		r.ready = append(r.ready, record)
+		return
+	}
+	if next != nil {
+		r.unfinishedBytes -= next.weight()
+		r.summary.Replaced++
+	}
+	r.busy[string(record.Key)] = new(record)
+}
+
+func (r *run) send(ctx context.Context) {
+	for len(r.ready) > 0 {
+		records := r.ready
+		r.ready = nil
+		writes := make([]client.Write, len(records))
+		for i, record := range records {
+			writes[i] = client.Write{Key: record.Key, Value: record.Value}
+		}
+		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{&records[i], result}) })
+		if err == nil {
+			return
+		}
+		r.err = err
+		for i := range records {
+			r.end(ending{&records[i], client.Result{Outcome: client.Refused, Reason: client.Canceled}})
+		}
+	}
+}
+
+func (r *run) end(e ending) {
+	r.adaptWindow(e)
+	next := r.busy[string(e.Key)]
+	switch {
+	case e.Outcome == client.Sealed:
+		r.summary.Sealed++
+		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
+	case e.Outcome == client.Refused && next != nil:
+		r.summary.Replaced++
+	case e.Outcome == client.Refused && (e.Reason == client.Overloaded || e.Reason == client.RateLimited) && time.Since(r.sealedAt) < maxStall:
+		r.ready = append(r.ready, *e.Record)
+		return
+	case e.Outcome == client.Superseded:
+		r.unsealed(e, &r.summary.Superseded)
+	case e.Outcome == client.Refused:
+		r.unsealed(e, &r.summary.Refused)
+	default:
+		r.unsealed(e, &r.summary.Unknown)
+	}
+	r.unfinishedBytes -= e.weight()
+	if next == nil {
+		delete(r.busy, string(e.Key))
+	} else {
+		r.busy[string(e.Key)] = nil
+		r.ready = append(r.ready, *next)
+	}
+}
+
+func (r *run) unsealed(e ending, count *int) {
+	*count++
+	r.events.Unsealed(*e.Record, e.Result)
+}
+
+func (r *run) adaptWindow(e ending) {
+	at := time.Now()
+	if e.Outcome == client.Sealed {
+		r.sealedAt = at
+	}
+	switch {
+	case at.Sub(r.shrunkAt) < shrinkInterval:
+	case e.Attempts > 1:
+		r.window, r.shrunkAt = max(r.window/2, minWindowBytes), at
+	case e.Outcome == client.Sealed:
+		r.window = min(r.window+e.weight(), maxWindowBytes)
+	}
+}
