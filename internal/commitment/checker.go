@@ -127,7 +127,7 @@ func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
 // faultWeight returns a weight for a check that looks for faults, not for an
 // attacker: a bad point passes once in 2^40 times. Whether good points pass
 // does not depend on the weights, so a simulation stays repeatable.
-func faultWeight() int64 { return 1 + rand.Int64N(1<<40) } //nolint:gosec // The runtime seeds it unpredictably.
+func faultWeight() int64 { return 1 + rand.Int64N(1<<40) }
 
 // A SealedTop is what the sealers say of one shard at one epoch.
 type SealedTop struct {

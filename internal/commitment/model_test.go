@@ -7,13 +7,19 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
-	. "github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/commitment/committest"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
 // This file is the scheme as docs/commitment.md states it, in plain library
 // calls, for the other tests to compare with.
+
+type (
+	Point  = commitment.Point
+	Scalar = commitment.Scalar
+	Vector = commitment.Vector
+)
 
 func times(p Point, s Scalar) Point { return *p.ScalarMultiplication(&p, s.BigInt(new(big.Int))) }
 
@@ -34,18 +40,18 @@ func digest(random *rand.ChaCha8) Scalar {
 
 // filled returns values for the first n slots.
 func filled(random *rand.ChaCha8, n int) Vector {
-	changes := make([]Change, n)
+	changes := make([]commitment.Change, n)
 	for i := range changes {
-		changes[i] = Change{Slot: uint32(i), Value: digest(random)}
+		changes[i] = commitment.Change{Slot: uint32(i), Value: digest(random)}
 	}
 	return Vector{}.With(changes)
 }
 
 // dirtied returns v with new values in n random slots among the first used.
 func dirtied(random *rand.ChaCha8, v Vector, n, used int) Vector {
-	changes := make([]Change, n)
+	changes := make([]commitment.Change, n)
 	for i := range changes {
-		changes[i] = Change{Slot: uint32(random.Uint64() % uint64(used)), Value: digest(random)}
+		changes[i] = commitment.Change{Slot: uint32(random.Uint64() % uint64(used)), Value: digest(random)}
 	}
 	return v.With(changes)
 }
@@ -61,9 +67,9 @@ func rangeOf(shard uint32) (lo, hi []byte) {
 	return []byte{byte(shard >> 8), byte(shard)}, []byte{byte(shard >> 8), byte(shard), 0xff}
 }
 
-func change(shard uint32, report Report) TopChange {
+func change(shard uint32, report commitment.Report) commitment.TopChange {
 	lo, hi := rangeOf(shard)
-	return TopChange{Shard: shard, Lo: lo, Hi: hi, Report: report}
+	return commitment.TopChange{Shard: shard, Lo: lo, Hi: hi, Report: report}
 }
 
 // opens evaluates the verifier's equation.
@@ -81,9 +87,9 @@ func opens(s *committest.Setup, root Point, shard, slot uint32, value Scalar, o 
 	return ok && err == nil
 }
 
-func prepare(tb testing.TB, p *Prover, seq uint64, values Vector) Report {
+func prepare(tb testing.TB, p *commitment.Prover, seq uint64, values Vector) commitment.Report {
 	tb.Helper()
-	reports, err := Prepare([]Job{{Prover: p, Seq: seq, Values: values}})
+	reports, err := commitment.Prepare([]commitment.Job{{Prover: p, Seq: seq, Values: values}})
 	if err != nil {
 		tb.Fatal(err)
 	}
@@ -91,14 +97,14 @@ func prepare(tb testing.TB, p *Prover, seq uint64, values Vector) Report {
 }
 
 // checkOpen opens a slot, and verifies it in a registry that has only that shard.
-func checkOpen(tb testing.TB, s *committest.Setup, p *Prover, shard uint32, seq uint64, values Vector, report Report, slot uint32) {
+func checkOpen(tb testing.TB, s *committest.Setup, p *commitment.Prover, shard uint32, seq uint64, values Vector, report commitment.Report, slot uint32) {
 	tb.Helper()
 	lower, err := p.Open(seq, values, report.Data, slot)
 	if err != nil {
 		tb.Fatalf("seq %d, slot %d: %v", seq, slot, err)
 	}
-	top := s.Top().Update([]TopChange{change(shard, report)})
-	if !opens(s, top.Root(), shard, slot, values.Get(slot), Join(top.Open([]uint32{shard})[0], lower)) {
+	top := s.Top().Update([]commitment.TopChange{change(shard, report)})
+	if !opens(s, top.Root(), shard, slot, values.Get(slot), commitment.Join(top.Open([]uint32{shard})[0], lower)) {
 		tb.Fatalf("seq %d, slot %d: the opening does not verify", seq, slot)
 	}
 }

@@ -22,12 +22,15 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Openi
 	if value := values.Get(slot); value.IsZero() {
 		return Opening{}, fmt.Errorf("shard %d, seq %d: slot %d is not in use", p.slice.shard, seq, slot)
 	}
-	opening, err := p.tryOpen(seq, values, data, slot)
+	v, err := p.versionFor(seq, values, data)
+	var opening Opening
+	if err == nil {
+		opening, err = v.openSlot(p.slice, values, int(slot))
+	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMismatch) {
-		// The cache may be at fault. Only an answer from nothing settles it.
-		p.slice.unload()
-		p.change(func([]*version) []*version { return nil })
-		opening, err = p.tryOpen(seq, values, data, slot)
+		if v, err = p.startAfresh(seq, values, data, v); err == nil {
+			opening, err = v.openSlot(p.slice, values, int(slot))
+		}
 	}
 	if err != nil {
 		return Opening{}, fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, seq, err)
@@ -35,21 +38,72 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Openi
 	return opening, nil
 }
 
-func (p *Prover) tryOpen(seq uint64, values Vector, data Point, slot uint32) (opening Opening, err error) {
+// versionFor returns the version of a sealed state. It makes one that is
+// missing: thin if a newer one is full. It also makes a much-read thin one full.
+func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, error) {
 	c := p.slice.checker
-	v := p.find(seq, data)
-	if v == nil || (v.full == nil && int(v.derived.Add(1)) > reviveAfter+v.span/c.under(len(c.lower)-1)) {
-		if v, err = p.derive(seq, values, data, v); err != nil {
-			return Opening{}, err
-		}
+	had := p.find(seq, data)
+	if had != nil && (had.full != nil || int(had.derived.Add(1)) <= reviveAfter+had.span/c.familySlots()) {
+		return had, nil
 	}
+	p.deriving.Lock()
+	defer p.deriving.Unlock()
+	if v := p.find(seq, data); v != nil && v != had {
+		return v, nil
+	}
+	s := &step{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
+	s.thin = had == nil && s.from != nil && s.from.seq > seq
+	if err := s.reach(data); err != nil {
+		return nil, err
+	}
+	p.change(func(all []*version) []*version {
+		p.sealed = max(p.sealed, seq)
+		if had != nil {
+			p.revived = seq
+		}
+		return insert(all, s.to)
+	})
+	return s.to, nil
+}
+
+// startAfresh settles whether the caller's values or the cache made an opening
+// fail, by computing the state from nothing. If that gives the sealed data, the
+// cache was at fault, and it all goes, since versions share their terms.
+func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *version) (*version, error) {
+	p.deriving.Lock()
+	defer p.deriving.Unlock()
+	if v := p.find(seq, data); v != nil && v != failed && v.full != nil && v.full.values.Equal(values) {
+		return v, nil // Another reader has done it.
+	}
+	p.slice.unload()
+	s := &step{slice: p.slice, seq: seq, values: values}
+	if err := s.reach(data); err != nil {
+		return nil, err
+	}
+	p.change(func([]*version) []*version {
+		p.sealed = max(p.sealed, seq)
+		return []*version{s.to}
+	})
+	return s.to, nil
+}
+
+// reach takes the step, which must end at the given data.
+func (s *step) reach(data Point) error {
+	err := advance([]*step{s})
+	if err == nil && s.to.data() != data {
+		return ErrMismatch
+	}
+	return err
+}
+
+func (v *version) openSlot(s *Slice, values Vector, slot int) (opening Opening, err error) {
 	switch {
-	case int(slot) >= v.span || (v.full != nil && v.full.values.Get(slot) != values.Get(slot)):
+	case slot >= v.span || (v.full != nil && v.full.values.Get(uint32(slot)) != values.Get(uint32(slot))):
 		return Opening{}, ErrMismatch
 	case v.full != nil:
-		opening = v.openFull(c, int(slot))
+		opening = v.openFull(s.checker, slot)
 	default:
-		if opening, err = v.openThin(p.slice, values, int(slot)); err != nil {
+		if opening, err = v.openThin(s, values, slot); err != nil {
 			return Opening{}, err
 		}
 	}
@@ -57,32 +111,6 @@ func (p *Prover) tryOpen(seq uint64, values Vector, data Point, slot uint32) (op
 		return Opening{}, ErrDamaged
 	}
 	return opening, nil
-}
-
-// derive makes the version of a sealed state that is missing, or a full one in
-// place of thin. A missing version is made thin if a newer one is full.
-func (p *Prover) derive(seq uint64, values Vector, data Point, thin *version) (*version, error) {
-	p.deriving.Lock()
-	defer p.deriving.Unlock()
-	if v := p.find(seq, data); v != nil && v != thin {
-		return v, nil
-	}
-	s := &step{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
-	s.thin = thin == nil && s.from != nil && s.from.seq > seq
-	if err := advance([]*step{s}); err != nil {
-		return nil, err
-	}
-	if s.to.data() != data {
-		return nil, ErrMismatch
-	}
-	p.change(func(all []*version) []*version {
-		p.sealed = max(p.sealed, seq)
-		if thin != nil {
-			p.revived = seq
-		}
-		return insert(all, s.to)
-	})
-	return s.to, nil
 }
 
 func (v *version) openFull(c *Checker, slot int) Opening {
@@ -97,7 +125,7 @@ func (v *version) openFull(c *Checker, slot int) Opening {
 	}
 	cached := cell.Load()
 	cached.once.Do(func() {
-		cached.Opening = v.open(c, slot, split(f.leaves[slot/c.under(len(c.lower)-1)]), f.shares)
+		cached.Opening = v.open(c, slot, split(f.leaves[slot/c.familySlots()]), f.shares)
 	})
 	return cached.Opening
 }

@@ -199,7 +199,7 @@ func (p *Prover) change(edit func([]*version) []*version) {
 
 // bytesOf estimates the memory that the versions hold.
 func (p *Prover) bytesOf(all []*version) int64 {
-	lower := p.slice.checker.lower
+	c := p.slice.checker
 	bytes, shares := 0, false
 	for _, v := range all {
 		bytes += versionBytes + len(v.upper)*pointBytes
@@ -212,8 +212,8 @@ func (p *Prover) bytesOf(all []*version) int64 {
 			leaves = v.full.ownLeaves
 		}
 		shares = true
-		bytes += leaves * 2 * lower[len(lower)-1].radix * pointBytes
-		bytes += int(v.full.opened.Load()) * (openingBytes + len(lower)*pointBytes)
+		bytes += leaves * 2 * c.familySlots() * pointBytes
+		bytes += int(v.full.opened.Load()) * (openingBytes + len(c.lower)*pointBytes)
 	}
 	return int64(bytes)
 }

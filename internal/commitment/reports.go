@@ -36,26 +36,59 @@ func (c *Checker) CheckReports(shards []uint32, reports []Report, random *rand.C
 	return bad
 }
 
-// reportsFit tests condition 8's equation on some of the reports, with fresh
-// weights r for the shards and w for the tag and the levels.
 func (c *Checker) reportsFit(some []int, shards []uint32, reports []Report, random *rand.ChaCha8) bool {
-	n, width := len(some), 1+len(c.top)
+	var e equation
+	e.include(random, len(some), 0, 1+len(c.top), func(i int, digits []int) (Point, []Point) {
+		putDigits(digits[1:], c.top, int(shards[some[i]]))
+		return reports[some[i]].Data, reports[some[i]].Terms
+	})
+	return c.holds(&e)
+}
+
+// CheckKeys reports whether a shard number's part of an opening key fits the
+// verifying key. deed is g_s and its W's, and keys has the tag and W's of each of
+// bases in turn. The caller checks that g_s and bases are the registry's.
+func (c *Checker) CheckKeys(shard uint32, deed, bases, keys []Point, random *rand.ChaCha8) bool {
+	m, width := len(c.top), 1+c.params.Levels()
+	var e equation
+	e.include(random, 1, 1, 1+m, func(_ int, digits []int) (Point, []Point) {
+		putDigits(digits[1:], c.top, int(shard))
+		return deed[0], deed[1:]
+	})
+	e.include(random, len(bases), 0, width, func(slot int, digits []int) (Point, []Point) {
+		putDigits(digits[1:], c.top, int(shard))
+		putDigits(digits[1+m:], c.lower, slot)
+		return bases[slot], keys[slot*width:][:width]
+	})
+	return c.holds(&e)
+}
+
+func putDigits(digits []int, levels []level, position int) {
+	for i := range levels {
+		digits[i] = position / levels[i].under % levels[i].radix
+	}
+}
+
+// include adds n rows to e, as condition 8 does: with fresh weights r for the
+// rows and w for the levels. A row claims that a point's products with
+// a_j - digits[j]*b, for j from first up to end, are as given. The tag has j = 0,
+// and a digit of zero.
+func (e *equation) include(random *rand.ChaCha8, n, first, end int, row func(i int, digits []int) (Point, []Point)) {
+	width := end - first
 	w, r := randomWeights(random, width), randomWeights(random, n)
-	columns := make([]Point, (1+width)*n) // every D, every tag, then each level's P's
-	timesDigits := make([]Scalar, n)
-	for i, at := range some {
-		columns[i] = reports[at].Data
-		for j, p := range reports[at].Terms {
-			columns[(1+j)*n+i] = p
-		}
+	columns := make([]Point, (1+width)*n) // every point, then every product of each j
+	timesDigits, digits := make([]Scalar, n), make([]int, end)
+	for i := range n {
+		point, products := row(i, digits)
+		columns[i] = point
 		var digit Scalar
-		for j, l := range c.top {
-			digit.SetInt64(int64(int(shards[at]) / l.under % l.radix))
-			timesDigits[i].Add(&timesDigits[i], digit.Mul(&digit, &w[1+j]))
+		for j := range width {
+			columns[(1+j)*n+i] = products[j]
+			digit.SetInt64(int64(digits[first+j]))
+			timesDigits[i].Add(&timesDigits[i], digit.Mul(&digit, &w[j]))
 		}
 		timesDigits[i].Mul(&timesDigits[i], &r[i])
 	}
-	var e equation
 	var b batch
 	sums := make([]Point, 1+width)
 	for j := range sums {
@@ -65,10 +98,9 @@ func (c *Checker) reportsFit(some []int, shards []uint32, reports []Report, rand
 	b.run()
 	b.move(&e.one, sums[1:], w)
 	for j := range w {
-		b.move(&e.a[j], sums[:1], w[j:j+1])
+		b.move(&e.a[first+j], sums[:1], w[j:j+1])
 	}
 	b.run()
-	return c.holds(&e)
 }
 
 // randomWeights returns n independent 128-bit numbers.

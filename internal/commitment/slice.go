@@ -17,7 +17,7 @@ type Part int
 const (
 	Bases Part = iota // h for each slot
 	Keys              // for each slot its tag, then W for each level
-	Parts      = 2
+	Parts = 2
 )
 
 // A Slice is one shard's part of the opening key. It loads chunks as their

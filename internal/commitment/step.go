@@ -116,7 +116,7 @@ func (s *step) copyTerms(from *version) {
 	if s.thin {
 		return
 	}
-	radix := c.lower[len(c.lower)-1].radix
+	radix := c.familySlots()
 	full := &fullTerms{values: s.values, report: slices.Clone(from.full.report), leaves: make([][]Point, ceilDiv(span, radix))}
 	copy(full.leaves, from.full.leaves)
 	for lo := range runs(slots, radix) {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	. "github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/commitment/committest"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
@@ -15,9 +15,9 @@ import (
 type registry struct {
 	*committest.Setup
 	shards  []uint32
-	jobs    []Job
-	reports []Report
-	top     *Top
+	jobs    []commitment.Job
+	reports []commitment.Report
+	top     *commitment.Top
 }
 
 func newRegistry(t *testing.T, shape scheme.Shape) *registry {
@@ -25,13 +25,13 @@ func newRegistry(t *testing.T, shape scheme.Shape) *registry {
 	r, random := &registry{Setup: committest.New(t, shape)}, newRandom(1)
 	for shard := range uint32(shape.Shards() - 1) {
 		r.shards = append(r.shards, shard)
-		r.jobs = append(r.jobs, Job{Prover: r.Prover(t, shard), Seq: 1, Values: filled(random, shape.Slots()-int(shard)%shape.Slots())})
+		r.jobs = append(r.jobs, commitment.Job{Prover: r.Prover(t, shard), Seq: 1, Values: filled(random, shape.Slots()-int(shard)%shape.Slots())})
 	}
 	var err error
-	if r.reports, err = Prepare(r.jobs); err != nil {
+	if r.reports, err = commitment.Prepare(r.jobs); err != nil {
 		t.Fatal(err)
 	}
-	var changes []TopChange
+	var changes []commitment.TopChange
 	for shard, report := range r.reports {
 		changes = append(changes, change(uint32(shard), report))
 	}
@@ -39,10 +39,10 @@ func newRegistry(t *testing.T, shape scheme.Shape) *registry {
 	return r
 }
 
-func (r *registry) sealedTops() (tops []SealedTop) {
+func (r *registry) sealedTops() (tops []commitment.SealedTop) {
 	for shard, opening := range r.top.Open(r.shards) {
 		lo, hi := rangeOf(uint32(shard))
-		tops = append(tops, SealedTop{Shard: uint32(shard), Lo: lo, Hi: hi, Data: r.reports[shard].Data, Opening: opening})
+		tops = append(tops, commitment.SealedTop{Shard: uint32(shard), Lo: lo, Hi: hi, Data: r.reports[shard].Data, Opening: opening})
 	}
 	return tops
 }
@@ -73,7 +73,7 @@ func TestOpeningsVerify(t *testing.T) {
 				if err != nil {
 					t.Fatal(err)
 				}
-				opening := Join(tops[i].Opening, lower)
+				opening := commitment.Join(tops[i].Opening, lower)
 				if !opens(r.Setup, r.top.Root(), shard, slot, job.Values.Get(slot), opening) {
 					t.Errorf("shard %d, slot %d does not verify", shard, slot)
 				}
@@ -91,16 +91,16 @@ func TestOpeningsVerify(t *testing.T) {
 func TestTopUpdateLeavesOldSnapshots(t *testing.T) {
 	r := newRegistry(t, committest.Small())
 	before := r.top.Root()
-	moved := TopChange{Shard: 3, Lo: []byte("a"), Hi: []byte("b")}
-	next := r.top.Update([]TopChange{change(3, r.reports[3]), moved, change(11, Report{})})
+	moved := commitment.TopChange{Shard: 3, Lo: []byte("a"), Hi: []byte("b")}
+	next := r.top.Update([]commitment.TopChange{change(3, r.reports[3]), moved, change(11, commitment.Report{})})
 	if err := r.Checker.CheckTops(before, r.sealedTops()); err != nil {
 		t.Errorf("the old snapshot: %v", err)
 	}
-	top := SealedTop{Shard: 3, Lo: moved.Lo, Hi: moved.Hi, Opening: next.Open([]uint32{3})[0]}
-	if err := r.Checker.CheckTops(next.Root(), []SealedTop{top}); err != nil {
+	top := commitment.SealedTop{Shard: 3, Lo: moved.Lo, Hi: moved.Hi, Opening: next.Open([]uint32{3})[0]}
+	if err := r.Checker.CheckTops(next.Root(), []commitment.SealedTop{top}); err != nil {
 		t.Errorf("the new snapshot: %v", err)
 	}
-	back := next.Update([]TopChange{change(3, r.reports[3])})
+	back := next.Update([]commitment.TopChange{change(3, r.reports[3])})
 	if got, want := back.Root(), plus(before, next.Commitment(11)); got != want {
 		t.Errorf("root = %v, want %v", got, want)
 	}
@@ -109,31 +109,31 @@ func TestTopUpdateLeavesOldSnapshots(t *testing.T) {
 func TestCheckTopsRefusesEachChange(t *testing.T) {
 	r := newRegistry(t, committest.Small())
 	other := r.Params.SlotBase(0, 0)
-	for name, damage := range map[string]func(*SealedTop){
-		"shard":         func(s *SealedTop) { s.Shard++ },
-		"no such shard": func(s *SealedTop) { s.Shard = 1 << 31 },
-		"range":         func(s *SealedTop) { s.Hi = nil },
-		"data":          func(s *SealedTop) { s.Data = other },
-		"first A":       func(s *SealedTop) { s.Opening.A[0] = other },
-		"last A":        func(s *SealedTop) { s.Opening.A[1] = Point{} },
-		"missing A":     func(s *SealedTop) { s.Opening.A = s.Opening.A[:1] },
-		"B":             func(s *SealedTop) { s.Opening.B = other },
-		"flipped bit":   func(s *SealedTop) { s.Opening.B.X[1] ^= 4 },
+	for name, damage := range map[string]func(*commitment.SealedTop){
+		"shard":         func(s *commitment.SealedTop) { s.Shard++ },
+		"no such shard": func(s *commitment.SealedTop) { s.Shard = 1 << 31 },
+		"range":         func(s *commitment.SealedTop) { s.Hi = nil },
+		"data":          func(s *commitment.SealedTop) { s.Data = other },
+		"first A":       func(s *commitment.SealedTop) { s.Opening.A[0] = other },
+		"last A":        func(s *commitment.SealedTop) { s.Opening.A[1] = Point{} },
+		"missing A":     func(s *commitment.SealedTop) { s.Opening.A = s.Opening.A[:1] },
+		"B":             func(s *commitment.SealedTop) { s.Opening.B = other },
+		"flipped bit":   func(s *commitment.SealedTop) { s.Opening.B.X[1] ^= 4 },
 	} {
 		tops := r.sealedTops()
 		damage(&tops[5])
-		if err := r.Checker.CheckTops(r.top.Root(), tops); !errors.Is(err, ErrBadTop) {
+		if err := r.Checker.CheckTops(r.top.Root(), tops); !errors.Is(err, commitment.ErrBadTop) {
 			t.Errorf("%s: got %v, want ErrBadTop", name, err)
 		}
 	}
-	if err := r.Checker.CheckTops(other, r.sealedTops()); !errors.Is(err, ErrBadTop) {
+	if err := r.Checker.CheckTops(other, r.sealedTops()); !errors.Is(err, commitment.ErrBadTop) {
 		t.Errorf("another root: got %v, want ErrBadTop", err)
 	}
 }
 
 // added returns a report with a point added to its data and to each term.
-func added(r Report, data Point, terms ...Point) Report {
-	r = Report{Data: plus(r.Data, data), Terms: slices.Clone(r.Terms)}
+func added(r commitment.Report, data Point, terms ...Point) commitment.Report {
+	r = commitment.Report{Data: plus(r.Data, data), Terms: slices.Clone(r.Terms)}
 	for i, p := range terms {
 		r.Terms[i] = plus(r.Terms[i], p)
 	}
@@ -145,7 +145,7 @@ func TestCondition8ReportsStayInTheirOwnSlots(t *testing.T) {
 	const culprit, neighbour, cousin = 5, 6, 9 // The digits are 1,1 and 1,2 and 2,1.
 	good, x := r.reports[culprit], r.Params.SlotBase(0, 0)
 	deed := r.Manifest.DeedKeys[culprit*3:][:3]
-	for name, forged := range map[string]Report{
+	for name, forged := range map[string]commitment.Report{
 		"a neighbour's slots": added(good, r.reports[neighbour].Data, r.reports[neighbour].Terms...),
 		"a cousin's slots":    added(good, r.reports[cousin].Data, r.reports[cousin].Terms...),
 		// The deed's keys are public and fit both P's. Only the tag stops this.
@@ -169,7 +169,7 @@ func TestCondition8ShardsCannotCoverForEachOther(t *testing.T) {
 	r := newRegistry(t, committest.Small())
 	x := r.Params.SlotBase(0, 0)
 	r.reports[2], r.reports[9] = added(r.reports[2], Point{}, x), added(r.reports[9], Point{}, minus(Point{}, x))
-	r.reports[4] = Report{Terms: make([]Point, 3)} // An empty shard's report is good.
+	r.reports[4] = commitment.Report{Terms: make([]Point, 3)} // An empty shard's report is good.
 	r.shards[7] = 12
 	if got, want := r.Checker.CheckReports(r.shards, r.reports, newRandom(4)), []int{2, 7, 9}; !slices.Equal(got, want) {
 		t.Errorf("refused %v, want %v", got, want)

@@ -51,6 +51,9 @@ func (c *Checker) under(depth int) int {
 	return c.lower[depth-1].under
 }
 
+// familySlots returns how many slots share a parent.
+func (c *Checker) familySlots() int { return c.lower[len(c.lower)-1].radix }
+
 // nodesAbove returns how many nodes cover span slots at the depths less than depth.
 func (c *Checker) nodesAbove(depth, span int) (n int) {
 	for d := range depth {
@@ -77,7 +80,7 @@ func (v *version) term(c *Checker, depth, node int) (u, p *Point) {
 		t := v.level(c, depth)
 		return &t.u[node], &t.p[node]
 	}
-	radix := c.lower[depth-1].radix
+	radix := c.familySlots()
 	t := split(v.full.leaves[node/radix])
 	return &t.u[node%radix], &t.p[node%radix]
 }

@@ -33,19 +33,23 @@ func Generate(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, 
 	})
 }
 
+// MakeDir makes the directories of a key folder, and refuses one that holds a key.
+func MakeDir(fs vfs.FS, dir string) error {
+	if _, err := fs.Stat(fs.PathJoin(dir, manifestName)); err == nil {
+		return fmt.Errorf("%s already holds a key", dir)
+	}
+	return fs.MkdirAll(fs.PathJoin(dir, slicesName), 0o755)
+}
+
 // Write writes a key folder, calling keys concurrently for each shard number. It
-// writes the manifest last, and refuses a folder that has one.
+// writes the manifest last.
 func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk scheme.VerifyingKey,
 	progress Progress, keys func(shard uint32) (*ShardKeys, error),
 ) (*Manifest, error) {
-	manifestPath, slicesPath := fs.PathJoin(dir, manifestName), fs.PathJoin(dir, slicesName)
-	if _, err := fs.Stat(manifestPath); err == nil {
-		return nil, fmt.Errorf("%s already holds a key", dir)
-	}
 	if err := vk.Validate(params.Shape); err != nil {
 		return nil, err
 	}
-	if err := fs.MkdirAll(slicesPath, 0o755); err != nil {
+	if err := MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	shards, width, layout := params.Shards(), 1+len(params.Top), layoutOf(params.Shape)
@@ -63,11 +67,11 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDir(fs, slicesPath); err != nil {
+	if err := syncDir(fs, fs.PathJoin(dir, slicesName)); err != nil {
 		return nil, err
 	}
 	// A crash before here leaves no manifest, and the next attempt starts afresh.
-	if err := WriteFile(fs, manifestPath, m.Bytes()); err != nil {
+	if err := WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes()); err != nil {
 		return nil, err
 	}
 	return m, syncDir(fs, dir)
