@@ -1,0 +1,112 @@
+package bench
+
+import (
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
+)
+
+func TestLedgerCatchesWrongAnswers(t *testing.T) {
+	key := []byte("k")
+	segment := func(epoch uint64, records ...verify.Record) *client.Segment {
+		return &client.Segment{Range: verify.Range{Records: records, Complete: true}, Basis: client.Basis{Epoch: epoch}}
+	}
+	for name, c := range map[string]struct {
+		read func(*ledger)
+		want uint64
+	}{
+		"the last write":       {func(l *ledger) { l.saw(key, []byte("new"), true, 7) }, 0},
+		"an older epoch":       {func(l *ledger) { l.saw(key, []byte("old"), true, 6) }, 0},
+		"an unknown write":     {func(l *ledger) { l.saw(key, []byte("unknown"), true, 9) }, 0},
+		"a whole range":        {func(l *ledger) { l.sawSegment(segment(7, verify.Record{Key: key, Value: []byte("new")})) }, 0},
+		"a stale value":        {func(l *ledger) { l.saw(key, []byte("old"), true, 7) }, 1},
+		"a future value":       {func(l *ledger) { l.saw(key, []byte("new"), true, 6) }, 1},
+		"a refused write":      {func(l *ledger) { l.saw(key, []byte("refused"), true, 9) }, 1},
+		"a lost write":         {func(l *ledger) { l.saw(key, nil, false, 9) }, 1},
+		"a range that omits":   {func(l *ledger) { l.sawSegment(segment(7)) }, 1},
+		"two acks in an epoch": {func(l *ledger) { l.add(key, nil, false, 7, sealedWrite) }, 1},
+	} {
+		l := newLedger()
+		for value, result := range map[string]client.Result{
+			"old": {Outcome: client.Sealed, Epoch: 5}, "new": {Outcome: client.Sealed, Epoch: 7},
+			"unknown": {Outcome: client.Unknown}, "refused": {Outcome: client.Refused},
+		} {
+			l.wrote(&client.Write{Key: key, Value: []byte(value)}, result)
+		}
+		c.read(l)
+		if got := l.wrongAnswers([]iter.Seq[Op]{slices.Values([]Op{{Kind: Put, Key: key}})}); got != c.want {
+			t.Errorf("%s: got %d wrong answers, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestRegistryLoadHasItsMix(t *testing.T) {
+	spec := Spec{Seed: 1, Records: 1000, Duration: 10 * time.Second, WriteRate: 4000, ReadRate: 1000, ValueBytes: 200, Keys: RandomKeys(nil, 32), Parts: 1, Lanes: 3}
+	kinds, valueBytes := map[Kind]int{}, 0
+	for _, lane := range spec.Registry().Run {
+		for op := range lane {
+			kinds[op.Kind]++
+			valueBytes += len(op.appendValue(nil))
+		}
+	}
+	for kind, want := range map[Kind]int{Put: 38000, Delete: 2000, Get: 5800, GetAbsent: 4000, Range: 200} {
+		if got := kinds[kind]; got < want*85/100 || got > want*115/100 {
+			t.Errorf("kind %d: got %d operations, want about %d", kind, got, want)
+		}
+	}
+	if mean := valueBytes / kinds[Put]; mean < 195 || mean > 205 {
+		t.Errorf("values average %d bytes, want 200", mean)
+	}
+}
+
+func TestRefusalsAreInfinitelySlow(t *testing.T) {
+	var h histogram
+	for range 98 {
+		h.add(10 * time.Millisecond)
+	}
+	h.fail()
+	h.fail()
+	s := h.snapshot()
+	if p50, p99 := s.quantileMS(0.5), s.quantileMS(0.99); p50 < 10 || p50 > 10.2 || p99 != Never {
+		t.Errorf("got p50 %v and p99 %v, want 10 and Never", p50, p99)
+	}
+}
+
+const sampleTrace = "\ufeff" + `{"at_ms":0,"phase":"preload","op":"put","key":"a/1","value_size":200}` + "\r\n\n" +
+	`{"at_ms":12,"phase":"run","op":"delete","key_hex":"00ff"}
+{"at_ms":15,"phase":"run","op":"get","key":"a/1","epochs_behind":3}
+{"at_ms":20,"phase":"run","op":"range","key":"a/","end":"a0","limit":100}
+`
+
+func TestPartsShareATrace(t *testing.T) {
+	ops := 0
+	for part := range 3 {
+		load, err := ReadTrace(strings.NewReader(sampleTrace), part, 3, 2)
+		if err != nil || load.Duration != 20*time.Millisecond {
+			t.Fatalf("got a duration of %v (%v), want 20ms", load.Duration, err)
+		}
+		for _, lane := range slices.Concat(load.Preload, load.Run) {
+			ops += len(slices.Collect(lane))
+		}
+	}
+	if ops != 4 {
+		t.Errorf("the parts hold %d operations, want 4", ops)
+	}
+	if _, err := ReadTrace(strings.NewReader(sampleTrace+`{"op":"frob"}`), 0, 1, 1); err == nil || !strings.Contains(err.Error(), "line 6") {
+		t.Errorf("got %v, want an error for line 6", err)
+	}
+}
+
+func FuzzReadTrace(f *testing.F) {
+	f.Add(sampleTrace)
+	f.Fuzz(func(t *testing.T, text string) {
+		if load, err := ReadTrace(strings.NewReader(text), 0, 1, 1); err == nil && load.PreloadCount > len(text) {
+			t.Errorf("%d bytes held %d writes", len(text), load.PreloadCount)
+		}
+	})
+}

@@ -1,0 +1,61 @@
+// Package bench drives a cluster with an open-loop load, times it, and compares
+// every answer with what was acknowledged.
+package bench
+
+import (
+	"encoding/binary"
+	"iter"
+	"math/rand/v2"
+	"time"
+)
+
+// A Kind is what an Op does.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	Put Kind = iota
+	Delete
+	Get
+	GetAbsent // of a key that was never written
+	Range
+)
+
+// An Op is one request of a load.
+type Op struct {
+	At        time.Duration // from the start of the run
+	Kind      Kind
+	Key       []byte
+	ValueSeed uint64
+	ValueSize int
+	End       []byte
+	Limit     int
+	// A read names the epoch this many before the newest, unless that is 0.
+	EpochsBehind int
+}
+
+// A Load is what to send. Each of its lanes is in order of time, is sent by its
+// own goroutine, and gives the same operations whenever it is iterated.
+type Load struct {
+	Preload, Run []iter.Seq[Op]
+	Duration     time.Duration
+	// PreloadCount and ReadCount are how many writes the preload has, and reads the run.
+	PreloadCount, ReadCount int
+}
+
+// appendValue appends the incompressible value of a Put.
+func (op *Op) appendValue(dst []byte) []byte {
+	var r rand.PCG
+	r.Seed(op.ValueSeed, uint64(op.ValueSize))
+	return appendRandom(dst, &r, op.ValueSize)
+}
+
+func appendRandom(dst []byte, r *rand.PCG, n int) []byte {
+	for ; n >= 8; n -= 8 {
+		dst = binary.LittleEndian.AppendUint64(dst, r.Uint64())
+	}
+	for last := r.Uint64(); n > 0; n, last = n-1, last>>8 {
+		dst = append(dst, byte(last))
+	}
+	return dst
+}

@@ -1,0 +1,202 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/replica"
+)
+
+const (
+	// A job takes shards until it has between minJobWrites and maxJobWrites. More
+	// fill the curve kernel's lanes and share one pairing check; fewer use more cores.
+	minJobWrites = 512
+	maxJobWrites = 2048
+	// maxComputeDelay is the backlog of curve work at which writes are refused.
+	maxComputeDelay = 1200 * time.Millisecond
+	// computeRetry is the wait after a failure that was not the replica's own.
+	computeRetry = 250 * time.Millisecond
+)
+
+// A task applies one shard's new batches and moves its commitment.
+type task struct {
+	shard   *shard
+	slice   *commitment.Slice
+	prover  *commitment.Prover
+	prepare bool // keep opening terms too
+	attests bool // and report the top ones
+	fromSeq uint64
+	from    replica.Computed
+	steps   []*replica.Step // a job reads only their batches
+	writes  int
+
+	results []replica.Computed
+	err     error
+}
+
+// computer gathers tasks into jobs. It keeps about one job for each core under
+// way, so that under load the tasks behind them gather into larger ones.
+type computer struct {
+	waiting []waitingShard
+	running int
+}
+
+type waitingShard struct {
+	shard *shard
+	since time.Duration
+}
+
+func (n *Node) queueCompute(s *shard) {
+	if s.busy || !s.Linked() || s.Head().Version != nil || n.env.Now() < s.retryAt {
+		return
+	}
+	s.busy = true
+	since := n.env.Now()
+	if !s.serving {
+		since = 0 // A replay is no reason to refuse writes to other shards.
+	}
+	n.computer.waiting = append(n.computer.waiting, waitingShard{s, since})
+}
+
+// computeDelay returns for how long the oldest task has been waiting for a core.
+func (n *Node) computeDelay() time.Duration {
+	for _, w := range n.computer.waiting {
+		if w.since != 0 {
+			return n.env.Now() - w.since
+		}
+	}
+	return 0
+}
+
+func (n *Node) startComputing() {
+	c := &n.computer
+	for len(c.waiting) > 0 && c.running < n.env.Cores() {
+		var tasks []*task
+		share := len(c.waiting) / (n.env.Cores() - c.running)
+		for writes := 0; len(c.waiting) > 0 && writes < maxJobWrites && (writes < minJobWrites || len(tasks) < share); {
+			if t := n.newTask(c.waiting[0].shard); t != nil {
+				tasks, writes = append(tasks, t), writes+t.writes
+			}
+			c.waiting = c.waiting[1:]
+		}
+		c.running++
+		n.env.Go(machine.Bulk, func() { n.compute(tasks) }, func() {
+			c.running--
+			for _, t := range tasks {
+				n.finishTask(t)
+			}
+			n.soon()
+		})
+	}
+}
+
+func (n *Node) newTask(s *shard) *task {
+	from, steps := s.Uncomputed()
+	if len(steps) == 0 || s.damaged {
+		s.busy = false
+		n.touch(s)
+		return nil
+	}
+	t := &task{
+		shard: s, slice: s.slice, prover: s.prover, prepare: s.Leads() || s.warm, attests: s.Leads(),
+		fromSeq: from.Seq, from: from.Computed, steps: steps, writes: 1,
+	}
+	for _, step := range steps {
+		t.writes += len(step.Batch.Writes)
+	}
+	return t
+}
+
+func (n *Node) finishTask(t *task) {
+	s := t.shard
+	s.busy = false
+	n.touch(s)
+	switch {
+	case errors.Is(t.err, errNoKey):
+		s.retryAt = n.env.Now() + computeRetry
+	case t.err != nil:
+		n.damage(s, t.err)
+	default:
+		for i, step := range t.steps {
+			step.Computed = t.results[i]
+		}
+	}
+}
+
+// compute runs in a job. It applies each task's batches, then does the curve
+// work of all of them together.
+func (n *Node) compute(tasks []*task) {
+	tasks = slices.DeleteFunc(slices.Clone(tasks), func(t *task) bool {
+		t.err = n.apply(t)
+		return t.err != nil
+	})
+	if n.moveCommitments(tasks) != nil {
+		// One shard's failure must not be taken for its neighbours'.
+		for _, t := range tasks {
+			t.err = n.moveCommitments([]*task{t})
+		}
+	}
+}
+
+func (n *Node) apply(t *task) (err error) {
+	t.results = make([]replica.Computed, len(t.steps))
+	version := t.from.Version
+	for i, step := range t.steps {
+		r, b := &t.results[i], &step.Batch
+		if b.SplitTo == 0 {
+			r.Version, r.Applied, err = n.store.Apply(version, b.Seq, b.Writes)
+		} else {
+			r.Child = new(replica.Computed)
+			r.Version, r.Child.Version, err = n.store.Split(version, b.Seq, b.SplitAt, b.SplitTo)
+		}
+		if err != nil {
+			return err
+		}
+		version = r.Version
+	}
+	return nil
+}
+
+// moveCommitments fills in the commitments of the tasks' results, by deltas.
+func (n *Node) moveCommitments(tasks []*task) error {
+	var work curveWork
+	defer work.close()
+	for _, t := range tasks {
+		if err := n.planCurveWork(&work, t); err != nil {
+			return err
+		}
+	}
+	return work.run()
+}
+
+func (n *Node) planCurveWork(work *curveWork, t *task) error {
+	// The prover may still hold terms of batches that were since abandoned.
+	t.prover.DropAfter(t.fromSeq)
+	before := &t.from
+	for i := range t.results {
+		r := &t.results[i]
+		last := i == len(t.results)-1
+		if last && t.prepare {
+			work.prepare(t.prover, r, t.attests)
+		} else {
+			work.move(t.slice, before, r, i == 0)
+		}
+		if r.Child != nil {
+			childSlice, err := n.slice(r.Child.Version.Shard())
+			if err != nil {
+				return err
+			}
+			r.Child.Slice = childSlice
+			if last && t.attests {
+				work.prepareOnce(commitment.NewProver(childSlice, n.terms), r.Child)
+			} else {
+				work.move(childSlice, nil, r.Child, false)
+			}
+		}
+		before = r
+	}
+	return nil
+}

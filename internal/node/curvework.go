@@ -1,0 +1,74 @@
+package node
+
+import (
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// curveWork is a list of commitments to compute in two batched calls.
+type curveWork struct {
+	moves     []commitment.Move
+	moved     []movedData
+	jobs      []commitment.Job
+	prepared  []preparedTerms
+	temporary []*commitment.Prover
+}
+
+type movedData struct{ before, result *replica.Computed }
+
+type preparedTerms struct {
+	result *replica.Computed
+	report bool
+}
+
+// move computes result's data from before's, which may be an earlier move's
+// result. A nil before is the empty vector.
+func (w *curveWork) move(slice *commitment.Slice, before, result *replica.Computed, beforeKnown bool) {
+	m := commitment.Move{Slice: slice, To: result.Version.Values()}
+	if before != nil {
+		m.From = before.Version.Values()
+	}
+	if beforeKnown {
+		m.Data, before = before.Data, nil
+	}
+	w.moves, w.moved = append(w.moves, m), append(w.moved, movedData{before, result})
+}
+
+func (w *curveWork) prepare(p *commitment.Prover, result *replica.Computed, report bool) {
+	w.jobs = append(w.jobs, commitment.Job{Prover: p, Seq: result.Version.Seq(), Values: result.Version.Values()})
+	w.prepared = append(w.prepared, preparedTerms{result, report})
+}
+
+func (w *curveWork) prepareOnce(p *commitment.Prover, result *replica.Computed) {
+	w.prepare(p, result, true)
+	w.temporary = append(w.temporary, p)
+}
+
+func (w *curveWork) run() error {
+	sums, err := commitment.MoveData(w.moves)
+	if err != nil {
+		return err
+	}
+	for i, m := range w.moved {
+		if m.result.Data = sums[i]; m.before != nil {
+			m.result.Data.Add(&sums[i], &m.before.Data)
+		}
+	}
+	reports, err := commitment.Prepare(w.jobs)
+	if err != nil {
+		return err
+	}
+	for i, p := range w.prepared {
+		if p.result.Commitment = (wire.Commitment{Data: reports[i].Data}); p.report {
+			p.result.Terms = reports[i].Terms
+		}
+	}
+	return nil
+}
+
+func (w *curveWork) close() {
+	for _, p := range w.temporary {
+		p.Close()
+	}
+}

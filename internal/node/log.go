@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wal"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// The kinds of WAL record.
+const (
+	batchRecord = 1 // an encoded wire.Batch
+	epochRecord = 2 // an encoded epochEntry
+)
+
+const (
+	// stuckAppend is how long an fsync may take before the node says it is stuck.
+	stuckAppend = 1500 * time.Millisecond
+	// fullRetry is the wait before a full disk is tried again.
+	fullRetry = 500 * time.Millisecond
+)
+
+// An epochEntry holds the newest signed root, and the cuts retired since the
+// last entry, from which a replay learns the epochs of its batches.
+type epochEntry struct {
+	epoch      uint64
+	signedRoot []byte
+	cuts       []shardMark
+}
+
+type shardMark struct {
+	shard uint32
+	replica.Mark
+}
+
+func (e *epochEntry) Walk(c *codec.C) {
+	c.Version(wire.Version)
+	codec.Uint(c, &e.epoch)
+	c.Bytes(&e.signedRoot)
+	codec.Each(c, &e.cuts, func(c *codec.C, m *shardMark) {
+		codec.Uint(c, &m.shard)
+		m.Walk(c)
+	})
+}
+
+type loggedStep struct {
+	shard *shard
+	step  *replica.Step
+}
+
+// An appendJob is what one fsync covers.
+type appendJob struct {
+	records []wal.Record
+	steps   []loggedStep
+	// With a checkpoint, the records start a new segment and repeat every batch
+	// that the store will not have after its next flush.
+	checkpoint bool
+}
+
+// writeAhead is the node's side of its WAL. One append runs at a time, and
+// takes everything that gathered during the one before.
+type writeAhead struct {
+	wal       *wal.Log
+	next      appendJob
+	cuts      []shardMark
+	running   bool
+	startedAt time.Duration
+	full      bool
+	bytes     int64 // since the last checkpoint
+}
+
+// openLog replays the WAL into the replicas, which link what they can once
+// they have a base and the sealers' word.
+func (n *Node) openLog() (err error) {
+	n.log.wal, err = wal.Open(n.fs, n.fs.PathJoin(n.dir, "wal"), func(record []byte) {
+		n.log.bytes += int64(len(record))
+		if err := n.replay(record); err != nil {
+			n.env.Log().Warn("skipping a WAL record", "error", err)
+		}
+	})
+	return err
+}
+
+func (n *Node) replay(record []byte) error {
+	if body, ok := bytes.CutPrefix(record, []byte{batchRecord}); ok {
+		step, err := replica.Parse(body, 0)
+		if err == nil {
+			n.shard(step.Batch.Shard).Receive(step)
+		}
+		return err
+	}
+	body, ok := bytes.CutPrefix(record, []byte{epochRecord})
+	if !ok {
+		return errors.New("unknown kind of record")
+	}
+	var e epochEntry
+	if err := codec.Decode(body, &e); err != nil {
+		return err
+	}
+	if e.epoch >= n.session.witnessEpoch {
+		n.session.witness, n.session.witnessEpoch = bytes.Clone(e.signedRoot), e.epoch
+	}
+	for _, m := range e.cuts {
+		n.shard(m.shard).AddMark(m.Mark)
+	}
+	return nil
+}
+
+func (n *Node) logRecord(kind byte, body []byte) {
+	n.log.next.records = append(n.log.next.records, wal.Record{Kind: kind, Body: body})
+	n.log.bytes += int64(len(body))
+	n.soon()
+}
+
+func (n *Node) logStep(s *shard, step *replica.Step) {
+	n.logRecord(batchRecord, step.Raw)
+	n.log.next.steps = append(n.log.next.steps, loggedStep{s, step})
+}
+
+func (n *Node) logEpoch() {
+	if !n.stuck() || n.log.next.checkpoint {
+		n.logRecord(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
+	}
+	n.log.cuts = nil
+}
+
+// stuck reports whether the node's disk keeps it from making progress.
+func (n *Node) stuck() bool {
+	return n.log.full || n.upkeep.diskFull || n.log.running && n.env.Now()-n.log.startedAt > stuckAppend
+}
+
+func (n *Node) startAppend() {
+	l, now := &n.log, n.env.Now()
+	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < fullRetry {
+		return
+	}
+	job := l.next
+	l.next, l.running, l.startedAt = appendJob{}, true, now
+	var (
+		err     error
+		segment uint64
+	)
+	n.env.Go(machine.Urgent, func() {
+		if job.checkpoint {
+			if segment, err = l.wal.Rotate(); err != nil {
+				return
+			}
+		}
+		err = l.wal.Append(job.records)
+	}, func() {
+		if l.full = errors.Is(err, wal.ErrFull); l.full {
+			l.next = appendJob{
+				append(job.records, l.next.records...), append(job.steps, l.next.steps...), job.checkpoint || l.next.checkpoint,
+			}
+			l.running = false
+			return
+		}
+		if err != nil {
+			// What the disk holds is now unknown, and a second fsync could lie (R13).
+			n.env.Fail(err)
+			return
+		}
+		// A crash from here on leaves these batches in the log, ahead of the
+		// store, where a restart finds them. Only now may they be attested (R1).
+		for _, logged := range job.steps {
+			logged.step.Durable = true
+			n.touch(logged.shard)
+		}
+		if job.checkpoint {
+			n.commits.removeLog = l.wal.Detach(segment)
+		}
+		l.running = false
+		n.soon()
+	})
+}

@@ -1,0 +1,214 @@
+// Package node is the state machine of a node: it hosts shard replicas, and
+// gives them one WAL, one store and one connection to each peer.
+//
+// Everything runs on the loop of a [machine.Env]. An event marks the shards it
+// affects, and one later pass advances them together, so that they share curve
+// work, fsyncs and messages. Disk and curve work runs in jobs, which see only
+// immutable values.
+package node
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/reads"
+	"github.com/shardroot/shardroot/internal/setup"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// Config describes a node.
+type Config struct {
+	Self        wire.Peer
+	Settings    wire.Settings
+	Keys        *setup.Folder
+	MemoryBytes int64
+}
+
+// The parts of Config.MemoryBytes, in percent. The rest is room for page
+// directories, key slices in use and garbage.
+const (
+	storeMemoryPercent = 40
+	termsMemoryPercent = 15
+	readsMemoryPercent = 10
+	batchMemoryPercent = 10
+)
+
+// A Node is a [machine.Machine].
+type Node struct {
+	env    machine.Env
+	config Config
+	fs     vfs.FS
+	dir    string
+	boot   wire.Boot
+
+	store   *store.Store
+	reads   *reads.Service
+	terms   *commitment.Budget
+	provers sync.Map // shard number to *commitment.Prover, once recovered (R10)
+	status  atomic.Pointer[Status]
+
+	shards  map[uint32]*shard
+	ordered []*shard // by number
+	routes  []*shard // those that this node is a member of, by range
+	touched []*shard
+	passDue bool
+
+	epoch    uint64
+	pins     []uint64
+	lastTick time.Duration
+
+	session  session
+	peers    peers
+	rounds   rounds
+	log      writeAhead
+	computer computer
+	commits  committer
+	recovery recovery
+	upkeep   upkeep
+	writes   admission
+	publish  publisher
+	counts   Counts
+}
+
+// New opens a node's folder, which may be empty, old or damaged. The node
+// recovers in the background once its loop runs.
+func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
+	n := &Node{
+		env: env, config: config, fs: fs, dir: dir,
+		boot:   wire.Boot(env.Rand().Uint64() | 1),
+		shards: map[uint32]*shard{},
+		peers:  peers{byID: map[wire.Peer]*peer{}},
+	}
+	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
+	n.status.Store(&Status{})
+	n.setSealers(config.Settings.Sealers)
+	env.Learn(config.Settings.Sealers)
+
+	var err error
+	n.store, err = store.Open(fs, fs.PathJoin(dir, "store"), store.Options{
+		Params:      config.Keys.Manifest().Params,
+		PageRecords: config.Settings.PageRecords,
+		MemoryBytes: n.memory(storeMemoryPercent),
+		Log:         env.Log(),
+		Failed:      env.Fail,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.reads, err = reads.New(reads.Config{
+		Self: config.Self, Settings: config.Settings, Store: n.store,
+		MemoryBytes: n.memory(readsMemoryPercent), Now: env.Wall,
+		Ask: n.Ask, Replica: n.prover, Damaged: n.reportDamage,
+	})
+	if err == nil {
+		err = n.openLog()
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.store.Close())
+	}
+	for _, number := range n.store.Shards() {
+		n.shard(number).stored = true
+	}
+	n.reorder()
+	return n, nil
+}
+
+func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
+
+// Close releases the node's files. The loop and its jobs must have stopped.
+// Nothing is saved, because stopping and crashing share one way back.
+func (n *Node) Close() error { return errors.Join(n.log.wal.Close(), n.store.Close()) }
+
+// Reads returns the node's read path.
+func (n *Node) Reads() *reads.Service { return n.reads }
+
+func (n *Node) prover(shard uint32) *commitment.Prover {
+	v, _ := n.provers.Load(shard)
+	p, _ := v.(*commitment.Prover)
+	return p
+}
+
+// Receive implements machine.Machine.
+func (n *Node) Receive(from wire.Peer, m wire.Message) {
+	if !from.IsSealer() {
+		if m, ok := m.(*wire.Replicate); ok {
+			n.onReplicate(from, m)
+		}
+		return
+	}
+	switch m := m.(type) {
+	case *wire.BootIs:
+		n.onBootIs(m)
+	case *wire.Notice:
+		n.onNotice(from, m)
+	case *wire.Assignment:
+		n.onAssignment(m)
+	}
+}
+
+// Tick implements machine.Machine.
+func (n *Node) Tick() {
+	now := n.env.Now()
+	n.excusePause(now - n.lastTick)
+	n.lastTick = now
+	n.tickSession()
+	n.tickRounds()
+	n.tickPeers()
+	n.tickUpkeep()
+	n.soon()
+}
+
+// soon asks for a pass after the events that are already waiting.
+func (n *Node) soon() {
+	if !n.passDue {
+		n.passDue = true
+		n.env.Post(n.pass)
+	}
+}
+
+// pass does everything that the events since the last one made possible.
+func (n *Node) pass() {
+	n.passDue = false
+	n.advanceTouched()
+	n.sendToPeers()
+	n.startAppend()
+	n.startComputing()
+	n.startCommit()
+	n.startRecovery()
+	n.sendReport()
+	n.releaseAnswers()
+}
+
+func (n *Node) advanceTouched() {
+	for len(n.touched) > 0 || len(n.writes.readmitted) > 0 {
+		touched := n.touched
+		n.touched = nil
+		for _, s := range touched {
+			s.touched = false
+			n.advance(s)
+		}
+		n.readmit()
+	}
+}
+
+// reorder rebuilds the lists of shards after one came, went or changed range.
+func (n *Node) reorder() {
+	n.ordered, n.routes = nil, nil
+	for _, number := range slices.Sorted(maps.Keys(n.shards)) {
+		s := n.shards[number]
+		n.ordered = append(n.ordered, s)
+		if s.listed && s.Member() {
+			n.routes = append(n.routes, s)
+		}
+	}
+	slices.SortFunc(n.routes, func(a, b *shard) int { return compareLo(a, b.State().Lo) })
+}

@@ -1,0 +1,158 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// maxPublications bounds the epochs that wait for the read path.
+	maxPublications = 8
+	// warmReads is how many reads in an epoch make a backup keep its opening
+	// terms ready, as a primary does.
+	warmReads = 64
+)
+
+// onNotice moves the node to a sealed epoch.
+func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
+	s := &n.session
+	// A sealer that is behind this node's own disk is not believed (R14).
+	if m.Boot != n.boot || m.Epoch < s.witnessEpoch || s.informed && m.Epoch <= n.epoch {
+		return
+	}
+	now := n.env.Now()
+	s.registered, s.informed, s.noticeAt = true, true, now
+	if from == n.home() {
+		s.greeted = true
+	}
+	s.switchAt = now + n.config.Settings.EpochInterval + noticeGrace
+	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
+	s.report.Attestations = nil
+	n.epoch, n.pins = m.Epoch, m.Pins
+	n.reads.Heard(m.Epoch)
+	n.env.Learn(m.Peers)
+	n.setSealers(m.Peers)
+	n.phaseRounds(m)
+
+	changed := len(m.Shards) != len(n.ordered)
+	for _, sh := range n.ordered {
+		sh.listed = false
+	}
+	for i := range m.Shards {
+		sh := n.shard(m.Shards[i].Shard)
+		changed = n.setState(sh, &m.Shards[i].ShardState) || changed
+	}
+	if changed {
+		n.reorder()
+		n.meetPeers()
+	}
+	n.advanceTouched()
+	n.logEpoch()
+	n.queuePublication(m)
+	n.reportHealth()
+	n.ageShards()
+}
+
+func (n *Node) onAssignment(m *wire.Assignment) {
+	if !n.session.informed || m.Epoch != n.epoch {
+		return
+	}
+	for i := range m.Shards {
+		state := &m.Shards[i]
+		if s := n.shards[state.Shard]; s != nil && s.listed && state.Generation > s.State().Generation {
+			n.setState(s, state)
+		}
+	}
+	n.reads.Assign(m)
+}
+
+// setState gives a shard committed state, and reports whether its range or its
+// holders changed.
+func (n *Node) setState(s *shard, state *wire.ShardState) bool {
+	old := *s.State()
+	s.listed = true
+	s.SetState(state, n.epoch)
+	n.touch(s)
+	if old.Generation != state.Generation {
+		// Writes that wait may now belong to another node or to a new half, and
+		// the new primary's first batches may have come too early to be kept.
+		s.Evict()
+		s.splitAt, s.splitDue, s.quorum = nil, false, n.hasQuorum(s)
+	}
+	return !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
+		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors)
+}
+
+// reportHealth adds the once-an-epoch part to the next report.
+func (n *Node) reportHealth() {
+	r := &n.session.report
+	r.HasHealth, r.Stuck, r.Unready, r.Loads = true, n.stuck(), nil, nil
+	reads := n.reads.TakeReadCounts()
+	for _, s := range n.ordered {
+		if !s.listed || !s.Follows() {
+			continue
+		}
+		if !s.ready() || !s.Linked() {
+			r.Unready = append(r.Unready, s.Shard())
+			continue
+		}
+		read := reads[s.Shard()]
+		s.warm = read >= warmReads || slices.Contains(s.State().Mirrors, n.config.Self)
+		if v := s.Base().Version; s.Leads() || read > 0 {
+			r.Loads = append(r.Loads, wire.Load{
+				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
+				Writes: s.writes, Reads: read,
+			})
+		}
+		s.writes = 0
+	}
+}
+
+// A publication is an epoch on its way to the read path.
+type publication struct {
+	notice   *wire.Notice
+	versions []*store.Version
+}
+
+type publisher struct {
+	queue   []publication
+	running bool
+}
+
+func (n *Node) queuePublication(m *wire.Notice) {
+	p := publication{m, make([]*store.Version, len(m.Shards))}
+	for i := range m.Shards {
+		if s := n.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
+			p.versions[i] = s.Base().Version
+		}
+	}
+	q := append(n.publish.queue, p) //nolint:gocritic // Trimmed into place below.
+	n.publish.queue = q[max(0, len(q)-maxPublications):]
+	n.startPublishing()
+}
+
+// startPublishing checks the waiting epochs' top openings and makes them
+// readable. Answers to writes wait for it, so that an acknowledged write can be
+// read back at once.
+func (n *Node) startPublishing() {
+	queue := n.publish.queue
+	if n.publish.running || len(queue) == 0 {
+		return
+	}
+	n.publish = publisher{running: true}
+	n.env.Go(machine.Urgent, func() {
+		for _, p := range queue {
+			if err := n.reads.Publish(p.notice, p.versions); err != nil {
+				n.env.Log().Error("an epoch cannot be served", "epoch", p.notice.Epoch, "error", err)
+			}
+		}
+	}, func() {
+		n.publish.running = false
+		n.startPublishing()
+		n.releaseAnswers()
+	})
+}

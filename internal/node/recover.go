@@ -1,0 +1,275 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// recoveryGroup is how many shards share a job, and so a flush.
+	recoveryGroup = 32
+	// recoveryRetry is the wait after a failed attempt.
+	recoveryRetry = 300 * time.Millisecond
+	// behindGrace is how long a sealed batch may still be on its way.
+	behindGrace = 500 * time.Millisecond
+	// idMemory is how long a shard remembers request ids (R7).
+	idMemory = 2 * time.Minute
+)
+
+var errNoKey = errors.New("the shard's slice of the opening key is not here yet")
+
+// recovery gives replicas their bases: from this node's store, from nothing if
+// the shard was never written, or from a peer.
+type recovery struct {
+	waiting []*shard
+	running int // jobs
+	loading int // shards being read from the store
+}
+
+// An attempt is one try at giving a shard a base.
+type attempt struct {
+	shard   *shard
+	state   wire.ShardState
+	load    bool
+	sources []wire.Peer
+	slice   *commitment.Slice
+
+	base *replica.Step
+	ids  replica.IDs
+	err  error
+}
+
+func (n *Node) slice(shard uint32) (*commitment.Slice, error) {
+	slice, err := n.config.Keys.Slice(shard)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoKey, err)
+	}
+	return slice, nil
+}
+
+// reviewRecovery queues a shard that needs a base, or a newer one.
+func (n *Node) reviewRecovery(s *shard) {
+	now := n.env.Now()
+	if s.Linked() || s.Base() == nil || !s.listed {
+		s.behindSince = 0
+	} else if s.behindSince == 0 {
+		s.behindSince, s.behindEpoch = now, n.epoch
+	}
+	if s.busy || s.damaged || s.commits > 0 || now < s.retryAt {
+		return
+	}
+	switch {
+	case s.Linked():
+		if s.Head().Version == nil {
+			n.touch(s)
+		}
+		return
+	case s.stored && !s.loaded:
+		n.recovery.loading++
+	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuck():
+		return
+	case s.Base() != nil && !n.leftBehind(s):
+		return
+	case !s.stored && (n.recovery.loading > 0 || n.awaitsSplit(s)):
+		return
+	}
+	s.busy = true
+	n.recovery.waiting = append(n.recovery.waiting, s)
+}
+
+// leftBehind reports whether a replica lacks sealed batches that will not come.
+// They may while its primary's stream is still delivering older ones.
+func (n *Node) leftBehind(s *shard) bool {
+	if s.State().Cut.Seq < s.Base().Seq {
+		return false // Repair never goes back (R11).
+	}
+	p := n.peers.byID[s.State().Primary]
+	now := n.env.Now()
+	return now-s.behindSince >= behindGrace && (p == nil || now-p.batchAt >= behindGrace || p.batchEpoch >= s.behindEpoch)
+}
+
+// awaitsSplit reports whether another replica here is about to produce s.
+func (n *Node) awaitsSplit(s *shard) bool {
+	if s.State().Cut.Seq == 0 {
+		return false
+	}
+	for _, parent := range n.ordered {
+		if parent.Splits(s.Shard()) {
+			return true
+		}
+	}
+	return false
+}
+
+// startRecovery starts jobs. Loads use every core, since nothing is served
+// before them. Repairs use half, since the node is serving its other shards.
+func (n *Node) startRecovery() {
+	r := &n.recovery
+	limit := n.env.Cores()
+	if r.loading == 0 {
+		limit = max(2, limit/2)
+	}
+	for len(r.waiting) > 0 && r.running < limit {
+		size := min(recoveryGroup, (len(r.waiting)-1)/(limit-r.running)+1)
+		attempts := make([]*attempt, size)
+		for i, s := range r.waiting[:size] {
+			attempts[i] = n.newAttempt(s)
+		}
+		r.waiting = r.waiting[size:]
+		r.running++
+		var err error
+		n.env.Go(machine.Urgent, func() { err = n.recover(attempts) }, func() {
+			r.running--
+			if err != nil {
+				n.storeFailed(err)
+			}
+			for _, a := range attempts {
+				n.finishAttempt(a, errors.Join(a.err, err))
+			}
+		})
+	}
+	for _, s := range r.waiting {
+		if s.loaded && s.Base() == nil {
+			s.Shed()
+		}
+	}
+}
+
+func (n *Node) newAttempt(s *shard) *attempt {
+	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded}
+	if s.serving {
+		a.slice = s.slice
+	}
+	if !a.load {
+		// Batches after the cut gather meanwhile, so the repair converges however
+		// fast the shard is written.
+		s.Reset()
+		s.loaded, a.sources = true, n.sources(s)
+		n.askResend(s, a.state.Cut.Seq)
+	}
+	return a
+}
+
+// recover runs in a job. What it builds is flushed before anything can be
+// attested on top of it (R1).
+func (n *Node) recover(attempts []*attempt) error {
+	wrote := false
+	for _, a := range attempts {
+		if a.slice == nil {
+			a.slice, a.err = n.slice(a.state.Shard)
+		}
+		switch {
+		case a.err != nil:
+		case a.load:
+			a.err = n.load(a)
+		case a.state.Cut.Seq == 0:
+			a.err = n.found(a)
+		default:
+			a.err = n.repair(a)
+		}
+		wrote = wrote || !a.load && a.err == nil
+	}
+	if !wrote {
+		return nil
+	}
+	return n.store.Flush()
+}
+
+// load recomputes a shard's commitment from its stored keys and value hashes.
+// The replica compares it with the sealers' before it does anything (R10).
+func (n *Node) load(a *attempt) error {
+	number := a.state.Shard
+	version, rawMeta, err := n.store.Load(number)
+	if err != nil {
+		return err
+	}
+	var meta replica.Meta
+	if err := codec.Decode(rawMeta, &meta); err != nil {
+		return fmt.Errorf("stored position: %w", err)
+	}
+	notes, since, err := n.store.Notes(number, n.oldestID(meta.Epoch))
+	if err != nil {
+		return err
+	}
+	if a.ids, err = replica.LoadIDs(meta, since, notes); err != nil {
+		return err
+	}
+	data, err := dataOf(a.slice, version.Values())
+	a.base = newBase(meta.Position, version, data, a.slice)
+	return err
+}
+
+func (n *Node) oldestID(epoch uint64) uint64 {
+	return epoch - min(epoch, n.epochsIn(idMemory), n.config.Settings.WindowEpochs)
+}
+
+// found stores the empty state of a shard that has never been written.
+func (n *Node) found(a *attempt) error {
+	version := n.store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
+	data, err := dataOf(a.slice, version.Values())
+	if err != nil {
+		return err
+	}
+	a.base = newBase(wire.Position{}, version, data, a.slice)
+	return n.store.Commit([]store.Step{{To: version, Meta: codec.Append(nil, &replica.Meta{})}})
+}
+
+func newBase(at wire.Position, version *store.Version, data commitment.Point, slice *commitment.Slice) *replica.Step {
+	return &replica.Step{Position: at, Computed: replica.Computed{Version: version, Commitment: wire.Commitment{Data: data}, Slice: slice}}
+}
+
+// dataOf computes a shard's commitment from nothing.
+func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point, error) {
+	sums, err := commitment.MoveData([]commitment.Move{{Slice: slice, To: values}})
+	if err != nil {
+		return commitment.Point{}, err
+	}
+	return sums[0], nil
+}
+
+func (n *Node) finishAttempt(a *attempt, err error) {
+	s := a.shard
+	s.busy = false
+	n.touch(s)
+	if a.load {
+		n.recovery.loading--
+		s.loaded = !errors.Is(err, errNoKey)
+	}
+	if err != nil {
+		n.env.Log().Debug("a replica did not recover, and will try again", "shard", s.Shard(), "error", err)
+		n.counts.FailedRecoveries++
+		s.retryAt = n.env.Now() + recoveryRetry
+		return
+	}
+	if !a.load && a.state.Cut.Seq > 0 {
+		n.counts.Repairs++
+	}
+	n.setBase(s, a.base, a.ids)
+}
+
+func (n *Node) setBase(s *shard, base *replica.Step, ids replica.IDs) {
+	if !s.serving {
+		// Terms left from a damaged state are not built upon.
+		if s.prover != nil {
+			s.prover.Close()
+		}
+		s.slice, s.prover = base.Slice, commitment.NewProver(base.Slice, n.terms)
+	}
+	s.stored, s.loaded, s.quorum = true, true, n.hasQuorum(s)
+	s.SetBase(base, ids)
+	if s.Linked() {
+		n.askResend(s, s.Head().Seq)
+		if s.serving && s.Holds() {
+			n.reads.Offer(base.Version)
+		}
+	}
+	n.touch(s)
+}

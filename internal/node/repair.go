@@ -1,0 +1,77 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/repair"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// sources lists the nodes to repair a shard from, best first: those known to
+// hold it, and among them backups before the primary, which is busier.
+func (n *Node) sources(s *shard) []wire.Peer {
+	state := s.State()
+	var best, primary, rest []wire.Peer
+	for _, id := range slices.Concat(state.Followers(), state.Leaving) {
+		switch p := n.peers.byID[id]; {
+		case id == n.config.Self || p != nil && n.silent(p):
+		case !n.able(id, s.Shard()):
+			rest = append(rest, id)
+		case id == state.Primary:
+			primary = append(primary, id)
+		default:
+			best = append(best, id)
+		}
+	}
+	return slices.Concat(best, primary, rest)
+}
+
+// repair brings a shard to the cut in a notice of this boot (R11), from
+// whichever peer has it. Peers are not trusted: their pages must give the
+// sealed commitment.
+func (n *Node) repair(a *attempt) error {
+	state := &a.state
+	target := repair.Target{
+		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
+		Meta: codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
+	}
+	check := func(values commitment.Vector) error {
+		data, err := dataOf(a.slice, values)
+		if err == nil && data != state.Data {
+			err = replica.ErrDiverged
+		}
+		return err
+	}
+	errs := errors.New("no peer supplied the sealed cut")
+	for _, source := range a.sources {
+		version, err := repair.Run(n.store, target, check, func(m wire.Message) (wire.Message, error) {
+			return n.env.Call(source, m)
+		})
+		if err == nil {
+			a.base = newBase(state.Cut, version, state.Data, a.slice)
+			a.ids = replica.NoIDs(state.CutEpoch)
+			return nil
+		}
+		errs = fmt.Errorf("%w; %v: %w", errs, source, err)
+	}
+	return errs
+}
+
+// Answer implements machine.Machine. A node answers other nodes' repairs.
+func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+	r, ok := request.(*wire.RepairRequest)
+	if !ok {
+		return nil, &wire.Failure{Code: wire.Invalid, Detail: fmt.Sprintf("a node does not answer a %T", request)}
+	}
+	reply, err := repair.Serve(n.store, nil, r)
+	if errors.Is(err, store.ErrDamaged) {
+		n.reportDamage(r.Shard, err)
+	}
+	return reply, err
+}

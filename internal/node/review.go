@@ -1,0 +1,95 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// Members give up on a primary whose batch has waited this long for a seal.
+	hopelessEpochs = 4
+	hopelessTime   = 8 * time.Second
+	// resendDelay is how long a gap may be a message still on its way.
+	resendDelay = 200 * time.Millisecond
+)
+
+// review looks at every shard a few times a second, for what no event
+// announces: a silent primary, a lost quorum, a gap, a replica left behind.
+func (n *Node) review() {
+	n.writes.ownBytes, n.writes.heldBytes = 0, 0
+	n.session.report.Complaints = nil
+	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
+	for _, s := range n.ordered {
+		held := int64(s.IntakeBytes())
+		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
+		n.writes.heldBytes += held
+		if s.Leads() {
+			n.writes.ownBytes += held
+			status.Primaries++
+		}
+		n.reviewRecovery(s)
+		if !s.listed || !s.Follows() {
+			continue
+		}
+		status.Replicas++
+		if !s.ready() {
+			status.Unready++
+		}
+		n.reviewGaps(s)
+		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
+			n.touch(s)
+		}
+		if s.Member() && n.suspects(s) {
+			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
+				Shard: s.Shard(), Generation: s.State().Generation,
+				Able: s.ready() && s.Holds() && !status.Stuck && s.quorum, Holds: s.State().Cut,
+			})
+		}
+	}
+	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computeDelay()
+	n.status.Store(&status)
+}
+
+// hasQuorum reports whether another member could attest beside this node.
+func (n *Node) hasQuorum(s *shard) bool {
+	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return n.able(id, s.Shard()) })
+}
+
+// suspects reports whether a member should ask for a new generation (R8).
+func (n *Node) suspects(s *shard) bool {
+	state := s.State()
+	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
+		return true
+	}
+	if state.Primary == n.config.Self {
+		return !s.Leads() || n.stuck() || !s.quorum
+	}
+	p := n.peers.byID[state.Primary]
+	return p == nil || n.silent(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
+}
+
+// reviewGaps gets batches sent again. A follower asks when it sees a gap. It
+// cannot see that the last batch is missing, so a primary repeats batches that
+// have missed two seals.
+func (n *Node) reviewGaps(s *shard) {
+	now := n.env.Now()
+	missed, _ := s.Waited()
+	switch lost := s.Missing() || s.Leads() && missed >= 2; {
+	case !lost:
+		s.askAt = 0
+	case s.askAt == 0:
+		s.askAt = now + resendDelay
+	case now < s.askAt:
+	case s.Leads():
+		s.askAt = now + n.config.Settings.EpochInterval
+		for _, step := range s.After(s.State().Cut.Seq) {
+			n.replicate(s, step)
+		}
+	default:
+		s.askAt = now + n.config.Settings.EpochInterval/2
+		n.askResend(s, s.Head().Seq)
+	}
+}

@@ -1,0 +1,122 @@
+package node
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// roundPercents are the points of an epoch, from its seal, at which primaries
+// close their batches. Fewer batches cost less, but the curve work has to be
+// spread over the epoch, and the last batch must be attested before the next
+// seal. So the rounds shorten toward the end.
+var roundPercents = [...]time.Duration{10, 47, 72, 90}
+
+// lightWrites is the most writes in an epoch with which a node uses the last
+// round, which leaves time for very little work.
+const lightWrites = 16
+
+// rounds is the node's clock for closing batches.
+type rounds struct {
+	sealedAt time.Duration // the last seal, or when one was due
+	next     int           // index into roundPercents
+	writes   int           // taken since sealedAt
+}
+
+// phaseRounds lines the rounds up with a seal. The notice took some time to
+// come, which the clocks tell if they agree; if not, the error is bounded.
+func (n *Node) phaseRounds(m *wire.Notice) {
+	var age time.Duration
+	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
+		age = max(0, min(n.env.Wall().Sub(root.Header.Time), n.config.Settings.EpochInterval/4))
+	}
+	n.rounds = rounds{sealedAt: n.env.Now() - age}
+}
+
+func (n *Node) tickRounds() {
+	r, interval := &n.rounds, n.config.Settings.EpochInterval
+	elapsed := n.env.Now() - r.sealedAt
+	if r.next == len(roundPercents) {
+		// Rounds go on while a notice is late.
+		if elapsed >= interval+interval/4 {
+			*r = rounds{sealedAt: n.env.Now() - interval/4}
+		}
+		return
+	}
+	if elapsed < interval*roundPercents[r.next]/100 {
+		return
+	}
+	r.next++
+	if r.next == len(roundPercents) && r.writes > lightWrites {
+		return
+	}
+	for _, s := range n.routes {
+		if !s.Leads() {
+			continue
+		}
+		// A split ends its generation, so it comes after the epoch's last writes.
+		splitting := s.State().SplitTo != 0
+		if splitting && r.next == len(roundPercents)-2 {
+			n.chooseSplit(s)
+		}
+		s.due = s.IntakeBytes() > 0
+		s.splitDue = splitting && r.next >= len(roundPercents)-1
+		if s.due || s.splitDue {
+			n.touch(s)
+		}
+	}
+}
+
+// closeBatches closes what is due on a shard that this node leads.
+func (n *Node) closeBatches(s *shard) {
+	if !s.quorum {
+		s.Evict()
+		return
+	}
+	if s.due {
+		n.replicate(s, s.Close())
+		s.due = s.IntakeBytes() > 0
+	}
+	if s.splitDue && s.splitAt != nil && !s.due {
+		n.replicate(s, s.CloseSplit(s.splitAt))
+	}
+}
+
+func (n *Node) replicate(s *shard, step *replica.Step) {
+	if step == nil {
+		return
+	}
+	for _, id := range s.State().Followers() {
+		if p := n.peers.byID[id]; p != nil {
+			n.sendBatch(p, step.Raw)
+		}
+	}
+}
+
+// chooseSplit picks the key at which a shard will split, and fetches the new
+// half's slice of the opening key.
+func (n *Node) chooseSplit(s *shard) {
+	if !s.ready() {
+		return
+	}
+	version, state := s.Base().Version, *s.State()
+	for _, step := range s.After(0) {
+		if step.Version != nil {
+			version = step.Version
+		}
+	}
+	var at []byte
+	n.env.Go(machine.Urgent, func() {
+		if _, err := n.config.Keys.Slice(state.SplitTo); err == nil {
+			at = n.store.SplitKey(version)
+		}
+	}, func() {
+		if s.State().Generation == state.Generation {
+			s.splitAt = at
+			n.touch(s)
+		}
+	})
+}

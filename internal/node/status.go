@@ -1,0 +1,32 @@
+package node
+
+import "time"
+
+// Counts are totals since the process started.
+type Counts struct {
+	Sealed           uint64 // writes acknowledged
+	Refused          uint64 // writes refused before they reached a batch
+	Damaged          uint64 // times a replica was found damaged
+	Repairs          uint64 // repairs finished
+	FailedRecoveries uint64 // attempts to load or repair a replica that failed
+	ScrubbedBytes    uint64
+}
+
+// Status is a node's state as of a moment ago.
+type Status struct {
+	Counts
+	Informed      bool // it has heard of a seal since it started
+	Stuck         bool // its disk is full or does not finish fsyncs
+	Epoch         uint64
+	Replicas      int
+	Primaries     int
+	Unready       int // replicas that are recovering or being repaired
+	UnsealedBytes int64
+	ComputeDelay  time.Duration
+}
+
+// Ready reports whether every replica on the node is in service.
+func (s Status) Ready() bool { return s.Informed && !s.Stuck && s.Unready == 0 }
+
+// Status may be called from any goroutine.
+func (n *Node) Status() Status { return *n.status.Load() }

@@ -1,0 +1,181 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// pruneEpochs is how often each shard's history is trimmed to the window.
+	pruneEpochs = 16
+	// The scrub reads scrubBytes every scrubInterval, about 170 GB a day.
+	scrubBytes    = 1 << 20
+	scrubInterval = 500 * time.Millisecond
+	// scrubRest is the least time from one pass over the store to the next.
+	scrubRest = 30 * time.Second
+	// A node takes no batches with less than reserveBytes free, which leaves the
+	// store room to flush and compact, and takes them again at twice that.
+	reserveBytes  = 128 << 20
+	spaceInterval = 500 * time.Millisecond
+)
+
+// upkeep is the node's background work on its store.
+type upkeep struct {
+	pruning  bool
+	dropping bool
+
+	scrubbing  bool
+	scrubAt    time.Duration
+	passAt     time.Duration // when the scrub last began at the first shard
+	scrubShard uint32
+	scrubKey   []byte
+
+	measuring bool
+	measureAt time.Duration
+	diskFull  bool
+}
+
+func (n *Node) tickUpkeep() {
+	n.measureSpace()
+	n.scrub()
+}
+
+// ageShards lets go of what has left the proof window (R16), for a part of the
+// shards each epoch, and of the shards that have left the node.
+func (n *Node) ageShards() {
+	n.dropShards()
+	if n.upkeep.pruning {
+		return
+	}
+	oldest := n.epoch - min(n.epoch, n.config.Settings.WindowEpochs)
+	var due []uint32
+	for _, s := range n.ordered {
+		if (uint64(s.Shard())+n.epoch)%pruneEpochs != 0 || !s.ready() {
+			continue
+		}
+		due = append(due, s.Shard())
+		s.ForgetIDs(n.oldestID(n.epoch))
+		s.aging = append(s.aging, wire.Mark{Seq: s.Base().Seq, Epoch: n.epoch})
+		for len(s.aging) > 0 && s.aging[0].Epoch <= oldest {
+			s.prover.Forget(s.aging[0].Seq)
+			s.aging = s.aging[1:]
+		}
+	}
+	if len(due) == 0 || oldest == 0 {
+		return
+	}
+	n.upkeep.pruning = true
+	pins := n.pins
+	n.env.Go(machine.Bulk, func() {
+		for _, number := range due {
+			n.noteUpkeepError(number, n.store.Prune(number, oldest, pins))
+		}
+	}, func() { n.upkeep.pruning = false })
+}
+
+// noteUpkeepError runs in jobs, whose work is all tried again later.
+func (n *Node) noteUpkeepError(shard uint32, err error) {
+	if errors.Is(err, store.ErrDamaged) {
+		n.reportDamage(shard, err)
+	} else if err != nil {
+		n.env.Log().Warn("upkeep of a shard failed", "shard", shard, "error", err)
+	}
+}
+
+// dropShards deletes the shards that committed state no longer gives this node
+// in any role (R12). A shard shares rows with the halves split from it, so no
+// repair runs beside this.
+func (n *Node) dropShards() {
+	gone := func(s *shard) bool { return !s.listed && !s.busy && s.commits == 0 }
+	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {
+		return
+	}
+	var dropped []uint32
+	for _, s := range n.ordered {
+		if gone(s) {
+			s.Reset()
+			s.Evict()
+			dropped = append(dropped, s.Shard())
+			n.provers.Delete(s.Shard())
+			delete(n.shards, s.Shard())
+			if s.prover != nil {
+				s.prover.Close()
+			}
+		}
+	}
+	n.reorder()
+	n.upkeep.dropping = true
+	n.env.Go(machine.Urgent, func() {
+		for _, number := range dropped {
+			n.noteUpkeepError(number, errors.Join(n.store.Drop(number), n.config.Keys.Remove(number)))
+		}
+	}, func() { n.upkeep.dropping = false })
+}
+
+// scrub reads the next piece of the store, checking values against their hashes.
+func (n *Node) scrub() {
+	u, now := &n.upkeep, n.env.Now()
+	if u.scrubbing || now < u.scrubAt {
+		return
+	}
+	u.scrubAt = now + scrubInterval
+	var versions []*store.Version
+	bytes := int64(0)
+	for _, s := range n.ordered {
+		if s.Shard() >= u.scrubShard && s.ready() && bytes < scrubBytes {
+			versions = append(versions, s.Base().Version)
+			bytes += s.Base().Version.Bytes()
+		}
+	}
+	if len(versions) == 0 {
+		if now-u.passAt >= scrubRest {
+			u.scrubShard, u.scrubKey, u.passAt = 0, nil, now
+		}
+		return
+	}
+	u.scrubbing = true
+	shard, key := u.scrubShard, u.scrubKey
+	n.env.Go(machine.Bulk, func() {
+		for _, v := range versions {
+			if v.Shard() != shard {
+				shard, key = v.Shard(), nil
+			}
+			var err error
+			key, err = n.store.Scrub(v, key, scrubBytes)
+			if n.noteUpkeepError(shard, err); err == nil && key != nil {
+				return
+			}
+			shard, key = shard+1, nil
+		}
+	}, func() {
+		u.scrubbing, u.scrubShard, u.scrubKey = false, shard, key
+		n.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
+	})
+}
+
+// measureSpace notices a disk that is filling up, and one that has room again.
+func (n *Node) measureSpace() {
+	u, now := &n.upkeep, n.env.Now()
+	if u.measuring || now < u.measureAt {
+		return
+	}
+	u.measuring, u.measureAt = true, now+spaceInterval
+	free := ^uint64(0)
+	n.env.Go(machine.Urgent, func() {
+		// A file system that cannot say is full when a write says so.
+		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
+			free = usage.AvailBytes
+		}
+	}, func() {
+		full := free < reserveBytes || u.diskFull && free < 2*reserveBytes || n.store.Full()
+		if full != u.diskFull {
+			n.env.Log().Warn("the disk's free space crossed the reserve", "full", full, "free_bytes", free)
+		}
+		u.measuring, u.diskFull = false, full
+	})
+}

@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// Limits on taking writes.
+const (
+	// unsealedBytesPerCore is about twice what a core can seal in two epochs.
+	unsealedBytesPerCore = 16 << 20
+	minUnsealedBytes     = 32 << 20
+	// followerRoom is how many times its own limit a node holds for other primaries.
+	followerRoom = 4
+	// A shard refuses writes once a batch has waited this long for its seal.
+	stallEpochs = 3
+	stallTime   = 4 * time.Second
+	// sealSilence is how long past an epoch's time writes are still taken. It
+	// covers the election of a new leading sealer.
+	sealSilence = 6 * time.Second
+	// idSlackEpochs is how far a client may be ahead of this node.
+	idSlackEpochs = 4
+)
+
+// A request is one call of Submit.
+type request struct {
+	decided func(i int, r wire.Result)
+}
+
+type readmission struct {
+	ticket replica.Ticket
+	write  *wire.Write
+}
+
+type answer struct {
+	ticket replica.Ticket
+	result wire.Result
+}
+
+// admission is what the node knows about its room for writes.
+type admission struct {
+	// ownBytes and heldBytes are the unsealed writes that this node leads, and
+	// all the batches it holds. They are counted afresh at each review.
+	ownBytes, heldBytes int64
+	readmitted          []readmission
+	answers             []answer
+}
+
+// Submit offers writes to the shards that this node leads. It does not block,
+// and keeps the writes. It calls decided at most once for each, perhaps on the
+// loop; a write that is never sealed nor known to be dead gets no call.
+func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
+	valid := make([]uint32, 0, len(writes))
+	for i := range writes {
+		if writes[i].Validate() == nil {
+			valid = append(valid, uint32(i))
+		} else {
+			decided(i, wire.Result{Outcome: wire.Refused, Reason: wire.BadInput})
+		}
+	}
+	r := &request{decided}
+	n.env.Post(func() {
+		busy := n.busyReason()
+		for _, i := range valid {
+			n.admit(&writes[i], replica.Ticket{Request: r, Index: i}, busy)
+		}
+	})
+}
+
+func (n *Node) readmit() {
+	again := n.writes.readmitted
+	n.writes.readmitted = nil
+	for _, r := range again {
+		n.admit(r.write, r.ticket, wire.NoReason)
+	}
+}
+
+func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
+	s := n.route(w.Key)
+	if reason := n.refusal(s, w, busy); reason != wire.NoReason {
+		n.counts.Refused++
+		t.Request.(*request).decided(int(t.Index), wire.Result{Outcome: wire.Refused, Reason: reason})
+		return
+	}
+	s.Admit(w, t)
+	s.writes++
+	n.rounds.writes++
+	n.writes.ownBytes += int64(w.Size())
+	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
+		s.due = true
+		n.touch(s)
+	}
+}
+
+// refusal returns why a write is not taken, if it is not.
+func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
+	switch {
+	case !n.session.informed:
+		return wire.Recovering
+	case s == nil:
+		return wire.NotPrimary
+	case !s.quorum:
+		return wire.NoQuorum
+	case !s.Leads():
+		return wire.NotPrimary
+	case busy != wire.NoReason:
+		return busy
+	case !s.ready() || !s.Linked():
+		return wire.Recovering
+	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+idSlackEpochs:
+		return wire.BadInput
+	case n.writes.ownBytes >= n.unsealedLimit():
+		return wire.Overloaded
+	}
+	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
+		return wire.Overloaded
+	}
+	return wire.NoReason
+}
+
+// busyReason returns why the node as a whole takes no writes now, if it does not.
+func (n *Node) busyReason() wire.Reason {
+	interval := n.config.Settings.EpochInterval
+	switch {
+	case n.env.Now()-n.session.noticeAt > interval+sealSilence:
+		return wire.NoQuorum
+	case n.upkeep.diskFull || n.log.full:
+		return wire.DiskFull
+	case n.stuck(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
+		return wire.Overloaded
+	}
+	return wire.NoReason
+}
+
+func (n *Node) unsealedLimit() int64 {
+	byCores := max(minUnsealedBytes, int64(n.env.Cores())*unsealedBytesPerCore)
+	return max(replica.MaxBatchBytes, min(byCores, n.memory(batchMemoryPercent)/2))
+}
+
+func (n *Node) followerLimit() int64 { return followerRoom * n.unsealedLimit() }
+
+func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Settings.EpochInterval) }
+
+func compareLo(s *shard, key []byte) int { return bytes.Compare(s.State().Lo, key) }
+
+// route returns the shard that covers key, if this node is a member of it.
+func (n *Node) route(key []byte) *shard {
+	i, found := slices.BinarySearchFunc(n.routes, key, compareLo)
+	if !found {
+		i--
+	}
+	if i < 0 || !n.routes[i].State().Covers(key) {
+		return nil
+	}
+	return n.routes[i]
+}
+
+func (n *Node) decide(t replica.Ticket, result wire.Result) {
+	if result.Outcome == wire.Sealed {
+		n.counts.Sealed++
+	}
+	n.writes.answers = append(n.writes.answers, answer{t, result})
+	n.soon()
+}
+
+// releaseAnswers gives the answers out, unless an epoch is yet to be readable.
+func (n *Node) releaseAnswers() {
+	if n.publish.running {
+		return
+	}
+	for _, a := range n.writes.answers {
+		a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
+	}
+	clear(n.writes.answers)
+	n.writes.answers = n.writes.answers[:0]
+}
