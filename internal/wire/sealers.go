@@ -101,17 +101,35 @@ type Relay struct {
 	// Witness is a signed root that a node showed and that the sender lacks. A
 	// Relay with one goes to every sealer.
 	Witness []byte
+	Amendment
 }
 
 // Walk implements codec.Walker.
 func (r *Relay) Walk(c *codec.C) {
 	codec.List(c, &r.Messages)
 	c.Bytes(&r.Witness)
+	r.Amendment.Walk(c)
+}
+
+// An Amendment is what an operator may change in the sealers' state.
+type Amendment struct {
+	Nodes      []PeerInfo // new nodes, and new addresses of old ones
+	Pin, Unpin []uint64   // epochs
+}
+
+// IsEmpty reports whether a changes nothing.
+func (a *Amendment) IsEmpty() bool { return len(a.Nodes)+len(a.Pin)+len(a.Unpin) == 0 }
+
+// Walk implements codec.Walker.
+func (a *Amendment) Walk(c *codec.C) {
+	codec.List(c, &a.Nodes)
+	codec.Each(c, &a.Pin, codec.Uint[uint64])
+	codec.Each(c, &a.Unpin, codec.Uint[uint64])
 }
 
 // A Signature is one sealer's Ed25519 signature of an epoch's checkpoint.
 type Signature struct {
-	Sealer Peer
+	Sealer uint8 // its index in the registry key
 	Bytes  [64]byte
 }
 
@@ -150,14 +168,14 @@ func (r *RootsRequest) Walk(c *codec.C) {
 // A LoggedRoot is one epoch of the root log, with the signatures known for it.
 type LoggedRoot struct {
 	Root       Hash
-	Time       int64
+	UnixMilli  int64
 	Signatures []Signature
 }
 
 // Walk implements codec.Walker.
 func (r *LoggedRoot) Walk(c *codec.C) {
 	c.Fixed(r.Root[:])
-	codec.Int(c, &r.Time)
+	codec.Int(c, &r.UnixMilli)
 	codec.List(c, &r.Signatures)
 }
 

@@ -1,0 +1,81 @@
+package sealer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file turns complaints into grants (R8).
+
+const (
+	// complaintLife is how long a complaint counts unless it is repeated.
+	complaintLife = 1500 * time.Millisecond
+	// foundingWait is how long a shard's first grant waits for its preferred member.
+	foundingWait = 3 * time.Second
+	// regrantAfter is when a proposed grant that has not applied is proposed again.
+	regrantAfter = 300 * time.Millisecond
+)
+
+type complaint struct {
+	wire.Complaint
+	by ledger.Voice
+	at time.Duration
+}
+
+// A grievance is the complaints about one generation of one shard.
+type grievance struct {
+	generation uint64
+	since      time.Duration
+	notBefore  time.Duration
+	complaints []complaint // at most one for each member
+}
+
+func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
+	shard, now := s.ledger.Shard(c.Shard), s.env.Now()
+	if shard == nil || c.Generation != shard.Generation || !slices.Contains(shard.Members, from.ID) {
+		return
+	}
+	g := s.grievances[c.Shard]
+	if g == nil || g.generation != c.Generation {
+		g = &grievance{generation: c.Generation, since: now}
+		s.grievances[c.Shard] = g
+	}
+	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool {
+		return old.by.Node == from.ID || now-old.at > complaintLife || !s.ledger.IsCurrent(old.by)
+	}), complaint{c, from.Voice(), now})
+	if len(g.complaints) < 2 || now < g.notBefore {
+		return
+	}
+	chosen := s.successor(shard, g.complaints)
+	if chosen < 0 {
+		return
+	}
+	to := g.complaints[chosen]
+	if shard.Primary == 0 && to.by.Node != shard.Members[0] && now-g.since < foundingWait {
+		return
+	}
+	g.notBefore = now + regrantAfter
+	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
+		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,
+		To: to.by, Supporter: g.complaints[(chosen+1)%len(g.complaints)].by,
+	})
+}
+
+// successor returns the index of the complaint whose sender should lead, or -1.
+// Members are taken in order, but the boot that has just failed to lead comes last.
+func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
+	chosen := -1
+	for _, member := range shard.Members {
+		i := slices.IndexFunc(complaints, func(c complaint) bool { return c.by.Node == member && c.Able && c.Holds == shard.Cut })
+		if i < 0 {
+			continue
+		}
+		if chosen = i; member != shard.Primary || s.ledger.Node(member).Boot != shard.PrimaryBoot {
+			break
+		}
+	}
+	return chosen
+}

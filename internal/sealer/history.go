@@ -1,0 +1,140 @@
+package sealer
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/archive"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file keeps past epochs at hand for lookups.
+
+const (
+	// historyShards bounds the shard records in the cached epochs, which take
+	// about a kilobyte each with their sums.
+	historyShards = 1 << 18
+	// The cache holds at least minHistory and at most maxHistory epochs.
+	minHistory = 4
+	maxHistory = 256
+)
+
+// A pastEpoch is a cached view with its signed root.
+type pastEpoch struct {
+	number uint64
+	*view
+	signedRoot []byte
+}
+
+type history struct {
+	// tail covers the newest hashes of the root log until the archive has them.
+	tail *rootlog.Tail
+
+	mu     sync.Mutex
+	epochs []*pastEpoch // the most recently used comes last
+
+	// loading lets one epoch be read at a time. base is the view of the oldest one
+	// read, so that its deeds, which are costly, serve the next.
+	loading sync.Mutex
+	base    *view
+}
+
+func (h *history) get(number uint64) *pastEpoch {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	i := slices.IndexFunc(h.epochs, func(e *pastEpoch) bool { return e.number == number })
+	if i < 0 {
+		return nil
+	}
+	e := h.epochs[i]
+	h.epochs = append(slices.Delete(h.epochs, i, i+1), e)
+	return e
+}
+
+func (h *history) put(e *pastEpoch) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.epochs) >= min(max(historyShards/len(e.shards), minHistory), maxHistory) {
+		h.epochs = slices.Delete(h.epochs, 0, 1)
+	}
+	h.epochs = append(h.epochs, e)
+}
+
+// remember caches an epoch that is being shown, without its guests' openings.
+func (s *Sealer) remember(e *epoch) {
+	head := &e.state.Head
+	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})
+	s.history.put(&pastEpoch{head.Epoch, &view{shards: e.shards, top: e.top, byKey: e.byKey}, e.signedRoot})
+}
+
+func (s *Sealer) signedRootOf(number uint64) ([]byte, error) {
+	if e := s.history.get(number); e != nil {
+		return e.signedRoot, nil
+	}
+	return s.roots.SignedRoot(number)
+}
+
+// recall returns a provable epoch, from the cache or the archive.
+func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
+	h := &s.history
+	if e := h.get(number); e != nil {
+		return e, nil
+	}
+	signedRoot, err := s.roots.SignedRoot(number)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := verify.ParseSignedRoot(signedRoot)
+	if err != nil {
+		return nil, err
+	}
+	h.loading.Lock()
+	defer h.loading.Unlock()
+	if e := h.get(number); e != nil {
+		return e, nil
+	}
+	shards, err := s.tables.Get(number, s.key.Params().Shards())
+	if err != nil {
+		return nil, err
+	}
+	if h.base == nil || !h.base.within(shards) {
+		h.base = newView(s.emptyView(), shards)
+	}
+	e := &pastEpoch{number, newView(h.base, shards), signedRoot}
+	if root := e.top.Root(); root.Bytes() != signed.Root {
+		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", archive.ErrMissing, number)
+	}
+	h.put(e)
+	return e, nil
+}
+
+// within reports whether every shard number that v uses is used in shards.
+func (v *view) within(shards []*ledger.Shard) bool {
+	for i, shard := range v.shards {
+		if shard != nil && shards[i] == nil {
+			return false
+		}
+	}
+	return true
+}
+
+// eitherHashes reads each hash from the first reader that has it.
+type eitherHashes [2]tlog.HashReader
+
+func (r eitherHashes) ReadHashes(indexes []int64) (hashes []tlog.Hash, err error) {
+	for i := range indexes {
+		one, err := r[0].ReadHashes(indexes[i : i+1])
+		if err != nil {
+			if one, err = r[1].ReadHashes(indexes[i : i+1]); err != nil {
+				return nil, err
+			}
+		}
+		hashes = append(hashes, one...)
+	}
+	return hashes, nil
+}

@@ -1,0 +1,223 @@
+package sealer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/health"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file is the sealer as a home: it hears nodes and relays to the leader.
+
+const (
+	// relayInterval is the least time between two relays.
+	relayInterval = 4 * time.Millisecond
+	// maxRelayed bounds the messages that wait for a leader, and those kept to
+	// tell the next one. Nodes repeat what is dropped.
+	maxRelayed = 1 << 16
+	// maxRelayItems bounds the attestations, complaints and loads of one Relay.
+	maxRelayItems = 4096
+	// resendAfter is when a Notice that a node does not have counts as lost.
+	resendAfter = 500 * time.Millisecond
+)
+
+// A guest is a node that calls this sealer its home.
+type guest struct {
+	node  wire.Peer
+	boot  wire.Boot // of its reports; zero if it has only said Hello
+	heard time.Duration
+	// next is the first epoch that it is not known or believed to have.
+	next     uint64
+	notified time.Duration
+	due      bool
+}
+
+type home struct {
+	guests    map[wire.Peer]*guest
+	guestList []*guest // in order of arrival
+
+	outbox    []wire.Relayed
+	recent    []wire.Relayed // the reports relayed since the last seal
+	relayedTo wire.Peer
+	relayedAt time.Duration
+}
+
+// host takes a node's message.
+func (s *Sealer) host(from wire.Peer, m wire.Message) {
+	if r, ok := m.(*wire.Report); ok {
+		s.takeWitness(r.Witness)
+	}
+	if !s.current || s.ledger.Node(from) == nil {
+		return
+	}
+	node := s.ledger.Node(from)
+	switch m := m.(type) {
+	case *wire.Hello:
+		if m.Replaces != node.Boot {
+			s.tellBoot(node)
+			return
+		}
+		s.guest(from)
+		s.enqueue(wire.Relayed{Node: from, Hello: m})
+	case *wire.Report:
+		if m.Boot == 0 || m.Boot != node.Boot {
+			s.tellBoot(node)
+			return
+		}
+		s.takeReport(s.guest(from), m)
+	}
+}
+
+func (s *Sealer) tellBoot(n *ledger.Node) {
+	s.env.Send(n.ID, &wire.BootIs{Boot: n.Boot, Count: n.BootCount})
+}
+
+// greet tells the guests among registrations how they fared.
+func (s *Sealer) greet(registrations []ledger.Registration) {
+	for _, r := range registrations {
+		if s.guests[r.Node] != nil {
+			s.tellBoot(s.ledger.Node(r.Node))
+		}
+	}
+}
+
+func (s *Sealer) guest(p wire.Peer) *guest {
+	g := s.guests[p]
+	if g == nil {
+		g = &guest{node: p}
+		s.guests[p], s.guestList = g, append(s.guestList, g)
+	}
+	g.heard = s.env.Now()
+	return g
+}
+
+// dropSilentGuests forgets the nodes that have died or moved to another home.
+func (s *Sealer) dropSilentGuests() {
+	oldest := s.env.Now() - health.Silence(s.interval())
+	s.guestList = slices.DeleteFunc(s.guestList, func(g *guest) bool {
+		if g.heard < oldest {
+			delete(s.guests, g.node)
+		}
+		return g.heard < oldest
+	})
+}
+
+func (s *Sealer) takeReport(g *guest, r *wire.Report) {
+	next := r.Epoch + 1 // NoEpoch makes this zero.
+	if g.boot != r.Boot || next > g.next || s.env.Now()-g.notified > resendAfter {
+		g.boot, g.next = r.Boot, next
+	}
+	s.markDue(g)
+
+	// A complaint of a past generation means that an Assignment was lost.
+	var granted []uint32
+	for _, c := range r.Complaints {
+		if shard := s.ledger.Shard(c.Shard); shard != nil && shard.Generation > c.Generation && shard.Follows(g.node) {
+			granted = append(granted, c.Shard)
+		}
+	}
+	s.sendAssignment(g.node, granted)
+
+	relayed := *r
+	relayed.Witness = nil
+	s.enqueue(wire.Relayed{Node: g.node, Report: &relayed})
+}
+
+func (s *Sealer) enqueue(m wire.Relayed) {
+	if len(s.outbox) < maxRelayed {
+		s.outbox = append(s.outbox, m)
+	}
+}
+
+// assign tells guests of the grants that have just committed.
+func (s *Sealer) assign(granted []uint32) {
+	var order []wire.Peer
+	shards := map[wire.Peer][]uint32{}
+	for _, shard := range granted {
+		for _, p := range s.ledger.Shard(shard).Holders() {
+			if s.guests[p] == nil {
+				continue
+			}
+			if shards[p] == nil {
+				order = append(order, p)
+			}
+			shards[p] = append(shards[p], shard)
+		}
+	}
+	for _, p := range order {
+		s.sendAssignment(p, shards[p])
+	}
+}
+
+func (s *Sealer) sendAssignment(to wire.Peer, shards []uint32) {
+	if len(shards) == 0 {
+		return
+	}
+	slices.Sort(shards)
+	a := &wire.Assignment{Epoch: s.ledger.Epoch, MapVersion: s.ledger.MapVersion}
+	for _, shard := range slices.Compact(shards) {
+		a.Shards = append(a.Shards, s.ledger.Shard(shard).ShardState)
+	}
+	s.env.Send(to, a)
+}
+
+// relay passes the outbox to the leader. A new leader also gets this epoch's
+// earlier reports, so that a failover costs the writes no further epoch.
+func (s *Sealer) relay() {
+	if len(s.outbox)+len(s.recent) == 0 || s.env.Now()-s.relayedAt < relayInterval {
+		return
+	}
+	leader := s.group.Leader()
+	if leader == 0 {
+		s.relayedTo = 0
+		return
+	}
+	if leader != s.relayedTo {
+		s.relayedTo = leader
+		s.relayAll(s.recent)
+	}
+	outbox := s.outbox
+	if len(outbox) == 0 {
+		return
+	}
+	s.outbox, s.relayedAt = nil, s.env.Now()
+	for _, m := range outbox {
+		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) && len(s.recent) < maxRelayed {
+			lasting := *r
+			lasting.Complaints = nil
+			s.recent = append(s.recent, wire.Relayed{Node: m.Node, Report: &lasting})
+		}
+	}
+	s.relayAll(outbox)
+}
+
+func (s *Sealer) relayAll(messages []wire.Relayed) {
+	start, items := 0, 0
+	for i, m := range messages {
+		if items++; m.Report != nil {
+			items += len(m.Report.Attestations) + len(m.Report.Complaints) + len(m.Report.Loads)
+		}
+		if items >= maxRelayItems || i == len(messages)-1 {
+			s.toLeader(&wire.Relay{Messages: messages[start : i+1]})
+			start, items = i+1, 0
+		}
+	}
+}
+
+func (s *Sealer) toLeader(r *wire.Relay) {
+	switch leader := s.group.Leader(); leader {
+	case 0:
+	case s.Self:
+		s.gather(r)
+	default:
+		s.env.Send(leader, r)
+	}
+}
+
+// Amend offers an operator's change to the log. It may be called from anywhere,
+// and the change may be lost: repeat it until State shows it.
+func (s *Sealer) Amend(a wire.Amendment) {
+	s.env.Post(func() { s.toLeader(&wire.Relay{Amendment: a}) })
+}

@@ -1,0 +1,190 @@
+package sealer
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file is the leader's part: it gathers what the homes relay, checks the
+// attestations, and proposes a seal every interval.
+
+const (
+	// Claims are checked ahead in the last 1/checkAheadPart of an epoch, in rounds
+	// at least checkAheadPause apart. Earlier ones would mostly be overtaken.
+	checkAheadPart  = 4
+	checkAheadPause = 80 * time.Millisecond
+	// minCheckBatch is the fewest reports that are worth a core and its pairings.
+	minCheckBatch = 256
+	// takeoverGrace lets the homes repeat their reports to a new leader.
+	takeoverGrace = 40 * time.Millisecond
+	// A seal that is late by over 1/latePart of an epoch starts a new rhythm.
+	latePart = 4
+	// maxPending bounds the registrations that wait for one entry.
+	maxPending = 1 << 16
+)
+
+type leadership struct {
+	term      uint64        // in which this sealer leads, or zero
+	ledSince  time.Duration // since when it has heard the homes
+	ledUntil  time.Duration
+	sealAt    time.Duration // when the next epoch is due, whoever leads
+	notBefore time.Duration
+	proposed  uint64 // the epoch that is on its way through the log
+
+	pool     pool
+	checking bool
+	checkAt  time.Duration
+
+	pending    ledger.Entry // what the next tick proposes
+	grievances map[uint32]*grievance
+	handbacks  map[uint32]handback
+}
+
+// gather takes what a home relayed. It may come just before this sealer knows
+// that it leads.
+func (s *Sealer) gather(r *wire.Relay) {
+	if s.ledger == nil {
+		return
+	}
+	if !r.IsEmpty() {
+		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: r.Amendment}))
+	}
+	state := &s.ledger.State
+	for _, m := range r.Messages {
+		node := state.Node(m.Node)
+		switch {
+		case node == nil:
+		case m.Hello != nil:
+			if m.Hello.Replaces == node.Boot && len(s.pending.Registrations) < maxPending {
+				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
+			}
+		case m.Report != nil && m.Report.Boot == node.Boot:
+			s.health.Hear(node.Voice(), m.Report)
+			for i := range m.Report.Attestations {
+				s.pool.add(state, node.Voice(), &m.Report.Attestations[i])
+			}
+			for _, c := range m.Report.Complaints {
+				s.hearComplaint(node, c)
+			}
+		}
+	}
+}
+
+// lead does the leader's work for one tick.
+func (s *Sealer) lead() {
+	now, term, pending := s.env.Now(), s.group.Leading(), s.pending
+	s.pending = ledger.Entry{}
+	if term == 0 {
+		s.term = 0
+		return
+	}
+	if term != s.term {
+		s.term, s.proposed, s.notBefore = term, 0, now+takeoverGrace
+		if s.ledUntil == 0 || now-s.ledUntil > s.interval() {
+			s.ledSince = now
+		}
+	}
+	s.ledUntil = now
+	if len(pending.Registrations)+len(pending.Grants) > 0 {
+		s.group.Propose(codec.Append(nil, &pending))
+	}
+	s.pace()
+}
+
+// pace starts a check or a seal if it is time for one.
+func (s *Sealer) pace() {
+	now := s.env.Now()
+	switch {
+	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch:
+	case now >= max(s.sealAt, s.notBefore):
+		if !s.lacksWitness() {
+			s.check(s.seal)
+		}
+	case now >= max(s.sealAt-s.interval()/checkAheadPart, s.checkAt):
+		s.checkAt = now + checkAheadPause
+		s.check(s.pace)
+	}
+}
+
+// rhythm notes that an epoch was sealed. The proposer keeps its own schedule, so
+// that the time a commit takes does not add up; the others count from now.
+func (s *Sealer) rhythm(now time.Duration) {
+	if s.proposed != s.ledger.Epoch {
+		s.sealAt = now + s.interval()
+	}
+}
+
+// check gives a verdict to each shard's best claim, and then calls done.
+func (s *Sealer) check(done func()) {
+	claims := s.pool.unchecked(&s.ledger.State)
+	if len(claims) == 0 {
+		done()
+		return
+	}
+	batches := min(s.env.Cores(), (len(claims)+minCheckBatch-1)/minCheckBatch)
+	seeds := make([][32]byte, batches)
+	for i := range seeds {
+		_, _ = s.env.Rand().Read(seeds[i][:]) // It never fails.
+	}
+	failed := make([][]*claim, batches)
+	s.checking = true
+	s.background(machine.Urgent, func() {
+		s.env.Parallel(batches, func(i int) {
+			failed[i] = s.misfits(claims[i*len(claims)/batches:(i+1)*len(claims)/batches], rand.NewChaCha8(seeds[i]))
+		})
+	}, func() {
+		s.checking = false
+		for _, c := range claims {
+			c.verdict = good
+		}
+		for _, c := range slices.Concat(failed...) {
+			c.verdict = bad
+			s.env.Log().Warn("an attestation's terms do not fit its commitment", "node", c.by.Node, "shard", c.Shard, "seq", c.Head.Seq)
+		}
+		done()
+	})
+}
+
+// misfits returns the claims that fail condition 8, for either half of a split.
+func (s *Sealer) misfits(claims []*claim, random *rand.ChaCha8) (failed []*claim) {
+	var owners []*claim
+	var shards []uint32
+	var reports []commitment.Report
+	add := func(c *claim, shard uint32, m wire.Commitment) {
+		owners, shards, reports = append(owners, c), append(shards, shard), append(reports, commitment.Report(m))
+	}
+	for _, c := range claims {
+		if add(c, c.Shard, c.Commitment); c.Split != nil {
+			add(c, c.Split.Child, c.Split.Commitment)
+		}
+	}
+	for _, i := range s.checker.CheckReports(shards, reports, random) {
+		failed = append(failed, owners[i])
+	}
+	return failed
+}
+
+// seal proposes the next epoch with whatever is checked. It waits for no shard (R3).
+func (s *Sealer) seal() {
+	if s.group.Leading() != s.term || s.lacksWitness() {
+		return
+	}
+	state := &s.ledger.State
+	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: s.env.Wall().UnixMilli(), Cuts: s.pool.cuts(state)}
+	seal.Changes = s.plan(seal.Cuts)
+	if !s.group.Propose(codec.Append(nil, &ledger.Entry{Seal: seal})) {
+		return
+	}
+	s.proposed = seal.Epoch
+	if now := s.env.Now(); now-s.sealAt > s.interval()/latePart {
+		s.sealAt = now
+	}
+	s.sealAt += s.interval()
+}

@@ -1,0 +1,223 @@
+package sealer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/archive"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file answers requests, off the loop.
+
+// public is what the loop shows to Answer. It is replaced and never changed.
+type public struct {
+	state  *ledger.State // with the newest grants; nil until the sealer is current
+	shown  *epoch
+	leader wire.Peer
+	// informed is set on a leader that has had time to hear every node.
+	informed bool
+	silent   []wire.Peer // sealers, if informed
+}
+
+type lookups struct {
+	history history
+
+	mu     sync.Mutex
+	maps   map[uint64]*wire.Map // of mapsOf, by the version asked from
+	mapsOf uint64
+}
+
+// maxMaps bounds the cached replies to MapRequests.
+const maxMaps = 64
+
+func (s *Sealer) publish() {
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader()}
+	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
+		p.silent = s.group.Silent()
+	}
+	s.public.Store(p)
+}
+
+// State returns the committed state as of the last tick, or nil while the sealer
+// may show none (R14). It may be called from anywhere.
+func (s *Sealer) State() *ledger.State { return s.public.Load().state }
+
+// Ready reports whether the sealer has caught up, has a signed root to show, and
+// knows a leader. It may be called from anywhere.
+func (s *Sealer) Ready() bool {
+	p := s.public.Load()
+	return p.shown != nil && p.leader != 0
+}
+
+// Leading reports whether this sealer leads. It may be called from anywhere.
+func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
+
+func refuse(code wire.FailureCode, format string, args ...any) error {
+	return &wire.Failure{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+// Answer implements machine.Machine.
+func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	p := s.public.Load()
+	if p.shown == nil {
+		return nil, refuse(wire.Unavailable, "%v is starting", s.Self)
+	}
+	reply, err := s.answer(p, from, request)
+	if !errors.Is(err, archive.ErrMissing) {
+		return reply, err
+	}
+	if from.IsSealer() {
+		return nil, refuse(wire.NotHeld, "%v: %v", s.Self, err)
+	}
+	// The backfill will fetch it; until then another sealer answers.
+	for _, other := range s.others {
+		if reply, err := s.env.Call(other, request); err == nil {
+			return reply, nil
+		}
+	}
+	return nil, refuse(wire.Unavailable, "%v: %v", s.Self, err)
+}
+
+func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
+	switch r := request.(type) {
+	case *wire.EpochRequest:
+		return s.answerEpoch(p, r)
+	case *wire.RootRequest:
+		return s.answerRoot(p, r)
+	case *wire.MapRequest:
+		return s.answerMap(p.state, r.Since), nil
+	case *wire.StatusRequest:
+		return s.answerStatus(p, from)
+	}
+	if !from.IsSealer() {
+		return nil, refuse(wire.Denied, "a node may not send a %T to a sealer", request)
+	}
+	switch r := request.(type) {
+	case *wire.RootsRequest:
+		return s.loggedRoots(r, p.state.Epoch+1), nil
+	case *wire.TableRequest:
+		file, err := s.tables.File(r.Epoch)
+		return &wire.TableReply{File: file}, err
+	}
+	return nil, refuse(wire.Invalid, "a sealer does not answer a %T", request)
+}
+
+func (p *public) tooNew(epoch uint64) error {
+	if epoch <= p.shown.state.Epoch {
+		return nil
+	}
+	return refuse(wire.TooNew, "epoch %d is not sealed; the newest is %d", epoch, p.shown.state.Epoch)
+}
+
+func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
+	if err := p.tooNew(r.Epoch); err != nil {
+		return nil, err
+	}
+	if !p.shown.state.Provable(r.Epoch) && !p.state.Provable(r.Epoch) {
+		return nil, refuse(wire.TooOld, "epoch %d has left the proof window", r.Epoch)
+	}
+	e, err := s.recall(r.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	reply := &wire.EpochReply{SignedRoot: e.signedRoot}
+	if r.All {
+		for _, shard := range e.byKey() {
+			reply.Shards = append(reply.Shards, wire.SealedShard{ShardState: shard.ShardState})
+		}
+		return reply, nil
+	}
+	numbers := slices.DeleteFunc(slices.Clone(r.Shards), func(n uint32) bool {
+		return uint64(n) >= uint64(len(e.shards)) || e.shards[n] == nil
+	})
+	if len(r.Key) > 0 {
+		shards := e.byKey()
+		i, exact := slices.BinarySearchFunc(shards, r.Key, func(s *ledger.Shard, key []byte) int { return bytes.Compare(s.Lo, key) })
+		if !exact {
+			i-- // The first shard starts before every key.
+		}
+		numbers = append(numbers, shards[i].Shard)
+	}
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	for i, opening := range e.top.Open(numbers) {
+		reply.Shards = append(reply.Shards, sealedShard(e.shards[numbers[i]], opening))
+	}
+	return reply, nil
+}
+
+func (s *Sealer) answerRoot(p *public, r *wire.RootRequest) (wire.Message, error) {
+	reply := &wire.RootReply{SignedRoot: p.shown.signedRoot}
+	var err error
+	if r.Epoch != wire.NoEpoch && r.Epoch != p.shown.state.Epoch {
+		if err = p.tooNew(r.Epoch); err == nil {
+			reply.SignedRoot, err = s.signedRootOf(r.Epoch)
+		}
+	}
+	if err != nil || r.OldSize == 0 {
+		return reply, err
+	}
+	if r.OldSize > r.NewSize {
+		return nil, refuse(wire.Invalid, "no log shrinks from %d to %d epochs", r.OldSize, r.NewSize)
+	}
+	if err := p.tooNew(r.NewSize - 1); err != nil {
+		return nil, err
+	}
+	proof, err := rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.roots})
+	for _, hash := range proof {
+		reply.Consistency = append(reply.Consistency, wire.Hash(hash))
+	}
+	return reply, err
+}
+
+// answerMap scans the whole map, but once for all who ask the same.
+func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
+	if since >= state.MapVersion {
+		return &wire.Map{Version: state.MapVersion}
+	}
+	s.lookups.mu.Lock()
+	defer s.lookups.mu.Unlock()
+	if s.mapsOf != state.MapVersion || len(s.maps) >= maxMaps {
+		s.mapsOf, s.maps = state.MapVersion, map[uint64]*wire.Map{}
+	}
+	if m := s.maps[since]; m != nil {
+		return m
+	}
+	m := &wire.Map{Version: state.MapVersion}
+	for _, shard := range state.Shards {
+		if shard != nil && shard.MapVersion > since {
+			m.Routes = append(m.Routes, wire.Route{
+				Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Primary: shard.Primary, Members: shard.Members, Mirrors: shard.Mirrors,
+			})
+		}
+	}
+	for _, n := range state.Nodes {
+		if n != nil && n.MapVersion > since {
+			m.Peers = append(m.Peers, n.PeerInfo)
+		}
+	}
+	if since == 0 {
+		m.Peers = append(m.Peers, s.Settings.Sealers...)
+	}
+	s.maps[since] = m
+	return m
+}
+
+func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
+	switch {
+	case p.informed:
+		return &wire.Status{
+			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
+			Shards: s.health.Shards(p.state), SpareShards: uint32(len(p.state.Spare)),
+		}, nil
+	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
+		return nil, refuse(wire.Unavailable, "the sealers are changing their leader")
+	}
+	return s.env.Call(p.leader, &wire.StatusRequest{})
+}

@@ -1,0 +1,237 @@
+package sealer
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file turns a sealed epoch into top openings and notices. The openings are
+// computed while the signatures travel.
+
+// openStretch is how many neighbouring shard numbers one core opens at a time.
+const openStretch = 256
+
+// A view is one epoch as lookups and notices see it. It does not change.
+type view struct {
+	shards []*ledger.Shard // by number
+	top    *commitment.Top
+	// openings are those that the guests were expected to need, by shard number.
+	openings []commitment.Opening
+	byKey    func() []*ledger.Shard
+}
+
+// newView derives the view of shards from a view that is within them.
+func newView(from *view, shards []*ledger.Shard) *view {
+	var changes []commitment.TopChange
+	for i, shard := range shards {
+		var old *ledger.Shard
+		if from.shards != nil {
+			old = from.shards[i]
+		}
+		switch {
+		case shard == old:
+		case shard == nil:
+			panic("sealer: a view was derived from one with more shards")
+		case old == nil || old.Data != shard.Data || !bytes.Equal(old.Hi, shard.Hi):
+			// The tag, which comes first among the terms, has no part in the sums.
+			terms := append(make([]commitment.Point, 1, 1+len(shard.Top)), shard.Top...)
+			changes = append(changes, commitment.TopChange{
+				Shard: shard.Shard, Lo: shard.Lo, Hi: shard.Hi, Report: commitment.Report{Data: shard.Data, Terms: terms},
+			})
+		}
+	}
+	return &view{shards: shards, top: from.top.Update(changes), byKey: sync.OnceValue(func() []*ledger.Shard {
+		used := slices.DeleteFunc(slices.Clone(shards), func(s *ledger.Shard) bool { return s == nil })
+		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
+		return used
+	})}
+}
+
+// open returns the openings of v by shard number, with at least those of wanted.
+func (v *view) open(env machine.Env, wanted []uint32) []commitment.Opening {
+	stretches := make([][]uint32, len(v.shards)/openStretch+1)
+	seen, missing := make([]bool, len(v.shards)), false
+	for _, shard := range wanted {
+		if !seen[shard] && (v.openings == nil || v.openings[shard].A == nil) {
+			seen[shard], missing = true, true
+			stretches[shard/openStretch] = append(stretches[shard/openStretch], shard)
+		}
+	}
+	if !missing {
+		return v.openings
+	}
+	openings := make([]commitment.Opening, len(v.shards))
+	copy(openings, v.openings)
+	stretches = slices.DeleteFunc(stretches, func(s []uint32) bool { return s == nil })
+	env.Parallel(len(stretches), func(i int) {
+		for j, opening := range v.top.Open(stretches[i]) {
+			openings[stretches[i][j]] = opening
+		}
+	})
+	return openings
+}
+
+func sealedShard(s *ledger.Shard, o commitment.Opening) wire.SealedShard {
+	return wire.SealedShard{ShardState: s.ShardState, TopA: o.A, TopB: o.B}
+}
+
+// An epoch is a sealed state with its view, and with its signed root once shown.
+type epoch struct {
+	state *ledger.State
+	*view
+	signedRoot []byte
+}
+
+type notices struct {
+	sealed       *ledger.State // the newest that the log has committed
+	built, shown *epoch
+	due          []*guest
+
+	building, notifying bool
+}
+
+// emptyView returns the view of a registry without shards.
+func (s *Sealer) emptyView() *view { return &view{top: commitment.NewTop(s.key.Params(), s.Deeds)} }
+
+// build computes the view of the newest epoch. A sealer that is behind skips
+// epochs, as notices may.
+func (s *Sealer) build() {
+	if s.building || s.sealed == nil || s.built != nil && s.built.state == s.sealed {
+		return
+	}
+	s.dropSilentGuests()
+	next, previous := &epoch{state: s.sealed}, s.built
+	var wanted []uint32
+	for _, g := range s.guestList {
+		if n := next.state.Node(g.node); n != nil {
+			wanted = append(wanted, n.Holds...)
+		}
+	}
+	s.building = true
+	s.background(machine.Urgent, func() {
+		if previous == nil {
+			previous = &epoch{view: s.emptyView()}
+		}
+		next.view = newView(previous.view, next.state.Shards)
+		next.openings = next.open(s.env, wanted)
+	}, func() {
+		// The ledger moves the root by deltas, and the view adds it up afresh.
+		if next.top.Root() != next.state.Sum {
+			s.env.Fail(fmt.Errorf("epoch %d: the shards do not add up to the root; are the deed keys this registry's?", next.state.Epoch))
+			return
+		}
+		s.building, s.built = false, next
+		s.show()
+	})
+}
+
+// show makes the built epoch public once a majority has signed it.
+func (s *Sealer) show() {
+	if !s.current || s.built == nil || s.built.signedRoot != nil || s.shown == nil && s.built.state != s.sealed {
+		return
+	}
+	t := s.tallies[s.built.state.Epoch]
+	if t == nil || t.signedRoot == nil {
+		return
+	}
+	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot}
+	s.built = s.shown
+	s.remember(s.shown)
+	s.publish()
+	for _, g := range s.guestList {
+		s.markDue(g)
+	}
+}
+
+// markDue queues a Notice for g if it lacks the shown epoch and may have it.
+func (s *Sealer) markDue(g *guest) {
+	if !g.due && s.owes(g) {
+		g.due, s.due = true, append(s.due, g)
+	}
+}
+
+// owes applies R11: a boot hears only of epochs sealed after it was registered.
+func (s *Sealer) owes(g *guest) bool {
+	if s.shown == nil || g.boot == 0 || g.next > s.shown.state.Epoch {
+		return false
+	}
+	n := s.shown.state.Node(g.node)
+	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch
+}
+
+// notify sends the shown epoch to the guests that are due.
+func (s *Sealer) notify() {
+	if s.notifying || len(s.due) == 0 {
+		return
+	}
+	e := s.shown
+	var nodes []*ledger.Node
+	for _, g := range s.due {
+		if g.due = false; s.owes(g) {
+			g.next, g.notified = e.state.Epoch+1, s.env.Now()
+			nodes = append(nodes, e.state.Node(g.node))
+		}
+	}
+	s.due, s.notifying = nil, true
+	out := make([]*wire.Notice, len(nodes))
+	s.background(machine.Urgent, func() {
+		var wanted []uint32
+		for _, n := range nodes {
+			wanted = append(wanted, n.Holds...)
+		}
+		openings := e.open(s.env, wanted)
+		for i, n := range nodes {
+			out[i] = s.notice(e, n, openings)
+		}
+	}, func() {
+		s.notifying = false
+		for i, n := range nodes {
+			s.env.Send(n.ID, out[i])
+			s.assignSince(e.state, n)
+		}
+	})
+}
+
+func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening) *wire.Notice {
+	notice := &wire.Notice{
+		Boot: n.Boot, Epoch: e.state.Epoch, SignedRoot: e.signedRoot, Pins: e.state.Pins, MapVersion: e.state.MapVersion,
+		Shards: make([]wire.SealedShard, len(n.Holds)),
+	}
+	var peers []wire.Peer
+	for i, shard := range n.Holds {
+		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
+		peers = append(peers, e.shards[shard].Holders()...)
+	}
+	slices.Sort(peers)
+	peers = slices.Compact(peers)
+	notice.Peers = make([]wire.PeerInfo, 0, len(peers)+len(s.Settings.Sealers))
+	for _, p := range peers {
+		if p != n.ID {
+			notice.Peers = append(notice.Peers, e.state.Node(p).PeerInfo)
+		}
+	}
+	notice.Peers = append(notice.Peers, s.Settings.Sealers...)
+	return notice
+}
+
+// assignSince repeats the grants made since a seal, because a node ignores an
+// Assignment that comes before that seal's Notice.
+func (s *Sealer) assignSince(sealed *ledger.State, n *ledger.Node) {
+	if s.ledger.Epoch != sealed.Epoch || s.ledger.MapVersion == sealed.MapVersion {
+		return
+	}
+	var granted []uint32
+	for _, shard := range n.Holds {
+		if s.ledger.Shards[shard] != sealed.Shards[shard] {
+			granted = append(granted, shard)
+		}
+	}
+	s.sendAssignment(n.ID, granted)
+}

@@ -1,0 +1,103 @@
+package sealer
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/health"
+	"github.com/shardroot/shardroot/internal/ledger"
+)
+
+// This file chooses the changes that go with a seal.
+
+// A Planner decides splits, moves and mirrors. The sealer itself hands primaries
+// back and releases leaving holders.
+type Planner interface {
+	// Plan returns changes for the seal that follows state. It runs on the loop of
+	// the leading sealer, once an epoch, and must not block. Changes that do not
+	// fit when the seal is applied are skipped, so it should plan from state and
+	// not from what it asked for before.
+	Plan(state *ledger.State, health *health.Tracker) []ledger.Change
+}
+
+const (
+	// maxChanges bounds each of the planned changes, handbacks and releases of one
+	// seal. A new generation costs its shard the batches that are not yet sealed.
+	maxChanges = 128
+	// steadyEpochs is how long a node is up before it gets its shards back.
+	steadyEpochs = 2
+	// A shard's handbacks are at least minHandbackGap epochs apart. The gap doubles
+	// up to maxHandbackGap while they do not last, as when the preferred member
+	// reaches the sealers but not its backups.
+	minHandbackGap = 4
+	maxHandbackGap = 256
+)
+
+type handback struct{ epoch, gap uint64 }
+
+func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
+	var planned, handbacks, releases []ledger.Change
+	if s.Planner != nil {
+		planned = s.Planner.Plan(s.ledger.Freeze(), s.health)
+	}
+	for _, shard := range s.ledger.Shards {
+		if shard == nil {
+			continue
+		}
+		if shard.Primary != 0 && shard.Primary != shard.Members[0] && len(handbacks) < maxChanges {
+			handbacks = s.handBack(handbacks, shard, cuts)
+		}
+		if len(shard.Leaving) > 0 && len(releases) < maxChanges {
+			releases = s.release(releases, shard)
+		}
+	}
+	return slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases)
+}
+
+// handBack appends the change that makes the preferred member primary, if that
+// member is steady and holds the cut that this seal leaves the shard at.
+func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, cuts []ledger.Cut) []ledger.Change {
+	state, preferred, last := &s.ledger.State, shard.Members[0], s.handbacks[shard.Shard]
+	if state.Epoch < last.epoch+last.gap || s.health.Steady(state, preferred) < steadyEpochs*s.interval() {
+		return changes
+	}
+	voice, holds := s.health.Holds(state, shard.Shard, preferred)
+	seq := shard.Cut.Seq
+	if i, sealing := slices.BinarySearchFunc(cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {
+		voice, holds = s.pool.attester(&cuts[i], preferred)
+		seq = cuts[i].Head.Seq
+	}
+	if !holds {
+		return changes
+	}
+	next := handback{epoch: state.Epoch, gap: minHandbackGap}
+	if state.Epoch < last.epoch+2*last.gap+minHandbackGap {
+		next.gap = min(max(2*last.gap, minHandbackGap), maxHandbackGap)
+	}
+	s.handbacks[shard.Shard] = next
+	return append(changes, ledger.Change{
+		Kind: ledger.HandBack, Shard: shard.Shard, Generation: shard.Generation, Holders: []ledger.Voice{voice}, HoldsSeq: seq,
+	})
+}
+
+// release appends the change that lets the shard's oldest leaving holder delete
+// its data, if R12 and the proof window allow it.
+func (s *Sealer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.Change {
+	state := &s.ledger.State
+	if !state.Outlived(shard.Left[0]) {
+		return changes
+	}
+	var holders []ledger.Voice
+	for _, member := range shard.Members {
+		if voice, holds := s.health.Holds(state, shard.Shard, member); holds {
+			holders = append(holders, voice)
+		}
+	}
+	if len(holders) < 2 {
+		return changes
+	}
+	return append(changes, ledger.Change{
+		Kind: ledger.Release, Shard: shard.Shard, Generation: shard.Generation, Node: shard.Leaving[0],
+		Holders: holders[:2], HoldsSeq: shard.Cut.Seq,
+	})
+}

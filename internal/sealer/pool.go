@@ -1,0 +1,143 @@
+package sealer
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// maxClaims bounds one member's waiting attestations for one shard.
+const maxClaims = 32
+
+// A verdict says whether a primary's terms fit its data (condition 8).
+type verdict uint8
+
+const (
+	unchecked verdict = iota
+	good
+	bad
+)
+
+// A claim is an attestation that waits for its partner and for the seal.
+type claim struct {
+	*wire.Attestation
+	by      ledger.Voice
+	verdict verdict
+}
+
+// A pool holds the claims of each shard number, in order of arrival.
+type pool [][]*claim
+
+// live reports whether c can be sealed now or after entries not yet applied here.
+func (c *claim) live(s *ledger.State, shard *ledger.Shard) bool {
+	return c.Generation >= shard.Generation && c.Base.Seq >= shard.Cut.Seq && c.Head.Seq > c.Base.Seq &&
+		s.IsCurrent(c.by) && slices.Contains(shard.Members, c.by.Node)
+}
+
+// fits reports whether c continues the shard's sealed cut.
+func (c *claim) fits(shard *ledger.Shard) bool {
+	return c.Generation == shard.Generation && c.Base == shard.Cut
+}
+
+// agrees reports whether two claims name the same state.
+func (c *claim) agrees(d *claim) bool {
+	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data || (c.Split == nil) != (d.Split == nil) {
+		return false
+	}
+	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
+}
+
+func (p pool) add(s *ledger.State, by ledger.Voice, a *wire.Attestation) {
+	c, shard := &claim{Attestation: a, by: by}, s.Shard(a.Shard)
+	if shard == nil || !c.live(s, shard) {
+		return
+	}
+	claims := p.prune(s, shard)
+	oldest, count := 0, 0
+	for i, old := range slices.Backward(claims) {
+		if old.by != by {
+			continue
+		}
+		if old.agrees(c) && (old.verdict == good || len(c.Terms) == 0) {
+			return
+		}
+		if oldest, count = i, count+1; old.agrees(c) {
+			count = maxClaims
+			break
+		}
+	}
+	if count >= maxClaims {
+		claims = slices.Delete(claims, oldest, oldest+1)
+	}
+	p[a.Shard] = append(claims, c)
+}
+
+// prune drops the shard's claims that can never be sealed, and returns the rest.
+func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*claim {
+	p[shard.Shard] = slices.DeleteFunc(p[shard.Shard], func(c *claim) bool { return !c.live(s, shard) })
+	return p[shard.Shard]
+}
+
+// best returns the highest claim of the primary that another member agrees with,
+// and that member's. It passes over bad claims, and over unchecked ones if asked.
+func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *claim) {
+	claims := p.prune(s, shard)
+	for _, c := range slices.Backward(claims) {
+		if c.by.Node != shard.Primary || !c.fits(shard) || len(c.Terms) == 0 || c.verdict == bad ||
+			checkedOnly && c.verdict != good || primary != nil && c.Head.Seq <= primary.Head.Seq {
+			continue
+		}
+		if i := slices.IndexFunc(claims, func(d *claim) bool { return d.by.Node != c.by.Node && d.agrees(c) }); i >= 0 {
+			primary, backup = c, claims[i]
+		}
+	}
+	return primary, backup
+}
+
+// unchecked returns the claims that would be sealed now, if they were checked.
+func (p pool) unchecked(s *ledger.State) (claims []*claim) {
+	for i, shard := range s.Shards {
+		if len(p[i]) == 0 {
+			continue
+		}
+		if c, _ := p.best(s, shard, false); c != nil && c.verdict == unchecked {
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+// cuts returns the best checked cut of each shard that has one, by ascending number.
+func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
+	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
+	for i, shard := range s.Shards {
+		if len(p[i]) == 0 {
+			continue
+		}
+		c, backup := p.best(s, shard, true)
+		if c == nil {
+			continue
+		}
+		cut := ledger.Cut{
+			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
+			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment),
+		}
+		if c.Split != nil {
+			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}
+		}
+		cuts = append(cuts, cut)
+	}
+	return cuts
+}
+
+// attester returns the boot of node that attested cut, if one did.
+func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.Voice, bool) {
+	for _, c := range p[cut.Shard] {
+		if c.by.Node == node && c.Head == cut.Head && c.Data == cut.Data {
+			return c.by, true
+		}
+	}
+	return ledger.Voice{}, false
+}

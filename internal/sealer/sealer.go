@@ -1,0 +1,244 @@
+// Package sealer is the sealer's state machine.
+//
+// Every sealer applies the committed log to a ledger, signs each epoch, archives
+// it, answers lookups, and is home to the nodes that report to it. The one that
+// leads also gathers what the homes relay, and proposes grants and seals.
+package sealer
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/archive"
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/consensus"
+	"github.com/shardroot/shardroot/internal/health"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Config is what a sealer needs beside its disk. With it alone, a sealer whose
+// disk was emptied rejoins.
+type Config struct {
+	Self     wire.Peer
+	Settings wire.Settings
+	Signer   ed25519.PrivateKey
+	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
+	// Override lets a bare majority of sealers start; see consensus.Config.
+	Override bool
+	// Planner, if set, decides splits and moves.
+	Planner Planner
+}
+
+// A Sealer is a machine.Machine.
+type Sealer struct {
+	Config
+	env     machine.Env
+	key     *verify.RegistryKey
+	others  []wire.Peer
+	checker *commitment.Checker
+	health  *health.Tracker
+	roots   *archive.Roots
+	tables  *archive.Tables
+
+	group  *consensus.Group
+	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
+	// current is the group's Current, as of the last step.
+	current bool
+	// public is all that Answer may see of the above.
+	public atomic.Pointer[public]
+
+	home
+	signing
+	notices
+	witnesses
+	archiving
+	leadership
+	lookups
+}
+
+// Create makes the first disk of a founding sealer (R13). It is the same for each.
+func Create(fs vfs.FS, dir string, g *wire.Genesis) error {
+	key, err := verify.ParseRegistryKey(g.RegistryKey)
+	if err != nil {
+		return err
+	}
+	founded, err := ledger.Found(key.Params(), g)
+	if err != nil {
+		return err
+	}
+	return consensus.Create(fs, dir, codec.Append(nil, &founded.State))
+}
+
+// New opens the sealer in dir. It blocks, and runs before the loop does.
+func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error) {
+	key, err := config.check()
+	if err != nil {
+		return nil, err
+	}
+	s := &Sealer{
+		Config: config, env: env, key: key,
+		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
+		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
+	}
+	s.guests, s.tallies = map[wire.Peer]*guest{}, map[uint64]*tally{}
+	s.pool = make(pool, key.Params().Shards())
+	s.grievances, s.handbacks = map[uint32]*grievance{}, map[uint32]handback{}
+	s.public.Store(&public{})
+	s.history.tail = rootlog.NewTail(maxHistory)
+	group := consensus.Config{Self: config.Self, Override: config.Override}
+	for _, p := range config.Settings.Sealers {
+		if group.Sealers = append(group.Sealers, p.ID); p.ID != config.Self {
+			s.others = append(s.others, p.ID)
+		}
+	}
+	env.Learn(config.Settings.Sealers)
+	if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err != nil {
+		return nil, err
+	}
+	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), key); err != nil {
+		return nil, err
+	}
+	if s.group, err = consensus.Open(env, fs, dir, group, (*replicated)(s)); err != nil {
+		return nil, errors.Join(err, s.roots.Close())
+	}
+	return s, nil
+}
+
+func (c *Config) check() (*verify.RegistryKey, error) {
+	key, err := verify.ParseRegistryKey(c.Settings.RegistryKey)
+	switch {
+	case err != nil:
+		return nil, err
+	case c.Settings.EpochInterval <= 0:
+		return nil, errors.New("sealer: the epoch interval must be positive")
+	case len(c.Deeds) != key.Params().Shards()*(1+len(key.Params().Top)):
+		return nil, errors.New("sealer: the deed keys do not fit the registry's shape")
+	case len(c.Signer) != ed25519.PrivateKeySize ||
+		!slices.ContainsFunc(key.Sealers(0), func(k ed25519.PublicKey) bool { return k.Equal(c.Signer.Public()) }):
+		return nil, errors.New("sealer: the signing key is not one of the registry's")
+	}
+	return key, nil
+}
+
+// Close releases the files, after the loop and its jobs have stopped.
+func (s *Sealer) Close() error { return errors.Join(s.group.Close(), s.roots.Close()) }
+
+// Receive implements machine.Machine.
+func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
+	defer s.step()
+	if !from.IsSealer() {
+		s.host(from, m)
+		return
+	}
+	if !slices.Contains(s.others, from) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Consensus:
+		s.group.Receive(from, m)
+	case *wire.RootSignature:
+		s.takeSignature(from, m)
+	case *wire.Relay:
+		s.takeWitness(m.Witness)
+		s.gather(m)
+	}
+}
+
+// PeerDown implements machine.Machine.
+func (s *Sealer) PeerDown(p wire.Peer) {
+	if p.IsSealer() {
+		s.group.PeerDown(p)
+	}
+}
+
+// Tick implements machine.Machine.
+func (s *Sealer) Tick() {
+	s.group.Tick()
+	s.step()
+	if !s.current {
+		return
+	}
+	s.askSignatures()
+	s.heedWitness()
+	s.lead()
+	s.backfill()
+	s.publish()
+}
+
+// step starts whatever the last event made possible.
+func (s *Sealer) step() {
+	if !s.current && s.group.Current() {
+		s.current = true
+		s.awaitWitnesses()
+		s.show()
+	}
+	s.relay()
+	s.build()
+	s.notify()
+	s.archive()
+}
+
+// background runs work in a job, and then done and step on the loop.
+func (s *Sealer) background(class machine.Class, work, done func()) {
+	s.env.Go(class, work, func() {
+		done()
+		s.step()
+	})
+}
+
+// replicated is a Sealer as the log sees it.
+type replicated Sealer
+
+func (r *replicated) Restore(snapshot []byte) (err error) {
+	s := (*Sealer)(r)
+	if s.ledger, err = ledger.Restore(s.key.Params(), snapshot); err != nil {
+		return err
+	}
+	return s.sealedEpoch()
+}
+
+func (r *replicated) Apply(data []byte) error {
+	s := (*Sealer)(r)
+	var entry ledger.Entry
+	if err := codec.Decode(data, &entry); err != nil {
+		return err
+	}
+	if s.ledger == nil {
+		return errors.New("sealer: an entry came before any snapshot")
+	}
+	effects := s.ledger.Apply(&entry)
+	s.greet(entry.Registrations)
+	s.assign(effects.Granted)
+	if !effects.Sealed {
+		return nil
+	}
+	s.rhythm(s.env.Now())
+	if err := s.sealedEpoch(); err != nil {
+		return fmt.Errorf("epoch %d: %w", s.ledger.Epoch, err)
+	}
+	s.build()
+	return nil
+}
+
+// sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
+// the log has committed (R4).
+func (s *Sealer) sealedEpoch() error {
+	s.sealed = s.ledger.Freeze()
+	s.recent = nil
+	s.toArchive(s.sealed)
+	return s.sign(&s.sealed.Head)
+}
+
+func (s *Sealer) interval() time.Duration { return s.Settings.EpochInterval }

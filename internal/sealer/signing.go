@@ -1,0 +1,128 @@
+package sealer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/archive"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	// tallyEpochs is how far from the newest epoch signatures are gathered. The
+	// archive's backfill completes what is left unsigned.
+	tallyEpochs = 16
+	// askInterval is how often missing signatures are asked for.
+	askInterval = 100 * time.Millisecond
+)
+
+// A tally gathers the signatures of one epoch.
+type tally struct {
+	head       *ledger.Head // nil until the epoch is applied here
+	checkpoint verify.Checkpoint
+	signatures []wire.Signature // good ones; this sealer's own comes first
+	early      []wire.Signature // those that came before head
+	signedRoot []byte           // set once a majority has signed
+}
+
+type signing struct {
+	tallies map[uint64]*tally
+	askAt   time.Duration
+}
+
+func (s *Sealer) newTally(head *ledger.Head) (*tally, error) {
+	t := &tally{head: head, checkpoint: head.Checkpoint()}
+	own, err := rootlog.Sign(s.key, s.Signer, t.checkpoint)
+	t.signatures = []wire.Signature{wire.Signature(own)}
+	return t, err
+}
+
+func signedBy(signatures []wire.Signature, sealer uint8) bool {
+	return slices.ContainsFunc(signatures, func(s wire.Signature) bool { return s.Sealer == sealer })
+}
+
+// add keeps the signatures that are new and good, until there are enough, and
+// reports whether there are.
+func (s *Sealer) add(t *tally, signatures ...wire.Signature) bool {
+	for _, signature := range signatures {
+		if len(t.signatures) < s.roots.Majority() && !signedBy(t.signatures, signature.Sealer) &&
+			rootlog.Signed(s.key, t.checkpoint, verify.Signature(signature)) {
+			t.signatures = append(t.signatures, signature)
+		}
+	}
+	return len(t.signatures) >= s.roots.Majority()
+}
+
+// sign signs a committed epoch, and tells the other sealers.
+func (s *Sealer) sign(head *ledger.Head) error {
+	t, err := s.newTally(new(*head))
+	if err != nil {
+		return err
+	}
+	var early []wire.Signature
+	if waiting := s.tallies[head.Epoch]; waiting != nil {
+		early = waiting.early
+	}
+	maps.DeleteFunc(s.tallies, func(epoch uint64, _ *tally) bool { return epoch+tallyEpochs < head.Epoch })
+	s.tallies[head.Epoch] = t
+	if s.current {
+		s.sendSignature(t, false, s.others...)
+	}
+	s.askAt = s.env.Now() + askInterval
+	s.count(t, early...)
+	return nil
+}
+
+func (s *Sealer) sendSignature(t *tally, ask bool, to ...wire.Peer) {
+	for _, p := range to {
+		s.env.Send(p, &wire.RootSignature{Epoch: t.head.Epoch, Signature: t.signatures[0], Ask: ask})
+	}
+}
+
+func (s *Sealer) askSignatures() {
+	if t := s.tallies[s.sealed.Epoch]; t.signedRoot == nil && s.env.Now() >= s.askAt {
+		s.askAt = s.env.Now() + askInterval
+		s.sendSignature(t, true, s.others...)
+	}
+}
+
+func (s *Sealer) takeSignature(from wire.Peer, m *wire.RootSignature) {
+	if s.sealed == nil {
+		return
+	}
+	t := s.tallies[m.Epoch]
+	if t == nil && m.Epoch > s.sealed.Epoch && m.Epoch-s.sealed.Epoch <= tallyEpochs {
+		t = new(tally)
+		s.tallies[m.Epoch] = t
+	}
+	switch {
+	case t == nil:
+	case t.head == nil:
+		if !signedBy(t.early, m.Signature.Sealer) {
+			t.early = append(t.early, m.Signature)
+		}
+	default:
+		if m.Ask && s.current {
+			s.sendSignature(t, false, from)
+		}
+		s.count(t, m.Signature)
+	}
+}
+
+// count adds signatures, and finishes the signed root with the last one needed.
+func (s *Sealer) count(t *tally, signatures ...wire.Signature) {
+	if t.signedRoot != nil || !s.add(t, signatures...) {
+		return
+	}
+	var err error
+	if t.signedRoot, err = archive.Assemble(s.key, t.head, t.signatures); err != nil {
+		s.env.Fail(err)
+		return
+	}
+	s.signedTallies = append(s.signedTallies, t)
+	s.show()
+}

@@ -1,0 +1,129 @@
+package sealer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file is the end of R14. If most sealers come back with old disks, only
+// the signed roots that nodes keep can show it.
+
+const (
+	// maxSuspects bounds the shown roots that wait to be checked.
+	maxSuspects = 64
+	// overrideWait is how long an overridden start listens to nodes before it seals.
+	overrideWait = 10 * time.Second
+	// lostAfter is how long a leader lacks a shown root before it stops. A leader
+	// that is merely deposed finds that out well before.
+	lostAfter = 10 * time.Second
+	// spreadInterval is how often a root that this sealer lacks is passed on.
+	spreadInterval = 500 * time.Millisecond
+)
+
+// ErrHistoryLost means that a node holds a signed root that the sealers' log
+// does not. To go on would give an epoch two roots. Bring back the sealers' newer
+// disks, or restore the registry from an export.
+var ErrHistoryLost = errors.New("the sealers have lost part of their history")
+
+type witnesses struct {
+	suspects  [][]byte
+	verifying bool
+
+	witness      []byte // the newest good signed root that was shown
+	witnessEpoch uint64
+	spreadAt     time.Duration
+	lackedSince  time.Duration // zero unless this sealer leads and lacks it
+}
+
+// awaitWitnesses gives nodes time to show their roots before the first seal.
+func (s *Sealer) awaitWitnesses() {
+	wait := s.interval()
+	if s.Override {
+		wait = max(wait, overrideWait)
+	}
+	s.sealAt = s.env.Now() + wait
+}
+
+// takeWitness compares a signed root that anyone may have made up with the log.
+func (s *Sealer) takeWitness(signedRoot []byte) {
+	if len(signedRoot) == 0 || bytes.Equal(signedRoot, s.witness) {
+		return
+	}
+	shown, err := verify.ParseSignedRoot(signedRoot)
+	if err != nil {
+		return
+	}
+	if t := s.tallies[shown.Epoch]; t != nil && t.head != nil && bytes.Equal(t.head.Header().Leaf(), shown.Leaf()) {
+		return
+	}
+	if len(s.suspects) < maxSuspects && !slices.ContainsFunc(s.suspects, func(b []byte) bool { return bytes.Equal(b, signedRoot) }) {
+		s.suspects = append(s.suspects, bytes.Clone(signedRoot))
+	}
+	s.verifySuspects()
+}
+
+func (s *Sealer) verifySuspects() {
+	if s.verifying || len(s.suspects) == 0 {
+		return
+	}
+	suspects := s.suspects
+	s.suspects, s.verifying = nil, true
+	good := make([]*verify.SignedRoot, len(suspects))
+	var conflict error
+	s.background(machine.Urgent, func() {
+		for i, suspect := range suspects {
+			shown, err := s.key.CheckSignedRoot(suspect)
+			if err != nil {
+				continue
+			}
+			good[i] = shown
+			own, err := s.roots.Get(shown.Epoch)
+			if err == nil && (own.Root != wire.Hash(shown.Root) || own.UnixMilli != shown.Time.UnixMilli()) {
+				conflict = fmt.Errorf("%w: a node holds another signed root for epoch %d", ErrHistoryLost, shown.Epoch)
+			}
+		}
+	}, func() {
+		if conflict != nil {
+			s.env.Fail(conflict)
+			return
+		}
+		for i, shown := range good {
+			if shown != nil && shown.Epoch > s.witnessEpoch {
+				s.witness, s.witnessEpoch = suspects[i], shown.Epoch
+			}
+		}
+		s.verifying = false
+		s.verifySuspects()
+	})
+}
+
+// lacksWitness reports whether a signed root lies beyond this sealer's log.
+func (s *Sealer) lacksWitness() bool { return s.witnessEpoch > s.ledger.Epoch }
+
+// heedWitness warns the others of a root that this sealer lacks, and stops a
+// leader that does not get it.
+func (s *Sealer) heedWitness() {
+	now := s.env.Now()
+	if s.lacksWitness() && now >= s.spreadAt {
+		s.spreadAt = now + spreadInterval
+		for _, p := range s.others {
+			s.env.Send(p, &wire.Relay{Witness: s.witness})
+		}
+	}
+	switch {
+	case !s.lacksWitness() || s.group.Leading() == 0:
+		s.lackedSince = 0
+	case s.lackedSince == 0:
+		s.lackedSince = now
+	case now-s.lackedSince > lostAfter:
+		s.env.Fail(fmt.Errorf("%w: a node holds the signed root of epoch %d, and their log ends with epoch %d",
+			ErrHistoryLost, s.witnessEpoch, s.ledger.Epoch))
+	}
+}
