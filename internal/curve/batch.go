@@ -1,16 +1,11 @@
 package curve
 
-import (
-	"math/bits"
-
-	"github.com/consensys/gnark-crypto/ecc/bn254"
-	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
-)
+import "math/bits"
 
 const (
 	// batchAdditions is the work at which a batch is evaluated: enough to hide
 	// its inversions, while its points stay near the core.
-	batchAdditions = 8192
+	batchAdditions = 16384
 	// minPairsPerSum is how many additions a round needs, for each lane that
 	// Horner's rule would keep busy, to be worth an inversion.
 	minPairsPerSum = 12
@@ -45,9 +40,6 @@ type batch struct {
 	additions int
 
 	remainders []remainder
-	results    []bn254.G1Jac
-	zs         []fp.Element
-	inverter   inverter
 }
 
 func (b *batch) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
@@ -83,23 +75,7 @@ func (b *batch) flush(out []Point) {
 	}
 	b.recoding.spread(b)
 	b.collapse(0, minPairsPerSum*min(len(b.jobs), lanes))
-	b.results = resized(b.results, len(b.jobs))
-	b.kernel.fold(b.results, &b.arena, b.jobs, b.recoding.digitBits)
-
-	b.zs = resized(b.zs, len(b.jobs))
-	for i := range b.results {
-		b.zs[i] = b.results[i].Z
-	}
-	b.inverter.invert(b.zs)
-	for i := range b.results {
-		// The identity has z = 0, which inverts to 0 and so gives (0, 0).
-		var zz, zzz fp.Element
-		zzz.Mul(zz.Square(&b.zs[i]), &b.zs[i])
-		p := &out[b.jobs[i].index]
-		p.X.Mul(&b.results[i].X, &zz)
-		p.Y.Mul(&b.results[i].Y, &zzz)
-	}
-
+	b.kernel.fold(out, &b.arena, b.jobs, b.recoding.digitBits)
 	b.reset(1)
 	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
 }

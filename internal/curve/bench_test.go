@@ -17,9 +17,24 @@ func measure(b *testing.B, n int, unit string, call func()) {
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/"+unit)
 }
 
+func fieldPairs(n int) [][2]fp.Element {
+	u := make([][2]fp.Element, n)
+	for i := range u {
+		u[i][0].SetInt64(int64(i))
+		u[i][1].SetInt64(int64(n + i))
+	}
+	return u
+}
+
+func manyPoints(n int) []Point {
+	points := make([]Point, n)
+	MapToG1(points, fieldPairs(n))
+	return points
+}
+
 func BenchmarkSums(b *testing.B) {
 	s := newSource(1)
-	points := s.points(50000)
+	points := manyPoints(50000)
 	for _, shape := range []struct{ sums, terms, bits int }{
 		{1, 1, 254}, {8, 4, 254}, {512, 1, 254}, {512, 4, 254}, {256, 30, 254},
 		{8, 256, 254}, {8, 512, 254}, {1, 4096, 254},
@@ -36,7 +51,7 @@ func BenchmarkSums(b *testing.B) {
 }
 
 func BenchmarkSmallSums(b *testing.B) {
-	points := newSource(1).points(15 * 600)
+	points := manyPoints(15 * 600)
 	for _, count := range []int{6, 600} {
 		sums, out := make([]SmallSum, count), make([]Point, count)
 		for i := range sums {
@@ -50,21 +65,17 @@ func BenchmarkSmallSums(b *testing.B) {
 
 func BenchmarkScaleAll(b *testing.B) {
 	s := newSource(1)
-	points, k := s.points(4096), s.scalars(1, 254)
+	points, k := manyPoints(4096), s.scalars(1, 254)
 	measure(b, len(points), "point", func() { ScaleAll(points, points, &k[0]) })
 }
 
 func BenchmarkMapToG1(b *testing.B) {
-	points := newSource(1).points(4096)
-	u := make([][2]fp.Element, len(points))
-	for i, p := range points {
-		u[i] = [2]fp.Element{p.X, p.Y}
-	}
+	points, u := make([]Point, 4096), fieldPairs(4096)
 	measure(b, len(points), "point", func() { MapToG1(points, u) })
 }
 
 func BenchmarkAddPairs(b *testing.B) {
-	k, pool := fastestKernel(), append([]Point{{}}, newSource(1).points(2*maxChords)...)
+	k, pool := fastestKernel(), append([]Point{{}}, manyPoints(2*maxChords)...)
 	pairs, out := make([]pair, maxChords), make([]Point, maxChords)
 	for i := range pairs {
 		pairs[i] = pair{refTo(1 + 2*i), refTo(2+2*i) | ref(i%2)}

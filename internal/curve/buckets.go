@@ -4,6 +4,8 @@ const (
 	// minBucketTerms is the fewest terms for which buckets are considered.
 	minBucketTerms = 32
 	maxBucketWidth = 15
+	// maxUnsplitBits is the longest weight that is shorter than its two halves would be.
+	maxUnsplitBits = 200
 	// bucketPassTerms is how many digits are sorted at once, if one window has fewer.
 	bucketPassTerms = 16384
 )
@@ -22,6 +24,15 @@ func bucketWidth(terms, weightBits int) (width, additions int) {
 	return width, additions
 }
 
+// bucketAdditions estimates the cost of a sum by buckets.
+func bucketAdditions(terms, weightBits int) int {
+	if weightBits > maxUnsplitBits {
+		terms, weightBits = 2*terms, halfBits
+	}
+	_, additions := bucketWidth(terms, weightBits)
+	return additions
+}
+
 // buckets is Pippenger's method, used to turn a long sum into a short one.
 //
 // In each window, points with the same digit are added into one bucket. The
@@ -30,6 +41,7 @@ func bucketWidth(terms, weightBits int) (width, additions int) {
 // running sum, those totals are independent additions that can share inversions.
 type buckets struct {
 	arena
+	halves  []weight
 	digits  []int32
 	points  []Point
 	weights []weight
@@ -37,14 +49,19 @@ type buckets struct {
 
 // condense returns few terms, with sparse weights, that have the same sum as
 // the given ones. They are valid until the next call.
-func (b *buckets) condense(points []Point, weights []weight, weightBits, width int) ([]Point, []weight) {
+func (b *buckets) condense(points []Point, weights []weight, weightBits int) ([]Point, []weight) {
 	b.points, b.weights = b.points[:0], b.weights[:0]
 	b.pool = append(b.pool[:1], points...)
+	if weightBits > maxUnsplitBits {
+		weights = b.splitTerms(weights)
+		weightBits = longest(weights)
+	}
+	width, _ := bucketWidth(len(weights), weightBits)
 	windowCount := weightBits/width + 1
-	perPass := max(1, bucketPassTerms/len(points))
+	perPass := max(1, bucketPassTerms/len(weights))
 	for first := 0; first < windowCount; first += perPass {
 		count := min(perPass, windowCount-first)
-		b.reset(1 + len(points))
+		b.reset(1 + len(weights))
 		for i := range count {
 			b.sortWindow(weights, (first+i)*width, width)
 		}
@@ -52,6 +69,19 @@ func (b *buckets) condense(points []Point, weights []weight, weightBits, width i
 		b.totalGrids(first, count, width)
 	}
 	return b.points, b.weights
+}
+
+// splitTerms appends ω times each point to the pool, and returns the weights
+// of twice as many terms of half the length.
+func (b *buckets) splitTerms(weights []weight) []weight {
+	n := len(weights)
+	b.pool, b.halves = resized(b.pool, 1+3*n), resized(b.halves, 2*n)
+	b.kernel.rotate(b.pool[1+n:1+2*n], b.pool[1+2*n:], b.pool[1:1+n])
+	for i := range weights {
+		x, y := split(&weights[i].size)
+		b.halves[i], b.halves[n+i] = x.weight(weights[i].sign), y.weight(weights[i].sign)
+	}
+	return b.halves
 }
 
 // sortWindow appends a list for each digit size from 0 to 2^(width-1).

@@ -1,7 +1,5 @@
 package curve
 
-import "math/bits"
-
 // Multiplying a point by ω, a cube root of one modulo the order, only scales
 // its x. So a weight is split as a + bω with halves of 127 bits (GLV), and that
 // Eisenstein integer is written in base 8. Of its 63 nonzero digits only 11
@@ -14,7 +12,6 @@ var eisensteinRecoding = recoding{
 }
 
 const (
-	halfBits = 127
 	// tableAdditions is the cost of a table, its rotations included.
 	tableAdditions = 14
 	tableOrbits    = 11
@@ -152,8 +149,11 @@ func spreadEisenstein(b *batch) {
 	table := b.buildTables()
 	b.remainders = resized(b.remainders, len(b.weights))
 	for term := range b.remainders {
-		w := &b.weights[term]
-		b.remainders[term] = remainder{pieces: split(&w.size), ref: refTo(term) | w.sign}
+		w, r := &b.weights[term], &b.remainders[term]
+		x, y := split(&w.size)
+		r.rest, r.ref = eisenstein{}, refTo(term)|w.sign
+		r.pieces[0].a, r.pieces[1].a, r.pieces[2].a = x.pieces()
+		r.pieces[0].b, r.pieces[1].b, r.pieces[2].b = y.pieces()
 	}
 	for i := range b.jobs {
 		j := &b.jobs[i]
@@ -191,61 +191,4 @@ func takeDigits(out []ref, remainders []remainder, table *[64]ref) (taken uint32
 		left |= a | b
 	}
 	return taken, left != 0
-}
-
-// A wrapped is an integer modulo 2^128.
-type wrapped struct{ lo, hi uint64 }
-
-func (x wrapped) times(y wrapped) wrapped {
-	hi, lo := bits.Mul64(x.lo, y.lo)
-	return wrapped{lo, hi + x.lo*y.hi + x.hi*y.lo}
-}
-
-func (x wrapped) minus(y wrapped) wrapped {
-	lo, borrow := bits.Sub64(x.lo, y.lo, 0)
-	return wrapped{lo, x.hi - y.hi - borrow}
-}
-
-// pieces returns x, read as signed, in base 2^45 with a signed last digit.
-func (x wrapped) pieces() (low, middle, high int64) {
-	const mask = 1<<pieceBits - 1
-	return int64(x.lo & mask), int64((x.lo>>pieceBits | x.hi<<(64-pieceBits)) & mask), int64(x.hi) >> (2*pieceBits - 64)
-}
-
-// With the curve's seed x, both short - long·ω and (long + short) + short·ω
-// are multiples of the order.
-var (
-	short         = wrapped{0x89d3256894d213e3, 0x0}                // 2x + 1
-	long          = wrapped{0x8211bbeb7d4f1128, 0x6f4d8248eeb859fc} // 6x² + 2x
-	longPlusShort = wrapped{0xbe4e1541221250b, 0x6f4d8248eeb859fd}  // 6x² + 4x + 1
-
-	shortOverOrder = [3]uint64{0xd91d232ec7e0b3d7, 0x2, 0x0}                // 2^256·short/order
-	longOverOrder  = [3]uint64{0x7a7bd9d4391eb18e, 0x4ccef014a773d2cf, 0x2} // 2^256·long/order
-)
-
-// roundedProduct returns k·ratio/2^256, rounded to the nearest integer.
-func roundedProduct(k *[4]uint64, ratio *[3]uint64) wrapped {
-	t := [7]uint64{3: 1 << 63}
-	for i, r := range ratio {
-		var carry uint64
-		for j, word := range k {
-			hi, lo := bits.Mul64(word, r)
-			lo, c := bits.Add64(lo, carry, 0)
-			hi += c
-			t[i+j], c = bits.Add64(t[i+j], lo, 0)
-			carry = hi + c
-		}
-		t[i+len(k)] = carry
-	}
-	return wrapped{t[4], t[5]}
-}
-
-// split returns pieces e with k = Σ e[i]·2^(45i) modulo the order. It subtracts
-// from k the nearest multiple of the order among the Eisenstein integers. The
-// two quotients are off by under 0.6, so both halves stay below 2^127.
-func split(k *[4]uint64) (e [3]eisenstein) {
-	c1, c2 := roundedProduct(k, &shortOverOrder), roundedProduct(k, &longOverOrder)
-	e[0].a, e[1].a, e[2].a = wrapped{k[0], k[1]}.minus(c1.times(short)).minus(c2.times(longPlusShort)).pieces()
-	e[0].b, e[1].b, e[2].b = c1.times(long).minus(c2.times(short)).pieces()
-	return e
 }

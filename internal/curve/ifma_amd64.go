@@ -52,3 +52,13 @@ func doubleLanes(acc *accumulator)
 //
 //go:noescape
 func addLanes(acc *accumulator, pool *Point, refs *[lanes]ref)
+
+// beginAffine saves product in acc, and multiplies it by the z's that are not 0.
+//
+//go:noescape
+func beginAffine(acc *accumulator, product *vector)
+
+// finishAffine writes the finite lanes of acc, and takes its z's out of inverse.
+//
+//go:noescape
+func finishAffine(acc *accumulator, inverse *vector, out *[lanes]Point)

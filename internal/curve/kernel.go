@@ -21,8 +21,8 @@ type kernel interface {
 	addPairs(out, pool []Point, pairs []pair)
 	// rotate multiplies points by ω and by ω².
 	rotate(once, twice, points []Point)
-	// fold sets out[i] to the value of jobs[i], by Horner's rule.
-	fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int)
+	// fold puts the value of each job at its index in out, by Horner's rule.
+	fold(out []Point, a *arena, jobs []job, digitBits int)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.
 	squareRoots(xs []fp.Element)
 }
@@ -30,6 +30,8 @@ type kernel interface {
 // plainKernel is the portable kernel, and the reference for the vector one.
 type plainKernel struct {
 	runs     []fp.Element
+	sums     []bn254.G1Jac
+	zs       []fp.Element
 	inverter inverter
 }
 
@@ -81,9 +83,10 @@ func (*plainKernel) rotate(once, twice, points []Point) {
 	}
 }
 
-func (*plainKernel) fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int) {
+func (k *plainKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
+	k.sums, k.zs = resized(k.sums, len(jobs)), resized(k.zs, len(jobs))
 	for i := range jobs {
-		acc := &out[i]
+		acc := &k.sums[i]
 		*acc = bn254.G1Jac{}
 		for _, l := range slices.Backward(a.listsOf(&jobs[i])) {
 			for n := 0; n < digitBits && !acc.Z.IsZero(); n++ {
@@ -94,6 +97,16 @@ func (*plainKernel) fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int)
 				acc.AddMixed(&p)
 			}
 		}
+		k.zs[i] = acc.Z
+	}
+	k.inverter.invert(k.zs)
+	for i := range jobs {
+		// The identity has z = 0, which stays 0 and so gives (0, 0).
+		var zz, zzz fp.Element
+		zzz.Mul(zz.Square(&k.zs[i]), &k.zs[i])
+		p := &out[jobs[i].index]
+		p.X.Mul(&k.sums[i].X, &zz)
+		p.Y.Mul(&k.sums[i].Y, &zzz)
 	}
 }
 

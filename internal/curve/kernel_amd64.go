@@ -5,8 +5,8 @@ package curve
 import (
 	"math/big"
 	"math/bits"
+	"slices"
 
-	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 	"golang.org/x/sys/cpu"
 )
@@ -35,16 +35,22 @@ type chords struct {
 type accumulator struct {
 	x, y, z vector
 	started [lanes]uint64 // Zero in the lanes that have only seen the identity.
+	before  vector        // The product of the z's of earlier accumulators.
+	finite  uint8         // A clear bit marks a lane with z = 0.
+	_       [63]byte
 }
+
+// maxAccumulators is the most that share one inversion.
+const maxAccumulators = 32
 
 // vectorScratch is large, has no pointers and has only fields of whole cache
 // lines, so every vector in it is aligned.
 type vectorScratch struct {
-	chords  [maxChords / (2 * lanes)]chords
-	product vector
-	acc     accumulator
-	power   [2]vector
-	powers  [1 << rootWindow][2]vector
+	chords       [maxChords / (2 * lanes)]chords
+	product      vector
+	accumulators [maxAccumulators]accumulator
+	power        [2]vector
+	powers       [1 << rootWindow][2]vector
 }
 
 // vectorKernel works on eight points at a time. It hands the cases that its
@@ -56,10 +62,11 @@ type vectorKernel struct {
 	special      []int
 	specialPairs []pair
 	specialSums  []Point
+	degenerate   []job
 }
 
 var (
-	quarter = fraction(1, 4)
+	four = fp.NewElement(4)
 	// vectorOne is 2^260 modulo the field's modulus, in every lane.
 	vectorOne = func() (v vector) {
 		r := new(big.Int).Lsh(big.NewInt(1), 260)
@@ -88,14 +95,7 @@ func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
 		beginChords(&s.chords[whole], &s.product, &pool[0], &last)
 	}
 
-	var products [lanes]fp.Element
-	storeElements(&products, &s.product)
-	k.plain.inverter.invert(products[:])
-	for i := range products {
-		products[i].Mul(&products[i], &quarter)
-	}
-	loadElements(&s.product, &products)
-
+	k.invertProduct(&four)
 	if rest > 0 {
 		var last [width]Point
 		finishChords(&s.chords[whole], &s.product, &last)
@@ -132,27 +132,46 @@ func (k *vectorKernel) rotate(once, twice, points []Point) {
 	k.plain.rotate(once[at:], twice[at:], points[at:])
 }
 
-func (k *vectorKernel) fold(out []bn254.G1Jac, a *arena, jobs []job, digitBits int) {
-	acc := &k.scratch.acc
-	for at := 0; at < len(jobs); at += lanes {
-		group := jobs[at:min(at+lanes, len(jobs))]
-		acc.fold(a, group, digitBits)
-
-		var x, y, z [lanes]fp.Element
-		storeElements(&x, &acc.x)
-		storeElements(&y, &acc.y)
-		storeElements(&z, &acc.z)
-		for i := range group {
-			switch {
-			case acc.started[i] == 0:
-				out[at+i] = bn254.G1Jac{}
-			case z[i].IsZero():
-				k.plain.fold(out[at+i:], a, group[i:i+1], digitBits)
-			default:
-				out[at+i] = bn254.G1Jac{X: x[i], Y: y[i], Z: z[i]}
+func (k *vectorKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
+	s := k.scratch
+	k.degenerate = k.degenerate[:0]
+	for part := range slices.Chunk(jobs, len(s.accumulators)*lanes) {
+		group := func(n int) []job { return part[n*lanes : min((n+1)*lanes, len(part))] }
+		accumulators := s.accumulators[:(len(part)+lanes-1)/lanes]
+		s.product = vectorOne
+		for n := range accumulators {
+			accumulators[n].fold(a, group(n), digitBits)
+			beginAffine(&accumulators[n], &s.product)
+		}
+		k.invertProduct(&one)
+		for n := len(accumulators) - 1; n >= 0; n-- {
+			acc, jobs := &accumulators[n], group(n)
+			var points [lanes]Point
+			finishAffine(acc, &s.product, &points)
+			for i := range jobs {
+				if acc.finite>>i&1 == 0 {
+					points[i] = Point{}
+					if acc.started[i] != 0 {
+						k.degenerate = append(k.degenerate, jobs[i])
+					}
+				}
+				out[jobs[i].index] = points[i]
 			}
 		}
 	}
+	k.plain.fold(out, a, k.degenerate, digitBits)
+}
+
+// invertProduct replaces each lane of the scratch product, none of which is
+// zero, by 1/(factor·lane).
+func (k *vectorKernel) invertProduct(factor *fp.Element) {
+	var products [lanes]fp.Element
+	storeElements(&products, &k.scratch.product)
+	for i := range products {
+		products[i].Mul(&products[i], factor)
+	}
+	k.plain.inverter.invert(products[:])
+	loadElements(&k.scratch.product, &products)
 }
 
 // fold runs Horner's rule for up to eight jobs, one in each lane.

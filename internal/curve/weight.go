@@ -59,13 +59,13 @@ func longest(weights []weight) int {
 }
 
 // windows sets digits[i] to the signed digit of the size of weights[i] at bits
-// [shift, shift+width). In Booth's recoding a digit depends on one lower bit
-// and on no carry.
+// [shift, shift+width), which must end within 256 bits. In Booth's recoding a
+// digit depends on one lower bit and on no carry.
 func windows(digits []int32, weights []weight, shift, width int) {
 	// The digit's top bit is moved to the top of a word, which extends its sign.
-	top := uint(min(shift+width, 256) - 1)
-	word, up := top/64%4, (63-top%64)%64
-	down, lowerMask := (63-(top+1-uint(shift)))%64, -min(uint64(word), 1)
+	top := uint(shift + width - 1)
+	word, up := top/64%4, 63-top%64
+	down, lowerMask := uint(63-width)%64, -min(uint64(word), 1)
 	for i := range digits {
 		size := &weights[i].size
 		v := size[word]<<up | (size[(word-1)%4]&lowerMask)>>1>>(63-up)

@@ -66,11 +66,9 @@ func (w *workspace) add(out []Point, index int, start *Point, points []Point) {
 	if length <= maxBinaryBits {
 		b = &w.binary
 	}
-	if len(points) >= minBucketTerms {
-		if width, additions := bucketWidth(len(points), length); additions < len(points)*b.recoding.additions(length) {
-			points, weights = w.buckets.condense(points, weights, length, width)
-			b, length = &w.binary, longest(weights)
-		}
+	if len(points) >= minBucketTerms && bucketAdditions(len(points), length) < len(points)*b.recoding.additions(length) {
+		points, weights = w.buckets.condense(points, weights, length)
+		b, length = &w.binary, longest(weights)
 	}
 	b.add(index, start, points, weights, length)
 	if b.full() {

@@ -36,6 +36,14 @@ var kernels = []kernel{
 		"addLanes", []string{"acc *accumulator", "pool *Point", "refs *[lanes]ref"},
 		"adds a point to each lane. A lane that meets an equal or opposite\n// point has z = 0 from then on.", addLanes,
 	},
+	{
+		"beginAffine", []string{"acc *accumulator", "product *vector"},
+		"saves product in acc, and multiplies it by the z's that are not 0.", beginAffine,
+	},
+	{
+		"finishAffine", []string{"acc *accumulator", "inverse *vector", "out *[lanes]Point"},
+		"writes the finite lanes of acc, and takes its z's out of inverse.", finishAffine,
+	},
 }
 
 // The bounds of elements in memory, in multiples of the modulus.
@@ -50,6 +58,8 @@ const (
 const libraryShift = 4
 
 func (p *program) one() *element { return p.residue(powerOfTwo(260)) }
+
+func (p *program) toLibrary(x *element) *element { return p.times(x, p.residue(powerOfTwo(256))) }
 
 // gather returns the words of the eight points named by 32-bit refs that lie
 // stride bytes apart. A ref is eight times an index, plus a sign bit.
@@ -83,7 +93,7 @@ func loadElements(p *program) {
 }
 
 func storeElements(p *program) {
-	words := p.pack(p.times(p.loadElement(param(1), xyBound), p.residue(powerOfTwo(256))))
+	words := p.pack(p.toLibrary(p.loadElement(param(1), productBound)))
 	for i, row := range p.transpose(append(words, words...)) {
 		p.store("VMOVDQU64 {y0}", param(0).plus(32*i), row)
 	}
@@ -172,6 +182,13 @@ func rotatePoints(p *program) {
 	p.storePoints(param(1), p.pack(p.negated(p.plus(x, once))), words[4:]) // 1 + β + β² = 0.
 }
 
+// The fields of an accumulator after its coordinates.
+var (
+	startedAt = param(0).plus(3 * elementBytes)
+	beforeAt  = startedAt.plus(vectorBytes)
+	finiteAt  = beforeAt.plus(elementBytes)
+)
+
 func (p *program) loadAccumulator() (x, y, z *element) {
 	acc := param(0)
 	return p.loadElement(acc, xyBound), p.loadElement(acc.plus(elementBytes), xyBound), p.loadElement(acc.plus(2*elementBytes), zBound)
@@ -216,7 +233,6 @@ func addLanes(p *program) {
 	x3 := p.minus(p.squared(r), p.plus(hhh, p.plus(v, v)))
 	y3 := p.reduce(p.addProduct(p.addProduct(product{}, p.negated(y1), hhh), r, p.minus(v, x3)))
 
-	startedAt := param(0).plus(3 * elementBytes)
 	started, present := p.load(startedAt), p.union(xWords)
 	isPresent := p.anyBits(present, present)
 	both := p.binary("VPMINUQ", true, started, present)
@@ -227,4 +243,25 @@ func addLanes(p *program) {
 	x3, y3, z3 = pick(x3, x1, x2), pick(y3, y1, y2), pick(z3, z1, p.one())
 	p.storeVector(startedAt, p.or(started, present))
 	p.storeAccumulator(x3, y3, z3)
+}
+
+func beginAffine(p *program) {
+	_, _, z := p.loadAccumulator()
+	product := p.loadElement(param(1), productBound)
+	nonzero := p.union(p.pack(z))
+	finite := p.anyBits(nonzero, nonzero)
+	z = p.choose(finite, z, p.one())
+	p.storeElement(beforeAt, product, productBound)
+	p.storeElement(param(1), p.times(product, z), productBound)
+	p.storeElement(param(0).plus(2*elementBytes), z, zBound)
+	p.store("KMOVB {0}", finiteAt, finite)
+}
+
+func finishAffine(p *program) {
+	x, y, z := p.loadAccumulator()
+	inverse := p.loadElement(param(1), productBound)
+	zInverse := p.times(inverse, p.loadElement(beforeAt, productBound))
+	zz := p.times(zInverse, p.toLibrary(zInverse))
+	p.storePoints(param(2), p.pack(p.times(x, zz)), p.pack(p.times(p.times(y, zInverse), zz)))
+	p.storeElement(param(1), p.times(inverse, z), productBound)
 }

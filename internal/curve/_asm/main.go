@@ -22,6 +22,15 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: go run . OUTPUT-WITHOUT-EXTENSION")
 	}
+	for extension, content := range generate() {
+		if err := os.WriteFile(os.Args[1]+extension, []byte(content), 0o600); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+// generate returns the assembly and its Go declarations, by file extension.
+func generate() map[string]string {
 	var text, declarations strings.Builder
 	text.WriteString(header + "#include \"textflag.h\"\n")
 	declarations.WriteString(header + "package curve\n\nimport \"github.com/consensys/gnark-crypto/ecc/bn254/fp\"\n")
@@ -38,18 +47,13 @@ func main() {
 		writeFunction(&text, k, body, spills)
 	}
 	data.write(&text)
-
-	for extension, content := range map[string]string{".s": text.String(), ".go": declarations.String()} {
-		if err := os.WriteFile(os.Args[1]+extension, []byte(content), 0o644); err != nil {
-			log.Fatal(err)
-		}
-	}
+	return map[string]string{".s": text.String(), ".go": declarations.String()}
 }
 
 // writeFunction wraps body. No kernel loops, and each has a frame and so a
 // stack check, which is where the Go scheduler preempts a long batch.
 func writeFunction(w *strings.Builder, k kernel, body []string, spills int) {
-	const minSpills = 1 // The assembler drops the stack check of smaller frames.
+	const minSpills = 2 // The assembler drops the stack check of smaller frames.
 	fmt.Fprintf(w, "TEXT ·%s(SB), 0, $%d-%d\n", k.name, (max(spills, minSpills)+1)*vectorBytes, 8*len(k.params))
 	for i, param := range k.params {
 		fmt.Fprintf(w, "\tMOVQ %s+%d(FP), %s\n", strings.Fields(param)[0], 8*i, paramRegisters[i])
