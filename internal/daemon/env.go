@@ -1,0 +1,82 @@
+package daemon
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/transport"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+var errStarting = &wire.Failure{Code: wire.Unavailable, Detail: "the process is starting"}
+
+// An env is the machine.Env of a real process, and its transport.Handler.
+type env struct {
+	*loop
+	*jobs
+	*transport.Transport
+
+	ctx     context.Context
+	started time.Time
+	random  *rand.ChaCha8
+	log     *slog.Logger
+	key     *openingKey
+	// hosted is nil while the process fetches the manifest and opens its disk.
+	hosted atomic.Pointer[machine.Machine]
+}
+
+func newEnv(ctx context.Context, cores int, config transport.Config) *env {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	e := &env{loop: newLoop(), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
+	config.Handler = e
+	e.jobs, e.Transport = newJobs(cores, e.Post), transport.New(ctx, config)
+	return e
+}
+
+func (e *env) Now() time.Duration  { return time.Since(e.started) }
+func (e *env) Wall() time.Time     { return time.Now() }
+func (e *env) Rand() *rand.ChaCha8 { return e.random }
+func (e *env) Log() *slog.Logger   { return e.log }
+
+func (e *env) Learn(peers []wire.PeerInfo) {
+	e.Transport.Learn(peers)
+	e.key.learn(peers)
+}
+
+// Fail exits at once. Nothing is flushed or closed, since that could pass off
+// a failed write as a good one (R13).
+func (e *env) Fail(err error) {
+	e.log.Error("stopping", "err", err)
+	os.Exit(1)
+}
+
+func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
+	if m := e.hosted.Load(); m != nil {
+		e.deliver(e.ctx, *m, from, message, sizeBytes)
+	}
+}
+
+func (e *env) PeerDown(p wire.Peer) {
+	if m := e.hosted.Load(); m != nil {
+		e.Post(func() { (*m).PeerDown(p) })
+	}
+}
+
+func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	switch request.(type) {
+	case *wire.SliceRequest, *wire.ManifestRequest:
+		return e.key.answer(request)
+	}
+	m := e.hosted.Load()
+	if m == nil {
+		return nil, errStarting
+	}
+	return (*m).Answer(from, request)
+}

@@ -1,0 +1,83 @@
+package daemon
+
+import (
+	"cmp"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/shardroot/shardroot/internal/registry"
+)
+
+const (
+	// MinMemoryBytes is the smallest budget in which a process works.
+	MinMemoryBytes = 128 << 20
+	// maxDefaultMemoryBytes is where larger caches stop paying for themselves.
+	maxDefaultMemoryBytes = 8 << 30
+	// assumedMemoryBytes is taken for the machine's where there is no /proc.
+	assumedMemoryBytes = 8 << 30
+	// gcPercent makes collections rare while the heap is far below its budget.
+	gcPercent = 400
+	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
+	minSealerCores = 4
+)
+
+// Resources are what one process may use. A zero field takes its default.
+type Resources struct {
+	MemoryBytes int64
+	Cores       int
+}
+
+// orShare fills r's zero fields with p's part of this machine, when it runs so
+// many processes in all. Half of the memory is left to the file cache. Cores
+// are given out twice over, since processes are seldom busy at the same moment.
+func (r Resources) orShare(p *registry.Process, processes int) Resources {
+	machineCores := runtime.GOMAXPROCS(0)
+	cores := (2*machineCores + processes - 1) / processes
+	if p.Self.ID.IsSealer() {
+		cores = max(cores, minSealerCores)
+	}
+	return Resources{
+		MemoryBytes: cmp.Or(r.MemoryBytes, min(max(machineMemoryBytes()/2/int64(processes), MinMemoryBytes), maxDefaultMemoryBytes)),
+		Cores:       cmp.Or(r.Cores, min(cores, machineCores)),
+	}
+}
+
+// machineMemoryBytes returns the machine's memory, or its container's if that is less.
+func machineMemoryBytes() int64 {
+	total := int64(assumedMemoryBytes)
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
+			total = int64(*info.MemTotalBytes)
+		}
+	}
+	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return total
+}
+
+// liveBytes is the part of the budget for caches and queues. The rest is room
+// for garbage, without which the collector would run all the time.
+func (r Resources) liveBytes() int64 { return r.MemoryBytes / 4 * 3 }
+
+// apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
+//
+// Bulk jobs run on at most Cores threads and the runtime has more, so a read
+// never waits out a bulk job's time slice in Go's scheduler: the kernel runs
+// the thread that has just woken.
+func (r Resources) apply() {
+	runtime.GOMAXPROCS(r.Cores + 1 + r.Cores/4)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(r.MemoryBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}

@@ -1,0 +1,94 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/api"
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/sealer"
+)
+
+func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
+	data := p.Path(registry.DataDir)
+	keys, err := p.env.key.open(ctx, filepath.Join(data, registry.KeyDir), p.ManifestHash)
+	if err != nil {
+		return nil, nil, err
+	}
+	n, err := node.New(p.env, vfs.Default, data, node.Config{Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes()})
+	if err != nil {
+		return nil, nil, err
+	}
+	return n, api.New(api.Config{
+		Self: p.Self.ID, Reads: n.Reads(), Writer: n,
+		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
+	}), nil
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func nodeMetrics(s node.Status) []api.Metric {
+	return []api.Metric{
+		{Name: "replicas", Help: "Replicas that the node holds.", Value: float64(s.Replicas)},
+		{Name: "replicas_unready", Help: "Replicas that are recovering or being repaired.", Value: float64(s.Unready)},
+		{Name: "primaries", Help: "Shards that the node leads.", Value: float64(s.Primaries)},
+		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs.", Value: oneIf(s.Stuck)},
+		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
+		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},
+		{Name: "sealed_writes_total", Help: "Writes acknowledged.", Counter: true, Value: float64(s.Sealed)},
+		{Name: "refused_writes_total", Help: "Writes refused before they reached a batch.", Counter: true, Value: float64(s.Refused)},
+		{Name: "damaged_replicas_total", Help: "Times a replica was found damaged.", Counter: true, Value: float64(s.Damaged)},
+		{Name: "repairs_total", Help: "Repairs finished.", Counter: true, Value: float64(s.Repairs)},
+		{Name: "failed_recoveries_total", Help: "Attempts to load or repair a replica that failed.", Counter: true, Value: float64(s.FailedRecoveries)},
+		{Name: "scrubbed_bytes_total", Help: "Bytes checked by the background scrub.", Counter: true, Value: float64(s.ScrubbedBytes)},
+	}
+}
+
+func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler, error) {
+	signer, err := p.Signer()
+	if err != nil {
+		return nil, nil, err
+	}
+	keys, err := p.env.key.open(ctx, p.Path(registry.KeyDir), p.ManifestHash)
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := sealer.New(p.env, vfs.Default, p.Path(registry.DataDir), sealer.Config{
+		Self: p.Self.ID, Settings: p.Settings, Signer: signer, Deeds: keys.Manifest().DeedKeys, Override: p.TrustDisk,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	go p.env.key.complete(ctx)
+	epoch := func() uint64 {
+		if state := s.State(); state != nil {
+			return state.Epoch
+		}
+		return 0
+	}
+	return s, api.NewProcess(api.Process{
+		Self: p.Self.ID, Epoch: epoch,
+		Metrics: func() []api.Metric {
+			return append(p.metrics(),
+				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
+				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
+		},
+		Ready: func() error {
+			if !s.Ready() {
+				return errors.New("the sealer has not caught up with the others")
+			}
+			return nil
+		},
+	}), nil
+}

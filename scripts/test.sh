@@ -1,0 +1,25 @@
+#!/usr/bin/env bash
+# Runs every test: each Go module, real clusters included, and then each npm
+# package if Node.js is installed. Arguments go to `go test`; -short leaves out
+# the tests that start processes.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+# folders_with prints the folders that hold a file of the given name.
+folders_with() {
+	find . -name node_modules -prune -o -name "$1" -exec dirname {} \; | sort
+}
+
+for module in $(folders_with go.mod); do
+	echo "== go test: $module"
+	(cd "$module" && go test -timeout 20m "$@" ./...)
+done
+
+for package in $(folders_with package-lock.json); do
+	if ! command -v npm >/dev/null; then
+		echo "== skipped $package: npm is not installed"
+		continue
+	fi
+	echo "== npm test: $package"
+	(cd "$package" && npm ci --no-audit --no-fund && npm test)
+done
