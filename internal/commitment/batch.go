@@ -3,6 +3,7 @@ package commitment
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/curve"
 )
@@ -10,13 +11,17 @@ import (
 // A batch collects sums, so that one call of the curve package computes them
 // all. No sum may need the result of another in the same batch.
 type batch struct {
-	sums      []curve.Sum
-	sumsTo    []*Point
-	smalls    []curve.SmallSum
-	smallsTo  []*Point
-	additions []Point // the arena of the points that add copies
-	ones      []int64
+	sums     []curve.Sum
+	sumsTo   []*Point
+	smalls   []curve.SmallSum
+	smallsTo []*Point
+	copies   []Point // the arena of keep
+	ones     []int64
+	out      []Point
 }
+
+// batches holds empty batches for the calls that every write or read makes.
+var batches = sync.Pool{New: func() any { return new(batch) }}
 
 // move arranges for *to += sum of scalars[i]*points[i].
 func (b *batch) move(to *Point, points []Point, scalars []Scalar) {
@@ -32,21 +37,34 @@ func (b *batch) weigh(to *Point, points []Point, weights []int64) {
 
 // add arranges for *to += sum of points.
 func (b *batch) add(to *Point, points ...Point) {
-	const arenaPoints = 256
-	n := 1 + len(points)
-	if cap(b.additions)-len(b.additions) < n {
-		b.additions = make([]Point, 0, max(n, min(2*cap(b.additions), arenaPoints)))
-	}
-	b.additions = append(append(b.additions, *to), points...)
-	for len(b.ones) < n {
+	for len(b.ones) <= len(points) {
 		b.ones = append(b.ones, 1)
 	}
-	b.weigh(to, b.additions[len(b.additions)-n:], b.ones[:n])
+	b.weigh(to, b.keep(*to, points...), b.ones[:1+len(points)])
+}
+
+// scale arranges for *to *= factor.
+func (b *batch) scale(to *Point, factor int64) {
+	if factor != 1 {
+		b.weigh(to, b.keep(*to), []int64{factor})
+	}
+}
+
+// keep returns a copy of the points.
+func (b *batch) keep(first Point, rest ...Point) []Point {
+	const arenaPoints = 256
+	n := 1 + len(rest)
+	if cap(b.copies)-len(b.copies) < n {
+		b.copies = make([]Point, 0, max(n, min(2*cap(b.copies), arenaPoints)))
+	}
+	b.copies = append(append(b.copies, first), rest...)
+	return b.copies[len(b.copies)-n:]
 }
 
 // run computes what was arranged, and leaves b empty.
 func (b *batch) run() {
-	out := make([]Point, max(len(b.sums), len(b.smalls)))
+	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls)))
+	out := b.out[:cap(b.out)]
 	if len(b.sums) > 0 {
 		curve.Sums(out[:len(b.sums)], b.sums)
 		for i, to := range b.sumsTo {
@@ -59,6 +77,12 @@ func (b *batch) run() {
 			*to = out[i]
 		}
 	}
+	// A pooled batch must not keep old versions alive.
+	clear(b.sums)
+	clear(b.sumsTo)
+	clear(b.smalls)
+	clear(b.smallsTo)
+	b.copies = b.copies[:0]
 	b.sums, b.sumsTo, b.smalls, b.smallsTo = b.sums[:0], b.sumsTo[:0], b.smalls[:0], b.smallsTo[:0]
 }
 

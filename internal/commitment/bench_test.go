@@ -33,10 +33,11 @@ func newFullScale(b *testing.B, lower ...int) fullScale {
 func (f fullScale) slice(shard uint32) *commitment.Slice {
 	keys, width := f.secrets.ShardKeys(f.params, shard), 1+f.params.Levels()
 	return commitment.NewSlice(f.checker, shard, func(chunk int, part commitment.Part) ([]Point, error) {
+		slots := min(commitment.ChunkSlots, len(keys.Bases))
 		if part == commitment.Bases {
-			return keys.Bases[chunk*commitment.ChunkSlots:], nil
+			return keys.Bases[chunk*commitment.ChunkSlots:][:slots], nil
 		}
-		return keys.Keys[chunk*commitment.ChunkSlots*width:], nil
+		return keys.Keys[chunk*commitment.ChunkSlots*width:][:slots*width], nil
 	})
 }
 

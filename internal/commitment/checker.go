@@ -16,9 +16,10 @@ import (
 // key, many with one multi-pairing. It is safe for concurrent use, and worth
 // keeping, because it caches.
 type Checker struct {
-	params     scheme.Params
-	top, lower []level
-	lines      func() []lines // of [1]_2, [b]_2, then each [a_i]_2
+	params         scheme.Params
+	top, lower     []level
+	scale, unscale Scalar         // the lower levels' scale, and its inverse
+	lines          func() []lines // of [1]_2, [b]_2, then each [a_i]_2
 
 	mu    sync.Mutex
 	deeds map[uint32]deedPoint
@@ -34,10 +35,10 @@ type deedPoint struct {
 
 // NewChecker returns a Checker for a shape and a key that have been validated.
 func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
-	return &Checker{
+	c := &Checker{
 		params: params,
-		top:    newLevels(params.Top, params.L()),
-		lower:  newLevels(params.Lower, params.L()),
+		top:    topLevels(params.Shape),
+		lower:  lowerLevels(params.Shape),
 		deeds:  map[uint32]deedPoint{},
 		lines: sync.OnceValue(func() (all []lines) {
 			_, _, _, one := bn254.Generators()
@@ -47,6 +48,8 @@ func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
 			return all
 		}),
 	}
+	c.unscale.Inverse(c.scale.SetInt64(c.lower[0].scale))
+	return c
 }
 
 func (c *Checker) slots() int { return c.lower[0].under * c.lower[0].radix }
@@ -125,9 +128,10 @@ func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
 }
 
 // faultWeight returns a weight for a check that looks for faults, not for an
-// attacker: a bad point passes once in 2^40 times. Whether good points pass
-// does not depend on the weights, so a simulation stays repeatable.
-func faultWeight() int64 { return 1 + rand.Int64N(1<<40) }
+// attacker. One bad point never passes, and errors that are exact multiples of
+// each other cancel once in 2^24 times at most. Whether good points pass does not
+// depend on the weights, so a simulation stays repeatable.
+func faultWeight() int64 { return 1 + rand.Int64N(1<<24) }
 
 // A SealedTop is what the sealers say of one shard at one epoch.
 type SealedTop struct {

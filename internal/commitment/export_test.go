@@ -21,7 +21,7 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		}
 		for i := range v.full.shares {
 			if s := v.full.shares[i].Load(); s != nil {
-				points = append(points, &s.a, &s.b)
+				points = append(points, &s.a, &s.minusB)
 			}
 		}
 		for i := range v.full.openings {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
 )
 
 // ErrMismatch means that a replica's slot values are not those of the sealed
@@ -125,7 +127,10 @@ func (v *version) openFull(c *Checker, slot int) Opening {
 	}
 	cached := cell.Load()
 	cached.once.Do(func() {
-		cached.Opening = v.open(c, slot, split(f.leaves[slot/c.familySlots()]), f.shares)
+		b, shares, last := batches.Get().(*batch), make([]share, len(c.lower)), len(c.lower)-1
+		c.lower[last].open(b, &shares[last], slot, split(f.leaves[slot/c.familySlots()]))
+		cached.Opening = v.open(c, b, shares, slot, f.shares)
+		batches.Put(b)
 	})
 	return cached.Opening
 }
@@ -142,68 +147,59 @@ func (v *version) openThin(s *Slice, values Vector, slot int) (Opening, error) {
 	for t := slot - slot%l.radix; t/l.radix == slot/l.radix; t++ {
 		if value := values.Get(uint32(t)); !value.IsZero() {
 			var w Scalar
-			w.SetInt64(l.weights[l.radix-1+t-slot] * l.scale[0])
+			w.SetInt64(l.weights[l.radix-1+t-slot])
 			family.slots, family.deltas = append(family.slots, uint32(t)), append(family.deltas, value)
 			weighted = append(weighted, *w.Mul(&w, &value))
 		}
 	}
-	bases, err := family.columns(s, Bases)
+	columns, err := family.columns(s, Keys)
 	if err != nil {
 		return Opening{}, err
 	}
-	keys, err := family.columns(s, Keys)
-	if err != nil {
-		return Opening{}, err
-	}
+	n := len(family.slots)
 	var b batch
 	var parent Point
 	var last share
-	b.move(&parent, bases, family.deltas)
-	b.move(&last.a, bases, weighted)
-	b.move(&last.b, keys[len(keys)-len(bases):], weighted)
+	b.move(&parent, columns[:n], family.deltas)
+	b.move(&last.a, columns[:n], weighted)
+	b.move(&last.minusB, columns[len(columns)-n:], weighted)
 	b.run()
 	if u, _ := v.term(c, depth-1, slot/l.radix); parent != *u {
 		return Opening{}, ErrMismatch
 	}
-	opening := v.open(c, slot, terms{}, nil)
-	opening.A[depth-1] = last.a
-	opening.B.Sub(&opening.B, &last.b)
-	return opening, nil
+	shares := make([]share, depth)
+	shares[depth-1] = last
+	return v.open(c, &b, shares, slot, nil), nil
 }
 
-// open returns a slot's opening, given the terms of its family. cache, unless it
-// is nil, holds the shares of the nodes above the slots.
-func (v *version) open(c *Checker, slot int, family terms, cache []atomic.Pointer[share]) Opening {
-	var o opener
-	shares := make([]share, len(c.lower))
+// open returns a slot's opening. The last of its shares is made, or arranged in
+// b. The others come from the upper terms, or from cache unless that is nil.
+func (v *version) open(c *Checker, b *batch, shares []share, slot int, cache []atomic.Pointer[share]) Opening {
+	cell := func(i int) *atomic.Pointer[share] { return &cache[c.nodesAbove(i+1, v.span)+slot/c.lower[i].under] }
 	var missed []int
-	index := func(i int) int { return c.nodesAbove(i+1, v.span) + slot/c.lower[i].under }
-	for i := range c.lower {
-		l := &c.lower[i]
-		node := slot / l.under
-		switch {
-		case i == len(c.lower)-1:
-			if family.u != nil {
-				o.open(&shares[i], l, node, family)
-			}
-		case v.span <= l.under: // The node has no siblings.
-		case cache != nil && cache[index(i)].Load() != nil:
-			shares[i] = *cache[index(i)].Load()
+	for i := range len(shares) - 1 {
+		switch l := &c.lower[i]; {
+		case !c.hasSiblings(i+1, v.span):
+		case cache != nil && cell(i).Load() != nil:
+			shares[i] = *cell(i).Load()
 		default:
-			o.open(&shares[i], l, node, v.level(c, i+1).siblings(node, l.radix))
+			node := slot / l.under
+			l.open(b, &shares[i], node, v.level(c, i+1).siblings(node, l.radix))
 			missed = append(missed, i)
 		}
 	}
-	o.run()
+	b.run()
 	if cache != nil {
 		for _, i := range missed {
-			cache[index(i)].Store(new(shares[i]))
+			cell(i).Store(new(shares[i]))
 		}
 	}
 	opening := Opening{A: make([]Point, len(shares))}
+	var minusB bn254.G1Jac
 	for i := range shares {
 		opening.A[i] = shares[i].a
-		opening.B.Add(&opening.B, &shares[i].b)
+		minusB.AddMixed(&shares[i].minusB)
 	}
+	opening.B.Neg(opening.B.FromJacobian(&minusB))
 	return opening
 }

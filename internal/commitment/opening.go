@@ -30,62 +30,49 @@ func (t terms) siblings(node, radix int) terms {
 }
 
 // A share is one level's part of an opening.
-type share struct{ a, b Point }
+type share struct{ a, minusB Point }
 
 // A level is one digit of a position, with the weights that open it.
 //
-// L follows the largest radix of the shape, and has 47 bits if that is 32. A
-// level of radix 16 needs only 19 of them for its weights to be whole, so it
-// adds its siblings with short weights, and scales the one result.
+// L follows the largest radix of the shape, and has 47 bits if that is 32. The
+// weights of radix 16 are whole with 19. So a level has short weights, and a
+// scale by which either its terms or the sums of them are multiplied.
 type level struct {
 	radix int
 	under int // how many shards or slots lie under one node
 	// weights[radix-1+d] is L/scale/d for the sibling d places on, and zero for
 	// the node itself.
 	weights []int64
-	scale   []int64 // one number
+	scale   int64
 }
 
-func newLevels(radices []int, l int64) []level {
+// newLevels returns the levels of the given radices. Each has the shortest
+// weights that are whole for its own radix and for widest.
+func newLevels(radices []int, widest int, l int64) []level {
 	levels := make([]level, len(radices))
 	under := 1
 	for i, radix := range slices.Backward(radices) {
-		short := scheme.Shape{Top: []int{radix}, Lower: []int{radix}}.L()
+		short := scheme.Shape{Top: []int{radix}, Lower: []int{widest}}.L()
 		weights := make([]int64, 2*radix-1)
 		for d := 1; d < radix; d++ {
 			weights[radix-1+d], weights[radix-1-d] = short/int64(d), -short/int64(d)
 		}
-		levels[i] = level{radix, under, weights, []int64{l / short}}
+		levels[i] = level{radix, under, weights, l / short}
 		under *= radix
 	}
 	return levels
 }
 
-// An opener computes many shares together.
-type opener struct {
-	batch  batch
-	shares []*share
-	levels []*level
+func topLevels(shape scheme.Shape) []level { return newLevels(shape.Top, 0, shape.L()) }
+
+// lowerLevels share one scale, because their U's add up into each other.
+func lowerLevels(shape scheme.Shape) []level {
+	return newLevels(shape.Lower, slices.Max(shape.Lower), shape.L())
 }
 
-// open arranges for *to to become the share of a node, given it and its siblings.
-func (o *opener) open(to *share, l *level, node int, siblings terms) {
+// open arranges for *to to become a node's share, given it and its siblings.
+func (l *level) open(b *batch, to *share, node int, siblings terms) {
 	weights := l.weights[l.radix-1-node%l.radix:][:len(siblings.u)]
-	o.batch.weigh(&to.a, siblings.u, weights)
-	o.batch.weigh(&to.b, siblings.p, weights)
-	o.shares, o.levels = append(o.shares, to), append(o.levels, l)
-}
-
-func (o *opener) run() {
-	o.batch.run()
-	unscaled := make([]Point, 2*len(o.shares))
-	for i, s := range o.shares {
-		s.b.Neg(&s.b)
-		if scale := o.levels[i].scale; scale[0] != 1 {
-			unscaled[2*i], unscaled[2*i+1] = s.a, s.b
-			o.batch.weigh(&s.a, unscaled[2*i:][:1], scale)
-			o.batch.weigh(&s.b, unscaled[2*i+1:][:1], scale)
-		}
-	}
-	o.batch.run()
+	b.weigh(&to.a, siblings.u, weights)
+	b.weigh(&to.minusB, siblings.p, weights)
 }

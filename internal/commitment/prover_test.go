@@ -17,6 +17,9 @@ import (
 
 const testShard = 1
 
+// The top radix is the largest, so that the lower levels have a scale.
+var testShape = scheme.Shape{Top: []int{6}, Lower: []int{4, 4, 4}}
+
 // A state is a shard after one batch.
 type state struct {
 	seq    uint64
@@ -35,7 +38,7 @@ func checkLikeFresh(t rapid.TB, p *commitment.Prover, slice *commitment.Slice, s
 }
 
 func TestDeltasEqualRecomputation(t *testing.T) {
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	slice := setup.Slice(t, testShard)
 	rapid.Check(t, func(t *rapid.T) {
 		budget := commitment.NewBudget(rapid.SampledFrom([]int64{0, 1 << 30}).Draw(t, "budget"))
@@ -108,7 +111,7 @@ func checkHeld(t *testing.T, p *commitment.Prover, wantFull, wantThin []uint64) 
 }
 
 func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	p := setup.Prover(t, testShard)
 	states := history(t, p, 5, 50)
 	checkHeld(t, p, []uint64{3, 4}, []uint64{0, 1, 2})
@@ -135,7 +138,7 @@ func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
 
 func TestProversStayWithinTheBudget(t *testing.T) {
 	const limit, oneState = 100 << 10, 16 << 10
-	setup, budget := committest.New(t, committest.Small()), commitment.NewBudget(limit)
+	setup, budget := committest.New(t, testShape), commitment.NewBudget(limit)
 	p := commitment.NewProver(setup.Slice(t, testShard), budget)
 	states := history(t, p, 100, 64)
 	if got := budget.UsedBytes(); got > limit+oneState || got < limit/2 {
@@ -146,7 +149,7 @@ func TestProversStayWithinTheBudget(t *testing.T) {
 }
 
 func TestValuesThatAreNotTheSealedOnesAreRefused(t *testing.T) {
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	p := setup.Prover(t, testShard)
 	states := history(t, p, 4, 20)
 	for _, prover := range []*commitment.Prover{p, setup.Prover(t, testShard)} {
@@ -167,7 +170,7 @@ func TestValuesThatAreNotTheSealedOnesAreRefused(t *testing.T) {
 
 func TestFlippedBitInAnyCachedTermIsNeverServed(t *testing.T) {
 	const used = 5
-	setup := committest.New(t, scheme.Shape{Top: []int{2}, Lower: []int{2, 3}})
+	setup := committest.New(t, scheme.Shape{Top: []int{5}, Lower: []int{2, 3}})
 	random := newRandom(6)
 	// Each run reads an old and a new state, changes every slot, and reads again.
 	run := func(flip int, writeFirst bool) (results []any, cached int) {
@@ -176,7 +179,10 @@ func TestFlippedBitInAnyCachedTermIsNeverServed(t *testing.T) {
 		open := func(s state, slots uint32) {
 			for slot := range slots {
 				o, err := p.Open(s.seq, s.values, s.Data, slot)
-				results = append(results, slices.Clone(o.A), o.B, err)
+				if err != nil {
+					t.Fatalf("point %d: %v", flip, err)
+				}
+				results = append(results, slices.Clone(o.A), o.B)
 			}
 		}
 		open(states[2], 1)
@@ -209,7 +215,7 @@ func TestFlippedBitInAnyCachedTermIsNeverServed(t *testing.T) {
 }
 
 func TestBatchCheckCatchesAWrongTermThatIsOnTheCurve(t *testing.T) {
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	for _, damageU := range []bool{true, false} {
 		provers := []*commitment.Prover{setup.Prover(t, 0), setup.Prover(t, testShard), setup.Prover(t, 2)}
 		var jobs []commitment.Job
@@ -232,7 +238,7 @@ func TestBatchCheckCatchesAWrongTermThatIsOnTheCurve(t *testing.T) {
 }
 
 func TestAnotherShardsKeysAreRefused(t *testing.T) {
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	keys, err := setup.Folder.ShardKeys(0)
 	if err != nil {
 		t.Fatal(err)
@@ -252,7 +258,7 @@ func TestAnotherShardsKeysAreRefused(t *testing.T) {
 
 func TestReadersAndTheWriterShareAProver(t *testing.T) {
 	const used = 30
-	setup := committest.New(t, committest.Small())
+	setup := committest.New(t, testShape)
 	slice, model := setup.Slice(t, testShard), setup.Prover(t, testShard)
 	states, p := history(t, model, 8, used), commitment.NewProver(slice, commitment.NewBudget(40<<10))
 	var readers sync.WaitGroup

@@ -39,17 +39,25 @@ func advance(steps []*step) error {
 }
 
 func tryAdvance(steps []*step) (failed []*step, err error) {
-	var b batch
+	b := batches.Get().(*batch)
 	for _, s := range steps {
-		if err := s.multiply(&b); err != nil {
+		if err := s.multiply(b); err != nil {
 			return nil, err
 		}
 	}
 	b.run()
 	for _, s := range steps {
-		s.addUp(&b)
+		s.addUp(b)
 	}
 	b.run()
+	for _, s := range steps {
+		c := s.slice.checker
+		_, data := s.to.term(c, 0, 0)
+		*data = Point{}
+		b.move(data, s.to.level(c, 0).u, []Scalar{c.unscale})
+	}
+	b.run()
+	batches.Put(b)
 	return unfit(steps), nil
 }
 
@@ -69,24 +77,34 @@ func (s *step) multiply(b *batch) error {
 		from.full = &fullTerms{report: make([]Point, 1+len(c.top))}
 	}
 	s.dirty = diff(from.full.values, s.values)
-	bases, err := s.dirty.columns(s.slice, Bases)
+	span := from.span
+	if n := len(s.dirty.slots); n > 0 {
+		span = max(span, int(s.dirty.slots[n-1])+1)
+	}
+	for depth := 1; depth <= len(c.lower) && s.from != nil; depth++ {
+		if c.hasSiblings(depth, span) && !c.hasSiblings(depth, from.span) {
+			s.from = nil // It lacks this depth's P.
+			return s.multiply(b)
+		}
+	}
+	columns, err := s.dirty.columns(s.slice, Keys)
 	if err != nil {
 		return err
 	}
-	keys, err := s.dirty.columns(s.slice, Keys)
-	if err != nil {
-		return err
-	}
-	s.copyTerms(from)
+	s.copyTerms(from, span)
 
 	slots, deltas := s.dirty.slots, s.dirty.deltas
 	n := len(slots)
+	bases, keys := columns[:n], columns[n:]
 	if !s.thin {
 		for j := range s.to.full.report {
 			b.move(&s.to.full.report[j], keys[j*n:][:n], deltas)
 		}
 	}
 	for depth := 1; depth <= s.depth(); depth++ {
+		if !c.hasSiblings(depth, span) {
+			continue
+		}
 		under, column := c.under(depth), keys[(len(c.top)+depth)*n:]
 		for lo, hi := range runs(slots, under) {
 			_, p := s.to.term(c, depth, int(slots[lo])/under)
@@ -102,11 +120,8 @@ func (s *step) multiply(b *batch) error {
 }
 
 // copyTerms sets s.to to a copy of from in which the dirty slots' terms may be written.
-func (s *step) copyTerms(from *version) {
-	c, slots, span := s.slice.checker, s.dirty.slots, from.span
-	if len(slots) > 0 {
-		span = max(span, int(slots[len(slots)-1])+1)
-	}
+func (s *step) copyTerms(from *version, span int) {
+	c, slots := s.slice.checker, s.dirty.slots
 	s.to = c.newVersion(s.seq, span)
 	for depth := range c.lower {
 		old, next := from.level(c, depth), s.to.level(c, depth)
@@ -161,10 +176,13 @@ func termsFit(steps []*step) bool {
 	var us byDigit
 	var ps weighted
 	for _, s := range steps {
-		if !onCurve(s.to.data()) || (!s.thin && !onCurve(s.to.full.report...)) {
+		if !onCurve(s.to.upper[:2]...) || (!s.thin && !onCurve(s.to.full.report...)) {
 			return false
 		}
 		for depth := 1; depth <= s.depth(); depth++ {
+			if !c.hasSiblings(depth, s.to.span) {
+				continue
+			}
 			l := &c.lower[depth-1]
 			for lo := range runs(s.firstSlots, l.under) {
 				node, r := int(s.firstSlots[lo])/l.under, faultWeight()

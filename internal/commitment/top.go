@@ -35,7 +35,7 @@ type TopChange struct {
 // deedKeys holds, for each shard number, g_s and then W for each top level.
 func NewTop(params scheme.Params, deedKeys []Point) *Top {
 	t := &Top{
-		levels: newLevels(params.Top, params.L()), params: params, deedKeys: deedKeys,
+		levels: topLevels(params.Shape), params: params, deedKeys: deedKeys,
 		deeds: make([]Scalar, params.Shards()), deedTerms: make([]Point, len(deedKeys)),
 	}
 	for i, l := range t.levels {
@@ -135,31 +135,39 @@ func (t *Top) setDeeds(shards []uint32, changes []*TopChange) {
 // cores, give each a stretch of neighbouring shard numbers.
 func (t *Top) Open(shards []uint32) []Opening {
 	m := len(t.levels)
-	shares := make([]map[int]*share, m)
-	var o opener
+	// Level i's nodes that lie over the shards, in the order in which they are met.
+	index, shares := make([]map[int]int, m), make([][]share, m)
+	var b batch
 	for i := range t.levels {
-		l, nodes := &t.levels[i], terms{t.sums[i][0], t.sums[i][1+i]}
-		shares[i] = make(map[int]*share, len(shards)/l.under)
+		l, all := &t.levels[i], terms{t.sums[i][0], t.sums[i][1+i]}
+		index[i], shares[i] = make(map[int]int, len(shards)/l.under), make([]share, min(len(shards), len(all.u)))
 		for _, shard := range shards {
-			if node := int(shard) / l.under; shares[i][node] == nil {
-				shares[i][node] = new(share)
-				o.open(shares[i][node], l, node, nodes.siblings(node, l.radix))
+			node, next := int(shard)/l.under, len(index[i])
+			if _, met := index[i][node]; !met {
+				index[i][node] = next
+				l.open(&b, &shares[i][next], node, all.siblings(node, l.radix))
 			}
 		}
 	}
-	o.run()
+	b.run()
+	for i, l := range t.levels {
+		for j := range len(index[i]) {
+			b.scale(&shares[i][j].a, l.scale)
+			b.scale(&shares[i][j].minusB, l.scale)
+		}
+	}
+	b.run()
 
 	openings, a, parts := make([]Opening, len(shards)), make([]Point, m*len(shards)), make([]Point, m)
-	var b batch
 	for n, shard := range shards {
 		opening := &openings[n]
 		opening.A = a[n*m:][:m:m]
 		for i, l := range t.levels {
-			s := shares[i][int(shard)/l.under]
-			opening.A[i], parts[i] = s.a, s.b
+			s := &shares[i][index[i][int(shard)/l.under]]
+			opening.A[i] = s.a
+			parts[i].Neg(&s.minusB)
 		}
-		opening.B = parts[0]
-		b.add(&opening.B, parts[1:]...)
+		b.add(&opening.B, parts...)
 	}
 	b.run()
 	return openings

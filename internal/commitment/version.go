@@ -12,6 +12,7 @@ import (
 // the number of lower levels for slots. Every version has the terms of the
 // nodes above the slots, which at radix 16 are a sixteenth of all. A full
 // version has the slots' too; a thin one derives those from values when read.
+// All terms are multiplied by the lower levels' scale.
 type version struct {
 	seq  uint64
 	span int // no slot from here on was ever used
@@ -54,6 +55,10 @@ func (c *Checker) under(depth int) int {
 // familySlots returns how many slots share a parent.
 func (c *Checker) familySlots() int { return c.lower[len(c.lower)-1].radix }
 
+// hasSiblings reports whether the first span slots lie under several nodes of the
+// given depth. If not, no opening needs that depth's P, and it is not kept.
+func (c *Checker) hasSiblings(depth, span int) bool { return span > c.under(depth) }
+
 // nodesAbove returns how many nodes cover span slots at the depths less than depth.
 func (c *Checker) nodesAbove(depth, span int) (n int) {
 	for d := range depth {
@@ -67,7 +72,8 @@ func (c *Checker) newVersion(seq uint64, span int) *version {
 	return &version{seq: seq, span: span, upper: make([]Point, 2*c.nodesAbove(len(c.lower), span))}
 }
 
-func (v *version) data() Point { return v.upper[0] }
+// data returns D_s. The shard's own node has no P, so D_s is kept in its place.
+func (v *version) data() Point { return v.upper[1] }
 
 // level returns the terms of a depth above the slots.
 func (v *version) level(c *Checker, depth int) terms {
