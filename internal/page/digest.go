@@ -23,7 +23,7 @@ const (
 )
 
 // Digest returns the value that a slot holds for p. It is never zero. It
-// allocates nothing unless a key is longer than about 200 bytes.
+// allocates nothing.
 func Digest(params scheme.Params, shard, slot uint32, p *Page) scheme.Scalar {
 	return TreeDigest(params, shard, slot, p.Cells(), p.subtree(0, p.Cells(), nil))
 }
@@ -38,69 +38,43 @@ func TreeDigest(params scheme.Params, shard, slot uint32, cells int, top Hash) s
 	return scheme.HashToScalar(append(in, top[:]...))
 }
 
-// Middle returns the first cell in the right half of the subtree over the cells
-// [from, to).
-func Middle(from, to int) int { return from + (to-from+1)/2 }
-
-// subtree returns the hash of the subtree over the cells [from, to) of p, and
-// records every hash on the way in keep unless that is nil.
-func (p *Page) subtree(from, to int, keep Tree) (h Hash) {
-	if to-from == 1 {
-		c := p.Cell(from)
-		h = c.Hash()
-	} else {
-		mid := Middle(from, to)
-		h = Join(p.subtree(from, mid, keep), p.subtree(mid, to, keep))
-	}
-	if keep != nil {
-		keep[treeIndex(from, to)] = h
-	}
-	return h
-}
-
-// A Tree holds every hash of a page's tree, in order from left to right. Whoever
-// makes many proofs from one page keeps it, at 52 bytes a record.
-type Tree []Hash
-
-// Tree hashes p.
-func (p *Page) Tree() Tree {
-	t := make(Tree, 2*p.Cells()-1)
-	p.subtree(0, p.Cells(), t)
-	return t
-}
-
-// Subtree returns the hash of the subtree over the cells [from, to).
-func (t Tree) Subtree(from, to int) Hash { return t[treeIndex(from, to)] }
-
-func treeIndex(from, to int) int {
-	if to-from == 1 {
-		return 2 * from
-	}
-	return 2*Middle(from, to) - 1
-}
+const nodeBytes = 1 + 2*HashBytes
 
 // Join returns the hash of an inner node.
 func Join(left, right Hash) Hash {
-	in := [1 + 2*HashBytes]byte{nodeTag}
-	copy(in[1:], left[:])
-	copy(in[1+HashBytes:], right[:])
+	var in [nodeBytes]byte
+	putNode(&in, &left, &right)
 	return hash(in[:])
 }
 
+func putNode(in *[nodeBytes]byte, left, right *Hash) {
+	in[0] = nodeTag
+	copy(in[1:], left[:])
+	copy(in[1+HashBytes:], right[:])
+}
+
+// cellFixedBytes is the length of a leaf's input without its key and fences.
+const cellFixedBytes = 1 + sha256.Size + 5*2
+
 // Hash returns the hash of c as a leaf.
 func (c *Cell) Hash() Hash {
-	in := append(make([]byte, 0, 256), cellTag)
-	in = append(in, c.ValueHash[:]...)
+	return hash(c.appendInput(make([]byte, 0, cellFixedBytes+3*MaxKeyBytes)))
+}
+
+func (c *Cell) appendInput(in []byte) []byte {
+	in = append(append(in, cellTag), c.ValueHash[:]...)
 	in = binary.BigEndian.AppendUint16(in, uint16(len(c.Key)))
-	in = append(in, c.Key...)
-	// Fences are written against the key, so that a long common prefix is hashed once.
-	for _, fence := range [2][]byte{c.Lo, c.Hi} {
-		shared := Shared(fence, c.Key)
-		in = binary.BigEndian.AppendUint16(in, uint16(shared))
-		in = binary.BigEndian.AppendUint16(in, uint16(len(fence)-shared))
-		in = append(in, fence[shared:]...)
+	return appendFence(appendFence(append(in, c.Key...), c.Lo, c.Key), c.Hi, c.Key)
+}
+
+// appendFence writes a fence against its cell's key, so that a long common prefix is hashed once.
+func appendFence(in, fence, key []byte) []byte {
+	shared := Shared(fence, key)
+	in = binary.BigEndian.AppendUint32(in, uint32(shared<<16|(len(fence)-shared)))
+	for _, b := range fence[shared:] { // There is seldom more than one.
+		in = append(in, b)
 	}
-	return hash(in)
+	return in
 }
 
 func hash(in []byte) Hash {

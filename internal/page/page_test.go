@@ -33,7 +33,7 @@ var anyKey = rapid.Custom(func(t *rapid.T) []byte {
 })
 
 func anyPage(t *rapid.T) *Page {
-	keys := rapid.SliceOfNDistinct(anyKey, rapid.IntRange(0, 150).Draw(t, "least"), 200, func(k []byte) string { return string(k) }).Draw(t, "keys")
+	keys := rapid.SliceOfNDistinct(anyKey, rapid.IntRange(0, 300).Draw(t, "least"), 400, func(k []byte) string { return string(k) }).Draw(t, "keys")
 	slices.SortFunc(keys, bytes.Compare)
 	p := new(Page)
 	for _, key := range keys {
@@ -124,6 +124,21 @@ func TestDigestDoesNotAllocate(t *testing.T) {
 	p := evenPage(90)
 	if got := testing.AllocsPerRun(100, func() { Digest(params, 1, 2, p) }); got != 0 {
 		t.Errorf("Digest allocates %v times, want 0", got)
+	}
+}
+
+func TestBatchMatchesSHA256AtEveryLength(t *testing.T) {
+	var b batch
+	got, want := make(Tree, maxMessageBytes+1), make(Tree, maxMessageBytes+1)
+	for i := range got {
+		length := i * 37 % len(got) // Each batch mixes short and long messages.
+		message := append(b.next(), bytes.Repeat([]byte{byte(i), 0xff, 3}, length)[:length]...)
+		want[i] = hash(message)
+		b.add(got, i, length)
+	}
+	b.flush(got)
+	if !slices.Equal(got, want) {
+		t.Errorf("batch gives %x, want %x", got, want)
 	}
 }
 

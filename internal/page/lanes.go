@@ -1,0 +1,62 @@
+package page
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+const (
+	// lanes is how many messages the vector kernel hashes side by side.
+	lanes = 16
+	// minLanes is the fewest for which it beats hashing them one by one.
+	minLanes = 3
+
+	laneBytes = 4 * sha256.BlockSize
+	// maxMessageBytes leaves a lane room for SHA-256's padding.
+	maxMessageBytes = laneBytes - 1 - 8
+)
+
+// A batch gathers short messages, and puts their hashes in a Tree.
+type batch struct {
+	in     [lanes][laneBytes]byte
+	length [lanes]int
+	index  [lanes]int // in the tree
+	n      int
+}
+
+// next returns the empty buffer for the next message.
+func (b *batch) next() []byte { return b.in[b.n][:0] }
+
+// add takes the message of the given length that was appended to next. Its hash
+// is in t[index] after the next flush.
+func (b *batch) add(t Tree, index, length int) {
+	b.length[b.n], b.index[b.n] = length, index
+	if b.n++; b.n == lanes {
+		b.flush(t)
+	}
+}
+
+func (b *batch) flush(t Tree) {
+	n := b.n
+	b.n = 0
+	if !haveLanes || n < minLanes {
+		for i := range n {
+			t[b.index[i]] = hash(b.in[i][:b.length[i]])
+		}
+		return
+	}
+	var blocks [lanes]uint32
+	for i, length := range b.length[:n] {
+		count := (length+8)/sha256.BlockSize + 1
+		padding := b.in[i][length : count*sha256.BlockSize]
+		clear(padding)
+		padding[0] = 0x80
+		binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(8*length))
+		blocks[i] = uint32(count)
+	}
+	var sums [lanes][sha256.Size]byte
+	sumLanes(&sums, &b.in, &blocks)
+	for i := range n {
+		t[b.index[i]] = Hash(sums[i][:HashBytes])
+	}
+}
