@@ -14,10 +14,12 @@ import (
 
 const (
 	// A read asks a second node after hedgeFactor times the usual latency, kept
-	// between minHedgeDelay and maxHedgeDelay.
-	hedgeFactor   = 3
-	minHedgeDelay = 8 * time.Millisecond
-	maxHedgeDelay = 400 * time.Millisecond
+	// between minHedgeDelay and maxHedgeDelay, or maxBulkHedgeDelay if its reply
+	// may be large.
+	hedgeFactor       = 3
+	minHedgeDelay     = 8 * time.Millisecond
+	maxHedgeDelay     = 400 * time.Millisecond
+	maxBulkHedgeDelay = 2 * time.Second
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
 	// they cannot double the load on a cluster that is slow because of load.
 	hedgeCost  = 20
@@ -33,20 +35,27 @@ const (
 // A pace tracks the latency of one kind of request, to decide when to hedge.
 // Racing updates may be lost, which does no harm.
 type pace struct {
-	usual atomic.Int64
-	debt  atomic.Int64
+	longest time.Duration // the delay after which a read hedges in any case
+	usual   atomic.Int64
+	debt    atomic.Int64
+}
+
+func newPace(usual, longest time.Duration) *pace {
+	p := &pace{longest: longest}
+	p.usual.Store(int64(usual))
+	return p
 }
 
 func (p *pace) observe(latency time.Duration) {
 	usual := p.usual.Load()
-	p.usual.Store(usual + (int64(min(latency, maxHedgeDelay))-usual)/16)
+	p.usual.Store(usual + (int64(min(latency, p.longest))-usual)/16)
 	if p.debt.Load() > 0 {
 		p.debt.Add(-1)
 	}
 }
 
 func (p *pace) delay() time.Duration {
-	return min(max(hedgeFactor*time.Duration(p.usual.Load()), minHedgeDelay), maxHedgeDelay)
+	return min(max(hedgeFactor*time.Duration(p.usual.Load()), minHedgeDelay), p.longest)
 }
 
 func (p *pace) mayHedge() bool {
@@ -199,8 +208,8 @@ func (s *asking[T]) waitingFor(n *node) int {
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.next < len(s.queue) && len(s.waiting) > 0 {
 		waited := now() - s.waiting[len(s.waiting)-1].sentAt
-		if waited < maxHedgeDelay && !s.pace.mayHedge() {
-			return min(waited, maxHedgeDelay-waited)
+		if waited < s.pace.longest && !s.pace.mayHedge() {
+			return min(waited, s.pace.longest-waited)
 		}
 	}
 	if s.askNext(ctx) {

@@ -67,7 +67,7 @@ type Client struct {
 	writer        *writer             // nil without a credential
 	starting      *semaphore.Weighted // held to fetch the first map and root
 
-	keyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace pace
+	keyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace, bulkPace *pace
 }
 
 // Open returns a client with default options for the config file at path.
@@ -106,10 +106,10 @@ func New(config Config, options Options) (*Client, error) {
 	if err := c.useCredential(config); err != nil {
 		return nil, err
 	}
-	for _, p := range []*pace{&c.keyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
-		p.usual.Store(int64(firstLatency))
+	for _, p := range []**pace{&c.keyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
+		*p = newPace(firstLatency, maxHedgeDelay)
 	}
-	c.slowPace.usual.Store(int64(maxHedgeDelay))
+	c.slowPace, c.bulkPace = newPace(maxHedgeDelay, maxHedgeDelay), newPace(maxHedgeDelay/2, maxBulkHedgeDelay)
 	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }

@@ -36,7 +36,7 @@ type Status struct {
 func (c *Client) Status(ctx context.Context) (*Status, error) {
 	var status *Status
 	err := ask[Status]{
-		pace:  &c.slowPace,
+		pace:  c.slowPace,
 		nodes: func(int) []*node { return c.anyNodes() },
 		fetch: func(ctx context.Context, n *node) (*Status, error) {
 			data, err := c.fetch(ctx, n, httpwire.PathStatus, &httpwire.Query{}, nil)

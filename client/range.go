@@ -90,9 +90,9 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 	if q.Limit > 0 {
 		query.Limit = min(query.Limit, uint64(q.Limit))
 	}
-	s, p := &Segment{Question: q}, &c.rangePace
+	s, p := &Segment{Question: q}, c.rangePace
 	if query.Limit > httpwire.DefaultRangeRecords {
-		p = &c.slowPace
+		p = c.bulkPace
 	}
 	return s, newAsk(r, p, httpwire.PathRange, query, func(round int) []*node { return c.holders(q.Start, round) },
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {

@@ -213,7 +213,7 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 		q.Since = base.version
 	}
 	return ask[httpwire.Map]{
-		pace:  &c.mapPace,
+		pace:  c.mapPace,
 		nodes: func(int) []*node { return c.anyNodes(first...) },
 		fetch: func(ctx context.Context, n *node) (*httpwire.Map, error) {
 			return fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)

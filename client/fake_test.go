@@ -1,0 +1,307 @@
+package client_test
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/internal/pki/pkitest"
+	"github.com/shardroot/shardroot/internal/proof"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A fake is a registry of four honest nodes, until a test gives one a fault.
+// Nodes 1 to 3 hold every shard, and node 1 leads them. Each request with
+// writes seals an epoch.
+type fake struct {
+	t      testing.TB
+	nodes  []*fakeNode // nodes[0] is node 1
+	config client.Config
+
+	mu sync.Mutex
+	*history
+	clock   func() time.Time
+	shards  wire.Map
+	records map[string]string
+	ids     map[wire.RequestID]wire.Result
+	applied int
+}
+
+type fakeNode struct {
+	*fake
+	id            wire.Peer
+	reads, writes *httptest.Server
+
+	// These are guarded by fake.mu.
+	requests map[string]int // by path
+	faults   faults
+}
+
+// faults say how a node misbehaves. The zero value is honest.
+type faults struct {
+	stall    string        // a path whose requests hang
+	refuse   httpwire.Code // the answer to every read of keys
+	lag      int           // epochs that it hides, ignoring min_epoch
+	history  *history      // served in place of the true one
+	doctor   func(*httpwire.Answer)
+	lieOfMap func(*wire.Map)
+	// write, unless nil, replaces the results of a request. It calls apply to
+	// act honestly. If it returns nil, the connection is cut.
+	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+}
+
+func newFake(t testing.TB, records map[string]string) *fake {
+	f := &fake{t: t, history: newHistory(t), clock: time.Now, records: map[string]string{}, ids: map[wire.RequestID]wire.Result{}}
+	authority := pkitest.NewAuthority(t)
+	publisher := string(authority.KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "test"}).PEM())
+	f.config = client.Config{RegistryKey: f.key.Bytes(), CA: string(authority.Certificate()), Certificate: publisher}
+	for i := range 4 {
+		n := &fakeNode{fake: f, id: wire.Node(i + 1), requests: map[string]int{}}
+		n.reads, n.writes = httptest.NewServer(n), httptest.NewUnstartedServer(n)
+		settings := authority.Credential(t, pki.PeerIdentity(n.id)).ServerConfig(tls.RequireAndVerifyClientCert)
+		settings.NextProtos = []string{"h2"}
+		n.writes.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return settings, nil }}
+		n.writes.EnableHTTP2, n.writes.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+		n.writes.StartTLS()
+		t.Cleanup(n.kill)
+		f.nodes, f.config.Seeds = append(f.nodes, n), append(f.config.Seeds, n.reads.URL)
+		f.shards.Peers = append(f.shards.Peers, wire.PeerInfo{ID: n.id, URL: n.reads.URL, WriteURL: n.writes.URL})
+	}
+	f.place([]wire.Peer{1, 2, 3}, "g", "p")
+	f.put(nil)
+	f.put(records)
+	return f
+}
+
+func (n *fakeNode) kill() {
+	for _, s := range []*httptest.Server{n.reads, n.writes} {
+		s.Listener.Close()
+		s.CloseClientConnections()
+		s.Close()
+	}
+}
+
+func (f *fake) client(options client.Options) *client.Client {
+	c := must(client.New(f.config, options))
+	f.t.Cleanup(c.Close)
+	return c
+}
+
+// place cuts the key space at fences, and gives every shard to members.
+func (f *fake) place(members []wire.Peer, fences ...string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shards.Version++
+	f.shards.Routes = nil
+	lo := ""
+	for i, hi := range append(fences, "") {
+		f.shards.Routes = append(f.shards.Routes, wire.Route{Shard: uint32(i), Lo: []byte(lo), Hi: []byte(hi), Primary: members[0], Members: members})
+		lo = hi
+	}
+}
+
+// put seals an epoch with more records, and returns its number.
+func (f *fake) put(records map[string]string) uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for key, value := range records {
+		f.records[key] = value
+	}
+	f.seal(f.t, verify.Header{Time: f.clock()}, f.shards.Routes, f.records)
+	return uint64(len(f.states) - 1)
+}
+
+func (n *fakeNode) set(to faults) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.faults = to
+}
+
+func (f *fake) setAll(to faults) {
+	for _, n := range f.nodes {
+		n.set(to)
+	}
+}
+
+func (n *fakeNode) count(path string) int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.requests[path]
+}
+
+// await returns when done, called with the lock held, reports true.
+func (f *fake) await(ctx context.Context, done func() bool) {
+	for ticker := time.Tick(time.Millisecond); ctx.Err() == nil; <-ticker {
+		f.mu.Lock()
+		ok := done()
+		f.mu.Unlock()
+		if ok {
+			return
+		}
+	}
+}
+
+func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, _ := io.ReadAll(r.Body)
+	var q httpwire.Query
+	if err := q.Parse(r.URL.RawQuery); err != nil {
+		n.t.Errorf("%s: %v", r.URL, err)
+	}
+	n.mu.Lock()
+	n.requests[r.URL.Path]++
+	n.mu.Unlock()
+	if n.await(r.Context(), func() bool { return n.faults.stall != r.URL.Path }); r.Context().Err() != nil {
+		return
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r.URL.Path == httpwire.PathWrites {
+		_, _ = w.Write(n.write(body))
+	} else if reply, refusal := n.read(r.URL.Path, &q, body); refusal != nil {
+		w.WriteHeader(refusal.Code.HTTPStatus())
+		_, _ = w.Write(must(json.Marshal(refusal)))
+	} else {
+		_, _ = w.Write(codec.Append(nil, reply))
+	}
+}
+
+func (n *fakeNode) route(key []byte) wire.Route {
+	return n.shards.Routes[slices.IndexFunc(n.shards.Routes, func(r wire.Route) bool { return page.Within(key, r.Lo, r.Hi) })]
+}
+
+func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walker, *httpwire.Error) {
+	h := n.history
+	if n.faults.history != nil {
+		h = n.faults.history
+	}
+	switch path {
+	case httpwire.PathMap:
+		m := &httpwire.Map{Map: n.shards}
+		if m.Routes = slices.Clone(m.Routes); n.faults.lieOfMap != nil {
+			n.faults.lieOfMap(&m.Map)
+		}
+		return m, nil
+	case httpwire.PathConsistency:
+		return &httpwire.Consistency{Proof: h.consistency(q.OldSize, q.NewSize)}, nil
+	}
+	head := httpwire.Head{Epoch: uint64(len(h.states) - 1 - n.faults.lag), MapVersion: n.shards.Version}
+	if q.Epoch.N > head.Epoch {
+		return nil, httpwire.Errorf(httpwire.FutureEpoch, "not yet")
+	} else if q.Epoch.Set {
+		head = httpwire.Head{Epoch: q.Epoch.N}
+	}
+	s := h.states[head.Epoch]
+	if newer := q.Have.Set && q.Have.N < head.Epoch; newer {
+		head.SignedRoot, head.Consistency = s.signed.Bytes(), h.consistency(q.Have.N+1, head.Epoch+1)
+	} else if q.Signed {
+		head.SignedRoot = s.signed.Bytes()
+	}
+	answer := &httpwire.Answer{Head: head}
+	route := n.route(slices.Concat(q.Key, q.Start))
+	switch {
+	case path == httpwire.PathRoot:
+	case n.faults.refuse != "":
+		return nil, httpwire.Errorf(n.faults.refuse, "no \x1b[31m")
+	case !slices.Contains(route.Members, n.id):
+		refusal := httpwire.Errorf(httpwire.NotHeld, "not here")
+		refusal.Nodes = []httpwire.Node{httpwire.NodeOf(n.shards.Peers[route.Primary-1])}
+		return nil, refusal
+	case path == httpwire.PathKey:
+		answer.Proof = s.prove(q.Key)
+	case path == httpwire.PathRange:
+		answer.Proof = s.segment(proof.Question{Start: q.Start, End: q.End, Limit: int(min(q.Limit, fakeSegmentRecords)), KeysOnly: q.KeysOnly})
+	case path == httpwire.PathKeys:
+		return h.answers(n.t, head, body), nil
+	}
+	if n.faults.doctor != nil && path != httpwire.PathRoot {
+		n.faults.doctor(answer)
+	}
+	return answer, nil
+}
+
+// fakeSegmentRecords makes a shard take several segments.
+const fakeSegmentRecords = 3
+
+func (h *history) consistency(oldSize, newSize uint64) (hashes []wire.Hash) {
+	proof, _ := rootlog.ProveConsistency(oldSize, newSize, h.log)
+	for _, hash := range proof {
+		hashes = append(hashes, wire.Hash(hash))
+	}
+	return hashes
+}
+
+func (h *history) answers(t testing.TB, head httpwire.Head, body []byte) *httpwire.Answers {
+	var questions httpwire.Questions
+	if err := codec.Decode(body, &questions); err != nil {
+		t.Error(err)
+	}
+	answers := &httpwire.Answers{Head: head}
+	for _, q := range questions.Items {
+		if !q.Epoch.Set {
+			q.Epoch.N = head.Epoch
+		}
+		answers.Items = append(answers.Items, httpwire.Item{Proof: h.states[q.Epoch.N].prove(q.Key)})
+	}
+	return answers
+}
+
+func (n *fakeNode) write(body []byte) []byte {
+	var batch httpwire.Writes
+	if err := codec.Decode(body, &batch); err != nil {
+		return nil // The client hung up.
+	}
+	apply := func() []wire.Result { return n.apply(batch.Writes) }
+	var results []wire.Result
+	if n.faults.write == nil {
+		results = apply()
+	} else if results = n.faults.write(batch.Writes, apply); results == nil {
+		panic(http.ErrAbortHandler)
+	}
+	var frame httpwire.Results
+	for i, r := range results {
+		frame.Decided = append(frame.Decided, httpwire.Decided{Index: uint32(i), Result: r})
+	}
+	return frame.AppendFrame(nil)
+}
+
+func (n *fakeNode) apply(writes []wire.Write) (results []wire.Result) {
+	epoch := uint64(len(n.states))
+	for _, w := range writes {
+		result, repeated := n.ids[w.ID]
+		_, present := n.records[string(w.Key)]
+		switch {
+		case w.Validate() != nil || w.ID.Epoch >= epoch:
+			n.t.Errorf("the client sent an invalid write: %+v", w)
+		case n.route(w.Key).Primary != n.id:
+			result = wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary}
+		case repeated:
+		case w.Condition == wire.IfAbsent && present:
+			result = wire.Result{Outcome: wire.Refused, Reason: wire.ConditionFailed, Epoch: epoch}
+			n.ids[w.ID] = result
+		default:
+			if n.records[string(w.Key)] = string(w.Value); w.Delete {
+				delete(n.records, string(w.Key))
+			}
+			result = wire.Result{Outcome: wire.Sealed, Epoch: epoch}
+			n.ids[w.ID], n.applied = result, n.applied+1
+		}
+		results = append(results, result)
+	}
+	n.seal(n.t, verify.Header{Time: n.clock()}, n.shards.Routes, n.records)
+	return results
+}

@@ -1,0 +1,241 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/internal/pki/pkitest"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// A step is how a primary treats one attempt.
+type step func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+
+func honest(_ []wire.Write, apply func() []wire.Result) []wire.Result { return apply() }
+
+func lostRequest([]wire.Write, func() []wire.Result) []wire.Result { return nil }
+
+func lostReply(_ []wire.Write, apply func() []wire.Result) []wire.Result {
+	apply()
+	return nil
+}
+
+func silent([]wire.Write, func() []wire.Result) []wire.Result { return []wire.Result{} }
+
+func answer(outcome wire.Outcome, reason wire.Reason) step {
+	return func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
+		return slices.Repeat([]wire.Result{{Outcome: outcome, Reason: reason}}, len(writes))
+	}
+}
+
+// script takes one step for each attempt, and repeats the last.
+func script(steps ...step) faults {
+	return faults{write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
+		next := steps[0]
+		if len(steps) > 1 {
+			steps = steps[1:]
+		}
+		return next(writes, apply)
+	}}
+}
+
+func TestOutcomes(t *testing.T) {
+	noQuorum, tooOld := answer(wire.Refused, wire.NoQuorum), answer(wire.Unknown, wire.IDTooOld)
+	for _, test := range []struct {
+		name    string
+		steps   []step
+		outcome client.Outcome
+		reason  client.Reason
+		applied int
+	}{
+		{"sealed", []step{honest}, client.Sealed, "", 1},
+		{"superseded", []step{answer(wire.Superseded, 0)}, client.Superseded, "", 0},
+		{"overload passes", []step{answer(wire.Refused, wire.Overloaded), honest}, client.Sealed, "", 1},
+		{"a lost reply is applied once", []step{lostReply, honest}, client.Sealed, "", 1},
+		{"a lost request", []step{lostRequest, honest}, client.Sealed, "", 1},
+		{"no result", []step{silent, honest}, client.Sealed, "", 1},
+		{"only refusals", []step{noQuorum}, client.Refused, client.NoQuorum, 0},
+		{"forbidden is final", []step{answer(wire.Refused, wire.Forbidden), honest}, client.Refused, client.Forbidden, 0},
+		{"R6: refusals after a lost reply", []step{lostReply, noQuorum}, client.Unknown, client.NoQuorum, 1},
+		{"R6: forbidden after unknown", []step{answer(wire.Unknown, wire.TimedOut), answer(wire.Refused, wire.Forbidden)}, client.Unknown, client.Forbidden, 0},
+		{"a failed condition settles a doubt", []step{lostRequest, answer(wire.Refused, wire.ConditionFailed)}, client.Refused, client.ConditionFailed, 0},
+		{"R7: an old id that was never in doubt", []step{tooOld, honest}, client.Sealed, "", 1},
+		{"R7: an old id in doubt", []step{lostReply, tooOld, honest}, client.Unknown, "id_too_old", 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, nil)
+			f.nodes[0].set(script(test.steps...))
+			patience := time.Minute
+			if test.reason == client.NoQuorum {
+				patience = 700 * time.Millisecond
+			}
+			got := must(f.client(client.Options{WritePatience: patience}).Write(t.Context(), client.Write{Key: []byte("k"), IfAbsent: true}))[0]
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if got.Outcome != test.outcome || got.Reason != test.reason || f.applied != test.applied {
+				t.Errorf("got %+v, applied %d times; want %v, %q, %d times", got, f.applied, test.outcome, test.reason, test.applied)
+			}
+		})
+	}
+}
+
+func TestRetryOfIsAppliedOnce(t *testing.T) {
+	f := newFake(t, nil)
+	f.nodes[0].set(script(lostReply, answer(wire.Refused, wire.NoQuorum), honest))
+	w := client.Write{Key: []byte("k"), Value: []byte("v"), IfAbsent: true}
+	for _, want := range []client.Outcome{client.Unknown, client.Unknown, client.Sealed} {
+		got := must(f.client(client.Options{WritePatience: -1}).Write(t.Context(), w))[0]
+		if got.Outcome != want {
+			t.Fatalf("got %+v, want %v", got, want)
+		}
+		w.RetryOf = must(client.ParseRequestID(got.ID.String()))
+	}
+	if f.applied != 1 {
+		t.Errorf("applied %d times, want once", f.applied)
+	}
+}
+
+func TestWriteFollowsAFailover(t *testing.T) {
+	f := newFake(t, nil)
+	f.nodes[0].set(faults{stall: httpwire.PathWrites})
+	go func() {
+		f.await(t.Context(), func() bool { return f.nodes[0].requests[httpwire.PathWrites] > 0 })
+		f.place([]wire.Peer{2, 1, 3}, "g", "p")
+	}()
+	// The request to the old primary would time out only after this.
+	ctx, cancel := context.WithTimeout(t.Context(), httpwire.DefaultWait)
+	defer cancel()
+	if got := must(f.client(client.Options{}).Put(ctx, []byte("k"), nil)); got.Outcome != client.Sealed {
+		t.Errorf("got %+v, want sealed", got)
+	}
+}
+
+func TestWriteToADeadPrimaryIsRefusedUntilItsSuccessorComes(t *testing.T) {
+	f := newFake(t, nil)
+	f.nodes[0].kill()
+	c := f.client(client.Options{WritePatience: -1})
+	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != client.Unreachable {
+		t.Errorf("got %+v, want refused as unreachable", got)
+	}
+	c = f.client(client.Options{})
+	must(c.Layout(t.Context()))
+	f.place([]wire.Peer{3, 2}, "g", "p")
+	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Sealed {
+		t.Errorf("got %+v, want sealed", got)
+	}
+}
+
+func TestWritesEndWhenTheCallerDoes(t *testing.T) {
+	for _, closing := range []bool{false, true} {
+		f := newFake(t, nil)
+		f.nodes[0].set(faults{stall: httpwire.PathWrites})
+		c := f.client(client.Options{WritePatience: time.Hour})
+		ctx, end := context.WithCancel(t.Context())
+		defer end()
+		if closing {
+			end = c.Close
+		}
+		go func() {
+			f.await(ctx, func() bool { return f.nodes[0].requests[httpwire.PathWrites] > 0 })
+			end()
+		}()
+		if got := must(c.Put(ctx, []byte("k"), nil)); got.Outcome != client.Unknown || got.Reason != client.Canceled {
+			t.Errorf("closing %v: got %+v, want unknown and canceled", closing, got)
+		}
+	}
+}
+
+func TestBadWritesAreRefusedAlone(t *testing.T) {
+	f := newFake(t, nil)
+	results := must(f.client(client.Options{}).Write(t.Context(),
+		client.Write{},
+		client.Write{Key: make([]byte, client.MaxKeyBytes+1)},
+		client.Write{Key: []byte("k"), Value: make([]byte, client.MaxValueBytes+1)},
+		client.Write{Key: []byte("k"), IfAbsent: true, IfValueHash: new([32]byte)},
+		client.Write{Key: make([]byte, client.MaxKeyBytes), Value: make([]byte, client.MaxValueBytes)}))
+	for i, got := range results[:4] {
+		if got.Outcome != client.Refused || got.Reason != client.BadInput || got.Detail == "" {
+			t.Errorf("write %d: got %+v, want refused as bad input", i, got)
+		}
+	}
+	if results[4].Outcome != client.Sealed {
+		t.Errorf("the largest write: got %+v, want sealed", results[4])
+	}
+}
+
+func TestCredentials(t *testing.T) {
+	f := newFake(t, nil)
+	f.config.Certificate = string(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "stranger"}).PEM())
+	if _, err := client.New(f.config, client.Options{}); err == nil {
+		t.Errorf("another registry's certificate was accepted")
+	}
+	f.config.Certificate = ""
+	if _, err := f.client(client.Options{}).Put(t.Context(), []byte("k"), nil); !errors.Is(err, client.ErrReadOnly) {
+		t.Errorf("got %v, want ErrReadOnly", err)
+	}
+}
+
+func TestSubmitBatchesWithinItsMemory(t *testing.T) {
+	f := newFake(t, nil)
+	c := f.client(client.Options{MaxPendingBytes: 1}) // The least allowed holds under half of these.
+	writes := make([]client.Write, 3000)
+	for i := range writes {
+		writes[i] = client.Write{Key: fmt.Appendf(nil, "%c%d", 'a'+i%26, i), Value: make([]byte, 5000)}
+	}
+	var mu sync.Mutex
+	sealed, ids := 0, map[client.RequestID]bool{}
+	all := make(chan struct{})
+	err := c.Submit(t.Context(), writes, func(_ int, r client.Result) {
+		mu.Lock()
+		defer mu.Unlock()
+		if ids[r.ID] = true; r.Outcome != client.Sealed {
+			t.Errorf("got %+v, want sealed", r)
+		}
+		if sealed++; sealed == len(writes) {
+			close(all)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	mu.Lock()
+	if sealed < len(writes)/2 {
+		t.Errorf("Submit returned with %d writes still pending", len(writes)-sealed)
+	}
+	mu.Unlock()
+	<-all
+	if requests := f.nodes[0].count(httpwire.PathWrites); len(ids) != len(writes) || len(f.records) != len(writes) || requests > 30 {
+		t.Errorf("%d writes made %d ids, %d records and %d requests", len(writes), len(ids), len(f.records), requests)
+	}
+}
+
+// BenchmarkSubmit measures the client alone: the primary applies nothing.
+func BenchmarkSubmit(b *testing.B) {
+	f := newFake(b, nil)
+	f.nodes[0].set(script(answer(wire.Sealed, 0)))
+	c := f.client(client.Options{MaxPendingBytes: 64 << 20})
+	writes := make([]client.Write, 1000)
+	for i := range writes {
+		writes[i] = client.Write{Key: fmt.Appendf(nil, "%032d", i), Value: make([]byte, 200)}
+	}
+	var pending sync.WaitGroup
+	b.ReportAllocs()
+	b.ResetTimer()
+	for left := b.N; left > 0; left -= len(writes) {
+		batch := writes[:min(left, len(writes))]
+		pending.Add(len(batch))
+		if err := c.Submit(b.Context(), batch, func(int, client.Result) { pending.Done() }); err != nil {
+			b.Fatal(err)
+		}
+	}
+	pending.Wait()
+}

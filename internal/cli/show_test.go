@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"unicode"
+	"unicode/utf8"
+)
+
+func TestInlineAndBlock(t *testing.T) {
+	for _, test := range []struct{ text, inline, block string }{
+		{"café 1", "café 1", "café 1"},
+		{"", `""`, `""`},
+		{"a\n\tb", `"a\n\tb"`, "a\n\tb"},
+		{"a\rb", `"a\rb"`, `"a\rb"`},
+		{`"a\n"`, `"\"a\\n\""`, `"\"a\\n\""`},
+		{"\x1b[2J\u009b\u202e\xff", `"\x1b[2J\u009b\u202e\xff"`, `"\x1b[2J\u009b\u202e\xff"`},
+	} {
+		if got := inline([]byte(test.text)); got != test.inline {
+			t.Errorf("inline(%q) = %s, want %s", test.text, got, test.inline)
+		}
+		if got := block([]byte(test.text)); got != test.block {
+			t.Errorf("block(%q) = %s, want %s", test.text, got, test.block)
+		}
+	}
+}
+
+func FuzzTextIsExactAndInert(f *testing.F) {
+	f.Add("plain \"quoted\" \\ \n\t\x00\x1b\x7f\u009b\u2028 😀")
+	f.Add("\xff\x9b")
+	f.Fuzz(func(t *testing.T, text string) {
+		line, err := json.Marshal(keyJSON([]byte(text)))
+		var back recordJSON
+		if err != nil || json.Unmarshal(line, &back) != nil {
+			t.Fatalf("%q gives %q, %v", text, line, err)
+		}
+		got := string(back.KeyHex)
+		if back.Key != nil {
+			got = string(*back.Key)
+		}
+		if got != text {
+			t.Errorf("got %q back, want %q", got, text)
+		}
+		if shown := string(line) + inline([]byte(text)); !utf8.ValidString(shown) || strings.ContainsFunc(shown, unicode.IsControl) {
+			t.Errorf("%q has a control character", shown)
+		}
+	})
+}

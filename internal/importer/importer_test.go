@@ -1,0 +1,128 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+)
+
+// A registry decides each write after a random delay, so writes overtake each other.
+type registry struct {
+	decide func(client.Write) client.Result
+
+	mu                 sync.Mutex
+	records            map[string]string
+	underWay, mostSeen int // in bytes
+}
+
+func (r *registry) Submit(_ context.Context, writes []client.Write, done func(int, client.Result)) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, w := range writes {
+		r.underWay += len(w.Value)
+		r.mostSeen = max(r.mostSeen, r.underWay)
+		time.AfterFunc(time.Second+rand.N(time.Second), func() {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.underWay -= len(w.Value)
+			result := r.decide(w)
+			if result.Outcome == client.Sealed {
+				r.records[string(w.Key)] = string(w.Value[:min(len(w.Value), 16)])
+			}
+			done(i, result)
+		})
+	}
+	return nil
+}
+
+var (
+	sealed     = client.Result{Outcome: client.Sealed, Epoch: 7, Attempts: 1}
+	overloaded = client.Result{Outcome: client.Refused, Reason: client.Overloaded, Attempts: 9}
+)
+
+type sourceFunc func() (Record, error)
+
+func (f sourceFunc) Next() (Record, error) { return f() }
+
+func (r *registry) load(ctx context.Context, source Source) (s Summary, named []int, err error) {
+	r.records = map[string]string{}
+	s, err = Run(ctx, r, source, Events{
+		BadLine:  func(bad *LineError) { named = append(named, bad.Line) },
+		Unsealed: func(r Record, _ client.Result) { named = append(named, r.Line) },
+		Progress: func(Summary) {},
+	})
+	slices.Sort(named)
+	return s, named, err
+}
+
+func TestLastLineWinsAcrossRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines = 5000
+		want, line := map[string]string{}, 0
+		source := sourceFunc(func() (Record, error) {
+			if line++; line > lines {
+				return Record{}, io.EOF
+			}
+			time.Sleep(5 * time.Millisecond)
+			key, value := fmt.Sprint(rand.N(300)), fmt.Sprint(line)
+			want[key] = value
+			return Record{line, []byte(key), []byte(value)}, nil
+		})
+		r := &registry{decide: func(client.Write) client.Result { return []client.Result{sealed, sealed, overloaded}[rand.N(3)] }}
+		s, named, err := r.load(t.Context(), source)
+		if err != nil || len(named) > 0 || s.Sealed+s.Replaced != lines || s.Epoch != sealed.Epoch {
+			t.Errorf("got %+v, %v, %v; want %d lines sealed or replaced", s, named, err, lines)
+		}
+		if !maps.Equal(r.records, want) {
+			t.Errorf("got %v, want %v", r.records, want)
+		}
+	})
+}
+
+func TestEveryLineThatDidNotSealIsNamed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, _ := Open(strings.NewReader("key,value\nsealed,\nbad\nrefused,\nunknown,\nsuperseded,\noverloaded,\nx,\"\n"), Auto)
+		r := &registry{decide: func(w client.Write) client.Result {
+			return map[string]client.Result{
+				"sealed": sealed, "overloaded": overloaded,
+				"refused": {Outcome: client.Refused, Reason: client.NoQuorum}, "superseded": {Outcome: client.Superseded, Epoch: 9},
+			}[string(w.Key)]
+		}}
+		s, named, err := r.load(t.Context(), source)
+		want := Summary{Sealed: 1, BadLines: 1, Refused: 2, Unknown: 1, Superseded: 1, Epoch: 7}
+		if s != want || !slices.Equal(named, []int{3, 4, 5, 6, 7}) || err == nil {
+			t.Errorf("got %+v, lines %v, %v; want %+v, lines 3 to 7, and the open quote's error", s, named, err, want)
+		}
+	})
+}
+
+func TestBackpressureAndCancellation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		value, line := make([]byte, 1<<20), 0
+		endless := sourceFunc(func() (Record, error) {
+			line++
+			return Record{line, fmt.Append(nil, line), value}, nil
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		r := &registry{decide: func(client.Write) client.Result { return sealed }}
+		s, _, err := r.load(ctx, endless)
+		if !errors.Is(err, context.DeadlineExceeded) || s.Sealed != len(r.records) || r.underWay != 0 {
+			t.Errorf("got %+v, %v, with %d records written and %d bytes under way", s, err, len(r.records), r.underWay)
+		}
+		if r.mostSeen <= firstWindowBytes || r.mostSeen > maxWindowBytes+2*maxReadAheadBytes {
+			t.Errorf("%d bytes were under way, want the window to grow to %d", r.mostSeen, maxWindowBytes)
+		}
+	})
+}
