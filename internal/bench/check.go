@@ -73,10 +73,12 @@ func (l *ledger) add(key, value []byte, present bool, epoch uint64, kind eventKi
 // wrote records an outcome. Superseded and refused writes are left out, so a
 // read that shows one is wrong.
 func (l *ledger) wrote(w *client.Write, r client.Result) {
-	if r.Outcome == client.Sealed {
+	switch r.Outcome {
+	case client.Sealed:
 		l.add(w.Key, w.Value, !w.Delete, r.Epoch, sealedWrite)
-	} else if r.Outcome == client.Unknown {
+	case client.Unknown:
 		l.add(w.Key, w.Value, !w.Delete, 0, unknownWrite)
+	default:
 	}
 }
 

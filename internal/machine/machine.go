@@ -16,7 +16,7 @@ import (
 // TickInterval is how often Tick is called.
 const TickInterval = 20 * time.Millisecond
 
-// A Machine's methods run one at a time, on its loop, and must not block.
+// A Machine has methods that run one at a time, on its loop, and must not block.
 // Answer is the exception.
 type Machine interface {
 	// Receive takes a stream message from an authenticated peer.

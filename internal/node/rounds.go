@@ -31,7 +31,7 @@ type rounds struct {
 func (n *Node) phaseRounds(m *wire.Notice) {
 	var age time.Duration
 	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
-		age = max(0, min(n.env.Wall().Sub(root.Header.Time), n.config.Settings.EpochInterval/4))
+		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval/4))
 	}
 	n.rounds = rounds{sealedAt: n.env.Now() - age}
 }
