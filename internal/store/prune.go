@@ -227,6 +227,8 @@ func (s *Store) Drop(shard uint32) error {
 		s.mu.Unlock()
 	} else if shared {
 		err = s.sweep(lo, hi)
+	} else if n := len(gone.steps); n > 0 {
+		err = s.db.Reclaim(gone.steps[n-1].liveBytes)
 	}
 	if err != nil {
 		return fmt.Errorf("store: dropping shard %d: %w", shard, err)

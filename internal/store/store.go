@@ -160,10 +160,7 @@ func (s *Store) Full() bool { return s.db.Full() }
 // Salvage rewrites the database without its unreadable parts if any have been
 // met, and otherwise does nothing. All other calls wait meanwhile. Prune and
 // Rebuild call it, so a running node need not.
-func (s *Store) Salvage() error {
-	_, err := s.db.Salvage()
-	return err
-}
+func (s *Store) Salvage() error { return s.db.Salvage() }
 
 // Shards returns the shards that have a committed version, in ascending order.
 func (s *Store) Shards() []uint32 {

@@ -16,6 +16,7 @@ func (s *Store) sweep(lo, hi []byte) error {
 	for i, p := range sw.spans {
 		sw.spans[i].lo, sw.spans[i].hi = appendLower(nil, p.lo), appendUpper(nil, p.hi)
 	}
+	var freedBytes int64
 	for start, end := appendLower(nil, lo), appendUpper(nil, hi); start != nil; {
 		err := s.db.Read(start, end, func(it *pebble.Iterator) (err error) {
 			start, err = sw.collect(it)
@@ -26,6 +27,7 @@ func (s *Store) sweep(lo, hi []byte) error {
 		}
 		err = s.db.Write(len(sw.keys)+len(sw.dead)*4, func(b *pebble.Batch) error {
 			for _, d := range sw.dead {
+				freedBytes += int64(d.end-d.start) + int64(d.valueBytes)
 				if err := b.DeleteSized(sw.keys[d.start:d.end], d.valueBytes, nil); err != nil {
 					return err
 				}
@@ -36,7 +38,7 @@ func (s *Store) sweep(lo, hi []byte) error {
 			return err
 		}
 	}
-	return nil
+	return s.db.Reclaim(freedBytes)
 }
 
 type sweeper struct {

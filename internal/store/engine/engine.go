@@ -63,10 +63,7 @@ func Open(fs vfs.FS, dir string, options Options) (*DB, error) {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
 	db := &DB{fs: fs, dir: dir, options: options, lock: lock, cache: pebble.NewCache(options.MemoryBytes)}
-	if err = db.finishSalvage(); err == nil {
-		db.current, err = db.openLive()
-	}
-	if errors.Is(err, ErrDamaged) {
+	if db.current, err = db.openLive(); errors.Is(err, ErrDamaged) {
 		options.Log.Warn("the store cannot be opened as it is", "error", err)
 		if err = db.rebuild(); err == nil {
 			db.current, err = db.openLive()
@@ -129,6 +126,19 @@ func (db *DB) Write(sizeBytes int, fill func(*pebble.Batch) error) error {
 
 // Flush makes all earlier writes durable.
 func (db *DB) Flush() error { return db.use((*instance).flush) }
+
+// Reclaim is told that rows of about deletedBytes were deleted. Pebble frees
+// their room as later writes push them down, so when deletions outrun writes by
+// a good share of the database, Reclaim compacts all of it and waits.
+func (db *DB) Reclaim(deletedBytes int64) error {
+	return db.use(func(in *instance) error {
+		err := in.reclaim(deletedBytes)
+		if err != nil && !in.guard.caused(err) && !errors.Is(err, ErrDiskFull) {
+			return db.classify(err)
+		}
+		return err
+	})
+}
 
 // Full reports whether Write and Flush are refused for lack of room. It turns
 // false by itself when there is room again.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"strings"
@@ -146,18 +147,22 @@ func (g *guard) change(name string, repeatable bool, op func() error) error {
 	return nil
 }
 
-func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
-
-func (g *guard) file(name string, open func() (vfs.File, error)) (vfs.File, error) {
-	f := &guardedFile{guard: g, name: name}
-	if err := g.change(name, true, func() (err error) { f.File, err = open(); return err }); err != nil {
-		return nil, err
-	}
-	return f, nil
+func isTable(name string) bool {
+	return strings.HasSuffix(name, ".sst")
 }
 
 func (g *guard) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return g.file(name, func() (vfs.File, error) { return g.FS.Create(name, category) })
+	f := &guardedFile{guard: g, name: name}
+	if err := g.change(name, true, func() (err error) { f.File, err = g.FS.Create(name, category); return err }); err != nil {
+		return nil, err
+	}
+	switch {
+	case isTable(name):
+		return newTableFile(f), nil
+	case isManifest(g.PathBase(name)):
+		return &manifestFile{File: f, fs: g.FS, name: name}, nil
+	}
+	return f, nil
 }
 
 func (g *guard) OpenDir(name string) (vfs.File, error) {
@@ -183,6 +188,12 @@ func (g *guard) Remove(name string) error {
 
 func (g *guard) Unwrap() vfs.FS { return g.FS }
 
+// tableWriteBytes is how much of a table goes to the kernel at once. Pebble
+// writes block by block, which costs more than twice the CPU time.
+const tableWriteBytes = 512 << 10
+
+var tableBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, tableWriteBytes) }}
+
 type guardedFile struct {
 	vfs.File
 	guard *guard
@@ -205,4 +216,38 @@ func (f *guardedFile) SyncData() error { return f.guard.change(f.name, false, f.
 func (f *guardedFile) SyncTo(length int64) (full bool, err error) {
 	err = f.guard.change(f.name, false, func() (err error) { full, err = f.File.SyncTo(length); return err })
 	return full, err
+}
+
+// A tableFile buffers what is written to a table until it is synced.
+type tableFile struct {
+	vfs.File
+	buffer *bufio.Writer
+}
+
+func newTableFile(f vfs.File) *tableFile {
+	buffer := tableBuffers.Get().(*bufio.Writer)
+	buffer.Reset(f)
+	return &tableFile{f, buffer}
+}
+
+func (f *tableFile) Write(p []byte) (int, error) { return f.buffer.Write(p) }
+
+func (f *tableFile) Sync() error { return f.flushThen(f.File.Sync) }
+
+func (f *tableFile) SyncData() error { return f.flushThen(f.File.SyncData) }
+
+func (f *tableFile) flushThen(sync func() error) error {
+	if err := f.buffer.Flush(); err != nil {
+		return err
+	}
+	return sync()
+}
+
+// Close drops what was not synced, which only a table that is given up has.
+func (f *tableFile) Close() error {
+	if f.buffer != nil {
+		tableBuffers.Put(f.buffer)
+		f.buffer = nil
+	}
+	return f.File.Close()
 }

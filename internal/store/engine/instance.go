@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +15,8 @@ import (
 )
 
 const (
+	pebbleFormat = pebble.FormatValueSeparation
+
 	minMemtableBytes = 256 << 10
 	maxMemtableBytes = 256 << 20
 	// memtableShare leaves room for a memtable being filled, one being flushed,
@@ -20,6 +24,9 @@ const (
 	memtableShare = 4
 	// rowOverheadBytes is about what a memtable spends on a row's links.
 	rowOverheadBytes = 48
+	// Everything is compacted when one byte in reclaimShare would be freed.
+	reclaimShare    = 3
+	minReclaimBytes = 1 << 20
 	// retryPause spaces the attempts of background work that keeps failing.
 	retryPause = 100 * time.Millisecond
 )
@@ -34,6 +41,8 @@ type instance struct {
 	mu          sync.Mutex
 	filledBytes int             // since the last flush began
 	flushed     <-chan struct{} // closed when that flush has ended
+	// idleGarbageBytes is how far deletions have outrun writes.
+	idleGarbageBytes int64
 }
 
 func (db *DB) open(dir string) (*instance, error) {
@@ -41,18 +50,22 @@ func (db *DB) open(dir string) (*instance, error) {
 		guard:         newGuard(db.fs, db.options),
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
+	if err := makeDir(db.fs, dir); err != nil {
+		return nil, err
+	}
 	options := &pebble.Options{
 		FS:                 in.guard,
 		Cache:              db.cache,
 		Logger:             logger{db.options.Log, in.guard},
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FormatMajorVersion: pebbleFormat,
+		BytesPerSync:       8 << 20,
 		DisableWAL:         true,
 		MemTableSize:       uint64(in.memtableBytes),
 		// Pebble must never stall a writer: if compactions are stuck on damage
 		// or a full disk, that would be for ever.
 		MemTableStopWritesThreshold: 1 << 10,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionThreshold:       8,
+		L0CompactionThreshold:       16,
 		LBaseMaxBytes:               16 * int64(in.memtableBytes),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{
@@ -114,6 +127,7 @@ func (in *instance) makeRoom(sizeBytes int) error {
 		}
 	}
 	in.filledBytes += sizeBytes
+	in.idleGarbageBytes = max(0, in.idleGarbageBytes-int64(sizeBytes))
 	return nil
 }
 
@@ -135,6 +149,32 @@ func (in *instance) flush() error {
 		return err
 	}
 	return in.guard.await(flushed)
+}
+
+func (in *instance) reclaim(deletedBytes int64) error {
+	in.mu.Lock()
+	in.idleGarbageBytes += deletedBytes
+	due := in.idleGarbageBytes >= minReclaimBytes &&
+		in.idleGarbageBytes*reclaimShare >= in.pebble.Metrics().Total().TablesSize
+	if due {
+		in.idleGarbageBytes = 0
+	}
+	in.mu.Unlock()
+	if !due {
+		return nil
+	}
+	// Compact first waits for a flush, which a full disk would put off for ever.
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	var compactErr error
+	go func() {
+		defer close(done)
+		compactErr = in.pebble.Compact(ctx, []byte{0}, []byte{0xff}, false)
+	}()
+	err := in.guard.await(done)
+	cancel()
+	<-done
+	return cmp.Or(err, compactErr)
 }
 
 func (in *instance) close() error {

@@ -11,9 +11,13 @@ import (
 )
 
 const (
-	stripes = 64
-	// entryBytes is about what the cache spends on a page beyond its bytes.
-	entryBytes = 112
+	stripes    = 64
+	minEntries = 16
+	// entryBytes is about what a page costs in a table that is never full.
+	entryBytes = 128
+	// handStride is odd, so that the hand visits every entry, and large, because
+	// evicting neighbours in turn would leave the rest of the table crowded.
+	handStride = 0x278dde6d
 )
 
 // A Cache is safe for concurrent use. Pages are shared and must not be changed.
@@ -22,27 +26,28 @@ type Cache struct {
 	stripes     [stripes]stripe
 }
 
-// A stripe evicts by the clock rule: a page that was read since the hand last
-// passed gets another round.
+// A stripe is a hash table with linear probing, so that an operation misses the
+// processor's cache about once; a map and a list beside it took three misses. It
+// evicts by the clock rule: a page read since the hand passed gets another round.
 type stripe struct {
 	mu      sync.Mutex
-	index   map[uint64]int32 // by the digest's first word
-	entries []entry
+	entries []entry // a power of two, at most three quarters used
+	used    int
 	hand    int
 	bytes   int
 }
 
 type entry struct {
-	digest scheme.Scalar
-	data   []byte
-	read   bool
+	digest     scheme.Scalar
+	data       []byte
+	used, read bool
 }
 
 // New returns a cache that holds about budgetBytes.
 func New(budgetBytes int64) *Cache {
 	c := &Cache{stripeBytes: int(budgetBytes / stripes)}
 	for i := range c.stripes {
-		c.stripes[i].index = map[uint64]int32{}
+		c.stripes[i].entries = make([]entry, minEntries)
 	}
 	return c
 }
@@ -53,16 +58,23 @@ func (c *Cache) lock(digest *scheme.Scalar) *stripe {
 	return s
 }
 
+// find returns the index of digest's entry, or of the free one it would take.
+func (s *stripe) find(digest *scheme.Scalar) int {
+	mask := len(s.entries) - 1
+	i := int(digest[0]) & mask
+	for s.entries[i].used && s.entries[i].digest != *digest {
+		i = (i + 1) & mask
+	}
+	return i
+}
+
 // Get returns the page with the given digest, if the cache has it.
 func (c *Cache) Get(digest scheme.Scalar) ([]byte, bool) {
 	s := c.lock(&digest)
 	defer s.mu.Unlock()
-	i, ok := s.index[digest[0]]
-	if !ok || s.entries[i].digest != digest {
-		return nil, false
-	}
-	s.entries[i].read = true
-	return s.entries[i].data, true
+	e := &s.entries[s.find(&digest)]
+	e.read = e.used
+	return e.data, e.used
 }
 
 // Put offers the cache a page.
@@ -73,40 +85,53 @@ func (c *Cache) Put(digest scheme.Scalar, data []byte) {
 	}
 	s := c.lock(&digest)
 	defer s.mu.Unlock()
-	if i, ok := s.index[digest[0]]; ok {
-		s.remove(int(i))
-	}
+	s.remove(s.find(&digest))
 	for s.bytes+size > c.stripeBytes {
-		s.hand = (s.hand + 1) % len(s.entries)
+		s.hand = (s.hand + handStride) & (len(s.entries) - 1)
 		if e := &s.entries[s.hand]; e.read {
 			e.read = false
 		} else {
 			s.remove(s.hand)
 		}
 	}
-	s.index[digest[0]] = int32(len(s.entries))
-	s.entries = append(s.entries, entry{digest: digest, data: data})
+	if s.used++; s.used*4 > len(s.entries)*3 {
+		s.grow()
+	}
+	s.entries[s.find(&digest)] = entry{digest: digest, data: data, used: true}
 	s.bytes += size
+}
+
+func (s *stripe) grow() {
+	old := s.entries
+	s.entries = make([]entry, 2*len(old))
+	for i := range old {
+		if old[i].used {
+			s.entries[s.find(&old[i].digest)] = old[i]
+		}
+	}
 }
 
 // Remove forgets a page that is unlikely to be asked for again.
 func (c *Cache) Remove(digest scheme.Scalar) {
 	s := c.lock(&digest)
 	defer s.mu.Unlock()
-	if i, ok := s.index[digest[0]]; ok {
-		s.remove(int(i))
-	}
+	s.remove(s.find(&digest))
 }
 
+// remove frees entry i, and moves back the entries that probed past it.
 func (s *stripe) remove(i int) {
-	last := len(s.entries) - 1
-	gone := s.entries[i]
-	s.entries[i] = s.entries[last]
-	s.index[s.entries[i].digest[0]] = int32(i)
-	s.entries[last] = entry{}
-	s.entries = s.entries[:last]
-	delete(s.index, gone.digest[0])
-	s.bytes -= cap(gone.data) + entryBytes
+	if !s.entries[i].used {
+		return
+	}
+	s.used--
+	s.bytes -= cap(s.entries[i].data) + entryBytes
+	mask := len(s.entries) - 1
+	for j := (i + 1) & mask; s.entries[j].used; j = (j + 1) & mask {
+		if home := int(s.entries[j].digest[0]); (j-home)&mask >= (j-i)&mask {
+			s.entries[i], i = s.entries[j], j
+		}
+	}
+	s.entries[i] = entry{}
 }
 
 // Bytes returns how much of its budget the cache uses.
