@@ -18,8 +18,10 @@ import (
 const (
 	// maxSuspects bounds the shown roots that wait to be checked.
 	maxSuspects = 64
-	// overrideWait is how long an overridden start listens to nodes before it seals.
-	overrideWait = 10 * time.Second
+	// A start listens to nodes for an epoch before it seals, and at least for
+	// minWitnessWait. An overridden one listens for overrideWait.
+	minWitnessWait = time.Second
+	overrideWait   = 10 * time.Second
 	// lostAfter is how long a leader lacks a shown root before it stops. A leader
 	// that is merely deposed finds that out well before.
 	lostAfter = 10 * time.Second
@@ -44,7 +46,7 @@ type witnesses struct {
 
 // awaitWitnesses gives nodes time to show their roots before the first seal.
 func (s *Sealer) awaitWitnesses() {
-	wait := s.interval()
+	wait := max(s.interval(), minWitnessWait)
 	if s.Override {
 		wait = max(wait, overrideWait)
 	}
