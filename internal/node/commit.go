@@ -54,7 +54,7 @@ func (n *Node) retire(s *shard) {
 		}
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.bytes += int64(r.Bytes)
-		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark})
+		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
 		if s.serving && s.Holds() {
 			n.reads.Offer(s.Base().Version)
 		}

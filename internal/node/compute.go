@@ -50,7 +50,7 @@ type waitingShard struct {
 }
 
 func (n *Node) queueCompute(s *shard) {
-	if s.busy || !s.Linked() || s.Head().Version != nil || n.env.Now() < s.retryAt {
+	if s.busy || !s.Advances() || s.Head().Version != nil || n.env.Now() < s.retryAt {
 		return
 	}
 	s.busy = true

@@ -36,6 +36,7 @@ type epochEntry struct {
 type shardMark struct {
 	shard uint32
 	replica.Mark
+	retired wire.Position
 }
 
 func (e *epochEntry) Walk(c *codec.C) {
@@ -45,6 +46,7 @@ func (e *epochEntry) Walk(c *codec.C) {
 	codec.Each(c, &e.cuts, func(c *codec.C, m *shardMark) {
 		codec.Uint(c, &m.shard)
 		m.Walk(c)
+		m.retired.Walk(c)
 	})
 }
 
@@ -106,7 +108,7 @@ func (n *Node) replay(record []byte) error {
 		n.session.witness, n.session.witnessEpoch = bytes.Clone(e.signedRoot), e.epoch
 	}
 	for _, m := range e.cuts {
-		n.shard(m.shard).AddMark(m.Mark)
+		n.shard(m.shard).Replay(m.Mark, m.retired)
 	}
 	return nil
 }

@@ -67,7 +67,7 @@ func (n *Node) reviewRecovery(s *shard) {
 		return
 	}
 	switch {
-	case s.Linked():
+	case s.Advances():
 		if s.Head().Version == nil {
 			n.touch(s)
 		}

@@ -75,6 +75,9 @@ func (r *Replica) relink() {
 	slices.SortStableFunc(pool, func(a, b *Step) int { return bySeq(a, b.Seq) })
 	var sealed []*Step
 	sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
+	if !r.linked && r.replay.Seq < r.state.Cut.Seq {
+		sealed, _ = ancestors(pool, r.base.Position, r.replay)
+	}
 	r.chain, r.loose = nil, nil
 	for _, s := range pool {
 		switch {

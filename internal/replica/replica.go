@@ -40,6 +40,10 @@ type Replica struct {
 	loose  []*Step // batches that do not join the chain yet
 	linked bool    // the sealed cut is base or in the chain
 	ids    IDs
+	// replay is the newest step that an earlier boot retired. A replica that
+	// cannot reach the sealed cut still goes that far before it is repaired, or
+	// the epochs since its last flush would no longer be provable here (R16).
+	replay wire.Position
 
 	// A primary that has lost its chain must not make another in that
 	// generation, or one seq would name two batches.
@@ -74,6 +78,10 @@ func (r *Replica) Head() *Step {
 
 // Linked reports whether the replica has every batch up to the sealed cut.
 func (r *Replica) Linked() bool { return r.linked }
+
+// Advances reports whether the replica has a way forward without repair: it is
+// linked, or it still has sealed batches from its WAL to replay.
+func (r *Replica) Advances() bool { return r.linked || len(r.chain) > 0 }
 
 // Holds reports whether the replica has itself reproduced the commitment that
 // the sealers last confirmed (R10).

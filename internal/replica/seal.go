@@ -53,17 +53,17 @@ func (r *Replica) addMarks() {
 		after = 0
 	}
 	for _, m := range r.state.Earlier {
-		r.AddMark(Mark{m, after})
+		r.addMark(Mark{m, after})
 		after = m.Seq
 	}
-	r.AddMark(Mark{wire.Mark{Seq: r.state.Cut.Seq, Epoch: r.state.CutEpoch}, after})
+	r.addMark(Mark{wire.Mark{Seq: r.state.Cut.Seq, Epoch: r.state.CutEpoch}, after})
 }
 
 // maxMarks bounds what a replica that is far behind remembers of cuts.
 const maxMarks = 1024
 
-// AddMark notes a sealed cut, from the sealers or from the WAL.
-func (r *Replica) AddMark(m Mark) {
+// addMark notes a sealed cut.
+func (r *Replica) addMark(m Mark) {
 	if r.base != nil && m.Seq <= r.base.Seq {
 		return
 	}
@@ -77,9 +77,18 @@ func (r *Replica) AddMark(m Mark) {
 	}
 }
 
+// Replay notes, from the WAL, that an earlier boot retired a step under a mark.
+func (r *Replica) Replay(m Mark, retired wire.Position) {
+	r.addMark(m)
+	if retired.Seq > r.replay.Seq {
+		r.replay = retired
+	}
+}
+
 // A Retirement is a sealed step on its way to the store.
 type Retirement struct {
 	Mark  Mark
+	To    wire.Position
 	Steps []store.Step // to commit together: the shard's, and after a split its child's
 	Bytes int
 	// After a split, the upper half starts from Child and ChildIDs.
@@ -90,7 +99,7 @@ type Retirement struct {
 // Retire moves the base over the next sealed cut, if it is computed, and
 // answers the writes in it. It returns nil when there is none.
 func (r *Replica) Retire() (*Retirement, error) {
-	if !r.linked {
+	if !r.Advances() {
 		return nil, nil
 	}
 	for len(r.marks) > 0 && r.marks[0].Seq <= r.base.Seq {
@@ -107,7 +116,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	// were cuts. It commits each alone, so that any that was stays provable, and
 	// it no longer vouches for their ids.
 	mark := r.marks[0]
-	exact := mark.After == r.base.Seq
+	exact := mark.After == r.base.Seq && mark.Seq <= r.Head().Seq
 	steps := r.chain[:1]
 	if exact {
 		steps = r.chain[:mark.Seq-r.base.Seq]
@@ -120,7 +129,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		return nil, ErrDiverged
 	}
 
-	out := &Retirement{Mark: mark}
+	out := &Retirement{Mark: mark, To: last.Position}
 	var note []byte
 	if exact {
 		cut := r.decide(steps, mark.Epoch)
