@@ -42,10 +42,14 @@ type hotCache struct {
 type hotSlot struct {
 	ways  [2]atomic.Pointer[opened]
 	mu    sync.Mutex // lets one reader open the page while the rest wait
-	bytes int64
+	bytes int64      // of the ways
+
+	values atomic.Pointer[valueSet]
+	// valueMisses reaches missesBeforeLoad for one reader at a time, who loads them.
+	valueMisses atomic.Int32
 }
 
-const hotSlotBytes = 32
+const hotSlotBytes = 48
 
 type hotBudget struct {
 	limit int64
