@@ -216,6 +216,7 @@ func receiptVectors() []vector {
 		{Name: "bare receipt without a root", Data: key(nil, "kiwi", kiwi)},
 		{Name: "the caller's root wins", Data: key(signed, "kiwi", kiwi), Root: other[:]},
 		{Name: "receipt with another epoch's proof", Data: key(signed, "salak", smallWorld("salak").prove("salak"))},
+		{Name: "receipt with a damaged question", Data: bytes.Replace(key(signed, "fig", h.prove("fig")), []byte("\x03fig"), []byte("\x03fog"), 1)},
 		{Name: "receipt without a proof", Data: key(signed, "kiwi")},
 		{Name: "receipt with two proofs", Data: key(signed, "kiwi", kiwi, kiwi)},
 		{Name: "receipt for part of its range", Data: ranged(q, h.proveRange(q, 4)[:1])},

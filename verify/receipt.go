@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"crypto/sha256"
+
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/page"
 )
@@ -29,15 +31,31 @@ type Claim struct {
 // ParseReceipt parses the output of [Receipt.Bytes] and checks nothing more. The
 // result aliases data.
 func ParseReceipt(data []byte) (*Receipt, error) {
+	body := data[:max(0, len(data)-checksumBytes)]
+	if string(data[len(body):]) != string(checksum(body)) {
+		return nil, invalid("the file is damaged, or is not a receipt")
+	}
 	r := new(Receipt)
-	if err := codec.Decode(data, walker(r.walk)); err != nil {
+	if err := codec.Decode(body, walker(r.walk)); err != nil {
 		return nil, invalid("receipt: %w", err)
 	}
 	return r, nil
 }
 
 // Bytes encodes r as a file.
-func (r *Receipt) Bytes() []byte { return codec.Append(nil, walker(r.walk)) }
+func (r *Receipt) Bytes() []byte {
+	body := codec.Append(nil, walker(r.walk))
+	return append(body, checksum(body)...)
+}
+
+const checksumBytes = 8
+
+// checksum ends a receipt. It stops no forger. Without it, damage to the question
+// could turn a receipt into a true claim about some other key or range.
+func checksum(body []byte) []byte {
+	sum := sha256.Sum256(body)
+	return sum[:checksumBytes]
+}
 
 // CheckReceipt returns what r shows under the signed root that it holds. The
 // receipt chooses the question, so the caller must look at r.Key or r.Question.

@@ -240,3 +240,11 @@ var smallKeys = []string{
 func question(start, end string) verify.Question {
 	return verify.Question{Start: []byte(start), End: []byte(end)}
 }
+
+// fresh returns an empty world with w's keys.
+func (w *world) fresh() *world {
+	return &world{
+		params: w.params, b: w.b, a: w.a, key: w.key, verifier: w.verifier,
+		values: map[[32]byte][]byte{}, sums: map[string]scheme.Point{},
+	}
+}

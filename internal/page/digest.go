@@ -71,10 +71,7 @@ func (c *Cell) appendInput(in []byte) []byte {
 func appendFence(in, fence, key []byte) []byte {
 	shared := Shared(fence, key)
 	in = binary.BigEndian.AppendUint32(in, uint32(shared<<16|(len(fence)-shared)))
-	for _, b := range fence[shared:] { // There is seldom more than one.
-		in = append(in, b)
-	}
-	return in
+	return append(in, fence[shared:]...)
 }
 
 func hash(in []byte) Hash {
