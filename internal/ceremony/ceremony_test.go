@@ -177,3 +177,23 @@ func FuzzTranscript(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkShard times the work of combining and verifying, for one shard number
+// of the full-scale shape.
+func BenchmarkShard(b *testing.B) {
+	params := scheme.Params{Shape: must(scheme.ShapeFor(8192, 4096))}
+	secrets := must(setup.NewSecrets(params.Shape))
+	keys, checker := secrets.ShardKeys(params, 0), commitment.NewChecker(params, secrets.VerifyingKey())
+	b.Run("add", func(b *testing.B) {
+		for b.Loop() {
+			addPoints(keys.Keys, keys.Keys)
+		}
+	})
+	b.Run("check", func(b *testing.B) {
+		for b.Loop() {
+			if !fits(checker, params, 0, keys) {
+				b.Fatal("good keys do not fit")
+			}
+		}
+	})
+}

@@ -10,7 +10,8 @@ func (p *Prover) CachedPoints() (points []*Point) {
 			}
 		}
 	}
-	for _, v := range *p.versions.Load() {
+	for _, e := range *p.versions.Load() {
+		v := e.version
 		add(v.upper)
 		if v.full == nil {
 			continue
@@ -44,12 +45,13 @@ func (p *Prover) CachedPoints() (points []*Point) {
 // SlotTerm returns where the newest version keeps a slot's U and P.
 func (p *Prover) SlotTerm(slot int) (_, _ *Point) {
 	all, c := *p.versions.Load(), p.slice.checker
-	return all[len(all)-1].term(c, len(c.lower), slot)
+	return all[len(all)-1].version.term(c, len(c.lower), slot)
 }
 
 // Held returns the seqs of p's full and thin versions.
 func (p *Prover) Held() (full, thin []uint64) {
-	for _, v := range *p.versions.Load() {
+	for _, e := range *p.versions.Load() {
+		v := e.version
 		if v.full != nil {
 			full = append(full, v.seq)
 		} else {

@@ -58,8 +58,8 @@ func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, er
 	if err := s.reach(data); err != nil {
 		return nil, err
 	}
-	p.change(func(all []*version) []*version {
-		p.sealed = max(p.sealed, seq)
+	p.change(func(all []entry) []entry {
+		p.sealed, p.derived = max(p.sealed, seq), seq
 		if had != nil {
 			p.revived = seq
 		}
@@ -82,9 +82,9 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 	if err := s.reach(data); err != nil {
 		return nil, err
 	}
-	p.change(func([]*version) []*version {
+	p.change(func([]entry) []entry {
 		p.sealed = max(p.sealed, seq)
-		return []*version{s.to}
+		return []entry{entryOf(s.to)}
 	})
 	return s.to, nil
 }

@@ -21,13 +21,13 @@ const (
 // What the Budget is charged.
 const (
 	pointBytes   = 64
-	versionBytes = 96
+	versionBytes = 256 // with its entry, and what the allocator rounds up
 	openingBytes = 128 // beside its A's
 )
 
 // A Budget bounds the memory that Provers spend on opening terms and cached
 // openings. They meet it by dropping old versions, which a read then has to
-// derive. Each keeps its newest versions regardless.
+// derive. Each keeps its newest versions, and the last that it derived, regardless.
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
@@ -47,20 +47,33 @@ type Prover struct {
 	budget *Budget
 	// versions is in ascending order of seq, and is replaced whole, so that
 	// readers take no lock.
-	versions atomic.Pointer[[]*version]
+	versions atomic.Pointer[[]entry]
 	deriving sync.Mutex // makes readers of a missing version wait for the first
 
-	mu           sync.Mutex
-	sealed       uint64 // the highest seq known to be sealed
-	revived      uint64 // the old version that was last made full for its readers
-	chargedBytes int64
-	closed       bool
+	mu     sync.Mutex
+	sealed uint64 // the highest seq known to be sealed
+	// The versions that were last derived and last made full for their readers stay
+	// whatever the budget, or an export would derive its epoch for every page.
+	derived, revived uint64
+	chargedBytes     int64
+	closed           bool
 }
+
+// An entry lists a version. It repeats what each change to the list looks at,
+// so that a change does not miss the processor's cache once for every epoch.
+type entry struct {
+	seq         uint64
+	upperPoints int32
+	isFull      bool
+	version     *version
+}
+
+func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.full != nil, v} }
 
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
-	p := &Prover{slice: slice, budget: budget, revived: math.MaxUint64}
-	p.versions.Store(new([]*version))
+	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, revived: math.MaxUint64}
+	p.versions.Store(new([]entry))
 	return p
 }
 
@@ -86,7 +99,7 @@ func Prepare(jobs []Job) ([]Report, error) {
 	reports := make([]Report, len(jobs))
 	for i, s := range steps {
 		reports[i] = Report{s.to.data(), slices.Clone(s.to.full.report)}
-		jobs[i].Prover.change(func(all []*version) []*version { return insert(all, s.to) })
+		jobs[i].Prover.change(func(all []entry) []entry { return insert(all, s.to) })
 	}
 	return reports, nil
 }
@@ -94,7 +107,7 @@ func Prepare(jobs []Job) ([]Report, error) {
 // Sealed says that the state after batch seq was sealed, and that none between
 // it and the last one sealed will be read.
 func (p *Prover) Sealed(seq uint64) {
-	p.change(func(all []*version) []*version {
+	p.change(func(all []entry) []entry {
 		if seq <= p.sealed {
 			return all
 		}
@@ -108,8 +121,11 @@ func (p *Prover) Sealed(seq uint64) {
 
 // DropAfter says that the batches after seq were abandoned.
 func (p *Prover) DropAfter(seq uint64) {
-	p.change(func(all []*version) []*version {
-		return slices.DeleteFunc(all, func(v *version) bool { return v.seq > seq })
+	if all := *p.versions.Load(); len(all) == 0 || all[len(all)-1].seq <= seq {
+		return
+	}
+	p.change(func(all []entry) []entry {
+		return slices.DeleteFunc(all, func(e entry) bool { return e.seq > seq })
 	})
 }
 
@@ -118,50 +134,50 @@ func (p *Prover) Forget(before uint64) {
 	if all := *p.versions.Load(); len(all) == 0 || all[0].seq >= before {
 		return
 	}
-	p.change(func(all []*version) []*version {
-		return slices.DeleteFunc(all, func(v *version) bool { return v.seq < before })
+	p.change(func(all []entry) []entry {
+		return slices.DeleteFunc(all, func(e entry) bool { return e.seq < before })
 	})
 }
 
 // Close gives the Prover's memory back to the budget. Later calls work, but cache nothing.
 func (p *Prover) Close() {
-	p.change(func(all []*version) []*version {
+	p.change(func(all []entry) []entry {
 		p.closed = true
 		return all
 	})
 }
 
-func search(all []*version, seq uint64) (int, bool) {
-	return slices.BinarySearchFunc(all, seq, func(v *version, seq uint64) int { return cmp.Compare(v.seq, seq) })
+func search(all []entry, seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(all, seq, func(e entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
 }
 
-func insert(all []*version, v *version) []*version {
+func insert(all []entry, v *version) []entry {
 	i, found := search(all, v.seq)
 	if !found {
-		return slices.Insert(all, i, v)
+		return slices.Insert(all, i, entryOf(v))
 	}
-	all[i] = v
+	all[i] = entryOf(v)
 	return all
 }
 
 // find returns the version of seq if it has the given data, or nil.
 func (p *Prover) find(seq uint64, data Point) *version {
 	all := *p.versions.Load()
-	if i, found := search(all, seq); found && all[i].data() == data {
-		return all[i]
+	if i, found := search(all, seq); found && all[i].version.data() == data {
+		return all[i].version
 	}
 	return nil
 }
 
 // nearest returns the full version that is closest to seq, or nil.
 func (p *Prover) nearest(seq uint64) (best *version) {
-	distance := func(v *version) uint64 { return max(v.seq, seq) - min(v.seq, seq) }
-	for _, v := range slices.Backward(*p.versions.Load()) {
-		if best != nil && distance(v) > distance(best) {
+	distance := func(other uint64) uint64 { return max(other, seq) - min(other, seq) }
+	for _, e := range slices.Backward(*p.versions.Load()) {
+		if best != nil && distance(e.seq) > distance(best.seq) {
 			break
 		}
-		if v.full != nil {
-			best = v
+		if e.isFull {
+			best = e.version
 		}
 	}
 	return best
@@ -169,11 +185,11 @@ func (p *Prover) nearest(seq uint64) (best *version) {
 
 // change edits a copy of the list of versions with p.mu held, then applies the
 // limits and publishes it.
-func (p *Prover) change(edit func([]*version) []*version) {
+func (p *Prover) change(edit func([]entry) []entry) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	old := *p.versions.Load()
-	all := edit(append(make([]*version, 0, len(old)+1), old...))
+	all := edit(append(make([]entry, 0, len(old)+1), old...))
 	if p.closed {
 		all = nil
 	}
@@ -183,13 +199,21 @@ func (p *Prover) change(edit func([]*version) []*version) {
 	}
 	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
 	older := max(0, sealed-fullSealed)
-	for i, v := range all[:older] {
-		if v.full != nil && v.seq != p.revived {
-			all[i] = v.thinned()
+	for i, e := range all[:older] {
+		if e.isFull && e.seq != p.revived {
+			all[i] = entryOf(e.version.thinned())
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {
-		all = slices.Delete(all, 0, min(older, dropsPerChange))
+		drops := 0
+		kept := slices.DeleteFunc(all[:older], func(e entry) bool {
+			if e.seq == p.derived || e.seq == p.revived {
+				return false
+			}
+			drops++
+			return drops <= dropsPerChange
+		})
+		all = slices.Delete(all, len(kept), older)
 	}
 	bytes := p.bytesOf(all)
 	p.budget.usedBytes.Add(bytes - p.chargedBytes)
@@ -198,15 +222,16 @@ func (p *Prover) change(edit func([]*version) []*version) {
 }
 
 // bytesOf estimates the memory that the versions hold.
-func (p *Prover) bytesOf(all []*version) int64 {
+func (p *Prover) bytesOf(all []entry) int64 {
 	c := p.slice.checker
 	bytes, shares := 0, false
-	for _, v := range all {
-		bytes += versionBytes + len(v.upper)*pointBytes
-		if v.full == nil {
+	for _, e := range all {
+		bytes += versionBytes + int(e.upperPoints)*pointBytes
+		if !e.isFull {
 			shares = false
 			continue
 		}
+		v := e.version
 		leaves := len(v.full.leaves)
 		if shares {
 			leaves = v.full.ownLeaves

@@ -146,6 +146,10 @@ func TestProversStayWithinTheBudget(t *testing.T) {
 	}
 	s := states[0]
 	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 7)
+	prepare(t, p, 100, s.values)
+	if _, thin := p.Held(); thin[0] != s.seq {
+		t.Errorf("the thin versions are %v, and lack the one being read", thin)
+	}
 }
 
 func TestValuesThatAreNotTheSealedOnesAreRefused(t *testing.T) {
