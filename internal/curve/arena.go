@@ -6,10 +6,9 @@ import "slices"
 // a sign bit. The assembly relies on this layout. Ref 0 is the identity.
 type ref uint32
 
-const (
-	negated  ref = 1
-	refShift     = 3
-)
+const negated ref = 1
+
+const refShift = 3
 
 func refTo(index int) ref { return ref(index) << refShift }
 

@@ -8,7 +8,7 @@ const (
 	batchAdditions = 16384
 	// minPairsPerSum is how many additions a round needs, for each lane that
 	// Horner's rule would keep busy, to be worth an inversion.
-	minPairsPerSum = 12
+	minPairsPerSum = 24
 )
 
 // A recoding writes weights as digits that each select one point.

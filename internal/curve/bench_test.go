@@ -50,15 +50,22 @@ func BenchmarkSums(b *testing.B) {
 	}
 }
 
-func BenchmarkSmallSums(b *testing.B) {
-	points := manyPoints(15 * 600)
-	for _, count := range []int{6, 600} {
-		sums, out := make([]SmallSum, count), make([]Point, count)
+// BenchmarkOpenings adds 15 siblings with 19-bit weights, then scales the
+// results by a 27-bit factor, as the levels of an opening do.
+func BenchmarkOpenings(b *testing.B) {
+	points, factor := manyPoints(15*600), []int64{72201776446800 / 360360}
+	for _, count := range []int{2, 6, 600} {
+		sums, scalings := make([]SmallSum, count), make([]SmallSum, count)
+		unscaled, out := make([]Point, count), make([]Point, count)
 		for i := range sums {
 			sums[i] = SmallSum{points[15*i:][:15], openingWeights(int64(3+i/2*5) % 16)}
+			scalings[i] = SmallSum{unscaled[i : i+1], factor}
 		}
 		b.Run(fmt.Sprintf("%dx15", count), func(b *testing.B) {
-			measure(b, count, "sum", func() { SmallSums(out, sums) })
+			measure(b, count, "sum", func() {
+				SmallSums(unscaled, sums)
+				SmallSums(out, scalings)
+			})
 		})
 	}
 }

@@ -33,7 +33,7 @@ type chords struct {
 
 // An accumulator is eight points in Jacobian coordinates.
 type accumulator struct {
-	x, y, z vector
+	_       [3]vector     // x, y and z.
 	started [lanes]uint64 // Zero in the lanes that have only seen the identity.
 	before  vector        // The product of the z's of earlier accumulators.
 	finite  uint8         // A clear bit marks a lane with z = 0.
