@@ -141,7 +141,7 @@ func (s *asking[T]) run(ctx context.Context) error {
 			case s.askNext(ctx):
 				timer.Reset(s.pace.delay())
 			case len(s.waiting) == 0 && !s.mayRepeat():
-				return s.failure
+				return s.giveUp(ctx)
 			default:
 				timer.Reset(firstPause<<s.round + rand.N(firstPause))
 			}
@@ -150,12 +150,18 @@ func (s *asking[T]) run(ctx context.Context) error {
 		case <-s.client.life.Done():
 			return ErrClosed
 		case <-ctx.Done():
-			if s.failure == nil {
-				return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, ctx.Err())
-			}
-			return s.failure
+			return s.giveUp(ctx)
 		}
 	}
+}
+
+// giveUp never returns nil. No failure is on record when the time ran out
+// before any node had failed for a reason of its own.
+func (s *asking[T]) giveUp(ctx context.Context) error {
+	if s.failure == nil {
+		return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, context.Cause(ctx))
+	}
+	return s.failure
 }
 
 func (s *asking[T]) beginRound() {
