@@ -3,24 +3,17 @@ package verify
 import (
 	"crypto/rand"
 	"encoding/binary"
-	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
+	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
-// lines are the Miller loop's coefficients for one fixed point of G2.
-type lines = [2][len(bn254.LoopCounter)]bn254.LineEvaluationAff
-
-func precompute(vk *scheme.VerifyingKey) []lines {
+func newPairing(vk *scheme.VerifyingKey) *curve.Pairing {
 	_, _, _, one := bn254.Generators()
-	var fixed []lines
-	for _, q := range append([]scheme.G2{vk.B, one}, vk.A[1:]...) {
-		fixed = append(fixed, bn254.PrecomputeLines(q))
-	}
-	return fixed
+	return curve.NewPairing(append([]scheme.G2{vk.B, one}, vk.A[1:]...))
 }
 
 // An equation is a weighted sum of opening equations, each of the form
@@ -76,9 +69,7 @@ func (v *Verifier) holds(e *equation) bool {
 	for i := range v.key.params.Levels() {
 		points = append(points, e.a[i].total())
 	}
-	// The library overwrites the lines that it is given (condition 7).
-	ok, err := bn254.PairingCheckFixedQ(points, slices.Clone(v.fixed))
-	return ok && err == nil
+	return v.pairing.IsOne(points)
 }
 
 // checkRuns returns nil only if root holds each run's page in its slot, and each

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
 )
@@ -11,14 +12,14 @@ import (
 // A Verifier checks proofs for one registry. It is safe for concurrent use.
 // The values in its answers alias the proofs.
 type Verifier struct {
-	key   *RegistryKey
-	fixed []lines // of [b]_2, [1]_2 and each level's [a_i]_2
+	key     *RegistryKey
+	pairing *curve.Pairing // with [b]_2, [1]_2 and each level's [a_i]_2
 }
 
 // NewVerifier returns a verifier for key's registry. It takes a few
 // milliseconds, so keep the result.
 func NewVerifier(key *RegistryKey) *Verifier {
-	return &Verifier{key: key, fixed: precompute(&key.vk)}
+	return &Verifier{key: key, pairing: newPairing(&key.vk)}
 }
 
 // Key returns the key that v was made from.

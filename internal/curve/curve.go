@@ -1,4 +1,5 @@
-// Package curve does BN254 G1 arithmetic in batches.
+// Package curve does BN254 G1 arithmetic in batches, and checks pairings against
+// fixed points of G2.
 //
 // A sum is first spread over lists of points, one list for each power of two.
 // The lists are added up in affine coordinates, with thousands of additions

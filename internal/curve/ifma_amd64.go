@@ -62,3 +62,23 @@ func beginAffine(acc *accumulator, product *vector)
 //
 //go:noescape
 func finishAffine(acc *accumulator, inverse *vector, out *[lanes]Point)
+
+// twist sets z to ξ·x.
+//
+//go:noescape
+func twist(z *quadratic, x *quadratic)
+
+// evaluateLines multiplies each of a line's coefficients by its factor.
+//
+//go:noescape
+func evaluateLines(z *[2]quadratic, line *[2]quadratic, at *[2]vector)
+
+// lineCoefficient sets z to x[3] + x[2]·line[0] + x[0]·line[1].
+//
+//go:noescape
+func lineCoefficient(z *quadratic, x *[4]quadratic, line *[2]quadratic)
+
+// productCoefficient sets z to the sum of x[5-j]·y[j].
+//
+//go:noescape
+func productCoefficient(z *quadratic, x *[6]quadratic, y *[6]quadratic)

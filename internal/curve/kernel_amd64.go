@@ -11,8 +11,10 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
+var haveVectors = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+
 func fastestKernel() kernel {
-	if x := &cpu.X86; x.HasAVX512IFMA && x.HasAVX512VBMI2 && x.HasAVX512DQ && x.HasAVX512VL {
+	if haveVectors {
 		return &vectorKernel{scratch: new(vectorScratch)}
 	}
 	return new(plainKernel)

@@ -3,3 +3,5 @@
 package curve
 
 func fastestKernel() kernel { return new(plainKernel) }
+
+func fastestLoop(all []lines) millerLoop { return plainLoop(all) }

@@ -1,0 +1,59 @@
+package curve
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+)
+
+// balancedPairs returns n pairs whose pairings multiply to 1. Every third point of G1 is the identity.
+func balancedPairs(n int) (points []Point, fixed []bn254.G2Affine) {
+	random := rand.New(rand.NewPCG(uint64(n), 1))
+	points, fixed = make([]Point, n), make([]bn254.G2Affine, n)
+	total := new(big.Int)
+	for i := range n {
+		a, b := big.NewInt(random.Int64()*int64(min(1, (i+1)%3))), big.NewInt(random.Int64())
+		if i == n-1 {
+			a, b = total, big.NewInt(-1)
+		}
+		points[i].ScalarMultiplicationBase(a)
+		fixed[i].ScalarMultiplicationBase(b)
+		total.Add(total, new(big.Int).Mul(a, b))
+	}
+	return points, fixed
+}
+
+func TestPairingMatchesTheLibrary(t *testing.T) {
+	for n := 2; n <= 2*lanes+1; n++ {
+		points, fixed := balancedPairs(n)
+		p := NewPairing(fixed)
+		if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
+			t.Errorf("%d pairs: a product of 1 is refused", n)
+		}
+		for i := range points {
+			kept := points[i]
+			points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
+			if got, want := p.loop(points), plainLoop(precomputeLines(fixed))(points); got != want {
+				t.Errorf("%d pairs, point %d changed: the Miller loop gives %v, want %v", n, i, got, want)
+			}
+			if p.IsOne(points) {
+				t.Errorf("%d pairs: a change to point %d goes unnoticed", n, i)
+			}
+			points[i] = kept
+		}
+	}
+}
+
+func BenchmarkMillerLoopOf8(b *testing.B) {
+	points, fixed := balancedPairs(8)
+	all := precomputeLines(fixed)
+	for name, loop := range map[string]millerLoop{"plain": plainLoop(all), "fastest": fastestLoop(all)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				loop(points)
+			}
+		})
+	}
+}
