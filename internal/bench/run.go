@@ -162,6 +162,10 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 // prepare does everything that comes between the preload and the first request.
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	root, err := r.client.Root(ctx)
+	if err == nil {
+		// The node asked may be an epoch behind the end of the preload.
+		root, err = r.client.Root(ctx, client.MinEpoch(root.Epoch+1))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +173,7 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 		eachLane(load.Preload, func(lane iter.Seq[Op]) {
 			for op := range lane {
 				w := op.write()
-				r.ledger.add(w.Key, w.Value, !w.Delete, 0, sealedWrite)
+				r.ledger.add(w.Key, w.Value, !w.Delete, root.Epoch, sealedWrite)
 			}
 		})
 	}
