@@ -17,7 +17,7 @@ const (
 	// between minHedgeDelay and maxHedgeDelay, or maxBulkHedgeDelay if its reply
 	// may be large.
 	hedgeFactor       = 3
-	minHedgeDelay     = 8 * time.Millisecond
+	minHedgeDelay     = 50 * time.Millisecond
 	maxHedgeDelay     = 400 * time.Millisecond
 	maxBulkHedgeDelay = 2 * time.Second
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
@@ -213,8 +213,11 @@ func (s *asking[T]) waitingFor(n *node) int {
 // onSilence hedges or begins another round, and returns how long to wait next.
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.next < len(s.queue) && len(s.waiting) > 0 {
-		waited := now() - s.waiting[len(s.waiting)-1].sentAt
-		if waited < s.pace.longest && !s.pace.mayHedge() {
+		// A node that answers others is only busy, and its backups are colder: a
+		// first read there costs as much as a hundred on the primary.
+		last := s.waiting[len(s.waiting)-1]
+		waited, alive := now()-last.sentAt, last.to.heardAt.Load() > int64(last.sentAt)
+		if waited < s.pace.longest && (alive || !s.pace.mayHedge()) {
 			return min(waited, s.pace.longest-waited)
 		}
 	}

@@ -13,9 +13,9 @@ import (
 const (
 	// pruneEpochs is how often each shard's history is trimmed to the window.
 	pruneEpochs = 16
-	// The scrub reads scrubBytes every scrubInterval, about 170 GB a day.
+	// The scrub reads scrubBytes every scrubInterval, about 43 GB a day.
 	scrubBytes    = 1 << 20
-	scrubInterval = 500 * time.Millisecond
+	scrubInterval = 2 * time.Second
 	// scrubRest is the least time from one pass over the store to the next.
 	scrubRest = 30 * time.Second
 	// A node takes no batches with less than reserveBytes free, which leaves the
