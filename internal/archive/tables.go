@@ -22,6 +22,9 @@ import (
 // writes little and any epoch is read from two files.
 const fullEvery = 16
 
+// usualRowBytes sizes the buffer of a table.
+const usualRowBytes = 400
+
 func fullBefore(epoch uint64) uint64 { return epoch - epoch%fullEvery }
 
 type table struct {
@@ -101,7 +104,7 @@ func (t *Tables) Put(s *ledger.State) error {
 			rows.Shards = append(rows.Shards, shard)
 		}
 	}
-	return t.write(s.Epoch, frame.Append(nil, &rows))
+	return t.write(s.Epoch, frame.Append(make([]byte, 0, len(rows.Shards)*usualRowBytes), &rows))
 }
 
 // PutFile stores what another sealer's File returned. If that is damaged, the

@@ -108,15 +108,15 @@ func (g *Group) loyal(candidate wire.Peer) bool {
 func (g *Group) diskStalled() bool { return g.writing && g.clock-g.writingSince > diskTimeout }
 
 func (g *Group) roleChanged(role raft.StateType) {
-	switch {
-	case role == g.role:
-	case role == raft.StateLeader:
+	switch role {
+	case g.role:
+	case raft.StateLeader:
 		g.env.Log().Info("this sealer leads", "term", g.raft.BasicStatus().GetTerm())
 		g.voteTimeout = 0
 		for _, p := range g.Sealers {
 			g.heard[p] = g.clock
 		}
-	case role == raft.StateCandidate:
+	case raft.StateCandidate:
 		g.voteTimeout = min(max(2*g.voteTimeout, retrySpread), maxVoteTimeout)
 		g.campaignIn(g.voteTimeout, g.voteTimeout)
 	}

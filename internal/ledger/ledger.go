@@ -30,7 +30,7 @@ type Ledger struct {
 func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	l := &Ledger{params: params}
 	l.WindowEpochs, l.MapVersion = g.WindowEpochs, 1
-	l.Shards = make([]*Shard, params.Shape.Shards())
+	l.Shards = make([]*Shard, params.Shards())
 	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {
 		return nil, fmt.Errorf("ledger: %d shards with %d lists of terms, for a key of %d shards", len(g.Shards), len(g.Terms), len(l.Shards))
 	}
@@ -46,7 +46,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		switch {
 		case int(s.Shard) != i || string(s.Lo) != string(lo) || last != (len(s.Hi) == 0) || !s.Covers(s.Lo):
 			return nil, fmt.Errorf("ledger: shard %d does not continue the key space", i)
-		case len(g.Terms[i]) != 1+len(params.Shape.Top):
+		case len(g.Terms[i]) != 1+len(params.Top):
 			return nil, fmt.Errorf("ledger: shard %d has %d terms", i, len(g.Terms[i]))
 		}
 		if err := l.checkMembers(s.Members); err != nil {
@@ -55,7 +55,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		l.Shards[i], lo = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion}, s.Hi
 		root.AddMixed(&s.Data)
 	}
-	root.AddAssign(l.deeds(l.Shards[:len(g.Shards)]...))
+	root.AddMixed(new(l.deeds(l.Shards[:len(g.Shards)]...)))
 	for i := len(g.Shards); i < len(l.Shards); i++ {
 		l.Spare = append(l.Spare, uint32(i))
 	}
@@ -74,14 +74,14 @@ func Restore(params scheme.Params, snapshot []byte) (*Ledger, error) {
 
 // index fills in each node's Holds, and checks what the other code relies on.
 func (l *Ledger) index() error {
-	if len(l.Shards) != l.params.Shape.Shards() {
+	if len(l.Shards) != l.params.Shards() {
 		return errors.New("ledger: the snapshot belongs to a registry of another shape")
 	}
 	for i, s := range l.Shards {
 		if s == nil {
 			continue
 		}
-		if int(s.Shard) != i || len(s.Top) != len(l.params.Shape.Top) {
+		if int(s.Shard) != i || len(s.Top) != len(l.params.Top) {
 			return fmt.Errorf("ledger: shard %d is malformed", i)
 		}
 		for _, p := range s.Holders() {
@@ -128,7 +128,7 @@ type Effects struct {
 	Sealed  bool
 }
 
-// Apply takes the next committed entry. The ledger keeps no pointer into e.
+// Apply takes the next committed entry. The ledger keeps its lists of points.
 func (l *Ledger) Apply(e *Entry) Effects {
 	var effects Effects
 	for _, info := range e.Nodes {

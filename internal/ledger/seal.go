@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
@@ -15,7 +14,12 @@ import (
 func (l *Ledger) seal(e *Seal) {
 	before := *l.Freeze()
 	l.Epoch++
-	var added, removed bn254.G1Jac
+	// The root moves by what each cut adds and removes, in one batched sum.
+	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}
+	add := func(p bn254.G1Affine, weight int64) {
+		sum.Points, sum.Weights = append(sum.Points, p), append(sum.Weights, weight)
+	}
+	add(l.Sum, 1)
 	for i := range e.Cuts {
 		cut := &e.Cuts[i]
 		old := l.Shard(cut.Shard)
@@ -24,19 +28,22 @@ func (l *Ledger) seal(e *Seal) {
 		}
 		next := *old
 		next.Earlier = with(old.Earlier[max(0, len(old.Earlier)+1-wire.MaxEarlier):], wire.Mark{Seq: old.Cut.Seq, Epoch: old.CutEpoch})
-		next.Cut, next.CutEpoch, next.Data, next.Top = cut.Head, l.Epoch, cut.Data, slices.Clone(cut.Top)
-		removed.AddMixed(&old.Data)
-		added.AddMixed(&next.Data)
+		next.Cut, next.CutEpoch, next.Data, next.Top = cut.Head, l.Epoch, cut.Data, cut.Top
+		add(old.Data, -1)
+		add(next.Data, 1)
 		if cut.Split == nil {
 			l.setShard(&next)
 			continue
 		}
 		// Both halves and their deeds change in this one epoch.
 		child := l.split(&next, cut.Split)
-		removed.AddAssign(l.deeds(old))
-		added.AddMixed(&child.Data).AddAssign(l.deeds(&next, child))
+		add(child.Data, 1)
+		add(l.deeds(old), -1)
+		add(l.deeds(&next, child), 1)
 	}
-	l.Sum.FromJacobian(added.SubAssign(&removed).AddMixed(&l.Sum))
+	var out [1]bn254.G1Affine
+	curve.SmallSums(out[:], []curve.SmallSum{sum})
+	l.Sum = out[0]
 	l.Head = before.next(l.Sum.Bytes(), e.UnixMilli)
 	for i := range e.Changes {
 		l.change(&e.Changes[i], &before)
@@ -61,7 +68,7 @@ func (l *Ledger) split(parent *Shard, split *Split) *Shard {
 	child := *parent
 	child.Shard, child.Lo = split.Child, bytes.Clone(split.At)
 	child.Cut, child.Earlier = wire.ChildPosition(parent.Cut, split.Child), nil
-	child.Data, child.Top = split.Data, slices.Clone(split.Top)
+	child.Data, child.Top = split.Data, split.Top
 	child.Leaving, child.Left = nil, nil // They never held anything under this number.
 	parent.Hi = child.Lo
 	l.place(parent)
@@ -70,7 +77,7 @@ func (l *Ledger) split(parent *Shard, split *Split) *Shard {
 }
 
 // deeds returns the sum of the shards' deed terms.
-func (l *Ledger) deeds(shards ...*Shard) *bn254.G1Jac {
+func (l *Ledger) deeds(shards ...*Shard) bn254.G1Affine {
 	fields := make([][2]fp.Element, len(shards))
 	sum := curve.Sum{Points: make([]bn254.G1Affine, len(shards))}
 	for i, s := range shards {
@@ -80,5 +87,5 @@ func (l *Ledger) deeds(shards ...*Shard) *bn254.G1Jac {
 	curve.MapToG1(sum.Points, fields)
 	var out [1]bn254.G1Affine
 	curve.Sums(out[:], []curve.Sum{sum})
-	return new(bn254.G1Jac).FromAffine(&out[0])
+	return out[0]
 }

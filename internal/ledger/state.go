@@ -39,8 +39,14 @@ func (s *Shard) Walk(c *codec.C) {
 }
 
 // Holders returns every node that is told of the shard.
-func (s *Shard) Holders() []wire.Peer {
-	return slices.Concat(s.Members, s.Learners, s.Mirrors, s.Leaving)
+func (s *Shard) Holders() []wire.Peer { return s.AppendHolders(nil) }
+
+// AppendHolders appends the Holders to dst.
+func (s *Shard) AppendHolders(dst []wire.Peer) []wire.Peer {
+	for _, peers := range [...][]wire.Peer{s.Members, s.Learners, s.Mirrors, s.Leaving} {
+		dst = append(dst, peers...)
+	}
+	return dst
 }
 
 // A Node is one node's record. Like a Shard, it is replaced and never changed.

@@ -37,6 +37,7 @@ type archiving struct {
 	archived      *ledger.State // the newest epoch that was written
 
 	writing, filling bool
+	filled           bool // some round found nothing more to fetch
 	backfillAt       time.Duration
 }
 
@@ -124,7 +125,7 @@ func (s *Sealer) backfill() {
 			return
 		}
 		if s.filling = false; !progress {
-			s.backfillAt = s.env.Now() + backfillPause
+			s.filled, s.backfillAt = true, s.env.Now()+backfillPause
 		}
 	})
 }

@@ -14,10 +14,10 @@ import (
 const (
 	// relayInterval is the least time between two relays.
 	relayInterval = 4 * time.Millisecond
-	// maxRelayed bounds the messages that wait for a leader, and those kept to
-	// tell the next one. Nodes repeat what is dropped.
-	maxRelayed = 1 << 16
-	// maxRelayItems bounds the attestations, complaints and loads of one Relay.
+	// maxQueuedItems bounds what waits for a leader, and what is kept to tell the
+	// next one. Nodes repeat what is dropped. See items for the unit.
+	maxQueuedItems = 1 << 18
+	// maxRelayItems is the size at which a Relay is closed.
 	maxRelayItems = 4096
 	// resendAfter is when a Notice that a node does not have counts as lost.
 	resendAfter = 500 * time.Millisecond
@@ -38,10 +38,38 @@ type home struct {
 	guests    map[wire.Peer]*guest
 	guestList []*guest // in order of arrival
 
-	outbox    []wire.Relayed
-	recent    []wire.Relayed // the reports relayed since the last seal
+	outbox    queue
+	recent    queue // the reports relayed since the last seal
 	relayedTo wire.Peer
 	relayedAt time.Duration
+}
+
+// A queue holds nodes' messages, up to maxQueuedItems.
+type queue struct {
+	messages []wire.Relayed
+	items    int
+}
+
+func (q *queue) add(m wire.Relayed) {
+	if n := items(m); q.items+n <= maxQueuedItems {
+		q.messages, q.items = append(q.messages, m), q.items+n
+	}
+}
+
+// items returns the size of m, in parts of at most a few hundred bytes.
+func items(m wire.Relayed) int {
+	r := m.Report
+	if r == nil {
+		return 1
+	}
+	n := 1 + len(r.Complaints) + len(r.Loads) + len(r.Unready)
+	for i := range r.Attestations {
+		a := &r.Attestations[i]
+		if n += 1 + len(a.Terms)/8; a.Split != nil {
+			n += 1 + len(a.Split.Terms)/8 + len(a.Split.At)/256
+		}
+	}
+	return n
 }
 
 // host takes a node's message.
@@ -60,7 +88,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.guest(from)
-		s.enqueue(wire.Relayed{Node: from, Hello: m})
+		s.outbox.add(wire.Relayed{Node: from, Hello: m})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
@@ -122,13 +150,7 @@ func (s *Sealer) takeReport(g *guest, r *wire.Report) {
 
 	relayed := *r
 	relayed.Witness = nil
-	s.enqueue(wire.Relayed{Node: g.node, Report: &relayed})
-}
-
-func (s *Sealer) enqueue(m wire.Relayed) {
-	if len(s.outbox) < maxRelayed {
-		s.outbox = append(s.outbox, m)
-	}
+	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
 }
 
 // assign tells guests of the grants that have just committed.
@@ -166,7 +188,7 @@ func (s *Sealer) sendAssignment(to wire.Peer, shards []uint32) {
 // relay passes the outbox to the leader. A new leader also gets this epoch's
 // earlier reports, so that a failover costs the writes no further epoch.
 func (s *Sealer) relay() {
-	if len(s.outbox)+len(s.recent) == 0 || s.env.Now()-s.relayedAt < relayInterval {
+	if s.outbox.items+s.recent.items == 0 || s.env.Now()-s.relayedAt < relayInterval {
 		return
 	}
 	leader := s.group.Leader()
@@ -176,32 +198,29 @@ func (s *Sealer) relay() {
 	}
 	if leader != s.relayedTo {
 		s.relayedTo = leader
-		s.relayAll(s.recent)
+		s.relayAll(s.recent.messages)
 	}
-	outbox := s.outbox
+	outbox := s.outbox.messages
 	if len(outbox) == 0 {
 		return
 	}
-	s.outbox, s.relayedAt = nil, s.env.Now()
+	s.outbox, s.relayedAt = queue{}, s.env.Now()
 	for _, m := range outbox {
-		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) && len(s.recent) < maxRelayed {
+		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) {
 			lasting := *r
 			lasting.Complaints = nil
-			s.recent = append(s.recent, wire.Relayed{Node: m.Node, Report: &lasting})
+			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
 		}
 	}
 	s.relayAll(outbox)
 }
 
 func (s *Sealer) relayAll(messages []wire.Relayed) {
-	start, items := 0, 0
+	start, size := 0, 0
 	for i, m := range messages {
-		if items++; m.Report != nil {
-			items += len(m.Report.Attestations) + len(m.Report.Complaints) + len(m.Report.Loads)
-		}
-		if items >= maxRelayItems || i == len(messages)-1 {
+		if size += items(m); size >= maxRelayItems || i == len(messages)-1 {
 			s.toLeader(&wire.Relay{Messages: messages[start : i+1]})
-			start, items = i+1, 0
+			start, size = i+1, 0
 		}
 	}
 }

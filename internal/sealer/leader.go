@@ -26,6 +26,8 @@ const (
 	takeoverGrace = 40 * time.Millisecond
 	// A seal that is late by over 1/latePart of an epoch starts a new rhythm.
 	latePart = 4
+	// usualCutBytes sizes the buffer of a seal entry.
+	usualCutBytes = 320
 	// maxPending bounds the registrations that wait for one entry.
 	maxPending = 1 << 16
 )
@@ -179,7 +181,7 @@ func (s *Sealer) seal() {
 	state := &s.ledger.State
 	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: s.env.Wall().UnixMilli(), Cuts: s.pool.cuts(state)}
 	seal.Changes = s.plan(seal.Cuts)
-	if !s.group.Propose(codec.Append(nil, &ledger.Entry{Seal: seal})) {
+	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return
 	}
 	s.proposed = seal.Epoch

@@ -20,6 +20,7 @@ type public struct {
 	state  *ledger.State // with the newest grants; nil until the sealer is current
 	shown  *epoch
 	leader wire.Peer
+	filled bool
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers, if informed
@@ -28,7 +29,7 @@ type public struct {
 type lookups struct {
 	history history
 
-	mu     sync.Mutex
+	mapsMu sync.Mutex
 	maps   map[uint64]*wire.Map // of mapsOf, by the version asked from
 	mapsOf uint64
 }
@@ -37,7 +38,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader()}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.group.Silent()
 	}
@@ -48,11 +49,11 @@ func (s *Sealer) publish() {
 // may show none (R14). It may be called from anywhere.
 func (s *Sealer) State() *ledger.State { return s.public.Load().state }
 
-// Ready reports whether the sealer has caught up, has a signed root to show, and
-// knows a leader. It may be called from anywhere.
+// Ready reports whether the sealer has caught up, its archive too, has a signed
+// root to show, and knows a leader. Another sealer may then be taken down. It may be called from anywhere.
 func (s *Sealer) Ready() bool {
 	p := s.public.Load()
-	return p.shown != nil && p.leader != 0
+	return p.shown != nil && p.leader != 0 && p.filled
 }
 
 // Leading reports whether this sealer leads. It may be called from anywhere.
@@ -181,8 +182,8 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
 	if since >= state.MapVersion {
 		return &wire.Map{Version: state.MapVersion}
 	}
-	s.lookups.mu.Lock()
-	defer s.lookups.mu.Unlock()
+	s.mapsMu.Lock()
+	defer s.mapsMu.Unlock()
 	if s.mapsOf != state.MapVersion || len(s.maps) >= maxMaps {
 		s.mapsOf, s.maps = state.MapVersion, map[uint64]*wire.Map{}
 	}

@@ -207,7 +207,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	var peers []wire.Peer
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
-		peers = append(peers, e.shards[shard].Holders()...)
+		peers = e.shards[shard].AppendHolders(peers)
 	}
 	slices.Sort(peers)
 	peers = slices.Compact(peers)

@@ -111,6 +111,7 @@ func (p pool) unchecked(s *ledger.State) (claims []*claim) {
 
 // cuts returns the best checked cut of each shard that has one, by ascending number.
 func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
+	cuts = make([]ledger.Cut, 0, len(s.Shards))
 	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
 	for i, shard := range s.Shards {
 		if len(p[i]) == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/consensus"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -153,9 +154,12 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 	}
 	p.wipe()
 	p.start()
-	w.await("it to serve", 2*interval, p.Ready)
+	w.await("it to serve", 2*interval, func() bool {
+		_, err := p.Answer(wire.Node(1), &wire.RootRequest{Epoch: wire.NoEpoch})
+		return err == nil
+	})
 	w.sawRoot(ask[*wire.RootReply](p, &wire.RootRequest{Epoch: 1}).SignedRoot)
-	w.seals(3)
+	w.await("it to be ready", 2*interval, p.Ready)
 	p.servesHistory(2)
 }
 
@@ -231,10 +235,7 @@ func TestForgetfulAndLaggingSealersElectNobody(t *testing.T) {
 
 			// The leader answers the poll and dies before it can campaign.
 			leader.start()
-			w.blocked = func(from, _ wire.Peer, m wire.Message) bool {
-				c, ok := m.(*wire.Consensus)
-				return from == leader.id && ok && len(c.Raft) > 0
-			}
+			w.blocked = func(from, _ wire.Peer, m wire.Message) bool { return from == leader.id && isRaft(m) }
 			w.stalls()
 			w.blocked = nil
 			w.seals(3)
@@ -263,6 +264,87 @@ func TestRestoreAtEachMomentOfASeal(t *testing.T) {
 		w.seals(3)
 	}
 	w.leader().servesHistory()
+}
+
+func isRaft(m wire.Message) bool {
+	c, ok := m.(*wire.Consensus)
+	return ok && len(c.Raft) > 0
+}
+
+// TestForgottenAcknowledgementIsNotCounted has a sealer acknowledge a seal, lose
+// it, and be admitted by three that never saw it. If the leader then committed
+// with one more acknowledgement, only two disks of five would hold the epoch.
+func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
+	w := running(t, 5)
+	leader, forgetful, third := w.leader(), w.followers()[0], w.followers()[1]
+	old, epoch := forgetful.copyDisk(), w.newest
+	linked := func(p *process) {
+		w.blocked = func(from, to wire.Peer, m wire.Message) bool {
+			if from == leader.id || to == leader.id {
+				return from != p.id && to != p.id
+			}
+			return isRaft(m)
+		}
+	}
+	w.run(interval - 100*time.Millisecond)
+	linked(forgetful)
+	w.run(200 * time.Millisecond)
+	linked(&process{})
+	forgetful.kill()
+	forgetful.disk = old
+	forgetful.start()
+	w.run(200 * time.Millisecond)
+	linked(third)
+	if w.run(time.Second); leader.State().Epoch != epoch {
+		t.Error("the leader counted the acknowledgement of a replaced boot")
+	}
+	w.blocked = nil
+	w.seals(3)
+}
+
+// TestFloorFallsWhenItsHolderDies admits a sealer whose furthest answer came from
+// a leader with an uncommitted seal, which then dies for good.
+func TestFloorFallsWhenItsHolderDies(t *testing.T) {
+	w := running(t, 5)
+	leader, rest := w.leader(), w.followers()
+	w.run(interval - 100*time.Millisecond)
+	w.blocked = func(_, _ wire.Peer, m wire.Message) bool { return isRaft(m) }
+	w.run(200 * time.Millisecond)
+	killAll(rest...)
+	startAll(rest[:3]...)
+	w.run(time.Second)
+	leader.kill()
+	w.blocked = nil
+	w.stalls()
+	rest[3].start()
+	w.seals(3)
+}
+
+func TestTwinOfASealerIsOutlivedOrStopsIt(t *testing.T) {
+	w := running(t, 3)
+	p, peer := w.sealers[0], w.sealers[1]
+	p.mayFail = true
+	var boots []wire.SealerBoot
+	w.blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Consensus); ok && from == peer.id {
+			boots = slices.Clone(c.Boots)
+		}
+		return false
+	}
+	for twins := 1; p.failure == nil; twins++ {
+		w.seals(2)
+		if !p.Ready() || twins > 10 {
+			t.Fatalf("before the twin's poll %d, ready = %v", twins, p.Ready())
+		}
+		boots[0].Count++
+		w.send(p.id, peer.id, &wire.Consensus{Kind: wire.Poll, Boots: boots})
+		if w.seals(1); twins == 1 && p.failure != nil {
+			t.Fatal("one late poll stopped it")
+		}
+	}
+	if !errors.Is(p.failure, consensus.ErrTwin) {
+		t.Errorf("it ended with %v, want ErrTwin", p.failure)
+	}
 }
 
 func TestColdStartNeedsAllButOneOfFive(t *testing.T) {

@@ -236,7 +236,7 @@ func (r *replicated) Apply(data []byte) error {
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() error {
 	s.sealed = s.ledger.Freeze()
-	s.recent = nil
+	s.recent = queue{}
 	s.toArchive(s.sealed)
 	return s.sign(&s.sealed.Head)
 }
