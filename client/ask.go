@@ -48,7 +48,7 @@ func newPace(usual, longest time.Duration) *pace {
 
 func (p *pace) observe(latency time.Duration) {
 	usual := p.usual.Load()
-	p.usual.Store(usual + (int64(min(latency, p.longest))-usual)/16)
+	p.usual.Store(usual + (int64(min(latency, p.longest))-usual)/8)
 	if p.debt.Load() > 0 {
 		p.debt.Add(-1)
 	}

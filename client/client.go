@@ -23,8 +23,9 @@ const (
 	DefaultMaxPendingBytes = 512 << 20
 
 	minPendingBytes = 2 * (maxFlightBytes + MaxValueBytes)
-	// firstLatency is assumed until some latencies have been seen.
-	firstLatency = 25 * time.Millisecond
+	// firstLatency is assumed until some latencies have been seen. It is long, so
+	// that a new client hears the primary, which has all that it has acknowledged.
+	firstLatency = 100 * time.Millisecond
 )
 
 // Options adjust a client. The zero value of each field means its default.

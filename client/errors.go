@@ -36,7 +36,7 @@ type Refusal struct {
 
 // Error quotes the node's words, since nobody vouches for them.
 func (r *Refusal) Error() string {
-	text := fmt.Sprintf("%s refused: %.40q", r.Node, r.Code)
+	text := fmt.Sprintf("%s refused with %.40q", r.Node, r.Code)
 	if r.Message != "" {
 		text += fmt.Sprintf(": %.300q", r.Message)
 	}

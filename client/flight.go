@@ -87,7 +87,7 @@ func (w *writer) fly(f *flight, writes []*pending) {
 	// A sweep or a new map may have come while the flight was empty.
 	w.settle(f.takeIf(w.abandoned, verdict{reason: Canceled}))
 	if t := w.client.router.current.Load(); t != f.routes {
-		w.settle(f.takeIf(func(p *pending) bool { return t.find(p.Key).writeURL != f.url }, verdict{reason: reasonOf(wire.NotPrimary)}))
+		w.settle(f.takeIf(func(p *pending) bool { return p.target(t) != f.url }, verdict{reason: reasonOf(wire.NotPrimary)}))
 	}
 
 	end := verdict{outcome: Refused, reason: reasonOf(wire.NotPrimary), detail: "the shard has no primary"}

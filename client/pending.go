@@ -39,6 +39,9 @@ type pending struct {
 	// covers only its own attempt, and the outcome is Unknown (R6).
 	inDoubt bool
 	last    verdict
+	// detours counts the backups tried after the primary stayed unreachable. One
+	// of them can tell whether the shard has a quorum.
+	detours int
 }
 
 // A verdict is how one attempt ended.
@@ -56,6 +59,18 @@ func verdictOf(r wire.Result) verdict {
 func reasonOf(r wire.Reason) Reason { return Reason(r.String()) }
 
 func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendingOverheadBytes }
+
+// maxDetours is how many backups a shard has.
+const maxDetours = 2
+
+// target returns the URL that p's next attempt goes to.
+func (p *pending) target(t *table) string {
+	r := t.find(p.Key)
+	if p.detours > 0 && p.detours <= len(r.backups) {
+		return r.backups[p.detours-1]
+	}
+	return r.writeURL
+}
 
 // decided reports whether the last attempt speaks for the request id, and so
 // for every attempt.
@@ -86,7 +101,16 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 	if p.inDoubt {
 		patience *= doubtPatience
 	}
-	return now()-p.startedAt < patience
+	if now()-p.startedAt < patience {
+		p.detours = 0
+		return true
+	}
+	if p.detours > 0 && v.reason == reasonOf(wire.NotPrimary) {
+		p.last.reason = Unreachable // The backup sees a quorum, and no new primary yet.
+		return false
+	}
+	p.detours++
+	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
 }
 
 func (p *pending) result() Result {

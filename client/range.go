@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"iter"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/page"
@@ -12,9 +13,11 @@ import (
 
 const (
 	// A range reads ahead in one more shard for each that it has finished, up to
-	// maxShardsAhead, and holds at most segmentsAhead segments of each.
+	// maxShardsAhead, and holds at most segmentsAhead segments of each. Past
+	// maxBytesAhead, only the shard that is being consumed goes on.
 	maxShardsAhead = 32
-	segmentsAhead  = 1
+	segmentsAhead  = 16
+	maxBytesAhead  = 128 << 20
 )
 
 // A Segment is one proven piece of a range: all the records from where the one
@@ -120,6 +123,7 @@ type readAhead struct {
 	*read
 	spans []span // in key order
 	width int
+	bytes atomic.Int64 // of the segments that spans hold
 }
 
 // A span yields the segments that start before hi, from where the span before it ends.
@@ -127,26 +131,39 @@ type span struct {
 	hi       []byte
 	segments chan *Segment
 	stop     context.CancelFunc
+	first    chan struct{} // closed when the spans before it are done
 }
 
 // take returns the first segment of the answer to q, or nil if it has none.
 func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
 	for len(a.spans) > 0 && !page.Below(q.Start, a.spans[0].hi) {
-		a.spans[0].stop()
-		a.spans = a.spans[1:]
+		a.spans[0].discard(&a.bytes)
+		if a.spans = a.spans[1:]; len(a.spans) > 0 {
+			close(a.spans[0].first)
+		}
 	}
 	if a.only != nil {
 		return nil
 	}
 	a.extend(ctx, q)
-	for s := range a.spans[0].segments {
-		// A segment that was asked with a higher limit may go on past this one.
-		if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
-			return s
-		}
-		a.spans[0].stop()
+	s := <-a.spans[0].segments
+	if s == nil {
+		return nil
 	}
+	a.bytes.Add(-int64(len(s.Proof)))
+	// A segment that was asked with a higher limit may go on past this one.
+	if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
+		return s
+	}
+	a.spans[0].discard(&a.bytes)
 	return nil
+}
+
+func (s span) discard(held *atomic.Int64) {
+	s.stop()
+	for segment := range s.segments {
+		held.Add(-int64(len(segment.Proof)))
+	}
 }
 
 // extend starts spans for the shards from q.Start on.
@@ -160,23 +177,34 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 			}
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s := span{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop}
+		s := span{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
+		if len(a.spans) == 0 {
+			close(s.first)
+		}
 		a.spans = append(a.spans, s)
 		go a.fill(ctx, s, q)
 	}
 }
 
 // fill stops at the first error, which the plain scan then meets and reports.
-func (r *read) fill(ctx context.Context, into span, q verify.Question) {
+func (a *readAhead) fill(ctx context.Context, into span, q verify.Question) {
 	defer close(into.segments)
 	for more := true; more && page.Below(q.Start, into.hi); {
-		s, err := r.segment(ctx, q)
+		if a.bytes.Load() > maxBytesAhead {
+			select {
+			case <-into.first:
+			case <-ctx.Done():
+				return
+			}
+		}
+		s, err := a.segment(ctx, q)
 		if err != nil {
 			return
 		}
 		q, more = q.After(&s.Range)
 		select {
 		case into.segments <- s:
+			a.bytes.Add(int64(len(s.Proof)))
 		case <-ctx.Done():
 			return
 		}

@@ -43,8 +43,9 @@ type table struct {
 type route struct {
 	shard    uint32
 	lo, hi   []byte
-	writeURL string  // the primary's; empty if there is none
-	holders  []*node // the primary first
+	writeURL string   // the primary's; empty if there is none
+	backups  []string // the write URLs of the other members
+	holders  []*node  // the primary first
 	mirrored bool
 	*history
 }
@@ -170,6 +171,11 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		for _, id := range slices.Concat([]wire.Peer{r.Primary}, r.Members, r.Mirrors) {
 			if n := byID[id]; n != nil && !slices.Contains(next.holders, n) {
 				next.holders = append(next.holders, n)
+			}
+		}
+		for _, id := range r.Members {
+			if id != r.Primary {
+				next.backups = append(next.backups, t.peers[id].WriteURL)
 			}
 		}
 		t.routes = append(t.routes, next)

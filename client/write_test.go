@@ -126,6 +126,17 @@ func TestWriteToADeadPrimaryIsRefusedUntilItsSuccessorComes(t *testing.T) {
 	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != client.Unreachable {
 		t.Errorf("got %+v, want refused as unreachable", got)
 	}
+	c = f.client(client.Options{WritePatience: time.Millisecond})
+	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != client.Unreachable {
+		t.Errorf("with both backups up: got %+v, want refused as unreachable", got)
+	}
+	f.nodes[1].kill()
+	f.nodes[2].set(script(answer(wire.Refused, wire.NoQuorum)))
+	c = f.client(client.Options{WritePatience: time.Millisecond})
+	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Refused || got.Reason != client.NoQuorum {
+		t.Errorf("with one backup up: got %+v, want refused for no quorum", got)
+	}
+	f.nodes[2].set(faults{})
 	c = f.client(client.Options{})
 	must(c.Layout(t.Context()))
 	f.place([]wire.Peer{3, 2}, "g", "p")

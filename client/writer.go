@@ -123,7 +123,7 @@ func (w *writer) route(writes []*pending) {
 	t := w.client.router.current.Load()
 	urls := make([]string, len(writes))
 	for i, p := range writes {
-		urls[i] = t.find(p.Key).writeURL
+		urls[i] = p.target(t)
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -293,7 +293,7 @@ func (w *writer) followPrimaries(before, after *table) {
 	}
 	w.recall(
 		func(f *flight) bool { return deposed[f.url] },
-		func(f *flight, p *pending) bool { return after.find(p.Key).writeURL != f.url },
+		func(f *flight, p *pending) bool { return p.target(after) != f.url },
 		reasonOf(wire.NotPrimary))
 }
 

@@ -71,5 +71,5 @@ func (a *app) showAudit(report audit.Report, full, ok bool) error {
 		object.Pages, object.Records = &report.Pages, &report.Records
 		what = fmt.Sprintf("%s in %s of %s", count(report.Records, "record"), count(report.Pages, "page"), count(report.Shards, "shard"))
 	}
-	return a.print(object, "ok: %s add up to the root %v", what, object.basis)
+	return a.print(object, "ok: %s add up to the root of epoch %d, %v", what, report.Epoch, report.Root)
 }

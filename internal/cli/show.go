@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -45,21 +44,41 @@ func (a *app) showKey(key []byte) string {
 // A jsonText is a JSON string in which DEL and the C1 controls are escaped too.
 type jsonText string
 
-func (t jsonText) MarshalJSON() ([]byte, error) {
-	out := append(make([]byte, 0, len(t)+len(t)/8+2), '"')
-	for _, r := range t {
+func (t jsonText) MarshalJSON() ([]byte, error) { return appendJSONText(nil, []byte(t)), nil }
+
+// appendJSONText appends text, which is UTF-8, as a jsonText.
+func appendJSONText(out, text []byte) []byte {
+	out = append(out, '"')
+	plain := 0
+	for i, b := range text {
+		// A C1 control is 0xc2 and then its own number.
+		c1 := b == 0xc2 && text[i+1] < 0xa0
+		if !c1 && b >= ' ' && b != '"' && b != '\\' && b != 0x7f {
+			continue
+		}
+		out, plain = append(out, text[plain:i]...), i+1
 		switch {
-		case r == '"' || r == '\\':
-			out = append(out, '\\', byte(r))
-		case r == '\n':
+		case c1:
+			out, plain = fmt.Appendf(out, `\u%04x`, text[i+1]), i+2
+		case b == '"' || b == '\\':
+			out = append(out, '\\', b)
+		case b == '\n':
 			out = append(out, `\n`...)
-		case unicode.IsControl(r):
-			out = fmt.Appendf(out, `\u%04x`, r)
 		default:
-			out = utf8.AppendRune(out, r)
+			out = fmt.Appendf(out, `\u%04x`, b)
 		}
 	}
-	return append(out, '"'), nil
+	return append(append(out, text[plain:]...), '"')
+}
+
+// appendMember appends b as the JSON member name, or as name_hex if it is not
+// UTF-8. Ranges use it because the JSON encoder was most of their cost.
+func appendMember(out []byte, name string, b []byte) []byte {
+	out = append(append(out, '"'), name...)
+	if utf8.Valid(b) {
+		return appendJSONText(append(out, `":`...), b)
+	}
+	return append(hex.AppendEncode(append(out, `_hex":"`...), b), '"')
 }
 
 // textOrHex returns b as text if it is UTF-8, and otherwise as hex.
@@ -141,29 +160,25 @@ func (a *app) rangePrinter(q verify.Question) *rangePrinter {
 
 func (p *rangePrinter) add(records []verify.Record) error {
 	p.records += len(records)
-	encoder := json.NewEncoder(p.out)
-	encoder.SetEscapeHTML(false)
 	for i := range records {
-		var err error
-		switch r := &records[i]; {
-		case p.app.json:
-			object := keyJSON(r.Key)
-			if p.question.KeysOnly {
-				object.ValueHash = r.ValueHash[:]
-			} else {
-				object.Value, object.ValueHex = textOrHex(r.Value)
-			}
-			err = encoder.Encode(&object)
-		case p.question.KeysOnly:
-			_, err = fmt.Fprintln(p.out, p.app.showKey(r.Key))
-		default:
-			_, err = fmt.Fprintf(p.out, "%s\t%s\n", p.app.showKey(r.Key), inline(r.Value))
-		}
-		if err != nil {
+		if _, err := p.out.Write(p.appendLine(p.out.AvailableBuffer(), &records[i])); err != nil {
 			return err
 		}
 	}
 	return p.out.Flush()
+}
+
+func (p *rangePrinter) appendLine(out []byte, r *verify.Record) []byte {
+	switch keysOnly := p.question.KeysOnly; {
+	case p.app.json && keysOnly:
+		return fmt.Appendf(appendMember(append(out, '{'), "key", r.Key), `,"value_hash":"%x"}`+"\n", r.ValueHash[:])
+	case p.app.json:
+		out = appendMember(append(out, '{'), "key", r.Key)
+		return append(appendMember(append(out, ','), "value", r.Value), "}\n"...)
+	case keysOnly:
+		return fmt.Appendln(out, p.app.showKey(r.Key))
+	}
+	return fmt.Appendf(out, "%s\t%s\n", p.app.showKey(r.Key), inline(r.Value))
 }
 
 // finish prints what the records amount to. last is the range's last part.

@@ -29,8 +29,12 @@ func TestInlineAndBlock(t *testing.T) {
 func FuzzTextIsExactAndInert(f *testing.F) {
 	f.Add("plain \"quoted\" \\ \n\t\x00\x1b\x7f\u009b\u2028 😀")
 	f.Add("\xff\x9b")
+	f.Add("\u0080\u009f\u00a0\r\"")
 	f.Fuzz(func(t *testing.T, text string) {
 		line, err := json.Marshal(keyJSON([]byte(text)))
+		if direct := append(appendMember([]byte("{"), "key", []byte(text)), '}'); text != "" && !strings.ContainsAny(text, "<>&\u2028\u2029") && string(direct) != string(line) {
+			t.Errorf("appendMember gives %s, and the encoder %s", direct, line)
+		}
 		var back recordJSON
 		if err != nil || json.Unmarshal(line, &back) != nil {
 			t.Fatalf("%q gives %q, %v", text, line, err)

@@ -11,6 +11,7 @@ import (
 // in batches.
 type inbox struct {
 	changed chan struct{}
+	taken   []ending
 
 	mu        sync.Mutex
 	room      sync.Cond
@@ -77,13 +78,16 @@ func (in *inbox) takeLines() (lines []line) {
 func (in *inbox) addEnding(e ending) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.endings = append(in.endings, e)
-	in.signal()
+	if in.endings = append(in.endings, e); len(in.endings) == 1 {
+		in.signal()
+	}
 }
 
-func (in *inbox) takeEndings() (endings []ending) {
+// takeEndings returns a slice that is valid until the next call.
+func (in *inbox) takeEndings() []ending {
+	clear(in.taken)
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	endings, in.endings = in.endings, nil
-	return endings
+	in.taken, in.endings = in.endings, in.taken[:0]
+	return in.taken
 }

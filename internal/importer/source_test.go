@@ -53,6 +53,7 @@ var files = []struct {
 	{"JSON array", `[{"key":"a"}]`, Auto, "stop line 1 starts a JSON array..."},
 	{"CSV", "\ufeff\r\n Value ,n,KEY\r\n\"x,\"\"\ny\",1,a\r\n,,\r\n\r\n 007 ,2,b", Auto, `3:"a"="x,\"\ny" 7:"b"=" 007 "`},
 	{"CSV with semicolons", "key;value\na;1,5\n", Auto, `2:"a"="1,5"`},
+	{"CSV with spaces after commas", "key, value\na, \"1, 5\"\n", Auto, `2:"a"="1, 5"`},
 	{"CSV hex", "key_hex,value\nff,x\nf,y\n", Auto, `2:"\xff"="x" bad line 3: key_hex...`},
 	{"CSV field counts", "key,value\na\nb,1,5\nc,\n", Auto, `bad line 2: it has 1 fields, and the header has 2 bad line 3: it has 3 fields, and the header has 2 4:"c"=""`},
 	{"CSV open quote", "key,value\na,1\nb,\"2\nc,3\n", Auto, `2:"a"="1" stop line 3: extraneous or missing "...`},

@@ -29,10 +29,8 @@ func openTable(in *lines, header string, format Format) (Source, error) {
 		return s, nil
 	}
 	for _, delimiter := range ",;\t" {
-		r := csv.NewReader(strings.NewReader(header))
-		r.Comma = delimiter
-		if cells, err := r.Read(); format != TSV && err == nil && s.useHeader(cells) {
-			s.row = quotedRows(in, delimiter)
+		if cells, err := csvReader(strings.NewReader(header), header, delimiter).Read(); format != TSV && err == nil && s.useHeader(cells) {
+			s.row = quotedRows(in, header, delimiter)
 			return s, nil
 		}
 	}
@@ -100,12 +98,20 @@ func tabRows(in *lines, guessed bool) func() ([]string, int, error) {
 	}
 }
 
+// csvReader reads rows in the style of header. Spaces are data, unless the header
+// has one after each delimiter.
+func csvReader(in io.Reader, header string, delimiter rune) *csv.Reader {
+	r := csv.NewReader(in)
+	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
+	r.TrimLeadingSpace = delimiter != '\t' && strings.Count(header, string(delimiter)+" ") == strings.Count(header, string(delimiter))
+	return r
+}
+
 // quotedRows reads RFC 4180 rows. A misplaced quote ends the file, since the
 // lines after it might be the inside of a value.
-func quotedRows(in *lines, delimiter rune) func() ([]string, int, error) {
+func quotedRows(in *lines, header string, delimiter rune) func() ([]string, int, error) {
 	limited := &io.LimitedReader{R: in.r}
-	r := csv.NewReader(limited)
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
+	r := csvReader(limited, header, delimiter)
 	return func() ([]string, int, error) {
 		limited.N = maxLineBytes
 		cells, err := r.Read()
