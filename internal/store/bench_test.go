@@ -95,13 +95,6 @@ func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPerc
 	return making
 }
 
-func check(tb testing.TB, err error) {
-	if err != nil {
-		tb.Helper()
-		tb.Fatal(err)
-	}
-}
-
 func settle(b *testing.B, s *Store) {
 	check(b, s.Flush())
 	for s.db.Metrics().Compact.NumInProgress > 0 {

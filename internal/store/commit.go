@@ -35,6 +35,7 @@ func (s *Store) Commit(steps []Step) error {
 		last      = make(map[uint32]*plan, len(steps))
 		seen      = make(map[*delta]bool, len(steps))
 		deltas    []*delta
+		later     []span
 		sizeBytes int
 	)
 	for _, st := range steps {
@@ -45,22 +46,19 @@ func (s *Store) Commit(steps []Step) error {
 		if p.to == nil {
 			continue
 		}
+		if last[p.to.shard] == nil {
+			later = append(later, s.overtakingHead(p.to)...)
+		}
 		plans = append(plans, p)
 		last[p.to.shard] = &plans[len(plans)-1]
 		sizeBytes += len(p.row.pages) + len(st.Meta) + len(st.Note) + 2*rowOverheadBytes
 		for _, d := range unsaved {
 			if !seen[d] {
 				seen[d], deltas = true, append(deltas, d)
-				sizeBytes += rowsBytes(d.changes)
 			}
 		}
 	}
-	err := s.db.Write(sizeBytes, func(b *pebble.Batch) error {
-		for _, d := range deltas {
-			if err := putRows(b, d.seq, d.changes); err != nil {
-				return err
-			}
-		}
+	err := s.writeRows(deltas, later, sizeBytes, func(b *pebble.Batch) error {
 		for i := range plans {
 			if err := plans[i].put(b); err != nil {
 				return err

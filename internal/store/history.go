@@ -26,6 +26,8 @@ type history struct {
 	holds       []hold
 	// rebuilding covers the rows that an unfinished repair relies on.
 	rebuilding *span
+	// leads says that no other shard is known to be further on with these keys.
+	leads bool
 }
 
 type step struct {
@@ -85,11 +87,8 @@ func (h *history) eraOf(seq uint64) int {
 	return i
 }
 
-// appendSpans appends what the shard needs of the keys in [lo, hi).
+// appendSpans appends what the steps need of the keys in [lo, hi).
 func (h *history) appendSpans(spans []span, lo, hi []byte) []span {
-	if b := h.rebuilding; b != nil && overlap(lo, hi, b.lo, b.hi) {
-		spans = append(spans, *b)
-	}
 	if !slices.ContainsFunc(h.ranges, func(e era) bool { return overlap(lo, hi, e.lo, e.hi) }) {
 		return spans
 	}
@@ -115,6 +114,9 @@ func (s *Store) spans(lo, hi []byte) (spans []span) {
 	defer s.mu.Unlock()
 	for _, h := range s.shards {
 		spans = h.appendSpans(spans, lo, hi)
+		if b := h.rebuilding; b != nil && overlap(lo, hi, b.lo, b.hi) {
+			spans = append(spans, *b)
+		}
 	}
 	return spans
 }

@@ -105,8 +105,9 @@ func (h *history) planPruning(oldestEpoch uint64, pinnedEpochs []uint64) (p prun
 		if !keep[i] {
 			p.remove = append(p.remove, st.seq)
 			// The garbage count does not cover what goes with a range that has
-			// been given away, a pin that has been lifted, or a repair.
-			p.sweep = p.sweep || h.eraOf(st.seq) != h.eraOf(h.steps[floor].seq) || !h.steps[i+1].adjacent
+			// been given away, with a repair, or with a step that a sweep spared.
+			p.sweep = p.sweep || h.eraOf(st.seq) != h.eraOf(h.steps[floor].seq) ||
+				!h.steps[i+1].adjacent || st.garbageBytes < h.sweptBytes
 		} else if i > 0 && !keep[i-1] {
 			p.whole = append(p.whole, st.seq)
 		}

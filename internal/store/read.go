@@ -106,13 +106,11 @@ func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
 func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
 	baseSeq, deltas := v.unsaved()
 	err := s.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
-		key := make([]byte, 0, 128)
 		for _, r := range records {
 			value, found := unsavedValue(deltas, r.Key)
 			if !found {
-				key = appendRowKey(key[:0], r.Key, baseSeq)
-				if it.SeekGE(key) && bytes.HasPrefix(it.Key(), key[:len(key)-seqBytes]) && len(it.Value()) >= sha256.Size {
-					value, found = it.Value()[sha256.Size:], true
+				if row := seekRow(it, r.Key, baseSeq, len(records) == 1); row != nil {
+					value, found = row[sha256.Size:], true
 				}
 			}
 			if !found || sha256.Sum256(value) != r.ValueHash {

@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"math"
 
@@ -75,17 +74,12 @@ func (r *Rebuild) Differing() (pages []uint32, err error) {
 // scanSalvaging is scan with values checked. If it meets an unreadable file, it
 // salvages the database and calls f again.
 func (s *Store) scanSalvaging(lo, hi []byte, seq uint64, f func(*scanner) error) error {
-	checking := func(sc *scanner) error {
-		sc.checkValues = true
-		return f(sc)
-	}
-	err := s.scan(lo, hi, seq, checking)
-	if errors.Is(err, ErrDamaged) {
-		if err = s.Salvage(); err == nil {
-			err = s.scan(lo, hi, seq, checking)
-		}
-	}
-	return err
+	return s.readSalvaging(func() error {
+		return s.scan(lo, hi, seq, func(sc *scanner) error {
+			sc.checkValues = true
+			return f(sc)
+		})
+	})
 }
 
 // SetPages checks that records[k] are the records of page pages[k], where pages
@@ -163,7 +157,12 @@ func (r *Rebuild) PutValues(records []page.Record, values [][]byte) error {
 }
 
 func (r *Rebuild) put(changes []change) error {
-	return r.store.db.Write(rowsBytes(changes), func(b *pebble.Batch) error { return putRows(b, r.to.Seq(), changes) })
+	if len(changes) == 0 {
+		return nil
+	}
+	lo, hi := r.to.Range()
+	later := r.store.overtaking(r.to.shard, lo, hi, r.to.Seq())
+	return r.store.writeRows([]*delta{{seq: r.to.Seq(), changes: changes}}, later, 0, func(*pebble.Batch) error { return nil })
 }
 
 // Finish checks every page against the disk, as Load would, and commits the
@@ -191,5 +190,12 @@ func (r *Rebuild) Finish(epoch uint64, meta []byte) (*Version, error) {
 		return nil, v.errorf("%w", err)
 	}
 	s.record(&p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.shards {
+		if n := len(h.ranges); n > 0 && overlap(p.row.lo, p.row.hi, h.ranges[n-1].lo, h.ranges[n-1].hi) {
+			h.leads = false
+		}
+	}
 	return v, nil
 }

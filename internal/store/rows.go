@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/page"
 )
 
 // The first byte of each row's key. The rest of a row is:
@@ -56,6 +58,14 @@ func appendRowKey(dst, key []byte, seq uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(appendLower(dst, key), 0, 1), ^seq)
 }
 
+// rowPrefix returns the length of a row's key without a record's seq.
+func rowPrefix(row []byte) int {
+	if n := len(row) - suffixBytes; n > 0 && row[0] == recordRow && row[n] == 0 && row[n+1] == 1 {
+		return len(row) - seqBytes
+	}
+	return len(row)
+}
+
 // splitRowKey returns the part of a record row's key that all the rows of one
 // record share, and the row's seq.
 func splitRowKey(row []byte) (name []byte, seq uint64, err error) {
@@ -97,6 +107,21 @@ func rowsBytes(changes []change) (n int) {
 		n += len(changes[i].Key) + len(changes[i].value) + rowOverheadBytes
 	}
 	return n
+}
+
+// seekRow returns the hash and value that key had after batch seq, or nil. A
+// lone key is found faster through the tables' filters, and one of a run by
+// moving on from the last.
+func seekRow(it *pebble.Iterator, key []byte, seq uint64, lone bool) []byte {
+	seek := it.SeekGE
+	if lone {
+		seek = it.SeekPrefixGE
+	}
+	row := appendRowKey(make([]byte, 0, len(key)+2*suffixBytes), key, seq)
+	if seek(row) && bytes.HasPrefix(it.Key(), row[:len(row)-seqBytes]) && len(it.Value()) >= sha256.Size {
+		return it.Value()
+	}
+	return nil
 }
 
 // A scanner reads consecutive pages from record rows, as they were after a batch.
@@ -141,7 +166,11 @@ func (sc *scanner) next(hi []byte) (entries, error) {
 		if sc.checkValues && sha256.Sum256(value) != *hash {
 			hash = new([sha256.Size]byte)
 		}
-		sc.entries = sc.entries.add(unescape(name), hash, len(value))
+		key := unescape(name)
+		if len(key) > page.MaxKeyBytes {
+			return nil, errBadRow
+		}
+		sc.entries = sc.entries.add(key, hash, len(value))
 	}
 	return sc.entries, sc.it.Error()
 }

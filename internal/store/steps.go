@@ -151,7 +151,7 @@ func (s *Store) replay(chain []storedStep) ([]wire.PageInfo, error) {
 
 // checkList returns why list cannot be the pages of a shard that owns [lo, hi).
 func (s *Store) checkList(lo, hi []byte, list []wire.PageInfo) error {
-	if len(list) == 0 || !bytes.Equal(list[0].Lo, lo) || !page.Below(list[len(list)-1].Lo, hi) {
+	if len(list) == 0 || len(hi) > wire.MaxKeyBytes || !bytes.Equal(list[0].Lo, lo) || !page.Below(list[len(list)-1].Lo, hi) {
 		return errors.New("the pages do not cover the shard's range")
 	}
 	used := make([]bool, s.params.Shape.Slots())

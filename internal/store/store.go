@@ -103,6 +103,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	db, err := engine.Open(fs, dir, engine.Options{
 		MemoryBytes: memoryBytes / engineShare,
+		Prefix:      rowPrefix,
 		Log:         cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Failed:      options.Failed,
 	})
@@ -113,12 +114,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		params: options.Params, pageRecords: options.PageRecords,
 		db: db, pages: pagecache.New(memoryBytes / pageCacheShare),
 	}
-	if err = s.start(); errors.Is(err, ErrDamaged) {
-		if err = s.Salvage(); err == nil {
-			err = s.start()
-		}
-	}
-	if err != nil {
+	if err := s.readSalvaging(s.start); err != nil {
 		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))
 	}
 	return s, nil
@@ -161,6 +157,17 @@ func (s *Store) Full() bool { return s.db.Full() }
 // met, and otherwise does nothing. All other calls wait meanwhile. Prune and
 // Rebuild call it, so a running node need not.
 func (s *Store) Salvage() error { return s.db.Salvage() }
+
+// readSalvaging calls read, and if that meets damage, again after a salvage.
+func (s *Store) readSalvaging(read func() error) error {
+	err := read()
+	if errors.Is(err, ErrDamaged) {
+		if err = s.Salvage(); err == nil {
+			err = read()
+		}
+	}
+	return err
+}
 
 // Shards returns the shards that have a committed version, in ascending order.
 func (s *Store) Shards() []uint32 {

@@ -32,7 +32,10 @@ var (
 // Options configure a DB.
 type Options struct {
 	MemoryBytes int64 // for memtables and the block cache
-	Log         *slog.Logger
+	// Prefix returns the length of the part of a key that SeekPrefixGE looks for.
+	// Tables have a filter of these prefixes, none of which may start another.
+	Prefix func(key []byte) int
+	Log    *slog.Logger
 	// Failed is called once, from any goroutine, when a write or fsync fails
 	// for any reason but lack of room. Nothing is written afterwards.
 	Failed func(error)

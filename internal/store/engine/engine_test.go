@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -134,7 +135,8 @@ func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 		edit       func([]byte) []byte // nil removes the file
 		mayDiffer  int
 	}{
-		{"rotten block", ".sst", flip(func(n int) int { return n / 2 }), blockRows},
+		{"flipped bit", ".sst", flip(func(n int) int { return n / 2 }), 0},
+		{"rotten block", ".sst", func(b []byte) []byte { copy(b[len(b)/2:], "rot"); return b }, blockRows},
 		{"rotten footer", ".sst", flip(func(n int) int { return n - 1 }), 0},
 		{"rotten properties", ".sst", flip(func(n int) int { return n - 300 }), 50},
 		{"table without its footer", ".sst", func(b []byte) []byte { return b[:len(b)-30] }, 0},
@@ -324,6 +326,21 @@ func TestLackOfDescriptorsIsNoDamage(t *testing.T) {
 	}
 }
 
+func TestMendFindsEveryFlippedBit(t *testing.T) {
+	want := []byte("a block, which is followed by a zero\x00")
+	stored := masked(crc32.Checksum(want, castagnoli))
+	for bit := range 8 * len(want) {
+		got := bytes.Clone(want)
+		got[bit/8] ^= 1 << (bit % 8)
+		if whole, usable := mend(got, stored); whole || !usable || !bytes.Equal(got, want) {
+			t.Fatalf("bit %d: got %q, whole %t, usable %t", bit, got, whole, usable)
+		}
+		if whole, usable := mend(got, stored^1<<(bit%32)); whole || !usable || !bytes.Equal(got, want) {
+			t.Fatalf("bit %d of the checksum: got %q, whole %t, usable %t", bit%32, got, whole, usable)
+		}
+	}
+}
+
 func FuzzTable(f *testing.F) {
 	fs := vfs.NewMem()
 	db := open(f, fs, nil)
@@ -331,8 +348,10 @@ func FuzzTable(f *testing.F) {
 	seed, err := readFile(fs, files(f, fs, ".sst")[0])
 	must(f, err)
 	f.Add(seed)
+	f.Add(seed[:splitBlocks(seed)[0].Length])
 	f.Add(seed[:len(seed)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
+		parseBlock(data)
 		fs := vfs.NewMem()
 		file, err := fs.Create("1.sst", vfs.WriteCategoryUnspecified)
 		must(t, err)

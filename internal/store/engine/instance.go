@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 )
 
@@ -53,7 +54,10 @@ func (db *DB) open(dir string) (*instance, error) {
 	if err := makeDir(db.fs, dir); err != nil {
 		return nil, err
 	}
+	comparer := *pebble.DefaultComparer
+	comparer.Split = db.options.Prefix
 	options := &pebble.Options{
+		Comparer:           &comparer,
 		FS:                 in.guard,
 		Cache:              db.cache,
 		Logger:             logger{db.options.Log, in.guard},
@@ -81,6 +85,8 @@ func (db *DB) open(dir string) (*instance, error) {
 	options.TargetFileSizes[0] = 16 << 20
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	options.Experimental.EnableValueBlocks = func() bool { return false }
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 8 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	tune(options)
