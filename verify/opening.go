@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
 	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/proof"
@@ -16,33 +17,49 @@ func newPairing(vk *scheme.VerifyingKey) *curve.Pairing {
 	return curve.NewPairing(append([]scheme.G2{vk.B, one}, vk.A[1:]...))
 }
 
-// An equation is a weighted sum of opening equations, each of the form
-//
-//	e(L*rest + sum p_i*A_i, [b]_2) = e(B, [1]_2) * prod e(A_i, [a_i]_2)
-//
-// where rest is a root less the terms that the opening shows.
-type equation struct {
-	rest    sum
-	shifted sum // of p_i*A_i
-	b       sum
-	a       [scheme.MaxLevels]sum
+// A sum is a linear combination in which equal points have one term.
+type sum map[scheme.Point]scheme.Scalar
 
+func (s sum) add(p scheme.Point, k *scheme.Scalar) {
+	old := s[p]
+	s[p] = *old.Add(&old, k)
+}
+
+// An equation is a weighted sum of opening equations, each written as
+//
+//	e(L*(opened - Root) - sum p_i*A_i, [b]_2) * e(B, [1]_2) * prod e(A_i, [a_i]_2) = 1
+//
+// where opened is the terms that the opening shows.
+type equation struct {
+	l      scheme.Scalar
+	sides  []sum // the G1 side of each pairing, in that order
 	points map[proof.Point]scheme.Point
 	broken bool
 }
 
-func newEquation() *equation { return &equation{points: map[proof.Point]scheme.Point{}} }
+func (v *Verifier) newEquation() *equation {
+	e := &equation{points: map[proof.Point]scheme.Point{}}
+	e.l.SetInt64(v.key.params.L())
+	for range 2 + v.key.params.Levels() {
+		e.sides = append(e.sides, sum{})
+	}
+	return e
+}
 
-// addOpening adds an opening at digits under root, times weight. The caller
-// subtracts what it opens from e.rest.
+// addOpened adds weight*value*base to what is opened.
+func (e *equation) addOpened(weight, value scheme.Scalar, base scheme.Point) {
+	e.sides[0].add(base, value.Mul(&value, &weight).Mul(&value, &e.l))
+}
+
+// addOpening adds an opening at digits under root, times weight.
 func (e *equation) addOpening(weight scheme.Scalar, root Root, digits []int, o proof.Opening) {
-	e.rest.add(e.point(root), weight)
-	e.b.add(e.point(o.B), weight)
+	var k scheme.Scalar
+	e.addOpened(weight, *k.SetInt64(-1), e.point(root))
+	e.sides[1].add(e.point(o.B), &weight)
 	for i, digit := range digits {
-		var w scheme.Scalar
 		a := e.point(o.A[i])
-		e.shifted.add(a, *w.SetInt64(int64(digit)).Mul(&w, &weight))
-		e.a[i].add(a, weight)
+		e.sides[0].add(a, k.SetInt64(int64(-digit)).Mul(&k, &weight))
+		e.sides[2+i].add(a, &weight)
 	}
 }
 
@@ -62,13 +79,14 @@ func (v *Verifier) holds(e *equation) bool {
 	if e.broken {
 		return false
 	}
-	var l scheme.Scalar
-	e.shifted.add(e.rest.total(), *l.SetInt64(v.key.params.L()))
-	left := e.shifted.total()
-	points := []scheme.Point{*left.Neg(&left), e.b.total()}
-	for i := range v.key.params.Levels() {
-		points = append(points, e.a[i].total())
+	sums := make([]curve.Sum, len(e.sides))
+	for i, side := range e.sides {
+		for p, k := range side {
+			sums[i].Points, sums[i].Scalars = append(sums[i].Points, p), append(sums[i].Scalars, k)
+		}
 	}
+	points := make([]scheme.Point, len(sums))
+	curve.Sums(points, sums)
 	return v.pairing.IsOne(points)
 }
 
@@ -76,8 +94,14 @@ func (v *Verifier) holds(e *equation) bool {
 // run's deed. The weights are drawn here, after the proofs are fixed (condition 5).
 func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
 	params := v.key.params
-	deedBases := map[uint32]scheme.Point{}
-	e := newEquation()
+	var fields [][2]fp.Element
+	for i := range runs {
+		fields = append(fields, params.SlotField(runs[i].Shard, runs[i].Slot), params.DeedField(runs[i].Shard))
+	}
+	bases := make([]scheme.Point, len(fields))
+	curve.MapToG1(bases, fields)
+
+	e := v.newEquation()
 	var weight scheme.Scalar
 	weight.SetOne() // One opening of a batch needs no random weight.
 	for i := range runs {
@@ -85,15 +109,9 @@ func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
 		if i > 0 {
 			weight = randomWeight()
 		}
-		g, ok := deedBases[r.Shard]
-		if !ok {
-			g = params.DeedBase(r.Shard)
-			deedBases[r.Shard] = g
-		}
-		value, deed := r.Digest(params), params.Deed(r.DeedLo, r.DeedHi)
 		e.addOpening(weight, root, params.Digits(r.Shard, r.Slot), r.Opening)
-		e.rest.add(params.SlotBase(r.Shard, r.Slot), *value.Mul(&value, &weight).Neg(&value))
-		e.rest.add(g, *deed.Mul(&deed, &weight).Neg(&deed))
+		e.addOpened(weight, r.Digest(params), bases[2*i])
+		e.addOpened(weight, params.Deed(r.DeedLo, r.DeedHi), bases[2*i+1])
 	}
 	if !v.holds(e) {
 		return invalid("the proof does not match root %v", root)
@@ -122,7 +140,7 @@ func (v *Verifier) CheckUnchanged(shard uint32, older, newer Root, olderProof, n
 	if uint64(shard) >= uint64(shape.Shards()) {
 		return invalid("the registry has no shard %d", shard)
 	}
-	e := newEquation()
+	e := v.newEquation()
 	var weight scheme.Scalar
 	weight.SetOne()
 	for i, root := range []Root{older, newer} {

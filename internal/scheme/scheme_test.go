@@ -1,6 +1,7 @@
 package scheme
 
 import (
+	"crypto/sha256"
 	"math/big"
 	"reflect"
 	"slices"
@@ -62,22 +63,23 @@ func TestBasesFollowRFC9380(t *testing.T) {
 	}
 }
 
-func TestHalves(t *testing.T) {
-	_, _, g, _ := bn254.Generators()
-	turned := g
-	turned.X.Mul(&g.X, &Beta)
-	if want := *new(Point).ScalarMultiplicationBase(lambda.BigInt(new(big.Int))); turned != want {
-		t.Fatalf("Beta turns the generator into %v, want %v", turned, want)
+// With a cube root of unity, x + lambda*y = 0 makes x^2 - xy + y^2 a multiple of
+// the group's order, which no short pair but (0, 0) can be.
+func TestLambdaIsACubeRootOfUnity(t *testing.T) {
+	var sum, one Scalar
+	if !sum.Square(&lambda).Add(&sum, &lambda).Add(&sum, one.SetOne()).IsZero() {
+		t.Errorf("lambda^2 + lambda + 1 = %v, want 0", &sum)
 	}
+}
+
+func TestHashToScalarFollowsItsFormula(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		data := rapid.SliceOfN(rapid.Byte(), 40, 40).Draw(t, "data")
-		var whole, delta Scalar
-		a, b := HashToScalar(data), HashToScalar(data[1:])
-		for bits, k := range map[int]*Scalar{127: whole.SetBytes(data), HalfBits: delta.Sub(&a, &b)} {
-			x, y := Halves(k)
-			if got := FromHalves(new(Scalar).SetBigInt(x), new(Scalar).SetBigInt(y)); got != *k || max(x.BitLen(), y.BitLen()) > bits {
-				t.Fatalf("Halves(%v) = %v, %v; want at most %d bits that make it", k, x, y, bits)
-			}
+		data := rapid.SliceOf(rapid.Byte()).Draw(t, "data")
+		sum := sha256.Sum256(data)
+		n := lambda.BigInt(new(big.Int))
+		n.Mul(n, new(big.Int).SetBytes(sum[13:26])).Add(n, new(big.Int).SetBytes(sum[:13])).Add(n, big.NewInt(1))
+		if got, want := HashToScalar(data), *new(Scalar).SetBigInt(n); got != want {
+			t.Fatalf("HashToScalar(%x) = %v, want %v", data, &got, &want)
 		}
 	})
 }

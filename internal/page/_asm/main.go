@@ -135,6 +135,12 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: go run . OUTPUT")
 	}
+	if err := os.WriteFile(os.Args[1], []byte(generate()), 0o644); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func generate() string {
 	w := new(writer)
 	for i := range 32 {
 		w.release(fmt.Sprintf("Z%d", i))
@@ -184,7 +190,5 @@ func main() {
 		fmt.Fprintf(w, "DATA constants<>+%d(SB)/4, $%#08x\n", 4*i, word)
 	}
 	fmt.Fprintf(w, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 4*len(words))
-	if err := os.WriteFile(os.Args[1], []byte(w.String()), 0o644); err != nil {
-		log.Fatal(err)
-	}
+	return w.String()
 }
