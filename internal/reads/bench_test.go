@@ -76,3 +76,30 @@ func BenchmarkFullShard(b *testing.B) {
 	})
 	each("hot", 100_000, func(b *testing.B) { read(b, epoch) })
 }
+
+// BenchmarkPublish publishes epochs to a node with 1,536 replicas, and reports
+// what each epoch of the window takes in memory.
+func BenchmarkPublish(b *testing.B) {
+	starts := make([]string, 1536)
+	for i := 1; i < len(starts); i++ {
+		starts[i] = string(binary.BigEndian.AppendUint16(nil, uint16(i)))
+	}
+	c := readstest.New(b, readstest.Options{
+		Shape: scheme.Shape{Top: []int{16, 16, 8}, Lower: []int{2}}, Starts: starts, Nodes: 1, MemoryBytes: 256 << 20,
+	})
+	n := c.Nodes[0]
+	n.Deaf = true
+	var grown int64
+	for b.Loop() {
+		b.StopTimer()
+		c.Seal(readstest.Put("key", "value"))
+		notice, versions := c.Notice(n)
+		before := n.Reads.Counts().CacheBytes
+		b.StartTimer()
+		if err := n.Reads.Publish(notice, versions); err != nil {
+			b.Fatal(err)
+		}
+		grown = max(grown, n.Reads.Counts().CacheBytes-before)
+	}
+	b.ReportMetric(float64(grown), "B/epoch")
+}

@@ -62,12 +62,12 @@ func (m *shardMap) with(changes *wire.Map) *shardMap {
 	return next
 }
 
-func (m *shardMap) route(key []byte) *wire.Route {
+func (m *shardMap) route(key []byte) wire.Route {
 	i := sort.Search(len(m.routes), func(i int) bool { return page.Below(key, m.routes[i].value.Hi) })
 	if i == len(m.routes) {
-		return nil
+		return wire.Route{}
 	}
-	return &m.routes[i].value
+	return m.routes[i].value
 }
 
 type directory struct {
@@ -151,18 +151,11 @@ func (s *Service) Status() (*wire.Status, error) {
 
 // Primary returns the node that leads key's shard, as far as this one knows.
 func (s *Service) Primary(key []byte) (httpwire.Node, bool) {
-	var primary wire.Peer
-	if h := s.view.Load().holding(key); h != nil {
-		primary = h.holders.Load().primary
-	} else if m, err := s.shardMap(); err == nil {
-		if r := m.route(key); r != nil {
-			primary = r.Primary
-		}
+	route, _ := s.route(key)
+	if route.Primary == s.cfg.Self {
+		return httpwire.NodeOf(wire.PeerInfo{ID: route.Primary}), true
 	}
-	if primary == s.cfg.Self {
-		return httpwire.NodeOf(wire.PeerInfo{ID: primary}), true
-	}
-	return s.address(primary)
+	return s.address(route.Primary)
 }
 
 func (s *Service) address(p wire.Peer) (httpwire.Node, bool) {
@@ -180,21 +173,32 @@ func (s *Service) address(p wire.Peer) (httpwire.Node, bool) {
 	return httpwire.NodeOf(info.value), ok
 }
 
-// elsewhere returns a refusal that names other nodes to ask about key: those
-// that hold it now, in random order to spread the load, then former holders.
-func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
-	var peers []wire.Peer
+// route returns who holds key's shard, as far as this node knows. Leaving
+// holders are known only for the node's own shards.
+func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 	v := s.view.Load()
 	if h := v.holding(key); h != nil && !s.behind(v) {
 		holders := h.holders.Load()
-		peers, former = slices.Clone(holders.serving), slices.Concat(former, holders.leaving)
-	} else if m, err := s.shardMap(); err == nil {
-		if r := m.route(key); r != nil {
-			peers = slices.Concat(r.Members, r.Mirrors)
-		}
+		return holders.Route, holders.leaving
 	}
+	if m, err := s.shardMap(); err == nil {
+		route = m.route(key)
+	}
+	return route, nil
+}
+
+// elsewhere returns a refusal that names other nodes to ask about key: those
+// that hold it now, then former holders. The primary comes first, because only
+// it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
+// its readers are spread.
+func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
+	route, leaving := s.route(key)
+	peers := slices.Concat(route.Members, route.Mirrors)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	peers = append(peers, former...)
+	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Mirrors) == 0 {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	peers = slices.Concat(peers, former, leaving)
 	refusal := httpwire.Errorf(code, format, args...)
 	for i, p := range peers {
 		if p == s.cfg.Self || slices.Contains(peers[:i], p) || len(refusal.Nodes) == maxSuggestions {

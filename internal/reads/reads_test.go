@@ -231,6 +231,9 @@ func TestRefusalsNameOtherHolders(t *testing.T) {
 	n := c.Nodes[0]
 	epoch := c.Seal(put("a", "1"), put("h", "2"))
 	wantRefusal(t, refusal(c, n, epoch, "h"), httpwire.NotHeld, 2, 3, 4)
+	if e, _ := errors.AsType[*httpwire.Error](refusal(c, n, epoch, "h")); e.Nodes[0].ID != 2 {
+		t.Errorf("got the nodes %v, want the primary first", e.Nodes)
+	}
 	_, _, err := n.Reads.Pages(epoch, 1, nil, true)
 	wantRefusal(t, err, httpwire.NotHeld, 2, 3, 4)
 	_, _, err = n.Reads.Pages(epoch, 9, nil, true)

@@ -152,7 +152,7 @@ func (s *Service) Replicas() []httpwire.ReplicaStats {
 		if !holders.follower {
 			continue
 		}
-		stats := httpwire.ReplicaStats{Shard: h.shard, Primary: holders.primary == s.cfg.Self}
+		stats := httpwire.ReplicaStats{Shard: h.shard, Primary: holders.Primary == s.cfg.Self}
 		if version := s.newestVersion(v, h); version != nil {
 			stats.Ready, stats.SlotsUsed = true, uint32(version.SlotsUsed())
 			stats.Records, stats.Bytes = uint64(version.Records()), uint64(version.Bytes())

@@ -101,17 +101,17 @@ type holding struct {
 }
 
 type holders struct {
+	wire.Route       // without the range
 	generation       uint64
-	primary          wire.Peer
-	serving, leaving []wire.Peer
+	leaving          []wire.Peer
 	member, follower bool // this node is
 }
 
 // learn keeps the holders of the newest generation that it is shown.
 func (h *holding) learn(state *wire.ShardState, self wire.Peer) {
 	next := &holders{
-		generation: state.Generation, primary: state.Primary,
-		serving: slices.Concat(state.Members, state.Mirrors), leaving: state.Leaving,
+		Route:      wire.Route{Shard: state.Shard, Primary: state.Primary, Members: state.Members, Mirrors: state.Mirrors},
+		generation: state.Generation, leaving: state.Leaving,
 		member: slices.Contains(state.Members, self), follower: state.Follows(self),
 	}
 	for {
