@@ -1,0 +1,92 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func smallSpec() Spec {
+	spec := DefaultSpec()
+	spec.Shards, spec.Slots = 2, 4
+	for _, host := range []string{"a.example", "b.example", "2001:db8::1"} {
+		spec.Machines = append(spec.Machines, Machine{Host: host, Port: DefaultPort, Nodes: 2, Sealers: 1})
+	}
+	return spec
+}
+
+func TestAMachinesFolderHoldsOnlyWhatItNeeds(t *testing.T) {
+	dir, spec := t.TempDir(), smallSpec()
+	if _, err := Create(t.Context(), dir, spec, nil); err != nil {
+		t.Fatal(err)
+	}
+	machine := spec.MachineDir(dir, 2)
+	processes, err := ReadMachine(machine)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var got []string
+	for _, p := range processes {
+		got = append(got, p.Self.ID.String()+" "+p.Self.URL)
+	}
+	want := []string{"node-5 http://[2001:db8::1]:7400", "node-6 http://[2001:db8::1]:7403", "sealer-3 http://[2001:db8::1]:7406"}
+	if !slices.Equal(got, want) {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	for pattern, want := range map[string]int{"*": 3, "node-5/*": 2, "sealer-3/key/*": 1} {
+		if got, _ := filepath.Glob(filepath.Join(machine, pattern)); len(got) != want {
+			t.Errorf("%s is %q, want %d entries", pattern, got, want)
+		}
+	}
+	for _, secret := range []string{filepath.Join(dir, AuthorityFile), processes[0].Path(IdentityFile), processes[2].Path(SignerFile)} {
+		if info, err := os.Stat(secret); err != nil || info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s is not its owner's alone (%v)", secret, err)
+		}
+	}
+}
+
+func TestInterruptedCreateLeavesNothing(t *testing.T) {
+	dir := t.TempDir()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := Create(ctx, dir, smallSpec(), func(int, int) { cancel() })
+	if entries, _ := os.ReadDir(dir); !errors.Is(err, context.Canceled) || len(entries) > 0 {
+		t.Errorf("got %v and %d entries, want a cancellation and none", err, len(entries))
+	}
+}
+
+func TestSealersAreSpreadOverSites(t *testing.T) {
+	machines, err := ParseMachines(strings.NewReader("host,site\na,east\nb,east\nc,east\nd,west\ne,west\nf,north\n"), Machine{})
+	if err := errors.Join(err, SpreadSealers(machines, 5)); err != nil {
+		t.Fatal(err)
+	}
+	got := ""
+	for _, m := range machines {
+		got += strings.Repeat(m.Host, m.Sealers)
+	}
+	if got != "abdef" {
+		t.Errorf("sealers are on %q, want abdef", got)
+	}
+}
+
+func FuzzMachines(f *testing.F) {
+	for _, seed := range []string{"host,sealers\na,1\nb,\nc,\n", "\ufeffHost,Nodes,Site\r\na,-1,x\r\n", "host,port\na,65535\n", "colour\nred\n"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		spec := smallSpec()
+		var err error
+		if spec.Machines, err = ParseMachines(strings.NewReader(text), Machine{Port: DefaultPort, Nodes: 1}); err != nil || spec.Validate() != nil {
+			return
+		}
+		for i := range spec.Machines {
+			if dir := spec.MachineDir("r", i); filepath.Dir(dir) != filepath.Join("r", machinesDir) {
+				t.Fatalf("machine %d would be written to %s", i, dir)
+			}
+		}
+	})
+}
