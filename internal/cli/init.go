@@ -15,10 +15,10 @@ import (
 func init() { register(groupOperate, initCommand) }
 
 // A registry on real machines cannot be given more slots or shard numbers
-// later, so it starts with room for a few hundred million records.
+// later, so it starts with room for some tens of millions of records.
 const (
-	initShards  = 256
-	initSlots   = 4096
+	initShards  = 128
+	initSlots   = 1024
 	initSealers = 5
 )
 

@@ -175,6 +175,29 @@ func TestInitThenOneCommandOnEachMachine(t *testing.T) {
 	}
 }
 
+func TestRegistryFromACeremonysKey(t *testing.T) {
+	dir := t.TempDir()
+	path := func(name string) string { return filepath.Join(dir, name) }
+	contribute := []string{"ceremony", "contribute", "--registry=test", "--shards=4", "--slots=16"}
+	for _, args := range [][]string{
+		append(contribute, "--party=a", "--out", path("a")),
+		append(contribute, "--party=b", "--out", path("b")),
+		{"ceremony", "combine", "--out", path("key"), path("a"), path("b")},
+	} {
+		if out := Run(t, "", args...); out.Code != 0 {
+			t.Fatalf("%q: got %+v", args, out)
+		}
+	}
+	args := []string{"init", "--dir", path("registry"), "--key", path("key"), "a", "b", "c"}
+	wantFailure(t, 2, "has room for 32 shards", append(args, "--shards=33")...)
+	if out := Run(t, "", append(args, "--shards=4")...); out.Code != 0 || !strings.Contains(out.Stdout, "Parties to the opening key: 2") {
+		t.Fatalf("got %+v, want exit code 0 and two parties", out)
+	}
+	startDev(t, path("dev"), "--key", path("key"), "--shards=4", "--port=0", "--epoch-interval="+EpochInterval.String())
+	c := Open(t, path("dev/client.json"))
+	Check(t, prove(t, c, seal(t, c, 0, 1)[0]))
+}
+
 func TestWrongUsage(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "new")
 	for text, args := range map[string][]string{

@@ -53,8 +53,26 @@ func BenchmarkSealerWithManyNodes(b *testing.B) {
 		}
 	}
 	memory, cpu, began := liveBytes(), cpuMicroseconds(b), time.Now()
-	round()
+	// So many dials overflow the kernel's accept queue, and what waited on those
+	// that time out is lost. Nodes repeat themselves, and so must these.
+	heard := map[wire.Peer]bool{}
+	for len(heard) < count {
+		for i, node := range nodes {
+			if !heard[wire.Node(i+1)] {
+				node.Send(sealer.info.ID, &wire.Hello{})
+			}
+		}
+		for quiet := false; !quiet; {
+			select {
+			case got := <-sealer.received:
+				heard[got.from] = true
+			case <-time.After(250 * time.Millisecond):
+				quiet = true
+			}
+		}
+	}
 	connectCPU, connectTime := cpuMicroseconds(b)-cpu, time.Since(began)
+	round()
 	memory, cpu = liveBytes()-memory, cpuMicroseconds(b)
 	for b.Loop() {
 		round()
