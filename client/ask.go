@@ -249,7 +249,7 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 		return false
 	}
 	for _, loser := range s.waiting {
-		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(loser.sentAt) {
+		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(min(loser.sentAt, now()-maxHedgeDelay)) {
 			loser.to.shun()
 		}
 	}

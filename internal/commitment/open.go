@@ -48,8 +48,8 @@ func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, er
 	if had != nil && (had.full != nil || int(had.derived.Add(1)) <= reviveAfter+had.span/c.familySlots()) {
 		return had, nil
 	}
-	p.deriving.Lock()
-	defer p.deriving.Unlock()
+	p.budget.deriving.Lock()
+	defer p.budget.deriving.Unlock()
 	if v := p.find(seq, data); v != nil && v != had {
 		return v, nil
 	}
@@ -72,8 +72,8 @@ func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, er
 // fail, by computing the state from nothing. If that gives the sealed data, the
 // cache was at fault, and it all goes, since versions share their terms.
 func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *version) (*version, error) {
-	p.deriving.Lock()
-	defer p.deriving.Unlock()
+	p.budget.deriving.Lock()
+	defer p.budget.deriving.Unlock()
 	if v := p.find(seq, data); v != nil && v != failed && v.full != nil && v.full.values.Equal(values) {
 		return v, nil // Another reader has done it.
 	}

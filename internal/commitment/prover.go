@@ -31,6 +31,10 @@ const (
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
+	// deriving lets one read at a time compute a missing version. That costs as
+	// much as a hundred openings, so readers that stray to a backup could
+	// otherwise take all of a node's cores from its writes and its own readers.
+	deriving sync.Mutex
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -48,7 +52,6 @@ type Prover struct {
 	// versions is in ascending order of seq, and is replaced whole, so that
 	// readers take no lock.
 	versions atomic.Pointer[[]entry]
-	deriving sync.Mutex // makes readers of a missing version wait for the first
 
 	mu     sync.Mutex
 	sealed uint64 // the highest seq known to be sealed
