@@ -1,17 +1,21 @@
 package cli
 
 import (
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/ceremony"
 	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func init() { register(groupOperate, ceremonyCommand) }
@@ -95,7 +99,9 @@ func verifyKeyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify DIR [--includes FINGERPRINT]",
 		Short: "Check every proof and point of a contribution or a combined key",
-		Args:  cobra.ExactArgs(1),
+		Long: "Check every proof and point of a contribution or a combined key.\n" +
+			"With --config, also check that the registry key in that file is made from this key.",
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := ceremony.Open(vfs.Default, args[0])
 			if err != nil {
@@ -107,6 +113,11 @@ func verifyKeyCommand(a *app) *cobra.Command {
 					return withCode(exitBadProof, fmt.Errorf("the key has no contribution with the fingerprint %q", want))
 				}
 			}
+			if a.config != "" {
+				if err := checkPinned(a.config, key); err != nil {
+					return err
+				}
+			}
 			progress := a.progress("Checking slices")
 			err = key.Verify(cmd.Context(), progress.set)
 			progress.clear()
@@ -115,6 +126,22 @@ func verifyKeyCommand(a *app) *cobra.Command {
 	}
 	cmd.Flags().StringArrayVar(&includes, "includes", nil, "fail unless the contribution with this `fingerprint` is part of the key")
 	return cmd
+}
+
+// checkPinned returns nil only if clients with the given config check proofs with key.
+func checkPinned(configPath string, key *ceremony.Key) error {
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	pinned, err := verify.ParseRegistryKey(config.RegistryKey)
+	if err != nil {
+		return fmt.Errorf("%s: %w", configPath, err)
+	}
+	if m := key.Manifest; !reflect.DeepEqual(pinned.Params(), m.Params) || !reflect.DeepEqual(*pinned.VerifyingKey(), m.VerifyingKey) {
+		return withCode(exitBadProof, fmt.Errorf("the registry key in %s is not made from the key in %s", configPath, key.Dir))
+	}
+	return nil
 }
 
 type keyResult struct {
@@ -155,8 +182,11 @@ func (a *app) printKey(key *ceremony.Key, err error, advice string) error {
 }
 
 func keyError(err error) error {
-	if errors.Is(err, ceremony.ErrInvalid) {
+	switch {
+	case errors.Is(err, ceremony.ErrInvalid):
 		return withCode(exitBadProof, err)
+	case errors.Is(err, context.Canceled):
+		return errors.New("stopped before the end; the same command starts afresh")
 	}
 	return err
 }

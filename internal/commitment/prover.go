@@ -89,7 +89,7 @@ type Job struct {
 
 // Prepare moves each Prover's terms to its job's state, by deltas from the
 // nearest state that it holds, checks them, and returns the reports for the
-// sealers. The jobs share one pairing check of about 0.5 ms, and must be of one
+// sealers. The jobs share one pairing check of about 0.6 ms, and must be of one
 // registry. A primary prepares every batch. Other replicas may, to keep reads cheap.
 func Prepare(jobs []Job) ([]Report, error) {
 	steps := make([]*step, len(jobs))

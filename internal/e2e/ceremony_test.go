@@ -8,12 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/devcluster"
-	"github.com/shardroot/shardroot/internal/setup"
-	"github.com/shardroot/shardroot/verify"
 )
 
 func TestCeremony(t *testing.T) {
@@ -57,14 +52,7 @@ func TestCeremony(t *testing.T) {
 	run(0, "sealed", "--config", config, "put", "--json", "greeting", "hello")
 	run(0, "hello", "--config", config, "get", "greeting")
 	run(3, "", "--config", config, "get", "farewell")
-
-	pinned, err := client.LoadConfig(config)
-	Check(t, err)
-	key, err := verify.ParseRegistryKey(pinned.RegistryKey)
-	Check(t, err)
-	manifest, err := setup.ReadManifest(vfs.Default, at("key"))
-	Check(t, err)
-	if key.ID() != manifest.Params.ID || key.VerifyingKey().B != manifest.VerifyingKey.B {
-		t.Error("the clients' registry key is not the ceremony's")
-	}
+	run(0, "verifies", "--config", config, "ceremony", "verify", at("key"))
+	run(0, "verifies", "--config", at("reg", "client.json"), "ceremony", "verify", at("key"))
+	run(5, "not made from", "--config", config, "ceremony", "verify", at("first"))
 }
