@@ -109,6 +109,14 @@ func (x *exchange) readBody(size int64) (body []byte, err error) {
 	return body, nil
 }
 
+// discardBody reads what a publisher is still sending, within the usual limit.
+// Otherwise the connection is reset under it, and it may never see the reply.
+func (x *exchange) discardBody() {
+	if x.r.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, x.r.Body, httpwire.MaxBodyBytes)
+	}
+}
+
 func decodeBody(body []byte, into codec.Walker) error {
 	if err := codec.Decode(body, into); err != nil {
 		return httpwire.Errorf(httpwire.BadInput, "the body: %v", err)

@@ -81,10 +81,11 @@ func (sub *submission) next(ctx context.Context) (results []httpwire.Decided, la
 // it. From then on their memory is the node's to bound.
 func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) ([]wire.Write, error)) (*submission, error) {
 	size, err := x.bodyBytes(mostBytes)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = s.limits.writeBytes.take(size)
 	}
-	if err := s.limits.writeBytes.take(size); err != nil {
+	if err != nil {
+		x.discardBody()
 		return nil, err
 	}
 	defer s.limits.writeBytes.give(size)
@@ -155,6 +156,7 @@ func (s *Server) writeOne(x *exchange) error {
 		})
 	}
 	if primary, ok := s.cfg.Reads.Primary(w.Key); ok && primary.ID != s.cfg.Self && s.redirect(x, []httpwire.Node{primary}) {
+		x.discardBody()
 		return reply(http.StatusTemporaryRedirect, wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary})
 	}
 	sub, err := s.receive(x, p, wire.MaxValueBytes, func(body []byte) ([]wire.Write, error) {

@@ -23,10 +23,11 @@ func TestPutAndDeleteReachThePrimary(t *testing.T) {
 	s := newSite(t)
 	client, url := s.as(acme), s.write[0].URL+"/v1/key?key=h"
 	var put, deleted httpwire.WriteJSON
-	s.do(client, http.MethodPut, url, []byte("new")).json(http.StatusOK, &put)
+	value := strings.Repeat("v", wire.MaxValueBytes)
+	s.do(client, http.MethodPut, url, []byte(value)).json(http.StatusOK, &put)
 	var got httpwire.KeyJSON
-	if s.get(fmt.Sprint("/v1/key?key=h&epoch=", put.Epoch)).json(http.StatusOK, &got); put.Outcome != "sealed" || *got.Value != "new" {
-		t.Errorf("got %+v, then the value %q", put, *got.Value)
+	if s.get(fmt.Sprint("/v1/key?key=h&epoch=", put.Epoch)).json(http.StatusOK, &got); put.Outcome != "sealed" || *got.Value != value {
+		t.Errorf("got %+v, then the value %.20q", put, *got.Value)
 	}
 	hash := strings.Repeat("ab", 32)
 	s.do(client, http.MethodDelete, fmt.Sprintf("%s&if_value_hash=%s&id=%x", url, hash, put.ID), nil).json(http.StatusOK, &deleted)
@@ -88,7 +89,7 @@ func TestBadWritesReachNoNode(t *testing.T) {
 		s.do(s.as(id), http.MethodPost, many, batchOf("a")).refused(httpwire.Forbidden)
 	}
 	s.do(client, http.MethodPost, many, batchOf("a"), "Origin", "https://example.com").refused(httpwire.Forbidden)
-	s.do(client, http.MethodPut, one, make([]byte, wire.MaxValueBytes+1), "Expect", "100-continue").refused(httpwire.TooLarge)
+	s.do(client, http.MethodPut, one, make([]byte, wire.MaxValueBytes+1)).refused(httpwire.TooLarge)
 	s.do(client, http.MethodDelete, one, []byte("value")).refused(httpwire.BadInput)
 	s.do(client, http.MethodPut, one+"&if_absnt=1", nil).refused(httpwire.BadInput)
 	s.do(client, http.MethodPost, many, batchOf("a")[:9]).refused(httpwire.BadInput)
