@@ -52,8 +52,7 @@ type hotSlot struct {
 const hotSlotBytes = 48
 
 type hotBudget struct {
-	limit int64
-	used  atomic.Int64
+	limit, used atomic.Int64
 }
 
 // charge changes a cache's size, and reports whether the budget allows that.
@@ -63,7 +62,7 @@ func (b *hotBudget) charge(c *hotCache, bytes int64) bool {
 	if c.ended {
 		return false
 	}
-	if b.used.Add(bytes) > b.limit && bytes > 0 {
+	if b.used.Add(bytes) > b.limit.Load() && bytes > 0 {
 		b.used.Add(-bytes)
 		return false
 	}
@@ -97,7 +96,8 @@ func (b *hotBudget) count(h *holding, slots int) *hotCache {
 
 // rebalance drops the caches of shards that have cooled or gone. When memory is
 // short it drops the coolest too, which leaves the hottest room to grow.
-func (b *hotBudget) rebalance(old, next *view) {
+func (b *hotBudget) rebalance(old, next *view, limitBytes int64) {
+	b.limit.Store(limitBytes)
 	type ranked struct {
 		h     *holding
 		reads uint64
@@ -113,7 +113,7 @@ func (b *hotBudget) rebalance(old, next *view) {
 		}
 	}
 	slices.SortFunc(hot, func(a, b ranked) int { return cmp.Compare(a.reads, b.reads) })
-	for ; len(hot) > 1 && b.used.Load() > b.limit/4*3; hot = hot[1:] {
+	for ; len(hot) > 1 && b.used.Load() > limitBytes/4*3; hot = hot[1:] {
 		b.drop(hot[0].h)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, err)
 	}
 	s.remember(v, old.epochs, state)
-	s.hot.rebalance(old, v)
+	s.hot.rebalance(old, v, s.cfg.MemoryBytes/16*(16-oldCutsShare)-v.windowBytes)
 
 	v.published = s.cfg.Now()
 	s.view.Store(v)

@@ -71,10 +71,10 @@ type Service struct {
 	proofs, pageMisses, openingMisses, sealerRequests atomic.Uint64
 }
 
-// The shares of Config.MemoryBytes, in sixteenths.
+// The most that the window and old cuts take of Config.MemoryBytes, in
+// sixteenths. Hot shards get what old cuts may not and the window does not.
 const (
-	hotShare      = 9
-	windowShare   = 5
+	windowShare   = 8
 	oldCutsShare  = 2
 	oldRootsBytes = 1 << 20
 )
@@ -92,7 +92,6 @@ func New(cfg Config) (*Service, error) {
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
 		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
 	}
-	s.hot.limit = cfg.MemoryBytes / 16 * hotShare
 	s.key.Store(key)
 	s.view.Store(&view{published: cfg.Now(), replaced: make(chan struct{})})
 	return s, nil

@@ -81,7 +81,7 @@ func (s *Service) loadValues(src source, o *opened, cache *hotCache) error {
 	slot, records := &cache.slots[o.Slot], o.Page.Records
 	old := slot.values.Load()
 	expected := int64(len(records)) * (src.state.Bytes() / max(1, src.state.Records()))
-	if expected > maxValueSetBytes || (old == nil && s.hot.used.Load()+expected > s.hot.limit/8*7) {
+	if expected > maxValueSetBytes || (old == nil && s.hot.used.Load()+expected > s.hot.limit.Load()/8*7) {
 		return nil
 	}
 	vs := &valueSet{tags: make([]uint32, 0, len(records)), ends: make([]uint32, 0, len(records)), data: make([]byte, 0, expected)}
