@@ -18,14 +18,12 @@ import (
 type Checker struct {
 	params         scheme.Params
 	top, lower     []level
-	scale, unscale Scalar         // the lower levels' scale, and its inverse
-	lines          func() []lines // of [1]_2, [b]_2, then each [a_i]_2
+	scale, unscale Scalar                // the lower levels' scale, and its inverse
+	pairing        func() *curve.Pairing // with [1]_2, [b]_2, then each [a_i]_2
 
 	mu    sync.Mutex
 	deeds map[uint32]deedPoint
 }
-
-type lines = [2][len(bn254.LoopCounter)]bn254.LineEvaluationAff
 
 // A deedPoint is a shard's g_s, with the last deed that it was multiplied by.
 type deedPoint struct {
@@ -40,12 +38,9 @@ func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
 		top:    topLevels(params.Shape),
 		lower:  lowerLevels(params.Shape),
 		deeds:  map[uint32]deedPoint{},
-		lines: sync.OnceValue(func() (all []lines) {
+		pairing: sync.OnceValue(func() *curve.Pairing {
 			_, _, _, one := bn254.Generators()
-			for _, q := range append([]scheme.G2{one, vk.B}, vk.A...) {
-				all = append(all, bn254.PrecomputeLines(q))
-			}
-			return all
+			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...))
 		}),
 	}
 	c.unscale.Inverse(c.scale.SetInt64(c.lower[0].scale))
@@ -61,26 +56,11 @@ type equation struct {
 }
 
 func (c *Checker) holds(e *equation) bool {
-	points := append([]Point{e.one, e.b}, e.a[:]...)
-	if !onCurve(points...) {
-		return false
+	points := []Point{e.one, e.b}
+	for _, a := range e.a[:1+c.params.Levels()] {
+		points = append(points, *a.Neg(&a))
 	}
-	all := c.lines()
-	var left []Point
-	right := make([]lines, 0, len(all)) // Copies, since the pairing overwrites them (condition 7).
-	for i := range all {
-		if p := points[i]; !p.IsInfinity() {
-			if i >= 2 {
-				p.Neg(&p)
-			}
-			left, right = append(left, p), append(right, all[i])
-		}
-	}
-	if len(left) == 0 {
-		return true
-	}
-	ok, err := bn254.PairingCheckFixedQ(left, right)
-	return ok && err == nil
+	return onCurve(points...) && c.pairing().IsOne(points)
 }
 
 // A weighted is a list of points to be added with small weights.
