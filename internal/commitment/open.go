@@ -120,6 +120,7 @@ func (v *version) openFull(c *Checker, slot int) Opening {
 	f.reading.Do(func() {
 		f.shares = make([]atomic.Pointer[share], len(v.upper)/2)
 		f.openings = make([]atomic.Pointer[cachedOpening], v.span)
+		f.families = make([]atomic.Pointer[familyShares], len(f.leaves))
 	})
 	cell := &f.openings[slot]
 	if cell.Load() == nil && cell.CompareAndSwap(nil, new(cachedOpening)) {
@@ -128,11 +129,38 @@ func (v *version) openFull(c *Checker, slot int) Opening {
 	cached := cell.Load()
 	cached.once.Do(func() {
 		b, shares, last := batches.Get().(*batch), make([]share, len(c.lower)), len(c.lower)-1
-		c.lower[last].open(b, &shares[last], slot, split(f.leaves[slot/c.familySlots()]))
+		if int(f.opened.Load()) > muchRead+v.span/c.familySlots()/2 {
+			shares[last] = f.family(c, b, slot/c.familySlots())[slot%c.familySlots()]
+		} else {
+			c.lower[last].open(b, &shares[last], slot, split(f.leaves[slot/c.familySlots()]))
+		}
 		cached.Opening = v.open(c, b, shares, slot, f.shares)
 		batches.Put(b)
 	})
 	return cached.Opening
+}
+
+// muchRead is how many openings a full version gives, beside one for every two
+// families, before it opens whole families. Most of its slots will then be read.
+const muchRead = 32
+
+// family returns the last level's shares of every slot in a family. Side by side
+// they fill the vector lanes, which one slot's two sums cannot. b must be empty.
+func (f *fullTerms) family(c *Checker, b *batch, family int) []share {
+	cell := &f.families[family]
+	if cell.Load() == nil && cell.CompareAndSwap(nil, new(familyShares)) {
+		f.familiesOpened.Add(1)
+	}
+	cached := cell.Load()
+	cached.once.Do(func() {
+		siblings := split(f.leaves[family])
+		cached.shares = make([]share, len(siblings.u))
+		for i := range cached.shares {
+			c.lower[len(c.lower)-1].open(b, &cached.shares[i], i, siblings)
+		}
+		b.run()
+	})
+	return cached.shares
 }
 
 // openThin derives the terms of the slot's siblings from their values. Those are

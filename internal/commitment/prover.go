@@ -241,6 +241,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 		}
 		shares = true
 		bytes += leaves * 2 * c.familySlots() * pointBytes
+		bytes += int(v.full.familiesOpened.Load()) * 2 * c.familySlots() * pointBytes
 		bytes += int(v.full.opened.Load()) * (openingBytes + len(c.lower)*pointBytes)
 	}
 	return int64(bytes)

@@ -284,3 +284,14 @@ func TestReadersAndTheWriterShareAProver(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+// A much-read version opens whole families, of which the last here is not full.
+func TestFamiliesOpenLikeSingleSlots(t *testing.T) {
+	const used = 62
+	slice := committest.New(t, testShape).Slice(t, testShard)
+	p := commitment.NewProver(slice, commitment.NewBudget(1<<30))
+	s := history(t, p, 1, used)[0]
+	for slot := range uint32(used) {
+		checkLikeFresh(t, p, slice, s, slot)
+	}
+}

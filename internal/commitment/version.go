@@ -32,10 +32,19 @@ type fullTerms struct {
 	leaves    [][]Point
 	ownLeaves int // how many this version made
 
-	reading  sync.Once // makes the two caches
+	reading  sync.Once // makes the three caches
 	shares   []atomic.Pointer[share]
 	openings []atomic.Pointer[cachedOpening]
 	opened   atomic.Int32 // how many openings are cached
+
+	families       []atomic.Pointer[familyShares]
+	familiesOpened atomic.Int32
+}
+
+// familyShares are computed by the first reader of any of their slots.
+type familyShares struct {
+	once   sync.Once
+	shares []share
 }
 
 // A cachedOpening is computed by the first of its readers, for all of them.
