@@ -271,7 +271,9 @@ func (n node) rot(rng *rand.Rand, rottenBytes int) node {
 	names, err := n.fs.List("store/live")
 	must(n, err)
 	slices.Sort(names)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST") })
+	names = slices.DeleteFunc(names, func(name string) bool {
+		return !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST")
+	})
 	f, err := n.fs.OpenReadWrite("store/live/"+names[rng.IntN(len(names))], vfs.WriteCategoryUnspecified)
 	must(n, err)
 	data, err := io.ReadAll(f)
@@ -305,7 +307,6 @@ func twoTables(t *testing.T) (node, []*store.Version) {
 func (n node) salvagedCopy(rng *rand.Rand, rottenBytes int, sealed []*store.Version) node {
 	n = newNode(n.TB, n.fs.CrashClone(vfs.CrashCloneCfg{})).rot(rng, rottenBytes)
 	n.hurt(sealed)
-	must(n, n.Salvage())
 	return n.restart()
 }
 
@@ -363,8 +364,12 @@ func TestRepairSalvagesByItself(t *testing.T) {
 	writes := puts(0, 0, 900, strings.Repeat("v", 200))
 	sealed, fetched := source.seal(0, writes), 0
 	n.seal(0, writes)
-	for seed := uint64(0); n.hurt([]*store.Version{sealed}) == nil; seed++ {
-		n = n.rot(rand.New(rand.NewPCG(seed, 1)), 16)
+	must(t, n.Flush())
+	for seed, sound := uint64(0), n.fs; ; seed++ {
+		n = newNode(t, sound.CrashClone(vfs.CrashCloneCfg{})).rot(rand.New(rand.NewPCG(seed, 1)), 16)
+		if _, err := n.Scrub(sealed, nil, 1<<30); errors.Is(err, store.ErrDamaged) {
+			break
+		}
 	}
 	must(t, n.repair(sealed, source.peer(countValues(&fetched))))
 	if n.holds(sealed, source.contents(sealed)); fetched > 100 {

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -29,18 +30,16 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	}
 	dirty := make([]draft, 0, min(len(writes), v.dir.len()))
 	for len(order) > 0 {
-		i, n := v.dir.find(writes[order[0]].Key), 1
-		for hi := v.dir.fence(i + 1); n < len(order) && page.Below(writes[order[n]].Key, hi); {
-			n++
-		}
-		d, err := s.draftOf(v, i)
-		if err != nil {
+		var group pageGroup
+		order = group.take(v, writes, order)
+		if err := s.fetch(v, &group); err != nil {
 			return nil, nil, err
 		}
-		if b.edit(&d, order[:n]) {
-			dirty = append(dirty, d)
+		for k, i := range group.pages[:group.n] {
+			if d := newDraft(v, i, group.entries[k]); b.edit(&d, group.orders[k]) {
+				dirty = append(dirty, d)
+			}
 		}
-		order = order[n:]
 	}
 	next, err := s.arrange(v, dirty, &delta{seq: seq, below: v.top, changes: b.changes})
 	if err != nil {
@@ -48,6 +47,45 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	}
 	next.totals = b.totals
 	return next, b.applied, nil
+}
+
+// groupPages is how many pages are fetched from memory side by side. One after
+// another, the waits took a third of Apply's time.
+const groupPages = 32
+
+// A pageGroup is some pages of a version, and the writes to each.
+type pageGroup struct {
+	n       int
+	pages   [groupPages]int
+	orders  [groupPages][]int32
+	entries [groupPages]entries
+}
+
+// take fills g with the pages of the first writes in order, and returns the rest.
+func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32 {
+	for ; g.n < groupPages && len(order) > 0; g.n++ {
+		i, n := v.dir.find(writes[order[0]].Key), 1
+		for hi := v.dir.fence(i + 1); n < len(order) && page.Below(writes[order[n]].Key, hi); {
+			n++
+		}
+		g.pages[g.n], g.orders[g.n], order = i, order[:n], order[n:]
+	}
+	return order
+}
+
+func (s *Store) fetch(v *Version, g *pageGroup) (err error) {
+	var digests [groupPages]scheme.Scalar
+	for k, i := range g.pages[:g.n] {
+		digests[k] = v.values.Get(v.dir.slots[i])
+	}
+	s.pages.Warm(digests[:g.n])
+	for k, i := range g.pages[:g.n] {
+		if g.entries[k], err = s.entriesOf(v, i); err != nil {
+			return err
+		}
+	}
+	warm(g.entries[:g.n])
+	return nil
 }
 
 // keyOrder returns the indexes of writes by key, and for one key as given.

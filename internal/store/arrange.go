@@ -21,9 +21,8 @@ type draft struct {
 	appended bool // all its new keys come after all its old ones
 }
 
-func (s *Store) draftOf(v *Version, i int) (draft, error) {
-	e, err := s.entriesOf(v, i)
-	return draft{from: i, to: i + 1, slot: v.dir.slots[i], entries: e, count: int(e.totals().records)}, err
+func newDraft(v *Version, i int, e entries) draft {
+	return draft{from: i, to: i + 1, slot: v.dir.slots[i], entries: e, count: int(e.totals().records)}
 }
 
 // roomyRecords is the most records that a merge or an even split puts in a
@@ -43,11 +42,13 @@ func (s *Store) arrange(v *Version, dirty []draft, d *delta) (*Version, error) {
 		d.pages = append(d.pages, wire.PageInfo{Slot: slot})
 		d.retired = append(d.retired, v.values.Get(slot))
 	}
-	free := freeSlots{dir: v.dir, freed: freed, left: s.params.Shape.Slots() - v.dir.len() + len(freed)}
+	free := freeSlots{dir: v.dir, freed: freed, left: s.params.Slots() - v.dir.len() + len(freed)}
+	fresh := freshPages{store: s, shard: v.shard}
 	for i := range dirty {
 		d.retired = append(d.retired, v.values.Get(dirty[i].slot))
-		d.pages = s.cut(d.pages, v, &dirty[i], &free)
+		d.pages = s.cut(d.pages, v, &dirty[i], &free, &fresh)
 	}
+	fresh.cache()
 	next := &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, d.pages), top: newLayer(d)}
 	if len(d.pages) != len(dirty) {
 		next.dir = v.dir.replace(dirty, d.pages[len(freed):])
@@ -72,9 +73,11 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 		case len(todo) > 0 && todo[0].from == i:
 			other, todo = todo[0], todo[1:]
 		default:
-			if other, err = s.draftOf(v, i); err != nil {
+			e, err := s.entriesOf(v, i)
+			if err != nil {
 				return false, err
 			}
+			other = newDraft(v, i, e)
 		}
 		if d.count > 0 && other.count > 0 && d.count+other.count > s.roomyRecords() {
 			return false, nil
@@ -106,10 +109,10 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 	return merged, freed, nil
 }
 
-// cut appends to pages those that d becomes, and caches them. An overfull draft
+// cut appends to pages those that d becomes. An overfull draft
 // is cut evenly into roomy pages, or into full ones and a rest if its keys were
 // appended, or evenly into as many as there are slots for.
-func (s *Store) cut(pages []wire.PageInfo, v *Version, d *draft, free *freeSlots) []wire.PageInfo {
+func (s *Store) cut(pages []wire.PageInfo, v *Version, d *draft, free *freeSlots, fresh *freshPages) []wire.PageInfo {
 	pieces, packed := 1, false
 	if d.count > s.pageRecords {
 		each := s.roomyRecords()
@@ -140,17 +143,37 @@ func (s *Store) cut(pages []wire.PageInfo, v *Version, d *draft, free *freeSlots
 		if i > 0 {
 			slot = free.take()
 		}
-		pages = append(pages, s.newPage(v.shard, slot, lo, hi, e))
+		pages = append(pages, fresh.add(slot, lo, hi, e))
 		lo = hi
 	}
 	return pages
 }
 
-// newPage hashes and caches a page.
-func (s *Store) newPage(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
-	digest := s.digest(shard, slot, lo, hi, e)
-	s.pages.Put(digest, e)
+// freshPages hashes a shard's new pages, and caches them in groups.
+type freshPages struct {
+	store   *Store
+	shard   uint32
+	n       int
+	digests [groupPages]scheme.Scalar
+	entries [groupPages]entries
+}
+
+func (f *freshPages) add(slot uint32, lo, hi []byte, e entries) wire.PageInfo {
+	digest := f.store.digest(f.shard, slot, lo, hi, e)
+	f.digests[f.n], f.entries[f.n] = digest, e
+	if f.n++; f.n == groupPages {
+		f.cache()
+	}
 	return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
+}
+
+// cache must be called after the last add.
+func (f *freshPages) cache() {
+	f.store.pages.Warm(f.digests[:f.n])
+	for k := range f.n {
+		f.store.pages.Put(f.digests[k], f.entries[k])
+	}
+	f.n = 0
 }
 
 // replace returns d with pages in place of those that the drafts cover.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -74,8 +75,11 @@ func (s *Store) Commit(steps []Step) error {
 		s.record(&plans[i])
 	}
 	for _, d := range deltas {
-		for _, digest := range d.retired {
-			s.pages.Remove(digest)
+		for group := range slices.Chunk(d.retired, groupPages) {
+			s.pages.Warm(group)
+			for _, digest := range group {
+				s.pages.Remove(digest)
+			}
 		}
 	}
 	return nil

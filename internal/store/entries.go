@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -44,6 +45,22 @@ func (e entries) seek(key []byte) (entries, bool) {
 		}
 	}
 	return nil, false
+}
+
+// warm brings pages into the processor's cache. Walking a cold page waits for
+// each line in turn, because each entry says where the next one is.
+func warm(pages []entries) {
+	const lineBytes, mostBytes = 64, 16 << 10
+	var sum byte
+	for at, more := 0, true; more && at < mostBytes; at += lineBytes {
+		more = false
+		for _, e := range pages {
+			if at < len(e) {
+				sum, more = sum+e[at], true
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // totals counts the records and their bytes.

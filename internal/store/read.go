@@ -29,6 +29,7 @@ func (s *Store) PageAt(v *Version, i int) (*page.Page, error) {
 	if err != nil {
 		return nil, err
 	}
+	warm([]entries{e})
 	records := e.appendRecords(make([]page.Record, 0, e.totals().records))
 	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: records}, nil
 }

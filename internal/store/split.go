@@ -27,7 +27,7 @@ func (s *Store) SplitKey(v *Version) []byte {
 // its own from 0 in key order. Both are committed in one call.
 func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, right *Version, err error) {
 	lo, hi := v.Range()
-	if seq <= v.Seq() || child == v.shard || int(child) >= s.params.Shape.Shards() ||
+	if seq <= v.Seq() || child == v.shard || int(child) >= s.params.Shards() ||
 		len(at) > wire.MaxKeyBytes || bytes.Compare(at, lo) <= 0 || !page.Below(at, hi) {
 		return nil, nil, v.errorf("batch %d cannot give the keys from %x to shard %d", seq, at, child)
 	}
@@ -35,6 +35,7 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 	kept, d := v.pageList()[:first], &delta{seq: seq, below: v.top, split: true}
 	var given []wire.PageInfo
 	var moved totals
+	freshLeft, freshRight := freshPages{store: s, shard: v.shard}, freshPages{store: s, shard: child}
 	for i := first; i < v.dir.len(); i++ {
 		e, err := s.entriesOf(v, i)
 		if err != nil {
@@ -43,13 +44,15 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 		p := v.PageInfo(i)
 		if bytes.Compare(p.Lo, at) < 0 {
 			tail, _ := e.seek(at)
-			kept = append(kept, s.newPage(v.shard, p.Slot, p.Lo, at, slices.Clone(e[:len(e)-len(tail)])))
+			kept = append(kept, freshLeft.add(p.Slot, p.Lo, at, slices.Clone(e[:len(e)-len(tail)])))
 			e, p.Lo = slices.Clone(tail), at
 		}
-		given = append(given, s.newPage(child, uint32(i-first), p.Lo, v.dir.fence(i+1), e))
+		given = append(given, freshRight.add(uint32(i-first), p.Lo, v.dir.fence(i+1), e))
 		d.retired = append(d.retired, p.Digest)
 		moved.add(e.totals())
 	}
+	freshLeft.cache()
+	freshRight.cache()
 	left, right = fromList(v.shard, seq, at, kept), fromList(child, seq, hi, given)
 	left.totals = totals{v.records - moved.records, v.bytes - moved.bytes, v.garbageBytes}
 	right.totals = moved

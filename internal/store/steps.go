@@ -55,8 +55,8 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.pages)
 }
 
-// pageInfoBytes is about what an entry of a pageList takes.
-const pageInfoBytes = 40
+// What an entry of a pageList takes: at least, and with a short fence.
+const minPageInfoBytes, pageInfoBytes = 34, 40
 
 type pageList []wire.PageInfo
 
@@ -124,25 +124,36 @@ func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, err
 
 // replay returns the page list after a chain of steps, given newest first.
 func (s *Store) replay(chain []storedStep) ([]wire.PageInfo, error) {
-	var bySlot []wire.PageInfo
-	var edits pageList
-	slots := s.params.Shape.Slots()
-	for _, r := range slices.Backward(chain) {
+	// Only the newest entry for each slot counts. Those from the oldest step come
+	// last and in order, so only the others need sorting.
+	seen, size := make([]bool, s.params.Slots()), len(chain[len(chain)-1].pages)/minPageInfoBytes
+	edits, newer := make(pageList, 0, size), make([]wire.PageInfo, 0, size)
+	for i, r := range chain {
 		if edits = edits[:0]; codec.Decode(r.pages, &edits) != nil {
 			return nil, errBadRow
 		}
-		for _, p := range edits {
-			if int(p.Slot) >= slots {
+		for k, p := range slices.Backward(edits) {
+			if int(p.Slot) >= len(seen) {
 				return nil, errBadRow
 			}
-			if grow := int(p.Slot) + 1 - len(bySlot); grow > 0 {
-				bySlot = append(bySlot, make([]wire.PageInfo, grow)...)
+			if seen[p.Slot] {
+				edits[k].Digest.SetZero()
 			}
-			bySlot[p.Slot] = p
+			seen[p.Slot] = true
+		}
+		if edits = slices.DeleteFunc(edits, func(p wire.PageInfo) bool { return p.Digest.IsZero() }); i < len(chain)-1 {
+			newer = append(newer, edits...)
 		}
 	}
-	list := slices.DeleteFunc(bySlot, func(p wire.PageInfo) bool { return p.Digest.IsZero() })
-	slices.SortFunc(list, func(a, b wire.PageInfo) int { return bytes.Compare(a.Lo, b.Lo) })
+	slices.SortFunc(newer, func(a, b wire.PageInfo) int { return bytes.Compare(a.Lo, b.Lo) })
+	list := make([]wire.PageInfo, 0, len(edits)+len(newer))
+	for _, p := range edits {
+		for ; len(newer) > 0 && bytes.Compare(newer[0].Lo, p.Lo) < 0; newer = newer[1:] {
+			list = append(list, newer[0])
+		}
+		list = append(list, p)
+	}
+	list = append(list, newer...)
 	if err := s.checkList(chain[0].lo, chain[0].hi, list); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -154,7 +165,7 @@ func (s *Store) checkList(lo, hi []byte, list []wire.PageInfo) error {
 	if len(list) == 0 || len(hi) > wire.MaxKeyBytes || !bytes.Equal(list[0].Lo, lo) || !page.Below(list[len(list)-1].Lo, hi) {
 		return errors.New("the pages do not cover the shard's range")
 	}
-	used := make([]bool, s.params.Shape.Slots())
+	used := make([]bool, s.params.Slots())
 	for i, p := range list {
 		if int(p.Slot) >= len(used) || used[p.Slot] || p.Digest.IsZero() {
 			return fmt.Errorf("page %d cannot be in slot %d", i, p.Slot)
@@ -179,16 +190,19 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 
 // Load returns a shard's last committed version and the Meta of that step. It
 // recomputes every page's digest from the stored keys and value hashes (R10).
-func (s *Store) Load(shard uint32) (*Version, []byte, error) {
+func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
 		return nil, nil, fmt.Errorf("store: shard %d: %w", shard, ErrNotFound)
 	}
-	v, step, err := s.readVersion(shard, head.seq)
+	var step storedStep
+	err = s.readSalvaging(func() (err error) {
+		if v, step, err = s.readVersion(shard, head.seq); err == nil {
+			_, err = s.verify(v)
+		}
+		return err
+	})
 	if err != nil {
-		return nil, nil, err
-	}
-	if _, err := s.verify(v); err != nil {
 		return nil, nil, err
 	}
 	return v, slices.Clone(step.meta), nil

@@ -52,10 +52,9 @@ var (
 const (
 	formatVersion      = 1
 	defaultMemoryBytes = 256 << 20
-	// The shares of Options.MemoryBytes. The rest is for versions and for pages
-	// that await the garbage collector.
-	engineShare    = 4
-	pageCacheShare = 2
+	// The shares of Options.MemoryBytes. The rest is for versions and histories.
+	enginePercent    = 25
+	pageCachePercent = 67
 )
 
 // Options configure a Store.
@@ -64,7 +63,9 @@ type Options struct {
 	// PageRecords is how many records a page holds before it splits. It must be
 	// the same on every replica.
 	PageRecords int
-	// MemoryBytes bounds caches and write buffers. Zero means 256 MiB.
+	// MemoryBytes bounds caches and write buffers; garbage that awaits the
+	// collector comes on top. Zero means 256 MiB. Writes are fastest when it
+	// has 70 bytes and one and a half keys for each record.
 	MemoryBytes int64
 	// Log, if not nil, is told of damage and of a full disk.
 	Log *slog.Logger
@@ -91,7 +92,7 @@ type Store struct {
 // Open opens or creates the store in dir. Of a damaged store it keeps what is
 // readable; Load finds out which shards have lost something.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
-	if err := options.Params.Shape.Validate(); err != nil {
+	if err := options.Params.Validate(); err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
 	if options.PageRecords < 1 {
@@ -102,7 +103,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	db, err := engine.Open(fs, dir, engine.Options{
-		MemoryBytes: memoryBytes / engineShare,
+		MemoryBytes: memoryBytes * enginePercent / 100,
 		Prefix:      rowPrefix,
 		Log:         cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Failed:      options.Failed,
@@ -112,7 +113,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords,
-		db: db, pages: pagecache.New(memoryBytes / pageCacheShare),
+		db: db, pages: pagecache.New(memoryBytes * pageCachePercent / 100),
 	}
 	if err := s.readSalvaging(s.start); err != nil {
 		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))
@@ -154,8 +155,8 @@ func (s *Store) Flush() error { return s.db.Flush() }
 func (s *Store) Full() bool { return s.db.Full() }
 
 // Salvage rewrites the database without its unreadable parts if any have been
-// met, and otherwise does nothing. All other calls wait meanwhile. Prune and
-// Rebuild call it, so a running node need not.
+// met, and otherwise does nothing. All other calls wait meanwhile. Load, Prune
+// and Rebuild call it, so a running node need not.
 func (s *Store) Salvage() error { return s.db.Salvage() }
 
 // readSalvaging calls read, and if that meets damage, again after a salvage.

@@ -5,7 +5,9 @@
 package pagecache
 
 import (
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/scheme"
 )
@@ -32,9 +34,11 @@ type Cache struct {
 type stripe struct {
 	mu      sync.Mutex
 	entries []entry // a power of two, at most three quarters used
-	used    int
-	hand    int
-	bytes   int
+	// view is entries again, for Warm.
+	view  atomic.Pointer[[]entry]
+	used  int
+	hand  int
+	bytes int
 }
 
 type entry struct {
@@ -47,7 +51,7 @@ type entry struct {
 func New(budgetBytes int64) *Cache {
 	c := &Cache{stripeBytes: int(budgetBytes / stripes)}
 	for i := range c.stripes {
-		c.stripes[i].entries = make([]entry, minEntries)
+		c.stripes[i].resize(minEntries)
 	}
 	return c
 }
@@ -66,6 +70,22 @@ func (s *stripe) find(digest *scheme.Scalar) int {
 		i = (i + 1) & mask
 	}
 	return i
+}
+
+// Warm brings the entries for a few dozen digests into the processor's cache, all
+// at once. Locks would make the misses wait for each other, so it takes none,
+// and uses nothing that it reads.
+//
+//go:norace
+func (c *Cache) Warm(digests []scheme.Scalar) {
+	var sum uint64
+	for i := range digests {
+		entries := *c.stripes[digests[i][1]%stripes].view.Load()
+		for probe := range 2 {
+			sum += entries[(int(digests[i][0])+probe)&(len(entries)-1)].digest[0]
+		}
+	}
+	runtime.KeepAlive(uint8(sum))
 }
 
 // Get returns the page with the given digest, if the cache has it.
@@ -95,15 +115,16 @@ func (c *Cache) Put(digest scheme.Scalar, data []byte) {
 		}
 	}
 	if s.used++; s.used*4 > len(s.entries)*3 {
-		s.grow()
+		s.resize(2 * len(s.entries))
 	}
 	s.entries[s.find(&digest)] = entry{digest: digest, data: data, used: true}
 	s.bytes += size
 }
 
-func (s *stripe) grow() {
+func (s *stripe) resize(n int) {
 	old := s.entries
-	s.entries = make([]entry, 2*len(old))
+	s.entries = make([]entry, n)
+	s.view.Store(new(s.entries))
 	for i := range old {
 		if old[i].used {
 			s.entries[s.find(&old[i].digest)] = old[i]
