@@ -57,6 +57,16 @@ func (t *Top) Commitment(shard uint32) Point { return t.sums[len(t.levels)-1][0]
 // Update returns t after the changes. Of two for one shard, the later counts.
 // Any Top of a registry reaches any epoch, given a change for each shard that differs.
 func (t *Top) Update(changes []TopChange) *Top {
+	return t.UpdateOn(func(n int, f func(int)) {
+		for i := range n {
+			f(i)
+		}
+	}, changes)
+}
+
+// UpdateOn is Update with its work shared out by parallel, which calls f(0) to
+// f(n-1) and waits. Each call gets the shards under one node of the first level.
+func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *Top {
 	if len(changes) == 0 {
 		return t
 	}
@@ -77,14 +87,38 @@ func (t *Top) Update(changes []TopChange) *Top {
 			next.sums[i] = append(next.sums[i], slices.Clone(column))
 		}
 	}
-	next.setDeeds(shards, last)
+	var parts [][]uint32
+	for lo, hi := range runs(shards, t.levels[0].under) {
+		parts = append(parts, shards[lo:hi])
+	}
+	deeds := make([]Scalar, len(t.deeds))
+	parallel(len(parts), func(i int) {
+		for _, shard := range parts[i] {
+			deeds[shard] = t.params.Deed(last[shard].Lo, last[shard].Hi)
+		}
+	})
+	if slices.ContainsFunc(shards, func(shard uint32) bool { return deeds[shard] != t.deeds[shard] }) {
+		next.deeds, next.deedTerms = slices.Clone(t.deeds), slices.Clone(t.deedTerms)
+	}
+	parallel(len(parts), func(i int) {
+		next.setDeeds(parts[i], deeds)
+		next.setSums(parts[i], last)
+	})
+	var b batch
+	next.root = Point{}
+	b.add(&next.root, next.sums[0][0]...)
+	b.run()
+	return &next
+}
 
+// setSums brings the sums over the given shards up to date, in a Top under construction.
+func (t *Top) setSums(shards []uint32, changes []*TopChange) {
 	var b batch
 	width, bottom := 1+len(t.levels), len(t.levels)-1
 	for _, shard := range shards {
-		report := &last[shard].Report
-		for j, column := range next.sums[bottom] {
-			column[shard] = next.deedTerms[int(shard)*width+j]
+		report := &changes[shard].Report
+		for j, column := range t.sums[bottom] {
+			column[shard] = t.deedTerms[int(shard)*width+j]
 			if j == 0 {
 				b.add(&column[shard], report.Data)
 			} else if report.Terms != nil {
@@ -97,32 +131,24 @@ func (t *Top) Update(changes []TopChange) *Top {
 		under, radix := t.levels[i].under, t.levels[i+1].radix
 		for lo := range runs(shards, under) {
 			node := int(shards[lo]) / under
-			for j, column := range next.sums[i] {
+			for j, column := range t.sums[i] {
 				column[node] = Point{}
-				b.add(&column[node], next.sums[i+1][j][node*radix:][:radix]...)
+				b.add(&column[node], t.sums[i+1][j][node*radix:][:radix]...)
 			}
 		}
 		b.run()
 	}
-	next.root = Point{}
-	b.add(&next.root, next.sums[0][0]...)
-	b.run()
-	return &next
 }
 
 // setDeeds brings the deeds of the given shards up to date, in a Top under construction.
-func (t *Top) setDeeds(shards []uint32, changes []*TopChange) {
+func (t *Top) setDeeds(shards []uint32, deeds []Scalar) {
 	var b batch
-	width, shared := 1+len(t.levels), true
+	width := 1 + len(t.levels)
 	for _, shard := range shards {
-		deed := t.params.Deed(changes[shard].Lo, changes[shard].Hi)
-		if deed == t.deeds[shard] {
+		if deeds[shard] == t.deeds[shard] {
 			continue
 		}
-		if shared {
-			t.deeds, t.deedTerms, shared = slices.Clone(t.deeds), slices.Clone(t.deedTerms), false
-		}
-		t.deeds[shard] = deed
+		t.deeds[shard] = deeds[shard]
 		for j := int(shard) * width; j < int(shard+1)*width; j++ {
 			t.deedTerms[j] = Point{}
 			b.move(&t.deedTerms[j], t.deedKeys[j:j+1], t.deeds[shard:shard+1])

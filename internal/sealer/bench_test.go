@@ -243,8 +243,12 @@ func (e *liveEnv) Go(_ machine.Class, work, done func()) {
 
 func (e *liveEnv) Parallel(n int, f func(int)) {
 	var all sync.WaitGroup
-	for i := range n {
-		all.Go(func() { f(i) })
+	for core := range min(n, e.Cores()) {
+		all.Go(func() {
+			for i := core; i < n; i += e.Cores() {
+				f(i)
+			}
+		})
 	}
 	all.Wait()
 }

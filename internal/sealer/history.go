@@ -103,9 +103,9 @@ func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 		return nil, err
 	}
 	if h.base == nil || !h.base.within(shards) {
-		h.base = newView(s.emptyView(), shards)
+		h.base = newView(s.env, s.emptyView(), shards)
 	}
-	e := &pastEpoch{number, newView(h.base, shards), signedRoot}
+	e := &pastEpoch{number, newView(s.env, h.base, shards), signedRoot}
 	if root := e.top.Root(); root.Bytes() != signed.Root {
 		return nil, fmt.Errorf("%w: the table of epoch %d does not add up to its root", archive.ErrMissing, number)
 	}

@@ -28,8 +28,8 @@ type view struct {
 }
 
 // newView derives the view of shards from a view that is within them.
-func newView(from *view, shards []*ledger.Shard) *view {
-	var changes []commitment.TopChange
+func newView(env machine.Env, from *view, shards []*ledger.Shard) *view {
+	changes := make([]commitment.TopChange, 0, len(shards))
 	for i, shard := range shards {
 		var old *ledger.Shard
 		if from.shards != nil {
@@ -47,7 +47,7 @@ func newView(from *view, shards []*ledger.Shard) *view {
 			})
 		}
 	}
-	return &view{shards: shards, top: from.top.Update(changes), byKey: sync.OnceValue(func() []*ledger.Shard {
+	return &view{shards: shards, top: from.top.UpdateOn(env.Parallel, changes), byKey: sync.OnceValue(func() []*ledger.Shard {
 		used := slices.DeleteFunc(slices.Clone(shards), func(s *ledger.Shard) bool { return s == nil })
 		slices.SortFunc(used, func(a, b *ledger.Shard) int { return bytes.Compare(a.Lo, b.Lo) })
 		return used
@@ -119,7 +119,7 @@ func (s *Sealer) build() {
 		if previous == nil {
 			previous = &epoch{view: s.emptyView()}
 		}
-		next.view = newView(previous.view, next.state.Shards)
+		next.view = newView(s.env, previous.view, next.state.Shards)
 		next.openings = next.open(s.env, wanted)
 	}, func() {
 		// The ledger moves the root by deltas, and the view adds it up afresh.
@@ -187,9 +187,7 @@ func (s *Sealer) notify() {
 			wanted = append(wanted, n.Holds...)
 		}
 		openings := e.open(s.env, wanted)
-		for i, n := range nodes {
-			out[i] = s.notice(e, n, openings)
-		}
+		s.env.Parallel(len(nodes), func(i int) { out[i] = s.notice(e, nodes[i], openings) })
 	}, func() {
 		s.notifying = false
 		for i, n := range nodes {
