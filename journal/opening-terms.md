@@ -77,7 +77,8 @@ node, the terms are recomputed once. Run side by side, twice:
 | Cold opening, hot shard | 47, 49 | 42, 33 |
 | Dirty slot on a primary (with shorter check weights too) | 43, 40 | 41, 34 |
 
-The aim of 30 us for a cold opening is missed. What remains is mostly latency: four sums cannot fill eight lanes,
+A much-read version opens whole families of slots, at 15 us each (read-path.md). Elsewhere
+the aim of 30 us for a cold opening is missed. What remains is mostly latency: four sums cannot fill eight lanes,
 and each round of additions waits for an inversion. Gathering several readers' openings into one call would cure
 that, at the cost of making them wait for each other. It is not built.
 

@@ -69,9 +69,10 @@ func (s *Service) Refresh() {
 }
 
 // Await returns the epoch that answers a read: the named one if there is one,
-// and otherwise the latest, which is at least minEpoch. It waits briefly for an
-// epoch that is about to come, unless ctx has ended. A refusal names the other
-// holders of key.
+// and otherwise the latest, which is at least minEpoch. For a replica of key that
+// is a moment late, the latest is the epoch before the newest. Await waits briefly
+// for an epoch that is about to come, unless ctx has ended. A refusal names the
+// other holders of key.
 func (s *Service) Await(ctx context.Context, key []byte, named httpwire.Optional, minEpoch uint64) (uint64, error) {
 	want, wait := minEpoch, s.cfg.Settings.EpochInterval+waitMargin
 	if named.Set {
@@ -90,8 +91,21 @@ func (s *Service) Await(ctx context.Context, key []byte, named httpwire.Optional
 		return 0, s.elsewhere(key, nil, httpwire.Stale, "this node is at epoch %d, and the registry at %d", v.epoch, s.heard.Load())
 	case want > v.epoch:
 		return 0, futureEpoch(want)
+	case want < v.epoch && s.late(v, key):
+		return v.epoch - 1, nil
 	}
 	return v.epoch, nil
+}
+
+// late reports whether key's replica lacks the latest cut but has the one of the
+// epoch before. A seal waits for two replicas only, so the others often are late.
+// Refusing meanwhile would move a hot shard's readers onto those two at once.
+func (s *Service) late(v *view, key []byte) bool {
+	if len(key) == 0 {
+		return false
+	}
+	h := v.holding(key)
+	return h != nil && h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil
 }
 
 func futureEpoch(epoch uint64) error {

@@ -314,12 +314,21 @@ func TestLateCutIsRefusedUntilOffered(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantRefusal(t, refusal(c, n, epoch, "a"), httpwire.NotHeld, 1, 3)
+	wantLatest := func(minEpoch, want uint64) {
+		t.Helper()
+		if got, err := n.Reads.Await(t.Context(), []byte("a"), httpwire.Optional{}, minEpoch); got != want || err != nil {
+			t.Errorf("the latest epoch from %d on: got %d, %v; want %d", minEpoch, got, err, want)
+		}
+	}
+	wantLatest(0, epoch-1)
+	wantLatest(epoch, epoch)
 
 	again, _, err := n.Store.Apply(n.Store.Empty(0, nil, []byte("g")), late.Seq(), []wire.Write{put("a", "1")})
 	if err != nil {
 		t.Fatal(err)
 	}
 	n.Reads.Offer(again)
+	wantLatest(0, epoch)
 	wantRead(t, c, n, epoch, "a", "1")
 	if n.Damaged.Load() != 0 {
 		t.Error("a late cut was reported as damage")

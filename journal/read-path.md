@@ -1,0 +1,93 @@
+# The read path
+
+## The problem
+
+Three loads pull in different directions. A hot shard wants 50,000 proofs a second on six cores, which is
+120 us each, sockets included. The registry load spreads its reads so thinly that almost none repeats. And
+a tenth of those name one of 150 old epochs, on a node that may hold 1,536 replicas. Throughout, an answer
+must come from the epoch named, and from a state that reproduces the seal.
+
+All figures are from a 32-vCPU AMD EPYC that other work kept at a load of 28 to 55. CPU times moved by half
+between runs, and latencies by much more.
+
+## What a proof rests on
+
+There are three checks, and none is made for each request. The top openings of a notice are checked against
+the root in one batch. The prover checks a version's slot values against the sealed data. A page is hashed
+when it is loaded, which the proof needs anyway, and compared with its slot. A node that hands the read path
+a wrong version therefore gets a refusal and a report of damage, not a bad proof.
+
+Only damage to the newest cut is reported. Repair mends nothing older, so reporting more would let any reader
+keep a replica in repair by asking for one rotten old epoch.
+
+## The window
+
+A read of epoch E needs the shard's top opening for E, and that changes in every epoch, even for an idle shard.
+
+| Option | Memory at 1,536 replicas, 150 epochs | Each old read |
+|---|--:|---|
+| Ask a sealer | none | a round trip and a pairing check |
+| Keep the points as they come | 74 MB, by arithmetic | nothing |
+| Keep them compressed, in one array an epoch | 39 MB (258,574 bytes an epoch, measured) | five decompressions |
+
+The target load has 10,000 old reads a second, so the first option would put that many requests on the
+sealers and as many pairing checks on the nodes. We keep the third, and fall back on the first after a
+restart, for pinned epochs, and when memory is short. Only three epochs hold store versions. Publishing an
+epoch to 1,536 replicas takes 11 ms, four fifths of it in the check (`BenchmarkPublish`).
+
+## Caching only what is hot
+
+We did not build a general page cache. In a run of the registry load, one node made 48,742 proofs from 52,082
+page loads, so such a cache would mostly have fed the garbage collector. A shard gets an array of slots once
+it has 64 reads in an epoch, and loses it when it cools. A hit takes no lock. Pages are matched by digest, so
+an unchanged one passes to the next epoch and needs only its new opening.
+
+The bottlenecks, in the order met (`BenchmarkFullShard`: 366,000 records, 2,000 writes an epoch):
+
+1. **Values, not curves.** We expected openings to dominate a hot read. With pages and openings cached it took
+   29.5 us, and 62% of that was one Pebble seek for each record: about 36 us, not the 6 us of the design study.
+   A slot now loads its page's values on the third miss and finds them by hash, so they survive changes to the
+   page. That gave 21.6 us, over five epochs that include filling the cache.
+2. **The start of an epoch.** Every opening changes with every seal, so each replica opens all 4,096 slots
+   within about a quarter of a second. At 42 us each, p99 was 72 ms while the median was 4 ms. One slot's two
+   sums leave most vector lanes empty, so a much-read version now opens a family of 16 slots at once: 15 us
+   each (`BenchmarkOpen`). The next run had a p99 of 12 ms, though the machine's load differed too.
+3. **Late backups.** A seal waits for two replicas. In a run that was short of CPU, one node refused 4,725 reads
+   because it had published an epoch whose cut it had not finished. It now answers a read of the latest epoch
+   from the epoch before, and says so. We have not measured this again under that load.
+
+A cold read of that shard took 151 us, one of an old epoch 959 us, and a range of 100 took 577 us.
+
+## Where it stands
+
+Three nodes with `--cores 2` and 4 GiB each, one shard, 50,000 single-proof requests a second for 16 s. The
+load was open loop, from a bare socket client on 192 connections that checked only each reply's status.
+
+| Writes a second | Cores | p50 | p99 | p99 of the best 2 s | Cores used |
+|--:|---|--:|--:|--:|--:|
+| 1,000 | any | 1.0 ms | 12 ms | 6.2 ms | 5.9 |
+| 1,000 | pinned to 6, shared with other work | 4.0 ms | 461 ms | 19 ms | 4.1 |
+| 20,000 | any | 2.4 ms | 47 ms | 24 ms | 6.8 |
+| 20,000 | pinned to 6, shared with other work | only 32,000 a second | | | 4.6 |
+
+So the rate is there with 1,000 writes a second, but p99 of 10 ms on six cores is not shown, and with 20,000
+it is missed. A proof is now 22% of a node's CPU; system calls are 25%, and most of the rest is `net/http` and
+the scheduler. At 20,000 writes every page is hashed again at the start of each epoch. Doing that before the
+seal, for the version that is about to be sealed, is the next thing to try.
+
+## Redirects
+
+curl cannot recover from a redirect to a dead node, and the sealers learn of a death late. So a node probes
+the holder's `/livez` before it redirects, and remembers the result for half a second. Each hop adds itself
+to the query, which ends loops without any state. The Go client opts out and reads the list of holders.
+
+At first holders were tried in random order. But a backup's first opening of a cold shard took 1.8 ms against
+the primary's 40 us, so the primary now comes first unless the shard has mirrors.
+
+## Writes
+
+The first format answered a batch with one list of results. That lets one shard without a quorum hold back
+every other write in the request, so results are streamed in frames.
+
+A write that was refused or redirected before its body was read sometimes ended in a connection reset and no
+reply. A test of an oversized value found it by failing once. The server now reads a publisher's body first.
