@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"iter"
-	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/page"
@@ -12,12 +11,12 @@ import (
 )
 
 const (
-	// A range reads ahead in one more shard for each that it has finished, up to
-	// maxShardsAhead, and holds at most segmentsAhead segments of each. Past
-	// maxBytesAhead, only the shard that is being consumed goes on.
+	// A range reads ahead in one more shard for each segment consumed, up to
+	// maxShardsAhead. It holds up to segmentsAhead segments of each of the
+	// nearShards that come first, and one of each other.
 	maxShardsAhead = 32
-	segmentsAhead  = 16
-	maxBytesAhead  = 128 << 20
+	nearShards     = 6
+	segmentsAhead  = 8
 )
 
 // A Segment is one proven piece of a range: all the records from where the one
@@ -123,7 +122,6 @@ type readAhead struct {
 	*read
 	spans []span // in key order
 	width int
-	bytes atomic.Int64 // of the segments that spans hold
 }
 
 // A span yields the segments that start before hi, from where the span before it ends.
@@ -131,39 +129,29 @@ type span struct {
 	hi       []byte
 	segments chan *Segment
 	stop     context.CancelFunc
-	first    chan struct{} // closed when the spans before it are done
+	near     chan struct{} // closed when it is among the nearShards
 }
 
 // take returns the first segment of the answer to q, or nil if it has none.
 func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
 	for len(a.spans) > 0 && !page.Below(q.Start, a.spans[0].hi) {
-		a.spans[0].discard(&a.bytes)
-		if a.spans = a.spans[1:]; len(a.spans) > 0 {
-			close(a.spans[0].first)
+		a.spans[0].stop()
+		if a.spans = a.spans[1:]; len(a.spans) >= nearShards {
+			close(a.spans[nearShards-1].near)
 		}
 	}
 	if a.only != nil {
 		return nil
 	}
 	a.extend(ctx, q)
-	s := <-a.spans[0].segments
-	if s == nil {
-		return nil
+	for s := range a.spans[0].segments {
+		// A segment that was asked with a higher limit may go on past this one.
+		if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
+			return s
+		}
+		a.spans[0].stop()
 	}
-	a.bytes.Add(-int64(len(s.Proof)))
-	// A segment that was asked with a higher limit may go on past this one.
-	if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
-		return s
-	}
-	a.spans[0].discard(&a.bytes)
 	return nil
-}
-
-func (s span) discard(held *atomic.Int64) {
-	s.stop()
-	for segment := range s.segments {
-		held.Add(-int64(len(segment.Proof)))
-	}
 }
 
 // extend starts spans for the shards from q.Start on.
@@ -178,8 +166,8 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 		}
 		ctx, stop := context.WithCancel(ctx)
 		s := span{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
-		if len(a.spans) == 0 {
-			close(s.first)
+		if len(a.spans) < nearShards {
+			close(s.near)
 		}
 		a.spans = append(a.spans, s)
 		go a.fill(ctx, s, q)
@@ -187,24 +175,24 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 }
 
 // fill stops at the first error, which the plain scan then meets and reports.
-func (a *readAhead) fill(ctx context.Context, into span, q verify.Question) {
+func (r *read) fill(ctx context.Context, into span, q verify.Question) {
 	defer close(into.segments)
-	for more := true; more && page.Below(q.Start, into.hi); {
-		if a.bytes.Load() > maxBytesAhead {
-			select {
-			case <-into.first:
-			case <-ctx.Done():
-				return
-			}
-		}
-		s, err := a.segment(ctx, q)
+	for {
+		s, err := r.segment(ctx, q)
 		if err != nil {
 			return
 		}
-		q, more = q.After(&s.Range)
 		select {
 		case into.segments <- s:
-			a.bytes.Add(int64(len(s.Proof)))
+		case <-ctx.Done():
+			return
+		}
+		var more bool
+		if q, more = q.After(&s.Range); !more || !page.Below(q.Start, into.hi) {
+			return
+		}
+		select {
+		case <-into.near:
 		case <-ctx.Done():
 			return
 		}

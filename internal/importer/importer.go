@@ -11,13 +11,6 @@ import (
 )
 
 const (
-	// The window is how many bytes of records may be unfinished. It grows by
-	// what is sealed at the first attempt, and halves, at most once in
-	// shrinkInterval, when writes need more.
-	firstWindowBytes = 48 << 20
-	minWindowBytes   = 4 << 20
-	maxWindowBytes   = 384 << 20
-	shrinkInterval   = 3 * time.Second
 	// recordOverheadBytes is about the memory that an unfinished record takes
 	// beyond its key and value.
 	recordOverheadBytes = 256
@@ -63,7 +56,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		writer: w, events: events,
 		inbox:  newInbox(),
 		busy:   map[string]*Record{},
-		window: firstWindowBytes, sealedAt: time.Now(),
+		window: window{bytes: firstWindowBytes}, sealedAt: time.Now(),
 	}
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
@@ -80,7 +73,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		for _, e := range r.inbox.takeEndings() {
 			r.end(e)
 		}
-		if r.err == nil && r.unfinishedBytes < r.window {
+		if r.err == nil && r.unfinishedBytes < r.window.bytes {
 			r.takeIn()
 		}
 		r.send(ctx)
@@ -101,8 +94,7 @@ type run struct {
 	busy            map[string]*Record
 	ready           []Record
 	unfinishedBytes int
-	window          int
-	shrunkAt        time.Time
+	window          window
 	sealedAt        time.Time
 
 	summary Summary
@@ -159,10 +151,11 @@ func (r *run) send(ctx context.Context) {
 }
 
 func (r *run) end(e ending) {
-	r.adaptWindow(e)
+	r.window.observe(e.weight(), e.Attempts > 1 || e.Outcome != client.Sealed)
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:
+		r.sealedAt = time.Now()
 		r.summary.Sealed++
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
 	case e.Outcome == client.Refused && next != nil:
@@ -189,18 +182,4 @@ func (r *run) end(e ending) {
 func (r *run) unsealed(e ending, count *int) {
 	*count++
 	r.events.Unsealed(*e.Record, e.Result)
-}
-
-func (r *run) adaptWindow(e ending) {
-	at := time.Now()
-	if e.Outcome == client.Sealed {
-		r.sealedAt = at
-	}
-	switch {
-	case at.Sub(r.shrunkAt) < shrinkInterval:
-	case e.Attempts > 1:
-		r.window, r.shrunkAt = max(r.window/2, minWindowBytes), at
-	case e.Outcome == client.Sealed:
-		r.window = min(r.window+e.weight(), maxWindowBytes)
-	}
 }

@@ -126,3 +126,18 @@ func TestBackpressureAndCancellation(t *testing.T) {
 		}
 	})
 }
+
+func TestWindowShrinksOnlyWhenManyWritesMeetTrouble(t *testing.T) {
+	for troubledOneIn, want := range map[int]int{100: maxWindowBytes, 2: minWindowBytes} {
+		synctest.Test(t, func(t *testing.T) {
+			w := window{bytes: firstWindowBytes}
+			for i := range 60000 {
+				time.Sleep(time.Millisecond)
+				w.observe(10000, i%troubledOneIn == 0)
+			}
+			if w.bytes != want {
+				t.Errorf("with trouble for one write in %d, the window is %d, want %d", troubledOneIn, w.bytes, want)
+			}
+		})
+	}
+}
