@@ -1,0 +1,46 @@
+// The questions that a caller asks, and the answers that proofs show.
+
+/** One epoch's entry in the root log. */
+export interface Header {
+  epoch: number;
+  /** The 32 bytes that commit to every record. */
+  root: Uint8Array;
+  /** When the epoch was sealed, in milliseconds since 1970. */
+  timeMs: number;
+}
+
+/** The root log at one size. It holds the epochs from 0 to size - 1. */
+export interface Checkpoint {
+  size: number;
+  hash: Uint8Array;
+}
+
+/** A key's record, or its proven absence. An empty value is a record. */
+export type KeyAnswer =
+  | { key: Uint8Array; present: true; value: Uint8Array }
+  | { key: Uint8Array; present: false; value?: undefined };
+
+/** Asks for the records in [start, end). */
+export interface RangeQuestion {
+  start: Uint8Array;
+  /** Empty for no bound. */
+  end: Uint8Array;
+  /** The most records to return; 0 for no limit. */
+  limit: number;
+  keysOnly: boolean;
+}
+
+/** A record in a range. */
+export interface RangeRecord {
+  key: Uint8Array;
+  /** Undefined if the question was keys only. */
+  value: Uint8Array | undefined;
+  /** The SHA-256 of the value. */
+  valueHash: Uint8Array;
+}
+
+/** All the records in [start, end) if complete, and otherwise all those in [start, next). */
+export type RangeAnswer = { question: RangeQuestion; records: RangeRecord[] } & (
+  | { complete: true; next?: undefined }
+  | { complete: false; next: Uint8Array }
+);

@@ -1,0 +1,203 @@
+import { base64 } from "@scure/base";
+import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
+import { type BytesOrText, EMPTY, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
+import { decodeG1 } from "./curve.js";
+import { must, StaleRootError } from "./errors.js";
+import { Follower, type TrustedRoot } from "./follower.js";
+import type { Connection, Query } from "./http.js";
+import { type NodeOptions, Nodes } from "./nodes.js";
+import { faultOf, RangeScan } from "./range.js";
+import { encodeReceipt, type Receipt } from "./receipt.js";
+import type { WitnessPolicy } from "./rootlog.js";
+import { Verifier } from "./verifier.js";
+
+const DEFAULT_MAX_ROOT_AGE_MS = 5 * 60_000;
+const DEFAULT_RANGE_RECORDS = 1000;
+/** Records to ask for in one request, so that checking a segment does not freeze a page. */
+const SEGMENT_RECORDS = 1000;
+
+/** What a client has learnt. It is plain JSON: store it, and pass it to the next `Client.create`. */
+export interface ClientState {
+  /** Base64, with every change of sealers seen so far. */
+  registryKey: string;
+  /** Base64: the signed root with the longest log seen so far. */
+  signedRoot?: string;
+}
+
+/** How to reach a registry, and what to require of it. */
+export interface ClientOptions extends NodeOptions {
+  /** The one thing that is trusted: bytes, or the base64 of a client config's `registry_key`. */
+  registryKey: Uint8Array | string;
+  /** Any older signed root, as bytes or base64. Only logs that extend its log are accepted. */
+  signedRoot?: Uint8Array | string;
+  /** The age, by this device's clock, at which a root no longer counts as the latest. The default is 5 minutes. */
+  maxRootAgeMs?: number;
+  witnesses?: WitnessPolicy;
+}
+
+/** Which epoch to read. With neither epoch given it is the latest, and never older than one already seen. */
+export interface ReadOptions {
+  /** Exactly this epoch, however old it is. */
+  epoch?: number;
+  /** The latest epoch, which must be at least this. A node waits a few seconds for the next one. */
+  minEpoch?: number;
+  signal?: AbortSignal;
+}
+
+/** A range: either `prefix`, or [start, end), where a bound that is left out is no bound. */
+export interface RangeOptions extends ReadOptions {
+  prefix?: BytesOrText;
+  start?: BytesOrText;
+  end?: BytesOrText;
+  /** The most records to return; 0 for all of them. The default is 1,000. */
+  limit?: number;
+  keysOnly?: boolean;
+}
+
+/** What backs an answer. */
+export interface Proven {
+  header: Header;
+  proofBytes: number;
+  /** Encodes the claim for `Verifier.checkReceipt` and `shardroot verify`. */
+  receipt(): Uint8Array;
+}
+
+/** The epochs that one call accepts, fixed when it starts. */
+type When = { epoch: number; min_epoch?: undefined } | { epoch?: undefined; min_epoch: number };
+
+/** Returns the least string above every key that starts with prefix, or no bound. */
+function prefixEnd(prefix: Uint8Array): Uint8Array {
+  let length = prefix.length;
+  while (prefix[length - 1] === 0xff) length--;
+  return prefix.slice(0, length).map((byte, i) => (i === length - 1 ? byte + 1 : byte));
+}
+
+function questionOf({ prefix, start, end, limit = DEFAULT_RANGE_RECORDS, keysOnly = false }: RangeOptions): RangeQuestion {
+  if (prefix !== undefined && (start ?? end) !== undefined) throw new RangeError("give a prefix or bounds, not both");
+  const lo = toBytes(prefix ?? start ?? EMPTY);
+  const question = { start: lo, end: prefix === undefined ? toBytes(end ?? EMPTY) : prefixEnd(lo), limit, keysOnly };
+  const fault = limit > Number.MAX_SAFE_INTEGER ? "use a limit of 0 for all the records" : faultOf(question);
+  if (fault !== undefined) throw new RangeError(fault);
+  return question;
+}
+
+/** Copies a header, so that a caller cannot change the roots that the client trusts. */
+function headerOf({ header }: TrustedRoot): Header {
+  return { ...header, root: header.root.slice() };
+}
+
+function proven(root: TrustedRoot, question: Receipt["question"], proofs: Uint8Array[]): Proven {
+  return {
+    header: headerOf(root),
+    proofBytes: proofs.reduce((total, proof) => total + proof.length, 0),
+    receipt: () => encodeReceipt({ signedRoot: root.signedRoot, question, proofs }),
+  };
+}
+
+/**
+ * Reads a registry through nodes that it does not trust. Every answer is
+ * verified; if a node fails or lies, another is asked. A call rejects with a
+ * NoAnswerError when none is left.
+ */
+export class Client {
+  private constructor(
+    private readonly nodes: Nodes,
+    private readonly log: Follower,
+    private readonly maxRootAgeMs: number,
+  ) {}
+
+  /** Loads the registry key. It sends no request. */
+  static async create(options: ClientOptions): Promise<Client> {
+    const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
+    if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
+    const nodes = new Nodes(options);
+    const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
+    return new Client(nodes, new Follower(await Verifier.create(registryKey, witnesses), known), maxRootAgeMs);
+  }
+
+  /** The verifier, with every change of sealers seen so far. */
+  get verifier(): Verifier {
+    return this.log.verifier;
+  }
+
+  /** What to store, so that a later client refuses a rewritten log and retired sealers. */
+  get state(): ClientState {
+    const { verifier, head } = this.log;
+    const registryKey = base64.encode(verifier.registryKey);
+    return head ? { registryKey, signedRoot: base64.encode(head.signedRoot) } : { registryKey };
+  }
+
+  /** Fetches and checks a signed root. */
+  async root(options: ReadOptions = {}): Promise<Header> {
+    const when = this.when(options);
+    return this.nodes.ask(options.signal, async (node) => {
+      if (when.epoch !== undefined) return headerOf(await this.log.rootAt(node, when.epoch));
+      const root = await this.log.fetch(node, when);
+      this.checkEpoch(root.header, when);
+      return headerOf(root);
+    });
+  }
+
+  /** Proves a key's record, or its absence. */
+  async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
+    const bytes = toBytes(key);
+    if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
+    const when = this.when(options);
+    return this.nodes.ask(options.signal, async (node) => {
+      const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
+      return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, bytes, [proof]) };
+    });
+  }
+
+  /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask from `next` at `header.epoch`. */
+  async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
+    const question = questionOf(options);
+    const scan = new RangeScan(this.verifier.scheme, question);
+    const segments: Uint8Array[] = [];
+    const addSegment = (rest: RangeQuestion, when: When) =>
+      this.nodes.ask(options.signal, async (node) => {
+        const query = {
+          start_hex: toHex(rest.start),
+          end_hex: toHex(rest.end),
+          limit: Math.min(rest.limit || SEGMENT_RECORDS, SEGMENT_RECORDS),
+          keys_only: rest.keysOnly ? 1 : undefined,
+        };
+        const { root, proof } = await this.fetchProof(node, "range", query, when);
+        scan.add(decodeG1(root.header.root), proof);
+        segments.push(proof);
+        return root;
+      });
+    const root = await addSegment(question, this.when(options));
+    for (let rest = scan.rest; rest; rest = scan.rest) await addSegment(rest, { epoch: root.header.epoch });
+    return { ...scan.answer, ...proven(root, question, segments) };
+  }
+
+  private when({ epoch, minEpoch }: ReadOptions): When {
+    if (epoch !== undefined && minEpoch !== undefined) throw new RangeError("give epoch or minEpoch, not both");
+    const named = epoch ?? minEpoch ?? 0;
+    if (!Number.isSafeInteger(named) || named < 0) throw new RangeError("an epoch is a whole number from 0 up");
+    if (epoch !== undefined) return { epoch };
+    return { min_epoch: Math.max(named, (this.log.head?.checkpoint.size ?? 0) - 1) };
+  }
+
+  /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
+  private async fetchProof(node: Connection, path: string, query: Query, when: When) {
+    const reply = await node.get(path, { ...query, ...when, local: 1 });
+    const proof = reply.base64("proof");
+    const root = await this.log.rootAt(node, reply.integer("epoch"));
+    this.checkEpoch(root.header, when);
+    return { root, proof };
+  }
+
+  private checkEpoch({ epoch, timeMs }: Header, when: When): void {
+    if (when.epoch !== undefined) {
+      must(epoch === when.epoch, `asked for epoch ${when.epoch}, and got ${epoch}`);
+      return;
+    }
+    if (epoch < when.min_epoch) throw new StaleRootError(`epoch ${epoch} is older than ${when.min_epoch}`);
+    const ageMs = Date.now() - timeMs;
+    if (ageMs > this.maxRootAgeMs) {
+      throw new StaleRootError(`the root of epoch ${epoch} is ${Math.round(ageMs / 1000)} s old by this device's clock`);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+/** A proof, signed root, receipt or registry key is malformed or false. */
+export class VerificationError extends Error {
+  override readonly name = "VerificationError";
+}
+
+/** A node offered a true root that is too old to count as the latest. */
+export class StaleRootError extends Error {
+  override readonly name = "StaleRootError";
+}
+
+/** A node declined to answer. Nothing about a refusal is proven. */
+export class RefusedError extends Error {
+  override readonly name = "RefusedError";
+
+  constructor(
+    /** The HTTP API's error code, such as `future_epoch`. */
+    readonly code: string,
+    message: string,
+    /** The URLs of other nodes that it says can answer. */
+    readonly referrals: readonly string[],
+  ) {
+    super(`${code}: ${message}`);
+  }
+}
+
+/**
+ * The sealers signed two different logs of one size, so a majority of them is
+ * dishonest. Keep the two signed roots: anyone with the registry key can check them.
+ */
+export class ForkError extends Error {
+  override readonly name = "ForkError";
+
+  constructor(readonly signedRoots: readonly [Uint8Array, Uint8Array]) {
+    super("the sealers signed two different root logs of the same size");
+  }
+}
+
+/** Why one node's answer was of no use. */
+export interface Failure {
+  node: string;
+  error: Error;
+}
+
+/** No node gave an answer that verified. It never means that a key is absent. */
+export class NoAnswerError extends Error {
+  override readonly name = "NoAnswerError";
+
+  constructor(readonly failures: readonly Failure[]) {
+    super(["no node gave a good answer", ...failures.map((f) => `${f.node}: ${f.error.message}`)].join("\n  "));
+  }
+}
+
+/** Throws a VerificationError that says `problem` unless `condition` holds. */
+export function must(condition: boolean, problem: string): asserts condition {
+  if (!condition) throw new VerificationError(problem);
+}

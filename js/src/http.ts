@@ -1,0 +1,115 @@
+// One request to one untrusted node, bounded in time and size.
+
+import { base64 } from "@scure/base";
+import { concat, fromHex } from "./bytes.js";
+import { must, RefusedError, VerificationError } from "./errors.js";
+
+/** Room for the largest proof, and for its records again as escaped JSON text. */
+const MAX_REPLY_BYTES = 64 << 20;
+const MAX_MESSAGE_CHARS = 300;
+
+/** Query parameters. Those that are undefined are left out. */
+export type Query = Record<string, string | number | undefined>;
+
+/** A node's JSON reply. A missing or mistyped field is a VerificationError. */
+export class Reply {
+  private readonly fields: Record<string, unknown>;
+
+  constructor(value: unknown) {
+    must(typeof value === "object" && value !== null, "the reply is not a JSON object");
+    this.fields = value as Record<string, unknown>;
+  }
+
+  integer(name: string): number {
+    const value = this.fields[name];
+    must(typeof value === "number" && Number.isSafeInteger(value) && value >= 0, `the reply has no ${name}`);
+    return value;
+  }
+
+  text(name: string): string {
+    const value = this.fields[name];
+    must(typeof value === "string", `the reply has no ${name}`);
+    return value;
+  }
+
+  base64(name: string): Uint8Array {
+    return decoded(name, () => base64.decode(this.text(name)));
+  }
+
+  /** Returns a list, which is empty if the field is left out. */
+  list(name: string): unknown[] {
+    const value = this.fields[name] ?? [];
+    must(Array.isArray(value), `the reply's ${name} is not a list`);
+    return value;
+  }
+
+  hexList(name: string): Uint8Array[] {
+    return decoded(name, () => this.list(name).map((item) => fromHex(item as string)));
+  }
+}
+
+function decoded<T>(what: string, decode: () => T): T {
+  try {
+    return decode();
+  } catch (cause) {
+    throw new VerificationError(`the reply's ${what} is malformed`, { cause });
+  }
+}
+
+async function readBody(response: Response): Promise<string> {
+  const chunks: Uint8Array[] = [];
+  let size = 0;
+  const reader = response.body?.getReader();
+  for (let part = await reader?.read(); part?.value; part = await reader?.read()) {
+    must((size += part.value.length) <= MAX_REPLY_BYTES, "the reply is too large");
+    chunks.push(part.value);
+  }
+  return new TextDecoder().decode(concat(chunks));
+}
+
+function refusal(status: number, body: string): RefusedError {
+  try {
+    const reply = new Reply(JSON.parse(body));
+    const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");
+    return new RefusedError(clip("error"), clip("message"), reply.list("nodes").map((node) => new Reply(node).text("url")));
+  } catch {
+    // A proxy in front of the node answers in its own format.
+    return new RefusedError(`http_${status}`, "the reply is not one of the API's errors", []);
+  }
+}
+
+/** A node, as seen by one call of the client. */
+export class Connection {
+  constructor(
+    readonly url: string,
+    private readonly timeoutMs: number,
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
+  async get(path: string, query: Query): Promise<Reply> {
+    const target = new URL(`${this.url}/v1/${path}`);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) target.searchParams.set(name, String(value));
+    }
+    const request = new AbortController();
+    const abort = () => {
+      request.abort(new Error(`no reply within ${this.timeoutMs} ms`));
+    };
+    this.signal?.throwIfAborted();
+    const timer = setTimeout(abort, this.timeoutMs);
+    this.signal?.addEventListener("abort", abort);
+    try {
+      // A node may call a lie immutable, so nothing that it says is cached. A
+      // redirect would hide which node answered, and could lead to any path.
+      const response = await fetch(target, { signal: request.signal, cache: "no-store", redirect: "error", credentials: "omit" });
+      const body = await readBody(response);
+      if (response.status !== 200) throw refusal(response.status, body);
+      return new Reply(decoded("JSON", (): unknown => JSON.parse(body)));
+    } finally {
+      clearTimeout(timer);
+      this.signal?.removeEventListener("abort", abort);
+      request.abort();
+    }
+  }
+}

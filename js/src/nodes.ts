@@ -1,0 +1,94 @@
+// Which node to ask next.
+
+import { type Failure, ForkError, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
+import { Connection } from "./http.js";
+
+/** Nodes that one seed may send a call on to. The limit is per seed, so that a liar cannot use up the others' turn. */
+const MAX_REFERRALS = 6;
+/** Failed nodes to remember. They are asked last, until they answer well again. */
+const MAX_SUSPECTS = 256;
+
+/** How the client reaches nodes. */
+export interface NodeOptions {
+  /** The base URLs of some nodes. One honest, reachable node is enough to find the rest. */
+  nodes: readonly string[];
+  /** Decides whether to ask a node that another node names. By default, any HTTP or HTTPS origin is asked. */
+  allowReferral?: (origin: string) => boolean;
+  /** How long one request may take. The default is 10 seconds. */
+  timeoutMs?: number;
+  /** Hears of each answer that was false, malformed or stale, before another node is tried. */
+  onBadAnswer?: (failure: Failure) => void;
+}
+
+function httpURL(text: string): URL | undefined {
+  try {
+    const url = new URL(text);
+    return url.protocol === "http:" || url.protocol === "https:" ? url : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** The seed nodes, and those that they name. */
+export class Nodes {
+  private readonly seeds: string[];
+  /** In order of their last failure, oldest first. */
+  private readonly suspects = new Set<string>();
+
+  constructor(private readonly options: NodeOptions) {
+    this.seeds = options.nodes.map((text) => {
+      const url = httpURL(text);
+      if (!url) throw new RangeError(`${text} is not an HTTP or HTTPS URL`);
+      return url.origin + url.pathname.replace(/\/+$/, "");
+    });
+    if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node");
+  }
+
+  /** Runs attempt, which must verify what it fetches, on one node after another until it succeeds. */
+  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>): Promise<T> {
+    const failures: Failure[] = [];
+    const untried = (url: string) => failures.every((failure) => failure.node !== url);
+    for (const seed of this.trustiestFirst(this.seeds)) {
+      let queue = [seed];
+      for (let asked = 0; asked <= MAX_REFERRALS; asked++) {
+        const node = queue.find(untried);
+        if (node === undefined) break;
+        try {
+          const result = await attempt(new Connection(node, this.options.timeoutMs ?? 10_000, signal));
+          this.suspects.delete(node);
+          return result;
+        } catch (error) {
+          signal?.throwIfAborted();
+          if (error instanceof ForkError) throw error;
+          const failure = { node, error: error as Error };
+          failures.push(failure);
+          if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...this.referrals(error)]);
+          else this.suspect(failure);
+        }
+      }
+    }
+    throw new NoAnswerError(failures);
+  }
+
+  private referrals(refusal: RefusedError): string[] {
+    const origins = refusal.referrals.slice(0, MAX_SUSPECTS).flatMap((text) => httpURL(text)?.origin ?? []);
+    return origins.filter((origin) => this.options.allowReferral?.(origin) ?? true);
+  }
+
+  private trustiestFirst(nodes: readonly string[]): string[] {
+    const order = [...this.suspects];
+    return [...nodes].sort((a, b) => order.indexOf(a) - order.indexOf(b));
+  }
+
+  private suspect(failure: Failure): void {
+    this.suspects.delete(failure.node);
+    this.suspects.add(failure.node);
+    for (const oldest of this.suspects) {
+      if (this.suspects.size <= MAX_SUSPECTS) break;
+      this.suspects.delete(oldest);
+    }
+    if (failure.error instanceof VerificationError || failure.error instanceof StaleRootError) {
+      this.options.onBadAnswer?.(failure);
+    }
+  }
+}

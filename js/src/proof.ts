@@ -1,0 +1,58 @@
+// What all proofs share, record and absence proofs, and shard proofs.
+
+import { equal, hash, HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, within } from "./bytes.js";
+import { decodeG1, type G1, G1_BYTES } from "./curve.js";
+import { Reader, repeat } from "./encoding.js";
+import { must } from "./errors.js";
+import { pageDigest, readPath } from "./page.js";
+import type { KeyAnswer } from "./answers.js";
+import type { Claim, Opening, Scheme } from "./scheme.js";
+
+export const MAX_PROOF_BYTES = 8 << 20;
+
+const RECORD = 0x11;
+const ABSENCE = 0x12;
+const SHARD = 0x14;
+
+/** Reads a point of a proof. */
+export function readG1(r: Reader): G1 {
+  return decodeG1(r.fixed(G1_BYTES));
+}
+
+function readOpening(r: Reader, levels: number): Opening {
+  return { a: repeat(levels, () => readG1(r)), b: readG1(r) };
+}
+
+/** Makes every check of a record or absence proof but that of its opening. */
+export function readKeyProof(scheme: Scheme, key: Uint8Array, proof: Uint8Array): { claim: Claim; answer: KeyAnswer } {
+  must(key.length >= 1 && key.length <= MAX_KEY_BYTES, "a key is 1 to 1,024 bytes");
+  const r = new Reader(proof, MAX_PROOF_BYTES);
+  const format = r.u8();
+  must(format === RECORD || format === ABSENCE, "this is not a record or absence proof of version 1");
+  const position = scheme.readPosition(r);
+  const opening = readOpening(r, scheme.levels);
+  const deed = { lo: r.near(key), hi: r.near(key) };
+  const span = { lo: r.near(key), hi: r.near(key) };
+  const path = readPath(r, 1);
+  const value = format === RECORD ? r.bytes("the value", MAX_VALUE_BYTES) : undefined;
+  const record = value ? { key, valueHash: hash(value) } : { key: r.near(key), valueHash: r.fixed(HASH_BYTES) };
+  r.end();
+
+  must(within(key, deed), "the shard does not own the key");
+  must(within(key, span), "the cell does not cover the key");
+  must(format === RECORD || !equal(record.key, key), "the absence proof shows the key itself");
+  const digest = pageDigest(scheme.id, position, [{ ...span, ...record }], path);
+  return {
+    claim: { ...position, deed, digest, opening },
+    answer: value ? { key, present: true, value } : { key, present: false },
+  };
+}
+
+/** Reads a shard's top opening. */
+export function readShardProof(scheme: Scheme, proof: Uint8Array): Opening {
+  const r = new Reader(proof, MAX_PROOF_BYTES);
+  must(r.u8() === SHARD, "this is not a shard proof of version 1");
+  const opening = readOpening(r, scheme.top.length);
+  r.end();
+  return opening;
+}

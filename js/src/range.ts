@@ -1,0 +1,139 @@
+// Range proofs.
+
+import type { RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
+import {
+  below, compare, EMPTY, equal, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, within,
+} from "./bytes.js";
+import type { G1 } from "./curve.js";
+import { Reader, repeat } from "./encoding.js";
+import { must } from "./errors.js";
+import { type Cell, fence, pageDigest, readPath } from "./page.js";
+import { MAX_PROOF_BYTES, readG1 } from "./proof.js";
+import type { Claim, Opening, Scheme } from "./scheme.js";
+
+const SEGMENT = 0x13;
+const MAX_RUNS = 256;
+const MAX_SEGMENT_CELLS = 16384;
+
+/** Adjacent cells of one page, with the claim that the page is under the root. */
+interface Run extends Claim {
+  cells: (Cell & RangeRecord)[];
+}
+
+/** Returns what is wrong with a question, if anything is. */
+export function faultOf({ start, end, limit }: RangeQuestion): string | undefined {
+  if (start.length > MAX_KEY_BYTES || end.length > MAX_KEY_BYTES) return "a range's bounds are at most 1,024 bytes";
+  if (!below(start, end)) return "a range's start must be below its end";
+  if (!Number.isInteger(limit) || limit < 0) return "a range's limit is a whole number, or 0 for none";
+  return undefined;
+}
+
+function readOpening(r: Reader, levels: number, previous: Opening | undefined): Opening {
+  const same = r.varint("the number of shared points", previous ? levels : 0);
+  const a = [...(previous?.a.slice(0, same) ?? []), ...repeat(levels - same, () => readG1(r))];
+  const [fresh, old] = [a[same], previous?.a[same]];
+  must(!fresh || !old || !fresh.isEqual(old), "a run repeats a point that it could share");
+  return { a, b: readG1(r) };
+}
+
+function readCells(r: Reader, deedLo: Uint8Array, maxCells: number): Run["cells"] {
+  const count = r.varint("the number of cells", maxCells);
+  must(count >= 1, "a run has no cells");
+  const cells: Run["cells"] = [];
+  let lo = r.near(deedLo);
+  let key = lo;
+  while (cells.length < count) {
+    const previous = cells.at(-1);
+    key = r.near(key);
+    if (previous) {
+      must(compare(previous.key, key) < 0, "a run's keys are out of order");
+      lo = previous.hi = fence(previous.key, key);
+    }
+    const value = r.bool() ? r.bytes("a value", MAX_VALUE_BYTES) : undefined;
+    const valueHash = value ? hash(value) : r.fixed(HASH_BYTES);
+    cells.push({ lo, hi: cells.length + 1 === count ? r.near(key) : EMPTY, key, value, valueHash });
+  }
+  return cells;
+}
+
+function readSegment(scheme: Scheme, segment: Uint8Array): Run[] {
+  const r = new Reader(segment, MAX_PROOF_BYTES);
+  must(r.u8() === SEGMENT, "this is not a range proof of version 1");
+  let previous: Run | undefined;
+  let cellsLeft = MAX_SEGMENT_CELLS;
+  const readDeed = () => {
+    const lo = r.near(EMPTY);
+    return { lo, hi: r.near(lo) };
+  };
+  const readRun = () => {
+    const position = scheme.readPosition(r);
+    const opening = readOpening(r, scheme.levels, previous?.opening);
+    const deed = previous?.shard === position.shard ? previous.deed : readDeed();
+    const cells = readCells(r, deed.lo, cellsLeft);
+    cellsLeft -= cells.length;
+    const digest = pageDigest(scheme.id, position, cells, readPath(r, cells.length));
+    return (previous = { ...position, opening, deed, cells, digest });
+  };
+  const runs = r.list("runs", readRun, MAX_RUNS);
+  must(runs.length >= 1, "a segment has no runs");
+  r.end();
+  return runs;
+}
+
+/** Follows a range through its segments. A segment that fails leaves the scan as it was. */
+export class RangeScan {
+  private readonly records: RangeRecord[] = [];
+  /** Where the part not yet proven starts; undefined once the answer is complete. */
+  private next: Uint8Array | undefined;
+
+  constructor(
+    private readonly scheme: Scheme,
+    private readonly question: RangeQuestion,
+  ) {
+    const fault = faultOf(question);
+    must(fault === undefined, fault ?? "");
+    this.next = question.start;
+  }
+
+  /** What the segments so far have shown. */
+  get answer(): RangeAnswer {
+    const { question, records, next } = this;
+    return next ? { question, records, complete: false, next } : { question, records, complete: true };
+  }
+
+  /** The question that the next segment must answer, or undefined if the proof is whole. */
+  get rest(): RangeQuestion | undefined {
+    const { question, records, next } = this;
+    if (!next || this.reachesLimit(0)) return undefined;
+    return { ...question, start: next, limit: question.limit && question.limit - records.length };
+  }
+
+  private reachesLimit(more: number): boolean {
+    return this.question.limit > 0 && this.records.length + more >= this.question.limit;
+  }
+
+  /** Checks the next segment against root, and adds its records. */
+  add(root: G1, segment: Uint8Array): void {
+    const { end, keysOnly } = this.question;
+    const runs = readSegment(this.scheme, segment);
+    const found: RangeRecord[] = [];
+    let next = this.next;
+    for (const { deed, cells } of runs) {
+      for (const cell of cells) {
+        must(next !== undefined && !this.reachesLimit(found.length), "the proof goes on past its answer");
+        must(within(next, deed), "a shard does not own the keys that it answers for");
+        must(within(next, cell), "the proof leaves a gap");
+        // A page counts only as far as its shard's deed reaches (condition 4).
+        const reach = leastBound(leastBound(cell.hi, deed.hi), end);
+        const { key, value, valueHash } = cell;
+        const wanted = key.length > 0 && within(key, { lo: next, hi: reach });
+        must((value !== undefined) === (wanted && !keysOnly), "the proof has other values than were asked for");
+        if (wanted) found.push({ key, value, valueHash });
+        next = equal(reach, end) ? undefined : reach;
+      }
+    }
+    this.scheme.checkClaims(root, runs);
+    for (const record of found) this.records.push(record);
+    this.next = next;
+  }
+}

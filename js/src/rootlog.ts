@@ -1,0 +1,125 @@
+// The root log: an RFC 6962 tree of headers, its signed roots and its witnesses.
+
+import { base64 } from "@scure/base";
+import type { Checkpoint, Header } from "./answers.js";
+import { concat, equal, hash, HASH_BYTES, toBytes, toHex, uint } from "./bytes.js";
+import { G1_BYTES } from "./curve.js";
+import { Reader } from "./encoding.js";
+import { must } from "./errors.js";
+import { type Lineage, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
+
+const MAX_SIGNED_ROOT_BYTES = 2 << 20;
+const KEY_HASH_BYTES = 4;
+const COSIGNATURE_ALGORITHM = 4;
+
+/** Requires cosignatures from `need` different witnesses among `keys`. */
+export interface WitnessPolicy {
+  /** Verifier keys, each `name+hash+key`. */
+  keys: readonly string[];
+  need: number;
+}
+
+interface Cosignature {
+  keyHash: string;
+  timeS: bigint;
+  signature: Uint8Array;
+}
+
+const inner = (left: Uint8Array, right: Uint8Array) => hash(Uint8Array.of(1), left, right);
+
+/**
+ * Climbs from node number `at` of a level whose last node is `last`, as both of
+ * RFC 9162's checks do. It returns the tree's hash, and the hash of the tree
+ * that ends with the starting node.
+ */
+function climb(start: Uint8Array, at: bigint, last: bigint, path: readonly Uint8Array[]) {
+  let [whole, prefix] = [start, start];
+  for (const sibling of path) {
+    must(last > 0n && sibling.length === HASH_BYTES, "a path in the root log is too long or malformed");
+    if (at % 2n === 1n || at === last) {
+      [whole, prefix] = [inner(sibling, whole), inner(sibling, prefix)];
+      while (at % 2n === 0n) [at, last] = [at >> 1n, last >> 1n];
+    } else {
+      whole = inner(whole, sibling);
+    }
+    [at, last] = [at >> 1n, last >> 1n];
+  }
+  must(last === 0n, "a path in the root log is too short");
+  return { whole, prefix };
+}
+
+/** Throws a VerificationError unless proof shows that the newer log extends the older. */
+export function checkConsistency(older: Checkpoint, newer: Checkpoint, proof: readonly Uint8Array[]): void {
+  const problem = "the newer root log does not extend the older";
+  must(older.size >= 1 && older.size <= newer.size, problem);
+  if (older.size === newer.size) {
+    must(proof.length === 0 && equal(older.hash, newer.hash), problem);
+    return;
+  }
+  let [at, last] = [BigInt(older.size - 1), BigInt(newer.size - 1)];
+  while (at % 2n === 1n) [at, last] = [at >> 1n, last >> 1n];
+  // An older tree whose size is a power of two is itself a node, and the proof leaves it out.
+  const [start, ...path] = at === 0n ? [older.hash, ...proof] : proof;
+  must(start?.length === HASH_BYTES, problem);
+  const { whole, prefix } = climb(start, at, last, path);
+  must(equal(prefix, older.hash) && equal(whole, newer.hash), problem);
+}
+
+/** A parsed WitnessPolicy. */
+export class Witnesses {
+  private readonly witnesses: { keyHash: string; publicKey: Uint8Array }[];
+  private readonly need: number;
+
+  constructor({ keys, need }: WitnessPolicy = { keys: [], need: 0 }) {
+    if (!Number.isInteger(need) || need < 0) throw new RangeError("the number of witnesses needed must be a whole number");
+    this.need = need;
+    this.witnesses = keys.map((text) => {
+      const [, name = "", keyHash, encoded = ""] = /^([^+\s]+)\+([0-9a-f]{8})\+(.+)$/.exec(text) ?? [];
+      const key = base64.decode(encoded);
+      const wellFormed = key.length === 1 + PUBLIC_KEY_BYTES && key[0] === COSIGNATURE_ALGORITHM;
+      if (!wellFormed || keyHash !== toHex(hash(toBytes(name + "\n"), key).subarray(0, KEY_HASH_BYTES))) {
+        throw new RangeError(`${text} is not a witness's verifier key`);
+      }
+      return { keyHash, publicKey: key.subarray(1) };
+    });
+  }
+
+  /** @internal */
+  check(checkpointText: Uint8Array, cosignatures: readonly Cosignature[]): void {
+    const cosigned = new Set<string>();
+    for (const { keyHash, publicKey } of this.witnesses) {
+      const found = cosignatures.find((c) => c.keyHash === keyHash);
+      if (!found) continue;
+      const message = concat([toBytes(`cosignature/v1\ntime ${found.timeS}\n`), checkpointText]);
+      if (signs(publicKey, message, found.signature)) cosigned.add(toHex(publicKey));
+    }
+    must(cosigned.size >= this.need, `${cosigned.size} witnesses cosigned the root, and ${this.need} must`);
+  }
+}
+
+/** Checks a signed root, and returns it with the lineage extended by its successions. */
+export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
+  const r = new Reader(signedRoot, MAX_SIGNED_ROOT_BYTES);
+  must(r.u8() === 1, "this is not a signed root of version 1");
+  const header: Header = { epoch: r.varint("the epoch"), root: r.fixed(G1_BYTES), timeMs: r.varint("the time") };
+  const checkpoint: Checkpoint = { size: r.varint("the log's size"), hash: r.fixed(HASH_BYTES) };
+  const inclusion = r.list("hashes", () => r.fixed(HASH_BYTES));
+  const signatures = readSignatures(r);
+  const cosignatures = r.list("cosignatures", () => ({
+    keyHash: toHex(r.fixed(KEY_HASH_BYTES)),
+    timeS: r.bigVarint(),
+    signature: r.fixed(SIGNATURE_BYTES),
+  }));
+  const successions = readSuccessions(r);
+  r.end();
+
+  must(header.epoch < checkpoint.size, "the epoch is past the end of the root log");
+  const lineage = known.extend(successions);
+  const leaf = hash(toBytes("\0shardroot header 1\n"), uint(8, header.epoch), header.root, uint(8, header.timeMs));
+  const { whole } = climb(leaf, BigInt(header.epoch), BigInt(checkpoint.size - 1), inclusion);
+  must(equal(whole, checkpoint.hash), "the root is not in the root log");
+  const text = toBytes(`shardroot/${toHex(id)}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
+  lineage.checkSigned(checkpoint.size - 1, text, signatures);
+  witnesses.check(text, cosignatures);
+  return { header, checkpoint, lineage };
+}

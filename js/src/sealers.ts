@@ -1,0 +1,111 @@
+// Who may sign which epochs: the founding sealers and their successions.
+
+import { ed25519 } from "@noble/curves/ed25519.js";
+import { concat, equal, hash, toBytes, toHex } from "./bytes.js";
+import { list, type Reader } from "./encoding.js";
+import { must } from "./errors.js";
+
+export const PUBLIC_KEY_BYTES = 32;
+export const SIGNATURE_BYTES = 64;
+const MAX_SEALERS = 15;
+const MAX_SUCCESSIONS = 1024;
+
+// The library's default table for the base point takes longer to build than a dozen checks.
+ed25519.Point.BASE.precompute(1);
+
+/** A signature by the sealer at an index. */
+export interface Signature {
+  index: bigint;
+  bytes: Uint8Array;
+}
+
+/** A change of sealers, signed by those before it. */
+export interface Succession {
+  epoch: bigint;
+  sealers: Uint8Array[];
+  signatures: Signature[];
+  /** The encoding of the epoch and the sealers. */
+  terms: Uint8Array;
+  /** The encoding of the whole succession. */
+  encoded: Uint8Array;
+}
+
+/** Reports whether signature is good under RFC 8032. */
+export function signs(publicKey: Uint8Array, message: Uint8Array, signature: Uint8Array): boolean {
+  return ed25519.verify(signature, message, publicKey, { zip215: false });
+}
+
+/** Reads `sealers`. */
+export function readSealers(r: Reader): Uint8Array[] {
+  const sealers = r.list("sealers", () => r.fixed(PUBLIC_KEY_BYTES), MAX_SEALERS);
+  must(sealers.length > 0 && new Set(sealers.map(toHex)).size === sealers.length, "the sealers are missing or repeated");
+  return sealers;
+}
+
+/** Reads `signatures`. */
+export function readSignatures(r: Reader): Signature[] {
+  return r.list("signatures", () => ({ index: r.bigVarint(), bytes: r.fixed(SIGNATURE_BYTES) }));
+}
+
+/** Reads a list of successions, without checking their signatures. */
+export function readSuccessions(r: Reader): Succession[] {
+  const readOne = () => {
+    const start = r.offset;
+    const epoch = r.bigVarint();
+    const sealers = readSealers(r);
+    const terms = r.since(start);
+    return { epoch, sealers, terms, signatures: readSignatures(r), encoded: r.since(start) };
+  };
+  return r.list("successions", readOne, MAX_SUCCESSIONS);
+}
+
+function checkMajority(sealers: readonly Uint8Array[], message: Uint8Array, signatures: readonly Signature[]): void {
+  must(2 * signatures.length > sealers.length, "too few sealers signed");
+  let last = -1n;
+  for (const { index, bytes } of signatures) {
+    const publicKey = sealers[Number(index)];
+    must(index > last && publicKey !== undefined, "the signers are unknown, repeated or out of order");
+    must(signs(publicKey, message, bytes), "a sealer's signature is wrong");
+    last = index;
+  }
+}
+
+/** An immutable, checked chain of sealers. */
+export class Lineage {
+  constructor(
+    /** The registry key's bytes, up to the end of the founding sealers. */
+    readonly founding: Uint8Array,
+    private readonly founders: readonly Uint8Array[],
+    private readonly successions: readonly Succession[] = [],
+  ) {}
+
+  /** Checks a chain that starts at the founding, and returns the longer of it and this. */
+  extend(offered: readonly Succession[]): Lineage {
+    const chain = [...this.successions];
+    for (const [i, succession] of offered.entries()) {
+      const known = chain[i];
+      if (known) {
+        must(equal(known.terms, succession.terms), "a succession contradicts the registry key");
+        continue;
+      }
+      const last = chain.at(-1);
+      must(succession.epoch > (last?.epoch ?? 0n), "the successions are out of order");
+      const history = hash(this.founding, ...chain.map((earlier) => earlier.terms));
+      const message = concat([toBytes("shardroot succession 1\n"), history, succession.terms]);
+      checkMajority(last?.sealers ?? this.founders, message, succession.signatures);
+      chain.push(succession);
+    }
+    return chain.length === this.successions.length ? this : new Lineage(this.founding, this.founders, chain);
+  }
+
+  /** Checks that a majority of an epoch's sealers signed message. */
+  checkSigned(epoch: number, message: Uint8Array, signatures: readonly Signature[]): void {
+    const sealers = this.successions.filter((s) => s.epoch <= epoch).at(-1)?.sealers ?? this.founders;
+    checkMajority(sealers, message, signatures);
+  }
+
+  /** Encodes the whole registry key. */
+  encode(): Uint8Array {
+    return concat([this.founding, list(this.successions.map((s) => s.encoded))]);
+  }
+}

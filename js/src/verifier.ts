@@ -1,0 +1,127 @@
+import { base64 } from "@scure/base";
+import type { Checkpoint, Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
+import { type BytesOrText, hash, toBytes, toHex } from "./bytes.js";
+import { decodeG1, loadCurve } from "./curve.js";
+import { Reader } from "./encoding.js";
+import { must } from "./errors.js";
+import { readKeyProof, readShardProof } from "./proof.js";
+import { RangeScan } from "./range.js";
+import { decodeReceipt } from "./receipt.js";
+import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
+import { Scheme } from "./scheme.js";
+import { Lineage, readSealers, readSuccessions } from "./sealers.js";
+
+const MAX_REGISTRY_KEY_BYTES = 2 << 20;
+
+/** What a signed root shows. */
+export interface SignedRoot {
+  header: Header;
+  checkpoint: Checkpoint;
+  /** The verifier, extended by any changes of sealers that the signed root carried. Use it from now on. */
+  verifier: Verifier;
+}
+
+/** What a receipt shows. The receipt chose its own question, so show that with the answer. */
+export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range" } & RangeAnswer)) & {
+  root: Uint8Array;
+  /** Undefined if the caller supplied the root. */
+  header: Header | undefined;
+};
+
+/** A root, and a shard's proof under it. */
+export interface ShardProof {
+  root: Uint8Array;
+  proof: Uint8Array;
+}
+
+/**
+ * Checks proofs for one registry. It is immutable, and uses no network or clock.
+ * Each check returns what the proof shows, or throws a VerificationError.
+ */
+export class Verifier {
+  /** @internal */
+  readonly scheme: Scheme;
+
+  private constructor(
+    scheme: Scheme,
+    private readonly lineage: Lineage,
+    private readonly witnesses: Witnesses,
+  ) {
+    this.scheme = scheme;
+  }
+
+  /** Checks and loads a registry key, given as bytes or as the base64 of a client config's `registry_key`. */
+  static async create(registryKey: Uint8Array | string, witnesses?: WitnessPolicy): Promise<Verifier> {
+    const bytes = typeof registryKey === "string" ? base64.decode(registryKey) : toBytes(registryKey);
+    const r = new Reader(bytes, MAX_REGISTRY_KEY_BYTES);
+    r.magic("shardroot key 1\n");
+    await loadCurve();
+    const scheme = new Scheme(r);
+    const founders = readSealers(r);
+    const lineage = new Lineage(r.since(0), founders).extend(readSuccessions(r));
+    r.end();
+    return new Verifier(scheme, lineage, new Witnesses(witnesses));
+  }
+
+  /** The registry key, with every change of sealers that this verifier knows. */
+  get registryKey(): Uint8Array {
+    return this.lineage.encode();
+  }
+
+  /** Names the registry key in hex. It stays the same when sealers change. */
+  get fingerprint(): string {
+    return toHex(hash(this.lineage.founding));
+  }
+
+  /** Checks a record or absence proof for key under root. */
+  checkKey(root: Uint8Array, key: BytesOrText, proof: Uint8Array): KeyAnswer {
+    const { claim, answer } = readKeyProof(this.scheme, toBytes(key), proof);
+    this.scheme.checkClaims(decodeG1(root), [claim]);
+    return answer;
+  }
+
+  /** Checks a whole range proof: one that ends complete or at the question's limit. */
+  checkRange(root: Uint8Array, question: RangeQuestion, segments: readonly Uint8Array[]): RangeAnswer {
+    const scan = new RangeScan(this.scheme, question);
+    const point = decodeG1(root);
+    for (const segment of segments) scan.add(point, segment);
+    must(scan.rest === undefined, "the range proof stops early");
+    return scan.answer;
+  }
+
+  /** Checks one segment of a range proof, which may stop early. */
+  checkSegment(root: Uint8Array, question: RangeQuestion, segment: Uint8Array): RangeAnswer {
+    const scan = new RangeScan(this.scheme, question);
+    scan.add(decodeG1(root), segment);
+    return scan.answer;
+  }
+
+  /** Checks that a shard has the same range and records under two roots. */
+  checkUnchanged(shard: number, older: ShardProof, newer: ShardProof): void {
+    const read = ({ root, proof }: ShardProof) => ({ root: decodeG1(root), ...readShardProof(this.scheme, proof) });
+    this.scheme.checkUnchanged(shard, read(older), read(newer));
+  }
+
+  /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */
+  checkSignedRoot(signedRoot: Uint8Array): SignedRoot {
+    const { header, checkpoint, lineage } = readSignedRoot(this.scheme.id, this.lineage, this.witnesses, signedRoot);
+    const verifier = lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses);
+    return { header, checkpoint, verifier };
+  }
+
+  /** Checks a saved receipt against root if one is given, and otherwise against the signed root inside it. */
+  checkReceipt(receipt: Uint8Array, root?: Uint8Array): ReceiptAnswer {
+    const { signedRoot, question, proofs } = decodeReceipt(receipt);
+    let header: Header | undefined;
+    if (!root) {
+      must(signedRoot.length > 0, "the receipt holds no signed root, so checking it needs a root");
+      header = this.checkSignedRoot(signedRoot).header;
+      root = header.root;
+    }
+    if (!(question instanceof Uint8Array)) {
+      return { kind: "range", ...this.checkRange(root, question, proofs), root, header };
+    }
+    must(proofs.length === 1 && proofs[0] !== undefined, "a receipt for a key holds exactly one proof");
+    return { kind: "key", ...this.checkKey(root, question, proofs[0]), root, header };
+  }
+}

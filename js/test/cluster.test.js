@@ -1,0 +1,169 @@
+// The package against a real cluster: in Node.js, installed from its archive, and in Chromium.
+
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { Client, NoAnswerError, toHex } from "shardroot";
+import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
+import { run, startCluster } from "./support/cluster.js";
+import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
+import { serveLiar } from "./support/server.js";
+import { answerVectors } from "./support/vectors.js";
+
+const text = (bytes) => new TextDecoder().decode(bytes);
+const pairs = (answer) => answer.records.map((r) => ({ key: text(r.key), value: text(r.value) }));
+
+// The keys span four shards, and one prefix needs several requests.
+const RECORDS = [
+  ...["0", "A"].flatMap((prefix) => [1, 2, 3].map((n) => ({ key: prefix + n, value: `value ${n}` }))),
+  { key: "empty", value: "" },
+  ...Array.from({ length: 2500 }, (_, n) => ({ key: `pkg/${String(n).padStart(4, "0")}`, value: `version ${n}` })),
+];
+
+let cluster, loaded;
+const connect = (options) => Client.create({ registryKey: cluster.registryKey, nodes: cluster.urls.slice(0, 1), ...options });
+
+before(async () => {
+  cluster = await startCluster();
+  loaded = await cluster.load([...RECORDS, { key_hex: "ffff00", value_hex: "ff" }]);
+});
+after(() => cluster.stop());
+
+test("records and absences, through one seed", async () => {
+  const client = await connect();
+  const sample = RECORDS.slice(0, 12);
+  const answers = await Promise.all(sample.map(({ key }) => client.get(key, { minEpoch: loaded })));
+  assert.deepEqual(answers.map((a) => [a.present, text(a.value)]), sample.map((r) => [true, r.value]));
+  assert.equal(toHex((await client.get(Uint8Array.of(255, 255, 0))).value), "ff");
+  for (const key of ["\0", "A", "pkg/00005", "é".repeat(512)]) assert.equal((await client.get(key)).present, false);
+  assert.equal((await client.get("A1", { epoch: 1 })).header.epoch, 1);
+  await assert.rejects(client.get("A1", { epoch: 1e9 }), /future_epoch/);
+});
+
+test("ranges across pages and shards", async () => {
+  const client = await connect();
+  const range = (options) => client.range({ epoch: loaded, ...options });
+  const all = await range({ end: "z", limit: 0 });
+  assert.deepEqual([pairs(all), all.complete], [RECORDS, true]);
+  assert.deepEqual(pairs(await range({ prefix: "A" })), RECORDS.slice(3, 6));
+  assert.deepEqual((await range({ prefix: Uint8Array.of(255, 255) })).records.map((r) => toHex(r.key)), ["ffff00"]);
+
+  const first = await client.range({ limit: 5, minEpoch: loaded });
+  const second = await client.range({ start: first.next, limit: 5, epoch: first.header.epoch });
+  assert.deepEqual([first.complete, [...pairs(first), ...pairs(second)]], [false, RECORDS.slice(0, 10)]);
+  const keys = await range({ prefix: "pkg/", keysOnly: true });
+  assert.deepEqual([keys.records.length, keys.records[0].value], [1000, undefined]);
+});
+
+test("receipts pass between this package and the command line", async () => {
+  const client = await connect();
+  const file = join(cluster.folder, "receipt");
+  const root = toHex((await client.root({ epoch: loaded })).root);
+  assert.equal((await cluster.command(["root", "--epoch", `${loaded}`])).root, root);
+
+  writeFileSync(file, (await client.get("A2", { epoch: loaded })).receipt());
+  assert.equal((await cluster.command(["verify", file])).value, "value 2");
+  writeFileSync(file, (await client.range({ end: "z", limit: 0, epoch: loaded })).receipt());
+  assert.equal((await cluster.command(["verify", file, "--root", root])).complete, true);
+
+  await cluster.command(["get", "nothing", "--epoch", `${loaded}`, "--save", file]);
+  const absence = client.verifier.checkReceipt(readFileSync(file));
+  assert.deepEqual([text(absence.key), absence.present, toHex(absence.header.root)], ["nothing", false, root]);
+  await cluster.command(["range", "0", "z", "--epoch", `${loaded}`, "--save", file]);
+  assert.deepEqual(pairs(client.verifier.checkReceipt(readFileSync(file))), RECORDS);
+});
+
+test("it follows the log from the first root, and looks back to it", async () => {
+  const early = await connect();
+  const genesis = await early.root({ epoch: 0 });
+  const { signed_root: signedRoot } = await (await fetch(`${cluster.urls[0]}/v1/root?epoch=0`)).json();
+  const client = await connect({ signedRoot, onBadAnswer: assert.fail });
+  let { epoch } = await client.root();
+  for (let i = 0; i < 3; i++) epoch = (await client.root({ minEpoch: epoch + 1 })).epoch;
+  const resumed = await connect({ ...client.state, onBadAnswer: assert.fail });
+  assert.deepEqual(await resumed.root({ epoch: 0 }), genesis);
+  for (const old of [1, loaded, epoch - 1]) assert.equal((await resumed.root({ epoch: old })).epoch, old);
+  assert.ok((await resumed.root()).epoch >= epoch);
+});
+
+const swap = (name, value) => (url) => url.searchParams.has(name) && url.searchParams.set(name, value);
+const beforeLoading = (url) => url.searchParams.delete("min_epoch") ?? (url.pathname === "/v1/root" || url.searchParams.set("epoch", 1));
+const LIES = {
+  "a changed value": {
+    reply: (body) => {
+      body.proof &&= btoa(atob(body.proof).replace("value 2", "value 9"));
+    },
+  },
+  "an answer to another question": { ask: (url) => [swap("key_hex", "4134")(url), swap("start_hex", "4132")(url)] },
+  "an old answer": { ask: beforeLoading },
+  "an old answer under a new epoch": { ask: beforeLoading, reply: (body) => Object.assign(body, { epoch: loaded }) },
+};
+
+for (const [name, lie] of Object.entries(LIES)) {
+  test(`${name} is caught, and another node is asked`, async (t) => {
+    const liar = await serveLiar(cluster.urls[1], lie);
+    t.after(liar.close);
+    const reads = [
+      async (client) => assert.equal(text((await client.get("A2", { minEpoch: loaded })).value), "value 2"),
+      async (client) => assert.deepEqual(pairs(await client.range({ prefix: "A", minEpoch: loaded })), RECORDS.slice(3, 6)),
+    ];
+    for (const read of reads) {
+      await assert.rejects(read(await connect({ nodes: [liar.url] })), NoAnswerError);
+      const caught = [];
+      await read(await connect({ nodes: [liar.url, cluster.urls[0]], onBadAnswer: ({ node }) => caught.push(node) }));
+      assert.deepEqual(caught, [liar.url]);
+    }
+  });
+}
+
+test("the manual's example compiles and runs from `npm pack`, outside the checkout", async () => {
+  const cwd = scratchFolder();
+  const { stdout } = await run("npm", ["pack", "--ignore-scripts", "--silent", "--pack-destination", cwd], { cwd: PACKAGE });
+  writeFileSync(join(cwd, "package.json"), JSON.stringify({ type: "module" }));
+  await run("npm", ["install", "--offline", "--no-audit", "--no-fund", `./${stdout.trim()}`], { cwd });
+  const [, example] = /```js\n(.*?)```/s.exec(readFileSync(join(REPOSITORY, "docs", "browser-client.md"), "utf8"));
+  writeFileSync(join(cwd, "main.ts"), example.replace("c2hhcmRyb290…", cluster.registryKey).replace("http://127.0.0.1:7400", cluster.urls[0]));
+  await run(join(PACKAGE, "node_modules", ".bin", "tsc"), ["--strict", "--module", "nodenext", "--target", "es2022", "main.ts"], { cwd });
+  await cluster.load([{ key: "npm/zlib", value: "1.2" }]);
+  assert.match((await run(process.execPath, ["main.js"], { cwd })).stdout, /^1\.2 at epoch \d+\n1 true\nkey \d+\n$/);
+});
+
+test("in Chromium", { skip: noBrowser }, async (t) => {
+  const [browser, site, liar] = await Promise.all([launchBrowser(), serveLibrary(), serveLiar(cluster.urls[1], LIES["a changed value"])]);
+  t.after(() => Promise.all([browser.close(), site.close(), liar.close()]));
+  const page = await browser.newPage();
+  await page.goto(site.url);
+
+  await t.test("every vector", async () => {
+    for (const name of VECTOR_FILES) {
+      const answers = await page.evaluate(`import("/shardroot.js").then((l) => (${answerVectors})(l, ${JSON.stringify(readVectors(name))}))`);
+      assert.deepEqual(answers.map((a) => [a.name, a.got]), answers.map((a) => [a.name, a.want]));
+    }
+  });
+
+  await t.test("a live cluster, from another origin, past a liar", async () => {
+    const options = { registryKey: cluster.registryKey, nodes: [liar.url, cluster.urls[0]] };
+    const got = await page.evaluate(async ([options, minEpoch]) => {
+      const { Client } = await import("/shardroot.js");
+      const caught = [];
+      const client = await Client.create({ ...options, onBadAnswer: ({ node }) => caught.push(node) });
+      const record = await client.get("A2", { minEpoch });
+      const range = await client.range({ prefix: "pkg/", limit: 0 });
+      return {
+        value: new TextDecoder().decode(client.verifier.checkReceipt(record.receipt()).value),
+        present: (await client.get("A4")).present,
+        records: range.records.length,
+        advanced: (await client.root({ minEpoch: range.header.epoch + 1 })).epoch > range.header.epoch,
+        caught,
+      };
+    }, [options, loaded]);
+    assert.deepEqual(got, { value: "value 2", present: false, records: 2500, advanced: true, caught: [liar.url] });
+  });
+});
+
+test("reads go on when a node dies", async () => {
+  const client = await connect({ nodes: cluster.urls });
+  process.kill(cluster.nodes[0].pid, "SIGKILL");
+  assert.deepEqual(pairs(await client.range({ end: "B" })), RECORDS.slice(0, 6));
+});

@@ -1,0 +1,48 @@
+// A real cluster of separate processes, started with `shardroot dev`.
+
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { promisify } from "node:util";
+import { REPOSITORY, scratchFolder } from "./files.js";
+
+export const run = promisify(execFile);
+
+/** Builds the command from this checkout and starts a cluster on free ports. */
+export async function startCluster(...flags) {
+  const folder = scratchFolder();
+  const [program, dir] = [join(folder, "shardroot"), join(folder, "dev")];
+  await run("go", ["build", "-o", program, "./cmd/shardroot"], { cwd: REPOSITORY });
+  const settings = ["--port", "0", "--epoch-interval", "500ms", "--window", "600", "--memory", "256MiB"];
+  const dev = spawn(program, ["dev", "--dir", dir, ...settings, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
+  const exited = once(dev, "exit");
+  const ready = new Promise((resolve) => {
+    createInterface(dev.stdout).on("line", (line) => line.startsWith("ready") && resolve(true));
+  });
+  if ((await Promise.race([ready, exited])) !== true) throw new Error("shardroot dev stopped before it was ready");
+
+  const readJSON = (name) => JSON.parse(readFileSync(join(dir, name), "utf8"));
+  /** Runs a client command, and returns the last object that it prints. Exit code 3 is a proven absence. */
+  const command = async (args, input = "") => {
+    const running = run(program, ["--config", join(dir, "client.json"), "--json", ...args]);
+    running.child.stdin.end(input);
+    const { stdout } = await running.catch((error) => (error.code === 3 ? error : Promise.reject(error)));
+    return JSON.parse(stdout.trim().split("\n").at(-1));
+  };
+  const nodes = readJSON("processes.json").filter((p) => p.role === "node");
+  return {
+    folder,
+    command,
+    nodes,
+    urls: nodes.map((node) => node.url),
+    registryKey: readJSON("client.json").registry_key,
+    /** Writes records, and returns an epoch by which all were sealed. */
+    load: async (records) => (await command(["import", "-"], records.map((r) => JSON.stringify(r) + "\n").join(""))).epoch,
+    stop: async () => {
+      dev.kill();
+      await exited;
+    },
+  };
+}
