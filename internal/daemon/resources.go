@@ -22,6 +22,8 @@ const (
 	assumedMemoryBytes = 8 << 30
 	// gcPercent makes collections rare while the heap is far below its budget.
 	gcPercent = 400
+	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
+	minHugePageBytes = 1 << 30
 	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
 	minSealerCores = 4
 )
@@ -73,6 +75,9 @@ func (r Resources) liveBytes() int64 { return r.MemoryBytes / 4 * 3 }
 // never waits out a bulk job's time slice in Go's scheduler: the kernel runs
 // the thread that has just woken.
 func (r Resources) apply() {
+	if r.MemoryBytes >= minHugePageBytes {
+		adviseHugePages(r.MemoryBytes)
+	}
 	runtime.GOMAXPROCS(r.Cores + 1 + r.Cores/4)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(r.MemoryBytes)
