@@ -11,10 +11,11 @@ import (
 )
 
 const (
-	// A job takes shards until it has between minJobWrites and maxJobWrites. More
-	// fill the curve kernel's lanes and share one pairing check; fewer use more cores.
-	minJobWrites = 512
-	maxJobWrites = 2048
+	// A job takes shards until it has jobWrites, which fill the curve kernel's
+	// lanes and share one pairing check.
+	jobWrites = 768
+	// rampInterval is how much longer work must wait to get one more core.
+	rampInterval = 50 * time.Millisecond
 	// maxComputeDelay is the backlog of curve work at which writes are refused.
 	maxComputeDelay = 1200 * time.Millisecond
 	// computeRetry is the wait after a failure that was not the replica's own.
@@ -37,7 +38,7 @@ type task struct {
 	err     error
 }
 
-// computer gathers tasks into jobs. It keeps about one job for each core under
+// computer gathers tasks into jobs. It keeps few under
 // way, so that under load the tasks behind them gather into larger ones.
 type computer struct {
 	waiting []waitingShard
@@ -71,12 +72,21 @@ func (n *Node) computeDelay() time.Duration {
 	return 0
 }
 
+// computeCores returns how many jobs may run. A round's batches all come at
+// once, and on every core they would keep reads waiting, so they start on one
+// and get more only as they wait.
+func (n *Node) computeCores() int {
+	if n.computer.waiting[0].since == 0 {
+		return n.env.Cores()
+	}
+	return min(n.env.Cores(), 1+int(n.computeDelay()/rampInterval))
+}
+
 func (n *Node) startComputing() {
 	c := &n.computer
-	for len(c.waiting) > 0 && c.running < n.env.Cores() {
+	for len(c.waiting) > 0 && c.running < n.computeCores() {
 		var tasks []*task
-		share := len(c.waiting) / (n.env.Cores() - c.running)
-		for writes := 0; len(c.waiting) > 0 && writes < maxJobWrites && (writes < minJobWrites || len(tasks) < share); {
+		for writes := 0; len(c.waiting) > 0 && writes < jobWrites; {
 			if t := n.newTask(c.waiting[0].shard); t != nil {
 				tasks, writes = append(tasks, t), writes+t.writes
 			}
