@@ -37,8 +37,8 @@ epoch to 1,536 replicas takes 11 ms, four fifths of it in the check (`BenchmarkP
 
 ## Caching only what is hot
 
-We did not build a general page cache. In a run of the registry load, one node made 48,742 proofs from 52,082
-page loads, so such a cache would mostly have fed the garbage collector. A shard gets an array of slots once
+We did not build or measure a general cache. Under the registry load a shard gets about 25 reads an epoch over
+at least 200 pages, and every opening changes with the epoch, so few reads could hit one. A shard gets an array of slots once
 it has 64 reads in an epoch, and loses it when it cools. A hit takes no lock. Pages are matched by digest, so
 an unchanged one passes to the next epoch and needs only its new opening.
 

@@ -105,7 +105,7 @@ func (s *Service) late(v *view, key []byte) bool {
 		return false
 	}
 	h := v.holding(key)
-	return h != nil && h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil
+	return h != nil && h.lastHeld.Load() == v.epoch && s.newestVersion(v, h) == nil && s.provable(v, v.epoch-1) == nil
 }
 
 func futureEpoch(epoch uint64) error {
