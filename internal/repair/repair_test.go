@@ -377,6 +377,19 @@ func TestRepairSalvagesByItself(t *testing.T) {
 	}
 }
 
+// BenchmarkWipe counts both ends, on disks in memory.
+func BenchmarkWipe(b *testing.B) {
+	const records = 100_000
+	source := newNode(b, nil)
+	sealed := source.seal(0, puts(0, 0, records, strings.Repeat("v", 200)))
+	must(b, source.Flush())
+	for b.Loop() {
+		n := newNode(b, nil)
+		must(b, errors.Join(n.repair(sealed, source.peer(nil)), n.Flush(), n.Close()))
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*records), "us/record")
+}
+
 func FuzzServe(f *testing.F) {
 	n := newNode(f, nil)
 	v := n.seal(0, puts(0, 0, 40, "v"))

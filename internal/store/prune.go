@@ -56,7 +56,8 @@ type pruning struct {
 // of pinnedEpochs. It frees their space when enough has gathered, so most calls
 // do nothing.
 func (s *Store) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) error {
-	if err := s.Salvage(); err != nil {
+	// Pruning may make the room that a salvage lacks.
+	if err := s.Salvage(); err != nil && !errors.Is(err, ErrDiskFull) {
 		return fmt.Errorf("store: %w", err)
 	}
 	s.tidying.Lock()

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -137,11 +138,16 @@ type scanner struct {
 	entries   entries
 }
 
+var scanners = sync.Pool{New: func() any { return new(scanner) }}
+
 // scan calls f with a scanner that stands at lo and ends at hi.
 func (s *Store) scan(lo, hi []byte, seq uint64, f func(*scanner) error) error {
 	return s.db.Read(appendLower(nil, lo), appendUpper(nil, hi), func(it *pebble.Iterator) error {
 		it.First()
-		return f(&scanner{it: it, seq: seq})
+		sc := scanners.Get().(*scanner)
+		defer scanners.Put(sc)
+		*sc = scanner{it: it, seq: seq, name: sc.name[:0], end: sc.end, entries: sc.entries}
+		return f(sc)
 	})
 }
 

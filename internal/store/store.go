@@ -65,7 +65,7 @@ type Options struct {
 	PageRecords int
 	// MemoryBytes bounds caches and write buffers; garbage that awaits the
 	// collector comes on top. Zero means 256 MiB. Writes are fastest when it
-	// has 70 bytes and one and a half keys for each record.
+	// has 80 bytes and one and a half times the key's length for each record.
 	MemoryBytes int64
 	// Log, if not nil, is told of damage and of a full disk.
 	Log *slog.Logger

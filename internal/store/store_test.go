@@ -11,11 +11,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"weak"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/scheme"
@@ -293,6 +295,34 @@ func TestWrongRowsAreFound(t *testing.T) {
 		if got, err := contents(s, v); !errors.Is(err, ErrDamaged) && (len(got) != 50 || got[string(numbered(30))] != "x") {
 			t.Errorf("%s: reading gave %d records (%v)", name, len(got), err)
 		}
+	}
+}
+
+func TestCallsOnAFullDiskChangeNothing(t *testing.T) {
+	var full atomic.Bool
+	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), testOptions(8, 16))
+	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
+	step := []Step{{To: apply(t, s, seal(t, s, old, puts(0, 20, []byte("new"))), puts(20, 30, []byte("x"))), Epoch: 3}}
+	full.Store(true)
+	for _, err := range []error{s.Flush(), s.Commit(step), s.Prune(0, 2, nil), s.Drop(0)} {
+		if !errors.Is(err, ErrDiskFull) {
+			t.Errorf("got %v, want ErrDiskFull", err)
+		}
+	}
+	if !s.hasStep(0, 1) || !s.hasStep(0, 2) || s.hasStep(0, 3) {
+		t.Error("a refused call changed the history")
+	}
+	for full.Store(false); s.Full(); {
+		runtime.Gosched()
+	}
+	check(t, errors.Join(s.Commit(step), s.Prune(0, 2, nil), s.Flush()))
+	if v, _, err := s.Load(0); err != nil || !v.Values().Equal(step[0].To.Values()) || s.hasStep(0, 1) {
+		t.Errorf("the repeated calls did not take effect (%v)", err)
 	}
 }
 

@@ -28,6 +28,10 @@ const (
 	// Everything is compacted when one byte in reclaimShare would be freed.
 	reclaimShare    = 3
 	minReclaimBytes = 1 << 20
+	// While more than maxBacklogLevels flushes await compaction, each further one
+	// waits for up to maxBacklogPauses, so that reads do not slow without bound.
+	maxBacklogLevels = 32
+	maxBacklogPauses = 10
 	// retryPause spaces the attempts of background work that keeps failing.
 	retryPause = 100 * time.Millisecond
 )
@@ -69,9 +73,11 @@ func (db *DB) open(dir string) (*instance, error) {
 		// or a full disk, that would be for ever.
 		MemTableStopWritesThreshold: 1 << 10,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionThreshold:       16,
-		LBaseMaxBytes:               16 * int64(in.memtableBytes),
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 4 },
+		// Flushes are compacted about eight at a time. With half as many, a write
+		// cost a fifth more and a read a fifth less.
+		L0CompactionThreshold:      16,
+		LBaseMaxBytes:              16 * int64(in.memtableBytes),
+		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) { db.damaged.Store(true) },
 			BackgroundError: func(err error) {
@@ -84,12 +90,12 @@ func (db *DB) open(dir string) (*instance, error) {
 	}
 	options.TargetFileSizes[0] = 16 << 20
 	options.Experimental.ReadSamplingMultiplier = -1
+	// Salvage reads only uncompressed blocks of rows that hold their own values.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.Experimental.EnableValueBlocks = func() bool { return false }
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 8 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	tune(options)
 
 	var err error
 	if in.pebble, err = pebble.Open(dir, options); err != nil {
@@ -101,8 +107,6 @@ func (db *DB) open(dir string) (*instance, error) {
 	in.guard.opened.Store(true)
 	return in, nil
 }
-
-var tune = func(*pebble.Options) {}
 
 func (in *instance) write(sizeBytes int, fill func(*pebble.Batch) error) error {
 	b := in.pebble.NewBatchWithSize(sizeBytes)
@@ -127,6 +131,9 @@ func (in *instance) makeRoom(sizeBytes int) error {
 	if in.filledBytes > 0 && in.filledBytes+sizeBytes > in.memtableBytes {
 		if err := in.guard.await(in.flushed); err != nil {
 			return err
+		}
+		for i := 0; i < maxBacklogPauses && in.pebble.Metrics().Levels[0].Sublevels > maxBacklogLevels; i++ {
+			time.Sleep(retryPause)
 		}
 		if err := in.startFlush(); err != nil {
 			return err

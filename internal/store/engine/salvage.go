@@ -42,11 +42,11 @@ func (db *DB) Salvage() error {
 	if !db.damaged.Load() {
 		return nil
 	}
-	if err := db.current.flush(); err != nil {
-		return err
-	}
 	if usage, err := db.fs.GetDiskUsage(db.dir); err == nil && usage.AvailBytes < db.current.pebble.Metrics().DiskSpaceUsage() {
 		return fmt.Errorf("salvaging the store: %w", ErrDiskFull)
+	}
+	if err := db.current.flush(); err != nil {
+		return err
 	}
 	if err := db.current.close(); err != nil {
 		db.options.Log.Warn("the damaged store did not close cleanly", "error", err)
