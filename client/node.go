@@ -24,9 +24,11 @@ const (
 	// if it stays silent for as long again.
 	pingInterval = 4 * time.Second
 
-	maxIdleConns        = 4096
-	maxIdleConnsPerNode = 256
-	idleConnTimeout     = 30 * time.Second
+	// Requests beyond maxConnsPerNode wait, since a node that is slow would only
+	// get slower from accepting more connections.
+	maxIdleConns    = 4096
+	maxConnsPerNode = 256
+	idleConnTimeout = 30 * time.Second
 
 	maxKnownNodes = 1 << 17
 	maxErrorBytes = 64 << 10
@@ -102,7 +104,8 @@ func newTransport() *http.Transport {
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		MaxIdleConns:        maxIdleConns,
-		MaxIdleConnsPerHost: maxIdleConnsPerNode,
+		MaxIdleConnsPerHost: maxConnsPerNode,
+		MaxConnsPerHost:     maxConnsPerNode,
 		IdleConnTimeout:     idleConnTimeout,
 		DisableCompression:  true,
 		ForceAttemptHTTP2:   true,

@@ -13,10 +13,11 @@ import (
 const (
 	// A range reads ahead in one more shard for each segment consumed, up to
 	// maxShardsAhead. It holds up to segmentsAhead segments of each of the
-	// nearShards that come first, and one of each other.
+	// nearShards that come first, and one of each other. A node ends a segment at
+	// about half a MiB.
 	maxShardsAhead = 32
 	nearShards     = 6
-	segmentsAhead  = 8
+	segmentsAhead  = 48
 )
 
 // A Segment is one proven piece of a range: all the records from where the one

@@ -82,9 +82,10 @@ func TestSources(t *testing.T) {
 func TestLongLines(t *testing.T) {
 	long := strings.Repeat("x", maxLineBytes+1)
 	for input, want := range map[string]string{
-		"key\tvalue\na\t" + long + "\nb\t2":                     `bad line 2: it is longer than 8388608 bytes 3:"b"="2"`,
-		"key,value\na," + long + long + "\nb,2":                 "stop line 2: it is longer than 8388608 bytes",
-		"key,value\na," + long[:wire.MaxValueBytes+1] + "\nb,2": `bad line 2: the value has 1048577 bytes; values have at most 1048576 3:"b"="2"`,
+		"key\tvalue\na\t" + long + "\nb\t2":                          `bad line 2: it is longer than 8388608 bytes 3:"b"="2"`,
+		"key,value\na," + long + long + "\nb,2":                      "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\n" + strings.Repeat("\n", maxLineBytes+1) + "b,2": "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\na," + long[:wire.MaxValueBytes+1] + "\nb,2":      `bad line 2: the value has 1048577 bytes; values have at most 1048576 3:"b"="2"`,
 	} {
 		if got := read(input, Auto); got != want {
 			t.Errorf("got %.200s, want %s", got, want)

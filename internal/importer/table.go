@@ -111,10 +111,13 @@ func csvReader(in io.Reader, header string, delimiter rune) *csv.Reader {
 // lines after it might be the inside of a value.
 func quotedRows(in *lines, header string, delimiter rune) func() ([]string, int, error) {
 	limited := &io.LimitedReader{R: in.r}
-	r := csvReader(limited, header, delimiter)
+	r, last := csvReader(limited, header, delimiter), in.number
 	return func() ([]string, int, error) {
 		limited.N = maxLineBytes
 		cells, err := r.Read()
+		if limited.N == 0 {
+			return nil, 0, fmt.Errorf("after line %d: a row is longer than %d bytes, or a quote is not closed", last, maxLineBytes)
+		}
 		var bad *csv.ParseError
 		if errors.As(err, &bad) {
 			return nil, 0, fmt.Errorf("line %d: %w; put such a field in quotes, and double the quotes inside it", in.number+bad.StartLine, bad.Err)
@@ -122,9 +125,7 @@ func quotedRows(in *lines, header string, delimiter rune) func() ([]string, int,
 			return nil, 0, err
 		}
 		line, _ := r.FieldPos(0)
-		if limited.N == 0 {
-			return nil, 0, fmt.Errorf("line %d: it is longer than %d bytes", in.number+line, maxLineBytes)
-		}
-		return cells, in.number + line, nil
+		last = in.number + line
+		return cells, last, nil
 	}
 }
