@@ -49,9 +49,22 @@ func (s *Shard) AppendHolders(dst []wire.Peer) []wire.Peer {
 	return dst
 }
 
+// A Standing is what the operators have decided about a node.
+type Standing uint8
+
+// The standings. Only an Active node is given shards.
+const (
+	Active Standing = iota
+	// Draining nodes work as usual while their shards are moved away.
+	Draining
+	// Gone nodes are refused everywhere, and never return under their number.
+	Gone
+)
+
 // A Node is one node's record. Like a Shard, it is replaced and never changed.
 type Node struct {
 	wire.PeerInfo
+	Standing   Standing
 	Boot       wire.Boot
 	BootCount  uint64
 	BootEpoch  uint64   // the newest epoch when Boot was registered
@@ -62,6 +75,7 @@ type Node struct {
 // Walk implements codec.Walker. Holds follows from the shards, and is left out.
 func (n *Node) Walk(c *codec.C) {
 	n.PeerInfo.Walk(c)
+	codec.Uint(c, &n.Standing)
 	codec.Uint(c, &n.Boot)
 	codec.Uint(c, &n.BootCount)
 	codec.Uint(c, &n.BootEpoch)
