@@ -34,7 +34,8 @@ A shard whose range has changed starts from the highest floor of any shard.
 
 A new process has no floor, yet people expect `put` and then `get` to show the write. Only the primary is sure
 to have it, so a new client waits 300 ms before it hedges, and the delay then falls with the latencies that it
-sees. Across processes this is still not a guarantee; `MinEpoch` and `--epoch` are. With the primary paused,
+sees, to no less than 50 ms. (It first fell to 8 ms, but a backup's openings are cold, so a hedge around a
+primary that is only busy adds load.) Across processes this is still not a guarantee; `MinEpoch` and `--epoch` are. With the primary paused,
 the slowest of about 220 reads took 54 to 57 ms in three runs, and the median 2.6 ms.
 
 ## A time-out that passed for an absence
