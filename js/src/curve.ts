@@ -36,7 +36,10 @@ let loading: Promise<void> | undefined;
 
 /** Compiles the WebAssembly, once. Nothing else here works until it resolves. */
 export function loadCurve(): Promise<void> {
-  return (loading ??= mcl.init(mcl.BN_SNARK1));
+  return (loading ??= mcl.init(mcl.BN_SNARK1).then(() => {
+    // decodeG2 checks the order itself; otherwise isValid would do it a second time.
+    mcl.verifyOrderG2(false);
+  }));
 }
 
 /** Returns n, which must be in (-p, p), as a field element. */
