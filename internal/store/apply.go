@@ -41,7 +41,7 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 			}
 		}
 	}
-	next, err := s.arrange(v, dirty, &delta{seq: seq, below: v.top, changes: b.changes})
+	next, err := s.arrange(v, dirty, &delta{seq: seq, below: v.top, changes: b.changes, retiredValues: b.retiredValues})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -107,9 +107,10 @@ func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 
 // A batch is the work of one Apply on records.
 type batch struct {
-	writes  []wire.Write
-	applied []bool
-	changes []change
+	writes        []wire.Write
+	applied       []bool
+	changes       []change
+	retiredValues []valueKey
 	totals
 }
 
@@ -132,8 +133,10 @@ func (b *batch) edit(d *draft, order []int32) bool {
 		if after.deleted == before.deleted && after.ValueHash == before.ValueHash {
 			continue
 		}
+		after.overwrites = found && !after.deleted
 		b.changes = append(b.changes, after)
 		if found {
+			b.retiredValues = append(b.retiredValues, valueKeyOf(&before.ValueHash))
 			b.records--
 			b.bytes -= old.recordBytes()
 			b.garbageBytes += old.recordBytes() + rowOverheadBytes

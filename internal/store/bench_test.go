@@ -57,6 +57,11 @@ func benchKey(shard int, n uint64) []byte {
 	return key[:]
 }
 
+// popularKey draws a log-uniform rank, which is close to Zipf 0.99.
+func (l *registryLoad) popularKey(shard int) []byte {
+	return benchKey(shard, uint64(math.Pow(float64(l.inserted[shard]), l.rng.Float64()))-1)
+}
+
 func (l *registryLoad) writes(shard, n, insertPercent int) []wire.Write {
 	writes, values := make([]wire.Write, n), make([]byte, n**benchValueBytes)
 	_, _ = l.source.Read(values)
@@ -67,8 +72,8 @@ func (l *registryLoad) writes(shard, n, insertPercent int) []wire.Write {
 		case roll < insertPercent:
 			w.Key = benchKey(shard, l.inserted[shard])
 			l.inserted[shard]++
-		case roll < 95: // log-uniform ranks are close to Zipf 0.99
-			w.Key = benchKey(shard, uint64(math.Pow(float64(l.inserted[shard]), l.rng.Float64()))-1)
+		case roll < 95:
+			w.Key = l.popularKey(shard)
 		default:
 			*w = wire.Write{Key: benchKey(shard, l.rng.Uint64N(l.inserted[shard])), Delete: true}
 		}
@@ -147,9 +152,10 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	b.ReportMetric(float64(records / *benchShards)/float64(l.versions[0].SlotsUsed()), "records/page")
 
 	read := func(v *Version) {
-		_, p, err := s.Page(v, benchKey(int(v.Shard()), l.rng.Uint64()))
+		key := l.popularKey(int(v.Shard()))
+		_, p, err := s.Page(v, key)
 		check(b, err)
-		_, err = s.Value(v, p.Records[0])
+		_, err = s.Value(v, p.Records[p.Find(key)])
 		check(b, err)
 	}
 	const reads = 20_000

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -75,12 +74,7 @@ func (s *Store) Commit(steps []Step) error {
 		s.record(&plans[i])
 	}
 	for _, d := range deltas {
-		for group := range slices.Chunk(d.retired, groupPages) {
-			s.pages.Warm(group)
-			for _, digest := range group {
-				s.pages.Remove(digest)
-			}
-		}
+		s.refreshCaches(d)
 	}
 	return nil
 }

@@ -1,13 +1,9 @@
 package store
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/page"
 )
@@ -44,10 +40,19 @@ func (s *Store) entriesOf(v *Version, i int) (entries, error) {
 		found = slices.Clone(e)
 		return true
 	})
-	if err == nil {
+	if err == nil && !s.superseded(v, v.dir.slots[i]) {
 		s.pages.Put(digest, found)
 	}
 	return found, err
+}
+
+// superseded reports whether a later committed version has another page in the
+// slot. Caching such pages would push out the ones that writes need.
+func (s *Store) superseded(v *Version, slot uint32) (yes bool) {
+	s.withHistory(v.shard, func(h *history) {
+		yes = h.newest != nil && h.newest.Seq() > v.Seq() && h.newest.values.Get(slot) != v.values.Get(slot)
+	})
+	return yes
 }
 
 // readPages reads the pages [from, to) of v from disk, checks each against its
@@ -89,50 +94,6 @@ func (s *Store) explain(v *Version, baseSeq uint64, err error) error {
 		err = ErrNotKept
 	}
 	return v.errorf("%w", err)
-}
-
-// Value returns the value of a record from one of v's pages, checked against
-// its hash.
-func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
-	err = s.EachValue(v, []page.Record{r}, func(b []byte) bool {
-		value = append([]byte{}, b...)
-		return true
-	})
-	return value, err
-}
-
-// EachValue lends yield the values of records in turn, until it returns false.
-// For records in key order it is much cheaper than Value. yield must not call
-// the store.
-func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
-	baseSeq, deltas := v.unsaved()
-	err := s.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
-		for _, r := range records {
-			value, found := unsavedValue(deltas, r.Key)
-			if !found {
-				if row := seekRow(it, r.Key, baseSeq, len(records) == 1); row != nil {
-					value, found = row[sha256.Size:], true
-				}
-			}
-			if !found || sha256.Sum256(value) != r.ValueHash {
-				return fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)
-			}
-			if !yield(value) {
-				break
-			}
-		}
-		return nil
-	})
-	return s.explain(v, baseSeq, err)
-}
-
-func unsavedValue(deltas []*delta, key []byte) ([]byte, bool) {
-	for _, d := range slices.Backward(deltas) {
-		if c := from(d.changes, key); len(c) > 0 && bytes.Equal(c[0].Key, key) {
-			return c[0].value, true
-		}
-	}
-	return nil, false
 }
 
 // Scrub checks what the disk holds of v, values included, from the page that

@@ -31,8 +31,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/store/cache"
 	"github.com/shardroot/shardroot/internal/store/engine"
-	"github.com/shardroot/shardroot/internal/store/pagecache"
 )
 
 var (
@@ -53,8 +53,9 @@ const (
 	formatVersion      = 1
 	defaultMemoryBytes = 256 << 20
 	// The shares of Options.MemoryBytes. The rest is for versions and histories.
-	enginePercent    = 25
-	pageCachePercent = 67
+	enginePercent     = 25
+	pageCachePercent  = 65
+	valueCachePercent = 5
 )
 
 // Options configure a Store.
@@ -80,7 +81,8 @@ type Store struct {
 	params      scheme.Params
 	pageRecords int
 	db          *engine.DB
-	pages       *pagecache.Cache
+	pages       *cache.Cache[scheme.Scalar] // by digest
+	values      *cache.Cache[valueKey]
 
 	// tidying is held while rows are removed or replaced, so that what must be
 	// kept does not grow meanwhile. It is taken before mu.
@@ -113,7 +115,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords,
-		db: db, pages: pagecache.New(memoryBytes * pageCachePercent / 100),
+		db:     db,
+		pages:  cache.New[scheme.Scalar](memoryBytes * pageCachePercent / 100),
+		values: cache.New[valueKey](memoryBytes * valueCachePercent / 100),
 	}
 	if err := s.readSalvaging(s.start); err != nil {
 		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))

@@ -101,12 +101,13 @@ type layer struct {
 
 // A delta is what one batch changed.
 type delta struct {
-	seq     uint64
-	below   *layer
-	changes []change        // in key order
-	pages   []wire.PageInfo // the slots changed; later entries win
-	retired []scheme.Scalar // the digests that they had
-	split   bool            // the range changed, and pages is not kept
+	seq           uint64
+	below         *layer
+	changes       []change        // in key order
+	pages         []wire.PageInfo // the slots changed; later entries win
+	retired       []scheme.Scalar // the digests that they had
+	retiredValues []valueKey
+	split         bool // the range changed, and pages is not kept
 }
 
 func newLayer(d *delta) *layer {
@@ -129,8 +130,9 @@ func (v *Version) unsaved() (baseSeq uint64, deltas []*delta) {
 // A change gives a key a new record, or none.
 type change struct {
 	page.Record
-	value   []byte
-	deleted bool
+	value      []byte
+	deleted    bool
+	overwrites bool // the key had another value
 }
 
 // from returns the changes to key and all later keys.

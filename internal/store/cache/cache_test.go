@@ -1,17 +1,15 @@
-package pagecache
+package cache
 
 import (
 	"math/rand/v2"
 	"testing"
-
-	"github.com/shardroot/shardroot/internal/scheme"
 )
 
 // The digests crowd into few stripes and homes, so that probes overlap and wrap.
-func digest(i int) scheme.Scalar { return scheme.Scalar{uint64(i%37 - 20), uint64(i % 2), uint64(i)} }
+func digest(i int) [4]uint64 { return [4]uint64{uint64(i%37 - 20), uint64(i % 2), uint64(i)} }
 
 func TestAgainstAMap(t *testing.T) {
-	c, want, rng := New(1<<30), map[int]int{}, rand.New(rand.NewPCG(1, 1))
+	c, want, rng := New[[4]uint64](1<<30), map[int]int{}, rand.New(rand.NewPCG(1, 1))
 	for range 100_000 {
 		i := rng.IntN(300)
 		data, ok := c.Get(digest(i))
@@ -30,7 +28,7 @@ func TestAgainstAMap(t *testing.T) {
 
 func TestBudgetHoldsAndReadPagesStay(t *testing.T) {
 	const budget = 1 << 20
-	c := New(budget)
+	c := New[[4]uint64](budget)
 	c.Put(digest(0), nil)
 	for i := 1; i < 10_000; i++ {
 		if _, ok := c.Get(digest(0)); !ok {
