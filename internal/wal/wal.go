@@ -5,6 +5,8 @@
 //
 //	length (4 bytes) | CRC-32C of the payload (4) | CRC-32C of those 8 bytes (4) | payload
 //
+// Each Append starts with an empty record, which is not replayed.
+//
 // Reading skips whatever fails a checksum. That is safe because the log is not
 // the authority on what was sealed: a replica that misses a sealed batch learns
 // so from the sealers, and repairs itself.
@@ -66,11 +68,9 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 	}
 	slices.Sort(l.segments)
 	for _, n := range l.segments {
-		data, err := l.read(n)
-		if err != nil {
+		if err := l.read(n, replay); err != nil {
 			return nil, fmt.Errorf("wal: segment %d: %w", n, err)
 		}
-		scan(data, replay)
 	}
 	return l, errors.Join(l.syncDir(dir), l.syncDir(fs.PathDir(dir)))
 }
@@ -79,33 +79,55 @@ func (l *Log) path(segment uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf(nameFormat, segment))
 }
 
-// read syncs the segment, because a process that was killed may have left its
-// last records in the page cache only, and they are about to be attested.
-func (l *Log) read(segment uint64) ([]byte, error) {
+// read replays a segment, and makes it durable, since its records are about to
+// be attested. A process that was killed may have left its last Append in the
+// page cache only. If that Append's fsync failed, the cache takes its pages for
+// clean and no later fsync writes them, so they are written again.
+func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
 	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	defer func() { err = errors.Join(err, f.Close()) }()
 	var data bytes.Buffer
-	_, err = io.Copy(&data, f)
-	return data.Bytes(), errors.Join(err, f.Sync(), f.Close())
+	if _, err := io.Copy(&data, f); err != nil {
+		return err
+	}
+	last := scan(data.Bytes(), replay)
+	// A file system may scribble on what it is given to write.
+	if _, err := f.WriteAt(bytes.Clone(data.Bytes()[last:]), int64(last)); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
-// scan passes on the intact records of a segment. It stops at a damaged
-// header: searching for the next one could take a user's value for a record.
-func scan(data []byte, replay func([]byte)) {
-	data, ok := bytes.CutPrefix(data, []byte(magic))
+// scan passes on the intact records of a segment, and returns the offset of the
+// last Append. It stops at a damaged header: searching for the next one could
+// take a user's value for a record.
+func scan(segment []byte, replay func([]byte)) (lastAppend int) {
+	data, ok := bytes.CutPrefix(segment, []byte(magic))
 	for ok && len(data) >= headerBytes {
 		length := uint64(binary.LittleEndian.Uint32(data))
 		if crc32.Checksum(data[:8], castagnoli) != binary.LittleEndian.Uint32(data[8:]) || length > uint64(len(data)-headerBytes) {
-			return
+			break
 		}
-		payload := data[headerBytes:][:length:length]
-		if crc32.Checksum(payload, castagnoli) == binary.LittleEndian.Uint32(data[4:]) {
+		offset, payload := len(segment)-len(data), data[headerBytes:][:length:length]
+		if length == 0 && offset > len(magic) { // The first Append also wrote the magic.
+			lastAppend = offset
+		} else if length > 0 && crc32.Checksum(payload, castagnoli) == binary.LittleEndian.Uint32(data[4:]) {
 			replay(payload)
 		}
 		data = data[headerBytes+length:]
 	}
+	return lastAppend
+}
+
+// frame fills in the header of a record.
+func frame(record []byte) {
+	payload := record[headerBytes:]
+	binary.LittleEndian.PutUint32(record, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(record[4:], crc32.Checksum(payload, castagnoli))
+	binary.LittleEndian.PutUint32(record[8:], crc32.Checksum(record[:8], castagnoli))
 }
 
 // A Record is written as its kind byte followed by its body.
@@ -143,13 +165,12 @@ func (l *Log) write(records []Record) error {
 			return err
 		}
 	}
+	l.buf = append(l.buf, make([]byte, headerBytes)...)
+	frame(l.buf[len(l.buf)-headerBytes:])
 	for i, r := range records {
 		at := len(l.buf)
 		l.buf = append(append(append(l.buf, make([]byte, headerBytes)...), r.Kind), r.Body...)
-		header, payload := l.buf[at:], l.buf[at+headerBytes:]
-		binary.LittleEndian.PutUint32(header, uint32(len(payload)))
-		binary.LittleEndian.PutUint32(header[4:], crc32.Checksum(payload, castagnoli))
-		binary.LittleEndian.PutUint32(header[8:], crc32.Checksum(header[:8], castagnoli))
+		frame(l.buf[at:])
 		if len(l.buf) >= writeBytes || i == len(records)-1 {
 			if _, err := l.file.Write(l.buf); err != nil {
 				return err

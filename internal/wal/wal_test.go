@@ -65,9 +65,10 @@ func TestDetachRemovesOnlyEarlierSegments(t *testing.T) {
 
 func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 	want := []string{"first", "second", "third"}
-	l, _ := open(t, vfs.NewMem())
+	fs := vfs.NewMem()
+	l, _ := open(t, fs)
 	add(t, l, want...)
-	data, err := l.read(1)
+	data, err := fs.UnsafeGetFileDataBuffer(l.path(1))
 	if err != nil {
 		t.Fatal(err)
 	}

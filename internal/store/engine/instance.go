@@ -36,11 +36,17 @@ const (
 	retryPause = 100 * time.Millisecond
 )
 
+// Lockstep marks the file system of a simulation, in which a seed decides the
+// order of everything. Pebble then touches it only while a caller waits: each
+// flush is waited for, and nothing is compacted.
+type Lockstep interface{ Lockstep() }
+
 // An instance is one opening of Pebble.
 type instance struct {
 	pebble        *pebble.DB
 	guard         *guard
 	memtableBytes int
+	lockstep      bool
 
 	// Writers wait here and not inside Pebble, where no error can reach them.
 	mu          sync.Mutex
@@ -96,6 +102,8 @@ func (db *DB) open(dir string) (*instance, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 8 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	_, in.lockstep = db.fs.(Lockstep)
+	options.DisableAutomaticCompactions, options.DisableTableStats = in.lockstep, in.lockstep
 
 	var err error
 	if in.pebble, err = pebble.Open(dir, options); err != nil {
@@ -103,6 +111,9 @@ func (db *DB) open(dir string) (*instance, error) {
 			err = fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
+	}
+	if in.lockstep {
+		in.pebble.TestOnlyWaitForCleaning()
 	}
 	in.guard.opened.Store(true)
 	return in, nil
@@ -147,6 +158,9 @@ func (in *instance) makeRoom(sizeBytes int) error {
 func (in *instance) startFlush() (err error) {
 	in.flushed, err = in.pebble.AsyncFlush()
 	in.filledBytes = 0
+	if err == nil && in.lockstep {
+		err = in.guard.await(in.flushed)
+	}
 	return err
 }
 

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// A job is a coroutine that runs one piece of a boot's work after another. They
+// are reused, because curve arithmetic needs a large stack.
+type job struct {
+	next  func() (struct{}, bool)
+	stop  func()
+	yield func(struct{}) bool
+
+	boot       *boot
+	work, done func()
+	// storeSynced says that Pebble synced a file for this job, which could not give
+	// way then. syncFailed says that one of its own fsyncs failed.
+	storeSynced, syncFailed bool
+}
+
+// Go implements machine.Env.
+func (b *boot) Go(_ machine.Class, work, done func()) {
+	if b.ended.Load() {
+		return
+	}
+	w := b.world
+	w.After(w.UpTo(b.JobTime), func() {
+		b.loop(func() {
+			j := w.idleJob()
+			j.boot, j.work, j.done, j.storeSynced, j.syncFailed = b, work, done, false, false
+			b.jobs = append(b.jobs, j)
+			j.resume()
+		})
+	})
+}
+
+func (w *World) idleJob() *job {
+	if n := len(w.idle); n > 0 {
+		j := w.idle[n-1]
+		w.idle = w.idle[:n-1]
+		return j
+	}
+	j := new(job)
+	j.next, j.stop = iter.Pull(func(yield func(struct{}) bool) {
+		j.yield = yield
+		for more := true; more; more = yield(struct{}{}) {
+			w.guard(j.work)
+			j.finish()
+		}
+	})
+	return j
+}
+
+func (j *job) finish() {
+	b, w := j.boot, j.boot.world
+	if j.storeSynced {
+		j.awaitDisk(b.Disk.SyncTime)
+	}
+	b.jobs = slices.DeleteFunc(b.jobs, func(other *job) bool { return other == j })
+	w.idle = append(w.idle, j)
+	if b.ended.Load() || j.done == nil {
+		return
+	}
+	done, syncFailed := j.done, j.syncFailed
+	w.After(w.UpTo(b.JobTime), func() {
+		b.loop(func() {
+			if done(); syncFailed && !b.ended.Load() {
+				w.Failf("%v went on after a failed fsync (R13)", b.ID)
+			}
+		})
+	})
+}
+
+// resume runs the job until it gives way or ends.
+func (j *job) resume() {
+	w := j.boot.world
+	w.running = j
+	j.next()
+	w.running = nil
+}
+
+// await gives way until whatever start sets going calls wake, or the boot ends.
+func (j *job) await(start func(wake func())) {
+	if b := j.boot; !b.ended.Load() {
+		start(func() { b.loop(j.resume) })
+		j.yield(struct{}{})
+	}
+}
+
+// awaitDisk gives way for up to d, and then for as long as the disk is stalled.
+func (j *job) awaitDisk(d time.Duration) {
+	b, w := j.boot, j.boot.world
+	for first := true; !b.ended.Load() && (first || b.Disk.Stalled); first, d = false, 2*machine.TickInterval {
+		j.await(func(wake func()) { w.After(w.UpTo(d+1), wake) })
+	}
+}
+
+// Call implements machine.Env.
+func (b *boot) Call(to wire.Peer, request wire.Message) (reply wire.Message, err error) {
+	j := b.world.running
+	if j == nil {
+		return nil, errUnreachable // A test is asking the machine directly.
+	}
+	err = errUnreachable
+	j.await(func(wake func()) {
+		b.world.call(b.ID, to, request, func(m wire.Message, failure error) {
+			reply, err = m, failure
+			wake()
+		})
+	})
+	return reply, err
+}

@@ -1,0 +1,301 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// storeDir is the name of the folder that Pebble works in. It does so under
+	// locks and on its own goroutines, where a job cannot give way.
+	storeDir = "store"
+	// writeTime bounds how long a change other than an fsync takes.
+	writeTime = 200 * time.Microsecond
+	diskBytes = 1 << 40
+)
+
+// A mount is Files as one boot sees them, or a test if boot is nil.
+type mount struct {
+	files *Files
+	boot  *boot
+}
+
+// Lockstep implements engine.Lockstep.
+func (*mount) Lockstep() {}
+
+func (m *mount) live() bool { return m.boot != nil && !m.boot.ended.Load() }
+
+func inStore(name string) bool { return strings.Contains(name+"/", "/"+storeDir+"/") }
+
+// change runs an operation that changes the disk. Other jobs run before it, and
+// the process may die there.
+func (m *mount) change(name string, isSync bool, op func() error) error {
+	if m.live() && m.boot.world.running != nil {
+		switch j := m.boot.world.running; {
+		case inStore(name):
+			j.storeSynced = j.storeSynced || isSync
+		case isSync:
+			j.awaitDisk(writeTime + m.boot.Disk.SyncTime)
+		default:
+			j.await(func(wake func()) { m.boot.world.After(m.boot.world.UpTo(writeTime), wake) })
+		}
+	}
+	m.files.mu.Lock()
+	defer m.files.mu.Unlock()
+	if m.live() && m.boot.Disk.crashIn > 0 {
+		if m.boot.Disk.crashIn--; m.boot.Disk.crashIn == 0 {
+			m.boot.world.Tell("%v is about to change %s", m.boot.ID, name)
+			m.boot.Disk.crash()
+		}
+	}
+	return op()
+}
+
+func (m *mount) full(name string) bool { return m.live() && m.boot.Disk.Full && !inStore(name) }
+
+func failed(op, name string, errno syscall.Errno) error {
+	return &fs.PathError{Op: op, Path: name, Err: errno}
+}
+
+// lookup returns the inode at a path, or nil. The caller holds the lock.
+func (m *mount) lookup(name string) *inode {
+	n := m.files.root
+	for part := range strings.SplitSeq(path.Clean(name), "/") {
+		if n != nil && part != "" && part != "." {
+			n = n.names[part]
+		}
+	}
+	return n
+}
+
+func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	f := &file{mount: m, name: name, inode: new(inode)}
+	err := m.change(name, false, func() error {
+		dir := m.lookup(path.Dir(name))
+		if dir == nil {
+			return failed("create", name, syscall.ENOENT)
+		} else if m.full(name) {
+			return failed("create", name, syscall.ENOSPC)
+		}
+		dir.edit(edit{add: path.Base(name), inode: f.inode})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	m.files.mu.Lock()
+	defer m.files.mu.Unlock()
+	n := m.lookup(name)
+	if n == nil {
+		return nil, failed("open", name, syscall.ENOENT)
+	}
+	return &file{mount: m, name: name, inode: n}, nil
+}
+
+func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+	if f, err := m.Open(name); err == nil {
+		return f, nil
+	}
+	return m.Create(name, category)
+}
+
+func (m *mount) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
+
+// Remove leaves Pebble's logs, which are empty. It removes them beside its other
+// work, in an order that no seed controls.
+func (m *mount) Remove(name string) error {
+	if inStore(name) && path.Ext(name) == ".log" {
+		return nil
+	}
+	return m.change(name, false, func() error {
+		if m.lookup(name) == nil {
+			return failed("remove", name, syscall.ENOENT)
+		}
+		m.lookup(path.Dir(name)).edit(edit{remove: path.Base(name)})
+		return nil
+	})
+}
+
+// RemoveAll removes one file at a time, as the real one does.
+func (m *mount) RemoveAll(name string) error {
+	children, err := m.List(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, child := range children {
+		err = errors.Join(err, m.RemoveAll(path.Join(name, child)))
+	}
+	return errors.Join(err, m.Remove(name))
+}
+
+// Rename works within one directory, which is all that is ever asked of it.
+func (m *mount) Rename(from, to string) error {
+	return m.change(to, false, func() error {
+		n := m.lookup(from)
+		if n == nil {
+			return failed("rename", from, syscall.ENOENT)
+		} else if path.Dir(from) != path.Dir(to) {
+			return failed("rename", from, syscall.EXDEV)
+		}
+		m.lookup(path.Dir(to)).edit(edit{path.Base(from), path.Base(to), n})
+		return nil
+	})
+}
+
+func (m *mount) MkdirAll(name string, mode fs.FileMode) error {
+	if _, err := m.Stat(name); err == nil {
+		return nil
+	}
+	if err := m.MkdirAll(path.Dir(name), mode); err != nil {
+		return err
+	}
+	return m.change(name, false, func() error {
+		m.lookup(path.Dir(name)).edit(edit{add: path.Base(name), inode: newDir()})
+		return nil
+	})
+}
+
+func (m *mount) List(dir string) ([]string, error) {
+	m.files.mu.Lock()
+	defer m.files.mu.Unlock()
+	n := m.lookup(dir)
+	if n == nil {
+		return nil, failed("list", dir, syscall.ENOENT)
+	}
+	return slices.Sorted(maps.Keys(n.names)), nil
+}
+
+func (m *mount) Stat(name string) (vfs.FileInfo, error) {
+	f, err := m.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	return f.Stat()
+}
+
+func (m *mount) GetDiskUsage(name string) (vfs.DiskUsage, error) {
+	if m.full(name) {
+		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
+}
+
+// Lock excludes nobody, since each boot has files of its own.
+func (m *mount) Lock(name string) (io.Closer, error) {
+	return m.Create(name, vfs.WriteCategoryUnspecified)
+}
+
+func (*mount) Link(string, string) error { return errors.ErrUnsupported }
+
+func (*mount) ReuseForWrite(string, string, vfs.DiskWriteCategory) (vfs.File, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (*mount) PathBase(name string) string     { return path.Base(name) }
+func (*mount) PathJoin(parts ...string) string { return path.Join(parts...) }
+func (*mount) PathDir(name string) string      { return path.Dir(name) }
+func (*mount) Unwrap() vfs.FS                  { return nil }
+
+// A file is an open inode.
+type file struct {
+	mount  *mount
+	name   string
+	inode  *inode
+	offset int64
+}
+
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	f.mount.files.mu.Lock()
+	defer f.mount.files.mu.Unlock()
+	n := copy(p, f.inode.data[min(int(offset), len(f.inode.data)):])
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+func (f *file) Read(p []byte) (int, error) {
+	n, err := f.ReadAt(p, f.offset)
+	if f.offset += int64(n); n > 0 {
+		err = nil
+	}
+	return n, err
+}
+
+// WriteAt writes half of what it is given if the disk is full.
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	err := f.mount.change(f.name, false, func() (err error) {
+		if f.mount.full(f.name) && int(offset)+len(p) > len(f.inode.data) {
+			p, err = p[:len(p)/2], failed("write", f.name, syscall.ENOSPC)
+		}
+		f.inode.write(int(offset), p)
+		return err
+	})
+	return len(p), err
+}
+
+func (f *file) Write(p []byte) (int, error) {
+	n, err := f.WriteAt(p, f.offset)
+	f.offset += int64(n)
+	return n, err
+}
+
+func (f *file) Sync() error {
+	b := f.mount.boot
+	return f.mount.change(f.name, true, func() error {
+		if !f.mount.live() || !b.Disk.FailSync {
+			f.inode.sync()
+			return nil
+		}
+		b.world.Tell("%v fails to sync %s", b.ID, f.name)
+		b.Disk.FailSync, f.inode.writes = false, nil
+		if inStore(f.name) {
+			// Pebble reports this at a moment that no seed controls.
+			b.storeSyncFailed = true
+			b.exit(ErrSync)
+		} else if j := b.world.running; j != nil {
+			j.syncFailed = true
+		}
+		return ErrSync
+	})
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) {
+	f.mount.files.mu.Lock()
+	defer f.mount.files.mu.Unlock()
+	return info{path.Base(f.name), int64(len(f.inode.data)), f.inode.names != nil}, nil
+}
+
+func (f *file) SyncData() error              { return f.Sync() }
+func (*file) SyncTo(int64) (bool, error)     { return false, nil }
+func (*file) Preallocate(int64, int64) error { return nil }
+func (*file) Prefetch(int64, int64) error    { return nil }
+func (*file) Fd() uintptr                    { return vfs.InvalidFd }
+func (*file) Close() error                   { return nil }
+
+type info struct {
+	name  string
+	size  int64
+	isDir bool
+}
+
+func (i info) Name() string         { return i.name }
+func (i info) Size() int64          { return i.size }
+func (i info) IsDir() bool          { return i.isDir }
+func (info) Mode() fs.FileMode      { return 0o700 }
+func (info) ModTime() time.Time     { return dawn }
+func (info) Sys() any               { return nil }
+func (info) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
