@@ -1,0 +1,193 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	replicas = 3
+	// A crash loop has up to this many lives, none longer than this.
+	maxLives, maxLife = 8, 1500 * time.Millisecond
+	// keysProvenApart is how many of the last acknowledged keys the disks must show.
+	keysProvenApart = 2000
+)
+
+// A fault is injected into a whole cluster. It may leave processes dead or
+// paused, and links cut.
+type fault struct {
+	name   string
+	inject func(*runner) error
+}
+
+var faults = slices.Concat(
+	forEachRole("kill", (*runner).killOne),
+	forEachRole("pause", (*runner).pauseOne),
+	forEachRole("isolate", (*runner).isolate),
+	forEachRole("crash-loop", (*runner).crashLoop),
+	forEachRole("wipe", (*runner).wipe),
+	forEachRole("restore", (*runner).restore),
+	forEachRole("corrupt", (*runner).corrupt),
+	forEachRole("twin", (*runner).twin),
+	[]fault{
+		{"partition", (*runner).partition},
+		{"flaky-links", (*runner).flakyLinks},
+		{"lose-quorum", (*runner).loseQuorum},
+		{"lose-sealers", (*runner).loseSealers},
+		{"old-majority", (*runner).oldMajority},
+		{"overload", (*runner).overload},
+		{"restart-all", (*runner).restartAll},
+		{"restart-apart", (*runner).restartApart},
+		{"storm", (*runner).storm},
+	},
+)
+
+func forEachRole(name string, inject func(*runner, process) error) []fault {
+	return []fault{
+		{name + "-node", func(r *runner) error { return inject(r, r.node()) }},
+		{name + "-sealer", func(r *runner) error { return inject(r, r.sealer()) }},
+	}
+}
+
+// FaultNames lists the faults.
+func FaultNames() (names []string) {
+	for _, f := range faults {
+		names = append(names, f.name)
+	}
+	return names
+}
+
+func (r *runner) killOne(p process) error {
+	r.kill(p)
+	r.hold()
+	return nil
+}
+
+func (r *runner) pauseOne(p process) error {
+	r.pause(p)
+	r.hold()
+	return nil
+}
+
+// isolate cuts p off from the nodes, the sealers or both, in one or both directions.
+func (r *runner) isolate(p process) error {
+	who := r.rand.IntN(3)
+	name := [...]string{"the nodes", "the sealers", "everyone"}[who]
+	others := [...][]process{r.cluster.Nodes, r.cluster.Sealers, r.cluster.Processes()}[who]
+	switch alone := []process{p}; r.rand.IntN(4) {
+	case 0:
+		r.step("nothing reaches "+name+" from", p)
+		r.cut(links(alone, others))
+	case 1:
+		r.step("nothing from "+name+" reaches", p)
+		r.cut(links(others, alone))
+	default:
+		r.step("cut "+name+" off from", p)
+		r.cut(bothWays(alone, others))
+	}
+	r.hold()
+	return nil
+}
+
+// partition splits the cluster in two, and sometimes leaves a process that reaches both sides.
+func (r *runner) partition() error {
+	all := r.shuffled(r.cluster.Processes())
+	if r.oneIn(2) {
+		r.step("bridge", all[0])
+		all = all[1:]
+	}
+	size := 1 + r.rand.IntN(len(all)/2)
+	r.step("split off", all[:size]...)
+	r.cut(bothWays(all[:size], all[size:]))
+	r.hold()
+	return nil
+}
+
+// flakyLinks cuts a random fifth of all links, and then others.
+func (r *runner) flakyLinks() error {
+	for range 3 {
+		r.step("cut random links")
+		all := r.cluster.Processes()
+		r.cut(slices.DeleteFunc(links(all, all), func(link) bool { return !r.oneIn(5) }))
+		r.sleep(r.between(minHold, maxHold/2))
+	}
+	return nil
+}
+
+func (r *runner) crashLoop(p process) error {
+	for range 2 + r.rand.IntN(maxLives-1) {
+		r.kill(p)
+		if err := r.start(p); err != nil {
+			return err
+		}
+		r.sleep(r.between(0, maxLife))
+	}
+	return nil
+}
+
+func (r *runner) loseQuorum() error {
+	members, err := r.members()
+	if err != nil {
+		return err
+	}
+	victims := r.shuffled(members[:replicas])[:replicas-1]
+	r.kill(victims...)
+	r.recorder.DemandFreeze(r.ctx, []string{victims[0].URL, victims[1].URL})
+	return nil
+}
+
+func (r *runner) loseSealers() error {
+	r.kill(r.shuffled(r.cluster.Sealers)[:len(r.cluster.Sealers)/2+1]...)
+	r.hold()
+	return nil
+}
+
+func (r *runner) restartAll() error {
+	r.kill(r.cluster.Processes()...)
+	for _, p := range r.shuffled(r.cluster.Processes()) {
+		if err := r.start(p); err != nil {
+			return err
+		}
+		r.sleep(r.between(0, maxLife) / time.Duration(len(r.cluster.Nodes)))
+	}
+	return nil
+}
+
+// restartApart restarts everything while no node can reach another. None can be
+// repaired then, so what a node proves was on its own disk when all stopped.
+func (r *runner) restartApart() error {
+	if r.oneIn(2) {
+		r.pause(r.node())
+		r.hold()
+	}
+	r.kill(r.cluster.Processes()...)
+	r.step("cut every node off from the others")
+	r.cut(links(r.cluster.Nodes, r.cluster.Nodes))
+	if err := r.start(r.cluster.Processes()...); err != nil {
+		return err
+	}
+	r.recorder.DemandCopies(r.ctx, keysProvenApart)
+	return nil
+}
+
+// storm overlaps faults that destroy nothing, with no time to recover between them.
+func (r *runner) storm() error {
+	for range 4 + r.rand.IntN(8) {
+		switch all := r.shuffled(r.cluster.Processes()); r.rand.IntN(5) {
+		case 0:
+			r.kill(all[0])
+		case 1:
+			r.pause(all[0])
+		case 2:
+			r.step("cut off", all[:2]...)
+			r.cut(bothWays(all[:2], all[2:]))
+		default:
+			r.step("start and resume all")
+			if err := r.wake(all...); err != nil {
+				return err
+			}
+		}
+		r.sleep(r.between(0, maxLife))
+	}
+	return nil
+}

@@ -1,0 +1,66 @@
+package history
+
+import "fmt"
+
+// maxViolationsKept bounds the violations of one kind that a Report describes.
+const maxViolationsKept = 10
+
+// A Kind is a way of breaking the promises.
+type Kind string
+
+// The kinds of violation.
+const (
+	Unproven        Kind = "unproven"         // an acknowledged write had no proof at its epoch
+	OneCopy         Kind = "one_copy"         // fewer than two replicas showed a write
+	LostWrite       Kind = "lost_write"       // a proof at a write's epoch showed something else
+	RefusedAppeared Kind = "refused_appeared" // a refused write was applied
+	AppliedTwice    Kind = "applied_twice"    // one request id had two outcomes
+	Order           Kind = "order"            // no order of a key's writes explains the answers
+	Fork            Kind = "fork"             // an epoch had two roots, or the root log went back
+	Gap             Kind = "gap"              // an epoch had no root
+	WrongSum        Kind = "wrong_sum"        // commitments or records did not add up
+	Guessed         Kind = "guessed"          // a shard without a quorum moved, or did not refuse
+	BadProof        Kind = "bad_proof"        // an answer did not verify, or was for another epoch
+	NoProgress      Kind = "no_progress"      // a healthy registry did not do its work
+)
+
+// A Violation is one broken promise.
+type Violation struct {
+	Kind   Kind   `json:"kind"`
+	Detail string `json:"detail"`
+}
+
+// A Report says what a check covered and found.
+type Report struct {
+	Violations int         `json:"violations"`
+	Found      []Violation `json:"found,omitempty"` // the first few of each kind
+
+	Sealed           int `json:"sealed"`
+	Superseded       int `json:"superseded"`
+	ConditionsFailed int `json:"conditions_failed"`
+	Refused          int `json:"refused"` // for any other reason
+	Unknown          int `json:"unknown"`
+	Retries          int `json:"retries"`
+
+	Keys            int `json:"keys"`
+	Proofs          int `json:"proofs"`
+	ReadsRefused    int `json:"reads_refused"`
+	Epochs          int `json:"epochs"`
+	Audits          int `json:"audits"`
+	ShardsRecounted int `json:"shards_recounted"`
+
+	MaxRootGapMs int64 `json:"max_root_gap_ms"` // by the sealers' clocks
+	MaxAckMs     int64 `json:"max_ack_ms"`      // from a write's first attempt
+
+	kinds map[Kind]int
+}
+
+func (r *Report) violatef(kind Kind, format string, args ...any) {
+	if r.kinds == nil {
+		r.kinds = map[Kind]int{}
+	}
+	r.Violations++
+	if r.kinds[kind]++; r.kinds[kind] <= maxViolationsKept {
+		r.Found = append(r.Found, Violation{kind, fmt.Sprintf(format, args...)})
+	}
+}
