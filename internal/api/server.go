@@ -35,9 +35,8 @@ type Config struct {
 	Writer Writer
 
 	// The rest may be nil.
-	Metrics  func() []Metric              // the node's own figures for /metrics
-	Revoked  func(*x509.Certificate) bool // asked on every write request
-	Fallback http.Handler                 // serves the paths that the API does not have
+	Metrics func() []Metric              // the node's own figures for /metrics
+	Revoked func(*x509.Certificate) bool // asked on every write request
 }
 
 // A Server is the http.Handler of a node.
@@ -138,13 +137,11 @@ func (s *Server) serve(route *route, x *exchange) error {
 
 // serveOther answers the paths that take no part in the limits.
 func (s *Server) serveOther(w http.ResponseWriter, r *http.Request) {
-	switch {
-	case r.URL.Path == httpwire.PathLive:
+	switch r.URL.Path {
+	case httpwire.PathLive:
 		live(w, r)
-	case r.URL.Path == httpwire.PathMetrics:
+	case httpwire.PathMetrics:
 		s.meters.handler.ServeHTTP(w, r)
-	case s.cfg.Fallback != nil:
-		s.cfg.Fallback.ServeHTTP(w, r)
 	default:
 		x := s.newExchange(w, r)
 		defer x.release()

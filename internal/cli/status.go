@@ -40,11 +40,12 @@ func statusCommand(a *app) *cobra.Command {
 			status.Epoch = signed.Epoch
 			object := struct {
 				*client.Status
-				Root      string `json:"root"`
-				RootAgeMs int64  `json:"root_age_ms"`
-			}{status, signed.Root.String(), age.Milliseconds()}
-			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nsealers  %s; %s leads\nnodes    %s\nrecords  %d\nshards   %s",
-				signed.Epoch, age, signed.Root, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
+				Root        string `json:"root"`
+				RootAgeMs   int64  `json:"root_age_ms"`
+				Fingerprint string `json:"key_fingerprint"`
+			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
+			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %d\nshards   %s",
+				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
 				describeProcesses(status.Nodes), status.Records, describeShards(status))
 		},
 	}

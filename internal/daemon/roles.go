@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/webui"
 )
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
@@ -25,10 +26,10 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err != nil {
 		return nil, nil, err
 	}
-	return n, api.New(api.Config{
+	return n, webui.Wrap(api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n,
 		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
-	}), nil
+	})), nil
 }
 
 func oneIf(b bool) float64 {

@@ -1,5 +1,6 @@
 // Bundles the library into one file. The bundle has its own copy of mcl-wasm,
 // whose curve is a global setting that an application might otherwise change.
+// It also bundles the status page's script, into build/.
 
 import { readFile, rm } from "node:fs/promises";
 import { build } from "esbuild";
@@ -21,15 +22,30 @@ const fastDecoder = {
   },
 };
 
+// The page loads the library as a file of its own, so a change to the page does not commit the WebAssembly again.
+const externalLibrary = {
+  name: "external-library",
+  setup(bundler) {
+    bundler.onResolve({ filter: /src\/index\.js$/ }, () => ({ path: "./shardroot.js", external: true }));
+  },
+};
+
+const common = { bundle: true, format: "esm", target: "es2022" };
+
 await rm("dist", { recursive: true, force: true });
 await build({
-  bundle: true,
-  minify: true,
-  format: "esm",
-  target: "es2022",
+  ...common,
   entryPoints: ["src/index.ts"],
   outfile: "dist/shardroot.js",
+  minify: true,
   banner: { js: `/*!\n${await readFile("NOTICE", "utf8")}*/` },
   legalComments: "none",
   plugins: [fastDecoder],
+});
+await build({
+  ...common,
+  entryPoints: ["page/main.ts"],
+  outfile: "build/app.js",
+  banner: { js: "// Code generated from js/page by `npm run page`. DO NOT EDIT." },
+  plugins: [externalLibrary],
 });

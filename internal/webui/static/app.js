@@ -1,0 +1,401 @@
+// Code generated from js/page by `npm run page`. DO NOT EDIT.
+
+// page/main.ts
+import { Client } from "./shardroot.js";
+
+// page/cluster.ts
+var TIMEOUT_MS = 2e4;
+var QUORUM = 2;
+var REPLICAS = 3;
+var NODE_URL = new URL(".", location.href).href;
+async function getJSON(path) {
+  const response = await fetch(NODE_URL + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.message);
+  return body;
+}
+function healthOf({ healthy, led }) {
+  if (healthy < QUORUM) return "bad";
+  return healthy < REPLICAS || !led ? "warn" : "good";
+}
+var Cluster = class {
+  routes = /* @__PURE__ */ new Map();
+  version = 0;
+  async snapshot() {
+    const status = await getJSON("v1/status?detail=1");
+    const map2 = await getJSON(`v1/map?since=${this.version}`);
+    for (const route of map2.routes) this.routes.set(route.shard, route);
+    this.version = map2.version;
+    const shards = (status.detail ?? []).flatMap((shard) => {
+      const route = this.routes.get(shard.shard);
+      return route ? [{ ...shard, ...route, health: healthOf(shard) }] : [];
+    });
+    return { ...status, shards: shards.sort((a, b) => a.lo_hex < b.lo_hex ? -1 : 1) };
+  }
+};
+
+// page/dom.ts
+function byId(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`the page has no #${id}`);
+  return found;
+}
+function show(id, ...children) {
+  byId(id, HTMLElement).replaceChildren(...children);
+}
+function element(tag, className, ...children) {
+  const made = document.createElement(tag);
+  made.className = className;
+  made.append(...children);
+  return made;
+}
+async function pause(ms) {
+  await new Promise((resolve) => setTimeout(resolve, ms));
+  while (document.hidden) {
+    await new Promise((resolve) => {
+      document.addEventListener("visibilitychange", resolve, { once: true });
+    });
+  }
+}
+
+// page/format.ts
+import { toHex } from "./shardroot.js";
+var MAX_SHOWN_CHARS = 4e3;
+var count = (n) => n.toLocaleString("en");
+var shortCount = (n) => n.toLocaleString("en", { notation: "compact" });
+var clockTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
+var messageOf = (error) => error instanceof Error ? error.message : String(error);
+var plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
+function size(bytes) {
+  const units = ["B", "kB", "MB", "GB", "TB"];
+  const power = Math.min(units.length - 1, Math.floor(Math.log10(Math.max(1, bytes)) / 3));
+  return `${(bytes / 1e3 ** power).toFixed(power && 1)} ${units[power] ?? ""}`;
+}
+function ago(timeMs) {
+  const seconds = Math.max(0, Date.now() - timeMs) / 1e3;
+  if (seconds < 120) return `${seconds.toFixed(0)} s ago`;
+  return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min ago` : `${(seconds / 3600).toFixed(0)} h ago`;
+}
+function readable(bytes) {
+  const decoded = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
+  const inHex = /[\p{Cf}\uFFFD]|[^\P{Cc}\t\n]/u.test(decoded);
+  const text = inHex ? toHex(bytes) : decoded;
+  const remarks = [plural(bytes.length, "byte"), inHex && "in hex", text.length > MAX_SHOWN_CHARS && "cut short"];
+  return { text: text.slice(0, MAX_SHOWN_CHARS), remark: remarks.filter(Boolean).join(", ") };
+}
+
+// page/lookup.ts
+import { fromHex, toHex as toHex2 } from "./shardroot.js";
+function bytesField(bytes) {
+  const { text, remark } = readable(bytes);
+  return [element("code", "", text), element("span", "note", remark)];
+}
+function present(answer, receiptURL) {
+  const { epoch, root, timeMs } = answer.header;
+  const save = Object.assign(element("a", "", "Save the receipt"), { href: receiptURL, download: `epoch-${epoch}.receipt` });
+  const field = (name, ...contents) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
+  return [
+    element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
+    element(
+      "dl",
+      "",
+      ...field("Key", ...bytesField(answer.key)),
+      ...answer.present ? field("Value", ...bytesField(answer.value)) : [],
+      ...field("Epoch", `${count(epoch)}, sealed at ${clockTime(timeMs)}, ${ago(timeMs)} when checked`),
+      ...field("Root", element("code", "", toHex2(root))),
+      ...field("Proof", `${count(answer.proofBytes)} bytes. `, save)
+    )
+  ];
+}
+function enableLookup(client2, onKey) {
+  const input = (id) => byId(id, HTMLInputElement);
+  let running = new AbortController();
+  let receiptURL = "";
+  const lookUp = async (signal) => {
+    show("result", element("p", "badge", "Checking"));
+    try {
+      const [key, epoch] = [input("key").value, input("at-epoch").value];
+      const answer = await client2.get(input("hex").checked ? fromHex(key) : key, { epoch: epoch ? Number(epoch) : void 0, signal });
+      signal.throwIfAborted();
+      URL.revokeObjectURL(receiptURL);
+      receiptURL = URL.createObjectURL(new Blob([answer.receipt().slice()], { type: "application/octet-stream" }));
+      show("result", ...present(answer, receiptURL));
+      onKey(answer.key);
+    } catch (error) {
+      if (!signal.aborted) show("result", element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));
+    }
+  };
+  byId("lookup", HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    running.abort();
+    running = new AbortController();
+    void lookUp(running.signal);
+  });
+  byId("prove", HTMLButtonElement).disabled = false;
+}
+
+// page/roots.ts
+import { ForkError, NoAnswerError, RefusedError, toHex as toHex3 } from "./shardroot.js";
+var ROOTS_SHOWN = 7;
+var POLL_MS = 250;
+var RETRY_MS = 2e3;
+function row({ epoch, root, timeMs }) {
+  const cells = [count(epoch), element("code", "", toHex3(root)), clockTime(timeMs)];
+  return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
+}
+function notSealedYet(error) {
+  return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError && f.error.code === "future_epoch");
+}
+async function followRoots(client2) {
+  const problem = byId("roots-problem", HTMLElement);
+  let headers = [];
+  const showAge = () => {
+    if (headers[0]) show("root-age", `sealed ${ago(headers[0].timeMs)}`);
+  };
+  setInterval(showAge, POLL_MS);
+  for (; ; ) {
+    try {
+      const header = await client2.root({ minEpoch: (headers[0]?.epoch ?? -1) + 1 });
+      headers = [header, ...headers].slice(0, ROOTS_SHOWN);
+      show("epoch", count(header.epoch));
+      show("roots", ...headers.map(row));
+      showAge();
+      problem.hidden = true;
+      await pause(POLL_MS);
+    } catch (error) {
+      problem.textContent = messageOf(error);
+      problem.hidden = notSealedYet(error);
+      if (error instanceof ForkError) return;
+      await pause(RETRY_MS);
+    }
+  }
+}
+
+// page/shardmap.ts
+import { fromHex as fromHex2, toHex as toHex4 } from "./shardroot.js";
+var TARGET_HEIGHT_PX = 300;
+var MIN_CELL_PX = 3;
+var MAX_CELL_HEIGHT_PX = 76;
+var LABEL_PX = 56;
+var MAX_BOUND_CHARS = 48;
+function layout(shards, widthPx) {
+  const ideal = Math.max(Math.sqrt(shards * widthPx / TARGET_HEIGHT_PX), 1);
+  const columns = 2 ** Math.min(Math.round(Math.log2(ideal)), Math.floor(Math.log2(widthPx / MIN_CELL_PX)));
+  const rows = Math.ceil(shards / columns);
+  const width = widthPx / columns;
+  const height = Math.max(MIN_CELL_PX, Math.floor(Math.min(MAX_CELL_HEIGHT_PX, TARGET_HEIGHT_PX / rows)));
+  const gap = width >= LABEL_PX ? 4 : width >= 16 ? 2 : width >= 6 ? 1 : 0;
+  return { columns, rows, width, height, gap };
+}
+function bound(hex, open) {
+  if (hex === "") return open;
+  const { text } = readable(fromHex2(hex));
+  const shown = text === hex ? `0x${hex}` : JSON.stringify(text);
+  return shown.length > MAX_BOUND_CHARS ? `${shown.slice(0, MAX_BOUND_CHARS)}\u2026` : shown;
+}
+function describe(shard, { nodes }) {
+  const name = (id) => {
+    const node = nodes.find((n) => n.id === id);
+    const remarks = [shard.led && id === shard.primary && "primary", node?.up === false && "down"].filter(Boolean);
+    return (node?.name ?? `${id}`) + (remarks.length > 0 ? ` (${remarks.join(", ")})` : "");
+  };
+  return [
+    `Shard ${shard.shard}: ${bound(shard.lo_hex, "the start")} to ${bound(shard.hi_hex, "the end")}`,
+    `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}`,
+    `${plural(shard.writes, "write")}, ${plural(shard.reads, "read")}`,
+    `${shard.healthy} healthy of ${shard.members.map(name).join(", ")}`,
+    ...shard.mirrors?.length ? [`mirrored on ${shard.mirrors.map(name).join(", ")}`] : []
+  ].join("  \xB7  ");
+}
+var ShardMap = class {
+  canvas = byId("map", HTMLCanvasElement);
+  snapshot;
+  measure = "writes";
+  /** A key of the chosen shard, in hex. A key stays meaningful when shards split. */
+  chosenHex;
+  constructor() {
+    const draw = () => {
+      this.draw();
+    };
+    addEventListener("resize", draw);
+    matchMedia("(prefers-color-scheme: dark)").addEventListener("change", draw);
+    byId("measure", HTMLElement).addEventListener("change", (event) => {
+      this.measure = event.target.value;
+      draw();
+    });
+    for (const type of ["pointermove", "pointerdown"]) {
+      this.canvas.addEventListener(type, ({ offsetX, offsetY }) => {
+        const { columns, width, height } = this.grid;
+        this.choose(Math.floor(offsetY / height) * columns + Math.floor(offsetX / width));
+      });
+    }
+    this.canvas.addEventListener("keydown", (event) => {
+      const { columns } = this.grid;
+      const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columns, ArrowDown: columns }[event.key];
+      if (step === void 0) return;
+      event.preventDefault();
+      this.choose(this.chosen < 0 ? 0 : this.chosen + step);
+    });
+  }
+  update(snapshot) {
+    this.snapshot = snapshot;
+    for (const health of ["good", "warn", "bad"]) {
+      show(`count-${health}`, count(snapshot.shards.filter((shard) => shard.health === health).length));
+    }
+    this.draw();
+  }
+  /** Marks the shard that holds key. */
+  pointAt(key) {
+    this.chosenHex = toHex4(key);
+    this.mark();
+  }
+  get shards() {
+    return this.snapshot?.shards ?? [];
+  }
+  get grid() {
+    return layout(Math.max(1, this.shards.length), this.canvas.clientWidth);
+  }
+  /** The index of the chosen shard, or -1. Lower-case hex sorts as its bytes do. */
+  get chosen() {
+    const hex = this.chosenHex;
+    return hex === void 0 ? -1 : this.shards.findIndex((s) => s.lo_hex <= hex && (s.hi_hex === "" || hex < s.hi_hex));
+  }
+  choose(index) {
+    const shard = this.shards[index];
+    if (!shard || index === this.chosen) return;
+    this.chosenHex = shard.lo_hex;
+    this.mark();
+  }
+  draw() {
+    const { canvas, snapshot, shards, measure } = this;
+    const pen = canvas.getContext("2d");
+    if (!snapshot || !pen) return;
+    const { columns, rows, width, height, gap } = this.grid;
+    canvas.style.height = `${rows * height}px`;
+    canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
+    canvas.height = Math.round(rows * height * devicePixelRatio);
+    pen.scale(devicePixelRatio, devicePixelRatio);
+    const style = getComputedStyle(canvas);
+    const [idle, busy, warn, bad, text, card] = ["idle", "busy", "warn", "bad", "text", "card"].map(
+      (name) => style.getPropertyValue(`--${name}`)
+    );
+    const snap = (px) => Math.round(px * devicePixelRatio) / devicePixelRatio;
+    const trace = (index) => {
+      const [x, y] = [snap(index % columns * width), Math.floor(index / columns) * height];
+      pen.beginPath();
+      pen.roundRect(x, y, snap((index % columns + 1) * width) - x - gap, height - gap, gap > 1 ? gap * 1.5 : 0);
+      return [x, y];
+    };
+    const fill = (colour, alpha) => {
+      [pen.fillStyle, pen.globalAlpha] = [colour, alpha];
+      pen.fill();
+      pen.globalAlpha = 1;
+    };
+    const most = shards.reduce((max, shard) => Math.max(max, shard[measure]), 0);
+    for (const [index, shard] of shards.entries()) {
+      const [x, y] = trace(index);
+      const heat = Math.sqrt(shard[measure] / (most || 1));
+      fill({ good: idle, warn, bad }[shard.health], 1);
+      if (shard.health === "good") fill(busy, heat);
+      if (width < LABEL_PX || height < LABEL_PX) continue;
+      pen.fillStyle = { good: heat > 0.6 ? card : text, warn: "black", bad: card }[shard.health];
+      pen.font = `12px ${style.fontFamily}`;
+      const remark = shard.health === "good" ? "" : ` \xB7 ${shard.healthy}/${shard.members.length}`;
+      pen.fillText(`${shard.shard}${remark}`, x + 9, y + 19);
+      pen.font = `600 17px ${style.fontFamily}`;
+      pen.fillText(shortCount(shard[measure]), x + 9, y + height - gap - 10);
+    }
+    show("most", `${count(most)} ${measure}`);
+    this.mark();
+  }
+  /** Outlines and describes the chosen shard. The outline is an element, so moving it repaints no cell. */
+  mark() {
+    const { snapshot, chosen } = this;
+    const shard = this.shards[chosen];
+    if (!snapshot || !shard) return;
+    const { columns, width, height, gap } = this.grid;
+    Object.assign(byId("mark", HTMLElement).style, {
+      display: "block",
+      left: `${chosen % columns * width}px`,
+      top: `${Math.floor(chosen / columns) * height}px`,
+      width: `${width - gap}px`,
+      height: `${height - gap}px`,
+      borderRadius: `${gap * 1.5}px`
+    });
+    show("shard", describe(shard, snapshot));
+  }
+};
+
+// page/summary.ts
+var MAX_NAMES_SHOWN = 5;
+var LATE_ROOT_MS = 15e3;
+function showVerdict(health, text) {
+  byId("verdict", HTMLElement).className = `badge ${health}`;
+  show("verdict", text);
+}
+function verdictOf({ shards, nodes, sealers, root_age_ms }) {
+  const inState = (health) => shards.filter((shard) => shard.health === health).length;
+  const down = [...nodes, ...sealers].filter((p) => !p.up).length;
+  if (root_age_ms > LATE_ROOT_MS) return ["bad", `No new root for ${Math.round(root_age_ms / 1e3)} s`];
+  if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
+  if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
+  return down ? ["warn", `All shards healthy, ${count(down)} down`] : ["good", "All shards healthy"];
+}
+var upOf = (all) => `${count(all.filter((p) => p.up).length)} / ${count(all.length)}`;
+function namesDown(all) {
+  const names = all.filter((p) => !p.up).map((p) => p.name);
+  const more = names.length > MAX_NAMES_SHOWN ? ` and ${count(names.length - MAX_NAMES_SHOWN)} more` : "";
+  return names.length > 0 ? `down: ${names.slice(0, MAX_NAMES_SHOWN).join(", ")}${more}` : "none down";
+}
+function showSummary(snapshot) {
+  const { shards, nodes, sealers } = snapshot;
+  const total = (pick) => shards.reduce((sum, shard) => sum + pick(shard), 0);
+  showVerdict(...verdictOf(snapshot));
+  show("records", count(snapshot.records));
+  show("bytes", `${size(total((s) => s.bytes))} in ${plural(shards.length, "shard")}`);
+  show("writes", count(total((s) => s.writes)));
+  show("reads", `and ${plural(total((s) => s.reads), "read")}`);
+  show("nodes", upOf(nodes));
+  show("nodes-down", namesDown(nodes));
+  show("sealers", upOf(sealers));
+  show("leader", `${snapshot.leader} leads; ${namesDown(sealers)}`);
+}
+
+// page/main.ts
+var POLL_MS2 = 2e3;
+var map = new ShardMap();
+async function followCluster() {
+  const cluster = new Cluster();
+  const main = byId("main", HTMLElement);
+  for (let shards = 0; ; ) {
+    try {
+      const snapshot = await cluster.snapshot();
+      showSummary(snapshot);
+      map.update(snapshot);
+      main.classList.remove("outdated");
+      shards = snapshot.shards.length;
+    } catch (error) {
+      showVerdict("bad", `No report of the cluster's health: ${messageOf(error)}`);
+      main.classList.add("outdated");
+    }
+    await pause(Math.max(POLL_MS2, shards));
+  }
+}
+async function connect() {
+  for (; ; ) {
+    try {
+      const { registry_key: registryKey } = await getJSON("v1/registry-key");
+      return await Client.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+    } catch (error) {
+      show("fingerprint", `Not loaded: ${messageOf(error)}`);
+      await pause(POLL_MS2);
+    }
+  }
+}
+void followCluster();
+var client = await connect();
+show("fingerprint", client.verifier.fingerprint.replace(/.{4}(?=.)/g, "$& "));
+enableLookup(client, (key) => {
+  map.pointAt(key);
+});
+await followRoots(client);

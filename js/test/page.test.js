@@ -1,0 +1,139 @@
+// A node's status page, in Chromium.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { launchBrowser, noBrowser } from "./support/browser.js";
+import { startCluster } from "./support/cluster.js";
+import { PACKAGE, REPOSITORY } from "./support/files.js";
+
+test("the committed scripts are those that the source builds", () => {
+  for (const [folder, name] of [["dist", "shardroot.js"], ["build", "app.js"]]) {
+    const committed = readFileSync(join(REPOSITORY, "internal", "webui", "static", name));
+    assert.ok(committed.equals(readFileSync(join(PACKAGE, folder, name))), `${name} is stale: run "npm run page" in js/`);
+  }
+});
+
+const MARKUP = `<img src=x onerror="document.title='owned'"><b>bold</b>`;
+
+describe("the status page", { skip: noBrowser }, () => {
+  let cluster, browser, loaded;
+
+  before(async () => {
+    [cluster, browser] = await Promise.all([startCluster(), launchBrowser()]);
+    loaded = await cluster.load([
+      { key: "plain", value: "a value" },
+      { key: MARKUP, value: MARKUP },
+      { key: "reversed", value: "a\u202etxt.exe" },
+      { key_hex: "ff00", value_hex: "c328" },
+    ]);
+    // The page never reads from before its first root, so every lookup sees the records.
+    assert.ok((await fetch(`${cluster.urls[0]}/v1/root?min_epoch=${loaded}`)).ok);
+  });
+  after(() => Promise.all([browser.close(), cluster.stop()]));
+
+  /** Opens the first node's page. The test fails if a script throws or the page's policy blocks anything. */
+  async function open(t, { routes = {}, viewport } = {}) {
+    const page = await browser.newPage({ viewport });
+    const errors = [];
+    page.on("pageerror", (error) => errors.push(error.message));
+    page.on("console", (message) => /Content Security Policy/.test(message.text()) && errors.push(message.text()));
+    t.after(async () => {
+      await page.unrouteAll({ behavior: "ignoreErrors" });
+      await page.close();
+      assert.deepEqual(errors, []);
+    });
+    for (const [path, handler] of Object.entries(routes)) await page.route((url) => url.pathname === path, handler);
+    await page.goto(cluster.urls[0]);
+    await page.locator("#roots tr").first().waitFor();
+    const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+    const lookUp = async (key) => {
+      await page.fill("#key", key);
+      await page.click("#prove");
+      await shows("#result .badge", /proven/);
+      return [await page.textContent("#result .badge"), ...(await page.locator("#result :is(.value code, .problem)").allTextContents())];
+    };
+    return { page, shows, lookUp };
+  }
+
+  test("shows live roots, and the fingerprint that the command line prints", async (t) => {
+    const { page, shows } = await open(t);
+    await page.locator("#roots tr").nth(2).waitFor();
+    const [epoch, root] = await page.locator("#roots tr:first-child td").allTextContents();
+    assert.equal(root, (await cluster.command(["root", "--epoch", epoch])).root);
+    assert.equal((await page.textContent("#fingerprint")).replaceAll(" ", ""), (await cluster.command(["status"])).key_fingerprint);
+    await shows("#verdict", /^All shards healthy$/);
+    await shows("#records", /^4$/);
+    await shows("#count-good", /^16$/);
+  });
+
+  test("proves records and absences, and saves a receipt", async (t) => {
+    const { page, shows, lookUp } = await open(t);
+    assert.deepEqual(await lookUp("plain"), ["Record proven", "a value"]);
+    await shows("#shard", /^Shard 7: "p" to 0x80/);
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Save the receipt")]);
+    assert.equal((await cluster.command(["verify", await download.path()])).value, "a value");
+    assert.deepEqual(await lookUp("plai"), ["Absence proven"]);
+
+    await page.fill("#at-epoch", "99999999");
+    assert.match((await lookUp("plain")).join(), /^Nothing was proven,.*future_epoch/s);
+    await page.fill("#at-epoch", `${loaded}`);
+    await page.check("#hex");
+    assert.deepEqual(await lookUp("ff00"), ["Record proven", "c328"]);
+    assert.equal((await lookUp("not hex"))[0], "Nothing was proven");
+  });
+
+  test("users' text stays text", async (t) => {
+    const { page, lookUp } = await open(t);
+    assert.deepEqual(await lookUp(MARKUP), ["Record proven", MARKUP]);
+    assert.equal(await page.locator("#result :is(img, b)").count(), 0);
+    assert.deepEqual(await lookUp("reversed"), ["Record proven", Buffer.from("a\u202etxt.exe").toString("hex")]);
+  });
+
+  test("a forged answer is not shown", async (t) => {
+    const forge = async (route) => {
+      const response = await route.fetch();
+      const json = await response.json();
+      json.proof &&= btoa(atob(json.proof).replace("a value", "a lie!!"));
+      await route.fulfill({ response, json });
+    };
+    const { lookUp } = await open(t, { routes: { "/v1/key": forge } });
+    assert.match((await lookUp("plain")).join(), /^Nothing was proven,.*the opening does not match the root/s);
+  });
+
+  test("one bad shard among 8,192 can be seen and chosen, on a phone too", async (t) => {
+    const shards = [...Array(8192).keys()];
+    const bound = (n) => (n % 8192 === 0 ? "" : (n * 8).toString(16).padStart(4, "0"));
+    const replace = (fields) => async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), ...fields } });
+    const sizes = { slots_used: 1, records: 1, bytes: 1, writes: 1, reads: 0 };
+    const routes = {
+      "/v1/status": replace({ detail: shards.map((shard) => ({ shard, healthy: shard === 5000 ? 1 : 3, led: true, ...sizes })) }),
+      "/v1/map": replace({ routes: shards.map((shard) => ({ shard, lo_hex: bound(shard), hi_hex: bound(shard + 1), primary: 1, members: [1, 2, 3] })) }),
+    };
+    for (const width of [1280, 360]) {
+      const { page, shows } = await open(t, { routes, viewport: { width, height: 800 } });
+      await shows("#verdict", /^1 shard cannot take writes$/);
+      const red = await page.locator("#map").evaluate((canvas) => {
+        const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+        const pixel = data.findIndex((level, i) => i % 4 === 0 && level > 200 && data[i + 2] < 100) / 4;
+        return { x: (pixel % canvas.width) + 1, y: Math.floor(pixel / canvas.width) + 1 };
+      });
+      await page.hover("#map", { position: red });
+      await shows("#shard", /^Shard 5000: .* 1 healthy of node-1 \(primary\), node-2, node-3$/);
+      await page.press("#map", "ArrowRight");
+      await shows("#shard", /^Shard 5001: /);
+      assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+    }
+  });
+
+  test("shows a node die, and then that its own node is gone", async (t) => {
+    const { shows, lookUp } = await open(t);
+    process.kill(cluster.nodes[1].pid, "SIGKILL");
+    await shows("#nodes-down", "down: node-2");
+    await shows("#verdict", /short of a replica/);
+    assert.deepEqual(await lookUp("plain"), ["Record proven", "a value"]);
+    process.kill(cluster.nodes[0].pid, "SIGKILL");
+    await shows("#verdict", /No report/);
+  });
+});
