@@ -120,6 +120,12 @@ damaging 11 of 16: the commit rows of quiet shards lie close together. A CRC is
 linear, so the position of a single flipped bit follows from the mismatch, and salvage
 now puts it right. One flipped bit loses nothing, even with no peer.
 
+Adding the Bloom filters broke salvage, and no test noticed. Once Pebble knows that rows
+are versions of one key, it stores the older values in separate blocks, even with
+`EnableValueBlocks` off, and salvage copied their handles as values. Digests would have
+caught it, at the loss of history. We saw those blocks in a profile of something else;
+the damage tests now have several versions of a key in each table.
+
 On a three-node cluster with 60,000 records, we zeroed 4 KB of one node's table, flipped
 a bit and removed the manifest on the second, and cut a quarter off the third's table,
 all at once. Each salvaged within a second, the root was unchanged, `audit --full`

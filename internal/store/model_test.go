@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -331,6 +332,21 @@ func (m *model) crash(t *rapid.T) {
 	m.changed()
 }
 
+// loseManifest checks that a salvage of sound tables loses nothing.
+func (m *model) loseManifest(t *rapid.T) {
+	m.flush(t)
+	ok(t, m.follower.Close())
+	names, err := m.fs.List("store/live")
+	ok(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			ok(t, m.fs.Remove("store/live/"+name))
+		}
+	}
+	m.follower, err = Open(m.fs, "store", m.options)
+	ok(t, err)
+}
+
 // verify reads every version that the follower must have, and any other that it
 // still offers.
 func (m *model) verify(t *rapid.T) {
@@ -375,7 +391,7 @@ func TestAgainstAMap(t *testing.T) {
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
 			"repair": m.repair, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
-			"flush": m.flush, "crash": m.crash, "": m.verify,
+			"flush": m.flush, "crash": m.crash, "lose manifest": m.loseManifest, "": m.verify,
 		})
 	})
 }

@@ -33,11 +33,15 @@ func open(tb testing.TB, fs vfs.FS, failed func(error)) *DB {
 	if failed == nil {
 		failed = func(err error) { tb.Errorf("the store failed: %v", err) }
 	}
-	db, err := Open(fs, "db", Options{MemoryBytes: 4 << 20, Log: slog.New(slog.DiscardHandler), Failed: failed})
+	db, err := Open(fs, "db", Options{MemoryBytes: 4 << 20, Prefix: prefix, Log: slog.New(slog.DiscardHandler), Failed: failed})
 	must(tb, err)
 	tb.Cleanup(func() { must(tb, db.Close()) })
 	return db
 }
+
+// prefix makes ten rows versions of one, which Pebble would by default store
+// apart from the first, where salvage does not look.
+func prefix(key []byte) int { return min(len(key), len("k0000")) }
 
 func rowKey(i int) []byte { return fmt.Appendf(nil, "k%05d", i) }
 
@@ -317,7 +321,7 @@ func TestLackOfDescriptorsIsNoDamage(t *testing.T) {
 	var exhausted atomic.Bool
 	exhausted.Store(true)
 	must(t, fs.Remove(files(t, fs, "marker.manifest")[0]))
-	options := Options{MemoryBytes: 1 << 20, Log: slog.New(slog.DiscardHandler)}
+	options := Options{MemoryBytes: 1 << 20, Prefix: prefix, Log: slog.New(slog.DiscardHandler)}
 	if _, err := Open(failing(fs, &exhausted, syscall.EMFILE, ".sst", errorfs.OpOpen), "db", options); !errors.Is(err, syscall.EMFILE) {
 		t.Fatalf("Open gave %v, want EMFILE", err)
 	}

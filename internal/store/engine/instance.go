@@ -98,7 +98,9 @@ func (db *DB) open(dir string) (*instance, error) {
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Salvage reads only uncompressed blocks of rows that hold their own values.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
-	options.Experimental.EnableValueBlocks = func() bool { return false }
+	options.Experimental.SpanPolicyFunc = func([]byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
+	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 8 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

@@ -92,7 +92,7 @@ func (db *DB) rename(from, to string) error {
 
 // rebuild makes a new database of the closed one's tables, for openLive to put
 // in its place. It needs no manifest: a table that was obsolete or unfinished
-// only repeats rows that others have or supersede.
+// at worst brings back a deleted row, as a lost block may.
 func (db *DB) rebuild() error {
 	tables, err := db.openTables()
 	defer func() {
