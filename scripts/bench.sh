@@ -13,12 +13,12 @@ load=${1:-registry}
 shift || true
 
 case $load in
-hot-shard) : "${SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${RATES:=50000}" "${DURATION:=30s}" ;;
+hot-shard) : "${MAX_SHARDS:=1}" "${SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${RATES:=50000}" "${DURATION:=30s}" ;;
 *) : "${SHARDS:=8192}" "${SLOTS:=512}" "${NODES:=16}" "${RECORDS:=20000000}" "${RATES:=50000}" "${DURATION:=2m}" ;;
 esac
 # Pages are about 70% full, so this gives the median shard at least 200 slots.
 : "${PAGE_RECORDS:=$((RECORDS / SHARDS / 150 > 2 ? RECORDS / SHARDS / 150 : 2))}"
-: "${SEALERS:=5}" "${PORT:=7400}" "${SEED:=$((RANDOM * 32768 + RANDOM))}" "${DEV_FLAGS:=}"
+: "${SEALERS:=5}" "${PORT:=7400}" "${SEED:=$((RANDOM * 32768 + RANDOM))}" "${MAX_SHARDS:=0}" "${DEV_FLAGS:=}"
 
 work=$(mktemp -d)
 dev=
@@ -31,7 +31,7 @@ go build -o "$work/shardroot" ./cmd/shardroot
 
 # shellcheck disable=SC2086 # DEV_FLAGS holds several words.
 "$work/shardroot" dev --dir "$work/cluster" --port "$PORT" --shards "$SHARDS" --slots "$SLOTS" \
-	--page-records "$PAGE_RECORDS" --nodes "$NODES" --sealers "$SEALERS" $DEV_FLAGS >"$work/dev.out" &
+	--page-records "$PAGE_RECORDS" --nodes "$NODES" --sealers "$SEALERS" --max-shards "$MAX_SHARDS" $DEV_FLAGS >"$work/dev.out" &
 dev=$!
 until grep -qs '^ready' "$work/dev.out"; do
 	kill -0 "$dev"

@@ -71,6 +71,8 @@ func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
 	fixed := map[string]any{
 		"shards": have.Shards, "slots": have.Slots, "page-records": have.PageRecords,
 		"window": have.WindowEpochs, "epoch-interval": have.EpochInterval,
+		"max-shards": have.Scaling.MaxShards, "split-writes": have.Scaling.SplitWrites,
+		"mirror-reads": have.Scaling.MirrorReads, "replace-after": have.Scaling.ReplaceAfter,
 	}
 	for _, m := range have.Machines {
 		fixed["nodes"], fixed["sealers"] = m.Nodes, m.Sealers

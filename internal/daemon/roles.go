@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/api"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/planner"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/webui"
@@ -67,6 +68,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	}
 	s, err := sealer.New(p.env, vfs.Default, p.Path(registry.DataDir), sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Signer: signer, Deeds: keys.Manifest().DeedKeys, Override: p.TrustDisk,
+		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape),
 	})
 	if err != nil {
 		return nil, nil, err

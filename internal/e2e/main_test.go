@@ -26,14 +26,19 @@ func seal(t *testing.T, c *client.Client, first, end int) []client.Write {
 	for n := first; n < end; n++ {
 		writes = append(writes, record(n))
 	}
+	sealAll(t, c, writes)
+	return writes
+}
+
+func sealAll(t *testing.T, c *client.Client, writes []client.Write) {
+	t.Helper()
 	results, err := c.Write(t.Context(), writes...)
 	Check(t, err)
 	for i, r := range results {
 		if r.Outcome != client.Sealed {
-			t.Fatalf("record %d: got %+v, want it sealed", first+i, r)
+			t.Fatalf("key %x: got %+v, want it sealed", writes[i].Key, r)
 		}
 	}
-	return writes
 }
 
 // prove returns nil if a verified read shows w.

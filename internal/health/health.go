@@ -33,6 +33,7 @@ type node struct {
 	known   bool
 	epoch   uint64
 	stuck   bool
+	cores   int
 	unready []uint32 // ascending
 	loads   []wire.Load
 }
@@ -62,6 +63,7 @@ func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
 	n.heard = now
 	if r.HasHealth && r.Epoch != wire.NoEpoch && r.Epoch >= n.epoch {
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
+		n.cores = int(r.Cores)
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 	}
 	if n.stuck {
@@ -84,6 +86,13 @@ func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
 		return t.now() - n.steadySince
 	}
 	return 0
+}
+
+// Cores returns how many cores p last said it has, or 0.
+func (t *Tracker) Cores(p wire.Peer) int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.nodes[p].cores
 }
 
 // Holds reports whether p, a follower of the shard, has said that it holds the
@@ -137,7 +146,7 @@ func addLoads(all []wire.ShardStatus, s *ledger.State, n *node, up bool) {
 		}
 		sum := &all[load.Shard]
 		if sum.SlotsUsed == 0 || n.voice.Node == shard.Primary {
-			sum.SlotsUsed, sum.Records, sum.Bytes = load.SlotsUsed, load.Records, load.Bytes
+			sum.SlotsUsed, sum.Records, sum.Bytes, sum.Narrow = load.SlotsUsed, load.Records, load.Bytes, load.Narrow
 		}
 		if up {
 			sum.Writes += load.Writes

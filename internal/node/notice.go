@@ -91,6 +91,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Loads = true, n.stuck(), nil, nil
+	r.Cores = uint32(n.env.Cores())
 	reads := n.reads.TakeReadCounts()
 	for _, s := range n.ordered {
 		if !s.listed || !s.Follows() {
@@ -105,8 +106,11 @@ func (n *Node) reportHealth() {
 		if v := s.Base().Version; s.Leads() || read > 0 {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
-				Writes: s.writes, Reads: read,
+				Writes: s.writes, Reads: read, Narrow: s.focus.narrow,
 			})
+		}
+		if s.writes == 0 {
+			s.focus = focus{}
 		}
 		s.writes = 0
 	}

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/replica"
 	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
@@ -77,7 +76,7 @@ func (n *Node) closeBatches(s *shard) {
 		return
 	}
 	if s.due {
-		n.replicate(s, s.Close())
+		n.replicate(s, n.closeBatch(s))
 		s.due = s.IntakeBytes() > 0
 	}
 	if s.splitDue && s.splitAt != nil && !s.due {
@@ -94,29 +93,4 @@ func (n *Node) replicate(s *shard, step *replica.Step) {
 			n.sendBatch(p, step.Raw)
 		}
 	}
-}
-
-// chooseSplit picks the key at which a shard will split, and fetches the new
-// half's slice of the opening key.
-func (n *Node) chooseSplit(s *shard) {
-	if !s.ready() {
-		return
-	}
-	version, state := s.Base().Version, *s.State()
-	for _, step := range s.After(0) {
-		if step.Version != nil {
-			version = step.Version
-		}
-	}
-	var at []byte
-	n.env.Go(machine.Urgent, func() {
-		if _, err := n.config.Keys.Slice(state.SplitTo); err == nil {
-			at = n.store.SplitKey(version)
-		}
-	}, func() {
-		if s.State().Generation == state.Generation {
-			s.splitAt = at
-			n.touch(s)
-		}
-	})
 }

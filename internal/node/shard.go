@@ -30,6 +30,7 @@ type shard struct {
 
 	quorum   bool // another member can attest
 	due      bool // its intake is to be closed as soon as it can be
+	focus    focus
 	splitAt  []byte
 	splitDue bool
 	warm     bool // it is read enough to keep opening terms ready

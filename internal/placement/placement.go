@@ -57,8 +57,11 @@ func replicasPerSite(nodes []wire.PeerInfo) (int, error) {
 	if len(siteOf) < Replicas {
 		return 0, fmt.Errorf("a shard needs nodes in %d failure domains, and there are %d", Replicas, len(siteOf))
 	}
-	return (Replicas + len(sites) - 1) / len(sites), nil
+	return PerSite(len(sites)), nil
 }
+
+// PerSite returns how many of a shard's replicas one of so many sites may have.
+func PerSite(sites int) int { return (Replicas + sites - 1) / sites }
 
 // formGroups deals nodes into groups from one shuffled deck after another. A
 // node that does not fit the group in hand stays on top for the next.

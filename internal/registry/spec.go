@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/ceremony"
 	"github.com/shardroot/shardroot/internal/placement"
+	"github.com/shardroot/shardroot/internal/planner"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -52,6 +53,7 @@ type Spec struct {
 	PageRecords   int           `json:"page_records"`
 	EpochInterval time.Duration `json:"epoch_interval_ns"`
 	WindowEpochs  uint64        `json:"window_epochs"`
+	Scaling       wire.Scaling  `json:"scaling"`
 	Machines      []Machine     `json:"machines"`
 	// DomainPerProcess lets one machine hold all of a shard's replicas.
 	DomainPerProcess bool `json:"domain_per_process,omitempty"`
@@ -64,7 +66,7 @@ type Spec struct {
 
 // DefaultSpec returns the settings of a small registry, with no machines.
 func DefaultSpec() Spec {
-	return Spec{Shards: 16, Slots: 256, PageRecords: 128, EpochInterval: 2 * time.Second, WindowEpochs: 150}
+	return Spec{Shards: 16, Slots: 256, PageRecords: 128, EpochInterval: 2 * time.Second, WindowEpochs: 150, Scaling: planner.Defaults()}
 }
 
 // ReadSpec returns how the registry in dir was created.
@@ -106,6 +108,10 @@ func (s *Spec) plan() (*plan, error) {
 		return nil, fmt.Errorf("an epoch lasts %v to %v, not %v", minEpochInterval, maxEpochInterval, s.EpochInterval)
 	case s.WindowEpochs < 2:
 		return nil, errors.New("the proof window has at least 2 epochs")
+	case s.Scaling.MaxShards != 0 && s.Scaling.MaxShards < s.Shards:
+		return nil, fmt.Errorf("a registry of at most %d shards cannot start with %d", s.Scaling.MaxShards, s.Shards)
+	case s.Scaling.SplitWrites < 0 || s.Scaling.MirrorReads < 0 || s.Scaling.ReplaceAfter < 0:
+		return nil, errors.New("the thresholds for splits, mirrors and replacing nodes cannot be negative")
 	}
 	shape, err := scheme.ShapeFor(s.Shards, s.Slots)
 	if err != nil {
@@ -117,7 +123,7 @@ func (s *Spec) plan() (*plan, error) {
 		}
 	}
 	p := &plan{shape: shape}
-	p.genesis.Settings = wire.Settings{PageRecords: s.PageRecords, EpochInterval: s.EpochInterval, WindowEpochs: s.WindowEpochs}
+	p.genesis.Settings = wire.Settings{PageRecords: s.PageRecords, EpochInterval: s.EpochInterval, WindowEpochs: s.WindowEpochs, Scaling: s.Scaling}
 	if err := s.planPeers(p); err != nil {
 		return nil, err
 	}

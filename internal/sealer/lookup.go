@@ -215,7 +215,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	case p.informed:
 		return &wire.Status{
 			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
-			Shards: s.health.Shards(p.state), SpareShards: uint32(len(p.state.Spare)),
+			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 		}, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
 		return nil, refuse(wire.Unavailable, "the sealers are changing their leader")

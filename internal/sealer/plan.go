@@ -23,7 +23,7 @@ type Planner interface {
 const (
 	// maxChanges bounds each of the planned changes, handbacks and releases of one
 	// seal. A new generation costs its shard the batches that are not yet sealed.
-	maxChanges = 128
+	maxChanges = 256
 	// steadyEpochs is how long a node is up before it gets its shards back.
 	steadyEpochs = 2
 	// A shard's handbacks are at least minHandbackGap epochs apart. The gap doubles

@@ -53,6 +53,9 @@ func (v *Version) SlotsUsed() int { return v.dir.len() }
 // Slot returns the slot of the page that holds key, which lies in v's range.
 func (v *Version) Slot(key []byte) uint32 { return v.dir.slots[v.dir.find(key)] }
 
+// PageOf returns the place in key order of the page that holds key, which lies in v's range.
+func (v *Version) PageOf(key []byte) int { return v.dir.find(key) }
+
 // PageInfo describes the shard's i'th page in key order.
 func (v *Version) PageInfo(i int) wire.PageInfo {
 	slot := v.dir.slots[i]

@@ -147,12 +147,44 @@ func (s *ShardState) Follows(p Peer) bool {
 // Followers returns every node that must keep up with the shard's batches.
 func (s *ShardState) Followers() []Peer { return slices.Concat(s.Members, s.Learners, s.Mirrors) }
 
+// Scaling says when shards split, move and get mirrors. A zero stands for the
+// planner's default.
+type Scaling struct {
+	// MaxShards stops splits before the opening key runs out of shard numbers.
+	MaxShards int `json:"max_shards,omitempty"`
+	// SplitWrites is the writes a second at which a shard splits.
+	SplitWrites int `json:"split_writes,omitempty"`
+	// MirrorReads is the reads a second, for each core of a shard's holders, beyond
+	// which it gets mirrors.
+	MirrorReads int `json:"mirror_reads,omitempty"`
+	// ReplaceAfter is how long a node is down before its replicas are made anew.
+	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`
+}
+
+// Spare returns how many more splits there can be, when unused of a key's
+// shard numbers are neither in use nor reserved.
+func (s *Scaling) Spare(numbers, unused int) int {
+	if s.MaxShards == 0 {
+		return unused
+	}
+	return max(0, min(unused, s.MaxShards-(numbers-unused)))
+}
+
+// Walk implements codec.Walker.
+func (s *Scaling) Walk(c *codec.C) {
+	for _, v := range []*int{&s.MaxShards, &s.SplitWrites, &s.MirrorReads} {
+		codec.Int(c, v)
+	}
+	codec.Int(c, &s.ReplaceAfter)
+}
+
 // Settings are fixed when a registry is created, and every process has them.
 type Settings struct {
 	RegistryKey   []byte // the founding verify.RegistryKey
 	PageRecords   int    // a page splits when it would hold more
 	EpochInterval time.Duration
 	WindowEpochs  uint64
+	Scaling       Scaling
 	Sealers       []PeerInfo // the founding sealers
 }
 
@@ -162,6 +194,7 @@ func (s *Settings) Walk(c *codec.C) {
 	codec.Int(c, &s.PageRecords)
 	codec.Int(c, &s.EpochInterval)
 	codec.Uint(c, &s.WindowEpochs)
+	s.Scaling.Walk(c)
 	codec.List(c, &s.Sealers)
 }
 

@@ -38,7 +38,8 @@ type Report struct {
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
 	HasHealth bool
-	Stuck     bool     // its disk is full or does not finish fsyncs
+	Stuck     bool // its disk is full or does not finish fsyncs
+	Cores     uint32
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Loads     []Load   // the shards that it leads or that were read
 }
@@ -55,6 +56,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.List(c, &r.Complaints)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
+	codec.Uint(c, &r.Cores)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.List(c, &r.Loads)
 }
@@ -136,6 +138,8 @@ type Load struct {
 	SlotsUsed      uint32
 	Records, Bytes uint64
 	Writes, Reads  uint64
+	// Narrow says that most writes go to one page, so that no split divides them.
+	Narrow bool
 }
 
 // Walk implements codec.Walker.
@@ -145,4 +149,5 @@ func (l *Load) Walk(c *codec.C) {
 	for _, v := range []*uint64{&l.Records, &l.Bytes, &l.Writes, &l.Reads} {
 		codec.Uint(c, v)
 	}
+	c.Bool(&l.Narrow)
 }

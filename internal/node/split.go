@@ -1,0 +1,95 @@
+package node
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file is a primary's choice of where its shard splits.
+
+const (
+	// focusKeys is how many of a batch's keys tell where its writes go.
+	focusKeys = 15
+	// Slots are running out when all but one in roomyShare are used.
+	roomyShare = 4
+)
+
+// A focus says where a shard's writes go.
+type focus struct {
+	// narrow says that most went to one page, as appends do. The key is then the
+	// highest of those, and otherwise the median.
+	narrow bool
+	key    []byte
+}
+
+// focusOf samples the writes of a batch that follows v.
+func focusOf(v *store.Version, writes []wire.Write) focus {
+	keys := make([][]byte, min(len(writes), focusKeys))
+	for i := range keys {
+		keys[i] = writes[i*len(writes)/len(keys)].Key
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	median := keys[len(keys)/2]
+	slot := v.Slot(median)
+	together := slices.DeleteFunc(keys, func(key []byte) bool { return v.Slot(key) != slot })
+	if narrow := 2*len(together) > len(keys) && v.SlotsUsed() > 1; !narrow {
+		return focus{key: bytes.Clone(median)}
+	}
+	return focus{narrow: true, key: bytes.Clone(together[len(together)-1])}
+}
+
+// closeBatch closes a batch of writes, and notes where they go if they are many
+// or the shard is about to split.
+func (n *Node) closeBatch(s *shard) *replica.Step {
+	before, step := s.Head(), s.Close()
+	if step != nil && (len(step.Batch.Writes) >= focusKeys || s.State().SplitTo != 0) {
+		s.focus = focusOf(before.Version, step.Batch.Writes)
+	}
+	return step
+}
+
+// splitKey returns the key at which v should split, or nil.
+//
+// Appends leave a full shard behind and go on in an empty one. Any other shard
+// that is short of slots halves its pages, and one that is not halves its writes.
+func (n *Node) splitKey(v *store.Version, f focus) []byte {
+	pages, slots := v.SlotsUsed(), n.config.Keys.Manifest().Params.Slots()
+	if lo, hi := v.Range(); f.key != nil && page.Within(f.key, lo, hi) {
+		i := v.PageOf(f.key)
+		if i > 0 && (f.narrow && i >= pages/2 || !f.narrow && pages < slots-slots/roomyShare) {
+			return bytes.Clone(v.PageInfo(i).Lo)
+		}
+	}
+	return n.store.SplitKey(v)
+}
+
+// chooseSplit picks the key at which a shard will split, and fetches the new
+// half's slice of the opening key.
+func (n *Node) chooseSplit(s *shard) {
+	if !s.ready() {
+		return
+	}
+	version, state, focus := s.Base().Version, *s.State(), s.focus
+	for _, step := range s.After(0) {
+		if step.Version != nil {
+			version = step.Version
+		}
+	}
+	var at []byte
+	n.env.Go(machine.Urgent, func() {
+		if _, err := n.config.Keys.Slice(state.SplitTo); err == nil {
+			at = n.splitKey(version, focus)
+		}
+	}, func() {
+		if s.State().Generation == state.Generation {
+			s.splitAt = at
+			n.touch(s)
+		}
+	})
+}

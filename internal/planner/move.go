@@ -1,0 +1,176 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file moves replicas. The new node follows as a learner until it holds the
+// sealed cut, and only then takes a member's seat, so a shard is never short of a
+// replica because it moves (R12).
+
+const (
+	// A node takes up to maxCopies shards at once, or maxCopyBytes if that is
+	// fewer. Sending one counts a third for each member.
+	maxCopies    = 16
+	maxCopyBytes = 128 << 20
+	// A learner is dismissed when it has been down for learnerSilence epochs, or
+	// has not caught up in learnerPatience.
+	learnerSilence  = 8
+	learnerPatience = 15 * time.Minute
+)
+
+// finishMoves takes each move that is under way one step further.
+func (r *round) finishMoves() {
+	for _, s := range r.shards {
+		if len(s.Learners) == 0 {
+			s.moveEpochs, s.outgoing = 0, 0
+			continue
+		}
+		s.moveEpochs++
+		to := r.host(s.Learners[0])
+		from := r.outgoing(s, to)
+		if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || s.moveEpochs > r.epochsIn(learnerPatience) {
+			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
+			continue
+		}
+		r.account(s, from, to)
+		voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
+		if from.ID == s.Primary {
+			r.unseat(s, from)
+		} else if holds {
+			r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.Voice{voice}, HoldsSeq: s.Cut.Seq})
+		}
+	}
+}
+
+// outgoing returns the member whose seat a learner should take, or nil if R12
+// lets it take none. That is the one it was meant for, unless another has to go.
+func (r *round) outgoing(s *shard, to *host) (from *host) {
+	rank := func(h *host) int {
+		switch {
+		case !h.up && h.unwanted() && h.ID != s.Primary:
+			return 4
+		case h.unwanted():
+			return 3
+		case h.ID == s.outgoing:
+			return 2
+		case r.fitsSite(s, h, to):
+			return 1
+		}
+		return 0
+	}
+	for _, p := range s.Members {
+		h := r.host(p)
+		if r.fitsDomain(s, h, to) && (from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), byWeight(h, from)) > 0) {
+			from = h
+		}
+	}
+	return from
+}
+
+// account counts a move as if it had ended, and its copy as under way.
+func (r *round) account(s *shard, from, to *host) {
+	s.outgoing = from.ID
+	r.reweigh(from, -s.weight)
+	r.reweigh(to, s.weight)
+	from.replicas--
+	to.replicas++
+	cost := max(1.0/maxCopies, r.size(s)/maxCopyBytes)
+	to.copying += cost
+	for _, p := range s.Members {
+		if h := r.host(p); h.up {
+			h.copying += cost / float64(len(s.Members))
+		}
+	}
+}
+
+// reweigh changes a host's weight, and keeps the usable ones in order.
+func (r *round) reweigh(h *host, by float64) {
+	if !h.usable {
+		h.weight += by
+		return
+	}
+	i, _ := slices.BinarySearchFunc(r.lightest, h, byWeight)
+	r.lightest = slices.Delete(r.lightest, i, i+1)
+	h.weight += by
+	i, _ = slices.BinarySearchFunc(r.lightest, h, byWeight)
+	r.lightest = slices.Insert(r.lightest, i, h)
+}
+
+// unseat prefers another member to from, to which the sealers then hand the shard.
+func (r *round) unseat(s *shard, from *host) {
+	if first := r.host(s.Members[0]); first != from && first.up {
+		return
+	}
+	if next := r.leastLeading(s, func(h *host) bool { return h != from && h.up }); next != nil {
+		r.prefer(s, next)
+	}
+}
+
+// movable reports whether a move of s can begin now.
+func (r *round) movable(s *shard) bool {
+	return !s.changing && len(s.Learners) == 0 && s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
+		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).copying >= 1 })
+}
+
+// move begins to move a replica, and reports whether it could. A busy host is
+// waited for, since the next best would only have to pass the shard on.
+func (r *round) move(s *shard, from, to *host) bool {
+	if to == nil || to.copying >= 1 {
+		return false
+	}
+	for _, p := range s.Members {
+		if h := r.host(p); h != from {
+			r.peersOf(h)[to.ID], r.peersOf(to)[p] = true, true
+		}
+	}
+	r.account(s, from, to)
+	r.propose(s, ledger.Change{Kind: ledger.AddLearner, Node: to.ID})
+	if from.ID == s.Primary {
+		r.unseat(s, from)
+	}
+	return true
+}
+
+// rescue moves replicas off the nodes that are dead or are being drained. The
+// shards with the fewest members up come first.
+func (r *round) rescue() {
+	type loss struct {
+		*shard
+		from *host
+		up   int
+	}
+	var losses []loss
+	for s := range inTurn(r, r.shards) {
+		l := loss{shard: s}
+		for _, p := range s.Members {
+			h := r.host(p)
+			if h.up {
+				l.up++
+			}
+			if h.unwanted() && (l.from == nil || l.from.up && !h.up || l.from.ID == s.Primary && l.from.up == h.up) {
+				l.from = h
+			}
+		}
+		// With no member up there may still be a leaving holder or a mirror to copy from.
+		if l.from != nil && (l.up > 0 || slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.host(p).up })) {
+			losses = append(losses, l)
+		}
+	}
+	slices.SortStableFunc(losses, func(a, b loss) int { return cmp.Compare(a.up, b.up) })
+	for _, l := range losses {
+		if !r.movable(l.shard) {
+			continue
+		}
+		to := r.recipient(l.shard, l.from, func(to *host) bool { return r.fitsSite(l.shard, l.from, to) })
+		if to == nil {
+			to = r.recipient(l.shard, l.from, func(*host) bool { return true })
+		}
+		r.move(l.shard, l.from, to)
+	}
+}

@@ -1,0 +1,128 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/placement"
+)
+
+// This file evens out the nodes. None of its moves is urgent, so it touches only
+// shards that are in full health.
+
+const (
+	// tolerance is the share of the mean by which two nodes may differ.
+	tolerance = 0.3
+	// A move carries at most gapShare of the gap between its two nodes, so that
+	// it always narrows it and the reverse never follows.
+	gapShare = 2.0 / 3
+	// maxDonorSearches bounds the searches for one node's replicas in a round.
+	maxDonorSearches = 64
+	// A site's nodes take up to maxSiteWeight times the mean to be in every shard.
+	maxSiteWeight = 2
+	// maxPrefers bounds the primaries that change in one epoch.
+	maxPrefers = 32
+)
+
+// settled reports whether a shard may be moved merely to even things out. One
+// that takes heavy appends is not: it soon splits, and then its past can move.
+func (r *round) settled(s *shard) bool {
+	return s.healthy && s.known && (!s.narrow || !s.grew) && r.movable(s)
+}
+
+// spreadSites moves replicas from sites that have too many of a shard's, as when
+// a site has joined or come back.
+func (r *round) spreadSites() {
+	for s := range inTurn(r, r.shards) {
+		var from *host
+		for _, p := range s.Members {
+			if h := r.host(p); !r.fitsSite(s, h, h) && (from == nil || byWeight(h, from) > 0) {
+				from = h
+			}
+		}
+		if from != nil && r.settled(s) && r.searchesLeft > maxSearches/2 {
+			r.move(s, from, r.recipient(s, from, func(to *host) bool {
+				return r.fitsSite(s, from, to) && to.weight < maxSiteWeight*r.meanWeight
+			}))
+		}
+	}
+}
+
+// spreadReplicas moves replicas from the heaviest nodes to the lightest.
+func (r *round) spreadReplicas() {
+	donors := slices.Clone(r.lightest)
+	for _, from := range slices.Backward(donors) {
+		if r.full() || r.searchesLeft <= 0 || from.weight-r.lightest[0].weight <= tolerance*r.meanWeight {
+			return
+		}
+		r.relieve(from)
+	}
+}
+
+func (r *round) relieve(from *host) {
+	// Moving the smallest shards would be all work and no relief.
+	least := min(from.weight/float64(from.replicas), r.meanWeight*float64(len(r.lightest))/float64(placement.Replicas*len(r.shards))) / 2
+	stop := r.searchesLeft - maxDonorSearches
+	for number := range inTurn(r, from.Holds) {
+		s := &r.numbered[number]
+		if r.searchesLeft <= stop {
+			return
+		}
+		if s.weight < least || !r.relieves(s, from, r.lightest[0]) || !slices.Contains(s.Members, from.ID) || !r.settled(s) {
+			continue
+		}
+		r.move(s, from, r.recipient(s, from, func(to *host) bool {
+			if !r.relieves(s, from, to) || to.Site != from.Site && !r.fitsSite(s, from, to) {
+				return false
+			}
+			_, crowding := r.newPeers(s, from, to)
+			return crowding == 0 || from.weight > r.meanWeight*(1+2*tolerance)
+		}))
+	}
+}
+
+// relieves reports whether a move is worth its copy, and takes neither node so
+// far across the mean that it would need another.
+func (r *round) relieves(s *shard, from, to *host) bool {
+	return narrows(s.weight, from.weight, to.weight, r.meanWeight) &&
+		from.weight-s.weight/2 >= r.meanWeight*(1-tolerance/2) && to.weight+s.weight/2 <= r.meanWeight*(1+tolerance/2)
+}
+
+func narrows(weight, from, to, mean float64) bool {
+	return from-to > tolerance*mean && weight <= gapShare*(from-to)
+}
+
+// spreadPrimaries has members that lead much hand shards to those that lead little.
+func (r *round) spreadPrimaries() {
+	stop := min(MaxChanges, len(r.changes)+maxPrefers)
+	for s := range inTurn(r, r.shards) {
+		if len(r.changes) >= stop {
+			return
+		}
+		if !s.healthy || s.changing || len(s.Learners) > 0 || s.SplitTo != 0 || s.narrow && s.grew {
+			continue
+		}
+		to := r.leastLeading(s, func(h *host) bool { return h.usable })
+		if to != nil && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas) {
+			r.prefer(s, to)
+		}
+	}
+}
+
+// leastLeading returns the backup that should be preferred, of those that accept
+// allows, or nil.
+func (r *round) leastLeading(s *shard, accept func(*host) bool) (best *host) {
+	for _, p := range s.Members[1:] {
+		h := r.host(p)
+		if accept(h) && (best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
+			best = h
+		}
+	}
+	return best
+}
+
+func (r *round) prefer(s *shard, to *host) {
+	r.host(s.Members[0]).leads -= s.weight
+	to.leads += s.weight
+	r.propose(s, ledger.Change{Kind: ledger.Prefer, Node: to.ID})
+}

@@ -1,0 +1,223 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/health"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/placement"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// This file weighs the shards and the nodes.
+
+const (
+	// A record costs a node recordBytes beyond its key and value, and a replica
+	// costs slotBytes of opening key for each slot, however empty it is.
+	recordBytes = 64
+	slotBytes   = 512
+	// trendEpochs is about how many epochs a shard's load is averaged over.
+	trendEpochs = 4
+	// A read costs about readCost writes.
+	readCost = 0.5
+	// loadShare is what a mean node's load weighs, when its data weighs 1.
+	loadShare = 0.5
+
+	// More than one node in outageShare down, in several failure domains, is an
+	// outage: a site or a switch has gone, and the disks will most likely return.
+	outageShare = 5
+	// In an outage, nodes get outagePatience times as long before they are replaced.
+	outagePatience = 12
+)
+
+// A trend is what the Planner remembers of a shard.
+type trend struct {
+	known                 bool
+	slots, records, bytes uint64
+	grew                  bool    // at its last report
+	narrow                bool    // as in wire.Load
+	load                  float64 // writes a second, averaged, with reads at their cost
+	hotEpochs             uint64  // in a row with writes that a split would divide
+	calmEpochs            uint64  // in a row with more mirrors than it needs
+
+	splitEpochs uint64 // for which a split has been reserved
+	splitAfter  uint64 // the epoch before which none is tried again
+
+	moveEpochs uint64    // for which it has had a learner
+	outgoing   wire.Peer // the member that the learner is to replace
+}
+
+// A shard is a shard in use, during one round.
+type shard struct {
+	*ledger.Shard
+	*trend
+	healthy  bool    // every member holds the sealed cut, and one leads
+	fresh    bool    // its primary has reported on this very epoch
+	reads    float64 // a second, in the last epoch
+	weight   float64 // what a replica adds to a host's
+	changing bool    // the plan has a change for it
+}
+
+// A host is a node, during one round.
+type host struct {
+	*ledger.Node
+	up     bool // with a working disk
+	usable bool // it may be given shards
+	dead   bool // it is to be replaced
+	cores  int
+
+	// weight and leads are of the shards that it is a member of, and that it is
+	// the preferred primary of, once the moves under way have ended.
+	weight, leads float64
+	replicas      int
+	hotReads      float64            // that it serves a second for shards that are much read
+	copying       float64            // the share of its room for copies that is taken
+	peers         map[wire.Peer]bool // made on first use
+}
+
+// unwanted reports whether the host's replicas must go elsewhere.
+func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
+
+// A round is the making of one plan.
+type round struct {
+	*Planner
+	state  *ledger.State
+	health *health.Tracker
+
+	shards   []*shard // in use, by ascending number
+	numbered []shard
+	hosts    []host  // by number
+	lightest []*host // the usable ones, by ascending weight
+
+	outage       bool
+	perSite      int // the most members of a shard that one site should have
+	records      uint64
+	meanWeight   float64 // of a host
+	searchesLeft int
+
+	changes []ledger.Change
+}
+
+func (r *round) host(p wire.Peer) *host { return &r.hosts[p.Number()] }
+
+func (p *Planner) survey(state *ledger.State, heard *health.Tracker) *round {
+	r := &round{Planner: p, state: state, health: heard, searchesLeft: maxSearches}
+	wanted := r.surveyHosts()
+	r.surveyShards()
+	r.weigh(max(1, wanted))
+	slices.SortFunc(r.lightest, byWeight)
+	return r
+}
+
+func byWeight(a, b *host) int {
+	if a.weight != b.weight {
+		return cmp.Compare(a.weight, b.weight)
+	}
+	return cmp.Compare(a.ID, b.ID)
+}
+
+// surveyHosts returns how many nodes are to hold shards.
+func (r *round) surveyHosts() (wanted int) {
+	r.hosts = make([]host, len(r.state.Nodes))
+	r.downFor = append(r.downFor, make([]uint64, len(r.hosts)-len(r.downFor))...)
+	var holding, down int
+	var downDomain string
+	severalDomains := false
+	for i, n := range r.state.Nodes {
+		if n == nil {
+			continue
+		}
+		steady := r.health.Steady(r.state, n.ID)
+		h := &r.hosts[i]
+		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID)}
+		// A node in a crash loop is never steady, and so counts as down throughout.
+		if r.downFor[i]++; h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval {
+			r.downFor[i] = 0
+			if h.usable = n.Standing == ledger.Active; h.usable {
+				r.lightest = append(r.lightest, h)
+			}
+		}
+		// Nodes that were replaced long ago hold nothing, and are no outage.
+		if len(n.Holds) == 0 && !h.up || n.Standing == ledger.Gone {
+			continue
+		}
+		if holding++; r.downFor[i] > 0 {
+			severalDomains = severalDomains || down > 0 && (n.Domain == "" || n.Domain != downDomain)
+			down, downDomain = down+1, n.Domain
+		}
+	}
+	patience := r.epochsIn(r.policy.ReplaceAfter) + settleEpochs
+	if r.outage = severalDomains && down*outageShare > holding; r.outage {
+		patience *= outagePatience
+	}
+	sites := map[string]bool{}
+	for i := range r.hosts {
+		if h := &r.hosts[i]; h.Node != nil {
+			if h.dead = r.downFor[i] > patience || h.Standing == ledger.Gone; !h.unwanted() && (h.up || len(h.Holds) > 0) {
+				wanted, sites[h.Site] = wanted+1, true
+			}
+		}
+	}
+	r.perSite = placement.PerSite(max(1, len(sites)))
+	return wanted
+}
+
+func (r *round) surveyShards() {
+	r.numbered = make([]shard, len(r.state.Shards))
+	for _, status := range r.health.Shards(r.state) {
+		s := &r.numbered[status.Shard]
+		*s = shard{Shard: r.state.Shards[status.Shard], trend: &r.trends[status.Shard], reads: r.perSecond(status.Reads)}
+		s.healthy = status.Led && int(status.Healthy) == len(s.Members)
+		if status.Led && status.SlotsUsed > 0 {
+			_, s.fresh = r.health.Holds(r.state, status.Shard, s.Primary)
+		}
+		if s.fresh || !s.known && status.SlotsUsed > 0 {
+			r.observe(s, status.Load)
+		}
+		r.shards, r.records = append(r.shards, s), r.records+s.records
+	}
+}
+
+func (r *round) perSecond(count uint64) float64 { return float64(count) / r.interval.Seconds() }
+
+// observe adds a report to a shard's trend.
+func (r *round) observe(s *shard, load wire.Load) {
+	writes := r.perSecond(load.Writes)
+	// A shard that has just split reports the traffic of both halves.
+	if justSplit := s.splitEpochs > 0 && s.SplitTo == 0; justSplit {
+		writes, s.load = 0, s.load/2
+	}
+	s.grew, s.narrow = s.known && load.Records > s.records, load.Narrow
+	s.known, s.slots, s.records, s.bytes = true, uint64(load.SlotsUsed), load.Records, load.Bytes
+	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
+	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
+		s.hotEpochs = 0
+	}
+}
+
+func (r *round) size(s *shard) float64 {
+	return float64(s.bytes + recordBytes*s.records + slotBytes*r.slots)
+}
+
+// weigh gives the shards their weights and the hosts theirs. Load is measured
+// against the mean node's or against what makes a shard split, whichever is more,
+// so that skew in a load that troubles nobody moves nothing.
+func (r *round) weigh(hosts int) {
+	var size, load float64
+	for _, s := range r.shards {
+		size += r.size(s) * float64(len(s.Members))
+		load += s.load * float64(len(s.Members))
+	}
+	size, load = size/float64(hosts), max(load/float64(hosts), float64(r.policy.SplitWrites))
+	for _, s := range r.shards {
+		s.weight = r.size(s)/size + loadShare*min(1, s.load/load)
+		r.meanWeight += s.weight * float64(len(s.Members)) / float64(hosts)
+		r.host(s.Members[0]).leads += s.weight
+		for _, p := range s.Members {
+			r.host(p).weight += s.weight
+			r.host(p).replicas++
+		}
+	}
+}
