@@ -19,6 +19,7 @@ type draft struct {
 	count    int
 	shrunk   bool // it has fewer records than before
 	appended bool // all its new keys come after all its old ones
+	claim    int  // the free slots that are set aside for it
 }
 
 func newDraft(v *Version, i int, e entries) draft {
@@ -31,11 +32,16 @@ func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
 
 // arrange returns v with the dirty pages merged, split and hashed, and completes
 // d with the slots that changed.
-func (s *Store) arrange(v *Version, dirty []draft, d *delta) (*Version, error) {
+func (s *Store) arrange(v *Version, dirty []draft, records int64, d *delta) (*Version, error) {
 	dirty, freed, err := s.mergeSparse(v, dirty)
 	if err != nil {
 		return nil, err
 	}
+	dirty, alsoFreed, err := s.relieve(v, dirty, records, s.params.Slots()-v.dir.len()+len(freed))
+	if err != nil {
+		return nil, err
+	}
+	freed = append(freed, alsoFreed...)
 	d.pages = make([]wire.PageInfo, 0, len(freed)+len(dirty)+len(dirty)/4)
 	d.retired = make([]scheme.Scalar, 0, len(freed)+len(dirty))
 	for _, slot := range freed {
@@ -43,6 +49,10 @@ func (s *Store) arrange(v *Version, dirty []draft, d *delta) (*Version, error) {
 		d.retired = append(d.retired, v.values.Get(slot))
 	}
 	free := freeSlots{dir: v.dir, freed: freed, left: s.params.Slots() - v.dir.len() + len(freed)}
+	for i := range dirty {
+		dirty[i].claim = min(dirty[i].claim, free.left)
+		free.left -= dirty[i].claim
+	}
 	fresh := freshPages{store: s, shard: v.shard}
 	for i := range dirty {
 		d.retired = append(d.retired, v.values.Get(dirty[i].slot))
@@ -73,11 +83,10 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 		case len(todo) > 0 && todo[0].from == i:
 			other, todo = todo[0], todo[1:]
 		default:
-			e, err := s.entriesOf(v, i)
-			if err != nil {
+			var err error
+			if other, err = s.loadDraft(v, i); err != nil {
 				return false, err
 			}
-			other = newDraft(v, i, e)
 		}
 		if d.count > 0 && other.count > 0 && d.count+other.count > s.roomyRecords() {
 			return false, nil
@@ -87,10 +96,7 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 			left, right = right, left
 		}
 		merged, dirty, freed = done, todo, append(freed, max(left.slot, right.slot))
-		*d = draft{
-			from: left.from, to: right.to, slot: min(left.slot, right.slot), shrunk: true,
-			entries: slices.Concat(left.entries, right.entries), count: left.count + right.count,
-		}
+		*d = joinDrafts(left, right)
 		return true, nil
 	}
 	for len(dirty) > 0 {
@@ -114,6 +120,7 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 // appended, or evenly into as many as there are slots for.
 func (s *Store) cut(pages []wire.PageInfo, v *Version, d *draft, free *freeSlots, fresh *freshPages) []wire.PageInfo {
 	pieces, packed := 1, false
+	free.left += d.claim
 	if d.count > s.pageRecords {
 		each := s.roomyRecords()
 		if packed = d.appended; packed {

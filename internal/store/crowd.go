@@ -1,0 +1,69 @@
+package store
+
+import "slices"
+
+// This file keeps pages even in a shard that has run out of slots. Without it,
+// appends would all go to one page, and each would cost as much as that page.
+// Like arrange.go, it is part of the protocol.
+
+// A page is crowded with more than crowdedMeans times a slot's share of its
+// shard's records, and more than crowdedPages times a full page.
+const (
+	crowdedMeans = 3
+	crowdedPages = 2
+)
+
+// relieve gives each crowded draft a claim to the slots that it needs. Where
+// too few are free, it joins other pages, from the left, to free more.
+func (s *Store) relieve(v *Version, dirty []draft, records int64, free int) (_ []draft, freed []uint32, err error) {
+	limit := max(crowdedPages*s.pageRecords, int(crowdedMeans*records/int64(s.params.Slots())))
+	roomy, lacking := limit*3/4, -free
+	for i := range dirty {
+		if d := &dirty[i]; d.count > limit {
+			d.claim = (d.count - 1) / roomy
+			lacking += d.claim
+		}
+	}
+	if lacking <= 0 {
+		return dirty, nil, nil
+	}
+	var (
+		done    []draft
+		run     draft // the pages just before i, joined
+		changed bool  // run is not a page as v has it
+	)
+	for i := 0; i < v.dir.len() && len(freed) < lacking; i = run.to {
+		var next draft
+		isDirty := len(dirty) > 0 && dirty[0].from == i
+		if isDirty {
+			next, dirty = dirty[0], dirty[1:]
+		} else if next, err = s.loadDraft(v, i); err != nil {
+			return nil, nil, err
+		}
+		if i > 0 && run.count+next.count <= roomy {
+			run, changed, freed = joinDrafts(run, next), true, append(freed, max(run.slot, next.slot))
+			continue
+		}
+		if changed {
+			done = append(done, run)
+		}
+		run, changed = next, isDirty
+	}
+	if changed {
+		done = append(done, run)
+	}
+	return append(done, dirty...), freed, nil
+}
+
+func (s *Store) loadDraft(v *Version, i int) (draft, error) {
+	e, err := s.entriesOf(v, i)
+	return newDraft(v, i, e), err
+}
+
+// joinDrafts makes one page of two neighbours, in the lower slot.
+func joinDrafts(left, right draft) draft {
+	return draft{
+		from: left.from, to: right.to, slot: min(left.slot, right.slot),
+		entries: slices.Concat(left.entries, right.entries), count: left.count + right.count,
+	}
+}
