@@ -2,8 +2,8 @@
 
 A replica must turn each write into a new page digest, keep every version of the
 last 150 epochs readable, and survive its own disk. The aim was 12 us of CPU for
-each write on each replica, everything included. **We missed it: 19 us with pages
-of 12 records, and 29 us with pages of 63.**
+each write on each replica, everything included. **We missed it: 18 us with pages
+of 12 records, and 27 us with pages of 63.**
 
 The figures here are CPU time of the whole process, from
 
@@ -39,8 +39,9 @@ looked damaged. Such rows now come with a shield (`internal/store/shield.go`).
 each commit and delete them later. On paper that failed twice: a pin on an old row
 must also keep every deletion above it, and a child could remove a deletion whose
 older row its parent had not yet removed. A sweep of the shard, when an eighth of it
-is garbage, asks only whether any kept version can see a row. It is too cheap to show
-in the profile.
+is garbage, asks only whether any kept version can see a row. The default benchmark is
+too short for many sweeps. Over 400 epochs (`-shards 200 -records 500000 -epochs 400
+-memory-mib 512`) sweeps took 1.7 us a write and all pruning 2.5, of 18.6.
 
 ## Where the values go
 
@@ -87,9 +88,9 @@ and asking for huge pages (21.0 against 19.8, in overlapping runs). Blocks of 32
 saved 2 us a write but made a read four times dearer. A second vector kernel for page
 hashes was a quarter faster than the one in `internal/page`, and not worth having two.
 
-What remains of 19 us, with 12 records a page: compaction 4.5, page hashing 3.8, the
+In a profile of a 19 us run, with 12 records a page: compaction 4.5, page hashing 3.8, the
 rest of Apply 4.1, commit 2.7, garbage collection 1.9, flushes 0.9. With 63 records a
-page (`-shards 300 -page-records 90 -epochs 200 -memory-mib 1024`), hashing alone is 11.5 of 29.
+page (`-shards 300 -page-records 90 -epochs 200 -memory-mib 1024`), hashing alone is 11.5 of 28.
 Keeping each cell's hash would save perhaps half of that, for a third more memory; we
 did not build it, because of the next figure.
 
@@ -98,8 +99,8 @@ half of the pages, a write cost 127 us. The cache needs about 80 bytes a record 
 32-byte keys, and gets 65% of the store's budget. The aim of 16 bytes a record cannot
 be met at full speed while a write rehashes a whole page.
 
-Loading takes 2.2 us a record with small pages and 1.1 with large. A read of a random
-older epoch, which replays the page list and usually scans a page, takes 0.4 to 0.8 ms,
+Loading takes 1.9 us a record with small pages and 1.2 with large. A read of a random
+older epoch, which replays the page list and usually scans a page, takes 0.4 to 0.7 ms,
 so 2,500 a second need one or two cores.
 
 ## Damage
