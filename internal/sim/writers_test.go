@@ -32,7 +32,10 @@ type write struct {
 	wire.Write
 	bornAt             time.Duration
 	attempts, refusals int
-	answer             wire.Result // the last
+	answers            int
+	last               wire.Result
+	answer             wire.Result // the first that decided it, or else the last
+	sentValue          []byte      // the node's copy in the last attempt
 
 	fate     wire.Result // its Epoch is zero until the write is in a sealed cut
 	sealedBy *batch
@@ -112,6 +115,7 @@ func (c *cluster) submit(to wire.Peer, w *write) {
 	}
 	sent := w.Write
 	sent.Value = bytes.Clone(sent.Value)
+	w.sentValue = sent.Value
 	answered := false
 	(&process{Process: p}).node().Submit([]wire.Write{sent}, func(_ int, r wire.Result) {
 		if answered {
@@ -137,7 +141,7 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 		c.acknowledged++
 		c.checkDurable(w)
 	}
-	if !w.decided() {
+	if w.answers, w.last = w.answers+1, r; !w.decided() {
 		w.answer = r
 	}
 }
