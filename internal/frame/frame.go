@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -95,12 +96,16 @@ func WriteSync(f vfs.File, data []byte) error {
 	return f.Sync()
 }
 
-// MakeDir creates a directory and its parents durably.
+// MakeDir creates a directory and its parents durably. One that exists is synced
+// too, since the process that made it may have died before it did that.
 func MakeDir(fs vfs.FS, dir string) error {
-	if _, err := fs.Stat(dir); err == nil {
-		return nil
-	}
 	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil {
+		if err := SyncDir(fs, parent); !errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		return nil // Somebody else made it, in a folder that is not ours.
+	}
 	if parent != dir {
 		if err := MakeDir(fs, parent); err != nil {
 			return err

@@ -55,6 +55,11 @@ func (n *Node) retire(s *shard) {
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.bytes += int64(r.Bytes)
 		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
+		if r.Child != nil {
+			// Only with this record can a restart that finds the parent behind
+			// rebuild the upper half, so it is synced with that half's batches (R1).
+			n.logCuts()
+		}
 		if s.serving && s.Holds() {
 			n.reads.Offer(s.Base().Version)
 		}

@@ -124,10 +124,16 @@ func (n *Node) logStep(s *shard, step *replica.Step) {
 	n.log.next.steps = append(n.log.next.steps, loggedStep{s, step})
 }
 
+// logEpoch is logCuts, unless the record would only pile up before a stuck disk.
 func (n *Node) logEpoch() {
 	if !n.stuck() || n.log.next.checkpoint {
-		n.logRecord(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
+		n.logCuts()
 	}
+	n.log.cuts = nil
+}
+
+func (n *Node) logCuts() {
+	n.logRecord(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
 	n.log.cuts = nil
 }
 

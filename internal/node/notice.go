@@ -50,6 +50,9 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.reorder()
 		n.meetPeers()
 	}
+	for _, sh := range n.ordered {
+		sh.LearnSplits(n.stateOf)
+	}
 	n.advanceTouched()
 	n.logEpoch()
 	n.queuePublication(m)

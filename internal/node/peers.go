@@ -174,7 +174,7 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	defer n.sendToPeers()
 	for _, p := range n.peers.ordered {
-		p.out.Pulse = &wire.Pulse{Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Stuck: n.stuck()}
+		p.out.Pulse = &wire.Pulse{Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Stuck: n.stuck(), Deaf: n.silent(p)}
 	}
 	for _, s := range n.ordered {
 		if !s.listed || s.ready() && !s.Abdicated() {

@@ -96,13 +96,17 @@ func (n *Node) leftBehind(s *shard) bool {
 	return now-s.behindSince >= behindGrace && (p == nil || now-p.batchAt >= behindGrace || p.batchEpoch >= s.behindEpoch)
 }
 
-// awaitsSplit reports whether another replica here is about to produce s.
+// awaitsSplit reports whether another replica here is about to produce s,
+// perhaps after it has been loaded or split off itself.
 func (n *Node) awaitsSplit(s *shard) bool {
 	if s.State().Cut.Seq == 0 {
 		return false
 	}
 	for _, parent := range n.ordered {
-		if parent.Splits(s.Shard()) {
+		if !parent.Splits(s.Shard()) {
+			continue
+		}
+		if parent.Base() != nil || parent.stored && !parent.loaded || !parent.stored && n.awaitsSplit(parent) {
 			return true
 		}
 	}

@@ -49,6 +49,14 @@ func (n *Node) shard(number uint32) *shard {
 	return s
 }
 
+// stateOf returns the sealers' record of a shard that lists this node, or nil.
+func (n *Node) stateOf(number uint32) *wire.ShardState {
+	if s := n.shards[number]; s != nil && s.listed {
+		return s.State()
+	}
+	return nil
+}
+
 // touch has the next pass advance s.
 func (n *Node) touch(s *shard) {
 	if !s.touched {

@@ -114,7 +114,28 @@ func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
 	return path, true
 }
 
-// Splits reports whether the chain holds a split that makes the given shard.
+// Splits reports whether the replica has a batch that makes the given shard: in
+// its chain, or among the batches that wait for a base if it has none.
 func (r *Replica) Splits(child uint32) bool {
-	return r.linked && slices.ContainsFunc(r.chain, func(s *Step) bool { return s.Batch.SplitTo == child && child != 0 })
+	steps := r.chain
+	if r.base == nil {
+		steps = r.loose
+	}
+	return child != 0 && slices.ContainsFunc(steps, func(s *Step) bool { return s.Batch.SplitTo == child })
+}
+
+// LearnSplits lets a replica that cannot reach its own sealed cut still go as far
+// as a split that is the upper half's sealed cut. Its batches may be one of only
+// two copies of that half, and a repair would skip them.
+func (r *Replica) LearnSplits(stateOf func(shard uint32) *wire.ShardState) {
+	for _, s := range r.loose {
+		if s.Batch.SplitTo == 0 || s.Seq <= r.replay.Seq {
+			continue
+		}
+		if child := stateOf(s.Batch.SplitTo); child != nil && child.Cut == wire.ChildPosition(s.Position, child.Shard) {
+			r.Replay(Mark{wire.Mark{Seq: s.Seq, Epoch: child.CutEpoch}, unknownSeq}, s.Position)
+			r.relink()
+			return
+		}
+	}
 }

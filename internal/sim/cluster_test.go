@@ -79,6 +79,7 @@ type cluster struct {
 // A process is a node or a sealer under a supervisor.
 type process struct {
 	*sim.Process
+	open sim.Opener
 	// heldDown keeps the supervisor from starting it again.
 	heldDown bool
 	boots    int
@@ -182,7 +183,7 @@ func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
 const restartTime = 1500 * time.Millisecond
 
 func (c *cluster) supervise(id wire.Peer, open sim.Opener) *process {
-	p := &process{Process: c.Add(id, open)}
+	p := &process{Process: c.Add(id, open), open: open}
 	if id.IsSealer() {
 		p.Stepped = func() { c.follow(p.sealer().State()) }
 	}

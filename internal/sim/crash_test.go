@@ -197,7 +197,7 @@ func TestRetryAfterACrashIsAppliedOnce(t *testing.T) {
 		for wait := time.Duration(0); wait <= c.interval; wait += c.interval / 4 {
 			c.awaitPrimary(1)
 			c.seals(1)
-			w := c.newWrite(fmt.Append(nil, "k", c.epoch()), func(w *wire.Write) { w.Condition = wire.IfAbsent })
+			w := c.newWrite(fmt.Append(nil, "new", c.epoch()), func(w *wire.Write) { w.Condition = wire.IfAbsent })
 			c.submit(1, w)
 			c.Run(wait)
 			for _, p := range victims {

@@ -31,6 +31,11 @@ func TestDamagedReplicaBecomesPrimary(t *testing.T) {
 	c := scenario(t, checkpointing())
 	p := c.nodes[0]
 	c.eachDamage(p, func() {
+		// Node 1 is preferred, so it follows whichever other primary dies.
+		c.await("it to recover", func() bool { return c.caughtUp(p) })
+		if primary := c.shard().Primary; primary != 1 {
+			c.process(primary).Kill()
+		}
 		c.awaitPrimary(1)
 		c.proves(p, c.put(keyName(1))[0])
 		c.everyReplicaServes()
@@ -165,7 +170,7 @@ func TestFlippedDeltaIsNeverSealed(t *testing.T) {
 		t.Run(fmt.Sprint(id), func(t *testing.T) {
 			c := scenario(t, oneShard)
 			w := c.newWrite(keyName(1))
-			c.miscomputes[id] = true
+			c.miscomputes[id], c.process(id).harmedAt = true, c.Now()
 			flipped := false
 			flip := func(memory []byte) {
 				if i := bytes.LastIndex(memory, w.Value); i >= 0 && !flipped {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/sim"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -82,9 +83,6 @@ func (c *cluster) rot(p *process, part string, spoil func(*sim.Files, string)) {
 	if len(paths) == 0 {
 		return
 	}
-	if c.rotten == nil {
-		c.rotten = map[wire.Peer]bool{}
-	}
 	path := pick(c, paths)
 	c.Tell("%v has %s damaged", p.ID, path)
 	c.rotten[p.ID] = true
@@ -94,11 +92,11 @@ func (c *cluster) rot(p *process, part string, spoil func(*sim.Files, string)) {
 func (c *cluster) flipBit(f *sim.Files, path string)  { f.FlipBit(path, c.Rand) }
 func (c *cluster) truncate(f *sim.Files, path string) { f.Truncate(path, c.Rand) }
 
-// startTwin starts a second process from a copy of a node's disk.
+// startTwin starts a second process from a copy of p's disk.
 func (c *cluster) startTwin(p *process) {
 	c.Tell("%v gets a twin", p.ID)
 	c.twinned[p.ID], p.heldDown = true, true
-	c.twin = c.supervise(p.ID, c.nodeOpener(p.ID))
+	c.twin = c.supervise(p.ID, p.open)
 	c.twin.Disk.Files, c.twin.heldDown = p.Disk.Files.Clone(), true
 	c.twin.Start()
 }
@@ -137,6 +135,7 @@ func (c *cluster) cutFrom(id wire.Peer, sealers bool) {
 func (c *cluster) heal() {
 	c.Tell("everything heals")
 	c.Blocked, c.LossPercent, c.DoublePercent, c.ReorderPercent = nil, 0, 0, 0
+	c.Received, c.onSend = nil, nil
 	c.endTwin()
 	for _, p := range c.all() {
 		p.Disk = sim.Disk{Files: p.Disk.Files}
@@ -169,7 +168,7 @@ var faults = []fault{
 	},
 	func(_ *cluster, p *process) func() { p.Disk.FailSync = true; return nil },
 	func(c *cluster, p *process) func() { c.replaceDisk(c.harm(p), sim.NewFiles()); return nil },
-	restoreOldDisk, damageFile, twin,
+	restoreOldDisk, damageFile, damageFile, twin, disaster, flipInMemory,
 }
 
 func (c *cluster) crashOf(p *process) func() { return pick(c, []func(){p.Kill, p.CutPower}) }
@@ -211,6 +210,39 @@ func crashLoop(c *cluster, p *process) func() {
 func crashEverything(c *cluster, _ *process) func() {
 	for _, p := range pick(c, [][]*process{c.all(), c.nodes, c.sealers}) {
 		p.CutPower()
+	}
+	return nil
+}
+
+// disaster is the most that the promises cover: every node loses power, and one
+// of them its disk. Each sealed cut must then be rebuilt from a single other.
+func disaster(c *cluster, _ *process) func() {
+	lost := c.harm(pick(c, c.nodes))
+	for _, p := range c.nodes {
+		p.CutPower()
+	}
+	c.replaceDisk(lost, sim.NewFiles())
+	return nil
+}
+
+// flipInMemory flips a bit of a value in the next batch that a backup takes, after
+// every checksum has been checked.
+func flipInMemory(c *cluster, p *process) func() {
+	if p.ID.IsSealer() {
+		return nil
+	}
+	p = c.harm(p)
+	c.miscomputes[p.ID], c.rotten[p.ID] = true, true
+	c.Received = func(by *sim.Process, m wire.Message) {
+		var b wire.Batch
+		if r, ok := m.(*wire.Replicate); !ok || by.ID != p.ID || len(r.Batches) == 0 || codec.Decode(r.Batches[0], &b) != nil {
+			return
+		}
+		if len(b.Writes) > 0 && !b.Writes[0].Delete {
+			c.Tell("%v has a bit flipped in batch %d of shard %d", p.ID, b.Seq, b.Shard)
+			b.Writes[0].Value[0] ^= 1 // It aliases the message, as the node's copy does.
+			c.Received = nil
+		}
 	}
 	return nil
 }
@@ -275,7 +307,7 @@ func damageFile(c *cluster, p *process) func() {
 }
 
 func twin(c *cluster, p *process) func() {
-	if p.ID.IsSealer() || c.twin != nil || p.Down() {
+	if c.twin != nil || p.Down() {
 		return nil
 	}
 	c.startTwin(c.harm(p))

@@ -76,6 +76,7 @@ func (c *cluster) watch() {
 	}
 	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}}}
 	c.writes, c.twinned, c.checkedRoots = map[wire.Fingerprint]*write{}, map[wire.Peer]bool{}, map[string]bool{}
+	c.rotten = map[wire.Peer]bool{}
 	c.Sent = c.overhear
 }
 
@@ -96,19 +97,11 @@ func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 		}
 		c.signatures[signer] = m.Signature.Bytes
 	case *wire.Notice:
-		c.follow(c.process(from).stateIfRunning())
 		c.checkSignedRoot(m.SignedRoot, m.Epoch)
 	}
 	if c.onSend != nil {
 		c.onSend(from, to, m)
 	}
-}
-
-func (p *process) stateIfRunning() *ledger.State {
-	if s := p.sealer(); s != nil {
-		return s.State()
-	}
-	return nil
 }
 
 func (c *cluster) noteBatch(raw []byte) {

@@ -80,6 +80,9 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 			c.After(min(c.UpTo(pick(c, []time.Duration{2, 6, 12})*c.interval), end-c.Now()), undo)
 		}
 	}
+	if c.Chance(40) {
+		disaster(c, nil)
+	}
 	c.heal()
 	c.settle()
 	return c
@@ -138,7 +141,7 @@ func (c *cluster) everyReplicaServes() {
 // a key (R16). History is not repaired, so that holds only if no disk lost any.
 func (c *cluster) windowIsProvable() {
 	c.t.Helper()
-	if slices.ContainsFunc(c.nodes, func(p *process) bool { return p.harmedAt != 0 }) || len(c.miscomputes) > 0 {
+	if slices.ContainsFunc(c.nodes, func(p *process) bool { return p.harmedAt != 0 }) {
 		return
 	}
 	served := c.nodes[0].node().Reads().Newest().Epoch - 1

@@ -41,6 +41,10 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	if head.seq > to.Seq() {
 		return nil, to.errorf("batch %d is already committed (R11)", head.seq)
 	}
+	// A scan misses damage that only the reads of single rows meet, as in a filter.
+	if err := s.Salvage(); err != nil {
+		return nil, to.errorf("%w", err)
+	}
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
 	s.mu.Lock()

@@ -59,6 +59,7 @@ type Pulse struct {
 	Count   uint64   // rises within a boot, so that a late pulse is ignored
 	Epoch   uint64   // the newest it knows to be sealed
 	Stuck   bool     // its disk is full or does not finish fsyncs
+	Deaf    bool     // it hears no healthy pulse from the receiver
 	Unready []uint32 // the shared shards that it is recovering or repairing, ascending
 }
 
@@ -68,6 +69,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Uint(c, &p.Count)
 	codec.Uint(c, &p.Epoch)
 	c.Bool(&p.Stuck)
+	c.Bool(&p.Deaf)
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 }
 

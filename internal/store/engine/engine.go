@@ -16,6 +16,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 var (
@@ -58,7 +60,7 @@ type DB struct {
 // Open opens or creates the database in dir. One too damaged to open is
 // salvaged first.
 func Open(fs vfs.FS, dir string, options Options) (*DB, error) {
-	if err := makeDir(fs, dir); err != nil {
+	if err := frame.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	lock, err := pebble.LockDirectory(dir, fs)
@@ -162,27 +164,4 @@ func (db *DB) classify(err error) error {
 	}
 	db.damaged.Store(true)
 	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
-// makeDir creates dir durably.
-func makeDir(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err == nil || parent == dir {
-		return nil
-	}
-	if err := makeDir(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(dir, 0o755); err != nil {
-		return err
-	}
-	return syncDir(fs, parent)
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	f, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

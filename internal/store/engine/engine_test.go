@@ -19,6 +19,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 func must(tb testing.TB, err error) {
@@ -111,7 +113,7 @@ func rewrite(tb testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
 	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	must(tb, err)
 	_, err = f.Write(edit(data))
-	must(tb, errors.Join(err, f.Sync(), f.Close(), syncDir(fs, fs.PathDir(path))))
+	must(tb, errors.Join(err, f.Sync(), f.Close(), frame.SyncDir(fs, fs.PathDir(path))))
 }
 
 func flip(at func(size int) int) func([]byte) []byte {
@@ -218,7 +220,7 @@ func eventually(t *testing.T, ok func() bool) {
 
 func TestCrashAtEveryStepOfASalvage(t *testing.T) {
 	fs, want := filled(t)
-	must(t, errors.Join(fs.Remove(files(t, fs, "marker.manifest")[0]), syncDir(fs, "db/live")))
+	must(t, errors.Join(fs.Remove(files(t, fs, "marker.manifest")[0]), frame.SyncDir(fs, "db/live")))
 	crashes := make(chan *vfs.MemFS, 1000)
 	var seed atomic.Uint64
 	db := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {

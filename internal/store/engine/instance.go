@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 const (
@@ -61,7 +63,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		guard:         newGuard(db.fs, db.options),
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
-	if err := makeDir(db.fs, dir); err != nil {
+	if err := frame.MakeDir(db.fs, dir); err != nil {
 		return nil, err
 	}
 	comparer := *pebble.DefaultComparer

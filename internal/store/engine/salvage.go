@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 // The folders of a database. A salvage builds newDir, renames liveDir to oldDir
@@ -87,7 +89,7 @@ func (db *DB) rename(from, to string) error {
 	if err := db.fs.Rename(db.path(from), db.path(to)); err != nil {
 		return err
 	}
-	return syncDir(db.fs, db.dir)
+	return frame.SyncDir(db.fs, db.dir)
 }
 
 // rebuild makes a new database of the closed one's tables, for openLive to put
