@@ -5,8 +5,10 @@ import { gzipSync } from "node:zlib";
 import { launchBrowser, serveLibrary } from "../test/support/browser.js";
 import { readVectors } from "../test/support/files.js";
 
-const COLD_RUNS = 15;
+const COLD_RUNS = 11;
 const WARM_RUNS = 200;
+/** Lets a new browser finish its own start before the clock starts. */
+const SETTLE_MS = 700;
 
 const file = readVectors("full-scale.json");
 const named = (prefix) => file.vectors.find((v) => v.name.startsWith(prefix));
@@ -49,6 +51,7 @@ async function inNewBrowser(slowdown, work, argument) {
   try {
     const page = await browser.newPage();
     await page.goto(site.url);
+    await page.waitForTimeout(SETTLE_MS);
     await (await page.context().newCDPSession(page)).send("Emulation.setCPUThrottlingRate", { rate: slowdown });
     return await page.evaluate(work, argument);
   } finally {

@@ -4,23 +4,7 @@
 
 import { readFile, rm } from "node:fs/promises";
 import { build } from "esbuild";
-
-// mcl-wasm decodes its 436 KB of WebAssembly with a callback for each byte,
-// which was the largest part of a first check. A plain loop does the same.
-const SLOW_DECODER = "const wasmBytes = Uint8Array.from(atob(wasmBase64), function (c) { return c.charCodeAt(0); });";
-const FAST_DECODER = `const wasmText = atob(wasmBase64), wasmBytes = new Uint8Array(wasmText.length);
-  for (let i = 0; i < wasmText.length; i++) wasmBytes[i] = wasmText.charCodeAt(i);`;
-
-const fastDecoder = {
-  name: "fast-decoder",
-  setup(bundler) {
-    bundler.onLoad({ filter: /mcl_c\.js$/ }, async ({ path }) => {
-      const source = await readFile(path, "utf8");
-      if (!source.includes(SLOW_DECODER)) throw new Error("mcl-wasm's loader has changed; see whether it still needs this plugin");
-      return { contents: source.replace(SLOW_DECODER, FAST_DECODER) };
-    });
-  },
-};
+import { quickMcl } from "./quick-mcl.js";
 
 // The page loads the library as a file of its own, so a change to the page does not commit the WebAssembly again.
 const externalLibrary = {
@@ -40,7 +24,7 @@ await build({
   minify: true,
   banner: { js: `/*!\n${await readFile("NOTICE", "utf8")}*/` },
   legalComments: "none",
-  plugins: [fastDecoder],
+  plugins: [quickMcl],
 });
 await build({
   ...common,

@@ -4,7 +4,7 @@ import type { RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
 import {
   below, compare, EMPTY, equal, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, within,
 } from "./bytes.js";
-import type { G1 } from "./curve.js";
+import { type G1, samePoint } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
@@ -32,7 +32,7 @@ function readOpening(r: Reader, levels: number, previous: Opening | undefined): 
   const same = r.varint("the number of shared points", previous ? levels : 0);
   const a = [...(previous?.a.slice(0, same) ?? []), ...repeat(levels - same, () => readG1(r))];
   const [fresh, old] = [a[same], previous?.a[same]];
-  must(!fresh || !old || !fresh.isEqual(old), "a run repeats a point that it could share");
+  must(!fresh || !old || !samePoint(fresh, old), "a run repeats a point that it could share");
   return { a, b: readG1(r) };
 }
 
