@@ -16,6 +16,8 @@ type Process struct {
 	Name string `json:"name"`
 	URL  string `json:"url"`
 	Up   bool   `json:"up"` // only in a Status
+	// PeerAddress is where nodes and operators reach it; only in a Layout.
+	PeerAddress string `json:"peer_address,omitempty"`
 }
 
 // Status is the cluster's health as the leading sealer sees it. It is not proven.
@@ -83,7 +85,7 @@ func (c *Client) Layout(ctx context.Context) (*Layout, error) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.peers)) {
-		p := Process{Name: id.String(), URL: t.peers[id].URL}
+		p := Process{Name: id.String(), URL: t.peers[id].URL, PeerAddress: t.peers[id].Addr}
 		if id.IsSealer() {
 			layout.Sealers = append(layout.Sealers, p)
 		} else {

@@ -157,7 +157,9 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		t.shards[r.Shard] = r
 	}
 	for _, p := range changes.Peers {
-		t.peers[p.ID] = p
+		if t.peers[p.ID] = p; p.Removed() {
+			delete(t.peers, p.ID)
+		}
 	}
 	byID := map[wire.Peer]*node{}
 	for id, p := range t.peers {

@@ -26,7 +26,7 @@ func (s *Server) shardMap(x *exchange) error {
 	for _, p := range m.Peers {
 		if p.ID.IsSealer() {
 			reply.Sealers = append(reply.Sealers, httpwire.NodeOf(p))
-		} else {
+		} else if !p.Removed() {
 			reply.Nodes = append(reply.Nodes, httpwire.NodeOf(p))
 		}
 	}
@@ -59,7 +59,7 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 		process := httpwire.Process{Node: httpwire.NodeOf(p), Up: !isDown}
 		if p.ID.IsSealer() {
 			sum.Sealers = append(sum.Sealers, process)
-		} else {
+		} else if !p.Removed() {
 			sum.Nodes = append(sum.Nodes, process)
 		}
 	}

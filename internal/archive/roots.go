@@ -72,13 +72,14 @@ func (s slots) get(number uint64, walk func(*codec.C)) error {
 // Roots is the root log. Headers and signatures are apart because they come at
 // different times, and a torn write of the later must not harm the earlier.
 type Roots struct {
-	key                                 *verify.RegistryKey
+	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
 	whole                               atomic.Uint64
 }
 
-// OpenRoots opens or creates the root log in dir.
-func OpenRoots(fs vfs.FS, dir string, key *verify.RegistryKey) (*Roots, error) {
+// OpenRoots opens or creates the root log in dir. The key must have followed
+// the successions up to the newest epoch that is stored.
+func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, error) {
 	if err := frame.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
@@ -101,7 +102,7 @@ func OpenRoots(fs vfs.FS, dir string, key *verify.RegistryKey) (*Roots, error) {
 func (r *Roots) files() []*slots { return []*slots{&r.headers, &r.hashes, &r.signatures, &r.marker} }
 
 // Majority returns how many signatures a signed root has.
-func (r *Roots) Majority() int { return len(r.key.Sealers(0))/2 + 1 }
+func (r *Roots) Majority() int { return len(r.key().Sealers(0))/2 + 1 }
 
 // Close releases the files.
 func (r *Roots) Close() (err error) {
@@ -199,7 +200,7 @@ func (r *Roots) SignedRoot(epoch uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Assemble(r.key, head, root.Signatures)
+	return Assemble(r.key(), head, root.Signatures)
 }
 
 // Assemble returns the encoded signed root of h, given a majority's signatures.

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/lockfile"
@@ -58,42 +60,50 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	return cmd
 }
 
+type serveFlags struct {
+	resources   daemon.Resources
+	bind        string
+	profilePort int
+}
+
+func (f *serveFlags) add(flags *pflag.FlagSet) {
+	addResourceFlags(flags, &f.resources)
+	flags.StringVar(&f.bind, "bind", "", "the `address` to listen on (default: all, or loopback if the machine's own address is)")
+	flags.IntVar(&f.profilePort, "pprof-port", 0, profilePortsUsage)
+}
+
 func serveCommand(a *app) *cobra.Command {
-	var (
-		resources   daemon.Resources
-		bind        string
-		profilePort int
-	)
+	var f serveFlags
 	cmd := &cobra.Command{
 		Use:   "serve FOLDER",
 		Short: "Run all the nodes and sealers of one machine, and restart any that ends",
 		Args:  cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			binary, err := os.Executable()
-			if err != nil {
-				return err
-			}
-			folders, err := registry.ReadMachine(args[0])
-			if err != nil {
-				return err
-			}
-			lock, err := lockfile.Lock(args[0])
-			if err != nil {
-				return err
-			}
-			defer lock.Close()
-			commandLines := daemon.CommandLines(binary, folders, resources, profilePort)
-			for i := range commandLines {
-				commandLines[i] = append(commandLines[i], "--bind="+bind, fmt.Sprint("--json=", a.json))
-			}
-			daemon.Supervise(cmd.Context(), commandLines, a.stderr, a.logger(slog.LevelInfo))
-			return nil
-		},
+		RunE:  func(cmd *cobra.Command, args []string) error { return a.serve(cmd.Context(), args[0], f) },
 	}
-	addResourceFlags(cmd.Flags(), &resources)
-	cmd.Flags().StringVar(&bind, "bind", "", "the `address` to listen on (default: all, or loopback if the machine's own address is)")
-	cmd.Flags().IntVar(&profilePort, "pprof-port", 0, profilePortsUsage)
+	f.add(cmd.Flags())
 	return cmd
+}
+
+func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	folders, err := registry.ReadMachine(dir)
+	if err != nil {
+		return err
+	}
+	lock, err := lockfile.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
+	for i := range commandLines {
+		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
+	}
+	daemon.Supervise(ctx, commandLines, a.stderr, a.logger(slog.LevelInfo))
+	return nil
 }
 
 const profilePortsUsage = "serve Go profiles on loopback, one `port` for each process from this one up, nodes first"

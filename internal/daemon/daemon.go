@@ -6,13 +6,10 @@
 package daemon
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/lockfile"
 	"github.com/shardroot/shardroot/internal/pki"
@@ -20,12 +17,8 @@ import (
 	"github.com/shardroot/shardroot/internal/transport"
 )
 
-const (
-	// renewInterval is how often the identity file is read for a new certificate.
-	renewInterval = 5 * time.Second
-	// A process started by hand assumes that it is one of aloneShare on its machine.
-	aloneShare = 2
-)
+// A process started by hand assumes that it is one of aloneShare on its machine.
+const aloneShare = 2
 
 // Options are the choices of whoever starts a process.
 type Options struct {
@@ -47,6 +40,7 @@ type process struct {
 	*registry.Process
 	Options
 	env        *env
+	gate       *gate
 	credential *pki.Credential
 }
 
@@ -62,6 +56,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
 	p.apply()
+	p.gate = newGate(folder, p.Log)
 	if err := p.loadCredential(ctx); err != nil {
 		return err
 	}
@@ -70,14 +65,16 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 
-	p.env = newEnv(ctx, p.Cores, transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy})
+	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit}
+	open := p.openNode
+	if p.Self.ID.IsSealer() {
+		open, config.Host = p.openSealer, p.gate.host
+	}
+	p.env = newEnv(ctx, p.Cores, config)
+	p.env.gate = p.gate
 	p.env.key = newOpeningKey(p.Self.ID, p.env)
 	p.env.Learn(p.Settings.Sealers)
 	go p.env.Serve(ports.peers)
-	open := p.openNode
-	if p.Self.ID.IsSealer() {
-		open = p.openSealer
-	}
 	var site lateHandler
 	p.serveHTTP(ports, &site)
 	m, handler, err := open(ctx)
@@ -92,35 +89,5 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.Log.Info("started", "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
 	p.env.run(ctx, m)
 	p.Log.Info("stopped")
-	return nil
-}
-
-// loadCredential reads the identity file, and goes on watching it for a renewed certificate.
-func (p *process) loadCredential(ctx context.Context) error {
-	path := p.Path(registry.IdentityFile)
-	loaded, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if p.credential, err = pki.NewCredential([]byte(p.Authority), loaded); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	if id := p.credential.Identity(); id.Peer() != p.Self.ID {
-		return fmt.Errorf("%s is not the certificate of %v", path, p.Self.ID)
-	}
-	go func() {
-		for sleep(ctx, renewInterval) {
-			found, err := os.ReadFile(path)
-			if err != nil || bytes.Equal(found, loaded) {
-				continue
-			}
-			loaded = found
-			if err := p.credential.Renew(found); err != nil {
-				p.Log.Error("keeping the old certificate", "err", err)
-			} else {
-				p.Log.Info("using a new certificate")
-			}
-		}
-	}()
 	return nil
 }

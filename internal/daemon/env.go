@@ -27,6 +27,7 @@ type env struct {
 	random  *rand.ChaCha8
 	log     *slog.Logger
 	key     *openingKey
+	gate    *gate
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
 }
@@ -46,6 +47,7 @@ func (e *env) Rand() *rand.ChaCha8 { return e.random }
 func (e *env) Log() *slog.Logger   { return e.log }
 
 func (e *env) Learn(peers []wire.PeerInfo) {
+	peers = e.gate.learn(peers)
 	e.Transport.Learn(peers)
 	e.key.learn(peers)
 }

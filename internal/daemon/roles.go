@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/admin"
 	"github.com/shardroot/shardroot/internal/api"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/node"
@@ -15,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/webui"
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
@@ -27,8 +30,9 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err != nil {
 		return nil, nil, err
 	}
+	p.gate.revoked.Store(n.Revocations())
 	return n, webui.Wrap(api.New(api.Config{
-		Self: p.Self.ID, Reads: n.Reads(), Writer: n,
+		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Revoked: n.Revocations().Covers,
 		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
 	})), nil
 }
@@ -66,13 +70,22 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		return nil, nil, err
 	}
+	deputy, err := os.ReadFile(p.Path(registry.DeputyFile))
+	if err != nil {
+		return nil, nil, err
+	}
+	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	s, err := sealer.New(p.env, vfs.Default, p.Path(registry.DataDir), sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Signer: signer, Deeds: keys.Manifest().DeedKeys, Override: p.TrustDisk,
+		Amended: desk.Amended,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape),
 	})
 	if err != nil {
 		return nil, nil, err
 	}
+	desk.Sealer = s
+	p.gate.revoked.Store(s.Revocations())
+	p.gate.desk.Store(desk)
 	go p.env.key.complete(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

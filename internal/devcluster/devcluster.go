@@ -2,6 +2,7 @@
 // loopback, for the dev and demo commands, for fault runs and for tests.
 //
 //	client.json      a client's config
+//	operator.pem     a link to the registry's, as is authority.pem
 //	processes.json   the processes, and the command that starts each again
 //	logs/            what each one printed
 //	registry/        the registry's folder, with each process's data inside
@@ -189,6 +190,11 @@ func (c *Cluster) load(o Options) (err error) {
 			c.Sealers = append(c.Sealers, p)
 		} else {
 			c.Nodes = append(c.Nodes, p)
+		}
+	}
+	for _, name := range []string{registry.OperatorFile, registry.AuthorityFile} {
+		if err := os.Symlink(filepath.Join(registryDir, name), filepath.Join(c.Dir, name)); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
 		}
 	}
 	config, err := client.LoadConfig(filepath.Join(c.RegistryDir(), registry.ClientFile))

@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/devcluster"
+	"github.com/shardroot/shardroot/internal/operator"
 	"github.com/shardroot/shardroot/internal/registry"
 )
 
@@ -106,6 +108,27 @@ func Run(t testing.TB, stdin string, args ...string) Output {
 	return Output{stdout.String(), stderr.String(), cmd.ProcessState.ExitCode()}
 }
 
+// Spawn runs the program in the background, until stop is called or the test
+// ends. If the test fails, it shows the end of what was printed.
+func Spawn(t testing.TB, args ...string) (stop func()) {
+	t.Helper()
+	const maxShownBytes = 3000
+	var output bytes.Buffer
+	ctx, cancel := context.WithCancel(context.Background())
+	cmd := daemon.Child(ctx, append([]string{Binary(t)}, args...), &output)
+	stop = sync.OnceFunc(func() {
+		cancel()
+		_ = cmd.Wait() // It was told to end.
+	})
+	Check(t, cmd.Start())
+	t.Cleanup(func() {
+		if stop(); t.Failed() {
+			t.Logf("shardroot %q:\n%s", args, output.Bytes()[max(0, output.Len()-maxShownBytes):])
+		}
+	})
+	return stop
+}
+
 // A Cluster is a local cluster that ends with its test.
 type Cluster struct {
 	*devcluster.Cluster
@@ -151,6 +174,18 @@ func Open(t testing.TB, configPath string) *client.Client {
 func (c *Cluster) Run(t testing.TB, stdin string, args ...string) Output {
 	t.Helper()
 	return Run(t, stdin, append([]string{"--config", c.ConfigPath()}, args...)...)
+}
+
+// Operator returns the cluster's first operator.
+func (c *Cluster) Operator(t testing.TB) *operator.Operator {
+	t.Helper()
+	config, err := client.LoadConfig(c.ConfigPath())
+	Check(t, err)
+	credential, err := os.ReadFile(filepath.Join(c.Dir, registry.OperatorFile))
+	Check(t, err)
+	op, err := operator.Open(t.Context(), config, credential)
+	Check(t, err)
+	return op
 }
 
 // Restart starts processes that have ended, and waits until the cluster is whole.

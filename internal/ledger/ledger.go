@@ -14,8 +14,10 @@ import (
 
 // Limits on the state.
 const (
-	MaxNodeNumber = 1 << 20
-	MaxPins       = 64
+	MaxNodeNumber  = 1 << 20
+	MaxPins        = 64
+	MaxInvitations = 4096
+	MaxRevocations = 1 << 18
 )
 
 // A Ledger is a State that entries can be applied to.
@@ -30,6 +32,7 @@ type Ledger struct {
 func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 	l := &Ledger{params: params}
 	l.WindowEpochs, l.MapVersion = g.WindowEpochs, 1
+	l.RegistryKey, l.Sealers, l.SealersVersion = g.RegistryKey, g.Sealers, l.MapVersion
 	l.Shards = make([]*Shard, params.Shards())
 	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {
 		return nil, fmt.Errorf("ledger: %d shards with %d lists of terms, for a key of %d shards", len(g.Shards), len(g.Terms), len(l.Shards))
@@ -69,6 +72,7 @@ func Restore(params scheme.Params, snapshot []byte) (*Ledger, error) {
 	if err := codec.Decode(snapshot, &l.State); err != nil {
 		return nil, fmt.Errorf("ledger: snapshot: %w", err)
 	}
+	l.setPins(l.Pinned)
 	return l, l.index()
 }
 
@@ -126,24 +130,14 @@ func (l *Ledger) Freeze() *State {
 type Effects struct {
 	Granted []uint32 // shards
 	Sealed  bool
+	Refusal error // why the Amendment was not applied in full
 }
 
 // Apply takes the next committed entry. The ledger keeps its lists of points.
 func (l *Ledger) Apply(e *Entry) Effects {
-	var effects Effects
-	for _, info := range e.Nodes {
-		l.putNode(info)
-	}
-	for _, epoch := range e.Pin {
-		if i, pinned := slices.BinarySearch(l.Pins, epoch); !pinned && l.Provable(epoch) && len(l.Pins) < MaxPins {
-			l.Pins = slices.Insert(slices.Clone(l.Pins), i, epoch)
-		}
-	}
-	for _, epoch := range e.Unpin {
-		l.Pins = without(l.Pins, epoch)
-	}
+	effects := Effects{Refusal: l.amend(&e.Amendment)}
 	for _, r := range e.Registrations {
-		if n := l.Node(r.Node); n != nil && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {
+		if n := l.Node(r.Node); n != nil && n.Standing != Gone && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {
 			next := *n
 			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
 			l.setNode(&next)
@@ -154,8 +148,9 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			effects.Granted = append(effects.Granted, e.Grants[i].Shard)
 		}
 	}
-	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 {
+	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 && l.Handover == nil {
 		l.seal(e.Seal)
+		l.expire()
 		effects.Sealed = true
 	}
 	return effects
@@ -183,6 +178,9 @@ func (l *Ledger) putNode(info wire.PeerInfo) bool {
 	if n := l.Node(info.ID); n != nil {
 		if n.Domain != info.Domain && len(n.Holds) > 0 {
 			return false // Its shards were placed by its domain (R12).
+		}
+		if n.Standing == Gone {
+			return false
 		}
 		next = *n
 	}

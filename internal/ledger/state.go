@@ -95,7 +95,15 @@ type State struct {
 	Shards       []*Shard // by number; nil if unused
 	Nodes        []*Node  // by number; nil if unused
 	Spare        []uint32 // the shard numbers that are neither used nor reserved
-	Pins         []uint64 // ascending
+	Pinned       []wire.Pin
+	Pins         []uint64 // the epochs in Pinned, ascending
+
+	RegistryKey    []byte // with every succession
+	Sealers        []wire.PeerInfo
+	SealersVersion uint64 // the MapVersion when Sealers last changed
+	Handover       *Handover
+	Invitations    []Invitation
+	Revoked        []wire.Hash // it only grows, so a node's knowledge of it is a length
 }
 
 // Shard returns a shard's record, or nil.
@@ -147,5 +155,11 @@ func (s *State) Walk(c *codec.C) {
 	codec.Each(c, &s.Shards, codec.Optional[Shard])
 	codec.Each(c, &s.Nodes, codec.Optional[Node])
 	codec.Each(c, &s.Spare, codec.Uint[uint32])
-	codec.Each(c, &s.Pins, codec.Uint[uint64])
+	codec.List(c, &s.Pinned)
+	c.Bytes(&s.RegistryKey)
+	codec.List(c, &s.Sealers)
+	codec.Uint(c, &s.SealersVersion)
+	codec.Optional(c, &s.Handover)
+	codec.List(c, &s.Invitations)
+	codec.List(c, &s.Revoked)
 }

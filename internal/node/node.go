@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/reads"
 	"github.com/shardroot/shardroot/internal/setup"
 	"github.com/shardroot/shardroot/internal/store"
@@ -55,6 +56,7 @@ type Node struct {
 	terms   *commitment.Budget
 	provers sync.Map // shard number to *commitment.Prover, once recovered (R10)
 	status  atomic.Pointer[Status]
+	revoked pki.Revocations
 
 	shards  map[uint32]*shard
 	ordered []*shard // by number
@@ -130,6 +132,10 @@ func (n *Node) Close() error { return errors.Join(n.log.wal.Close(), n.store.Clo
 
 // Reads returns the node's read path.
 func (n *Node) Reads() *reads.Service { return n.reads }
+
+// Revocations returns what the sealers had revoked by the node's newest epoch.
+// A boot leads no shard before its first notice, so they need not be stored.
+func (n *Node) Revocations() *pki.Revocations { return &n.revoked }
 
 func (n *Node) prover(shard uint32) *commitment.Prover {
 	v, _ := n.provers.Load(shard)

@@ -33,6 +33,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	s.report.Attestations = nil
 	n.epoch, n.pins = m.Epoch, m.Pins
+	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
 	n.setSealers(m.Peers)

@@ -127,7 +127,7 @@ func (n *Node) sendReport() {
 	if due := s.urgent || quiet || news && now-s.sentAt >= reportGap; !due || !s.registered {
 		return
 	}
-	r.Boot, r.Epoch = n.boot, wire.NoEpoch
+	r.Boot, r.Epoch, r.Revocations = n.boot, wire.NoEpoch, n.revoked.Len()
 	if s.informed {
 		r.Epoch = n.epoch
 	}

@@ -1,8 +1,7 @@
 package pki
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
@@ -22,9 +21,11 @@ const (
 	DefaultLifetime = 5 * year
 	// maxClockSkew is how far behind a clock may be and still accept a new certificate.
 	maxClockSkew = 24 * time.Hour
+	// deputyUnit marks the subject of a deputy, and so the issuer of all that it signs.
+	deputyUnit = "deputy"
 )
 
-// A KeyPair is a certificate and its private key, each in PEM.
+// A KeyPair is a certificate, with its deputy's if it has one, and its private key, each in PEM.
 type KeyPair struct{ Certificate, Key []byte }
 
 // PEM returns both as one file, which can be replaced atomically and which
@@ -39,16 +40,38 @@ type Authority struct {
 
 // NewAuthority makes the key pair of a new authority.
 func NewAuthority() (KeyPair, error) {
-	return create(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Shardroot authority " + rand.Text()},
-		IsCA:                  true,
-		BasicConstraintsValid: true,
-		MaxPathLenZero:        true,
-		KeyUsage:              x509.KeyUsageCertSign,
-	}, authorityLifetime, nil)
+	key, err := NewKey()
+	if err != nil {
+		return KeyPair{}, err
+	}
+	template := authorityTemplate(pkix.Name{CommonName: "Shardroot authority " + rand.Text()}, 1)
+	cert, err := (&Authority{template, key.signer}).sign(template, key.Public(), authorityLifetime)
+	return KeyPair{cert, key.PEM()}, err
 }
 
-// ParseAuthority reads an authority's KeyPair.PEM.
+// NewDeputy makes the key pair of an authority that the sealers keep online.
+// Its certificates are good for nodes and sealers only, so it makes no
+// publisher and no operator.
+func (a *Authority) NewDeputy() (KeyPair, error) {
+	key, err := NewKey()
+	if err != nil {
+		return KeyPair{}, err
+	}
+	template := authorityTemplate(pkix.Name{OrganizationalUnit: []string{deputyUnit}, CommonName: "Shardroot sealers"}, 0)
+	cert, err := a.sign(template, key.Public(), time.Until(a.cert.NotAfter))
+	return KeyPair{cert, key.PEM()}, err
+}
+
+func authorityTemplate(subject pkix.Name, levelsBelow int) *x509.Certificate {
+	return &x509.Certificate{
+		Subject: subject, IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+		MaxPathLen: levelsBelow, MaxPathLenZero: levelsBelow == 0,
+	}
+}
+
+func isDeputy(name pkix.Name) bool { return slices.Contains(name.OrganizationalUnit, deputyUnit) }
+
+// ParseAuthority reads the KeyPair.PEM of an authority or a deputy.
 func ParseAuthority(data []byte) (*Authority, error) {
 	pair, err := tls.X509KeyPair(data, data)
 	if err != nil {
@@ -63,11 +86,21 @@ func ParseAuthority(data []byte) (*Authority, error) {
 // Certificate returns the authority's public certificate in PEM.
 func (a *Authority) Certificate() []byte { return certificatePEM(a.cert.Raw) }
 
-// Issue makes a key and a certificate for id. The hosts, which are names or
-// addresses, are for clients such as curl that check them.
+// Issue makes a key and certifies it.
 func (a *Authority) Issue(id Identity, lifetime time.Duration, hosts ...string) (KeyPair, error) {
-	if err := id.validate(); err != nil {
-		return KeyPair{}, fmt.Errorf("pki: %w", err)
+	key, err := NewKey()
+	if err != nil {
+		return KeyPair{}, err
+	}
+	cert, err := a.Certify(id, key.Public(), lifetime, hosts...)
+	return KeyPair{cert, key.PEM()}, err
+}
+
+// Certify returns a KeyPair's Certificate for a key that its holder keeps. The
+// hosts, which are names or addresses, are for clients such as curl that check them.
+func (a *Authority) Certify(id Identity, key crypto.PublicKey, lifetime time.Duration, hosts ...string) ([]byte, error) {
+	if err := id.Validate(); err != nil {
+		return nil, fmt.Errorf("pki: %w", err)
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{OrganizationalUnit: []string{string(id.Role)}, CommonName: id.Name},
@@ -85,31 +118,28 @@ func (a *Authority) Issue(id Identity, lifetime time.Duration, hosts ...string) 
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	return create(template, lifetime, a)
+	cert, err := a.sign(template, key, lifetime)
+	if err == nil && isDeputy(a.cert.Subject) {
+		cert = append(cert, a.Certificate()...)
+	}
+	return cert, err
 }
 
-// create makes a key and certifies it. Without an issuer the key signs for itself.
-func create(template *x509.Certificate, lifetime time.Duration, issuer *Authority) (KeyPair, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return KeyPair{}, fmt.Errorf("pki: %w", err)
-	}
-	if issuer == nil {
-		issuer = &Authority{template, key}
-	}
+func (a *Authority) sign(template *x509.Certificate, key crypto.PublicKey, lifetime time.Duration) ([]byte, error) {
 	now := time.Now()
 	template.NotBefore, template.NotAfter = now.Add(-maxClockSkew), now.Add(lifetime)
-	cert, err := x509.CreateCertificate(rand.Reader, template, issuer.cert, key.Public(), issuer.key)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key, a.key)
 	if err != nil {
-		return KeyPair{}, fmt.Errorf("pki: %w", err)
+		return nil, fmt.Errorf("pki: %w", err)
 	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return KeyPair{}, fmt.Errorf("pki: %w", err)
-	}
-	return KeyPair{certificatePEM(cert), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})}, nil
+	return certificatePEM(der), nil
+}
+
+// RenewalDue returns when two thirds of a certificate's life are over.
+func RenewalDue(cert *x509.Certificate) time.Time {
+	return cert.NotAfter.Add(-cert.NotAfter.Sub(cert.NotBefore.Add(maxClockSkew)) / 3)
 }
 
 func certificatePEM(der []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der})
+	return pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: der})
 }

@@ -5,7 +5,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // A Credential is one party's certificate and key, with the authority that it
@@ -37,6 +40,9 @@ func NewCredential(authority, keyPair []byte) (*Credential, error) {
 // Identity returns who the credential first named.
 func (c *Credential) Identity() Identity { return c.identity }
 
+// Certificate returns the one in use, or nil if the credential is anonymous.
+func (c *Credential) Certificate() *x509.Certificate { return c.current.Load().Leaf }
+
 // Renew makes new connections use another KeyPair.PEM of the same holder. After
 // an error the old one stays in use.
 func (c *Credential) Renew(keyPair []byte) error {
@@ -47,6 +53,9 @@ func (c *Credential) Renew(keyPair []byte) error {
 	if id.String() != c.identity.String() {
 		return fmt.Errorf("pki: the new certificate is for %v, not %v", id, c.identity)
 	}
+	if id.serves() && Fingerprint(cert.Leaf) != Fingerprint(c.Certificate()) {
+		return fmt.Errorf("pki: the new certificate has another key than the one by which %v is known", id)
+	}
 	c.current.Store(cert)
 	return nil
 }
@@ -56,12 +65,20 @@ func (c *Credential) parse(keyPair []byte) (*tls.Certificate, Identity, error) {
 	if err != nil {
 		return nil, Identity{}, fmt.Errorf("pki: %w", err)
 	}
-	id, err := c.verify(cert.Leaf, x509.ExtKeyUsageClientAuth)
+	chain, err := x509.ParseCertificates(slices.Concat(cert.Certificate...))
+	if err != nil {
+		return nil, Identity{}, fmt.Errorf("pki: %w", err)
+	}
+	id, err := c.verify(chain, x509.ExtKeyUsageClientAuth)
 	return &cert, id, err
 }
 
-func (c *Credential) verify(cert *x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+func (c *Credential) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	cert, deputies := chain[0], x509.NewCertPool()
+	for _, deputy := range chain[1:] {
+		deputies.AddCert(deputy)
+	}
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: deputies, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 		return Identity{}, fmt.Errorf("pki: %w", err)
 	}
 	return IdentityOf(cert)
@@ -80,6 +97,26 @@ func (c *Credential) ServerConfig(clients tls.ClientAuthType) *tls.Config {
 	}
 }
 
+// KnownServer returns a TLS configuration that connects only to the holder of
+// the key with a given Fingerprint. With a nil Credential it shows no certificate.
+func KnownServer(c *Credential, key wire.Hash) *tls.Config {
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		// The handshake shows that the server holds its certificate's key, which is all that matters here.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if Fingerprint(state.PeerCertificates[0]) != key {
+				return errors.New("pki: reached a server with another key than the wanted one")
+			}
+			return nil
+		},
+	}
+	if c != nil {
+		config.Certificates = []tls.Certificate{*c.current.Load()}
+	}
+	return config
+}
+
 // ClientConfig returns a TLS configuration that connects only to a server of
 // the authority's whose identity is wanted.
 func (c *Credential) ClientConfig(wanted func(Identity) bool) *tls.Config {
@@ -89,7 +126,7 @@ func (c *Credential) ClientConfig(wanted func(Identity) bool) *tls.Config {
 		// This turns off the check by host name. VerifyConnection checks the chain and the identity.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			id, err := c.verify(state.PeerCertificates[0], x509.ExtKeyUsageServerAuth)
+			id, err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
 			if err == nil && !wanted(id) {
 				err = fmt.Errorf("pki: reached %v, which is not the wanted server", id)
 			}

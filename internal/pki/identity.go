@@ -1,6 +1,7 @@
 // Package pki makes and checks a registry's certificates.
 //
-// One authority signs them all, and each names one role in a URI:
+// One authority signs them, itself or through the sealers, and each names one
+// role in a URI:
 //
 //	shardroot://v1/node/7
 //	shardroot://v1/sealer/2
@@ -87,7 +88,8 @@ func (id Identity) MayWrite(key []byte) bool {
 
 func (id Identity) String() string { return string(id.Role) + "-" + id.Name }
 
-func (id Identity) validate() error {
+// Validate returns why no certificate can name id, or nil.
+func (id Identity) Validate() error {
 	switch {
 	case !slices.Contains([]Role{Node, Sealer, Publisher, Operator}, id.Role):
 		return fmt.Errorf("unknown role %q", id.Role)
@@ -128,7 +130,7 @@ func parseURI(u *url.URL) (Identity, error) {
 	if rate, err := strconv.ParseUint(query.Get("rate"), 10, 32); err == nil {
 		id.WritesPerSecond = uint32(rate)
 	}
-	if id.validate() != nil || id.uri().String() != u.String() {
+	if id.Validate() != nil || id.uri().String() != u.String() {
 		return Identity{}, fmt.Errorf("pki: %q is not an identity", u)
 	}
 	return id, nil
@@ -139,7 +141,11 @@ func IdentityOf(cert *x509.Certificate) (Identity, error) {
 	if len(cert.URIs) != 1 {
 		return Identity{}, fmt.Errorf("pki: the certificate names %d identities, want 1", len(cert.URIs))
 	}
-	return parseURI(cert.URIs[0])
+	id, err := parseURI(cert.URIs[0])
+	if err == nil && isDeputy(cert.Issuer) && !id.serves() {
+		return Identity{}, fmt.Errorf("pki: only the authority itself can certify %v", id)
+	}
+	return id, err
 }
 
 // ErrAnonymous means that the other end showed no certificate.

@@ -81,7 +81,7 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 	if err := f.commitEmptyPages(ctx); err != nil {
 		return err
 	}
-	for _, step := range []func() error{f.shareOpeningKey, f.writeSigners, f.writeSealerDisks, f.writeCredentials} {
+	for _, step := range []func() error{f.shareOpeningKey, f.writeSigners, f.writeCredentials, f.writeSealerDisks} {
 		if err := step(); err != nil {
 			return err
 		}

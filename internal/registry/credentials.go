@@ -32,22 +32,9 @@ func (f *founding) writeCredentials() error {
 	if err != nil {
 		return err
 	}
-	manifestHash := f.manifest.Hash()
-	for _, p := range slices.Concat(f.nodes, f.sealers) {
-		host, _, err := net.SplitHostPort(p.Self.Addr)
-		if err != nil {
-			return err
-		}
-		identity, err := authority.Issue(pki.PeerIdentity(p.Self.ID), pki.DefaultLifetime, host)
-		if err != nil {
-			return err
-		}
-		p.Settings, p.Authority, p.ManifestHash = f.genesis.Settings, string(pair.Certificate), manifestHash[:]
-		if err := p.Write(identity); err != nil {
-			return err
-		}
+	if err := f.writeIdentities(authority); err != nil {
+		return err
 	}
-
 	publisher, err := authority.Issue(pki.Identity{Role: pki.Publisher, Name: founderName}, pki.DefaultLifetime)
 	if err != nil {
 		return err
@@ -68,6 +55,46 @@ func (f *founding) writeCredentials() error {
 		reader.Save(path(ReaderFile)),
 		writer.Save(path(ClientFile)),
 	)
+}
+
+// writeIdentities gives each process its key, enters that in the genesis, and writes its folder.
+func (f *founding) writeIdentities(authority *pki.Authority) error {
+	processes := slices.Concat(f.nodes, f.sealers)
+	identities := make([]pki.KeyPair, len(processes))
+	for i, p := range processes {
+		host, _, err := net.SplitHostPort(p.Self.Addr)
+		if err != nil {
+			return err
+		}
+		if identities[i], err = authority.Issue(pki.PeerIdentity(p.Self.ID), pki.DefaultLifetime, host); err != nil {
+			return err
+		}
+		cert, err := pki.ParseCertificate(identities[i].Certificate)
+		if err != nil {
+			return err
+		}
+		if p.Self.Key = pki.Fingerprint(cert); i < len(f.nodes) {
+			f.genesis.Nodes[i] = p.Self
+		} else {
+			f.genesis.Sealers[i-len(f.nodes)] = p.Self
+		}
+	}
+	deputy, err := authority.NewDeputy()
+	if err != nil {
+		return err
+	}
+	manifestHash := f.manifest.Hash()
+	for i, p := range processes {
+		p.Settings, p.Authority, p.ManifestHash = f.genesis.Settings, string(authority.Certificate()), manifestHash[:]
+		err := p.Write(identities[i])
+		if err == nil && p.Self.ID.IsSealer() {
+			err = os.WriteFile(p.Path(DeputyFile), deputy.PEM(), 0o600)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // seeds returns the URLs of nodes from all over the list, and so from many machines.

@@ -3,23 +3,28 @@ package registry
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"syscall"
 
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// The files of a process's folder. Only DataDir changes while it runs, and the
-// rest is enough to start again with that one empty.
+// The files of a process's folder. Those outside DataDir change only with a new
+// certificate or sealer, and are enough to start again with that one empty.
 const (
 	processFile = "process.json"
 	// IdentityFile holds the process's certificate and private key.
 	IdentityFile = "identity.pem"
 	// SignerFile holds the key with which a sealer signs roots.
 	SignerFile = "signer.key"
+	// DeputyFile holds the key with which a sealer certifies nodes and sealers.
+	DeputyFile = "deputy.pem"
 	// KeyDir holds a sealer's copy of the opening key. A node keeps its own
 	// slices under this name in its DataDir.
 	KeyDir = "key"
@@ -38,6 +43,8 @@ type Process struct {
 	Settings     wire.Settings `json:"settings"`
 	Authority    string        `json:"authority"`     // its certificate, in PEM
 	ManifestHash []byte        `json:"manifest_hash"` // names the opening key
+	// Invitation is the digest of the one with which it joined, if it did.
+	Invitation wire.Hash `json:"invitation,omitzero"`
 
 	// Dir is the folder that it was read from.
 	Dir string `json:"-"`
@@ -54,6 +61,15 @@ func ReadProcess(dir string) (*Process, error) {
 
 // ReadMachine reads the folders of all the processes of one machine, nodes first.
 func ReadMachine(dir string) ([]*Process, error) {
+	processes, err := readProcesses(dir)
+	if err == nil && len(processes) == 0 {
+		err = fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
+	}
+	return processes, err
+}
+
+// readProcesses passes over hidden folders, which are those of unfinished joins.
+func readProcesses(dir string) ([]*Process, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
@@ -61,7 +77,7 @@ func ReadMachine(dir string) ([]*Process, error) {
 	var processes []*Process
 	for _, entry := range entries {
 		folder := filepath.Join(dir, entry.Name())
-		if _, err := os.Stat(filepath.Join(folder, processFile)); err != nil {
+		if _, err := os.Stat(filepath.Join(folder, processFile)); err != nil || strings.HasPrefix(entry.Name(), ".") {
 			continue
 		}
 		p, err := ReadProcess(folder)
@@ -69,9 +85,6 @@ func ReadMachine(dir string) ([]*Process, error) {
 			return nil, err
 		}
 		processes = append(processes, p)
-	}
-	if len(processes) == 0 {
-		return nil, fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
 	}
 	slices.SortFunc(processes, func(a, b *Process) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
 	return processes, nil
@@ -95,6 +108,45 @@ func (p *Process) Write(identity pki.KeyPair) error {
 	return writeJSON(p.Path(processFile), p)
 }
 
+// WriteIdentity replaces the certificate and key of a process that may be running.
+func (p *Process) WriteIdentity(identity pki.KeyPair) error {
+	return replaceFile(p.Path(IdentityFile), identity.PEM())
+}
+
+// Save replaces the process.json of a folder that exists.
+func (p *Process) Save() error {
+	data, err := encodeJSON(p)
+	if err != nil {
+		return err
+	}
+	return replaceFile(p.Path(processFile), data)
+}
+
+// replaceFile writes a private file. A reader, or a crash, finds it whole, old or new.
+func replaceFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, keepOwner(f, path), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), syncPath(filepath.Dir(path)))
+}
+
+// keepOwner gives f the owner of the file that it will replace, so that a
+// command run as root does not lock a process out of its own file.
+func keepOwner(f *os.File, path string) error {
+	if old, err := os.Stat(path); err == nil {
+		if owner, ok := old.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {
+			return f.Chown(int(owner.Uid), int(owner.Gid))
+		}
+	}
+	return nil
+}
+
 // readJSON fills v from a file, and checks the version that is one of v's fields.
 func readJSON(path string, v any, version *int) error {
 	data, err := os.ReadFile(path)
@@ -110,10 +162,15 @@ func readJSON(path string, v any, version *int) error {
 	return nil
 }
 
-func writeJSON(path string, v any) error {
+func encodeJSON(v any) ([]byte, error) {
 	data, err := json.MarshalIndent(v, "", "  ")
+	return append(data, '\n'), err
+}
+
+func writeJSON(path string, v any) error {
+	data, err := encodeJSON(v)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o644)
+	return os.WriteFile(path, data, 0o644)
 }

@@ -186,12 +186,11 @@ func (s *Sealer) adopt(epoch uint64, root *wire.LoggedRoot) (*tally, error) {
 	}
 	checkpoint := head.Checkpoint()
 	if !slices.ContainsFunc(root.Signatures, func(signature wire.Signature) bool {
-		return rootlog.Signed(s.key, checkpoint, verify.Signature(signature))
+		return rootlog.Signed(s.key(), checkpoint, verify.Signature(signature))
 	}) {
 		return nil, nil
 	}
-	t, err := s.newTally(head)
-	return t, errors.Join(err, s.roots.Put(head))
+	return s.newTally(head), s.roots.Put(head)
 }
 
 // loggedRoots answers another sealer's request, from the epochs before end.
@@ -207,11 +206,7 @@ func (s *Sealer) loggedRoots(r *wire.RootsRequest, end uint64) *wire.RootsReply 
 			if err != nil {
 				break
 			}
-			t, err := s.newTally(head)
-			if err != nil {
-				break
-			}
-			root.Signatures = t.signatures
+			root.Signatures = s.newTally(head).signatures
 		}
 		reply.Roots = append(reply.Roots, root)
 	}

@@ -98,7 +98,7 @@ func (s *Sealer) recall(number uint64) (*pastEpoch, error) {
 	if e := h.get(number); e != nil {
 		return e, nil
 	}
-	shards, err := s.tables.Get(number, s.key.Params().Shards())
+	shards, err := s.tables.Get(number, s.key().Params().Shards())
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,8 @@ type guest struct {
 	next     uint64
 	notified time.Duration
 	due      bool
+	// revocations is how many of them it has said that it knows.
+	revocations uint64
 }
 
 type home struct {
@@ -137,6 +139,7 @@ func (s *Sealer) takeReport(g *guest, r *wire.Report) {
 	if g.boot != r.Boot || next > g.next || s.env.Now()-g.notified > resendAfter {
 		g.boot, g.next = r.Boot, next
 	}
+	g.revocations = r.Revocations
 	s.markDue(g)
 
 	// A complaint of a past generation means that an Assignment was lost.
@@ -233,10 +236,4 @@ func (s *Sealer) toLeader(r *wire.Relay) {
 	default:
 		s.env.Send(leader, r)
 	}
-}
-
-// Amend offers an operator's change to the log. It may be called from anywhere,
-// and the change may be lost: repeat it until State shows it.
-func (s *Sealer) Amend(a wire.Amendment) {
-	s.env.Post(func() { s.toLeader(&wire.Relay{Amendment: a}) })
 }

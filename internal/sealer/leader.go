@@ -55,8 +55,8 @@ func (s *Sealer) gather(r *wire.Relay) {
 	if s.ledger == nil {
 		return
 	}
-	if !r.IsEmpty() {
-		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: r.Amendment}))
+	if r.Amendment != nil {
+		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: *r.Amendment}))
 	}
 	state := &s.ledger.State
 	for _, m := range r.Messages {
@@ -104,7 +104,7 @@ func (s *Sealer) lead() {
 func (s *Sealer) pace() {
 	now := s.env.Now()
 	switch {
-	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch:
+	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch || s.ledger.Handover != nil:
 	case now >= max(s.sealAt, s.notBefore):
 		if !s.lacksWitness() {
 			s.check(s.seal)

@@ -203,8 +203,8 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
 			m.Peers = append(m.Peers, n.PeerInfo)
 		}
 	}
-	if since == 0 {
-		m.Peers = append(m.Peers, s.Settings.Sealers...)
+	if state.SealersVersion > since {
+		m.Peers = append(m.Peers, state.Sealers...)
 	}
 	s.maps[since] = m
 	return m

@@ -98,7 +98,7 @@ type notices struct {
 }
 
 // emptyView returns the view of a registry without shards.
-func (s *Sealer) emptyView() *view { return &view{top: commitment.NewTop(s.key.Params(), s.Deeds)} }
+func (s *Sealer) emptyView() *view { return &view{top: commitment.NewTop(s.key().Params(), s.Deeds)} }
 
 // build computes the view of the newest epoch. A sealer that is behind skips
 // epochs, as notices may.
@@ -173,10 +173,12 @@ func (s *Sealer) notify() {
 	}
 	e := s.shown
 	var nodes []*ledger.Node
+	var revocations []uint64
 	for _, g := range s.due {
 		if g.due = false; s.owes(g) {
 			g.next, g.notified = e.state.Epoch+1, s.env.Now()
 			nodes = append(nodes, e.state.Node(g.node))
+			revocations = append(revocations, min(g.revocations, uint64(len(e.state.Revoked))))
 		}
 	}
 	s.due, s.notifying = nil, true
@@ -187,7 +189,10 @@ func (s *Sealer) notify() {
 			wanted = append(wanted, n.Holds...)
 		}
 		openings := e.open(s.env, wanted)
-		s.env.Parallel(len(nodes), func(i int) { out[i] = s.notice(e, nodes[i], openings) })
+		s.env.Parallel(len(nodes), func(i int) {
+			out[i] = s.notice(e, nodes[i], openings)
+			out[i].RevokedFrom, out[i].Revoked = revocations[i], e.state.Revoked[revocations[i]:]
+		})
 	}, func() {
 		s.notifying = false
 		for i, n := range nodes {
@@ -209,13 +214,13 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	}
 	slices.Sort(peers)
 	peers = slices.Compact(peers)
-	notice.Peers = make([]wire.PeerInfo, 0, len(peers)+len(s.Settings.Sealers))
+	notice.Peers = make([]wire.PeerInfo, 0, len(peers)+len(e.state.Sealers))
 	for _, p := range peers {
 		if p != n.ID {
 			notice.Peers = append(notice.Peers, e.state.Node(p).PeerInfo)
 		}
 	}
-	notice.Peers = append(notice.Peers, s.Settings.Sealers...)
+	notice.Peers = append(notice.Peers, e.state.Sealers...)
 	return notice
 }
 

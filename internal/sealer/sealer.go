@@ -8,7 +8,6 @@ package sealer
 import (
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,18 +38,23 @@ type Config struct {
 	Override bool
 	// Planner, if set, decides splits and moves.
 	Planner Planner
+	// Amended, if set, is told on the loop of each amendment that is applied,
+	// with the state that it left and why it was refused, if it was.
+	Amended func(id uint64, state *ledger.State, refusal error)
 }
 
 // A Sealer is a machine.Machine.
 type Sealer struct {
 	Config
 	env     machine.Env
-	key     *verify.RegistryKey
 	others  []wire.Peer
 	checker *commitment.Checker
 	health  *health.Tracker
 	roots   *archive.Roots
 	tables  *archive.Tables
+
+	// newestKey is the registry key with every succession that this sealer knows.
+	newestKey atomic.Pointer[verify.RegistryKey]
 
 	group  *consensus.Group
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
@@ -66,6 +70,7 @@ type Sealer struct {
 	archiving
 	leadership
 	lookups
+	amending
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -88,13 +93,15 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, err
 	}
 	s := &Sealer{
-		Config: config, env: env, key: key,
+		Config: config, env: env,
 		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
 	s.guests, s.tallies = map[wire.Peer]*guest{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
 	s.grievances, s.handbacks = map[uint32]*grievance{}, map[uint32]handback{}
+	s.seats = config.Settings.Sealers
+	s.newestKey.Store(key)
 	s.public.Store(&public{})
 	s.history.tail = rootlog.NewTail(maxHistory)
 	group := consensus.Config{Self: config.Self, Override: config.Override}
@@ -107,7 +114,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err != nil {
 		return nil, err
 	}
-	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), key); err != nil {
+	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key); err != nil {
 		return nil, err
 	}
 	if s.group, err = consensus.Open(env, fs, dir, group, (*replicated)(s)); err != nil {
@@ -126,7 +133,7 @@ func (c *Config) check() (*verify.RegistryKey, error) {
 	case len(c.Deeds) != key.Params().Shards()*(1+len(key.Params().Top)):
 		return nil, errors.New("sealer: the deed keys do not fit the registry's shape")
 	case len(c.Signer) != ed25519.PrivateKeySize ||
-		!slices.ContainsFunc(key.Sealers(0), func(k ed25519.PublicKey) bool { return k.Equal(c.Signer.Public()) }):
+		!slices.ContainsFunc(key.Sealers(wire.NoEpoch), func(k ed25519.PublicKey) bool { return k.Equal(c.Signer.Public()) }):
 		return nil, errors.New("sealer: the signing key is not one of the registry's")
 	}
 	return key, nil
@@ -147,11 +154,15 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Consensus:
+		if m.Kind == wire.Poll {
+			s.tellSeats(from)
+		}
 		s.group.Receive(from, m)
 	case *wire.RootSignature:
 		s.takeSignature(from, m)
 	case *wire.Relay:
 		s.takeWitness(m.Witness)
+		s.learnSeats(m.Seats)
 		s.gather(m)
 	}
 }
@@ -172,6 +183,7 @@ func (s *Sealer) Tick() {
 	}
 	s.askSignatures()
 	s.heedWitness()
+	s.consent()
 	s.lead()
 	s.backfill()
 	s.publish()
@@ -203,10 +215,14 @@ type replicated Sealer
 
 func (r *replicated) Restore(snapshot []byte) (err error) {
 	s := (*Sealer)(r)
-	if s.ledger, err = ledger.Restore(s.key.Params(), snapshot); err != nil {
+	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
 		return err
 	}
-	return s.sealedEpoch()
+	if err := s.followLedger(); err != nil {
+		return err
+	}
+	s.sealedEpoch()
+	return nil
 }
 
 func (r *replicated) Apply(data []byte) error {
@@ -219,26 +235,34 @@ func (r *replicated) Apply(data []byte) error {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
 	effects := s.ledger.Apply(&entry)
+	if err := s.followLedger(); err != nil {
+		return err
+	}
+	if entry.ID != 0 && s.Amended != nil && s.current {
+		s.publish()
+		s.Amended(entry.ID, s.State(), effects.Refusal)
+	}
 	s.greet(entry.Registrations)
 	s.assign(effects.Granted)
 	if !effects.Sealed {
+		if entry.Seal != nil && entry.Seal.Epoch == s.proposed {
+			s.proposed = 0 // A handover came first.
+		}
 		return nil
 	}
 	s.rhythm(s.env.Now())
-	if err := s.sealedEpoch(); err != nil {
-		return fmt.Errorf("epoch %d: %w", s.ledger.Epoch, err)
-	}
+	s.sealedEpoch()
 	s.build()
 	return nil
 }
 
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
 // the log has committed (R4).
-func (s *Sealer) sealedEpoch() error {
+func (s *Sealer) sealedEpoch() {
 	s.sealed = s.ledger.Freeze()
 	s.recent = queue{}
 	s.toArchive(s.sealed)
-	return s.sign(&s.sealed.Head)
+	s.sign(&s.sealed.Head)
 }
 
 func (s *Sealer) interval() time.Duration { return s.Settings.EpochInterval }

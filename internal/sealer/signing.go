@@ -24,7 +24,7 @@ const (
 type tally struct {
 	head       *ledger.Head // nil until the epoch is applied here
 	checkpoint verify.Checkpoint
-	signatures []wire.Signature // good ones; this sealer's own comes first
+	signatures []wire.Signature // good ones; this sealer's own, if any, comes first
 	early      []wire.Signature // those that came before head
 	signedRoot []byte           // set once a majority has signed
 }
@@ -34,11 +34,13 @@ type signing struct {
 	askAt   time.Duration
 }
 
-func (s *Sealer) newTally(head *ledger.Head) (*tally, error) {
+// newTally starts with this sealer's signature, unless the epoch is from before it joined.
+func (s *Sealer) newTally(head *ledger.Head) *tally {
 	t := &tally{head: head, checkpoint: head.Checkpoint()}
-	own, err := rootlog.Sign(s.key, s.Signer, t.checkpoint)
-	t.signatures = []wire.Signature{wire.Signature(own)}
-	return t, err
+	if own, err := rootlog.Sign(s.key(), s.Signer, t.checkpoint); err == nil {
+		t.signatures = []wire.Signature{wire.Signature(own)}
+	}
+	return t
 }
 
 func signedBy(signatures []wire.Signature, sealer uint8) bool {
@@ -50,7 +52,7 @@ func signedBy(signatures []wire.Signature, sealer uint8) bool {
 func (s *Sealer) add(t *tally, signatures ...wire.Signature) bool {
 	for _, signature := range signatures {
 		if len(t.signatures) < s.roots.Majority() && !signedBy(t.signatures, signature.Sealer) &&
-			rootlog.Signed(s.key, t.checkpoint, verify.Signature(signature)) {
+			rootlog.Signed(s.key(), t.checkpoint, verify.Signature(signature)) {
 			t.signatures = append(t.signatures, signature)
 		}
 	}
@@ -58,11 +60,8 @@ func (s *Sealer) add(t *tally, signatures ...wire.Signature) bool {
 }
 
 // sign signs a committed epoch, and tells the other sealers.
-func (s *Sealer) sign(head *ledger.Head) error {
-	t, err := s.newTally(new(*head))
-	if err != nil {
-		return err
-	}
+func (s *Sealer) sign(head *ledger.Head) {
+	t := s.newTally(new(*head))
 	var early []wire.Signature
 	if waiting := s.tallies[head.Epoch]; waiting != nil {
 		early = waiting.early
@@ -74,12 +73,15 @@ func (s *Sealer) sign(head *ledger.Head) error {
 	}
 	s.askAt = s.env.Now() + askInterval
 	s.count(t, early...)
-	return nil
 }
 
 func (s *Sealer) sendSignature(t *tally, ask bool, to ...wire.Peer) {
+	m := &wire.RootSignature{Epoch: t.head.Epoch, Ask: ask}
+	if len(t.signatures) > 0 {
+		m.Signature = t.signatures[0] // A sealer that has none still asks, with one that counts for nothing.
+	}
 	for _, p := range to {
-		s.env.Send(p, &wire.RootSignature{Epoch: t.head.Epoch, Signature: t.signatures[0], Ask: ask})
+		s.env.Send(p, m)
 	}
 }
 
@@ -102,7 +104,7 @@ func (s *Sealer) takeSignature(from wire.Peer, m *wire.RootSignature) {
 	switch {
 	case t == nil:
 	case t.head == nil:
-		if !signedBy(t.early, m.Signature.Sealer) {
+		if m.Signature != (wire.Signature{}) && !signedBy(t.early, m.Signature.Sealer) {
 			t.early = append(t.early, m.Signature)
 		}
 	default:
@@ -119,7 +121,7 @@ func (s *Sealer) count(t *tally, signatures ...wire.Signature) {
 		return
 	}
 	var err error
-	if t.signedRoot, err = archive.Assemble(s.key, t.head, t.signatures); err != nil {
+	if t.signedRoot, err = archive.Assemble(s.key(), t.head, t.signatures); err != nil {
 		s.env.Fail(err)
 		return
 	}

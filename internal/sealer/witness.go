@@ -81,7 +81,7 @@ func (s *Sealer) verifySuspects() {
 	var conflict error
 	s.background(machine.Urgent, func() {
 		for i, suspect := range suspects {
-			shown, err := s.key.CheckSignedRoot(suspect)
+			shown, err := s.key().CheckSignedRoot(suspect)
 			if err != nil {
 				continue
 			}

@@ -139,7 +139,7 @@ func (t *Transport) serveCalls(c *conn, socket *tls.Conn) {
 		select {
 		case slots <- struct{}{}:
 			go func() {
-				reply := t.encode(id, t.answer(c.peer, request))
+				reply := t.encode(id, asReply(t.config.Handler.Answer(c.peer, request)))
 				<-slots
 				if !c.send(reply, true) {
 					c.send(t.encode(id, errBusy), true)
@@ -152,8 +152,7 @@ func (t *Transport) serveCalls(c *conn, socket *tls.Conn) {
 	})
 }
 
-func (t *Transport) answer(from wire.Peer, request wire.Message) wire.Message {
-	reply, err := t.config.Handler.Answer(from, request)
+func asReply(reply wire.Message, err error) wire.Message {
 	if failure, ok := errors.AsType[*wire.Failure](err); ok {
 		return failure
 	} else if err != nil {

@@ -52,6 +52,9 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if err == nil {
 		err = t.handshake(socket)
 	}
+	if err == nil {
+		err = t.config.Admit(to, keyOf(socket))
+	}
 	if err != nil {
 		raw.Close()
 		return nil, err

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/pki"
@@ -57,6 +58,11 @@ type Config struct {
 	Log        *slog.Logger
 	// Proxy, if set, is dialled in place of every peer and is sent a Route.
 	Proxy string
+	// Admit, if set, says why the holder of a key may not speak as a peer. It is
+	// asked for every message, so a refusal ends open connections too.
+	Admit func(p wire.Peer, key wire.Hash) error
+	// Host, if set, answers visits.
+	Host Host
 }
 
 // Stats counts a Transport's traffic.
@@ -73,6 +79,7 @@ type Transport struct {
 	config   Config
 	ctx      context.Context
 	warnings rate.Sometimes
+	visits   *semaphore.Weighted
 
 	mu    sync.Mutex
 	peers map[wire.Peer]*peer
@@ -88,7 +95,13 @@ type peer struct {
 
 // New returns a Transport whose connections all end with ctx.
 func New(ctx context.Context, config Config) *Transport {
-	return &Transport{config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval}, peers: map[wire.Peer]*peer{}}
+	if config.Admit == nil {
+		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
+	}
+	return &Transport{
+		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
+		visits: semaphore.NewWeighted(maxVisits), peers: map[wire.Peer]*peer{},
+	}
 }
 
 // peer is called with mu held.
@@ -115,6 +128,9 @@ func (t *Transport) Serve(l net.Listener) {
 	context.AfterFunc(t.ctx, func() { l.Close() })
 	config := t.config.Credential.ServerConfig(tls.RequireAndVerifyClientCert)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
+	if t.config.Host != nil {
+		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
+	}
 	handshakes := make(chan struct{}, maxHandshakes)
 	for {
 		raw, err := l.Accept()
@@ -134,6 +150,8 @@ func (t *Transport) Serve(l net.Listener) {
 			case err != nil:
 				t.warn("refused a connection", "remote", raw.RemoteAddr().String(), "err", err)
 				raw.Close()
+			case protocol == visitProtocol:
+				t.serveVisit(socket)
 			case protocol == streamProtocol:
 				t.acceptStream(newConn(t.ctx, from, true), socket)
 			default:
@@ -143,12 +161,15 @@ func (t *Transport) Serve(l net.Listener) {
 	}
 }
 
-// admit finishes an inbound handshake, and lets only nodes and sealers in.
+// admit finishes an inbound handshake, and lets only nodes, sealers and visits in.
 func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, err error) {
 	if err := t.handshake(socket); err != nil {
 		return 0, "", err
 	}
 	state := socket.ConnectionState()
+	if state.NegotiatedProtocol == visitProtocol {
+		return 0, visitProtocol, nil
+	}
 	id, err := pki.Remote(&state)
 	switch {
 	case err != nil:
@@ -156,8 +177,14 @@ func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, er
 		err = fmt.Errorf("%v is neither a node nor a sealer", id)
 	case state.NegotiatedProtocol == "":
 		err = fmt.Errorf("%v named no protocol", id)
+	default:
+		err = t.config.Admit(id.Peer(), keyOf(socket))
 	}
 	return id.Peer(), state.NegotiatedProtocol, err
+}
+
+func keyOf(socket *tls.Conn) wire.Hash {
+	return pki.Fingerprint(socket.ConnectionState().PeerCertificates[0])
 }
 
 func (t *Transport) handshake(socket *tls.Conn) error {
@@ -171,7 +198,12 @@ func (t *Transport) handshake(socket *tls.Conn) error {
 func (t *Transport) run(c *conn, socket *tls.Conn, receive func(payload []byte) error) (heard bool) {
 	t.Stats.Connections.Add(1)
 	defer t.Stats.Connections.Add(-1)
+	key := keyOf(socket)
 	return c.run(socket, func(payload []byte) error {
+		if err := t.config.Admit(c.peer, key); err != nil {
+			t.warn("refused a message", "err", err)
+			return err
+		}
 		t.Stats.ReceivedBytes.Add(uint64(len(payload)))
 		err := receive(payload)
 		if err != nil {

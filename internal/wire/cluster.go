@@ -2,8 +2,12 @@ package wire
 
 import (
 	"bytes"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -35,13 +39,41 @@ func (p Peer) String() string {
 	return fmt.Sprintf("node-%d", p.Number())
 }
 
+// ParsePeer reads what String wrote.
+func ParsePeer(name string) (Peer, error) {
+	_, digits, _ := strings.Cut(name, "-")
+	if n, err := strconv.ParseUint(digits, 10, 31); err == nil && n > 0 {
+		for _, p := range []Peer{Node(int(n)), Sealer(int(n))} {
+			if p.String() == name {
+				return p, nil
+			}
+		}
+	}
+	return 0, fmt.Errorf("%q is not a name such as node-7 or sealer-2", name)
+}
+
 // A Boot is the random, nonzero name of one run of one process.
 type Boot uint64
 
 // A Hash is a SHA-256 digest.
 type Hash [32]byte
 
-// PeerInfo says where a process is.
+// Walk implements codec.Walker.
+func (h *Hash) Walk(c *codec.C) { c.Fixed(h[:]) }
+
+// MarshalText writes h in hex.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return errors.New("a hash is 64 hex digits")
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// PeerInfo says where a process is, and how it is known.
 type PeerInfo struct {
 	ID       Peer
 	Addr     string // host:port for nodes and sealers
@@ -49,6 +81,32 @@ type PeerInfo struct {
 	WriteURL string // publishers, HTTPS; nodes only
 	Domain   string // failure domain (R12)
 	Site     string // optional group of domains
+	Key      Hash   // the fingerprint of its certificate's key; no other key speaks for it
+	Tenure   uint32 // for a sealer, how many machines had its seat before
+}
+
+// Removed reports whether p stands for a node that is gone for good.
+func (p *PeerInfo) Removed() bool { return p.Addr == "" && p.URL == "" && p.Key != Hash{} }
+
+// Addresses returns each host:port on which the process listens.
+func (p *PeerInfo) Addresses() []string {
+	all := []string{p.Addr, strings.TrimPrefix(p.URL, "http://"), strings.TrimPrefix(p.WriteURL, "https://")}
+	return slices.DeleteFunc(all, func(addr string) bool { return addr == "" })
+}
+
+// NewerSeats returns the sealers in seats, each replaced by any of a later
+// Tenure in heard, and whether there was one. It does not write to seats.
+func NewerSeats(seats, heard []PeerInfo) (newest []PeerInfo, changed bool) {
+	for _, p := range heard {
+		if p.Tenure == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(seats, func(seat PeerInfo) bool { return seat.ID == p.ID && seat.Tenure < p.Tenure }); i >= 0 {
+			seats, changed = slices.Clone(seats), true
+			seats[i] = p
+		}
+	}
+	return seats, changed
 }
 
 // Walk implements codec.Walker.
@@ -57,6 +115,8 @@ func (p *PeerInfo) Walk(c *codec.C) {
 	for _, s := range []*string{&p.Addr, &p.URL, &p.WriteURL, &p.Domain, &p.Site} {
 		c.String(s)
 	}
+	p.Key.Walk(c)
+	codec.Uint(c, &p.Tenure)
 }
 
 // A Position names a shard's state by the last batch applied to it. The zero
@@ -178,14 +238,14 @@ func (s *Scaling) Walk(c *codec.C) {
 	codec.Int(c, &s.ReplaceAfter)
 }
 
-// Settings are fixed when a registry is created, and every process has them.
+// Settings are what every process has from its start. Only a change of sealer alters them.
 type Settings struct {
-	RegistryKey   []byte // the founding verify.RegistryKey
+	RegistryKey   []byte // a verify.RegistryKey
 	PageRecords   int    // a page splits when it would hold more
 	EpochInterval time.Duration
 	WindowEpochs  uint64
 	Scaling       Scaling
-	Sealers       []PeerInfo // the founding sealers
+	Sealers       []PeerInfo // in the order of their keys in RegistryKey
 }
 
 // Walk implements codec.Walker.

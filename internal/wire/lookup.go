@@ -88,7 +88,7 @@ type RootReply struct {
 // Walk implements codec.Walker.
 func (r *RootReply) Walk(c *codec.C) {
 	c.Bytes(&r.SignedRoot)
-	codec.Each(c, &r.Consistency, func(c *codec.C, h *Hash) { c.Fixed(h[:]) })
+	codec.List(c, &r.Consistency)
 }
 
 // A MapRequest asks for what changed in the shard map after version Since; 0
@@ -121,7 +121,7 @@ func (r *Route) Walk(c *codec.C) {
 type Map struct {
 	Version uint64
 	Routes  []Route
-	Peers   []PeerInfo // nodes and sealers
+	Peers   []PeerInfo // nodes, removed ones too, and sealers
 }
 
 // Walk implements codec.Walker.

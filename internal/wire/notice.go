@@ -54,6 +54,10 @@ type Notice struct {
 	Peers      []PeerInfo // the other nodes that Shards name, and the current sealers
 	Pins       []uint64   // epochs to keep provable beyond the window
 	MapVersion uint64     // rises when a range, holder, primary or address changes
+	// Revoked is the list of revocations from index RevokedFrom on, which is at
+	// most what this boot last gave as Report.Revocations.
+	RevokedFrom uint64
+	Revoked     []Hash
 }
 
 // Walk implements codec.Walker.
@@ -65,6 +69,8 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Peers)
 	codec.Each(c, &n.Pins, codec.Uint[uint64])
 	codec.Uint(c, &n.MapVersion)
+	codec.Uint(c, &n.RevokedFrom)
+	codec.List(c, &n.Revoked)
 }
 
 // An Assignment tells a node of grants made between two seals. A node that is

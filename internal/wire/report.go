@@ -32,6 +32,8 @@ type Report struct {
 	// Witness is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
 	Witness []byte
+	// Revocations is how many of them this boot knows.
+	Revocations uint64
 
 	Attestations []Attestation
 	Complaints   []Complaint
@@ -52,6 +54,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
+	codec.Uint(c, &r.Revocations)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	c.Bool(&r.HasHealth)

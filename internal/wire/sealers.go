@@ -100,31 +100,18 @@ type Relay struct {
 	Messages []Relayed
 	// Witness is a signed root that a node showed and that the sender lacks. A
 	// Relay with one goes to every sealer.
-	Witness []byte
-	Amendment
+	Witness   []byte
+	Amendment *Amendment
+	// Seats are the sealers as the sender knows them, for one that is starting.
+	Seats []PeerInfo
 }
 
 // Walk implements codec.Walker.
 func (r *Relay) Walk(c *codec.C) {
 	codec.List(c, &r.Messages)
 	c.Bytes(&r.Witness)
-	r.Amendment.Walk(c)
-}
-
-// An Amendment is what an operator may change in the sealers' state.
-type Amendment struct {
-	Nodes      []PeerInfo // new nodes, and new addresses of old ones
-	Pin, Unpin []uint64   // epochs
-}
-
-// IsEmpty reports whether a changes nothing.
-func (a *Amendment) IsEmpty() bool { return len(a.Nodes)+len(a.Pin)+len(a.Unpin) == 0 }
-
-// Walk implements codec.Walker.
-func (a *Amendment) Walk(c *codec.C) {
-	codec.List(c, &a.Nodes)
-	codec.Each(c, &a.Pin, codec.Uint[uint64])
-	codec.Each(c, &a.Unpin, codec.Uint[uint64])
+	codec.Optional(c, &r.Amendment)
+	codec.List(c, &r.Seats)
 }
 
 // A Signature is one sealer's Ed25519 signature of an epoch's checkpoint.

@@ -1,0 +1,54 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/operator"
+	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/internal/registry"
+)
+
+// watchInterval is how often the identity file is read for a new certificate.
+const watchInterval = 5 * time.Second
+
+// loadCredential reads the identity file, and goes on watching it.
+func (p *process) loadCredential(ctx context.Context) error {
+	path := p.Path(registry.IdentityFile)
+	loaded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if p.credential, err = pki.NewCredential([]byte(p.Authority), loaded); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if p.credential.Identity().Peer() != p.Self.ID || pki.Fingerprint(p.credential.Certificate()) != p.Self.Key {
+		return fmt.Errorf("%s is not the certificate and key of %v", path, p.Self.ID)
+	}
+	go p.watchCredential(ctx, path, loaded)
+	return nil
+}
+
+// watchCredential takes up a new identity file, and asks the sealers for one when it is due.
+func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
+	for sleep(ctx, watchInterval) {
+		if time.Now().After(pki.RenewalDue(p.credential.Certificate())) {
+			if err := operator.Renew(ctx, p.gate.current(), nil); err != nil {
+				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)
+			}
+		}
+		found, err := os.ReadFile(path)
+		if err != nil || bytes.Equal(found, loaded) {
+			continue
+		}
+		loaded = found
+		if err := p.credential.Renew(found); err != nil {
+			p.Log.Error("keeping the old certificate", "err", err)
+		} else {
+			p.Log.Info("using a new certificate", "expires", p.credential.Certificate().NotAfter)
+		}
+	}
+}
