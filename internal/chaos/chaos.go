@@ -56,6 +56,8 @@ type Injected struct {
 type Result struct {
 	*history.Report
 	Faults int    `json:"faults"`
+	Splits int    `json:"splits"`
+	Moves  int    `json:"moves"` // replicas that were on a new node after a fault
 	Seed   uint64 `json:"seed"`
 }
 
@@ -85,6 +87,8 @@ type runner struct {
 	client   *client.Client // not recorded
 	recorder *history.Recorder
 	steps    []string
+	layout   *client.Layout // after the last fault
+	result   Result
 
 	mu sync.Mutex
 	// mayEnd holds the processes whose end would be no surprise.
@@ -98,9 +102,8 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 	if err := o.Validate(); err != nil {
 		return nil, err
 	}
-	r := &runner{Options: o, ctx: ctx, mayEnd: map[*devcluster.Process]bool{}}
-	faults, err := r.run()
-	if err != nil {
+	r := &runner{Options: o, ctx: ctx, mayEnd: map[*devcluster.Process]bool{}, result: Result{Seed: o.Seed}}
+	if err := r.run(); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(filepath.Join(o.Cluster.Dir, HistoryFile))
@@ -108,49 +111,51 @@ func Run(ctx context.Context, o Options) (*Result, error) {
 		return nil, err
 	}
 	defer file.Close()
-	report, err := history.Check(file)
-	return &Result{Report: report, Faults: faults, Seed: o.Seed}, err
+	r.result.Report, err = history.Check(file)
+	return &r.result, err
 }
 
-func (r *runner) run() (faults int, err error) {
+func (r *runner) run() (err error) {
 	r.Cluster.Partitions, r.Cluster.Exited = true, r.exited
 	if r.cluster, err = devcluster.Start(r.ctx, r.Cluster); err != nil {
-		return 0, err
+		return err
 	}
 	defer r.cluster.Close()
 	if r.config, err = client.LoadConfig(r.cluster.ConfigPath()); err != nil {
-		return 0, err
+		return err
 	}
 	if r.client, err = client.New(r.config, client.Options{}); err != nil {
-		return 0, err
+		return err
 	}
 	defer r.client.Close()
 	file, err := os.Create(filepath.Join(r.cluster.Dir, HistoryFile))
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	if r.recorder, err = history.Record(r.ctx, r.config, file, r.Load); err != nil {
-		return 0, err
+		return err
 	}
 	defer func() { err = errors.Join(err, r.recorder.Close(), r.ctx.Err()) }()
 
-	faults, err = r.injectAll()
+	err = r.injectAll()
 	if errors.Is(err, errStalled) {
 		r.recorder.Fail(err)
-		return faults, nil
+		return nil
 	} else if err == nil {
 		r.recorder.Finish(r.ctx)
 	}
 	r.reportCrashes()
-	return faults, err
+	return err
 }
 
 // injectAll deals faults from a shuffled deck, so that a long run has them all.
-func (r *runner) injectAll() (count int, err error) {
+func (r *runner) injectAll() error {
 	var deck []fault
 	dealer := rand.New(rand.NewPCG(r.Seed, 0))
-	r.sleep(2 * r.Cluster.Spec.EpochInterval)
+	if err := r.heal(); err != nil {
+		return err
+	}
 	for started := time.Now(); time.Since(started) < r.Duration && r.ctx.Err() == nil; deck = deck[1:] {
 		if len(deck) == 0 {
 			deck = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
@@ -158,7 +163,8 @@ func (r *runner) injectAll() (count int, err error) {
 			})
 			dealer.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
 		}
-		count++
+		r.result.Faults++
+		count := r.result.Faults
 		// Each fault has its own source, so that what one draws cannot shift the next.
 		r.rand, r.steps = rand.New(rand.NewPCG(r.Seed, uint64(count))), nil
 		done := Injected{Fault: deck[0].name, AtMs: time.Since(started).Milliseconds()}
@@ -169,13 +175,13 @@ func (r *runner) injectAll() (count int, err error) {
 			err = r.heal()
 		}
 		if r.reportCrashes(); err != nil {
-			return count, fmt.Errorf("fault %d, %s %q: %w", count, done.Fault, r.steps, err)
+			return fmt.Errorf("fault %d, %s %q: %w", count, done.Fault, r.steps, err)
 		}
 		if done.Steps, done.HealMs = r.steps, time.Since(ended).Milliseconds(); r.Done != nil {
 			r.Done(done)
 		}
 	}
-	return count, nil
+	return nil
 }
 
 var errStalled = errors.New("the cluster did not recover")
@@ -192,7 +198,31 @@ func (r *runner) heal() error {
 		return fmt.Errorf("%w: %w", errStalled, err)
 	}
 	r.recorder.DemandWrites(r.ctx, shardsProbed)
+	layout, err := r.client.Layout(r.ctx)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errStalled, err)
+	}
+	if r.layout != nil {
+		r.countChanges(r.layout, layout)
+	}
+	r.layout = layout
 	return nil
+}
+
+// countChanges shows that shards did split and move amid the faults.
+func (r *runner) countChanges(before, after *client.Layout) {
+	r.result.Splits += len(after.Shards) - len(before.Shards)
+	held := map[uint32][]string{}
+	for _, s := range before.Shards {
+		held[s.Number] = s.Holders
+	}
+	for _, s := range after.Shards {
+		for _, url := range s.Holders {
+			if old, ok := held[s.Number]; ok && !slices.Contains(old, url) {
+				r.result.Moves++
+			}
+		}
+	}
 }
 
 func (r *runner) exited(p *devcluster.Process, err error) {

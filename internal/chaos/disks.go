@@ -72,11 +72,8 @@ func (r *runner) restore(p process) error {
 // oldMajority leaves the last writes with one replica or sealer that is down, while
 // one of the others lags and one has an old disk. Those two must not go on alone.
 func (r *runner) oldMajority() error {
-	group, err := r.members()
-	if err != nil {
-		return err
-	}
-	if group = group[:replicas]; r.oneIn(3) {
+	group := r.members()
+	if r.oneIn(3) {
 		group = r.shuffled(r.cluster.Sealers)
 	}
 	// A bare majority stays, and all of it but the last goes down with the only copies.

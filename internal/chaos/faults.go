@@ -126,11 +126,7 @@ func (r *runner) crashLoop(p process) error {
 }
 
 func (r *runner) loseQuorum() error {
-	members, err := r.members()
-	if err != nil {
-		return err
-	}
-	victims := r.shuffled(members[:replicas])[:replicas-1]
+	victims := r.shuffled(r.members())[:replicas-1]
 	r.kill(victims...)
 	r.recorder.DemandFreeze(r.ctx, []string{victims[0].URL, victims[1].URL})
 	return nil

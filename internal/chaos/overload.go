@@ -11,12 +11,19 @@ import (
 const (
 	// The flood overwrites a few keys, so that it fills queues rather than disks.
 	floodKeys, floodValueBytes = 256, 8 << 10
-	floodPendingBytes          = 64 << 20
+	floodPendingBytes          = 256 << 20
 )
 
-// overload offers writes as fast as the cluster answers, beside the recorded load.
 func (r *runner) overload() error {
-	flooder, err := client.New(r.config, client.Options{WritePatience: -1, MaxPendingBytes: floodPendingBytes})
+	r.step("flood")
+	ctx, cancel := context.WithTimeout(r.ctx, r.between(maxHold/4, maxHold/2))
+	defer cancel()
+	return flood(ctx, r.config, func(client.Result) {})
+}
+
+// flood offers writes as fast as the cluster answers, until ctx ends. They are not recorded.
+func flood(ctx context.Context, config client.Config, done func(client.Result)) error {
+	flooder, err := client.New(config, client.Options{WritePatience: -1, MaxPendingBytes: floodPendingBytes})
 	if err != nil {
 		return err
 	}
@@ -26,14 +33,11 @@ func (r *runner) overload() error {
 		writes[i] = client.Write{Key: append([]byte{byte(i)}, "flood"...), Value: make([]byte, floodValueBytes)}
 		_, _ = rand.Read(writes[i].Value)
 	}
-	r.step("flood")
-	ctx, cancel := context.WithTimeout(r.ctx, r.between(maxHold/4, maxHold/2))
-	defer cancel()
 	var pending sync.WaitGroup
 	defer pending.Wait()
 	for ctx.Err() == nil {
 		pending.Add(len(writes))
-		if flooder.Submit(ctx, writes, func(int, client.Result) { pending.Done() }) != nil {
+		if flooder.Submit(ctx, writes, func(_ int, r client.Result) { done(r); pending.Done() }) != nil {
 			pending.Add(-len(writes))
 		}
 	}

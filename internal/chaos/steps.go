@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -64,22 +63,11 @@ func (r *runner) sealer() process {
 }
 
 // members returns the nodes of some shard, its primary first.
-func (r *runner) members() ([]process, error) {
-	layout, err := r.client.Layout(r.ctx)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errStalled, err)
+func (r *runner) members() (members []process) {
+	for _, url := range r.layout.Shards[r.rand.IntN(len(r.layout.Shards))].Holders[:replicas] {
+		members = append(members, r.cluster.Nodes[slices.IndexFunc(r.cluster.Nodes, func(p process) bool { return p.URL == url })])
 	}
-	shard := layout.Shards[r.rand.IntN(len(layout.Shards))]
-	var members []process
-	for _, url := range shard.Holders {
-		if i := slices.IndexFunc(r.cluster.Nodes, func(p process) bool { return p.URL == url }); i >= 0 {
-			members = append(members, r.cluster.Nodes[i])
-		}
-	}
-	if len(members) < replicas {
-		return nil, fmt.Errorf("%w: shard %d is held only by %v", errStalled, shard.Number, shard.Holders)
-	}
-	return members, nil
+	return members
 }
 
 func (r *runner) expectEnd(p process, may bool) {

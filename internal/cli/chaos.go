@@ -38,9 +38,11 @@ func chaosCommand(a *app) *cobra.Command {
 		},
 	}
 	flags, cluster := cmd.Flags(), &options.Cluster
-	// Short epochs and small pages put many seals and page splits into each fault.
+	// Short epochs, tiny shards and little patience with a node that is down put
+	// seals, splits and moves into the faults.
 	defaults := registry.DefaultSpec()
-	defaults.Slots, defaults.PageRecords, defaults.EpochInterval = 64, 16, time.Second
+	defaults.Shards, defaults.Slots, defaults.PageRecords = 32, 16, 12
+	defaults.EpochInterval, defaults.Scaling.ReplaceAfter = time.Second, 3*time.Second
 	spec.add(flags, defaults)
 	addResourceFlags(flags, &cluster.Resources)
 	addRecordFlags(flags, &options.Load, true)
@@ -86,5 +88,6 @@ func (a *app) runChaos(cmd *cobra.Command, options chaos.Options) (err error) {
 	if keep = result.Violations > 0; keep {
 		fmt.Fprintf(a.stderr, "The history and the logs are in %s\n", cluster.Dir)
 	}
-	return a.showVerdict(result, result.Report, fmt.Sprintf(" through %s with seed %d", count(result.Faults, "fault"), result.Seed))
+	return a.showVerdict(result, result.Report, fmt.Sprintf(" through %s, %s and %s with seed %d",
+		count(result.Faults, "fault"), count(result.Splits, "split"), count(result.Moves, "move"), result.Seed))
 }

@@ -85,7 +85,7 @@ func (r *run) take(e *Event) error {
 		return r.takePages(e.Pages)
 	case e.Demand != nil:
 		r.demands = append(r.demands, &demand{Demand: e.Demand, from: r.line, floor: r.last})
-	case e.Release != 0:
+	case e.Release != nil:
 		r.release(e.Release)
 	case e.Lie != "":
 		r.violatef(BadProof, "line %d: %s", r.line, e.Lie)

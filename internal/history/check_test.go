@@ -209,7 +209,7 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 		{"a shard that moves without a quorum", Guessed, func(t *testing.T, p *tape) {
 			// The demand is kept until the end, when every shard has been written.
 			d, _ := p.demand(t, MustFreeze)
-			*p = append(slices.DeleteFunc(*p, func(e *Event) bool { return e.Release == d.ID }), &Event{Release: d.ID})
+			*p = append(slices.DeleteFunc(*p, func(e *Event) bool { return e.Release != nil && e.Release.ID == d.ID }), &Event{Release: &Release{ID: d.ID}})
 		}},
 		{"a shard that takes a write without a quorum", Guessed, func(t *testing.T, p *tape) {
 			_, i := p.probe(t, MustFreeze)

@@ -14,15 +14,16 @@ type demand struct {
 	floor    uint64 // the newest epoch seen before it
 
 	// For MustFreeze: the first audit of a later epoch, and whether another followed.
-	frozen   map[uint32]client.Commitment
-	frozenAt uint64
-	compared bool
+	frozen         map[uint32]client.Commitment
+	frozenAt       uint64
+	compared       bool
+	moved, excused []uint32
 }
 
-func (r *run) release(id int) {
+func (r *run) release(release *Release) {
 	for _, d := range r.demands {
-		if d.ID == id {
-			d.to, d.frozen = r.line, nil
+		if d.ID == release.ID {
+			d.to, d.excused, d.frozen = r.line, release.Excused, nil
 		}
 	}
 }
@@ -39,7 +40,7 @@ func (r *run) watchFrozen() {
 			d.compared = true
 			for _, shard := range d.Shards {
 				if !reflect.DeepEqual(d.frozen[shard], now.shards[shard]) {
-					r.violatef(Guessed, "line %d: shard %d moved between epochs %d and %d without a quorum", r.line, shard, d.frozenAt, now.epoch)
+					d.moved = append(d.moved, shard)
 				}
 			}
 		}
@@ -54,8 +55,15 @@ func (r *run) checkDemands() {
 		if d.Kind == MustFreeze && !d.compared {
 			r.violatef(NoProgress, "line %d: roots stopped while some shards had no quorum", d.from)
 		}
-		for _, key := range d.Keys {
-			r.checkDuty(d, r.story(key))
+		for _, shard := range d.moved {
+			if !slices.Contains(d.excused, shard) {
+				r.violatef(Guessed, "line %d: shard %d moved after epoch %d without a quorum", d.from, shard, d.frozenAt)
+			}
+		}
+		for i, key := range d.Keys {
+			if i >= len(d.Shards) || !slices.Contains(d.excused, d.Shards[i]) {
+				r.checkDuty(d, r.story(key))
+			}
 		}
 	}
 }

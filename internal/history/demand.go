@@ -23,20 +23,18 @@ const (
 )
 
 // demand records d, and returns the function that releases it.
-func (r *Recorder) demand(d Demand, keys []*key) (release func()) {
+func (r *Recorder) demand(d Demand, keys []*key) (release func(excused ...uint32)) {
 	d.ID = int(r.demandIDs.Add(1))
 	for _, k := range keys {
 		d.Keys = append(d.Keys, k.bytes)
 	}
 	r.log.add(Event{Demand: &d})
-	return func() { r.log.add(Event{Release: d.ID}) }
+	return func(excused ...uint32) { r.log.add(Event{Release: &Release{ID: d.ID, Excused: excused}}) }
 }
 
-func (r *Recorder) newKeys(shards []client.Placement, limit int) (keys []*key) {
-	for _, s := range sample(shards, limit) {
-		if k := r.keys.add(s); owns(s, k.bytes) {
-			keys = append(keys, k)
-		}
+func (r *Recorder) newKeys(shards []client.Placement) (keys []*key) {
+	for _, s := range shards {
+		keys = append(keys, r.keys.add(s))
 	}
 	return keys
 }
@@ -48,7 +46,7 @@ func (r *Recorder) put(ctx context.Context, c *client.Client, k *key) client.Out
 // DemandWrites requires an acknowledgement from each of at most the given number
 // of shards. Call it when all have a quorum.
 func (r *Recorder) DemandWrites(ctx context.Context, shards int) {
-	keys := r.newKeys(r.layout.Load().Shards, shards)
+	keys := r.newKeys(sample(r.layout.Load().Shards, shards))
 	defer r.demand(Demand{Kind: MustSeal}, keys)()
 	var writing sync.WaitGroup
 	for _, k := range keys {
@@ -85,18 +83,14 @@ func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) {
 	await := func(epoch uint64) { r.insist(ctx, func() bool { return r.roots.latest() >= epoch }) }
 	Sleep(ctx, freezeGrace)
 	await(r.roots.latest() + freezeGraceEpochs)
-	r.insist(ctx, func() bool { return r.refreshLayout(ctx) == nil })
+	frozen := sample(r.withoutQuorum(ctx, dead), maxShards)
 	d := Demand{Kind: MustFreeze}
-	var frozen []client.Placement
-	for _, s := range r.layout.Load().Shards {
-		if alive := slices.DeleteFunc(slices.Clone(s.Holders), func(url string) bool { return slices.Contains(dead, url) }); len(alive) < copiesPromised {
-			frozen, d.Shards = append(frozen, s), append(d.Shards, s.Number)
-		}
+	for _, s := range frozen {
+		d.Shards = append(d.Shards, s.Number)
 	}
-	keys := r.newKeys(frozen, maxFrozenProbes)
-	defer r.demand(d, keys)()
+	keys := r.newKeys(frozen[:min(len(frozen), maxFrozenProbes)])
+	release := r.demand(d, keys)
 	var writing sync.WaitGroup
-	defer writing.Wait()
 	for _, k := range keys {
 		writing.Go(func() { r.put(ctx, r.hasty, k) })
 	}
@@ -104,4 +98,18 @@ func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) {
 	for _, epoch := range []uint64{first, first + frozenEpochs} {
 		r.insist(ctx, func() bool { return r.audit(ctx, 0, client.MinEpoch(epoch)) == nil })
 	}
+	writing.Wait()
+	await(r.roots.latest() + 1)
+	still := r.withoutQuorum(ctx, dead)
+	release(slices.DeleteFunc(d.Shards, func(shard uint32) bool {
+		return slices.ContainsFunc(still, func(s client.Placement) bool { return s.Number == shard })
+	})...)
+}
+
+func (r *Recorder) withoutQuorum(ctx context.Context, dead []string) []client.Placement {
+	r.insist(ctx, func() bool { return r.refreshLayout(ctx) == nil })
+	return slices.DeleteFunc(slices.Clone(r.layout.Load().Shards), func(s client.Placement) bool {
+		alive := slices.DeleteFunc(slices.Clone(s.Holders), func(url string) bool { return slices.Contains(dead, url) })
+		return len(alive) >= copiesPromised
+	})
 }

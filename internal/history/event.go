@@ -31,19 +31,19 @@ type Hex = httpwire.Hex
 type Event struct {
 	Ms int64 `json:"ms"` // since the start; only for people and for figures
 
-	Start   *Start  `json:"start,omitempty"`
-	Sent    *Sent   `json:"sent,omitempty"`
-	Result  *Result `json:"result,omitempty"`
-	Read    *Read   `json:"read,omitempty"`
-	Root    *Root   `json:"root,omitempty"`
-	Audit   *Audit  `json:"audit,omitempty"`
-	Pages   *Pages  `json:"pages,omitempty"`
-	Demand  *Demand `json:"demand,omitempty"`
-	Release int     `json:"release,omitempty"` // ends the Demand with this id
-	Lie     string  `json:"lie,omitempty"`     // an answer that could not be parsed, or that the client rejected
-	Failure string  `json:"failure,omitempty"` // a crash or a stall
-	Note    string  `json:"note,omitempty"`    // such as a fault; not checked
-	End     bool    `json:"end,omitempty"`
+	Start   *Start   `json:"start,omitempty"`
+	Sent    *Sent    `json:"sent,omitempty"`
+	Result  *Result  `json:"result,omitempty"`
+	Read    *Read    `json:"read,omitempty"`
+	Root    *Root    `json:"root,omitempty"`
+	Audit   *Audit   `json:"audit,omitempty"`
+	Pages   *Pages   `json:"pages,omitempty"`
+	Demand  *Demand  `json:"demand,omitempty"`
+	Release *Release `json:"release,omitempty"`
+	Lie     string   `json:"lie,omitempty"`     // an answer that could not be parsed, or that the client rejected
+	Failure string   `json:"failure,omitempty"` // a crash or a stall
+	Note    string   `json:"note,omitempty"`    // such as a fault; not checked
+	End     bool     `json:"end,omitempty"`
 }
 
 // Start is the first event.
@@ -136,6 +136,13 @@ type Demand struct {
 	Shards []uint32 `json:"shards,omitempty"`
 }
 
+// A Release ends a Demand.
+type Release struct {
+	ID int `json:"id"`
+	// Excused are the shards of a MustFreeze that were given new members meanwhile.
+	Excused []uint32 `json:"excused,omitempty"`
+}
+
 // A Duty is a kind of Demand.
 type Duty string
 
@@ -147,7 +154,7 @@ const (
 	// at an epoch no older than the key's last acknowledgement.
 	MustHold Duty = "hold"
 	// MustFreeze means that Shards have no quorum: roots keep coming, the shards'
-	// commitments stay as they are, and writes to Keys, which they own, are refused.
+	// commitments stay as they are, and writes to Keys are refused. Keys[i] lies in Shards[i].
 	MustFreeze Duty = "freeze"
 )
 

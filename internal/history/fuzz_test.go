@@ -24,7 +24,7 @@ func FuzzCheck(f *testing.F) {
 	f.Add(`{"sent":{"op":1,"key":"61"}} {"result":{"op":1,"outcome":"sealed","epoch":3}} {"end":true}`)
 	f.Add(`{"read":{"key":"61","epoch":3,"proof":"AA=="}} {"root":{"epoch":3,"signed":"AA=="}} {"end":true}`)
 	f.Add(`{"demand":{"id":1,"kind":"freeze","keys":["61"],"shards":[0]}} {"audit":{"epoch":1,"shards":[{"shard":0}]}}
-		{"pages":{"first":true,"last":true,"pages":[{"Slot":99999,"Records":[{"Key":"AA=="}]}]}} {"release":1}`)
+		{"pages":{"first":true,"last":true,"pages":[{"Slot":99999,"Records":[{"Key":"AA=="}]}]}} {"release":{"id":1}}`)
 	f.Fuzz(func(t *testing.T, lines string) {
 		if report, err := Check(strings.NewReader(string(start) + lines)); err == nil && report.Violations == 0 {
 			t.Errorf("got %+v, want a violation", report)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/rand"
 	"math"
+	"math/big"
 	mathrand "math/rand/v2"
 	"slices"
 	"sort"
@@ -40,23 +41,21 @@ type keyring struct {
 	hot, warm []*key
 }
 
-// keyIn returns a key that nobody has used. It lies in s unless s is very narrow.
+// keyIn returns a key that nobody has used, drawn evenly from s if it has room for one.
 func keyIn(s client.Placement) []byte {
-	nonce := make([]byte, keyNonceBytes)
-	_, _ = rand.Read(nonce)
-	// Keep as little of the lower bound as will do, to reach all of the shard's pages.
-	for n := range len(s.Lo) + 1 {
-		for _, gap := range []string{"", "\x00", "\x00\x00\x00\x00"} {
-			if k := slices.Concat(s.Lo[:n], []byte(gap), nonce); owns(s, k) && len(k) <= client.MaxKeyBytes {
-				return k
-			}
-		}
+	size := max(len(s.Lo), len(s.Hi)) + keyNonceBytes
+	number := func(bound []byte) *big.Int {
+		return new(big.Int).SetBytes(slices.Concat(bound, make([]byte, size-len(bound))))
 	}
-	return nonce
-}
-
-func owns(s client.Placement, key []byte) bool {
-	return bytes.Compare(s.Lo, key) <= 0 && (len(s.Hi) == 0 || bytes.Compare(key, s.Hi) < 0)
+	lo, hi := number(s.Lo), number(s.Hi)
+	if len(s.Hi) == 0 {
+		hi.SetBit(hi, 8*size, 1)
+	}
+	if size > client.MaxKeyBytes || lo.Cmp(hi) >= 0 {
+		return keyIn(client.Placement{})
+	}
+	offset, _ := rand.Int(rand.Reader, hi.Sub(hi, lo))
+	return lo.Add(lo, offset).FillBytes(make([]byte, size))
 }
 
 // holders returns the URLs of the nodes that hold key.
