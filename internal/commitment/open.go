@@ -12,6 +12,10 @@ import (
 // data. It must not answer for that state, and needs repair.
 var ErrMismatch = errors.New("the slot values do not match the sealed commitment")
 
+// ErrBusy means that too many reads wait for terms to be derived. Ask the
+// primary, which keeps them ready, or again soon.
+var ErrBusy = errors.New("too many reads are waiting for opening terms")
+
 // reviveAfter is how many openings a thin version derives before it is made
 // full, beside one for each family of slots. By then they have cost about as
 // much as that does.
@@ -47,6 +51,12 @@ func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, er
 	had := p.find(seq, data)
 	if had != nil && (had.full != nil || int(had.derived.Add(1)) <= reviveAfter+had.span/c.familySlots()) {
 		return had, nil
+	}
+	defer p.budget.derivers.Add(-1)
+	if waiting := p.budget.derivers.Add(1); waiting > 1 && had != nil {
+		return had, nil
+	} else if waiting > maxDerivers {
+		return nil, ErrBusy
 	}
 	p.budget.deriving.Lock()
 	defer p.budget.deriving.Unlock()

@@ -8,6 +8,10 @@ import (
 	"sync/atomic"
 )
 
+// maxDerivers bounds the reads that wait for a missing version. They hold
+// connections, so a long queue would stop the cheap reads too.
+const maxDerivers = 24
+
 // Limits on the versions that one Prover keeps.
 const (
 	maxUnsealed = 32
@@ -35,6 +39,7 @@ type Budget struct {
 	// much as a hundred openings, so readers that stray to a backup could
 	// otherwise take all of a node's cores from its writes and its own readers.
 	deriving sync.Mutex
+	derivers atomic.Int32 // those that hold deriving or wait for it
 }
 
 // NewBudget returns a Budget for Provers to share.

@@ -20,8 +20,9 @@ const (
 	maxDefaultMemoryBytes = 8 << 30
 	// assumedMemoryBytes is taken for the machine's where there is no /proc.
 	assumedMemoryBytes = 8 << 30
-	// gcPercent makes collections rare while the heap is far below its budget.
-	gcPercent = 400
+	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
+	// little of it has pointers, and fresh memory is not.
+	gcPercent = 100
 	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
 	minHugePageBytes = 1 << 30
 	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.

@@ -190,6 +190,8 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
 		return s.elsewhere(key, src.former, httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+	case errors.Is(err, commitment.ErrBusy):
+		code = httpwire.Overloaded
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch), errors.Is(err, errWrongPage):
 		code = httpwire.NotHeld
 		if newest := v.newestCut(src.shard); newest != nil && newest.seq == src.seq {
