@@ -55,6 +55,7 @@ export function decodeG2(bytes: Uint8Array): G2 {
   try {
     const point = bn254.G2.Point.fromAffine({ x: coordinate(0), y: coordinate(64) });
     point.assertValidity();
+    must(!point.is0(), "the point is the identity");
     return point;
   } catch (cause) {
     throw new VerificationError("this is not a point of G2", { cause });
