@@ -41,7 +41,7 @@ func (l *Ledger) change(h *Change, before *State) {
 	if !ok {
 		return
 	}
-	if h.Kind != Release {
+	if h.Kind == CancelSplit || h.Kind == Swap || h.Kind == HandBack {
 		next.Generation = was.Generation + 1
 	}
 	l.place(&next)

@@ -139,7 +139,9 @@ func (s *Split) Walk(c *codec.C) {
 // A ChangeKind says what a Change does.
 type ChangeKind uint8
 
-// The kinds of Change. All but Release start a new generation.
+// The kinds of Change. CancelSplit, Swap and HandBack start a new generation,
+// which ends the batches that are not yet sealed. The others change nothing
+// that a cut is tested against, and leave writes undisturbed.
 const (
 	// ReserveSplit sets SplitTo to a spare shard number; CancelSplit returns it.
 	ReserveSplit ChangeKind = iota

@@ -240,12 +240,12 @@ func TestMove(t *testing.T) {
 		"a learner that lags": swap(3, 4, held-1), "the primary": swap(1, 4, held),
 		"a shared domain": swap(3, 5, held), "no learner": swap(3, 2, held),
 	} {
-		if s := seal(t, l, nil, change); s.Generation != 2 {
+		if s := seal(t, l, nil, change); s.Generation != 1 {
 			t.Fatalf("%s: got members %v", name, s.Members)
 		}
 	}
 	s := seal(t, l, []Cut{nextCut(l)}, swap(3, 4, held))
-	if !slices.Equal(s.Holders(), []wire.Peer{1, 2, 4, 5, 3}) || s.Generation != 3 {
+	if !slices.Equal(s.Holders(), []wire.Peer{1, 2, 4, 5, 3}) || s.Generation != 2 {
 		t.Fatalf("got %+v, want node 4 a member and node 3 leaving", s)
 	}
 	left := l.Epoch
@@ -265,7 +265,7 @@ func TestMove(t *testing.T) {
 	if len(seal(t, l, nil, early, alone).Leaving) == 0 {
 		t.Fatal("released before two members held a later cut (R12)")
 	}
-	if s := seal(t, l, nil, release); len(s.Leaving) != 0 || s.Generation != 3 {
+	if s := seal(t, l, nil, release); len(s.Leaving) != 0 || s.Generation != 2 {
 		t.Errorf("got %+v, want node 3 released in the same generation", s)
 	}
 }
@@ -279,14 +279,14 @@ func TestHandBackNeedsTheNewestCut(t *testing.T) {
 	}
 	cut := nextCut(l)
 	back.HoldsSeq = cut.Head.Seq
-	if s := seal(t, l, []Cut{cut}, back); s.Primary != 2 || s.PrimaryBoot != l.Node(2).Boot || s.Generation != 3 {
-		t.Errorf("got %+v, want node 2 primary in generation 3", s)
+	if s := seal(t, l, []Cut{cut}, back); s.Primary != 2 || s.PrimaryBoot != l.Node(2).Boot || s.Generation != 2 {
+		t.Errorf("got %+v, want node 2 primary in generation 2", s)
 	}
 }
 
 func FuzzEntry(f *testing.F) {
 	cut := nextCut(started(f))
-	cut.Generation, cut.Split = 2, &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
+	cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
 	for kind := range Release + 1 {
 		change := Change{Kind: kind, Generation: 2, Node: 3, Holders: []Voice{voice(4)}}
 		f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{cut}, Changes: []Change{change}}}))

@@ -62,7 +62,7 @@ func (n *Node) tickRounds() {
 			n.chooseSplit(s)
 		}
 		s.due = s.IntakeBytes() > 0
-		s.splitDue = splitting && r.next >= len(roundPercents)-1
+		s.splitDue = splitting && (s.splitDue || r.next >= len(roundPercents)-1)
 		if s.due || s.splitDue {
 			n.touch(s)
 		}
@@ -75,11 +75,15 @@ func (n *Node) closeBatches(s *shard) {
 		s.Evict()
 		return
 	}
+	closed := false
 	if s.due {
-		n.replicate(s, n.closeBatch(s))
+		step := n.closeBatch(s)
+		closed = step != nil
+		n.replicate(s, step)
 		s.due = s.IntakeBytes() > 0
 	}
-	if s.splitDue && s.splitAt != nil && !s.due {
+	// A split does not wait for the intake to empty, which under a flood it never does.
+	if s.splitDue && s.splitAt != nil && (!s.due || closed) {
 		n.replicate(s, s.CloseSplit(s.splitAt))
 	}
 }

@@ -149,7 +149,7 @@ type ShardState struct {
 	Shard  uint32
 	Lo, Hi []byte // the deed; an empty Hi has no bound
 
-	// Generation rises with every grant and every change of Members or range.
+	// Generation rises with every grant and every change of primary, member or range.
 	// A generation starts from the cut sealed when it was made (R8).
 	Generation  uint64
 	Primary     Peer // zero until the first grant
