@@ -82,16 +82,16 @@ func Open(path string) (*Client, error) {
 
 // New returns a client. It sends nothing until it is used.
 func New(config Config, options Options) (*Client, error) {
-	key, err := verify.ParseRegistryKey(config.RegistryKey)
+	verifier, err := config.Verifier()
 	if err != nil {
-		return nil, fmt.Errorf("client config: registry_key: %w", err)
+		return nil, err
 	}
 	options.MaxRootAge = cmp.Or(options.MaxRootAge, DefaultMaxRootAge)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
-	c := &Client{options: options, verifier: verify.NewVerifier(key), readTransport: newTransport(), starting: semaphore.NewWeighted(1)}
-	if err := c.log.start(key, options.KnownRoot); err != nil {
+	c := &Client{options: options, verifier: verifier, readTransport: newTransport(), starting: semaphore.NewWeighted(1)}
+	if err := c.log.start(verifier.Key(), options.KnownRoot); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}
 	for _, seed := range config.Seeds {

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // ConfigVersion is the version of the client.json format.
@@ -69,12 +70,27 @@ func ParseConfig(data []byte) (Config, error) {
 // Save writes c in the current version of the format. A new file is readable
 // by its owner alone, since it may hold a private key.
 func (c Config) Save(path string) error {
-	c.Version = ConfigVersion
-	data, err := json.MarshalIndent(c, "", "  ")
+	data, err := c.Bytes()
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, append(data, '\n'), 0o600)
+	return os.WriteFile(path, data, 0o600)
+}
+
+// Bytes returns what Save writes.
+func (c Config) Bytes() ([]byte, error) {
+	c.Version = ConfigVersion
+	data, err := json.MarshalIndent(c, "", "  ")
+	return append(data, '\n'), err
+}
+
+// Verifier returns the verifier for c's registry key.
+func (c Config) Verifier() (*verify.Verifier, error) {
+	key, err := verify.ParseRegistryKey(c.RegistryKey)
+	if err != nil {
+		return nil, fmt.Errorf("client config: registry_key: %w", err)
+	}
+	return verify.NewVerifier(key), nil
 }
 
 // TLS returns the settings for connections to the nodes' HTTPS ports. They

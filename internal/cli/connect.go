@@ -27,6 +27,15 @@ func (a *app) clientConfig() (client.Config, error) {
 	return config, err
 }
 
+// verifier is for commands that need no network.
+func (a *app) verifier() (*verify.Verifier, error) {
+	config, err := a.clientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return config.Verifier()
+}
+
 // connect returns a client, which the caller closes.
 func (a *app) connect(options client.Options) (*client.Client, error) {
 	config, err := a.clientConfig()

@@ -41,6 +41,14 @@ func (a *app) showKey(key []byte) string {
 	return inline(key)
 }
 
+// showBound is showKey for the end of a range, which may have no bound.
+func (a *app) showBound(end []byte) string {
+	if len(end) == 0 {
+		return "the end"
+	}
+	return a.showKey(end)
+}
+
 // A jsonText is a JSON string in which DEL and the C1 controls are escaped too.
 type jsonText string
 
@@ -202,12 +210,8 @@ func (p *rangePrinter) finish(last *verify.Range, at basis, proofBytes int) erro
 		object.Next, _ = textOrHex(last.Next)
 		end, rest = last.Next, "; the limit was reached, and the rest starts at "+p.app.showKey(last.Next)
 	}
-	until := "the end"
-	if len(end) > 0 {
-		until = p.app.showKey(end)
-	}
 	return p.app.print(object, "%s proven to be all from %s up to %s %v; proof of %d bytes%s",
-		count(p.records, "record"), p.app.showKey(p.question.Start), until, at, proofBytes, rest)
+		count(p.records, "record"), p.app.showKey(p.question.Start), p.app.showBound(end), at, proofBytes, rest)
 }
 
 // count returns n with a noun that takes an s in the plural.

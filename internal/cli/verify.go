@@ -35,13 +35,9 @@ func verifyCommand(a *app) *cobra.Command {
 }
 
 func (a *app) verifyFile(path string, root *verify.Root) error {
-	config, err := a.clientConfig()
+	v, err := a.verifier()
 	if err != nil {
 		return err
-	}
-	key, err := verify.ParseRegistryKey(config.RegistryKey)
-	if err != nil {
-		return fmt.Errorf("client config: registry_key: %w", err)
 	}
 	file, err := a.openInput(path)
 	if err != nil {
@@ -52,7 +48,7 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 	if err != nil {
 		return err
 	}
-	receipt, claim, err := checkReceipt(verify.NewVerifier(key), data, root)
+	receipt, claim, err := checkReceipt(v, data, root)
 	if err != nil {
 		return withCode(exitBadProof, fmt.Errorf("%s: %w", path, err))
 	}

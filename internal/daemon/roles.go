@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/admin"
 	"github.com/shardroot/shardroot/internal/api"
+	"github.com/shardroot/shardroot/internal/backup"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/planner"
@@ -26,7 +27,10 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err != nil {
 		return nil, nil, err
 	}
-	n, err := node.New(p.env, vfs.Default, data, node.Config{Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes()})
+	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
+	n, err := node.New(p.env, vfs.Default, data, node.Config{
+		Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/reads"
+	"github.com/shardroot/shardroot/internal/repair"
 	"github.com/shardroot/shardroot/internal/setup"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -32,6 +33,9 @@ type Config struct {
 	Settings    wire.Settings
 	Keys        *setup.Folder
 	MemoryBytes int64
+	// LastResort, unless nil, is asked in a job for a shard that no peer supplied.
+	// It calls run with any source that it has, and reports whether that succeeded.
+	LastResort func(shard uint32, run func(repair.Call) error) bool
 }
 
 // The parts of Config.MemoryBytes, in percent. The rest is room for page

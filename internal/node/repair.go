@@ -48,17 +48,24 @@ func (n *Node) repair(a *attempt) error {
 		}
 		return err
 	}
-	errs := errors.New("no peer supplied the sealed cut")
-	for _, source := range a.sources {
-		version, err := repair.Run(n.store, target, check, func(m wire.Message) (wire.Message, error) {
-			return n.env.Call(source, m)
-		})
+	run := func(call repair.Call) error {
+		version, err := repair.Run(n.store, target, check, call)
 		if err == nil {
 			a.base = newBase(state.Cut, version, state.Data, a.slice)
 			a.ids = replica.NoIDs(state.CutEpoch)
+		}
+		return err
+	}
+	errs := errors.New("no peer supplied the sealed cut")
+	for _, source := range a.sources {
+		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source, m) })
+		if err == nil {
 			return nil
 		}
 		errs = fmt.Errorf("%w; %v: %w", errs, source, err)
+	}
+	if n.config.LastResort != nil && n.config.LastResort(state.Shard, run) {
+		return nil
 	}
 	return errs
 }

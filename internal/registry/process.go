@@ -30,6 +30,9 @@ const (
 	KeyDir = "key"
 	// DataDir holds everything that the process stores.
 	DataDir = "data"
+	// RestoreDir is where an operator puts parts of an export, for a node whose
+	// shards have lost every replica.
+	RestoreDir = "restore"
 )
 
 // formatVersion is the version of process.json and registry.json.

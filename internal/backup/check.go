@@ -1,0 +1,108 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	// partsPerCore is how many parts are worked on at once for each core, so that
+	// the cores have work while replies travel, up to maxPartsAtOnce.
+	partsPerCore   = 3
+	maxPartsAtOnce = 32
+)
+
+// A Progress is told how many of some parts are finished.
+type Progress func(done, total int)
+
+// A Report sums up the work on some of an export's parts.
+type Report struct {
+	Parts   int // that are good
+	Records int
+	Bytes   int64
+	Faults  []Fault // by shard number
+}
+
+// A Fault says why a part is not good. Err wraps fs.ErrNotExist if the part is
+// missing, and verify.ErrInvalid if it is damaged.
+type Fault struct {
+	Shard uint32
+	Err   error
+}
+
+// inParallel calls work for each item, and stops at the first error.
+func inParallel[T any](ctx context.Context, items []T, progress Progress, work func(context.Context, T) error) error {
+	group, working := errgroup.WithContext(ctx)
+	group.SetLimit(min(partsPerCore*runtime.GOMAXPROCS(0), maxPartsAtOnce))
+	var mu sync.Mutex
+	done := 0
+	for _, item := range items {
+		group.Go(func() error {
+			err := working.Err()
+			if err == nil {
+				err = work(working, item)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			done++
+			progress(done, len(items))
+			return err
+		})
+	}
+	return cmp.Or(group.Wait(), ctx.Err())
+}
+
+// eachPart goes on past a shard that fails, so that one costs no other its part.
+func eachPart(ctx context.Context, shards []verify.Shard, progress Progress, work func(context.Context, verify.Shard) (Part, error)) (Report, error) {
+	var mu sync.Mutex
+	var r Report
+	err := inParallel(ctx, shards, progress, func(ctx context.Context, shard verify.Shard) error {
+		p, err := work(ctx, shard)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			r.Faults = append(r.Faults, Fault{shard.Number, err})
+		} else {
+			r.Parts, r.Records, r.Bytes = r.Parts+1, r.Records+p.Records, r.Bytes+p.Bytes
+		}
+		return nil
+	})
+	slices.SortFunc(r.Faults, func(a, b Fault) int { return cmp.Compare(a.Shard, b.Shard) })
+	return r, err
+}
+
+// Check checks a share of the parts, without a network. If no share has a
+// fault, the export holds exactly the records under its root.
+func (e *Export) Check(ctx context.Context, share Share, progress Progress) (Report, error) {
+	return eachPart(ctx, share.Of(e.Shards), progress, func(_ context.Context, shard verify.Shard) (Part, error) {
+		return e.checkPart(shard)
+	})
+}
+
+func (e *Export) checkPart(shard verify.Shard) (found Part, err error) {
+	err = e.withPart(shard, func(p *part) error {
+		if found, err = p.check(e.verifier); err == nil && found.Signed.Root != e.Signed.Root {
+			err = damaged(fmt.Errorf("it is a part of epoch %d, not %d", found.Signed.Epoch, e.Signed.Epoch))
+		}
+		return err
+	})
+	return found, err
+}
+
+func (e *Export) withPart(shard verify.Shard, use func(*part) error) error {
+	return withPart(partPath(e.Dir, shard.Number), func(p *part) error {
+		if !sameShard(p.shard, shard) {
+			return damaged(errors.New("it is not the part that the manifest lists under this name"))
+		}
+		return use(p)
+	})
+}
