@@ -61,7 +61,7 @@ set-up 116, the registry key 188, the check 169. Compiling the WebAssembly, the 
 | noble's Ed25519 builds a table on first use: 43 ms unslowed, against 3 for a check. It is turned off | Not in this benchmark, which checks no signature |
 | Not kept: removing unused WebAssembly exports with binaryen | 182 to 133 KB gzipped. It needs a 104 MB tool and a list of exports kept by hand, and still misses the aim |
 
-The result was 674 / 440 ms against a limit of 600, on the overloaded machine. It has not been measured on an idle one.
+Three runs then gave 674 / 440, 710 / 453 and 775 / 435 ms against a limit of 600, all on the overloaded machine. It has not been measured on an idle one.
 
 WebCrypto would make hashing and Ed25519 free, but browsers offer it only to secure origins, and nodes serve plain HTTP.
 It is also asynchronous, and the checks are not.
@@ -78,7 +78,7 @@ It is also asynchronous, and the checks are not.
 
 The map is a canvas with one cell for each shard. Repainting 8,192 cells took 76 ms, too slow to follow a pointer, so
 the outline of the chosen shard is a separate element. The library is a file apart from the page's script, so that
-changing the page does not add its 650 KB to the history again.
+changing the page does not add its 690 KB to the history again.
 
 The page's content policy forbids `eval`, which also stopped the test tool's `waitForFunction`. The tests changed, and the
 policy stayed.
