@@ -94,14 +94,19 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return nil, refuse(wire.Denied, "this needs a certificate")
 	}
 	id, err := pki.IdentityOf(visitor)
-	switch _, renewal := request.(*wire.RenewRequest); {
+	switch {
 	case err != nil:
 		return nil, refuse(wire.Denied, "%v", err)
 	case d.Sealer.Revocations().Covers(visitor):
 		return nil, refuse(wire.Denied, "the certificate of %v was revoked", id)
-	case renewal:
+	}
+	switch request.(type) {
+	case *wire.StandingRequest:
+		return &wire.Done{Epoch: state.Epoch}, nil
+	case *wire.RenewRequest:
 		return d.renew(state, id, visitor)
-	case id.Role != pki.Operator:
+	}
+	if id.Role != pki.Operator {
 		return nil, refuse(wire.Denied, "%v is not an operator", id)
 	}
 	switch r := request.(type) {

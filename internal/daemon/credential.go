@@ -12,8 +12,13 @@ import (
 	"github.com/shardroot/shardroot/internal/registry"
 )
 
-// watchInterval is how often the identity file is read for a new certificate.
-const watchInterval = 5 * time.Second
+const (
+	// watchInterval is how often the identity file is read for a new certificate.
+	watchInterval = 5 * time.Second
+	// A process that is out of service asks why after watchInterval, and then ever
+	// less often, up to maxStandingInterval.
+	maxStandingInterval = 5 * time.Minute
+)
 
 // loadCredential reads the identity file, and goes on watching it.
 func (p *process) loadCredential(ctx context.Context) error {
@@ -30,6 +35,21 @@ func (p *process) loadCredential(ctx context.Context) error {
 	}
 	go p.watchCredential(ctx, path, loaded)
 	return nil
+}
+
+// watchStanding ends a process that was removed or replaced, which would
+// otherwise wait for ever for peers that refuse it.
+func (p *process) watchStanding(ctx context.Context, inService func() bool) {
+	for pause := watchInterval; sleep(ctx, pause); {
+		if inService() {
+			pause = watchInterval
+			continue
+		}
+		if operator.Expelled(ctx, p.gate.current(), p.credential) {
+			p.env.Fail(fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+		}
+		pause = min(2*pause, maxStandingInterval)
+	}
 }
 
 // watchCredential takes up a new identity file, and asks the sealers for one when it is due.

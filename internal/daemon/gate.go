@@ -82,7 +82,7 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 		want, known = state.Node(p).Key, true
 	}
 	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) {
-		return fmt.Errorf("%v was removed", p)
+		return fmt.Errorf("%v was removed or replaced", p)
 	}
 	if (known || p.IsSealer()) && key != want {
 		return fmt.Errorf("%v is not known by the key that was shown", p)

@@ -35,6 +35,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		return nil, nil, err
 	}
 	p.gate.revoked.Store(n.Revocations())
+	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	return n, webui.Wrap(api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Revoked: n.Revocations().Covers,
 		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
@@ -90,6 +91,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk.Sealer = s
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
+	go p.watchStanding(ctx, s.Ready)
 	go p.env.key.complete(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
+	"sync/atomic"
 )
 
 const (
@@ -13,11 +15,20 @@ const (
 	maxPortTries             = 50
 )
 
+// portsTried counts from a random start, so that clusters which one process
+// starts together are not given the same ports.
+var portsTried = sync.OnceValue(func() *atomic.Int64 {
+	tried := new(atomic.Int64)
+	tried.Store(rand.N[int64](maxFreePort - minFreePort))
+	return tried
+})
+
 // FreePorts returns the first of count loopback ports in a row that are free
 // just now. If it finds none, using them reports which is busy.
 func FreePorts(count int) (first int) {
 	for range maxPortTries {
-		if first = minFreePort + rand.N(maxFreePort-minFreePort); checkPorts(first, count) == nil {
+		first = minFreePort + (int(portsTried().Add(int64(count)))-count)%(maxFreePort-minFreePort)
+		if checkPorts(first, count) == nil {
 			break
 		}
 	}

@@ -66,26 +66,28 @@ func members(t *testing.T, config string) map[string]member {
 }
 
 func TestPinsKeepEpochsPastTheWindow(t *testing.T) {
-	const window = 10
+	t.Parallel()
+	const window = 16
 	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs, o.Spec.EpochInterval = window, EpochInterval/2 })
 	op := c.Operator(t)
 	old := seal(t, c.Client, 0, 50)
-	pinned := newestEpoch(t, c.Client)
-	held, abandoned := pinned-1, pinned-2
-	release, err := op.Hold(t.Context(), held)
-	Check(t, err)
+	abandoned := newestEpoch(t, c.Client)
 	// An export that dies leaves a lease that nobody renews.
-	_, err = op.Amend(t.Context(), wire.Amendment{Lease: &wire.Lease{Holder: 1, Epoch: abandoned, Epochs: 3 * window}})
+	_, err := op.Amend(t.Context(), wire.Amendment{Lease: &wire.Lease{Holder: 1, Epoch: abandoned, Epochs: 3 * window}})
+	Check(t, err)
+	held, pinned := abandoned+1, abandoned+2
+	awaitEpoch(t, c.Client, pinned)
+	release, err := op.Hold(t.Context(), held)
 	Check(t, err)
 	c.Run(t, "", "pin", fmt.Sprint(pinned)).want(t, 0, "is pinned")
 	c.Run(t, "", "pin", "1000000").want(t, exitRefused, "not sealed")
+	var deletes []client.Write
 	for _, w := range old {
-		_, err := c.Client.Write(t.Context(), client.Write{Key: w.Key, Delete: true})
-		Check(t, err)
-		if newestEpoch(t, c.Client) > pinned+2*window {
-			break
-		}
+		deletes = append(deletes, client.Write{Key: w.Key, Delete: true})
 	}
+	_, err = c.Client.Write(t.Context(), deletes...)
+	Check(t, err)
+	awaitEpoch(t, c.Client, pinned+2*window)
 
 	// Every process restarts, and any sealer takes the operator's word.
 	for _, p := range c.Processes() {
@@ -120,6 +122,7 @@ func TestPinsKeepEpochsPastTheWindow(t *testing.T) {
 }
 
 func TestANodeJoinsAndAnotherIsDrainedAndRemoved(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.WindowEpochs = 3, 6 })
 	records := seal(t, c.Client, 1_000_000, 1_000_500)
 	flow := startFlow(t, c.Client)
@@ -185,6 +188,7 @@ func (f *flow) sealed() (writes []client.Write) {
 
 // TestAJoinWhoseReplyWasLostCanBeRepeated puts back the folder as it was when the request went out.
 func TestAJoinWhoseReplyWasLostCanBeRepeated(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	text := c.invite(t)
 	invitation, err := operator.ParseInvitation(text)

@@ -15,6 +15,18 @@ import (
 
 // This file is what a machine asks of the sealers for itself.
 
+func byKey(credential *pki.Credential) func(wire.PeerInfo) *tls.Config {
+	return func(p wire.PeerInfo) *tls.Config { return pki.KnownServer(credential, p.Key) }
+}
+
+// Expelled reports whether a sealer says that p was removed or replaced. The
+// peer ports would only hang up on it.
+func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credential) bool {
+	_, err := visit[*wire.Done](ctx, p.Settings.Sealers, byKey(credential), &wire.StandingRequest{})
+	failure, answered := errors.AsType[*wire.Failure](err)
+	return answered && failure.Code == wire.Denied
+}
+
 // Join uses an invitation, and writes the new process's folder within a
 // machine's folder. The private keys are made here and never leave. Called again
 // with the same arguments, it finishes an interrupted join or returns the result.
@@ -29,7 +41,7 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string) (*regi
 	if request.Request, err = applicant.Key.Request(); err != nil {
 		return nil, err
 	}
-	welcome, err := visit[*wire.Welcome](ctx, invitation.Sealers, func(p wire.PeerInfo) *tls.Config { return pki.KnownServer(nil, p.Key) }, request)
+	welcome, err := visit[*wire.Welcome](ctx, invitation.Sealers, byKey(nil), request)
 	if err != nil {
 		return nil, err
 	}
@@ -69,7 +81,7 @@ func askRenewal(ctx context.Context, p *registry.Process, identity []byte) ([]by
 	if err != nil {
 		return nil, fmt.Errorf("only the authority can renew this certificate: %w", err)
 	}
-	renewal, err := visit[*wire.Renewal](ctx, p.Settings.Sealers, func(p wire.PeerInfo) *tls.Config { return pki.KnownServer(credential, p.Key) }, &wire.RenewRequest{})
+	renewal, err := visit[*wire.Renewal](ctx, p.Settings.Sealers, byKey(credential), &wire.RenewRequest{})
 	if err != nil {
 		return nil, err
 	}

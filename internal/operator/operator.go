@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	// patience is how long the sealers are tried in turn, with roundPause between rounds.
+	// patience is how long the sealers are tried in turn, with a pause between
+	// rounds that grows by roundPause each time.
 	patience   = 30 * time.Second
 	roundPause = 250 * time.Millisecond
 
@@ -75,7 +76,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	last := errors.New("none is known")
-	for ctx.Err() == nil {
+	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
 		var unknown error // what a sealer said that may only be behind
 		for _, sealer := range sealers {
 			reply, err = wire.As[T](transport.Visit(ctx, sealer.Addr, config(sealer), request))
@@ -92,7 +93,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 		if unknown != nil {
 			return reply, unknown
 		}
-		sleep(ctx, roundPause)
+		sleep(ctx, pause)
 	}
 	return reply, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last)
 }

@@ -7,7 +7,8 @@ import "github.com/shardroot/shardroot/internal/codec"
 // is an Amendment, and its reply is Done.
 
 func init() {
-	register(120, &Amendment{}, &Done{}, &RosterRequest{}, &Roster{}, &JoinRequest{}, &Welcome{}, &RenewRequest{}, &Renewal{})
+	register(120, &Amendment{}, &Done{}, &RosterRequest{}, &Roster{}, &JoinRequest{}, &Welcome{}, &RenewRequest{}, &Renewal{},
+		&StandingRequest{})
 }
 
 // Done says that an Amendment is committed.
@@ -114,6 +115,13 @@ type RenewRequest struct{}
 
 // Walk implements codec.Walker.
 func (*RenewRequest) Walk(*codec.C) {}
+
+// A StandingRequest asks whether the sender's certificate is still good. It is
+// answered with Done, or is Denied.
+type StandingRequest struct{}
+
+// Walk implements codec.Walker.
+func (*StandingRequest) Walk(*codec.C) {}
 
 // A Renewal answers a RenewRequest.
 type Renewal struct{ Certificate []byte }
