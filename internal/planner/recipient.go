@@ -15,12 +15,14 @@ const (
 	hostsPerSearch = 256
 	// A search compares the members' peers with the lightest strangers that fit.
 	strangers = 4
-	// maxPeers is how many nodes one should share shards with. Each costs it a
+	// usualPeers is how many nodes one should share shards with. Each costs it a
 	// connection and pulses, and is one more with which it must not fail.
-	maxPeers = 24
+	usualPeers = 24
+	// maxPeers is exceeded only to save a replica from a node that has to go.
+	maxPeers = 2 * usualPeers
 	// peerCost is the share of the mean weight that a new pair of peers must gain.
 	peerCost = 0.05
-	// crowdCost is the same for a pair that takes a node past maxPeers.
+	// crowdCost is the same for a pair that takes a node past usualPeers.
 	crowdCost = 1
 )
 
@@ -65,7 +67,7 @@ func (r *round) peersOf(h *host) map[wire.Peer]bool {
 }
 
 // newPeers returns how many pairs of peers a move makes, and how many of them
-// take a node past maxPeers. A heavy node is let past, as it is about to shed
+// take a node past usualPeers. A heavy node is let past, as it is about to shed
 // shards, and their peers with them.
 func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
 	for _, p := range s.Members {
@@ -73,11 +75,20 @@ func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
 		if h == from || h.unwanted() || r.peersOf(h)[to.ID] {
 			continue
 		}
-		if pairs++; len(r.peersOf(to))+pairs > maxPeers || len(h.peers) >= maxPeers && h.weight <= r.meanWeight*(1+tolerance) {
+		if pairs++; len(r.peersOf(to))+pairs > usualPeers || len(h.peers) >= usualPeers && h.weight <= r.meanWeight*(1+tolerance) {
 			crowding++
 		}
 	}
 	return pairs, crowding
+}
+
+// withinMaxPeers reports whether a move takes no node past maxPeers.
+func (r *round) withinMaxPeers(s *shard, from, to *host) bool {
+	pairs, _ := r.newPeers(s, from, to)
+	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers && !slices.ContainsFunc(s.Members, func(p wire.Peer) bool {
+		peers := r.peersOf(r.host(p))
+		return p != from.ID && !peers[to.ID] && len(peers) >= maxPeers
+	})
 }
 
 // recipient returns the best usable host to take from's seat, among those that

@@ -42,7 +42,7 @@ func (r *round) spreadSites() {
 		}
 		if from != nil && r.settled(s) && r.searchesLeft > maxSearches/2 {
 			r.move(s, from, r.recipient(s, from, func(to *host) bool {
-				return r.fitsSite(s, from, to) && to.weight < maxSiteWeight*r.meanWeight
+				return r.fitsSite(s, from, to) && to.weight < maxSiteWeight*r.meanWeight && r.withinMaxPeers(s, from, to)
 			}))
 		}
 	}
@@ -76,7 +76,7 @@ func (r *round) relieve(from *host) {
 				return false
 			}
 			_, crowding := r.newPeers(s, from, to)
-			return crowding == 0 || from.weight > r.meanWeight*(1+2*tolerance)
+			return (crowding == 0 || from.weight > r.meanWeight*(1+2*tolerance)) && r.withinMaxPeers(s, from, to)
 		}))
 	}
 }
