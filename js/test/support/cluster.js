@@ -3,12 +3,32 @@
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { promisify } from "node:util";
 import { REPOSITORY, scratchFolder } from "./files.js";
 
 export const run = promisify(execFile);
+
+const MAX_PORT_TRIES = 20;
+
+/** Returns a loopback port that is free, as is the next. */
+async function freePortPair() {
+  for (let tries = 1; ; tries++) {
+    const [first, second] = [createServer(), createServer()];
+    try {
+      await once(first.listen(0, "127.0.0.1"), "listening");
+      await once(second.listen(first.address().port + 1, "127.0.0.1"), "listening");
+      return first.address().port;
+    } catch (error) {
+      if (tries === MAX_PORT_TRIES) throw error;
+    } finally {
+      first.close();
+      second.close();
+    }
+  }
+}
 
 /** Builds the command from this checkout and starts a cluster on free ports. */
 export async function startCluster(...flags) {
@@ -18,6 +38,7 @@ export async function startCluster(...flags) {
   const settings = ["--port", "0", "--epoch-interval", "500ms", "--window", "600", "--memory", "256MiB"];
   const dev = spawn(program, ["dev", "--dir", dir, ...settings, ...flags], { stdio: ["ignore", "pipe", "inherit"] });
   const exited = once(dev, "exit");
+  const running = [{ child: dev, exited }];
   const ready = new Promise((resolve) => {
     createInterface(dev.stdout).on("line", (line) => line.startsWith("ready") && resolve(true));
   });
@@ -26,9 +47,9 @@ export async function startCluster(...flags) {
   const readJSON = (name) => JSON.parse(readFileSync(join(dir, name), "utf8"));
   /** Runs a client command, and returns the last object that it prints. Exit code 3 is a proven absence. */
   const command = async (args, input = "") => {
-    const running = run(program, ["--config", join(dir, "client.json"), "--json", ...args]);
-    running.child.stdin.end(input);
-    const { stdout } = await running.catch((error) => (error.code === 3 ? error : Promise.reject(error)));
+    const started = run(program, ["--config", join(dir, "client.json"), "--json", ...args]);
+    started.child.stdin.end(input);
+    const { stdout } = await started.catch((error) => (error.code === 3 ? error : Promise.reject(error)));
     return JSON.parse(stdout.trim().split("\n").at(-1));
   };
   const nodes = readJSON("processes.json").filter((p) => p.role === "node");
@@ -40,9 +61,16 @@ export async function startCluster(...flags) {
     registryKey: readJSON("client.json").registry_key,
     /** Writes records, and returns an epoch by which all were sealed. */
     load: async (records) => (await command(["import", "-"], records.map((r) => JSON.stringify(r) + "\n").join(""))).epoch,
+    /** Starts a sealer in the place of an old one. */
+    replaceSealer: async (name) => {
+      const invite = ["invite", "127.0.0.1", "--replace", name, "--port", `${await freePortPair()}`];
+      const { stdout } = await run(program, ["--config", join(dir, "client.json"), ...invite]);
+      const heir = spawn(program, ["join", join(folder, "heir"), stdout.trim(), "--memory", "256MiB"], { stdio: "ignore" });
+      running.push({ child: heir, exited: once(heir, "exit") });
+    },
     stop: async () => {
-      dev.kill();
-      await exited;
+      for (const { child } of running) child.kill();
+      await Promise.all(running.map((r) => r.exited));
     },
   };
 }
