@@ -89,6 +89,7 @@ type runner struct {
 	steps    []string
 	layout   *client.Layout // after the last fault
 	result   Result
+	joins    int
 
 	mu sync.Mutex
 	// mayEnd holds the processes whose end would be no surprise.

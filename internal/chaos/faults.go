@@ -39,6 +39,8 @@ var faults = slices.Concat(
 		{"restart-all", (*runner).restartAll},
 		{"restart-apart", (*runner).restartApart},
 		{"storm", (*runner).storm},
+		{"drain-node", (*runner).drain},
+		{"replace-node", (*runner).replace},
 	},
 )
 

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -63,11 +64,11 @@ func (r *runner) sealer() process {
 }
 
 // members returns the nodes of some shard, its primary first.
-func (r *runner) members() (members []process) {
-	for _, url := range r.layout.Shards[r.rand.IntN(len(r.layout.Shards))].Holders[:replicas] {
-		members = append(members, r.cluster.Nodes[slices.IndexFunc(r.cluster.Nodes, func(p process) bool { return p.URL == url })])
-	}
-	return members
+func (r *runner) members() []process {
+	holders := r.layout.Shards[r.rand.IntN(len(r.layout.Shards))].Holders
+	// Other nodes come last, in case the map still names one that was removed.
+	rank := func(p process) uint { return uint(slices.Index(holders, p.URL)) }
+	return slices.SortedStableFunc(slices.Values(r.cluster.Nodes), func(a, b process) int { return cmp.Compare(rank(a), rank(b)) })[:replicas]
 }
 
 func (r *runner) expectEnd(p process, may bool) {

@@ -25,7 +25,6 @@ import (
 	"github.com/shardroot/shardroot/internal/lockfile"
 	"github.com/shardroot/shardroot/internal/netfault"
 	"github.com/shardroot/shardroot/internal/registry"
-	"github.com/shardroot/shardroot/internal/wire"
 )
 
 const (
@@ -74,7 +73,7 @@ type Cluster struct {
 	stop   context.CancelFunc
 	exited func(*Process, error)
 	lock   io.Closer
-	mu     sync.Mutex // guards each Process's PID and ended, and processes.json
+	mu     sync.Mutex // guards each Process's PID and ended, changes to Nodes, and processes.json
 }
 
 // ReadSpec returns how the cluster in dir was created, or fs.ErrNotExist.
@@ -168,16 +167,12 @@ func (c *Cluster) load(o Options) (err error) {
 	if len(c.Spec.Machines) != 1 {
 		return fmt.Errorf("%s is a registry for %d machines, not a local cluster", c.RegistryDir(), len(c.Spec.Machines))
 	}
-	folders, err := registry.ReadMachine(c.Spec.MachineDir(c.RegistryDir(), 0))
+	folders, err := registry.ReadMachine(c.MachineDir())
 	if err != nil {
 		return err
 	}
 	if o.Partitions {
-		addrs := map[wire.Peer]string{}
-		for _, f := range folders {
-			addrs[f.Self.ID] = f.Self.Addr
-		}
-		if c.Network, err = netfault.Start(func(p wire.Peer) string { return addrs[p] }); err != nil {
+		if c.Network, err = netfault.Start(c.addrOf); err != nil {
 			return err
 		}
 	}
