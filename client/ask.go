@@ -276,7 +276,10 @@ func (s *asking[T]) fail(n *node, err error) {
 	case code == httpwire.NotHeld:
 		s.client.refreshRoutes(false, n)
 		s.transient = true
-	case code == httpwire.Recovering, code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
+	case code == httpwire.Recovering:
+		n.copyingUntil.Store(int64(now() + copyingShun))
+		s.transient = true
+	case code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
 		s.transient = true
 	case code == httpwire.FutureEpoch:
 		s.transient = s.transient || s.sealed

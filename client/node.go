@@ -38,6 +38,8 @@ const (
 	minShun  = 500 * time.Millisecond
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
+	// copyingShun is how long a node that is not ready is asked last of a shard's mirrors.
+	copyingShun = 250 * time.Millisecond
 )
 
 var processStart = time.Now()
@@ -52,6 +54,7 @@ type node struct {
 	heardAt      atomic.Int64 // when it last replied to anything
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
+	copyingUntil atomic.Int64 // it said that a replica is not ready, as a new mirror does
 
 	reads readQueue
 }

@@ -82,6 +82,9 @@ func (r *route) readOrder() []*node {
 	}
 	if r.mirrored || at < r.hotUntil.Load() {
 		shuffle(order)
+		if i := slices.IndexFunc(order, func(n *node) bool { return n.copyingUntil.Load() < at }); i > 0 {
+			order[0], order[i] = order[i], order[0]
+		}
 	} else if len(order) > 0 {
 		shuffle(order[1:])
 	}

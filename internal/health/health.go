@@ -44,19 +44,22 @@ type Tracker struct {
 	silence time.Duration
 
 	mu    sync.Mutex
-	nodes map[wire.Peer]node
+	nodes []node // by number
 }
 
 // NewTracker returns a Tracker that has heard nothing.
 func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
-	return &Tracker{now: now, silence: Silence(epochInterval), nodes: map[wire.Peer]node{}}
+	return &Tracker{now: now, silence: Silence(epochInterval)}
 }
 
 // Hear takes a report from a node's current boot.
 func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	n, now := t.nodes[from.Node], t.now()
+	if missing := from.Node.Number() + 1 - len(t.nodes); missing > 0 {
+		t.nodes = append(t.nodes, make([]node, missing)...)
+	}
+	n, now := t.nodes[from.Node.Number()], t.now()
 	if n.voice != from || now-n.heard > t.silence {
 		n = node{voice: from, steadySince: now}
 	}
@@ -69,15 +72,23 @@ func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
 	if n.stuck {
 		n.steadySince = now
 	}
-	t.nodes[from.Node] = n
+	t.nodes[from.Node.Number()] = n
+}
+
+// last returns what p has said, which is zero if nothing.
+func (t *Tracker) last(p wire.Peer) node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.Number() >= len(t.nodes) {
+		return node{}
+	}
+	return t.nodes[p.Number()]
 }
 
 // up returns what p's current boot has said, if it has spoken lately.
 func (t *Tracker) up(s *ledger.State, p wire.Peer) (node, bool) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	n, ok := t.nodes[p]
-	return n, ok && s.IsCurrent(n.voice) && t.now()-n.heard <= t.silence
+	n := t.last(p)
+	return n, s.IsCurrent(n.voice) && t.now()-n.heard <= t.silence
 }
 
 // Steady returns for how long p has been up with a working disk; 0 if it is not.
@@ -89,11 +100,7 @@ func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
 }
 
 // Cores returns how many cores p last said it has, or 0.
-func (t *Tracker) Cores(p wire.Peer) int {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.nodes[p].cores
-}
+func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
 
 // Holds reports whether p, a follower of the shard, has said that it holds the
 // cut of the newest epoch of s. The Voice is the evidence for a ledger.Change.
@@ -110,7 +117,7 @@ func (n *node) ready(shard uint32) bool {
 // Shards returns the health and load of each shard in use, by ascending number.
 func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 	all := make([]wire.ShardStatus, len(s.Shards))
-	counted := map[wire.Peer]bool{}
+	counted := make([]bool, len(s.Nodes))
 	for i, shard := range s.Shards {
 		if shard == nil {
 			continue
@@ -122,8 +129,8 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 				all[i].Healthy++
 				all[i].Led = all[i].Led || p == shard.Primary && s.Node(p).Boot == shard.PrimaryBoot
 			}
-			if !counted[p] {
-				counted[p] = true
+			if !counted[p.Number()] {
+				counted[p.Number()] = true
 				addLoads(all, s, &n, ok)
 			}
 		}

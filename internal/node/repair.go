@@ -29,7 +29,9 @@ func (n *Node) sources(s *shard) []wire.Peer {
 			best = append(best, id)
 		}
 	}
-	return slices.Concat(best, primary, rest)
+	// Nodes that copy one shard at the same time, as new mirrors do, share its holders.
+	first := n.config.Self.Number() % max(1, len(best))
+	return slices.Concat(best[first:], best[:first], primary, rest)
 }
 
 // repair brings a shard to the cut in a notice of this boot (R11), from

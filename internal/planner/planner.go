@@ -37,7 +37,7 @@ type Planner struct {
 	interval           time.Duration
 	slots, pageRecords uint64
 
-	first, last uint64   // the unbroken run of epochs that it has planned for
+	first, last uint64   // the run of epochs that it has planned for, with no long gap
 	trends      []trend  // by shard number; nil before the first plan
 	downFor     []uint64 // by node number, the epochs since it was last steady
 }
@@ -58,7 +58,7 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 
 // Plan returns the changes for the seal that follows state, most urgent first.
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
-	if p.trends == nil || state.Epoch > p.last+1 {
+	if p.trends == nil || state.Epoch > p.last+settleEpochs {
 		p.first, p.trends, p.downFor = state.Epoch, make([]trend, len(state.Shards)), nil
 	}
 	p.last = state.Epoch

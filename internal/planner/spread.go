@@ -11,11 +11,9 @@ import (
 // shards that are in full health.
 
 const (
-	// tolerance is the share of the mean by which two nodes may differ.
+	// tolerance is the share of the mean by which two nodes may differ, beyond
+	// the weight of the shard that would move.
 	tolerance = 0.3
-	// A move carries at most gapShare of the gap between its two nodes, so that
-	// it always narrows it and the reverse never follows.
-	gapShare = 2.0 / 3
 	// maxDonorSearches bounds the searches for one node's replicas in a round.
 	maxDonorSearches = 64
 	// A site's nodes take up to maxSiteWeight times the mean to be in every shard.
@@ -88,9 +86,8 @@ func (r *round) relieves(s *shard, from, to *host) bool {
 		from.weight-s.weight/2 >= r.meanWeight*(1-tolerance/2) && to.weight+s.weight/2 <= r.meanWeight*(1+tolerance/2)
 }
 
-func narrows(weight, from, to, mean float64) bool {
-	return from-to > tolerance*mean && weight <= gapShare*(from-to)
-}
+// narrows leaves a margin, so that no move is ever followed by its reverse.
+func narrows(weight, from, to, mean float64) bool { return from-to > weight+tolerance*mean }
 
 // spreadPrimaries has members that lead much hand shards to those that lead little.
 func (r *round) spreadPrimaries() {

@@ -47,6 +47,7 @@ type leadership struct {
 	pending    ledger.Entry // what the next tick proposes
 	grievances map[uint32]*grievance
 	handbacks  map[uint32]handback
+	draft      draftPlan
 }
 
 // gather takes what a home relayed. It may come just before this sealer knows
@@ -111,6 +112,7 @@ func (s *Sealer) pace() {
 		}
 	case now >= max(s.sealAt-s.interval()/checkAheadPart, s.checkAt):
 		s.checkAt = now + checkAheadPause
+		s.planAhead()
 		s.check(s.pace)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/machine"
 )
 
 // This file chooses the changes that go with a seal.
@@ -13,10 +14,10 @@ import (
 // A Planner decides splits, moves and mirrors. The sealer itself hands primaries
 // back and releases leaving holders.
 type Planner interface {
-	// Plan returns changes for the seal that follows state. It runs on the loop of
-	// the leading sealer, once an epoch, and must not block. Changes that do not
-	// fit when the seal is applied are skipped, so it should plan from state and
-	// not from what it asked for before.
+	// Plan returns changes for the seal that follows state. The leading sealer
+	// calls it once an epoch, perhaps in a job, and calls never overlap. Changes
+	// may come too late for the seal or not fit when it is applied, so it should
+	// plan from state and not from what it asked for before.
 	Plan(state *ledger.State, health *health.Tracker) []ledger.Change
 }
 
@@ -35,10 +36,37 @@ const (
 
 type handback struct{ epoch, gap uint64 }
 
+// A draftPlan is the Planner's work for one seal.
+type draftPlan struct {
+	epoch   uint64 // of that seal
+	running bool
+	changes []ledger.Change
+}
+
+func (s *Sealer) needsPlan() bool {
+	return s.Planner != nil && !s.draft.running && s.draft.epoch != s.ledger.Epoch+1
+}
+
+// planAhead runs the Planner in a job, late enough in the epoch for the nodes
+// to have reported, so that the seal need not wait for it.
+func (s *Sealer) planAhead() {
+	if !s.needsPlan() {
+		return
+	}
+	state := s.ledger.Freeze()
+	s.draft = draftPlan{epoch: state.Epoch + 1, running: true}
+	var changes []ledger.Change
+	s.background(machine.Urgent, func() { changes = s.Planner.Plan(state, s.health) }, func() {
+		s.draft.running, s.draft.changes = false, changes
+	})
+}
+
 func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
 	var planned, handbacks, releases []ledger.Change
-	if s.Planner != nil {
+	if s.needsPlan() {
 		planned = s.Planner.Plan(s.ledger.Freeze(), s.health)
+	} else if s.draft.epoch == s.ledger.Epoch+1 {
+		planned = s.draft.changes
 	}
 	for _, shard := range s.ledger.Shards {
 		if shard == nil {

@@ -12,7 +12,7 @@ import (
 // is none or it cannot be read.
 func (s *Store) SplitKey(v *Version) []byte {
 	if v.dir.len() > 1 {
-		return slices.Clone(v.dir.fence(v.dir.len() / 2))
+		return slices.Clone(v.dir.fence(s.middlePage(v)))
 	}
 	p, err := s.PageAt(v, 0)
 	if err != nil || len(p.Records) < 2 {
@@ -20,6 +20,23 @@ func (s *Store) SplitKey(v *Version) []byte {
 	}
 	middle := len(p.Records) / 2
 	return slices.Clone(page.Fence(p.Records[middle-1].Key, p.Records[middle].Key))
+}
+
+// middlePage returns the first page of the upper half of v's records. Pages are
+// counted only if they have grown, since they are otherwise about even.
+func (s *Store) middlePage(v *Version) int {
+	if v.records <= int64(v.dir.len()*s.pageRecords) {
+		return v.dir.len() / 2
+	}
+	i := v.dir.len()
+	for above := int64(0); i > 1 && 2*above < v.records; i-- {
+		e, err := s.entriesOf(v, i-1)
+		if err != nil {
+			return v.dir.len() / 2 // The split itself will report it.
+		}
+		above += e.totals().records
+	}
+	return i
 }
 
 // Split returns the two shards that v becomes when batch seq gives the keys from
