@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Measures how shards follow the keys and the load, on a cluster on this machine.
+# It needs curl, jq and taskset. docs/scaling-out.md has the results.
+#
+#   scripts/scaling.sh keys [bench flags]   load one set of keys, then run the registry load on it
+#   scripts/scaling.sh append               append beside the registry load
+#   scripts/scaling.sh mirrors              turn one shard hot and then another, on one-core nodes
+#   scripts/scaling.sh grow                 go from 8 nodes to 16 and back under the registry load
+set -euo pipefail
+cd "$(dirname "$0")/.."
+: "${PORT:=7400}" "${DEV_FLAGS:=}"
+
+work=$(mktemp -d)
+servers=()
+stop() {
+	kill "${servers[@]}" 2>/dev/null || true
+	wait
+	rm -rf "$work"
+}
+trap stop EXIT
+go build -o "$work/shardroot" ./cmd/shardroot
+export PATH="$work:$PATH" SHARDROOT_CONFIG="$work/cluster/client.json"
+
+start() {
+	# shellcheck disable=SC2086 # DEV_FLAGS holds several words.
+	shardroot dev --dir "$work/cluster" --port "$PORT" --memory 2GiB "$@" $DEV_FLAGS >"$work/dev.out" &
+	servers+=($!)
+	until grep -qs '^ready' "$work/dev.out"; do
+		kill -0 $!
+		sleep 0.2
+	done
+}
+say() { echo "$SECONDS s: $* (load average $(cut -d' ' -f1 /proc/loadavg))"; }
+preload() { shardroot bench --duration 0 "$@" >/dev/null; }
+
+# spread prints the records on each node.
+spread() {
+	local status
+	status=$(shardroot status --json)
+	say "$(jq -r '"\(.shards) shards, \(.spare_shards) spare"' <<<"$status");" \
+		"$(jq -r '.nodes[].url + "/v1/stats"' <<<"$status" | xargs curl -s | jq -sr 'map([.replicas[]?.records] | add // 0) |
+			"the fullest node has \(max * length / add * 100 | round / 100) times the mean: \(.)"')"
+}
+
+case ${1:-} in
+keys)
+	load=(--records "${RECORDS:-5000000}" --seed 1 "${@:2}")
+	start --nodes 12
+	preload "${load[@]}"
+	spread
+	sleep 30
+	spread
+	shardroot bench "${load[@]}" --round 1 --rate "${RATE:-10000}" --duration 20s
+	spread
+	;;
+append)
+	start --nodes 12 --shards 256 --slots 1024
+	preload --records 500000 --seed 1
+	say "appending"
+	shardroot bench --records 500000 --seed 1 --round 1 --rate 4000 --duration 44s >"$work/others" &
+	others=$!
+	shardroot bench --load append --keys ascending --prefix log/ --records 1000 --rate "${RATE:-50000}" --read-rate 100 --duration 40s --interval 4s
+	wait $others
+	say "meanwhile, on the other shards:"
+	cat "$work/others"
+	spread
+	;;
+mirrors)
+	start --nodes "${NODES:=16}" --cores 1 --shards 16 --max-shards 16 --slots 4096
+	core=0
+	for pid in $(jq '.[] | select(.name | startswith("node")) | .pid' "$work/cluster/processes.json"); do
+		taskset -a -cp $((core++)) "$pid" >/dev/null
+	done
+	for spot in a z; do preload --load hot-shard --prefix $spot --seed 1; done
+	for spot in a z; do
+		say "the keys under $spot turn hot"
+		taskset -c "$NODES-$(($(nproc) - 1))" shardroot bench --load hot-shard --prefix $spot --seed 1 --round 1 \
+			--rate "${RATE:-150000}" --duration "${DURATION:-30s}" --interval 2s
+		say "mirrors by shard: $(curl -s "127.0.0.1:$PORT/v1/map" | jq -c '[.routes[].mirrors | length]')"
+	done
+	;;
+grow)
+	load=(--records "${RECORDS:-2000000}" --seed 1)
+	start --nodes 8 --shards 512 --slots 512 --page-records 16
+	preload "${load[@]}"
+	shardroot bench "${load[@]}" --round 1 --rate "${RATE:-10000}" --duration "${DURATION:-150s}" --interval 10s &
+	bench=$!
+	sleep 20
+	spread
+	for n in {9..16}; do
+		invitation=$(shardroot invite 127.0.0.1 --port $((PORT + 100 + 3 * n)) --domain "joined-$n")
+		shardroot join --memory 2GiB --cores 2 "$work/joined-$n" "$invitation" >/dev/null 2>&1 &
+		servers+=($!)
+	done
+	sleep 55
+	spread
+	shardroot drain --no-wait node-{9..16} >/dev/null
+	sleep 70
+	spread
+	wait $bench
+	;;
+*)
+	sed -n '2,8s/^# \?//p' "$0" >&2
+	exit 2
+	;;
+esac
