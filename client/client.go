@@ -128,7 +128,7 @@ func (c *Client) useCredential(config Config) error {
 		client: c, transport: newTransport(), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		queues: map[string]*writeQueue{}, flights: map[*flight]struct{}{},
 	}
-	c.writer.transport.TLSClientConfig = settings
+	c.writer.transport.TLSClientConfig, c.writer.transport.MaxConnsPerHost = settings, maxWriteDials
 	return nil
 }
 

@@ -4,8 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
+	"net/http"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -57,6 +62,44 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 		},
 	}.run(ctx, c)
 	return status, err
+}
+
+// connectAtOnce bounds the nodes that Connect waits for at one time.
+const connectAtOnce = 128
+
+// Connect opens connections to every primary, so that a heavy load on a large
+// cluster does not begin with thousands of handshakes. It is never required. It
+// passes over nodes that do not answer.
+func (c *Client) Connect(ctx context.Context) error {
+	if err := c.ready(ctx, false); err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(connectAtOnce)
+	touch := func(via http.RoundTripper, url string) {
+		limited, cancel := context.WithTimeout(ctx, 2*dialTimeout)
+		defer cancel()
+		if resp, err := request(limited, via, url, httpwire.PathLive, &httpwire.Query{}, nil); err == nil {
+			// A connection is kept only once its reply has been read.
+			_, _ = io.Copy(io.Discard, io.LimitReader(resp.Body, maxErrorBytes))
+			resp.Body.Close()
+		}
+	}
+	seen := map[string]bool{"": true}
+	for _, r := range c.router.current.Load().routes {
+		if seen[r.writeURL] || len(r.holders) == 0 {
+			continue
+		}
+		seen[r.writeURL] = true
+		group.Go(func() error {
+			touch(c.readTransport, r.holders[0].url)
+			if c.writer != nil && strings.HasPrefix(r.writeURL, "https://") {
+				touch(c.writer.transport, r.writeURL)
+			}
+			return ctx.Err()
+		})
+	}
+	return group.Wait()
 }
 
 // A Placement says who holds a shard.

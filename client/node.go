@@ -26,9 +26,13 @@ const (
 
 	// Requests beyond maxConnsPerNode wait, since a node that is slow would only
 	// get slower from accepting more connections.
-	maxIdleConns    = 4096
+	maxIdleConns    = 8192
 	maxConnsPerNode = 256
-	idleConnTimeout = 30 * time.Second
+	idleConnTimeout = 90 * time.Second
+
+	// Writes share HTTP/2 connections, but until there is one each request would
+	// dial, and handshakes that are slow from load would bring more handshakes.
+	maxWriteDials = 2
 
 	maxKnownNodes = 1 << 17
 	maxErrorBytes = 64 << 10

@@ -179,6 +179,9 @@ const (
 	bodyTimeout    = 30 * time.Second
 	replyTimeout   = bodyTimeout + httpwire.MaxWait + 30*time.Second
 	idleTimeout    = 2 * time.Minute
+	// On one HTTP/2 connection:
+	maxStreams         = 1024
+	receiveWindowBytes = 3 << 20
 )
 
 // NewHTTPServer returns a server for one port, on which no client can hold a
@@ -192,6 +195,7 @@ func NewHTTPServer(h http.Handler) *http.Server {
 		ReadTimeout:       bodyTimeout,
 		WriteTimeout:      replyTimeout,
 		IdleTimeout:       idleTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: receiveWindowBytes},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			switch {
 			case state == http.StateNew && open.Add(1) > maxConnections:

@@ -21,6 +21,7 @@ const (
 	preloadWindow = 1 << 19
 	// preloadPatience is for how long a preloaded write is sent again.
 	preloadPatience = 2 * time.Minute
+	connectAhead    = 40 * time.Second
 	// pace is the step in which due operations are sent.
 	pace = time.Millisecond
 )
@@ -161,6 +162,11 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 
 // prepare does everything that comes between the preload and the first request.
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
+	// Connections that were made long before the start would be closed as idle.
+	sleepUntil(ctx, r.options.StartAt.Add(-connectAhead))
+	if err := r.client.Connect(ctx); err != nil {
+		return nil, err
+	}
 	root, err := r.client.Root(ctx)
 	if err == nil {
 		// The node asked may be an epoch behind the end of the preload.

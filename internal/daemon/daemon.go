@@ -87,7 +87,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.env.hosted.Store(&m)
 	site.Store(&handler)
 	p.Log.Info("started", "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
-	p.env.run(ctx, m)
+	p.env.run(ctx, m, p.env.Now)
 	p.Log.Info("stopped")
 	return nil
 }

@@ -56,16 +56,20 @@ func (l *loop) deliver(ctx context.Context, m machine.Machine, from wire.Peer, m
 
 // run drives m until ctx ends. A tick comes after whatever was waiting when it
 // fell due, so that a late loop does not take its own backlog for a peer's silence.
-func (l *loop) run(ctx context.Context, m machine.Machine) {
-	ticker := time.NewTicker(machine.TickInterval)
-	defer ticker.Stop()
-	var running []func()
+func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Duration) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	sleeper, _ := m.(machine.Sleeper)
+	var (
+		running          []func()
+		earliest, setFor time.Duration
+	)
 	for {
 		tick := false
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 			tick = true
 		case <-l.wake:
 		}
@@ -77,7 +81,16 @@ func (l *loop) run(ctx context.Context, m machine.Machine) {
 			f()
 		}
 		if tick {
+			earliest = now() + machine.TickInterval
 			m.Tick()
+		}
+		due := earliest
+		if sleeper != nil {
+			due = max(due, sleeper.TickDue())
+		}
+		if tick || due != setFor {
+			setFor = due
+			timer.Reset(due - now())
 		}
 	}
 }

@@ -33,8 +33,8 @@ type openingKey struct {
 	self   wire.Peer
 	env    *env
 	folder atomic.Pointer[setup.Folder]
-	// manifest returns the manifest's file, encoded once for all who ask.
-	manifest func() []byte
+	// These return the manifest's file, encoded once for all who ask.
+	manifest, brief func() []byte
 
 	mu             sync.Mutex
 	sealers, nodes []wire.Peer
@@ -44,6 +44,7 @@ type openingKey struct {
 func newOpeningKey(self wire.Peer, e *env) *openingKey {
 	k := &openingKey{self: self, env: e, silentSince: map[wire.Peer]time.Time{}}
 	k.manifest = sync.OnceValue(func() []byte { return k.folder.Load().Manifest().Bytes() })
+	k.brief = sync.OnceValue(func() []byte { return k.folder.Load().Manifest().Brief().Bytes() })
 	return k
 }
 
@@ -57,12 +58,15 @@ func (k *openingKey) open(ctx context.Context, dir string, hash []byte) (*setup.
 		if got := m.Hash(); !bytes.Equal(got[:], hash) {
 			return nil, errors.New("the manifest is another key's")
 		}
+		if k.self.IsSealer() && m.IsBrief() {
+			return nil, setup.ErrBrief
+		}
 		return m, nil
 	}
 	manifest, err := check(setup.ReadManifest(vfs.Default, dir))
 	if err != nil {
 		err = k.retry(ctx, "the opening key's manifest", func() error {
-			return k.ask(&wire.ManifestRequest{}, func(data []byte) (err error) {
+			return k.ask(&wire.ManifestRequest{Brief: !k.self.IsSealer()}, func(data []byte) (err error) {
 				manifest, err = check(setup.ParseManifest(data))
 				return err
 			})
@@ -173,6 +177,9 @@ func (k *openingKey) answer(request wire.Message) (wire.Message, error) {
 	}
 	slice, ok := request.(*wire.SliceRequest)
 	if !ok {
+		if m, _ := request.(*wire.ManifestRequest); m != nil && m.Brief {
+			return &wire.SliceReply{Data: k.brief()}, nil
+		}
 		return &wire.SliceReply{Data: k.manifest()}, nil
 	}
 	piece, err := folder.Piece(slice.Shard, slice.Offset)

@@ -58,7 +58,11 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 	}
 	go serve(l.public, site)
 	if l.publishers != nil {
-		go serve(tls.NewListener(l.publishers, p.credential.ServerConfig(tls.VerifyClientCertIfGiven)), site)
+		// A request waits seconds for its seal, so without HTTP/2 a busy publisher
+		// would need a hundred connections to each node.
+		config := p.credential.ServerConfig(tls.VerifyClientCertIfGiven)
+		config.NextProtos = []string{"h2", "http/1.1"}
+		go serve(tls.NewListener(l.publishers, config), site)
 	}
 	if l.profile != nil {
 		mux := http.NewServeMux()

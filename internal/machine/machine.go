@@ -13,7 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// TickInterval is how often Tick is called.
+// TickInterval is how often Tick is called, unless the Machine is a Sleeper.
 const TickInterval = 20 * time.Millisecond
 
 // A Machine has methods that run one at a time, on its loop, and must not block.
@@ -28,6 +28,14 @@ type Machine interface {
 	// Answer serves a request. It runs off the loop, concurrently with
 	// everything else, and may read the disk, but must not wait for the loop.
 	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
+}
+
+// A Sleeper is a Machine that knows when it next needs a Tick. Waking a process
+// costs far more than an idle Tick does, and most nodes of a large cluster are idle.
+type Sleeper interface {
+	// TickDue returns the Env.Now before which a Tick would do nothing. Any event
+	// may change it.
+	TickDue() time.Duration
 }
 
 // A Class says what a job spends its time on.

@@ -177,6 +177,12 @@ func (n *Node) Tick() {
 	n.soon()
 }
 
+// TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
+// ride on the ticks that review the shards.
+func (n *Node) TickDue() time.Duration {
+	return min(n.peers.pulseAt, n.roundDue(), n.session.switchAt, n.reportDue())
+}
+
 // soon asks for a pass after the events that are already waiting.
 func (n *Node) soon() {
 	if !n.passDue {

@@ -11,7 +11,10 @@ import (
 
 // Timing and limits among nodes.
 const (
+	// pulseInterval is how often shards are reviewed. A peer gets every pulse
+	// while something is amiss, and otherwise one in calmPulses.
 	pulseInterval = 250 * time.Millisecond
+	calmPulses    = 2
 	// peerSilence is how long a peer may go without a healthy pulse.
 	peerSilence = 1500 * time.Millisecond
 	// pauseThreshold is the gap between ticks beyond which this process, and not
@@ -29,6 +32,7 @@ type peer struct {
 	broken     bool          // its connection broke after that pulse
 	batchAt    time.Duration // when its last batch came
 	batchEpoch uint64        // and the epoch that it knew on sending it
+	calm       bool          // the last pulse to it had nothing amiss
 	out        wire.Replicate
 	outSize    int
 }
@@ -100,7 +104,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		return
 	}
 	if pulse := m.Pulse; pulse != nil && (pulse.Boot != p.pulse.Boot || pulse.Count > p.pulse.Count) {
-		p.pulse = *pulse
+		p.pulse, p.calm = *pulse, p.calm && pulse.Boot == p.pulse.Boot
 		// Progress includes finishing fsyncs and knowing of recent seals (R8).
 		if !pulse.Stuck && pulse.Epoch+1+n.epochsIn(pulseInterval) >= n.epoch {
 			p.wellAt, p.broken = n.env.Now(), false
@@ -184,6 +188,13 @@ func (n *Node) tickPeers() {
 			if p := n.peers.byID[id]; p != nil {
 				p.out.Pulse.Unready = append(p.out.Pulse.Unready, s.Shard())
 			}
+		}
+	}
+	for _, p := range n.peers.ordered {
+		pulse, wasCalm := p.out.Pulse, p.calm
+		p.calm = !pulse.Stuck && !pulse.Deaf && len(pulse.Unready) == 0 && p.pulse.Boot != 0 && !p.pulse.Deaf
+		if p.calm && wasCalm && pulse.Count%calmPulses != 0 {
+			p.out.Pulse = nil
 		}
 	}
 }

@@ -14,16 +14,22 @@ import (
 // seal. So the rounds shorten toward the end.
 var roundPercents = [...]time.Duration{10, 47, 72, 90}
 
-// lightWrites is the most writes in an epoch with which a node uses the last
-// round, which leaves time for very little work.
-const lightWrites = 16
+const (
+	// lightWritesPerSecond is the most with which a node is lightly loaded. A
+	// round then costs mostly its pairing, fsyncs and messages, so the node skips
+	// the first. It alone uses the last, which leaves time for little work.
+	lightWritesPerSecond = 256
+)
 
 // rounds is the node's clock for closing batches.
 type rounds struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	next     int           // index into roundPercents
 	writes   int           // taken since sealedAt
+	before   int           // and in the epoch before
 }
+
+func (r *rounds) restart(sealedAt time.Duration) { *r = rounds{sealedAt: sealedAt, before: r.writes} }
 
 // phaseRounds lines the rounds up with a seal. The notice took some time to
 // come, which the clocks tell if they agree; if not, the error is bounded.
@@ -32,26 +38,31 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
 		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval/4))
 	}
-	n.rounds = rounds{sealedAt: n.env.Now() - age}
+	n.rounds.restart(n.env.Now() - age)
+}
+
+// roundDue returns the time of the next round, or else when to begin the rounds
+// again although the notice is late.
+func (n *Node) roundDue() time.Duration {
+	r, interval := &n.rounds, n.config.Settings.EpochInterval
+	if r.next == len(roundPercents) {
+		return r.sealedAt + interval + interval/4
+	}
+	return r.sealedAt + interval*roundPercents[r.next]/100
 }
 
 func (n *Node) tickRounds() {
 	r, interval := &n.rounds, n.config.Settings.EpochInterval
-	elapsed := n.env.Now() - r.sealedAt
-	if r.next == len(roundPercents) {
-		// Rounds go on while a notice is late.
-		if elapsed >= interval+interval/4 {
-			*r = rounds{sealedAt: n.env.Now() - interval/4}
-		}
+	if n.env.Now() < n.roundDue() {
 		return
 	}
-	if elapsed < interval*roundPercents[r.next]/100 {
+	if r.next == len(roundPercents) {
+		r.restart(n.env.Now() - interval/4)
 		return
 	}
 	r.next++
-	if r.next == len(roundPercents) && r.writes > lightWrites {
-		return
-	}
+	light := float64(max(r.writes, r.before)) <= lightWritesPerSecond*interval.Seconds()
+	skip := light && r.next == 1 || !light && r.next == len(roundPercents)
 	for _, s := range n.routes {
 		if !s.Leads() {
 			continue
@@ -60,6 +71,9 @@ func (n *Node) tickRounds() {
 		splitting := s.State().SplitTo != 0
 		if splitting && r.next == len(roundPercents)-2 {
 			n.chooseSplit(s)
+		}
+		if skip {
+			continue
 		}
 		s.due = s.IntakeBytes() > 0
 		s.splitDue = splitting && (s.splitDue || r.next >= len(roundPercents)-1)

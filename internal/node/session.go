@@ -88,7 +88,7 @@ func (n *Node) tickSession() {
 	} else if now >= s.switchAt {
 		n.switchHome()
 	}
-	if !s.registered && (s.urgent || now-s.sentAt >= helloInterval) {
+	if !s.registered && now >= n.reportDue() {
 		n.hello()
 	}
 }
@@ -117,16 +117,28 @@ func (n *Node) onBootIs(m *wire.BootIs) {
 	}
 }
 
+// reportDue returns when the home must next hear from this node.
+func (n *Node) reportDue() time.Duration {
+	s, r := &n.session, &n.session.report
+	switch {
+	case s.urgent:
+		return 0
+	case s.registered && (len(r.Attestations) > 0 || len(r.Complaints) > 0 || r.HasHealth):
+		return s.sentAt + reportGap
+	case !s.registered || !s.greeted:
+		return s.sentAt + helloInterval
+	}
+	// The home is reminded well before a notice counts as late.
+	return s.sentAt + n.config.Settings.EpochInterval + noticeGrace/2
+}
+
 // sendReport sends what has gathered for the sealers, or a sign of life.
 func (n *Node) sendReport() {
 	s, now := &n.session, n.env.Now()
-	r := s.report
-	news := len(r.Attestations) > 0 || len(r.Complaints) > 0 || r.HasHealth
-	// The home is reminded well before a notice counts as late.
-	quiet := now-s.sentAt >= n.config.Settings.EpochInterval+noticeGrace/2 || !s.greeted && now-s.sentAt >= helloInterval
-	if due := s.urgent || quiet || news && now-s.sentAt >= reportGap; !due || !s.registered {
+	if !s.registered || now < n.reportDue() {
 		return
 	}
+	r := s.report
 	r.Boot, r.Epoch, r.Revocations = n.boot, wire.NoEpoch, n.revoked.Len()
 	if s.informed {
 		r.Epoch = n.epoch

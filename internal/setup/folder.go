@@ -24,6 +24,9 @@ const (
 // ErrNotHeld means that this folder has no good copy of a slice. Ask another peer.
 var ErrNotHeld = errors.New("this slice of the opening key is not held here")
 
+// ErrBrief means that a node's manifest was found where a whole key's is needed.
+var ErrBrief = errors.New("this is a node's part of an opening key, without the deed keys")
+
 // A Fetch returns some bytes of a slice from an offset on, as a peer's Piece does.
 type Fetch func(shard uint32, offset uint64) ([]byte, error)
 
@@ -172,6 +175,9 @@ func (f *Folder) Piece(shard uint32, offset uint64) ([]byte, error) {
 
 // ShardKeys returns all of one shard number's keys, and never fetches.
 func (f *Folder) ShardKeys(shard uint32) (*ShardKeys, error) {
+	if f.manifest.IsBrief() {
+		return nil, ErrBrief
+	}
 	file, err := f.readSlice(shard)
 	if err != nil {
 		return nil, err

@@ -53,7 +53,7 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 		return nil, err
 	}
 	shards, width, layout := params.Shards(), 1+len(params.Top), layoutOf(params.Shape)
-	m := &Manifest{params, vk, make([]Point, shards*width), make([][sha256.Size]byte, shards)}
+	m := &Manifest{Params: params, VerifyingKey: vk, DeedKeys: make([]Point, shards*width), SliceHashes: make([][sha256.Size]byte, shards)}
 	err := EachShard(ctx, shards, progress, func(shard uint32) error {
 		k, err := keys(shard)
 		if err != nil {

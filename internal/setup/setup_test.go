@@ -228,3 +228,22 @@ func BenchmarkShardKeys(b *testing.B) {
 	}
 	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*params.Slots()), "us/slot")
 }
+
+func TestBriefManifestNamesTheSameKey(t *testing.T) {
+	f := generate(t)
+	brief := must(ParseManifest(f.manifest.Brief().Bytes()))
+	if !brief.IsBrief() || brief.Hash() != f.manifest.Hash() {
+		t.Errorf("a brief manifest has %d deed keys and hash %x, want none and %x", len(brief.DeedKeys), brief.Hash(), f.manifest.Hash())
+	}
+	node := NewFolder(vfs.NewMem(), "", brief, f.Piece)
+	if _, err := node.Slice(1); err != nil {
+		t.Errorf("fetch a slice with a brief manifest: %v", err)
+	}
+	if _, err := node.ShardKeys(1); !errors.Is(err, ErrBrief) {
+		t.Errorf("ShardKeys with a brief manifest: %v, want %v", err, ErrBrief)
+	}
+	f.manifest.DeedKeys[0] = f.manifest.DeedKeys[1]
+	if f.manifest.Hash() == brief.Hash() {
+		t.Error("the hash does not cover the deed keys")
+	}
+}

@@ -33,6 +33,7 @@ func TestDamagedReplicaBecomesPrimary(t *testing.T) {
 	c.eachDamage(p, func() {
 		// Node 1 is preferred, so it follows whichever other primary dies.
 		c.await("it to recover", func() bool { return c.caughtUp(p) })
+		c.awaitPrimary(1, 2, 3) // Until then the sealers may still name its last boot.
 		if primary := c.shard().Primary; primary != 1 {
 			c.process(primary).Kill()
 		}

@@ -168,7 +168,9 @@ func (b *boot) wake() {
 }
 
 func (b *boot) tick() {
-	b.machine.Tick()
+	if s, ok := b.machine.(machine.Sleeper); !ok || b.Now() >= s.TickDue() {
+		b.machine.Tick()
+	}
 	b.world.After(machine.TickInterval, func() { b.loop(b.tick) })
 }
 

@@ -189,8 +189,8 @@ type SliceReply struct{ Data []byte }
 func (r *SliceReply) Walk(c *codec.C) { c.Bytes(&r.Data) }
 
 // A ManifestRequest asks any peer for the opening key's manifest, which comes
-// whole in a SliceReply.
-type ManifestRequest struct{}
+// in one SliceReply. Brief asks for it without the deed keys.
+type ManifestRequest struct{ Brief bool }
 
 // Walk implements codec.Walker.
-func (*ManifestRequest) Walk(*codec.C) {}
+func (r *ManifestRequest) Walk(c *codec.C) { c.Bool(&r.Brief) }
