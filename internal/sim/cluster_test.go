@@ -53,6 +53,7 @@ type layout struct {
 	memoryBytes int64
 	// planner, if set, makes each boot of a sealer its Planner.
 	planner func(*cluster) sealer.Planner
+	scaling wire.Scaling
 }
 
 // oneShard has its only shard on nodes 1, 2 and 3, and prefers node 1.
@@ -144,6 +145,7 @@ func (c *cluster) found() (signers []ed25519.PrivateKey) {
 	c.must(err)
 	c.verifier = verify.NewVerifier(c.key)
 	g.RegistryKey, g.PageRecords, g.EpochInterval, g.WindowEpochs = c.key.Bytes(), c.pageRecords, c.interval, c.window
+	g.Scaling = c.scaling
 	for i := range c.layout.nodes {
 		g.Nodes = append(g.Nodes, wire.PeerInfo{ID: wire.Node(i + 1), Domain: fmt.Sprint(i)})
 	}

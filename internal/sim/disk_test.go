@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/sim"
-	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -128,31 +127,13 @@ func TestFullDisksRefuseAndRecover(t *testing.T) {
 	}
 }
 
-// forge gives a stopped node a store that is sound in itself and at the right
-// position, but in which a shard has one record too many. Only recomputing the
-// commitment can tell (R10).
-func (c *cluster) forge(p *process, shard uint32) {
-	s, err := store.Open(p.Disk.Files.FS(), dataDir+"/store", store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: 1 << 20})
-	c.must(err)
-	defer func() { c.must(s.Close()) }()
-	v, meta, err := s.Load(shard)
-	c.must(err)
-	lo, hi := v.Range()
-	forged, _, err := s.Apply(s.Empty(shard, lo, hi), v.Seq(), []wire.Write{{Key: append(bytes.Clone(lo), "forged"...)}})
-	c.must(err)
-	c.must(s.Drop(shard))
-	c.must(s.Commit([]store.Step{{To: forged, Epoch: c.epoch(), Meta: meta}}))
-	c.must(s.Flush())
-	p.harmedAt = c.Now()
-}
-
 func TestForgedStoreIsRepairedBeforeItAttestsOrLeads(t *testing.T) {
 	c := scenario(t, checkpointing())
 	p := c.nodes[0]
 	c.put(keys(0, keyCount)...)
 	c.seals(1)
 	p.stop()
-	c.forge(p, 0)
+	c.forge(p)
 	// With node 3 away, nothing can be sealed without node 1's attestation.
 	c.nodes[2].stop()
 	p.resume()

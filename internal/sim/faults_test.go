@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/sim"
+	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -92,6 +94,28 @@ func (c *cluster) rot(p *process, part string, spoil func(*sim.Files, string)) {
 func (c *cluster) flipBit(f *sim.Files, path string)  { f.FlipBit(path, c.Rand) }
 func (c *cluster) truncate(f *sim.Files, path string) { f.Truncate(path, c.Rand) }
 
+// forge gives a stopped node a store that is sound in itself and at the right
+// position, but in which a shard has one wrong record in place of all its own.
+// Only recomputing the commitment can tell (R10).
+func (c *cluster) forge(p *process) {
+	s, err := store.Open(p.Disk.Files.FS(), dataDir+"/store", store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes})
+	c.must(err)
+	defer func() { c.must(s.Close()) }()
+	p.harmedAt, c.rotten[p.ID] = c.Now(), true
+	for _, shard := range s.Shards() {
+		v, meta, err := s.Load(shard)
+		if err != nil || v.Seq() == 0 {
+			continue
+		}
+		c.Tell("%v has shard %d forged at batch %d", p.ID, shard, v.Seq())
+		lo, hi := v.Range()
+		forged, _, err := s.Apply(s.Empty(shard, lo, hi), v.Seq(), []wire.Write{{Key: append(slices.Clone(lo), 1)}})
+		c.must(errors.Join(err, s.Drop(shard)))
+		c.must(errors.Join(s.Commit([]store.Step{{To: forged, Epoch: c.epoch(), Meta: meta}}), s.Flush()))
+		return
+	}
+}
+
 // startTwin starts a second process from a copy of p's disk.
 func (c *cluster) startTwin(p *process) {
 	c.Tell("%v gets a twin", p.ID)
@@ -168,7 +192,7 @@ var faults = []fault{
 	},
 	func(_ *cluster, p *process) func() { p.Disk.FailSync = true; return nil },
 	func(c *cluster, p *process) func() { c.replaceDisk(c.harm(p), sim.NewFiles()); return nil },
-	restoreOldDisk, damageFile, damageFile, twin, disaster, flipInMemory,
+	restoreOldDisk, damageFile, damageFile, twin, disaster, flipInMemory, forgeStore, drain, crashAtASplit, crashAtASplit,
 }
 
 func (c *cluster) crashOf(p *process) func() { return pick(c, []func(){p.Kill, p.CutPower}) }
@@ -245,6 +269,41 @@ func flipInMemory(c *cluster, p *process) func() {
 		}
 	}
 	return nil
+}
+
+func forgeStore(c *cluster, _ *process) func() {
+	if p := c.harm(pick(c, c.nodes)); !c.rots(p.ID) {
+		p.CutPower()
+		c.forge(p)
+	}
+	return nil
+}
+
+// crashAtASplit keeps a node down for a while, from about when it attests a split.
+func crashAtASplit(c *cluster, _ *process) func() {
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		r, ok := m.(*wire.Report)
+		if ok && slices.ContainsFunc(r.Attestations, func(a wire.Attestation) bool { return a.Split != nil }) && c.Chance(40) {
+			c.onSend = nil
+			p, wait := c.process(from), c.UpTo(2*c.interval)
+			c.After(wait, p.stop)
+			c.After(wait+c.UpTo(4*c.interval), p.resume)
+		}
+	}
+	return nil
+}
+
+// drain is no fault, but an operator may do it amid any.
+func drain(c *cluster, _ *process) func() {
+	amend := func(a wire.Amendment) {
+		if s := pick(c, c.sealers).sealer(); s != nil {
+			c.Tell("an operator drains %v and undrains %v", a.Drain, a.Undrain)
+			s.Amend(a)
+		}
+	}
+	id := pick(c, c.nodes).ID
+	amend(wire.Amendment{Drain: id})
+	return func() { amend(wire.Amendment{Undrain: id}) }
 }
 
 func partition(c *cluster, p *process) func() {

@@ -36,12 +36,19 @@ func (m *mount) live() bool { return m.boot != nil && !m.boot.ended.Load() }
 
 func inStore(name string) bool { return strings.Contains(name+"/", "/"+storeDir+"/") }
 
+// aboveStore reports whether name is the folder around the store, which a salvage
+// syncs under its lock.
+func (m *mount) aboveStore(name string) bool {
+	_, err := m.Stat(path.Join(name, storeDir))
+	return err == nil
+}
+
 // change runs an operation that changes the disk. Other jobs run before it, and
 // the process may die there.
 func (m *mount) change(name string, isSync bool, op func() error) error {
 	if m.live() && m.boot.world.running != nil {
 		switch j := m.boot.world.running; {
-		case inStore(name):
+		case inStore(name) || m.aboveStore(name):
 			j.storeSynced = j.storeSynced || isSync
 		case isSync:
 			j.awaitDisk(writeTime + m.boot.Disk.SyncTime)
@@ -262,7 +269,7 @@ func (f *file) Sync() error {
 		}
 		b.world.Tell("%v fails to sync %s", b.ID, f.name)
 		b.Disk.FailSync, f.inode.writes = false, nil
-		if inStore(f.name) {
+		if inStore(f.name) || f.inode.names[storeDir] != nil {
 			// Pebble reports this at a moment that no seed controls.
 			b.storeSyncFailed = true
 			b.exit(ErrSync)

@@ -10,7 +10,9 @@ import (
 
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/planner"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 var (
@@ -28,9 +30,14 @@ func randomLayout(seed uint64) layout {
 		interval:    []time.Duration{time.Second / 2, time.Second, time.Second, 2 * time.Second}[r.IntN(4)],
 		window:      []uint64{3, 8, 150}[r.IntN(3)],
 		memoryBytes: []int64{32 << 10, 256 << 10, 1 << 20}[r.IntN(3)],
-		planner:     []func(*cluster) sealer.Planner{nil, newRestless, newRestless}[r.IntN(3)],
+		planner:     []func(*cluster) sealer.Planner{newPlanner, newRestless}[r.IntN(2)],
+		scaling: wire.Scaling{
+			SplitWrites: []int{0, 8}[r.IntN(2)], MirrorReads: r.IntN(2), ReplaceAfter: time.Duration(r.IntN(3)) * time.Second,
+		},
 	}
 }
+
+func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, shape) }
 
 // restless is a Planner that splits, moves and mirrors at random, whatever state
 // the nodes are in. The ledger must keep that safe.

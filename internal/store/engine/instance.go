@@ -63,7 +63,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		guard:         newGuard(db.fs, db.options),
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
-	if err := frame.MakeDir(db.fs, dir); err != nil {
+	if err := frame.MakeDir(in.guard, dir); err != nil {
 		return nil, err
 	}
 	comparer := *pebble.DefaultComparer

@@ -89,7 +89,7 @@ func (db *DB) rename(from, to string) error {
 	if err := db.fs.Rename(db.path(from), db.path(to)); err != nil {
 		return err
 	}
-	return frame.SyncDir(db.fs, db.dir)
+	return frame.SyncDir(newGuard(db.fs, db.options), db.dir)
 }
 
 // rebuild makes a new database of the closed one's tables, for openLive to put
