@@ -41,7 +41,7 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 			}
 		}
 	}
-	next, err := s.arrange(v, dirty, b.totals.records, &delta{seq: seq, below: v.top, changes: b.changes, retiredValues: b.retiredValues})
+	next, err := s.arrange(v, dirty, b.records, &delta{seq: seq, below: v.top, changes: b.changes, retiredValues: b.retiredValues})
 	if err != nil {
 		return nil, nil, err
 	}
