@@ -268,6 +268,8 @@ func (s *asking[T]) fail(n *node, err error) {
 	}
 	refusal, refused := errors.AsType[*Refusal](err)
 	switch code := codeOf(err); {
+	case errors.Is(err, ErrNotWitnessed):
+		s.transient = true
 	case errors.Is(err, ErrStale):
 		n.shun()
 	case !refused:
@@ -299,7 +301,7 @@ func telling(err error) int {
 	switch code := codeOf(err); {
 	case errors.Is(err, ErrBadProof):
 		return 4
-	case errors.Is(err, ErrStale), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput:
+	case errors.Is(err, ErrStale), errors.Is(err, ErrNotWitnessed), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput:
 		return 3
 	case code == httpwire.NotHeld:
 		return 1

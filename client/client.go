@@ -65,6 +65,7 @@ type Client struct {
 	directory     directory
 	router        router
 	log           rootLog
+	witnessing    witnessing
 	writer        *writer             // nil without a credential
 	starting      *semaphore.Weighted // held to fetch the first map and root
 
@@ -91,7 +92,10 @@ func New(config Config, options Options) (*Client, error) {
 	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
 	c := &Client{options: options, verifier: verifier, readTransport: newTransport(), starting: semaphore.NewWeighted(1)}
-	if err := c.log.start(verifier.Key(), options.KnownRoot); err != nil {
+	if err := c.useWitnesses(config.Witnesses); err != nil {
+		return nil, fmt.Errorf("client config: %w", err)
+	}
+	if err := c.log.start(verifier.Key(), options.KnownRoot, c.witnessing.policy); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}
 	for _, seed := range config.Seeds {

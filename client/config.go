@@ -37,6 +37,8 @@ type Config struct {
 	// without them can only read.
 	Certificate string `json:"certificate,omitempty"`
 	Key         string `json:"key,omitempty"`
+	// Witnesses, if it lists any, must cosign every root that the client accepts.
+	Witnesses Witnesses `json:"witnesses,omitzero"`
 }
 
 // LoadConfig reads a client.json file.

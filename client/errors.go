@@ -19,6 +19,9 @@ var (
 	ErrOutsideWindow = errors.New("the epoch has left the proof window")
 	// ErrFutureEpoch means that the epoch is not sealed yet. Ask again later.
 	ErrFutureEpoch = errors.New("the epoch is not sealed yet")
+	// ErrNotWitnessed means that no relay had enough cosignatures of a root's log.
+	// Check the relays and the witnesses, and ask again later.
+	ErrNotWitnessed = errors.New("too few witnesses have cosigned the root")
 	// ErrReadOnly means that the config has no publisher's credential.
 	ErrReadOnly = errors.New("writing needs a publisher's certificate and key in the client config")
 	// ErrClosed means that Close was called.

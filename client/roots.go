@@ -41,17 +41,26 @@ type rootLog struct {
 	polledAt atomic.Int64
 }
 
-func (l *rootLog) start(key *verify.RegistryKey, known []byte) error {
+func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy) error {
 	l.key, l.roots = key, map[uint64]*verify.SignedRoot{}
 	l.polledAt.Store(-int64(maxIDEpochAge))
 	if known == nil {
 		return nil
 	}
 	s, err := key.CheckSignedRoot(known)
-	if err == nil {
-		l.add(s, verify.Checkpoint{})
+	if err != nil {
+		return err
 	}
-	return err
+	if l.add(s, verify.Checkpoint{}); witnesses.check(key, s) != nil {
+		delete(l.roots, s.Epoch) // It still ties the client to its log.
+	}
+	return nil
+}
+
+// holds reports whether h is known to be signed.
+func (l *rootLog) holds(h verify.Header) bool {
+	s := l.get(h.Epoch)
+	return s != nil && s.Root == h.Root
 }
 
 func (l *rootLog) get(epoch uint64) *verify.SignedRoot {
@@ -142,6 +151,9 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 	if s.Epoch != head.Epoch {
 		return nil, badProof(n, fmt.Errorf("it sent the root of epoch %d for epoch %d", s.Epoch, head.Epoch))
 	}
+	if s, err = c.witnessed(ctx, n, key, s); err != nil {
+		return nil, err
+	}
 	for {
 		_, tip := c.log.trusted()
 		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
@@ -165,7 +177,7 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 	if a.Size == b.Size {
 		return badProof(n, fmt.Errorf("the sealers have signed two different logs of size %d", a.Size))
 	}
-	reply, err := fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: a.Size, NewSize: b.Size}, nil)
+	reply, err := fetchConsistency(ctx, c, n, a.Size, b.Size)
 	if err != nil {
 		return err
 	}
@@ -173,6 +185,10 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 		return badProof(n, err)
 	}
 	return nil
+}
+
+func fetchConsistency(ctx context.Context, c *Client, n *node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
+	return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
 }
 
 func treeProof(hashes []wire.Hash) []tlog.Hash {

@@ -126,33 +126,3 @@ func randomWeight() scheme.Scalar {
 	var x, y scheme.Scalar
 	return scheme.FromHalves(x.SetUint64(binary.BigEndian.Uint64(b[:8])), y.SetUint64(binary.BigEndian.Uint64(b[8:])))
 }
-
-// CheckUnchanged returns nil only if the two shard proofs show that a shard has
-// the same range and the same records under both roots. It says nothing of what
-// they are, nor of the epochs between. Learn the shard's number and range from
-// an [Answer] or [Range] under either root.
-//
-// The top levels alone do not bind a commitment that someone supplies
-// (condition 9), so none is supplied: the difference of the proofs must open the
-// difference of the roots to nothing.
-func (v *Verifier) CheckUnchanged(shard uint32, older, newer Root, olderProof, newerProof []byte) error {
-	shape := v.key.params.Shape
-	if uint64(shard) >= uint64(shape.Shards()) {
-		return invalid("the registry has no shard %d", shard)
-	}
-	e := v.newEquation()
-	var weight scheme.Scalar
-	weight.SetOne()
-	for i, root := range []Root{older, newer} {
-		top, err := proof.ParseShard([][]byte{olderProof, newerProof}[i], shape)
-		if err != nil {
-			return invalid("%w", err)
-		}
-		e.addOpening(weight, root, shape.TopDigits(shard), top)
-		weight.Neg(&weight)
-	}
-	if !v.holds(e) {
-		return invalid("shard %d is not shown to be unchanged", shard)
-	}
-	return nil
-}

@@ -71,6 +71,16 @@ type Range struct {
 	Complete bool
 	Next     []byte
 	Shards   []Shard // the owners of the keys covered, in order
+	Pages    []Page  // the pages that hold them, in order
+}
+
+// A Page says that a slot holds the keys of a Range from where the Page before
+// it ends, or from the question's Start, up to Hi.
+type Page struct {
+	Shard   Shard
+	Slot    uint32
+	Hi      []byte
+	Records int // how many of the Range's
 }
 
 // CheckRange returns the answer to q under root. Each segment starts where the
@@ -142,6 +152,8 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 	if n := len(r.Shards); n == 0 || r.Shards[n-1].Number != run.Shard {
 		r.Shards = append(r.Shards, shardOf(run))
 	}
+	r.Pages = append(r.Pages, Page{Shard: shardOf(run), Slot: run.Slot})
+	shown := &r.Pages[len(r.Pages)-1]
 	for i := range run.Cells {
 		if r.Complete || q.filled(r) {
 			return invalid("the range proof goes on past its end")
@@ -158,8 +170,9 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 		}
 		if wanted {
 			r.Records = append(r.Records, Record{Key: cell.Key, Value: cell.Value, ValueHash: cell.ValueHash})
+			shown.Records++
 		}
-		r.Next = reach
+		r.Next, shown.Hi = reach, reach
 		if bytes.Equal(reach, q.End) {
 			r.Complete, r.Next = true, nil
 		}

@@ -36,6 +36,9 @@ func ParseWitness(text string) (Witness, error) {
 // Name returns the name in the witness's key.
 func (w Witness) Name() string { return w.name }
 
+// KeyHash returns the hash by which a Cosignature names the witness.
+func (w Witness) KeyHash() [4]byte { return w.keyHash }
+
 // CheckWitnesses returns nil only if at least need of witnesses cosigned the
 // checkpoint of s, which came from [RegistryKey.CheckSignedRoot]. A key that is
 // listed twice counts once.

@@ -37,7 +37,15 @@ func (s *Server) commitments(x *exchange) error {
 
 var errNoShard = httpwire.Errorf(httpwire.BadInput, "give shard")
 
-func (s *Server) shard(x *exchange) error {
+func (s *Server) shard(x *exchange) error { return s.proveShard(x, s.cfg.Reads.Shard) }
+
+func (s *Server) changes(x *exchange) error {
+	return s.proveShard(x, func(dst []byte, epoch uint64, shard uint32) ([]byte, error) {
+		return s.cfg.Reads.Changes(dst, x.q.Since, epoch, shard)
+	})
+}
+
+func (s *Server) proveShard(x *exchange, prove func(dst []byte, epoch uint64, shard uint32) ([]byte, error)) error {
 	if !x.q.Shard.Set {
 		return errNoShard
 	}
@@ -45,7 +53,7 @@ func (s *Server) shard(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	if x.proof, err = s.cfg.Reads.Shard(x.proof, epoch, uint32(x.q.Shard.N)); err != nil {
+	if x.proof, err = prove(x.proof, epoch, uint32(x.q.Shard.N)); err != nil {
 		return err
 	}
 	if x.q.Binary {

@@ -77,6 +77,7 @@ func New(cfg Config) *Server {
 		httpwire.PathMap:         {get: s.shardMap, bulky: true},
 		httpwire.PathCommitments: {get: s.commitments, bulky: true},
 		httpwire.PathShard:       {get: s.shard},
+		httpwire.PathChanges:     {get: s.changes, bulky: true},
 		httpwire.PathPages:       {get: s.pages, bulky: true},
 		httpwire.PathStatus:      {get: s.status, bulky: true},
 		httpwire.PathStats:       {get: s.stats},

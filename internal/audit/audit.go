@@ -76,15 +76,13 @@ func Run(ctx context.Context, c *client.Client, options Options, when ...client.
 	return report, err
 }
 
-// CheckCommitments returns nil only if the shards' ranges tile the key space,
-// and their deeds and data add up to root.
-func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Commitment) error {
+// CheckTiling returns nil only if the shards, in key order, are different ones
+// and own every key once.
+func CheckTiling(params scheme.Params, shards []verify.Shard) error {
 	if len(shards) == 0 || len(shards[len(shards)-1].Hi) > 0 {
 		return errors.New("the shards stop short of the end of the key space")
 	}
-	var data bn254.G1Jac
 	var edge []byte
-	var deeds terms
 	seen := map[uint32]bool{}
 	for i, s := range shards {
 		if uint64(s.Number) >= uint64(params.Shards()) || seen[s.Number] {
@@ -93,11 +91,33 @@ func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Co
 		if !bytes.Equal(s.Lo, edge) || !page.Below(s.Lo, s.Hi) || i > 0 && len(edge) == 0 {
 			return fmt.Errorf("the range of shard %d leaves a gap or overlaps another", s.Number)
 		}
+		seen[s.Number], edge = true, s.Hi
+	}
+	return nil
+}
+
+// Shards returns the shard of each commitment.
+func Shards(commitments []client.Commitment) []verify.Shard {
+	shards := make([]verify.Shard, len(commitments))
+	for i, c := range commitments {
+		shards[i] = c.Shard
+	}
+	return shards
+}
+
+// CheckCommitments returns nil only if the shards' ranges tile the key space,
+// and their deeds and data add up to root.
+func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Commitment) error {
+	if err := CheckTiling(params, Shards(shards)); err != nil {
+		return err
+	}
+	var data bn254.G1Jac
+	var deeds terms
+	for _, s := range shards {
 		var point scheme.Point
 		if _, err := point.SetBytes(s.Data[:]); err != nil {
 			return fmt.Errorf("shard %d: %w", s.Number, err)
 		}
-		seen[s.Number], edge = true, s.Hi
 		data.AddMixed(&point)
 		deeds.add(params.DeedField(s.Number), params.Deed(s.Lo, s.Hi))
 	}

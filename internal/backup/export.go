@@ -32,10 +32,7 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 	}
 	var m manifest
 	err = c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
-		m = manifest{signedRoot: at.Signed.Bytes()}
-		for _, s := range claimed {
-			m.shards = append(m.shards, s.Shard)
-		}
+		m = manifest{at.Signed.Bytes(), audit.Shards(claimed)}
 		return audit.CheckCommitments(c.Verifier().Key().Params(), at.Root, claimed)
 	}, when...)
 	if err != nil {

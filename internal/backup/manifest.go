@@ -13,8 +13,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/shardroot/shardroot/internal/audit"
 	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -55,24 +55,6 @@ func sameShard(a, b verify.Shard) bool {
 	return a.Number == b.Number && bytes.Equal(a.Lo, b.Lo) && bytes.Equal(a.Hi, b.Hi)
 }
 
-func parseManifest(data []byte) (*manifest, error) {
-	m := new(manifest)
-	if err := codec.Decode(data, m); err != nil {
-		return nil, err
-	}
-	var edge []byte
-	for i, s := range m.shards {
-		if !bytes.Equal(s.Lo, edge) || !page.Below(s.Lo, s.Hi) || i > 0 && len(edge) == 0 {
-			return nil, fmt.Errorf("the range of shard %d leaves a gap or overlaps another", s.Number)
-		}
-		edge = s.Hi
-	}
-	if len(m.shards) == 0 || len(edge) > 0 {
-		return nil, errors.New("the shards stop short of the end of the key space")
-	}
-	return m, nil
-}
-
 // damaged marks err as a fault in a file's bytes.
 func damaged(err error) error {
 	if err == nil || errors.Is(err, verify.ErrInvalid) {
@@ -98,13 +80,16 @@ func Open(v *verify.Verifier, dir string) (*Export, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s is not an export: %w", dir, err)
 	}
-	m, err := parseManifest(data)
-	if err != nil {
+	var m manifest
+	if err := codec.Decode(data, &m); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, damaged(err))
 	}
 	signed, err := v.Key().CheckSignedRoot(m.signedRoot)
 	if err != nil {
 		return nil, fmt.Errorf("%s is damaged, or of another registry: %w", path, err)
+	}
+	if err := audit.CheckTiling(v.Key().Params(), m.shards); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, damaged(err))
 	}
 	return &Export{Dir: dir, Signed: signed, Shards: m.shards, verifier: v}, nil
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -24,16 +25,25 @@ func (a *app) clientConfig() (client.Config, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("there is no client config at %s: run 'shardroot dev', or name one with --config or SHARDROOT_CONFIG", path)
 	}
+	w := &config.Witnesses
+	if a.witnesses.Keys != nil {
+		w.Keys, w.Need = a.witnesses.Keys, 0
+	}
+	if a.witnesses.Relays != nil {
+		w.Relays = a.witnesses.Relays
+	}
+	w.Need = cmp.Or(a.witnesses.Need, w.Need)
 	return config, err
 }
 
-// verifier is for commands that need no network.
-func (a *app) verifier() (*verify.Verifier, error) {
+// offline returns what commands that need no network take from the config.
+func (a *app) offline() (*verify.Verifier, client.Witnesses, error) {
 	config, err := a.clientConfig()
 	if err != nil {
-		return nil, err
+		return nil, client.Witnesses{}, err
 	}
-	return config.Verifier()
+	v, err := config.Verifier()
+	return v, config.Witnesses, err
 }
 
 // connect returns a client, which the caller closes.

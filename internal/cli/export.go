@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -37,6 +38,7 @@ func exportCommand(a *app) *cobra.Command {
 		Use:   "export FOLDER",
 		Short: "Write one epoch's records to a folder, each shard with its proof",
 		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
+			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
 			"Run it again to fetch only the parts that are missing or damaged.",
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
 		Args:    cobra.ExactArgs(1),
@@ -57,15 +59,34 @@ func exportCommand(a *app) *cobra.Command {
 			return err
 		}
 		defer lock.Close()
+		release := a.pinForExport(cmd, e.Signed.Epoch)
 		progress := a.progress("Shards exported")
 		report, err := e.Fetch(cmd.Context(), c, *share, progress.set)
 		progress.clear()
 		if err != nil {
 			return err
 		}
+		// An export that is not finished leaves its pin to lapse, so that it can be resumed.
+		if len(report.Faults) == 0 {
+			release()
+		}
 		return a.showExport(e, *share, report)
 	}
-	return cmd
+	return withOperator(cmd)
+}
+
+// pinForExport keeps the epoch provable if it can. Anyone may export without a
+// pin, and an epoch that is lost shows as parts that are lacking.
+func (a *app) pinForExport(cmd *cobra.Command, epoch uint64) (release func()) {
+	op, err := a.operator(cmd)
+	if err == nil {
+		release, err = op.Hold(context.WithoutCancel(cmd.Context()), epoch)
+	}
+	if err != nil {
+		fmt.Fprintf(a.stderr, "epoch %d is not pinned, so the export must end while it is in the proof window: %v\n", epoch, err)
+		return func() {}
+	}
+	return release
 }
 
 func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, share backup.Share) (*backup.Export, error) {
@@ -76,8 +97,11 @@ func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, s
 	switch e, err := backup.Open(c.Verifier(), dir); {
 	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
 		return nil, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
+	case err == nil:
+		fmt.Fprintf(a.stderr, "%s already holds an export of epoch %d; going on with that one\n", dir, e.Signed.Epoch)
+		return e, nil
 	case !errors.Is(err, fs.ErrNotExist):
-		return e, err
+		return nil, err
 	case at == nil && share.Count > 1:
 		return nil, usageErrorf("--share needs --epoch, so that every machine exports the same one")
 	}
@@ -100,13 +124,13 @@ func verifyExportCommand(a *app) *cobra.Command {
 	share := addShareFlag(cmd)
 	rootText := cmd.Flags().String("root", "", "also require the root to be this one, in `hex`")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		v, err := a.verifier()
+		v, witnesses, err := a.offline()
 		if err != nil {
 			return err
 		}
 		expect := func(signed *verify.SignedRoot) error {
 			if !cmd.Flags().Changed("root") {
-				return nil
+				return clientError(witnesses.Check(v.Key(), signed))
 			}
 			root, err := parseRootFlag(*rootText)
 			if err == nil && root != signed.Root {

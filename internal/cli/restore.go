@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -50,6 +51,11 @@ func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []back
 	if fillDir != "" {
 		if older, err = backup.Open(v, fillDir); err != nil {
 			return nil, nil, err
+		}
+	}
+	for _, checked := range []*backup.Export{e, cmp.Or(older, e)} {
+		if err := config.Witnesses.Check(v.Key(), checked.Signed); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", checked.Dir, err)
 		}
 	}
 	spans, err = backup.Plan(e, older)

@@ -16,6 +16,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
 )
 
 // An app holds what every command shares: the streams and the global flags.
@@ -23,9 +25,10 @@ type app struct {
 	stdin          io.Reader
 	stdout, stderr io.Writer
 
-	config string
-	json   bool
-	hex    bool
+	config    string
+	json      bool
+	hex       bool
+	witnesses client.Witnesses // in place of the config's
 }
 
 // The groups under which help lists commands.
@@ -91,6 +94,9 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.StringVar(&a.config, "config", "", "the client's config `file` (default $SHARDROOT_CONFIG, else that of the default dev folder)")
 	flags.BoolVar(&a.json, "json", false, "print one JSON object a line")
 	flags.BoolVar(&a.hex, "hex", false, "read keys as hex")
+	flags.StringArrayVar(&a.witnesses.Keys, "witness", nil, "accept only roots that the witness with this verifier `key` cosigned; may be repeated")
+	flags.IntVar(&a.witnesses.Need, "witnesses-needed", 0, "require only `N` of the witnesses (default all)")
+	flags.StringArrayVar(&a.witnesses.Relays, "witness-relay", nil, "fetch cosignatures from this `URL`; may be repeated")
 	root.AddGroup(
 		&cobra.Group{ID: groupStart, Title: "Try it:"},
 		&cobra.Group{ID: groupRecords, Title: "Write, prove and verify:"},

@@ -178,15 +178,19 @@ func (p *rangePrinter) add(records []verify.Record) error {
 
 func (p *rangePrinter) appendLine(out []byte, r *verify.Record) []byte {
 	switch keysOnly := p.question.KeysOnly; {
-	case p.app.json && keysOnly:
-		return fmt.Appendf(appendMember(append(out, '{'), "key", r.Key), `,"value_hash":"%x"}`+"\n", r.ValueHash[:])
 	case p.app.json:
-		out = appendMember(append(out, '{'), "key", r.Key)
-		return append(appendMember(append(out, ','), "value", r.Value), "}\n"...)
+		return append(p.appendMembers(append(out, '{'), r), "}\n"...)
 	case keysOnly:
 		return fmt.Appendln(out, p.app.showKey(r.Key))
 	}
 	return fmt.Appendf(out, "%s\t%s\n", p.app.showKey(r.Key), inline(r.Value))
+}
+
+func (p *rangePrinter) appendMembers(out []byte, r *verify.Record) []byte {
+	if out = appendMember(out, "key", r.Key); p.question.KeysOnly {
+		return fmt.Appendf(out, `,"value_hash":"%x"`, r.ValueHash[:])
+	}
+	return appendMember(append(out, ','), "value", r.Value)
 }
 
 // finish prints what the records amount to. last is the range's last part.

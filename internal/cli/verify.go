@@ -35,7 +35,7 @@ func verifyCommand(a *app) *cobra.Command {
 }
 
 func (a *app) verifyFile(path string, root *verify.Root) error {
-	v, err := a.verifier()
+	v, witnesses, err := a.offline()
 	if err != nil {
 		return err
 	}
@@ -49,6 +49,9 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 		return err
 	}
 	receipt, claim, err := checkReceipt(v, data, root)
+	if err == nil && root == nil {
+		err = witnesses.Check(v.Key(), claim.Signed)
+	}
 	if err != nil {
 		return withCode(exitBadProof, fmt.Errorf("%s: %w", path, err))
 	}

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/devcluster"
+	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -252,4 +255,29 @@ func TestLostShardThatChangedNeedsANewRegistry(t *testing.T) {
 	if got := contents(t, restored.Client, client.MinEpoch(done.Epoch)); !maps.Equal(got, want) {
 		t.Errorf("got %d records, want %d: all but the lost shards' since the older export", len(got), len(want))
 	}
+}
+
+func TestExportOutlastsTheWindow(t *testing.T) {
+	c, dir := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 8 }), t.TempDir()
+	seal(t, c.Client, 0, 1000)
+	keepOverwriting(t, c.Client)
+	outage, _ := behindProxies(t, c, func(_ string, r *http.Request, reply []byte) []byte {
+		if r.URL.Path == httpwire.PathRange && r.URL.Query().Get("start_hex") != "" {
+			return nil
+		}
+		return reply
+	})
+	begun := outage.last(t, 4, "export", dir, "--operator", filepath.Join(c.Dir, registry.OperatorFile))
+	begun.want(t, "parts", 1)
+	epoch, err := strconv.ParseUint(begun.text("epoch"), 10, 64)
+	Check(t, err)
+	awaitForgotten(t, c, epoch+8)
+
+	sh := shell{config: c.ConfigPath()}
+	sh.last(t, 0, "export", dir).want(t, "epoch", epoch, "records", 1000)
+	sh.last(t, 0, "verify-export", dir).want(t, "root", begun.text("root"))
+
+	// An export that ends in one run leaves no pin behind.
+	whole, _ := runBackup(t, c, 0, "export", t.TempDir())
+	awaitForgotten(t, c, whole.Epoch)
 }

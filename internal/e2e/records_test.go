@@ -4,19 +4,15 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"unicode"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
 // An object is one line of a command's --json output.
@@ -236,33 +232,10 @@ func TestCommandsRejectAChangedValue(t *testing.T) {
 	sh := shell{config: c.ConfigPath()}
 	sh.last(t, 0, "put", "k", "the truth")
 	_, holders := c.Holders(t, []byte("k"))
-	var rewrites sync.Map
-	proxies := map[string]*httptest.Server{}
-	for _, p := range c.Nodes {
-		proxies[p.URL] = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			resp, err := http.Get(p.URL + r.URL.RequestURI())
-			if err != nil {
-				w.WriteHeader(http.StatusBadGateway)
-				return
-			}
-			defer resp.Body.Close()
-			body, _ := io.ReadAll(resp.Body)
-			changed := strings.ReplaceAll(string(body), "the truth", "a forgery")
-			if r.URL.Path == httpwire.PathMap {
-				rewrites.Range(func(from, to any) bool {
-					changed = strings.ReplaceAll(changed, from.(string), to.(string))
-					return true
-				})
-			}
-			w.WriteHeader(resp.StatusCode)
-			_, _ = io.WriteString(w, changed)
-		}))
-		defer proxies[p.URL].Close()
-		// A URL in the map follows its length.
-		rewrites.Store(fmt.Sprintf("%c%s", len(p.URL), p.URL), fmt.Sprintf("%c%s", len(proxies[p.URL].URL), proxies[p.URL].URL))
-	}
-	proxy := proxies[holders[0].URL].URL
-	fooled := sh.changeConfig(t, func(c *client.Config) { c.Seeds = []string{proxy} })
+	fooled, proxies := behindProxies(t, c, func(_ string, _ *http.Request, reply []byte) []byte {
+		return []byte(strings.ReplaceAll(string(reply), "the truth", "a forgery"))
+	})
+	proxy := proxies[holders[0].URL]
 	for _, args := range [][]string{{"get", "k"}, {"get", "k", "--node", proxy}, {"range", "k", "l"}} {
 		if out := fooled.text(t, 5, args...); out.Stdout != "" {
 			t.Errorf("%q printed %q", args, out.Stdout)

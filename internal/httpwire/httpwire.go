@@ -26,6 +26,7 @@ const (
 	PathMap         = "/v1/map"          // Map, MapJSON
 	PathCommitments = "/v1/commitments"  // Commitments, CommitmentsJSON
 	PathShard       = "/v1/shard"        // Answer with a shard proof, ShardJSON
+	PathChanges     = "/v1/changes"      // Answer with a proof of changes, ShardJSON
 	PathPages       = "/v1/pages"        // Pages, PagesJSON
 	PathStatus      = "/v1/status"       // Status, in JSON only
 	PathStats       = "/v1/stats"        // Stats, in JSON only; sealers serve it too

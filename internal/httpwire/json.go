@@ -125,7 +125,8 @@ type CommitmentsJSON struct {
 	Shards []ShardCommitmentJSON `json:"shards"`
 }
 
-// ShardJSON holds a shard's top opening, for verify's CheckUnchanged.
+// ShardJSON holds a shard's top opening, for verify's CheckUnchanged, or a
+// proof for its CheckChanges.
 type ShardJSON struct {
 	RootJSON
 	Proof []byte `json:"proof"`

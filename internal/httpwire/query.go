@@ -47,7 +47,7 @@ type Query struct {
 	Binary bool        // format=bin
 
 	OldSize, NewSize uint64   // old_size, new_size: two sizes of the root log
-	Since            uint64   // since: a version of the shard map
+	Since            uint64   // since: a version of the shard map, or the older epoch of changes
 	Shard            Optional // shard
 	Detail           bool     // detail: list every shard in a Status
 

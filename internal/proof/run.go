@@ -18,6 +18,7 @@ const (
 	formatAbsence = 0x12
 	formatRange   = 0x13
 	formatShard   = 0x14
+	formatChanges = 0x15
 )
 
 // Limits that bound the time and memory that any input can cost.

@@ -10,6 +10,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -90,6 +91,25 @@ func Assemble(key *verify.RegistryKey, h verify.Header, c verify.Checkpoint, sig
 		}
 	}
 	return s, nil
+}
+
+// Move returns s under the checkpoint and signatures of to, whose log is no shorter
+// than s's. consistency is the proof from the log that ends with s's header to
+// that one. The result verifies only if the header is in to's log.
+func Move(s, to *verify.SignedRoot, consistency []tlog.Hash) *verify.SignedRoot {
+	moved := *to
+	moved.Header, moved.Inclusion = s.Header, s.Inclusion
+	if size := s.Epoch + 1; size < to.Checkpoint.Size {
+		// The header ends a full subtree, inside which its path is the same in every
+		// log. The consistency proof is that subtree's hash, unless it is the whole
+		// older log, and then the rest of the path.
+		inside := min(bits.TrailingZeros64(size), len(s.Inclusion))
+		if bits.OnesCount64(size) > 1 && len(consistency) > 0 {
+			consistency = consistency[1:]
+		}
+		moved.Inclusion = slices.Concat(s.Inclusion[:inside], consistency)
+	}
+	return &moved
 }
 
 // ErrNotKept means that a log in memory lacks a hash. A sealer has them all.

@@ -123,3 +123,21 @@ func FuzzParseCosignatures(f *testing.F) {
 		}
 	})
 }
+
+func TestMovePutsAnyEpochUnderAnyLaterCheckpoint(t *testing.T) {
+	r := newRegistry()
+	var roots []*verify.SignedRoot
+	for size := uint64(1); size <= 35; size++ {
+		to := r.seal(size - 1)
+		roots = append(roots, to)
+		for epoch, s := range roots {
+			moved := Move(s, to, must(ProveConsistency(s.Epoch+1, size, r.log)))
+			if _, err := r.key.CheckSignedRoot(moved.Bytes()); err != nil || moved.Header != s.Header || moved.Checkpoint != to.Checkpoint {
+				t.Fatalf("epoch %d under size %d: %v", epoch, size, err)
+			}
+			if size%3 == 0 {
+				roots[epoch] = moved // It may start from a checkpoint that is later than its header.
+			}
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// ChangedSlots proves which pages of a shard differ between two epochs whose
+// roots the caller trusts, and that the rest of it is the same. Nodes refuse if
+// the shard split between them, or if either epoch is no longer provable.
+func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, newer verify.Header) (slots []uint32, err error) {
+	r, err := c.beginRead(ctx, []ReadOption{AtRoot(newer.Epoch, newer.Root)})
+	if err != nil {
+		return nil, err
+	}
+	q := r.query()
+	q.Shard, q.Since = httpwire.Some(uint64(shard.Number)), older.Epoch
+	a := newAsk(r, c.oldKeyPace, httpwire.PathChanges, q, func(round int) []*node { return c.holders(shard.Lo, round) },
+		func(_ context.Context, n *node, reply *httpwire.Answer) (err error) {
+			if slots, err = c.verifier.CheckChanges(shard.Number, older.Root, newer.Root, reply.Proof); err != nil {
+				return badProof(n, err)
+			}
+			return nil
+		})
+	a.blameless = !c.log.holds(older) || !c.log.holds(newer)
+	err = a.run(ctx, c)
+	return slots, err
+}

@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Witnesses are outside parties who must have cosigned a root's log before a
+// client believes the root. The zero value requires none.
+type Witnesses struct {
+	// Keys are their verifier keys, as litewitness prints them.
+	Keys []string `json:"keys,omitempty"`
+	// Need is how many of them must cosign. Zero means all.
+	Need int `json:"need,omitempty"`
+	// Relays are the URLs from which cosignatures are fetched. They are not trusted.
+	Relays []string `json:"relays,omitempty"`
+}
+
+// A policy is a parsed Witnesses.
+type policy struct {
+	witnesses []verify.Witness
+	need      int
+}
+
+func (w Witnesses) policy() (policy, error) {
+	p := policy{need: cmp.Or(w.Need, len(w.Keys))}
+	if p.need < 0 || p.need > len(w.Keys) || len(w.Keys) > httpwire.MaxWitnesses {
+		return p, fmt.Errorf("witnesses: %d are needed and %d are listed; a list has at most %d", p.need, len(w.Keys), httpwire.MaxWitnesses)
+	}
+	for _, text := range w.Keys {
+		witness, err := verify.ParseWitness(text)
+		if err != nil {
+			return p, fmt.Errorf("witnesses: %w", err)
+		}
+		p.witnesses = append(p.witnesses, witness)
+	}
+	return p, nil
+}
+
+// Check returns nil only if enough of w cosigned s, whose sealers' signatures
+// have been checked with key. It needs no network.
+func (w Witnesses) Check(key *verify.RegistryKey, s *verify.SignedRoot) error {
+	p, err := w.policy()
+	if err != nil {
+		return err
+	}
+	return p.check(key, s)
+}
+
+func (p policy) check(key *verify.RegistryKey, s *verify.SignedRoot) error {
+	return key.CheckWitnesses(s, p.witnesses, p.need)
+}
+
+// witnessing fetches the cosignatures that a client requires.
+type witnessing struct {
+	policy
+	relays []*node
+	newest atomic.Pointer[verify.SignedRoot] // that passed the policy
+}
+
+func (c *Client) useWitnesses(w Witnesses) (err error) {
+	if c.witnessing.policy, err = w.policy(); err != nil {
+		return err
+	}
+	if len(w.Keys) > 0 != (len(w.Relays) > 0) {
+		return errors.New("witnesses: keys and relays each need the other")
+	}
+	for _, url := range w.Relays {
+		relay, err := c.directory.node(url)
+		if err != nil {
+			return fmt.Errorf("witnesses: %w", err)
+		}
+		c.witnessing.relays = append(c.witnessing.relays, relay)
+	}
+	return nil
+}
+
+// witnessed returns s under a checkpoint that enough witnesses have cosigned. n
+// sent s, and must show that the witnesses' log holds it.
+func (c *Client) witnessed(ctx context.Context, n *node, key *verify.RegistryKey, s *verify.SignedRoot) (*verify.SignedRoot, error) {
+	if c.witnessing.check(key, s) == nil {
+		return s, nil
+	}
+	cosigned, err := c.cosigned(ctx, key, s.Checkpoint.Size)
+	if err != nil {
+		return nil, err
+	}
+	var consistency []tlog.Hash
+	if s.Epoch+1 < cosigned.Checkpoint.Size {
+		reply, err := fetchConsistency(ctx, c, n, s.Epoch+1, cosigned.Checkpoint.Size)
+		if err != nil {
+			return nil, err
+		}
+		consistency = treeProof(reply.Proof)
+	}
+	if s, err = key.CheckSignedRoot(rootlog.Move(s, cosigned, consistency).Bytes()); err != nil {
+		return nil, badProof(n, fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err))
+	}
+	return s, nil
+}
+
+// cosigned returns a root whose checkpoint has at least that size, and passes the policy.
+func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uint64) (*verify.SignedRoot, error) {
+	w := &c.witnessing
+	if s := w.newest.Load(); s != nil && s.Checkpoint.Size >= size {
+		return s, nil
+	}
+	request := httpwire.CosignedRequest{MinSize: size, Need: w.need}
+	for _, witness := range w.witnesses {
+		request.KeyHashes = append(request.KeyHashes, witness.KeyHash())
+	}
+	body := codec.Append(nil, &request)
+	var found *verify.SignedRoot
+	err := ask[verify.SignedRoot]{
+		pace: c.slowPace, blameless: true,
+		nodes: func(int) []*node { return append([]*node(nil), w.relays...) },
+		fetch: func(ctx context.Context, relay *node) (*verify.SignedRoot, error) {
+			data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, body)
+			if err != nil {
+				return nil, err
+			}
+			return key.CheckSignedRoot(data)
+		},
+		accept: func(_ context.Context, relay *node, s *verify.SignedRoot) error {
+			failure := w.check(key, s)
+			if failure == nil && s.Checkpoint.Size < size {
+				failure = errors.New("it sent an older checkpoint")
+			}
+			if failure != nil {
+				return badProof(relay, failure)
+			}
+			w.newest.Store(s)
+			found = s
+			return nil
+		},
+	}.run(ctx, c)
+	if err != nil {
+		return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
+	}
+	return found, nil
+}
+
+// Consistency returns what some node offers as the proof that the root log of
+// newSize extends that of oldSize. The caller checks it.
+func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proof []tlog.Hash, err error) {
+	err = ask[httpwire.Consistency]{
+		pace: c.rootPace, sealed: true,
+		nodes: func(int) []*node { return c.anyNodes() },
+		fetch: func(ctx context.Context, n *node) (*httpwire.Consistency, error) {
+			return fetchConsistency(ctx, c, n, oldSize, newSize)
+		},
+		accept: func(_ context.Context, _ *node, reply *httpwire.Consistency) error {
+			proof = treeProof(reply.Proof)
+			return nil
+		},
+	}.run(ctx, c)
+	return proof, err
+}

@@ -1,0 +1,69 @@
+package verify_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/proof"
+	"github.com/shardroot/shardroot/internal/scheme"
+)
+
+// oneChange returns two worlds that differ in one page of shard 7, and its proof.
+func oneChange() (before, after *world, changes proof.Changes) {
+	before, after = smallWorld(), smallWorld("salak")
+	var digests [2]scheme.Scalar
+	var slot uint32
+	for i, w := range []*world{before, after} {
+		o := w.opened(w.find([]byte("salak")))
+		slot, digests[i] = o.Slot, page.Digest(w.params, 7, o.Slot, o.Page)
+	}
+	move := proof.Move{Slot: slot, By: *new(scheme.Scalar).Sub(&digests[1], &digests[0])}
+	return before, after, proof.Changes{Older: before.proveShard(7), Newer: after.proveShard(7), Moves: []proof.Move{move}}
+}
+
+func TestChangesNameExactlyThePagesThatDiffer(t *testing.T) {
+	before, after, good := oneChange()
+	check := func(data []byte) ([]uint32, error) {
+		return before.verifier.CheckChanges(7, before.root(), after.root(), data)
+	}
+	data, move := good.Append(nil), good.Moves[0]
+	if got, err := check(data); err != nil || !slices.Equal(got, []uint32{move.Slot}) {
+		t.Fatalf("got %v and %v, want slot %d", got, err, move.Slot)
+	}
+	half, elsewhere := move, proof.Move{Slot: move.Slot + 1, By: move.By}
+	half.By.Halve()
+	for name, moves := range map[string][]proof.Move{
+		"none":           nil,
+		"another slot":   {elsewhere},
+		"one too many":   {move, elsewhere},
+		"one slot twice": {half, half},
+		"a move of zero": {move, {Slot: move.Slot + 1}},
+	} {
+		_, err := check((&proof.Changes{Older: good.Older, Newer: good.Newer, Moves: moves}).Append(nil))
+		wantInvalid(t, name, err)
+	}
+	for i := range data {
+		flipped := bytes.Clone(data)
+		flipped[i] ^= 1
+		_, err := check(flipped)
+		wantInvalid(t, fmt.Sprint("byte ", i), err)
+	}
+	_, err := before.verifier.CheckChanges(0, before.root(), after.root(), data)
+	wantInvalid(t, "another shard", err)
+}
+
+func FuzzChanges(f *testing.F) {
+	before, after, good := oneChange()
+	f.Add(good.Append(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if p, err := proof.ParseChanges(data, smallShape); err == nil {
+			wantCanonical(t, p.Append(nil), data)
+		}
+		if got, err := before.verifier.CheckChanges(7, before.root(), after.root(), data); err == nil && !slices.Equal(got, []uint32{good.Moves[0].Slot}) {
+			t.Errorf("got the false answer %v", got)
+		}
+	})
+}
