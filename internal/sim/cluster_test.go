@@ -174,9 +174,18 @@ func (c *cluster) found() (signers []ed25519.PrivateKey) {
 }
 
 // nodeOpener gives a node a key folder of its own, which it fills as it needs to.
+// A start may find slices missing, and a bad network keeps them from coming.
 func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
-	keys := setup.NewFolder(vfs.NewMem(), "key", c.setup.Manifest, c.setup.Folder.Piece)
+	keys := setup.NewFolder(vfs.NewMem(), "key", c.setup.Manifest, func(shard uint32, offset uint64) ([]byte, error) {
+		if (c.Blocked != nil || c.LossPercent > 0) && c.Chance(50) {
+			return nil, setup.ErrNotHeld
+		}
+		return c.setup.Folder.Piece(shard, offset)
+	})
 	return func(env machine.Env, fs vfs.FS) (machine.Machine, error) {
+		if err := keys.Remove(c.Rand.Uint32N(uint32(shape.Shards()))); err != nil {
+			return nil, err
+		}
 		return node.New(env, fs, dataDir, node.Config{Self: id, Settings: c.genesis.Settings, Keys: keys, MemoryBytes: c.memoryBytes})
 	}
 }

@@ -2,12 +2,15 @@ package sim_test
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/sim"
+	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -53,9 +56,8 @@ func TestCrashAtEachStepOfAWrite(t *testing.T) {
 	}
 }
 
-// TestCrashAtEachStepOfALogTrim keeps a batch of shard 1 in node 2's WAL, and
-// nowhere else but on its primary, while shard 0 drives checkpoints. That batch
-// is sealed, but node 2 lags: it never learns what came before.
+// TestCrashAtEachStepOfALogTrim keeps an unsealed batch of shard 1 in node 3's
+// WAL, while shard 0 drives checkpoints there.
 func TestCrashAtEachStepOfALogTrim(t *testing.T) {
 	l := checkpointing()
 	l.nodes, l.shards = 4, 2
@@ -68,6 +70,7 @@ func TestCrashAtEachStepOfALogTrim(t *testing.T) {
 		r, ok := m.(*wire.Report)
 		return ok && from == 2 && slices.ContainsFunc(r.Attestations, func(a wire.Attestation) bool { return a.Shard == 1 })
 	}
+	tried := 0
 	for step := 1; step < 30; step++ {
 		c.awaitPrimary(1)
 		c.await("node 2 to lead shard 1", func() bool { return c.current[1].Primary == 2 && c.caughtUp(p) })
@@ -75,13 +78,19 @@ func TestCrashAtEachStepOfALogTrim(t *testing.T) {
 		c.submit(2, w)
 		tag := w.ID.Nonce[:tagBytes]
 		if !c.RunUntil(c.interval, func() bool { return p.Disk.Files.HoldsDurably(tag) }) {
+			step--
 			continue
 		}
 		p.Disk.CrashAfter(step, p.CutPower)
 		c.put(keys(0, keyCount/2)...)
 		c.Run(c.interval / 2)
-		if c.current[1].Generation == generation && !p.Disk.Files.HoldsDurably(tag) {
+		if c.current[1].Generation != generation {
+			step-- // The batch could no longer be sealed, so this step proved nothing.
+		} else if tried++; !p.Disk.Files.HoldsDurably(tag) {
 			t.Fatalf("step %d: the log lost a batch that may yet be sealed (R9)", step)
+		}
+		if c.epoch() > 1000 {
+			t.Fatalf("only %d steps were tried", tried)
 		}
 	}
 	if slices.Contains(p.Disk.Files.Paths(), "data/wal/0000000000000001.wal") {
@@ -152,6 +161,30 @@ func TestBatchWhoseFsyncFailedIsWrittenAgain(t *testing.T) {
 		t.Error("the batch was replayed, and is not durable")
 	}
 	c.finish()
+}
+
+// TestTornWitnessIsNoDamage tears the store's one unsynced file at every point. To
+// take that for damage would rewrite the whole store after an ordinary power cut.
+func TestTornWitnessIsNoDamage(t *testing.T) {
+	c := scenario(t, checkpointing())
+	p := c.nodes[0]
+	p.Kill()
+	const name = dataDir + "/store/live/SYNCED"
+	witness, err := frame.ReadFile(p.Disk.Files.FS(), name)
+	c.must(err)
+	for length := range witness {
+		fs := p.Disk.Files.Clone().FS()
+		_, err := frame.WriteFile(fs, name, slices.Clone(witness[:length]))
+		c.must(err)
+		var log strings.Builder
+		s, err := store.Open(fs, dataDir+"/store", store.Options{
+			Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes, Log: slog.New(slog.NewTextHandler(&log, nil)),
+		})
+		c.must(err)
+		if c.must(s.Close()); strings.Contains(log.String(), "damaged") {
+			t.Errorf("with %q: %s", witness[:length], &log)
+		}
+	}
 }
 
 func TestCrashLoopCostsOnlyTime(t *testing.T) {

@@ -16,9 +16,6 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// cores is how many cores each process believes it has.
-const cores = 2
-
 // dawn is the true time of day at which a world begins.
 var dawn = time.Unix(1_800_000_000, 0)
 
@@ -35,6 +32,8 @@ type Process struct {
 	// timers run, from the next start on.
 	Skew         time.Duration
 	DriftPercent int
+	// CoreCount is how many cores it believes it has.
+	CoreCount int
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
 	// Stepped, if set, is called after everything that the loop runs.
@@ -51,7 +50,7 @@ type Process struct {
 
 // Add returns a new process with an empty disk, which is not started yet.
 func (w *World) Add(id wire.Peer, open Opener) *Process {
-	p := &Process{ID: id, Disk: Disk{Files: NewFiles()}, JobTime: 2 * time.Millisecond, world: w, open: open}
+	p := &Process{ID: id, Disk: Disk{Files: NewFiles()}, CoreCount: 2, JobTime: 2 * time.Millisecond, world: w, open: open}
 	w.processes = append(w.processes, p)
 	return p
 }
@@ -217,7 +216,7 @@ func (b *boot) Wall() time.Time       { return dawn.Add(b.world.now + b.Skew) }
 func (b *boot) Rand() *rand.ChaCha8   { return b.rand }
 func (b *boot) Log() *slog.Logger     { return b.log }
 func (b *boot) Learn([]wire.PeerInfo) {}
-func (b *boot) Cores() int            { return cores }
+func (b *boot) Cores() int            { return b.CoreCount }
 
 func (b *boot) Send(to wire.Peer, m wire.Message) {
 	if !b.ended.Load() {

@@ -72,6 +72,7 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 	c.Tell("%+v", c.layout)
 	c.MaxDelay = pick(c, []time.Duration{time.Millisecond, 10 * time.Millisecond, 60 * time.Millisecond})
 	for _, p := range c.all() {
+		p.CoreCount = 1 + c.Rand.IntN(3)
 		p.JobTime = pick(c, []time.Duration{time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond})
 	}
 	c.startWriting(c.interval / 3)

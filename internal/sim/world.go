@@ -62,6 +62,7 @@ func (w *World) close() {
 	for _, j := range w.idle {
 		j.stop()
 	}
+	*w = World{} // A finished subtest is kept, with this method, until its parent ends.
 }
 
 // Now returns the time since the world began.

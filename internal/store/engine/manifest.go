@@ -17,12 +17,12 @@ import (
 // to the state before the damage, and deletes every table made since. So a
 // witness file says how much of the manifest was synced, and its checksum:
 //
-//	1 MANIFEST-000012 5120 3735928559
+//	1 MANIFEST-000012 5120 deadbeef
 //
-// The witness itself is not synced. An old or unreadable one only checks less.
+// The witness itself is not synced. An old, torn or unreadable one only checks less.
 const (
 	witnessName   = "SYNCED"
-	witnessFormat = "1 %s %d %d\n"
+	witnessFormat = "1 %s %d %08x\n"
 )
 
 func isManifest(base string) bool { return strings.HasPrefix(base, "MANIFEST-") }
@@ -70,7 +70,8 @@ func checkManifest(disk vfs.FS, dir string) error {
 	var size int
 	var sum uint32
 	witness, _ := readFile(disk, disk.PathJoin(dir, witnessName))
-	if _, err := fmt.Sscanf(string(witness), witnessFormat, &name, &size, &sum); err != nil || name != disk.PathBase(found.ManifestFilename) {
+	_, err = fmt.Sscanf(string(witness), witnessFormat, &name, &size, &sum)
+	if err != nil || string(witness) != fmt.Sprintf(witnessFormat, name, size, sum) || name != disk.PathBase(found.ManifestFilename) {
 		return nil
 	}
 	manifest, err := readFile(disk, found.ManifestFilename)
