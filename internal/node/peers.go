@@ -29,6 +29,7 @@ type peer struct {
 	id         wire.Peer
 	pulse      wire.Pulse    // the newest; zero before the first
 	wellAt     time.Duration // its last healthy pulse, or when it became a peer
+	hearsAt    time.Duration // its last pulse that was not Deaf, or when it became a peer
 	broken     bool          // its connection broke after that pulse
 	batchAt    time.Duration // when its last batch came
 	batchEpoch uint64        // and the epoch that it knew on sending it
@@ -53,7 +54,7 @@ func (n *Node) meetPeers() {
 		}
 		for _, id := range s.State().Followers() {
 			if met[id] = n.peers.byID[id]; met[id] == nil {
-				met[id] = &peer{id: id, wellAt: n.env.Now()}
+				met[id] = &peer{id: id, wellAt: n.env.Now(), hearsAt: n.env.Now()}
 			}
 		}
 	}
@@ -66,6 +67,9 @@ func (n *Node) meetPeers() {
 
 // silent reports whether p has shown no progress for too long.
 func (n *Node) silent(p *peer) bool { return p.broken || n.env.Now()-p.wellAt > peerSilence }
+
+// deaf reports whether p has not heard this node for too long.
+func (n *Node) deaf(p *peer) bool { return n.env.Now()-p.hearsAt > peerSilence }
 
 // able reports whether a peer is known to be up and to hold a shard.
 func (n *Node) able(id wire.Peer, shard uint32) bool {
@@ -82,7 +86,7 @@ func (p *peer) lacks(shard uint32) bool {
 func (n *Node) excusePause(gap time.Duration) {
 	if gap > pauseThreshold {
 		for _, p := range n.peers.ordered {
-			p.wellAt = min(p.wellAt+gap, n.env.Now())
+			p.wellAt, p.hearsAt = min(p.wellAt+gap, n.env.Now()), min(p.hearsAt+gap, n.env.Now())
 		}
 	}
 }
@@ -105,6 +109,9 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	}
 	if pulse := m.Pulse; pulse != nil && (pulse.Boot != p.pulse.Boot || pulse.Count > p.pulse.Count) {
 		p.pulse, p.calm = *pulse, p.calm && pulse.Boot == p.pulse.Boot
+		if !pulse.Deaf {
+			p.hearsAt = n.env.Now()
+		}
 		// Progress includes finishing fsyncs and knowing of recent seals (R8).
 		if !pulse.Stuck && pulse.Epoch+1+n.epochsIn(pulseInterval) >= n.epoch {
 			p.wellAt, p.broken = n.env.Now(), false

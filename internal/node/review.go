@@ -69,7 +69,7 @@ func (n *Node) suspects(s *shard) bool {
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.silent(p) || p.pulse.Deaf || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
+	return p == nil || n.silent(p) || n.deaf(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It

@@ -63,34 +63,33 @@ func TestCrashAtEachStepOfALogTrim(t *testing.T) {
 	l.nodes, l.shards = 4, 2
 	c := scenario(t, l)
 	p := c.nodes[2]
-	// Node 3 attests shard 1's batches, which no seal takes: their primary, node 2,
-	// cannot attest that shard, and node 4 is down.
+	// Node 3 attests shard 1's batches, which no seal takes: node 2 cannot attest
+	// that shard, and node 4 is down.
 	c.nodes[3].stop()
 	c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
 		r, ok := m.(*wire.Report)
 		return ok && from == 2 && slices.ContainsFunc(r.Attestations, func(a wire.Attestation) bool { return a.Shard == 1 })
 	}
-	tried := 0
-	for step := 1; step < 30; step++ {
-		c.awaitPrimary(1)
-		c.await("node 2 to lead shard 1", func() bool { return c.current[1].Primary == 2 && c.caughtUp(p) })
+	for step := 1; step < 30; {
+		if c.epoch() > 1000 {
+			t.Fatalf("step %d was never tried", step)
+		}
+		c.await("node 3 to recover", func() bool { return c.caughtUp(p) })
 		w, generation := c.newWrite(keyName(keyCount-1)), c.current[1].Generation
-		c.submit(2, w)
-		tag := w.ID.Nonce[:tagBytes]
-		if !c.RunUntil(c.interval, func() bool { return p.Disk.Files.HoldsDurably(tag) }) {
-			step--
+		c.submit(c.current[1].Primary, w)
+		logged := func() bool { return p.Disk.Files.HoldsDurably(w.ID.Nonce[:tagBytes]) }
+		if !c.RunUntil(c.interval, logged) {
 			continue
 		}
 		p.Disk.CrashAfter(step, p.CutPower)
 		c.put(keys(0, keyCount/2)...)
 		c.Run(c.interval / 2)
-		if c.current[1].Generation != generation {
-			step-- // The batch could no longer be sealed, so this step proved nothing.
-		} else if tried++; !p.Disk.Files.HoldsDurably(tag) {
-			t.Fatalf("step %d: the log lost a batch that may yet be sealed (R9)", step)
-		}
-		if c.epoch() > 1000 {
-			t.Fatalf("only %d steps were tried", tried)
+		p.Disk.CrashAfter(0, nil)
+		// A new generation lets the batch go, and the step is tried again.
+		if c.current[1].Generation == generation {
+			if step++; !logged() {
+				t.Fatalf("step %d: the log lost a batch that may yet be sealed (R9)", step)
+			}
 		}
 	}
 	if slices.Contains(p.Disk.Files.Paths(), "data/wal/0000000000000001.wal") {
