@@ -72,16 +72,19 @@ func newLattice(records []Record) (Scheme, error) {
 }
 
 func (l *lattice) Update(batch []Record) error {
+	var added, removed []byte
 	for _, r := range batch {
 		entry := slices.Concat(r.Key, digest(r.Value))
 		if at, ok := l.offsets[[keyBytes]byte(r.Key)]; ok {
-			l.sum.subtract(latticeOf(l.entries[at:][:entryBytes]))
+			removed = append(removed, l.entries[at:][:entryBytes]...)
 			copy(l.entries[at:], entry)
 		} else {
 			l.offsets[[keyBytes]byte(r.Key)], l.entries = len(l.entries), append(l.entries, entry...)
 		}
-		l.sum.add(latticeOf(entry))
+		added = append(added, entry...)
 	}
+	l.sum.add(latticeOf(added))
+	l.sum.subtract(latticeOf(removed))
 	return nil
 }
 

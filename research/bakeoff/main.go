@@ -2,9 +2,10 @@
 // full-size shard, and prints the tables of docs/comparison.md.
 //
 //	taskset -c 0 go run .
+//	GODEBUG=cpu.avx512ifma=off,cpu.avx512bw=off taskset -c 0 go run .
 //	taskset -c 0 go run -tags purego .
 //
-// It needs 4 GB of memory and a few minutes. Pinning it to one core matters to
+// It needs 6 GB of memory and five minutes. Pinning it to one core matters to
 // go-verkle, which otherwise spends CPU on splitting its work.
 package main
 
@@ -35,7 +36,7 @@ var fullShapes = []scheme.Shape{
 }
 
 func main() {
-	rounds := flag.Int("rounds", 21, "how many times to measure each figure")
+	rounds := flag.Int("rounds", 15, "how many times to measure each figure")
 	if flag.Parse(); *rounds < 1 {
 		log.Fatal("-rounds must be positive")
 	}

@@ -21,6 +21,12 @@ func newWorkload(records int) *workload {
 		w.first = append(w.first, w.put(w.newKey()))
 	}
 	slices.SortFunc(w.first, func(a, b Record) int { return bytes.Compare(a.Key, b.Key) })
+	// Neighbouring keys lie together in memory, as they do in a page read from a store.
+	keys := make([]byte, 0, records*keyBytes)
+	for i, r := range w.first {
+		keys = append(keys, r.Key...)
+		w.first[i].Key = slices.Clip(keys[i*keyBytes:])
+	}
 	return w
 }
 

@@ -2,10 +2,12 @@
 // as writes for each server CPU-second. It starts the members itself, on the
 // loopback address, and deletes their data afterwards. It needs Linux.
 //
-//	go run . -etcd /usr/bin/etcd
+//	GOMAXPROCS=2 GOGC=400 go run . -etcd /usr/bin/etcd
 //
 // Every choice favours etcd: no TLS, no reads, no compaction, all requests sent
 // to the leader, and enough clients that it can group its commits. Fsync stays on.
+// The members inherit the two variables, which about double etcd's result on a
+// machine with many cores.
 package main
 
 import (
@@ -29,8 +31,8 @@ var (
 	dir      = flag.String("dir", "", "where to put the members' data (default: the temporary folder)")
 	port     = flag.Int("port", 29000, "the first of six ports")
 	records  = flag.Int("records", 1_000_000, "records to preload")
-	duration = flag.Duration("duration", 10*time.Second, "of each measurement")
-	rounds   = flag.Int("rounds", 3, "measurements of each mode")
+	duration = flag.Duration("duration", 8*time.Second, "of each measurement")
+	rounds   = flag.Int("rounds", 2, "measurements of each mode")
 )
 
 // A mode is one way to send the writes.
