@@ -50,7 +50,9 @@ func (n *Node) retire(s *shard) {
 		q := retired{Retirement: r, shard: s, prover: s.prover}
 		s.commits++
 		if r.Child != nil {
-			q.child = n.adopt(r)
+			if q.child = n.adopt(r); q.child != nil {
+				q.child.focus = s.focus // Appends go on in the upper half.
+			}
 		}
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.bytes += int64(r.Bytes)

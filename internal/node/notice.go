@@ -113,7 +113,7 @@ func (n *Node) reportHealth() {
 				Writes: s.writes, Reads: read, Narrow: s.focus.narrow,
 			})
 		}
-		if s.writes == 0 {
+		if s.writes < focusKeys {
 			s.focus = focus{}
 		}
 		s.writes = 0

@@ -38,7 +38,7 @@ func focusOf(v *store.Version, writes []wire.Write) focus {
 	median := keys[len(keys)/2]
 	slot := v.Slot(median)
 	together := slices.DeleteFunc(keys, func(key []byte) bool { return v.Slot(key) != slot })
-	if narrow := 2*len(together) > len(keys) && v.SlotsUsed() > 1; !narrow {
+	if 2*len(together) <= len(keys) {
 		return focus{key: bytes.Clone(median)}
 	}
 	return focus{narrow: true, key: bytes.Clone(together[len(together)-1])}

@@ -14,6 +14,9 @@ const (
 	// unsealedBytesPerCore is about twice what a core can seal in two epochs.
 	unsealedBytesPerCore = 16 << 20
 	minUnsealedBytes     = 32 << 20
+	// Writes that go to one page, as appends do, cost little curve work. They have
+	// narrowRoom times that limit to themselves, so they crowd out no other shard.
+	narrowRoom = 2
 	// followerRoom is how many times its own limit a node holds for other primaries.
 	followerRoom = 4
 	// A shard refuses writes once a batch has waited this long for its seal.
@@ -43,11 +46,19 @@ type answer struct {
 
 // admission is what the node knows about its room for writes.
 type admission struct {
-	// ownBytes and heldBytes are the unsealed writes that this node leads, and
-	// all the batches it holds. They are counted afresh at each review.
-	ownBytes, heldBytes int64
-	readmitted          []readmission
-	answers             []answer
+	// ownBytes and narrowBytes are the unsealed writes that this node leads, and
+	// heldBytes all the batches it holds. They are counted afresh at each review.
+	ownBytes, narrowBytes, heldBytes int64
+	readmitted                       []readmission
+	answers                          []answer
+}
+
+// own returns the count that takes the writes of a shard that this node leads.
+func (a *admission) own(s *shard) *int64 {
+	if s.focus.narrow {
+		return &a.narrowBytes
+	}
+	return &a.ownBytes
 }
 
 // Submit offers writes to the shards that this node leads. It does not block,
@@ -89,7 +100,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 	s.Admit(w, t)
 	s.writes++
 	n.rounds.writes++
-	n.writes.ownBytes += int64(w.Size())
+	*n.writes.own(s) += int64(w.Size())
 	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
 		s.due = true
 		n.touch(s)
@@ -113,7 +124,7 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.Recovering
 	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+idSlackEpochs:
 		return wire.BadInput
-	case n.writes.ownBytes >= n.unsealedLimit():
+	case *n.writes.own(s) >= n.ownLimit(s):
 		return wire.Overloaded
 	}
 	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
@@ -139,6 +150,14 @@ func (n *Node) busyReason() wire.Reason {
 func (n *Node) unsealedLimit() int64 {
 	byCores := max(minUnsealedBytes, int64(n.env.Cores())*unsealedBytesPerCore)
 	return max(replica.MaxBatchBytes, min(byCores, n.memory(batchMemoryPercent)/2))
+}
+
+func (n *Node) ownLimit(s *shard) int64 {
+	limit := n.unsealedLimit()
+	if s.focus.narrow {
+		return max(limit, min(narrowRoom*limit, n.memory(batchMemoryPercent)/2))
+	}
+	return limit
 }
 
 func (n *Node) followerLimit() int64 { return followerRoom * n.unsealedLimit() }

@@ -160,6 +160,23 @@ func TestWhatSplits(t *testing.T) {
 	}
 }
 
+func TestTheEndOfALogStaysPutWhileItsPastMovesAway(t *testing.T) {
+	w := newWorld(t, 12, 256)
+	tail, members := uint32(0), w.Shard(0).Members
+	var child uint32
+	w.run(60, func() {
+		load := wire.Load{Records: w.loads[tail].Records + 4*fullRecords, Writes: uint64(10 * Defaults().SplitWrites), Narrow: true}
+		if child != 0 && w.Shard(child) != nil {
+			// The new end has had no time to be written when it first reports.
+			w.loads[tail], tail, load = wire.Load{Records: 2 * w.loads[tail].Records}, child, wire.Load{Records: 1}
+		}
+		w.loads[tail], child = load, w.Shard(tail).SplitTo
+	})
+	if s := w.Shard(tail); tail == 0 || !slices.Equal(s.Holders(), members) || w.counts[ledger.Swap] == 0 {
+		t.Errorf("the log ends in shard %d on %v after %v, want a new shard on %v and some moves", tail, s.Holders(), w.counts, members)
+	}
+}
+
 func TestASplitThatNeverComesIsCalledOff(t *testing.T) {
 	w := newWorld(t, 3, 4)
 	w.loads[0].Records = 10 * fullRecords

@@ -22,10 +22,12 @@ const (
 	maxPrefers = 32
 )
 
-// settled reports whether a shard may be moved merely to even things out. One
-// that takes heavy appends is not: it soon splits, and then its past can move.
+// settled reports whether a shard may be disturbed merely to even things out.
+// One with very many writes may not: it splits, or the other shards make way.
+// A new half has to show first, over a whole epoch, whether it got the writes.
 func (r *round) settled(s *shard) bool {
-	return s.healthy && s.known && (!s.narrow || !s.grew) && r.movable(s)
+	return s.healthy && s.reports > 1 && max(s.writes, s.load) < float64(r.policy.SplitWrites) &&
+		!s.changing && len(s.Learners) == 0 && s.SplitTo == 0
 }
 
 // spreadSites moves replicas from sites that have too many of a shard's, as when
@@ -38,7 +40,7 @@ func (r *round) spreadSites() {
 				from = h
 			}
 		}
-		if from != nil && r.settled(s) && r.searchesLeft > maxSearches/2 {
+		if from != nil && r.settled(s) && r.movable(s) && r.searchesLeft > maxSearches/2 {
 			r.move(s, from, r.recipient(s, from, func(to *host) bool {
 				return r.fitsSite(s, from, to) && to.weight < maxSiteWeight*r.meanWeight && r.withinMaxPeers(s, from, to)
 			}))
@@ -66,7 +68,7 @@ func (r *round) relieve(from *host) {
 		if r.searchesLeft <= stop {
 			return
 		}
-		if s.weight < least || !r.relieves(s, from, r.lightest[0]) || !slices.Contains(s.Members, from.ID) || !r.settled(s) {
+		if s.weight < least || !r.relieves(s, from, r.lightest[0]) || !slices.Contains(s.Members, from.ID) || !r.settled(s) || !r.movable(s) {
 			continue
 		}
 		r.move(s, from, r.recipient(s, from, func(to *host) bool {
@@ -96,7 +98,7 @@ func (r *round) spreadPrimaries() {
 		if len(r.changes) >= stop {
 			return
 		}
-		if !s.healthy || s.changing || len(s.Learners) > 0 || s.SplitTo != 0 || s.narrow && s.grew {
+		if !r.settled(s) {
 			continue
 		}
 		to := r.leastLeading(s, func(h *host) bool { return h.usable })

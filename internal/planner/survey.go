@@ -34,10 +34,10 @@ const (
 
 // A trend is what the Planner remembers of a shard.
 type trend struct {
-	known                 bool
+	reports               uint64 // since its range last changed
 	slots, records, bytes uint64
 	grew                  bool    // at its last report
-	narrow                bool    // as in wire.Load
+	writes                float64 // a second, at its last report
 	load                  float64 // writes a second, averaged, with reads at their cost
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
@@ -173,7 +173,7 @@ func (r *round) surveyShards() {
 		if status.Led && status.SlotsUsed > 0 {
 			_, s.fresh = r.health.Holds(r.state, status.Shard, s.Primary)
 		}
-		if s.fresh || !s.known && status.SlotsUsed > 0 {
+		if s.fresh || s.reports == 0 && status.SlotsUsed > 0 {
 			r.observe(s, status.Load)
 		}
 		r.shards, r.records = append(r.shards, s), r.records+s.records
@@ -187,10 +187,11 @@ func (r *round) observe(s *shard, load wire.Load) {
 	writes := r.perSecond(load.Writes)
 	// A shard that has just split reports the traffic of both halves.
 	if justSplit := s.splitEpochs > 0 && s.SplitTo == 0; justSplit {
-		writes, s.load = 0, s.load/2
+		writes, s.load, s.reports = 0, s.load/2, 0
 	}
-	s.grew, s.narrow = s.known && load.Records > s.records, load.Narrow
-	s.known, s.slots, s.records, s.bytes = true, uint64(load.SlotsUsed), load.Records, load.Bytes
+	s.grew, s.writes = s.reports > 0 && load.Records > s.records, writes
+	s.slots, s.records, s.bytes = uint64(load.SlotsUsed), load.Records, load.Bytes
+	s.reports++
 	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
 	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
 		s.hotEpochs = 0
