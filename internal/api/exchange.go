@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -34,8 +36,17 @@ type held struct {
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
 
-// maxPooledBytes keeps a rare large reply from staying in memory.
-const maxPooledBytes = 128 << 10
+const (
+	// maxPooledBytes keeps a rare large reply from staying in memory.
+	maxPooledBytes = 128 << 10
+	// The memory for a request's body starts at firstBodyBytes and grows by bodyGrowth times.
+	firstBodyBytes, bodyGrowth = 64 << 10, 8
+	// jsonGrowth is how many times its proof's size a reply can take while it is
+	// encoded: escapes make a value six times as long, in a buffer that doubles.
+	jsonGrowth = 16
+	// A client has pieceTimeout to take each pieceBytes of a larger reply.
+	pieceBytes, pieceTimeout = 256 << 10, 10 * time.Second
+)
 
 // Header values are shared among replies, and never changed.
 var (
@@ -73,38 +84,50 @@ func (x *exchange) hold(a *allowance, amount int64) error {
 	return err
 }
 
+// giveBack ends the exchange's holds on one allowance early.
+func (x *exchange) giveBack(a *allowance) {
+	for i := range x.holds {
+		if h := &x.holds[i]; h.from == a {
+			a.give(h.amount)
+			h.amount = 0
+		}
+	}
+}
+
 // publishing reports whether the request is a write.
 func (x *exchange) publishing() bool {
 	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete || x.r.URL.Path == httpwire.PathWrites
 }
 
-// bodyBytes returns how much memory reading the request's body may take.
-func (x *exchange) bodyBytes(most int64) (int64, error) {
-	switch n := x.r.ContentLength; {
-	case n > most:
-		return 0, tooLarge(most)
-	case n >= 0:
-		return n, nil
+// readBody returns the request's body in new memory, which it holds from an
+// allowance. That grows as the bytes arrive, so a client that stalls holds little.
+func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
+	tooLarge := func() error { return httpwire.Errorf(httpwire.TooLarge, "the body may have at most %d bytes", most) }
+	size := x.r.ContentLength
+	if size > most {
+		return nil, tooLarge()
+	} else if size < 0 {
+		size = most + 1
 	}
-	return most, nil
-}
-
-func tooLarge(most int64) error {
-	return httpwire.Errorf(httpwire.TooLarge, "the body may have at most %d bytes", most)
-}
-
-// readBody returns the request's body, whose size bodyBytes gave, in new memory.
-func (x *exchange) readBody(size int64) (body []byte, err error) {
-	if x.r.ContentLength >= 0 {
-		body = make([]byte, size)
-		_, err = io.ReadFull(x.r.Body, body)
-	} else {
-		body, err = io.ReadAll(http.MaxBytesReader(x.w, x.r.Body, size))
+	body := []byte{}
+	for int64(len(body)) < size {
+		if len(body) == cap(body) {
+			room := min(size, max(firstBodyBytes, bodyGrowth*int64(len(body))))
+			if err := x.hold(from, room-int64(len(body))); err != nil {
+				return nil, err
+			}
+			body = append(make([]byte, 0, room), body...)
+		}
+		n, err := x.r.Body.Read(body[len(body):cap(body)])
+		// The server reports a body shorter than its Content-Length as another error.
+		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, httpwire.Errorf(httpwire.BadInput, "reading the body: %v", err)
+		}
 	}
-	if _, over := errors.AsType[*http.MaxBytesError](err); over {
-		return nil, tooLarge(size)
-	} else if err != nil {
-		return nil, httpwire.Errorf(httpwire.BadInput, "reading the body: %v", err)
+	if int64(len(body)) > most {
+		return nil, tooLarge()
 	}
 	return body, nil
 }
@@ -130,8 +153,13 @@ func (x *exchange) sendBinary(reply codec.Walker) error {
 }
 
 func (x *exchange) sendJSON(status int, reply any) error {
+	if len(x.proof) > smallBytes && status == http.StatusOK {
+		if err := x.hold(x.limits.readBytes, jsonGrowth*int64(len(x.proof))); err != nil {
+			return err
+		}
+	}
 	body, err := json.Marshal(reply)
-	if err != nil {
+	if x.giveBack(x.limits.readBytes); err != nil {
 		return err
 	}
 	x.w.Header()["X-Content-Type-Options"] = noSniff
@@ -154,6 +182,13 @@ func (x *exchange) send(status int, contentType []string, body []byte) error {
 		h["Cache-Control"] = cacheForEver
 	}
 	x.w.WriteHeader(status)
-	_, _ = x.w.Write(body) // A client that has gone needs no further reply.
+	for piece := range slices.Chunk(body, pieceBytes) {
+		if len(body) > pieceBytes {
+			_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(pieceTimeout))
+		}
+		if _, err := x.w.Write(piece); err != nil {
+			break // A client that has gone needs no further reply.
+		}
+	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -11,15 +12,18 @@ import (
 const (
 	maxReads      = 8192
 	maxBulkyReads = 256 // ranges, pages and lists of every shard
-	maxReadBytes  = 128 << 20
 	maxWrites     = 32768
-	maxWriteBytes = 128 << 20 // of bodies that the node has not taken yet
+	// Reads, and bodies of writes that the node has not taken yet, may each hold
+	// maxHeldBytes, or one part in heldShare of the process's budget if that is less.
+	maxHeldBytes = 128 << 20
+	heldShare    = 8
 
 	// smallBytes is the size up to which a reply is bounded by maxReads alone.
 	smallBytes = 16 << 10
 )
 
-// An allowance is an amount that requests share. Nobody queues for it.
+// An allowance is an amount that requests share. Nobody queues for it. The last
+// taker may overdraw it, so that no request is too large for an idle node.
 type allowance struct {
 	left    atomic.Int64
 	refusal error
@@ -32,7 +36,7 @@ func newAllowance(amount int64, of string) *allowance {
 }
 
 func (a *allowance) take(n int64) error {
-	if a.left.Add(-n) < 0 {
+	if a.left.Add(-n)+n <= 0 {
 		a.give(n)
 		return a.refusal
 	}
@@ -43,13 +47,14 @@ func (a *allowance) give(n int64) { a.left.Add(n) }
 
 type limits struct{ reads, bulkyReads, readBytes, writes, writeBytes *allowance }
 
-func newLimits() limits {
+func newLimits(budgetBytes int64) limits {
+	heldBytes := min(maxHeldBytes, cmp.Or(budgetBytes/heldShare, maxHeldBytes))
 	return limits{
 		reads:      newAllowance(maxReads, "reads"),
 		bulkyReads: newAllowance(maxBulkyReads, "large reads"),
-		readBytes:  newAllowance(maxReadBytes, "bytes of reads"),
+		readBytes:  newAllowance(heldBytes, "bytes of reads"),
 		writes:     newAllowance(maxWrites, "writes"),
-		writeBytes: newAllowance(maxWriteBytes, "bytes of writes"),
+		writeBytes: newAllowance(heldBytes, "bytes of writes"),
 	}
 }
 

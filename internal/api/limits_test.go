@@ -1,13 +1,31 @@
 package api
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/shardroot/shardroot/internal/reads/readstest"
 )
+
+// A stalled body holds memory for what has arrived, and not for what it announced.
+func TestBodyIsHeldAsItArrives(t *testing.T) {
+	const announced = 8 << 20
+	for _, test := range []struct{ sent, wantHeld int }{{1, firstBodyBytes}, {firstBodyBytes + 1, bodyGrowth * firstBodyBytes}, {announced, announced}} {
+		body := io.MultiReader(strings.NewReader(strings.Repeat("x", test.sent)), iotest.ErrReader(os.ErrDeadlineExceeded))
+		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body)}
+		x.r.ContentLength = announced
+		a := newAllowance(announced, "bytes")
+		got, err := x.readBody(announced, a)
+		if held := announced - a.left.Load(); held != int64(test.wantHeld) || (err == nil) != (len(got) == test.sent) {
+			t.Errorf("%d bytes sent: got %d read, %d held and %v, want %d held", test.sent, len(got), held, err, test.wantHeld)
+		}
+	}
+}
 
 // Past each allowance a read is refused at once, and what it took is given back.
 func TestOverloadIsRefusedAndPasses(t *testing.T) {

@@ -153,14 +153,7 @@ const (
 )
 
 func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
-	size, err := x.bodyBytes(maxQuestionsBytes)
-	if err != nil {
-		return nil, err
-	}
-	if err := x.hold(s.limits.readBytes, size); err != nil {
-		return nil, err
-	}
-	body, err := x.readBody(size)
+	body, err := x.readBody(maxQuestionsBytes, s.limits.readBytes)
 	if err != nil {
 		return nil, err
 	}

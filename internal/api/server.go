@@ -33,6 +33,8 @@ type Config struct {
 	Self   wire.Peer
 	Reads  *reads.Service
 	Writer Writer
+	// MemoryBytes is the whole process's budget. Zero means that it has none.
+	MemoryBytes int64
 
 	// The rest may be nil.
 	Metrics func() []Metric              // the node's own figures for /metrics
@@ -63,7 +65,7 @@ type route struct {
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, limits: newLimits(), liveness: newLiveness()}
+	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness()}
 	s.publishers.revoked = cfg.Revoked
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.meters = newMeters(s.metrics)

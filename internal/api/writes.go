@@ -80,17 +80,11 @@ func (sub *submission) next(ctx context.Context) (results []httpwire.Decided, la
 // receive reads a publisher's body and submits the writes that parse finds in
 // it. From then on their memory is the node's to bound.
 func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) ([]wire.Write, error)) (*submission, error) {
-	size, err := x.bodyBytes(mostBytes)
-	if err == nil {
-		err = s.limits.writeBytes.take(size)
-	}
+	defer x.giveBack(s.limits.writeBytes)
+	body, err := x.readBody(mostBytes, s.limits.writeBytes)
 	if err != nil {
+		x.giveBack(s.limits.writeBytes)
 		x.discardBody()
-		return nil, err
-	}
-	defer s.limits.writeBytes.give(size)
-	body, err := x.readBody(size)
-	if err != nil {
 		return nil, err
 	}
 	writes, err := parse(body)

@@ -152,15 +152,17 @@ func (r *runner) restartAll() error {
 }
 
 // restartApart restarts everything while no node can reach another. None can be
-// repaired then, so what a node proves was on its own disk when all stopped.
+// repaired then, so what a node proves was on its own disk when all stopped. The
+// cut comes first, to leave each primary with batches that it alone has.
 func (r *runner) restartApart() error {
 	if r.oneIn(2) {
 		r.pause(r.node())
 		r.hold()
 	}
-	r.kill(r.cluster.Processes()...)
 	r.step("cut every node off from the others")
 	r.cut(links(r.cluster.Nodes, r.cluster.Nodes))
+	r.sleep(r.between(r.Cluster.Spec.EpochInterval, 3*r.Cluster.Spec.EpochInterval))
+	r.kill(r.cluster.Processes()...)
 	if err := r.start(r.cluster.Processes()...); err != nil {
 		return err
 	}

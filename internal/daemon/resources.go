@@ -23,6 +23,8 @@ const (
 	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
 	// little of it has pointers, and fresh memory is not.
 	gcPercent = 100
+	// The runtime's limit is soft, so it is set below the budget: by an eighth, or by this if less.
+	maxOvershootBytes = 64 << 20
 	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
 	minHugePageBytes = 1 << 30
 	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
@@ -81,7 +83,7 @@ func (r Resources) apply() {
 	}
 	runtime.GOMAXPROCS(r.Cores + 1 + r.Cores/4)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(r.MemoryBytes)
+		debug.SetMemoryLimit(r.MemoryBytes - min(r.MemoryBytes/8, maxOvershootBytes))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -37,7 +37,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	return n, webui.Wrap(api.New(api.Config{
-		Self: p.Self.ID, Reads: n.Reads(), Writer: n, Revoked: n.Revocations().Covers,
+		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers,
 		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
 	})), nil
 }
