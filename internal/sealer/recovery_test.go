@@ -1,7 +1,6 @@
 package sealer_test
 
 import (
-	"bytes"
 	"errors"
 	"flag"
 	"fmt"
@@ -10,12 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
 	"github.com/shardroot/shardroot/internal/consensus"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sim"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -57,13 +54,13 @@ func TestRestartedFollowerCostsNoEpoch(t *testing.T) {
 func TestLeaderWithHungDiskGivesWay(t *testing.T) {
 	w := running(t, 3)
 	hung := w.leader()
-	hung.diskHung = true
+	hung.Disk.Stalled = true
 	w.seals(5)
 	if hung.Leading() {
 		t.Error("it still leads")
 	}
 	w.gapAtMost(3 * time.Second)
-	hung.diskHung = false
+	hung.Disk.Stalled = false
 	w.seals(2)
 	hung.servesHistory()
 }
@@ -71,21 +68,21 @@ func TestLeaderWithHungDiskGivesWay(t *testing.T) {
 func TestBusyMachineCausesNoElection(t *testing.T) {
 	w := running(t, 5)
 	leader := w.leader()
-	w.blocked = func(from, _ wire.Peer, _ wire.Message) bool {
-		if from != leader.id && from.IsSealer() && w.sealers[from.Number()-1].Leading() {
-			t.Fatalf("at %v, %v took over", w.now, from)
+	w.Blocked = func(from, _ wire.Peer, _ wire.Message) bool {
+		if from != leader.ID && from.IsSealer() && w.sealers[from.Number()-1].Leading() {
+			t.Fatalf("at %v, %v took over", w.Now(), from)
 		}
 		return false
 	}
 	for _, p := range w.sealers {
-		p.fsync = 1500 * time.Millisecond
+		p.Disk.SyncTime = 1500 * time.Millisecond
 	}
 	for range 8 { // The whole machine stalls, and then one follower does.
 		for _, p := range w.sealers {
-			p.pausedUntil = w.now + 3*time.Second + w.upTo(300*time.Millisecond)
+			p.Pause(3*time.Second + w.UpTo(300*time.Millisecond))
 		}
 		w.run(5 * time.Second)
-		w.followers()[w.rand.IntN(4)].pausedUntil = w.now + 3*time.Second
+		w.followers()[w.Rand.IntN(4)].Pause(3 * time.Second)
 		w.seals(2)
 	}
 }
@@ -93,13 +90,13 @@ func TestBusyMachineCausesNoElection(t *testing.T) {
 func TestIsolatedLeaderSignsNothing(t *testing.T) {
 	w := running(t, 3)
 	old := w.leader()
-	w.isolate(old.id)
+	w.isolate(old.ID)
 	epoch := w.newest
 	w.seals(5)
 	if got := old.State().Epoch; got > epoch || old.Leading() {
 		t.Errorf("cut off at epoch %d, it reached %d; leading: %v", epoch, got, old.Leading())
 	}
-	w.blocked = nil
+	w.Blocked = nil
 	w.seals(2)
 	old.servesHistory()
 }
@@ -107,9 +104,9 @@ func TestIsolatedLeaderSignsNothing(t *testing.T) {
 func TestFailedFsyncEndsTheProcess(t *testing.T) {
 	w := running(t, 3)
 	p := w.leader()
-	p.diskBroken, p.mayFail = true, true
+	p.Disk.FailSync, p.mayFail = true, true
 	w.seals(3)
-	if !errors.Is(p.failure, errorfs.ErrInjected) {
+	if !errors.Is(p.failure, sim.ErrSync) {
 		t.Errorf("it ended with %v, want the fsync's error", p.failure)
 	}
 }
@@ -117,7 +114,7 @@ func TestFailedFsyncEndsTheProcess(t *testing.T) {
 func TestCreatingARegistryIsExplicit(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 1)
-	if err := sealer.Create(w.sealers[0].disk, dataDir, w.genesis); !errors.Is(err, fs.ErrExist) {
+	if err := sealer.Create(w.sealers[0].fs(), dataDir, w.genesis); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("a second Create returned %v, want it refused", err)
 	}
 	for _, p := range w.sealers {
@@ -149,7 +146,7 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 	p := w.followers()[0]
 	w.sealers[0].Amend(wire.Amendment{Pin: []uint64{2}})
 	w.seals(150)
-	if info, err := p.disk.Stat(dataDir + "/log"); err != nil || info.Size() > 100<<10 {
+	if info, err := p.fs().Stat(dataDir + "/log"); err != nil || info.Size() > 100<<10 {
 		t.Fatalf("the log was not compacted: %d bytes, %v", info.Size(), err)
 	}
 	p.wipe()
@@ -164,9 +161,9 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 }
 
 func (p *process) damage(name string, spoil func([]byte) []byte) {
-	data, err := frame.ReadFile(p.disk, dataDir+"/"+name)
+	data, err := frame.ReadFile(p.fs(), dataDir+"/"+name)
 	if err == nil {
-		_, err = frame.WriteFile(p.disk, dataDir+"/"+name, spoil(data))
+		_, err = frame.WriteFile(p.fs(), dataDir+"/"+name, spoil(data))
 	}
 	if err != nil {
 		p.Fatal(err)
@@ -198,7 +195,7 @@ func TestDamagedFilesDropNoShard(t *testing.T) {
 			}
 			for range 2 { // Each read finds a hole, and another sealer answers meanwhile.
 				for epoch := range w.newest - 2 {
-					reply := ask[*wire.EpochReply](p, &wire.EpochRequest{Epoch: epoch, Shards: []uint32{0, 1, 2, 3}})
+					reply := askInAJob[*wire.EpochReply](p, &wire.EpochRequest{Epoch: epoch, Shards: []uint32{0, 1, 2, 3}})
 					if w.checkShards(reply.SignedRoot, reply.Shards); len(reply.Shards) != 4 {
 						t.Fatalf("epoch %d has %d shards, want 4", epoch, len(reply.Shards))
 					}
@@ -221,23 +218,23 @@ func TestForgetfulAndLaggingSealersElectNobody(t *testing.T) {
 				n.tamper = func(r *wire.Report) { r.Witness = nil }
 			}
 			leader, forgetful, lagging := w.leader(), w.followers()[0], w.followers()[1]
-			old := forgetful.copyDisk()
-			w.isolate(lagging.id)
+			old := forgetful.Disk.Files.Clone()
+			w.isolate(lagging.ID)
 			w.seals(3)
 			killAll(leader, forgetful)
-			if forgetful.disk = old; name == "empty disk" {
+			if forgetful.Disk.Files = old; name == "empty disk" {
 				forgetful.wipe()
 			}
-			w.blocked = nil
+			w.Blocked = nil
 			forgetful.start()
 			w.stalls()
 			forgetful.refuses(&wire.RootRequest{Epoch: wire.NoEpoch}, wire.Unavailable)
 
 			// The leader answers the poll and dies before it can campaign.
 			leader.start()
-			w.blocked = func(from, _ wire.Peer, m wire.Message) bool { return from == leader.id && isRaft(m) }
+			w.Blocked = func(from, _ wire.Peer, m wire.Message) bool { return from == leader.ID && isRaft(m) }
 			w.stalls()
-			w.blocked = nil
+			w.Blocked = nil
 			w.seals(3)
 			lagging.servesHistory()
 		})
@@ -250,16 +247,16 @@ func TestRestoreAtEachMomentOfASeal(t *testing.T) {
 	w := running(t, 3)
 	for wait := time.Duration(0); wait < 16*time.Millisecond; wait += time.Millisecond {
 		p := w.leader()
-		old, proposed := p.copyDisk(), false
-		w.blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		old, proposed := p.Disk.Files.Clone(), false
+		w.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
 			c, ok := m.(*wire.Consensus)
-			proposed = proposed || from == p.id && ok && c.Kind == wire.RaftLog && len(c.Raft) > 200
+			proposed = proposed || from == p.ID && ok && c.Kind == wire.RaftLog && len(c.Raft) > 200
 			return false
 		}
 		w.await("a seal to be proposed", 2*interval, func() bool { return proposed })
 		w.run(wait)
 		p.kill()
-		p.disk = old
+		p.Disk.Files = old
 		p.start()
 		w.seals(3)
 	}
@@ -277,28 +274,28 @@ func isRaft(m wire.Message) bool {
 func TestForgottenAcknowledgementIsNotCounted(t *testing.T) {
 	w := running(t, 5)
 	leader, forgetful, third := w.leader(), w.followers()[0], w.followers()[1]
-	old, epoch := forgetful.copyDisk(), w.newest
-	linked := func(p *process) {
-		w.blocked = func(from, to wire.Peer, m wire.Message) bool {
-			if from == leader.id || to == leader.id {
-				return from != p.id && to != p.id
+	old, epoch := forgetful.Disk.Files.Clone(), w.newest
+	linked := func(p wire.Peer) {
+		w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+			if from == leader.ID || to == leader.ID {
+				return from != p && to != p
 			}
 			return isRaft(m)
 		}
 	}
 	w.run(interval - 100*time.Millisecond)
-	linked(forgetful)
+	linked(forgetful.ID)
 	w.run(200 * time.Millisecond)
-	linked(&process{})
+	linked(0)
 	forgetful.kill()
-	forgetful.disk = old
+	forgetful.Disk.Files = old
 	forgetful.start()
 	w.run(200 * time.Millisecond)
-	linked(third)
+	linked(third.ID)
 	if w.run(time.Second); leader.State().Epoch != epoch {
 		t.Error("the leader counted the acknowledgement of a replaced boot")
 	}
-	w.blocked = nil
+	w.Blocked = nil
 	w.seals(3)
 }
 
@@ -308,13 +305,13 @@ func TestFloorFallsWhenItsHolderDies(t *testing.T) {
 	w := running(t, 5)
 	leader, rest := w.leader(), w.followers()
 	w.run(interval - 100*time.Millisecond)
-	w.blocked = func(_, _ wire.Peer, m wire.Message) bool { return isRaft(m) }
+	w.Blocked = func(_, _ wire.Peer, m wire.Message) bool { return isRaft(m) }
 	w.run(200 * time.Millisecond)
 	killAll(rest...)
 	startAll(rest[:3]...)
 	w.run(time.Second)
 	leader.kill()
-	w.blocked = nil
+	w.Blocked = nil
 	w.stalls()
 	rest[3].start()
 	w.seals(3)
@@ -325,8 +322,8 @@ func TestTwinOfASealerIsOutlivedOrStopsIt(t *testing.T) {
 	p, peer := w.sealers[0], w.sealers[1]
 	p.mayFail = true
 	var boots []wire.SealerBoot
-	w.blocked = func(from, _ wire.Peer, m wire.Message) bool {
-		if c, ok := m.(*wire.Consensus); ok && from == peer.id {
+	w.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		if c, ok := m.(*wire.Consensus); ok && from == peer.ID {
 			boots = slices.Clone(c.Boots)
 		}
 		return false
@@ -337,7 +334,7 @@ func TestTwinOfASealerIsOutlivedOrStopsIt(t *testing.T) {
 			t.Fatalf("before the twin's poll %d, ready = %v", twins, p.Ready())
 		}
 		boots[0].Count++
-		w.send(p.id, peer.id, &wire.Consensus{Kind: wire.Poll, Boots: boots})
+		w.Send(p.ID, peer.ID, &wire.Consensus{Kind: wire.Poll, Boots: boots})
 		if w.seals(1); twins == 1 && p.failure != nil {
 			t.Fatal("one late poll stopped it")
 		}
@@ -401,14 +398,14 @@ func TestTwoEmptyDisksNeedTheOverride(t *testing.T) {
 
 func TestSealersStopWhenANodeShowsARootTheyLack(t *testing.T) {
 	eachSize(t, func(t *testing.T, w *world) {
-		var old []*vfs.MemFS
+		var old []*sim.Files
 		for _, p := range w.sealers {
-			old = append(old, p.copyDisk())
+			old = append(old, p.Disk.Files.Clone())
 		}
 		w.seals(3)
 		killAll(w.sealers...)
 		for i, p := range w.sealers {
-			p.disk, p.mayFail = old[i], true
+			p.Disk.Files, p.mayFail = old[i], true
 			p.start()
 		}
 		w.stalls() // The world would also fail on a second signature for an epoch.
@@ -430,26 +427,27 @@ func TestForgedWitnessStopsNobody(t *testing.T) {
 
 // randomFaults breaks the sealers at random. At most one disk at a time has
 // lost what it acknowledged, which is the most that R14 promises to survive.
-func randomFaults(t *testing.T, seed uint64) []byte {
+func randomFaults(t *testing.T, seed uint64) uint64 {
 	w := newWorld(t, 3+2*int(seed%2), seed)
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) { r.Witness = nil }
 	}
 	startAll(w.sealers...)
-	w.lossPercent, w.maxDelay = w.rand.IntN(10), time.Millisecond+w.upTo(60*time.Millisecond)
+	w.LossPercent, w.MaxDelay = w.Rand.IntN(10), time.Millisecond+w.UpTo(60*time.Millisecond)
+	w.DoublePercent, w.ReorderPercent = w.LossPercent, w.Rand.IntN(50)
 	var forgetful *process
-	copies := map[*process]*vfs.MemFS{}
+	copies := map[*process]*sim.Files{}
 	for range 60 {
-		w.run(w.upTo([]time.Duration{100 * time.Millisecond, 2 * interval}[w.rand.IntN(2)]))
-		if forgetful != nil && forgetful.boot != nil && forgetful.Ready() {
+		w.run(w.UpTo([]time.Duration{100 * time.Millisecond, 2 * interval}[w.Rand.IntN(2)]))
+		if forgetful != nil && forgetful.up() && forgetful.Ready() {
 			forgetful = nil
 		}
-		p := w.sealers[w.rand.IntN(len(w.sealers))]
-		switch fault := w.rand.IntN(12); {
+		p := w.sealers[w.Rand.IntN(len(w.sealers))]
+		switch fault := w.Rand.IntN(12); {
 		case fault < 3:
-			w.blocked = nil
+			w.Blocked = nil
 			for _, p := range w.sealers {
-				if p.diskHung = false; p.boot == nil {
+				if p.Disk.Stalled = false; p.Down() {
 					p.start()
 				}
 			}
@@ -459,28 +457,28 @@ func randomFaults(t *testing.T, seed uint64) []byte {
 			p.kill()
 			p.start()
 		case fault == 5:
-			copies[p] = p.copyDisk()
-			p.pausedUntil = w.now + w.upTo(2*interval)
+			copies[p] = p.Disk.Files.Clone()
+			p.Pause(w.UpTo(2 * interval))
 		case fault == 6:
-			p.diskHung = true
+			p.Disk.Stalled = true
 		case fault == 7: // Links fail one way at a time.
-			mask := w.rand.Uint64() & w.rand.Uint64()
-			w.blocked = func(from, to wire.Peer, _ wire.Message) bool {
+			mask := w.Rand.Uint64() & w.Rand.Uint64()
+			w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
 				return from.IsSealer() && to.IsSealer() && mask>>(8*from.Number()+to.Number())&1 == 1
 			}
 		case fault == 8:
-			w.nodes[w.rand.IntN(len(w.nodes))].start()
+			w.nodes[w.Rand.IntN(len(w.nodes))].start()
 		case forgetful == nil || forgetful == p:
 			if p.wipe(); fault > 9 && copies[p] != nil {
-				p.disk = copies[p].CrashClone(vfs.CrashCloneCfg{})
+				p.Disk.Files = copies[p].Clone()
 			}
 			forgetful = p
 			p.start()
 		}
 	}
-	w.blocked, w.lossPercent = nil, 0
+	w.Blocked, w.LossPercent = nil, 0
 	for _, p := range w.sealers {
-		if p.diskHung = false; p.boot == nil {
+		if p.Disk.Stalled = false; p.Down() {
 			p.start()
 		}
 	}
@@ -491,7 +489,7 @@ func randomFaults(t *testing.T, seed uint64) []byte {
 	}
 	w.run(interval / 2)
 	w.sealers[seed%3].servesHistory()
-	return w.trace.Sum(nil)
+	return w.Trace()
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -499,7 +497,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if trace := randomFaults(t, seed); seed == 0 && !bytes.Equal(trace, randomFaults(t, seed)) {
+			if trace := randomFaults(t, seed); seed == 0 && trace != randomFaults(t, seed) {
 				t.Error("the seed does not replay")
 			}
 		})

@@ -20,11 +20,23 @@ import (
 
 func (w *world) shard(number uint32) *ledger.Shard { return w.leader().State().Shard(number) }
 
+// askInAJob lets time pass, and lets p ask other sealers. With ask it reaches none.
+func askInAJob[T wire.Message](p *process, request wire.Message) (reply T) {
+	p.Helper()
+	var err error
+	answered := false
+	p.Go(func() { reply, err = wire.As[T](p.Answer(wire.Node(1), request)) }, func() { answered = true })
+	if p.await("an answer", 10*time.Second, func() bool { return answered }); err != nil {
+		p.Fatalf("%v: %+v: %v", p.ID, request, err)
+	}
+	return reply
+}
+
 func ask[T wire.Message](p *process, request wire.Message) T {
 	p.Helper()
 	reply, err := wire.As[T](p.Answer(wire.Node(1), request))
 	if err != nil {
-		p.Fatalf("%v: %+v: %v", p.id, request, err)
+		p.Fatalf("%v: %+v: %v", p.ID, request, err)
 	}
 	return reply
 }
@@ -33,16 +45,13 @@ func (p *process) refuses(request wire.Message, want wire.FailureCode) {
 	p.Helper()
 	_, err := p.Answer(wire.Node(1), request)
 	if f, ok := errors.AsType[*wire.Failure](err); !ok || f.Code != want {
-		p.Errorf("%v: %T%+v: got %v, want failure code %d", p.id, request, request, err, want)
+		p.Errorf("%v: %T%+v: got %v, want failure code %d", p.ID, request, request, err, want)
 	}
 }
 
 // servesHistory requires that p alone proves every root and the whole window.
 func (p *process) servesHistory(pins ...uint64) {
 	p.Helper()
-	blocked := p.blocked
-	defer func() { p.blocked = blocked }()
-	p.isolate(p.id)
 	newest := p.sawRoot(ask[*wire.RootReply](p, &wire.RootRequest{Epoch: wire.NoEpoch}).SignedRoot)
 	for epoch := range newest.Epoch + 1 {
 		reply := ask[*wire.RootReply](p, &wire.RootRequest{Epoch: epoch, OldSize: epoch + 1, NewSize: newest.Epoch + 1})
@@ -52,7 +61,7 @@ func (p *process) servesHistory(pins ...uint64) {
 		}
 		root := p.sawRoot(reply.SignedRoot)
 		if err := verify.CheckConsistency(root.Checkpoint, newest.Checkpoint, proof); err != nil || root.Epoch != epoch {
-			p.Fatalf("%v: epoch %d: got epoch %d, %v", p.id, epoch, root.Epoch, err)
+			p.Fatalf("%v: epoch %d: got epoch %d, %v", p.ID, epoch, root.Epoch, err)
 		}
 		if epoch < newest.Epoch && !root.Time.Before(newest.Time) {
 			p.Errorf("epoch %d is not older than epoch %d", epoch, newest.Epoch)
@@ -64,7 +73,7 @@ func (p *process) servesHistory(pins ...uint64) {
 		}
 		got := ask[*wire.EpochReply](p, request)
 		if len(got.Shards) != 2 || !got.Shards[1].Covers(request.Key) || p.sawRoot(got.SignedRoot).Epoch != epoch {
-			p.Fatalf("%v: epoch %d: got %d shards, want shard 0 and the key's", p.id, epoch, len(got.Shards))
+			p.Fatalf("%v: epoch %d: got %d shards, want shard 0 and the key's", p.ID, epoch, len(got.Shards))
 		}
 		p.checkShards(got.SignedRoot, got.Shards)
 	}
@@ -74,9 +83,9 @@ func TestEpochsKeepTimeWhenBusyAndIdle(t *testing.T) {
 	w := running(t, 3)
 	for _, w.writing = range []bool{true, false} {
 		w.seals(1)
-		start, seq := w.now, w.shard(0).Cut.Seq
+		start, seq := w.Now(), w.shard(0).Cut.Seq
 		w.seals(30)
-		if drift := (w.now - start - 30*interval).Abs(); drift > 30*time.Millisecond {
+		if drift := (w.Now() - start - 30*interval).Abs(); drift > 30*time.Millisecond {
 			t.Errorf("writing %v: 30 epochs drifted by %v", w.writing, drift)
 		}
 		if got := w.shard(0).Cut.Seq - seq; w.writing && got < 29 || !w.writing && got > 1 {
@@ -107,7 +116,7 @@ func TestShardWithoutQuorumIsCarriedForward(t *testing.T) {
 	if got := w.shard(0); got != before {
 		t.Errorf("shard 0 went from %+v to %+v with one member", before.Cut, got.Cut)
 	}
-	status := ask[*wire.Status](w.followers()[0], &wire.StatusRequest{})
+	status := askInAJob[*wire.Status](w.followers()[0], &wire.StatusRequest{})
 	if got := status.Shards[0]; !slices.Equal(status.Down, []wire.Peer{2, 3}) || got.Healthy != 1 || !got.Led || got.Writes != 7 {
 		t.Errorf("status: down %v and shard 0 %+v, want nodes 2 and 3 down and the primary alone", status.Down, got)
 	}
@@ -200,7 +209,7 @@ func TestLookups(t *testing.T) {
 	p.refuses(&wire.RootRequest{OldSize: 3, NewSize: 2}, wire.Invalid)
 	p.refuses(&wire.TableRequest{}, wire.Denied)
 	// The window, the full table before it, the pin and its full table.
-	if files, _ := p.disk.List(dataDir + "/tables"); len(files) > window+1+3 {
+	if files, _ := p.fs().List(dataDir + "/tables"); len(files) > window+1+3 {
 		t.Errorf("%d tables are kept for a window of %d", len(files), window)
 	}
 }

@@ -146,28 +146,28 @@ type standIn struct {
 }
 
 func (n *standIn) start() {
-	boot := wire.Boot(n.rand.Uint64() | 1)
+	boot := wire.Boot(n.Rand.Uint64() | 1)
 	n.down, n.boot, n.known, n.epoch, n.shards, n.greeted = false, boot, wire.BootIs{}, wire.NoEpoch, nil, false
-	n.home, n.switchAt, n.registered = n.id.Number(), n.now+time.Second, n.newest
+	n.home, n.switchAt, n.registered = n.id.Number(), n.Now()+time.Second, n.newest
 	var tick func()
 	tick = func() {
 		if n.boot != boot || n.down {
 			return
 		}
-		late := n.now >= n.switchAt
+		late := n.Now() >= n.switchAt
 		if late {
-			n.home, n.switchAt, n.greeted = n.home+1, n.now+time.Second, false
+			n.home, n.switchAt, n.greeted = n.home+1, n.Now()+time.Second, false
 		}
 		n.report(late)
-		n.after(200*time.Millisecond, tick)
+		n.After(200*time.Millisecond, tick)
 	}
-	n.after(n.upTo(200*time.Millisecond), tick)
+	n.After(n.UpTo(200*time.Millisecond), tick)
 }
 
 func (n *standIn) report(full bool) {
 	home := wire.Sealer(n.home%len(n.sealers) + 1)
 	if n.known.Boot != n.boot {
-		n.send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot})
+		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot})
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}
@@ -191,7 +191,7 @@ func (n *standIn) report(full bool) {
 	if n.tamper != nil {
 		n.tamper(r)
 	}
-	n.send(n.id, home, r)
+	n.Send(n.id, home, r)
 }
 
 func (n *standIn) receive(m wire.Message) {
@@ -201,7 +201,7 @@ func (n *standIn) receive(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.BootIs:
 		if m.Count > n.known.Count {
-			n.known, n.switchAt = *m, n.now+interval+500*time.Millisecond
+			n.known, n.switchAt = *m, n.Now()+interval+500*time.Millisecond
 			n.report(false)
 		}
 	case *wire.Notice:
@@ -213,7 +213,7 @@ func (n *standIn) receive(m wire.Message) {
 		}
 		n.checkShards(m.SignedRoot, m.Shards)
 		n.epoch, n.witness, n.greeted, n.shards = m.Epoch, m.SignedRoot, true, nil
-		n.switchAt = n.now + interval + 500*time.Millisecond
+		n.switchAt = n.Now() + interval + 500*time.Millisecond
 		for _, s := range m.Shards {
 			n.shards = append(n.shards, s.ShardState)
 		}

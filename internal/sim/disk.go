@@ -21,9 +21,9 @@ var ErrSync = errors.New("simulated fsync failure")
 type Disk struct {
 	// Files may be replaced while the process is down.
 	Files *Files
-	// SyncTime bounds how long an fsync takes. None ends while Stalled is set.
-	SyncTime time.Duration
-	Stalled  bool
+	// An fsync takes SyncTime and up to SyncJitter more. None ends while Stalled is set.
+	SyncTime, SyncJitter time.Duration
+	Stalled              bool
 	// Full leaves no room for anything but the store, which has the node's reserve.
 	Full bool
 	// FailSync makes the next fsync fail. As on Linux, its bytes stay readable

@@ -187,8 +187,8 @@ var faults = []fault{
 		return func() { p.Disk.Full = false }
 	},
 	func(c *cluster, p *process) func() {
-		p.Disk.SyncTime = c.UpTo(c.interval)
-		return func() { p.Disk.SyncTime = 0 }
+		p.Disk.SyncJitter = c.UpTo(c.interval)
+		return func() { p.Disk.SyncJitter = 0 }
 	},
 	func(_ *cluster, p *process) func() { p.Disk.FailSync = true; return nil },
 	func(c *cluster, p *process) func() { c.replaceDisk(c.harm(p), sim.NewFiles()); return nil },

@@ -59,7 +59,7 @@ func (w *World) idleJob() *job {
 func (j *job) finish() {
 	b, w := j.boot, j.boot.world
 	if j.storeSynced {
-		j.awaitDisk(b.Disk.SyncTime)
+		j.awaitSync()
 	}
 	b.jobs = slices.DeleteFunc(b.jobs, func(other *job) bool { return other == j })
 	w.idle = append(w.idle, j)
@@ -92,11 +92,14 @@ func (j *job) await(start func(wake func())) {
 	}
 }
 
-// awaitDisk gives way for up to d, and then for as long as the disk is stalled.
-func (j *job) awaitDisk(d time.Duration) {
-	b, w := j.boot, j.boot.world
-	for first := true; !b.ended.Load() && (first || b.Disk.Stalled); first, d = false, 2*machine.TickInterval {
-		j.await(func(wake func()) { w.After(w.UpTo(d+1), wake) })
+func (j *job) sleep(d time.Duration) { j.await(func(wake func()) { j.boot.world.After(d, wake) }) }
+
+// awaitSync gives way for the time of an fsync, and while the disk is stalled.
+func (j *job) awaitSync() {
+	b := j.boot
+	j.sleep(b.Disk.SyncTime + b.world.UpTo(writeTime+b.Disk.SyncJitter))
+	for b.Disk.Stalled && !b.ended.Load() {
+		j.sleep(machine.TickInterval)
 	}
 }
 

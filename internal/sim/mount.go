@@ -51,9 +51,9 @@ func (m *mount) change(name string, isSync bool, op func() error) error {
 		case inStore(name) || m.aboveStore(name):
 			j.storeSynced = j.storeSynced || isSync
 		case isSync:
-			j.awaitDisk(writeTime + m.boot.Disk.SyncTime)
+			j.awaitSync()
 		default:
-			j.await(func(wake func()) { m.boot.world.After(m.boot.world.UpTo(writeTime), wake) })
+			j.sleep(m.boot.world.UpTo(writeTime))
 		}
 	}
 	m.files.mu.Lock()
