@@ -26,7 +26,11 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	}
 	now := n.env.Now()
 	s.registered, s.informed, s.noticeAt = true, true, now
-	if from == n.home() {
+	// A home that was given up too soon is taken back: the next one may be dead,
+	// and these notices would keep the node from finding that out.
+	sealers := *s.sealers.Load()
+	if i := slices.Index(sealers, from); i >= 0 && !s.greeted {
+		n.rotateSealers(sealers, i)
 		s.greeted = true
 	}
 	s.switchAt = now + n.config.Settings.EpochInterval + noticeGrace

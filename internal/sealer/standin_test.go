@@ -194,7 +194,7 @@ func (n *standIn) report(full bool) {
 	n.Send(n.id, home, r)
 }
 
-func (n *standIn) receive(m wire.Message) {
+func (n *standIn) receive(from wire.Peer, m wire.Message) {
 	if n.down {
 		return
 	}
@@ -212,6 +212,9 @@ func (n *standIn) receive(m wire.Message) {
 			n.Fatalf("%v began after epoch %d, and was told of epoch %d (R11)", n.id, n.registered, m.Epoch)
 		}
 		n.checkShards(m.SignedRoot, m.Shards)
+		if !n.greeted {
+			n.home = from.Number() - 1
+		}
 		n.epoch, n.witness, n.greeted, n.shards = m.Epoch, m.SignedRoot, true, nil
 		n.switchAt = n.Now() + interval + 500*time.Millisecond
 		for _, s := range m.Shards {

@@ -42,9 +42,9 @@ func newWorld(t *testing.T, sealers int, seed uint64) *world {
 		writing: true, roots: map[uint64][]byte{}, signatures: map[[2]uint64][64]byte{},
 	}
 	w.Sent = w.overhear
-	w.Outside = func(to wire.Peer, m wire.Message) {
+	w.Outside = func(from, to wire.Peer, m wire.Message) {
 		if !to.IsSealer() {
-			w.nodes[to.Number()-1].receive(m)
+			w.nodes[to.Number()-1].receive(from, m)
 		}
 	}
 	for i := range sealers {

@@ -52,13 +52,6 @@ func shardOf(shards []*ledger.Shard, key []byte) *ledger.Shard {
 	return shards[slices.IndexFunc(shards, func(s *ledger.Shard) bool { return s.Covers(key) })]
 }
 
-func numbered(shards []*ledger.Shard, number uint32) *ledger.Shard {
-	if i := slices.IndexFunc(shards, func(s *ledger.Shard) bool { return s.Shard == number }); i >= 0 {
-		return shards[i]
-	}
-	return nil
-}
-
 // shardsOf returns a state's shards in key order.
 func shardsOf(s *ledger.State) []*ledger.Shard {
 	used := slices.DeleteFunc(slices.Clone(s.Shards), func(s *ledger.Shard) bool { return s == nil })

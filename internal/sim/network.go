@@ -32,7 +32,7 @@ type Network struct {
 	// Received, if set, sees each stream message after a machine has taken it.
 	Received func(p *Process, m wire.Message)
 	// Outside, if set, gets the messages for peers that no process is running as.
-	Outside func(to wire.Peer, m wire.Message)
+	Outside func(from, to wire.Peer, m wire.Message)
 
 	arrivals map[[2]wire.Peer]time.Duration // of each link's last message in order
 }
@@ -82,7 +82,7 @@ func (w *World) deliver(from, to wire.Peer, m wire.Message) {
 	p := w.Find(to)
 	if p == nil {
 		if w.Outside != nil {
-			w.Outside(to, m)
+			w.Outside(from, to, m)
 		}
 		return
 	}

@@ -111,6 +111,28 @@ func (c *cluster) keepsSealingWrites() {
 	}
 }
 
+// TestLateNoticeStrandsNoNodeAtADeadHome kills the leading sealer just before a
+// seal. A node that tires of waiting may then turn to the dead one, and get the
+// notice from the home that it has left.
+func TestLateNoticeStrandsNoNodeAtADeadHome(t *testing.T) {
+	l := oneShard
+	l.interval = 2 * time.Second
+	c := scenario(t, l)
+	c.startWriting(c.interval / 8)
+	for round := range 8 {
+		c.everyReplicaServes()
+		c.seals(1)
+		c.Run(c.interval - 50*time.Millisecond)
+		leader := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p.sealer().Leading() })]
+		leader.stop()
+		c.seals(2)
+		if c.seals(1); c.shard().CutEpoch != c.epoch() {
+			t.Errorf("round %d: the shard's last cut is of epoch %d, at epoch %d", round, c.shard().CutEpoch, c.epoch())
+		}
+		leader.resume()
+	}
+}
+
 func TestIsolatedBackupSeizesNothing(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.startWriting(c.interval / 2)

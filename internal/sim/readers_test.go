@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/audit"
-	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
@@ -59,11 +58,6 @@ func (c *cluster) ask(p *process, r reading) (err error) {
 		return answered
 	})
 	return err
-}
-
-func refusedWith(err error, code httpwire.Code) bool {
-	refusal, ok := errors.AsType[*httpwire.Error](err)
-	return ok && refusal.Code == code
 }
 
 // startReading has clients read until readGap is zero.
