@@ -177,7 +177,6 @@ func (g *Group) step(from wire.Peer, data []byte) {
 	if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(g.Self) || m.GetTerm() == 0 {
 		return
 	}
-	g.heard[from] = g.clock
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.mayVoteFor(wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
@@ -191,7 +190,11 @@ func (g *Group) step(from wire.Peer, data []byte) {
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
 			g.followLeader()
 		}
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp, raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		// Only a reply shows that the link works both ways. A sealer that cannot
+		// hear its leader still sends it requests for votes.
+		g.heard[from] = g.clock
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 	default:
 		return
 	}

@@ -155,6 +155,20 @@ func (c *cluster) cutFrom(id wire.Peer, sealers bool) {
 	}
 }
 
+// cutLinks cuts some of the eligible links, each in one direction.
+func (c *cluster) cutLinks(percent int, eligible func(from, to wire.Peer) bool) {
+	cut := map[[2]wire.Peer]bool{}
+	for _, from := range c.all() {
+		for _, to := range c.all() {
+			if from != to && eligible(from.ID, to.ID) && c.Chance(percent) {
+				c.Tell("%v cannot reach %v", from.ID, to.ID)
+				cut[[2]wire.Peer{from.ID, to.ID}] = true
+			}
+		}
+	}
+	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return cut[[2]wire.Peer{from, to}] }
+}
+
 // heal ends every fault but damage, which is the cluster's to mend.
 func (c *cluster) heal() {
 	c.Tell("everything heals")
@@ -319,14 +333,7 @@ func partition(c *cluster, p *process) func() {
 		c.Tell("%v is deaf: %v, mute: %v", p.ID, deaf, !deaf)
 		c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return deaf && to == p.ID || !deaf && from == p.ID }
 	default:
-		cut := map[[2]wire.Peer]bool{}
-		for _, from := range c.all() {
-			for _, to := range c.all() {
-				cut[[2]wire.Peer{from.ID, to.ID}] = c.Chance(25)
-			}
-		}
-		c.Tell("a quarter of the links fail one way")
-		c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return cut[[2]wire.Peer{from, to}] }
+		c.cutLinks(25, func(_, _ wire.Peer) bool { return true })
 	}
 	return func() { c.Tell("the partition ends"); c.Blocked = nil }
 }

@@ -133,6 +133,17 @@ func TestLateNoticeStrandsNoNodeAtADeadHome(t *testing.T) {
 	}
 }
 
+func TestLeaderThatOneSealerHearsAndAnotherReachesResigns(t *testing.T) {
+	c := scenario(t, oneShard)
+	i := slices.IndexFunc(c.sealers, func(p *process) bool { return p.sealer().Leading() })
+	leader, mute, deaf := c.sealers[i].ID, c.sealers[(i+1)%3].ID, c.sealers[(i+2)%3].ID
+	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return from == mute && to == leader || from == leader && to == deaf
+	}
+	c.seals(5)
+	c.put(keyName(1))
+}
+
 func TestIsolatedBackupSeizesNothing(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.startWriting(c.interval / 2)

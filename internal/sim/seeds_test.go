@@ -93,7 +93,36 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 	}
 	c.heal()
 	c.settle()
+	if c.Chance(50) {
+		c.outlast(c.victim())
+	}
 	return c
+}
+
+// outlast requires that every shard takes writes while one process stays faulty.
+func (c *cluster) outlast(p *process) {
+	c.t.Helper()
+	c.Run(c.UpTo(c.interval))
+	switch kind := c.Rand.IntN(8); kind {
+	case 0:
+		p.stop()
+	case 1, 2:
+		c.Tell("%v's disk stalls: %v, fills up: %v", p.ID, kind == 1, kind == 2)
+		p.Disk.Stalled, p.Disk.Full = kind == 1, kind == 2
+	default:
+		c.cutLinks(20+c.Rand.IntN(60), func(from, to wire.Peer) bool { return from == p.ID || to == p.ID })
+	}
+	c.Run(c.UpTo(c.interval))
+	c.putToEachShard()
+}
+
+func (c *cluster) putToEachShard() {
+	c.t.Helper()
+	var keys [][]byte
+	for _, s := range c.current {
+		keys = append(keys, append(slices.Clone(s.Lo), '!'))
+	}
+	c.put(keys...)
 }
 
 // victim favours the processes whose loss matters most.
@@ -112,11 +141,7 @@ func (c *cluster) victim() *process {
 func (c *cluster) settle() {
 	c.t.Helper()
 	c.writeGap, c.readGap = 0, 0
-	var keys [][]byte
-	for _, s := range c.current {
-		keys = append(keys, append(slices.Clone(s.Lo), '!'))
-	}
-	c.put(keys...)
+	c.putToEachShard()
 	c.everyReplicaServes()
 	c.windowIsProvable()
 }
