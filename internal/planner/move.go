@@ -16,7 +16,7 @@ import (
 const (
 	// A node takes up to maxCopies shards at once, or maxCopyBytes if that is
 	// fewer. Sending one counts a third for each member.
-	maxCopies    = 16
+	maxCopies    = 256
 	maxCopyBytes = 128 << 20
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience.
