@@ -33,16 +33,11 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	} else if err != nil {
 		return nil, refuse(wire.Denied, "%v", err)
 	}
-	if seat := invitation.Place.ID; seat.IsSealer() && invitation.Place.Key != fingerprint {
-		if err := d.checkReplaceable(state, seat); err != nil {
+	// A repeated join needs no leader, which may be waiting for this very newcomer.
+	if invitation.Place.Key != fingerprint {
+		if state, invitation, err = d.use(ctx, state, invitation.Place.ID, join); err != nil {
 			return nil, err
 		}
-	}
-	if state, err = d.commit(ctx, wire.Amendment{Join: join}); err != nil {
-		return nil, err
-	}
-	if invitation, err = state.Invitation(join, 0); err != nil {
-		return nil, err
 	}
 	for ; state.Handover != nil && ctx.Err() == nil; state = d.Sealer.State() {
 		time.Sleep(handoverPoll)
@@ -60,6 +55,21 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	d.Log.Info("an invitation was used", "by", welcome.Self.ID.String(), "address", welcome.Self.Addr)
 	return &welcome, nil
+}
+
+// use commits the first use of an invitation, which is for seat unless that is zero.
+func (d *Desk) use(ctx context.Context, state *ledger.State, seat wire.Peer, join *wire.Join) (*ledger.State, *ledger.Invitation, error) {
+	if seat != 0 {
+		if err := d.checkReplaceable(state, seat); err != nil {
+			return nil, nil, err
+		}
+	}
+	state, err := d.commit(ctx, wire.Amendment{Join: join})
+	if err != nil {
+		return nil, nil, err
+	}
+	invitation, err := state.Invitation(join, 0)
+	return state, invitation, err
 }
 
 // checkReplaceable returns nil if enough other sealers are up to admit a newcomer to seat (R14).

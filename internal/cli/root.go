@@ -38,6 +38,9 @@ const (
 	groupOperate = "operate"
 )
 
+// version is set by the linker in a release archive. Otherwise it is the module's.
+var version string
+
 var commands []func(*app) *cobra.Command
 
 // register adds a command to a group of the help text.
@@ -84,7 +87,8 @@ func (a *app) rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	if info, ok := debug.ReadBuildInfo(); ok {
+	root.Version = version
+	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
 		root.Version = info.Main.Version
 	}
 	root.SetIn(a.stdin)

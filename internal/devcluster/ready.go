@@ -4,20 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
-	"net/http"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
-const (
-	pollInterval = 50 * time.Millisecond
-	probeTimeout = 10 * time.Second
-)
-
-// prober keeps no connections, since the processes behind them come and go.
-var prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+const pollInterval = 50 * time.Millisecond
 
 // WaitReady returns once every process is ready and every shard has a primary
 // and all its replicas. It fails if a process has ended.
@@ -57,32 +50,15 @@ func (c *Cluster) checkShards(ctx context.Context) error {
 
 // Ready returns why the process is not in service, or nil.
 func (p *Process) Ready(ctx context.Context) error {
-	_, err := p.get(ctx, httpwire.PathReady)
+	_, err := daemon.Probe(ctx, p.URL+httpwire.PathReady)
 	return err
 }
 
 // Status asks a node for the cluster's health.
 func (p *Process) Status(ctx context.Context) (status httpwire.Status, err error) {
-	body, err := p.get(ctx, httpwire.PathStatus)
+	body, err := daemon.Probe(ctx, p.URL+httpwire.PathStatus)
 	if err == nil {
 		err = json.Unmarshal(body, &status)
 	}
 	return status, err
-}
-
-func (p *Process) get(ctx context.Context, path string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.URL+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := prober.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s%s: %s", p.Name, path, body)
-	}
-	return body, err
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/devcluster"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/pki"
@@ -174,10 +175,9 @@ func parseUint(t *testing.T, text string) (n uint64) {
 
 func nodeHasEpoch(t *testing.T, node *devcluster.Process, epoch uint64) error {
 	var stats httpwire.Stats
-	response, err := http.Get(node.URL + httpwire.PathStats)
+	body, err := daemon.Probe(t.Context(), node.URL+httpwire.PathStats)
 	Check(t, err)
-	defer response.Body.Close()
-	Check(t, json.NewDecoder(response.Body).Decode(&stats))
+	Check(t, json.Unmarshal(body, &stats))
 	if stats.Epoch < epoch {
 		return fmt.Errorf("%s is at epoch %d", node.Name, stats.Epoch)
 	}

@@ -3,7 +3,6 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/devcluster"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/registry"
@@ -20,16 +20,7 @@ import (
 // awaitReady waits until the process at a URL is in service.
 func awaitReady(t *testing.T, url string) {
 	t.Helper()
-	Eventually(t, func() error {
-		response, err := http.Get(url + httpwire.PathReady)
-		if err != nil {
-			return err
-		}
-		if response.Body.Close(); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s: %s", url, response.Status)
-		}
-		return nil
-	})
+	Eventually(t, func() error { _, err := daemon.Probe(t.Context(), url+httpwire.PathReady); return err })
 }
 
 // replace gives a sealer's seat to a new process, and waits until that is ready.

@@ -141,12 +141,10 @@ func (l *Ledger) setStanding(p wire.Peer, standing Standing) error {
 	return nil
 }
 
-// canSpare returns nil if the other active nodes have enough failure domains for n's shards (R12).
+// canSpare returns nil if the other active nodes have enough failure domains for
+// a shard (R12). Even an empty node may be where another's shards are to go.
 func (l *Ledger) canSpare(n *Node) error {
-	replicas := 0
-	for _, shard := range n.Holds {
-		replicas = max(replicas, len(l.Shards[shard].Members))
-	}
+	replicas := len(l.Shards[0].Members)
 	domains := map[string]bool{}
 	for _, other := range l.Nodes {
 		if len(domains) >= replicas {

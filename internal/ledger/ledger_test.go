@@ -74,11 +74,11 @@ func seal(t *testing.T, l *Ledger, cuts []Cut, changes ...Change) *Shard {
 }
 
 // apply applies e, and checks what must hold after any entry.
-func apply(t *testing.T, l *Ledger, e *Entry) {
+func apply(t *testing.T, l *Ledger, e *Entry) Effects {
 	t.Helper()
 	frozen := l.Freeze()
 	before := codec.Append(nil, frozen)
-	l.Apply(e)
+	effects := l.Apply(e)
 	if !bytes.Equal(codec.Append(nil, frozen), before) {
 		t.Fatal("an entry changed a frozen state")
 	}
@@ -107,6 +107,7 @@ func apply(t *testing.T, l *Ledger, e *Entry) {
 			t.Fatalf("%v holds %v, but the shards say %v", n.ID, n.Holds, restored.Nodes[i].Holds)
 		}
 	}
+	return effects
 }
 
 func TestFoundRefusesABadGenesis(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -43,7 +44,7 @@ func (i *Invitation) String() string {
 func ParseInvitation(text string) (*Invitation, error) {
 	encoded, ok := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
 	if !ok {
-		return nil, errors.New("an invitation starts with " + invitationPrefix)
+		return nil, fmt.Errorf("an invitation starts with %q", invitationPrefix)
 	}
 	i := new(Invitation)
 	if data, err := base64.RawURLEncoding.DecodeString(encoded); err != nil || codec.Decode(data, i) != nil || len(i.Sealers) == 0 {

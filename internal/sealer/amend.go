@@ -42,7 +42,9 @@ func (s *Sealer) Revocations() *pki.Revocations { return &s.revoked }
 // followLedger takes up the ledger's revocations, seats and registry key.
 func (s *Sealer) followLedger() error {
 	s.revoked.Extend(0, s.ledger.Revoked)
-	s.learnSeats(s.ledger.Sealers)
+	// A sealer that reads of its own retirement stays until another confirms it. If
+	// it led, it may be the only one that knows the entry to be committed.
+	s.learnSeats(slices.DeleteFunc(slices.Clone(s.ledger.Sealers), func(p wire.PeerInfo) bool { return p.ID == s.Self }))
 	if bytes.Equal(s.keyBytes, s.ledger.RegistryKey) {
 		return nil
 	}

@@ -24,7 +24,8 @@ const (
 type tally struct {
 	head       *ledger.Head // nil until the epoch is applied here
 	checkpoint verify.Checkpoint
-	signatures []wire.Signature // good ones; this sealer's own, if any, comes first
+	signatures []wire.Signature // good ones
+	own        wire.Signature   // zero if the epoch is from before this sealer joined
 	early      []wire.Signature // those that came before head
 	signedRoot []byte           // set once a majority has signed
 }
@@ -38,7 +39,8 @@ type signing struct {
 func (s *Sealer) newTally(head *ledger.Head) *tally {
 	t := &tally{head: head, checkpoint: head.Checkpoint()}
 	if own, err := rootlog.Sign(s.key(), s.Signer, t.checkpoint); err == nil {
-		t.signatures = []wire.Signature{wire.Signature(own)}
+		t.own = wire.Signature(own)
+		t.signatures = []wire.Signature{t.own}
 	}
 	return t
 }
@@ -76,10 +78,7 @@ func (s *Sealer) sign(head *ledger.Head) {
 }
 
 func (s *Sealer) sendSignature(t *tally, ask bool, to ...wire.Peer) {
-	m := &wire.RootSignature{Epoch: t.head.Epoch, Ask: ask}
-	if len(t.signatures) > 0 {
-		m.Signature = t.signatures[0] // A sealer that has none still asks, with one that counts for nothing.
-	}
+	m := &wire.RootSignature{Epoch: t.head.Epoch, Signature: t.own, Ask: ask}
 	for _, p := range to {
 		s.env.Send(p, m)
 	}

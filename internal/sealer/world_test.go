@@ -2,6 +2,7 @@ package sealer_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sim"
@@ -29,7 +31,8 @@ type world struct {
 	planner sealer.Planner
 	writing bool
 
-	roots      map[uint64][]byte // leaves, as nodes saw them
+	roots      map[uint64][]byte   // leaves, as nodes saw them
+	followed   *verify.RegistryKey // with every succession that anyone was shown
 	signatures map[[2]uint64][64]byte
 	newest     uint64
 	newestAt   time.Duration
@@ -124,7 +127,7 @@ func (w *world) isolate(peers ...wire.Peer) {
 }
 
 func (w *world) overhear(from, _ wire.Peer, m wire.Message) {
-	if s, ok := m.(*wire.RootSignature); ok {
+	if s, ok := m.(*wire.RootSignature); ok && s.Signature != (wire.Signature{}) {
 		key := [2]uint64{s.Epoch, uint64(from)}
 		if old, signed := w.signatures[key]; signed && old != s.Signature.Bytes {
 			w.Fatalf("%v signed two roots for epoch %d", from, s.Epoch)
@@ -138,6 +141,9 @@ func (w *world) sawRoot(data []byte) *verify.SignedRoot {
 	w.Helper()
 	signed, err := w.key.CheckSignedRoot(data)
 	if err != nil {
+		w.Fatal(err)
+	}
+	if w.followed, err = cmp.Or(w.followed, w.key).Follow(signed.Successions); err != nil {
 		w.Fatal(err)
 	}
 	if leaf, seen := w.roots[signed.Epoch]; seen && !bytes.Equal(leaf, signed.Leaf()) {
@@ -159,12 +165,18 @@ type process struct {
 	override       bool
 	mayFail        bool
 	failure        error
+	// successor, if set, is the state in which this machine was given the seat.
+	successor *ledger.State
 }
 
 func (w *world) addSealer(id wire.Peer) *process {
 	p := &process{world: w}
 	p.Process = w.Add(id, func(env machine.Env, fs vfs.FS) (_ machine.Machine, err error) {
 		config := w.config(id)
+		if p.successor != nil {
+			config.Settings.RegistryKey, config.Settings.Sealers = p.successor.RegistryKey, p.successor.Sealers
+			config.Signer = successorKey(id)
+		}
 		config.Override, config.Planner = p.override, w.planner
 		p.Sealer, err = sealer.New(env, fs, dataDir, config)
 		return p.Sealer, err

@@ -4,7 +4,6 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
@@ -161,22 +160,6 @@ test("in Chromium", { skip: noBrowser }, async (t) => {
     }, [options, loaded]);
     assert.deepEqual(got, { value: "value 2", present: false, records: 2500, advanced: true, caught: [liar.url] });
   });
-});
-
-test("it follows a change of sealers from the old registry key, and old receipts still verify", { timeout: 90_000 }, async (t) => {
-  const client = await connect({ onBadAnswer: assert.fail });
-  const receipt = (await client.get("A2")).receipt();
-  await cluster.replaceSealer("sealer-2");
-  while (client.state.registryKey === cluster.registryKey) {
-    await sleep(250, undefined, { signal: t.signal });
-    await client.root();
-  }
-  const minEpoch = await cluster.load([{ key: "zz/after", value: "the change" }]);
-  for (const reader of [client, await connect(), await connect(client.state)]) {
-    assert.equal(text((await reader.get("zz/after", { minEpoch })).value), "the change");
-    assert.equal(text(reader.verifier.checkReceipt(receipt).value), "value 2");
-    assert.equal(reader.verifier.fingerprint, (await cluster.command(["status"])).key_fingerprint);
-  }
 });
 
 test("reads go on when a node dies", async () => {

@@ -61,12 +61,15 @@ export async function startCluster(...flags) {
     registryKey: readJSON("client.json").registry_key,
     /** Writes records, and returns an epoch by which all were sealed. */
     load: async (records) => (await command(["import", "-"], records.map((r) => JSON.stringify(r) + "\n").join(""))).epoch,
-    /** Starts a sealer in the place of an old one. */
+    /** Starts a sealer in the place of an old one, and waits until it is ready. */
     replaceSealer: async (name) => {
       const invite = ["invite", "127.0.0.1", "--replace", name, "--port", `${await freePortPair()}`];
       const { stdout } = await run(program, ["--config", join(dir, "client.json"), ...invite]);
-      const heir = spawn(program, ["join", join(folder, "heir"), stdout.trim(), "--memory", "256MiB"], { stdio: "ignore" });
+      const machine = join(folder, name);
+      await command(["join", "--no-serve", machine, stdout.trim()]);
+      const heir = spawn(program, ["serve", machine, "--memory", "256MiB"], { stdio: "ignore" });
       running.push({ child: heir, exited: once(heir, "exit") });
+      await command(["ready", machine, "--timeout", "2m"]);
     },
     stop: async () => {
       for (const { child } of running) child.kill();

@@ -1,0 +1,27 @@
+#!/usr/bin/env bash
+# Builds an archive for each platform, with the program and the manual, and a
+# list of their checksums.
+#
+#   scripts/release.sh VERSION [OS/ARCH...]
+#
+# They go to $DIST, by default dist/.
+set -euo pipefail
+version=${1:?usage: scripts/release.sh VERSION [OS/ARCH...]}
+shift
+[ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/amd64 darwin/arm64
+root=$(cd "$(dirname "$0")/.." && pwd)
+dist=${DIST:-$root/dist}
+mkdir -p "$dist"
+stage=$(mktemp -d)
+trap 'rm -rf "$stage"' EXIT
+
+for platform in "$@"; do
+	name=shardroot-$version-${platform/\//-}
+	mkdir "$stage/$name"
+	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
+		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
+	cp -R "$root/LICENSE" "$root/docs" "$stage/$name/"
+	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
+	echo "$dist/$name.tar.gz"
+done
+(cd "$dist" && shasum -a 256 "shardroot-$version"-*.tar.gz >"shardroot-$version.sha256")
