@@ -19,15 +19,11 @@ const (
 // review looks at every shard a few times a second, for what no event
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
 func (n *Node) review() {
-	n.writes.ownBytes, n.writes.narrowBytes, n.writes.heldBytes = 0, 0, 0
+	n.countHeld()
 	n.session.report.Complaints = nil
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {
-		held := int64(s.IntakeBytes())
-		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
-		n.writes.heldBytes += held
 		if s.Leads() {
-			*n.writes.own(s) += held
 			status.Primaries++
 		}
 		n.reviewRecovery(s)

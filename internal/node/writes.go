@@ -61,6 +61,18 @@ func (a *admission) own(s *shard) *int64 {
 	return &a.ownBytes
 }
 
+func (n *Node) countHeld() {
+	a := &n.writes
+	a.ownBytes, a.narrowBytes, a.heldBytes = 0, 0, 0
+	for _, s := range n.ordered {
+		held := int64(s.IntakeBytes())
+		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
+		if a.heldBytes += held; s.Leads() {
+			*a.own(s) += held
+		}
+	}
+}
+
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
@@ -85,6 +97,10 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 func (n *Node) readmit() {
 	again := n.writes.readmitted
 	n.writes.readmitted = nil
+	if len(again) > 0 {
+		// They are still in the counts, and would be refused for their own size.
+		n.countHeld()
+	}
 	for _, r := range again {
 		n.admit(r.write, r.ticket, wire.NoReason)
 	}
