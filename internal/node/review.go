@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/replica"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
