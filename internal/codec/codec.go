@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -23,11 +24,19 @@ var ErrMalformed = errors.New("malformed encoding")
 // Walk must not write to its receiver, which other goroutines may be reading.
 type Walker interface{ Walk(c *C) }
 
+// A Func is a Walker made of a function.
+type Func func(*C)
+
+// Walk implements Walker.
+func (f Func) Walk(c *C) { f(c) }
+
 // C is an encoder or a decoder. After a decoding error it reads only zeros.
 type C struct {
 	buf      []byte
 	decoding bool
-	err      error
+	// roomBytes is how much more memory the decoded lists may take.
+	roomBytes uint64
+	err       error
 }
 
 // Append appends the encoding of w to dst.
@@ -39,7 +48,7 @@ func Append(dst []byte, w Walker) []byte {
 
 // Decode fills w, which must be a zero value, from the whole of data.
 func Decode(data []byte, w Walker) error {
-	c := C{buf: data, decoding: true}
+	c := C{buf: data, decoding: true, roomBytes: spareBytes + maxGrowth*uint64(len(data))}
 	w.Walk(&c)
 	if len(c.buf) > 0 {
 		c.Fail("trailing bytes")
@@ -113,6 +122,14 @@ func (c *C) Version(want uint8) {
 	}
 }
 
+// Magic walks the text that a file starts with, and rejects any other.
+func (c *C) Magic(want string) {
+	got := []byte(want)
+	if c.Fixed(got); string(got) != want {
+		c.Fail(fmt.Sprintf("it does not start with %q", want))
+	}
+}
+
 // Fixed walks bytes whose length both sides know.
 func (c *C) Fixed(v []byte) {
 	if c.decoding {
@@ -161,8 +178,25 @@ func (c *C) coordinate(x *fp.Element) {
 	}
 }
 
-// maxPrealloc bounds what a length alone can make a decoder allocate.
-const maxPrealloc = 1024
+const (
+	// maxPrealloc bounds what a length alone can make a decoder allocate.
+	maxPrealloc = 1024
+	// An element of one byte may take dozens in memory. So all that is decoded
+	// from an input may take maxGrowth times its size, and spareBytes more.
+	maxGrowth  = 4
+	spareBytes = 32 << 20
+)
+
+// reserve reports whether there is room for n values of type T, and takes it.
+func reserve[T any](c *C, n uint64) bool {
+	bytes := n * uint64(reflect.TypeFor[T]().Size())
+	if bytes > c.roomBytes {
+		c.Fail("too many items for the size of the input")
+		return false
+	}
+	c.roomBytes -= bytes
+	return true
+}
 
 // Each walks a list, calling walk for each element. An element must take at
 // least one byte.
@@ -177,6 +211,9 @@ func Each[T any](c *C, list *[]T, walk func(*C, *T)) {
 	}
 	if n > uint64(len(c.buf)) {
 		c.Fail("list longer than its input")
+		return
+	}
+	if !reserve[T](c, n) {
 		return
 	}
 	*list = slices.Grow(*list, int(min(n, maxPrealloc)))
@@ -201,7 +238,7 @@ func List[T any, P walkerPointer[T]](c *C, list *[]T) {
 func Optional[T any, P walkerPointer[T]](c *C, v **T) {
 	present := *v != nil
 	c.Bool(&present)
-	if !present {
+	if !present || c.decoding && !reserve[T](c, 1) {
 		return
 	}
 	if c.decoding {
