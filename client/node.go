@@ -13,6 +13,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -94,8 +95,10 @@ func (d *directory) node(address string) (*node, error) {
 		return n, nil
 	}
 	// Addresses come from nodes that nobody trusts, so they may choose no path.
+	// They also appear in errors, and url.Parse lets any byte above ASCII into a host.
 	u, err := url.Parse(address)
-	if err != nil || u.Host == "" || address != "http://"+u.Host && address != "https://"+u.Host {
+	if err != nil || u.Host == "" || strings.ContainsFunc(address, func(r rune) bool { return r >= utf8.RuneSelf }) ||
+		address != "http://"+u.Host && address != "https://"+u.Host {
 		return nil, fmt.Errorf("%.100q is not a node's URL, such as http://host:port", address)
 	}
 	if d.nodes == nil || len(d.nodes) >= maxKnownNodes {

@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -14,6 +13,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -27,6 +27,8 @@ const (
 	minReloadGap  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
+	// maxHolders is more members and mirrors than the sealers give a shard.
+	maxHolders = 128
 )
 
 // A table is one version of the shard map. It never changes, and it is only a
@@ -156,6 +158,9 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		t.shards, t.peers = maps.Clone(base.shards), maps.Clone(base.peers)
 	}
 	for _, r := range changes.Routes {
+		if len(r.Members)+len(r.Mirrors) > maxHolders {
+			return nil, fmt.Errorf("the shard map gives shard %d more than %d holders", r.Shard, maxHolders)
+		}
 		r.Lo, r.Hi = bytes.Clone(r.Lo), bytes.Clone(r.Hi) // Let go of the reply.
 		t.shards[r.Shard] = r
 	}
@@ -163,6 +168,9 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		if t.peers[p.ID] = p; p.Removed() {
 			delete(t.peers, p.ID)
 		}
+	}
+	if len(t.peers) > maxKnownNodes {
+		return nil, fmt.Errorf("the shard map has more than %d nodes", maxKnownNodes)
 	}
 	byID := map[wire.Peer]*node{}
 	for id, p := range t.peers {
@@ -186,15 +194,8 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		t.routes = append(t.routes, next)
 	}
 	slices.SortFunc(t.routes, func(a, b route) int { return bytes.Compare(a.lo, b.lo) })
-	var edge []byte
-	for i, r := range t.routes {
-		if !bytes.Equal(r.lo, edge) || i > 0 && len(edge) == 0 {
-			return nil, fmt.Errorf("the shard map has a gap or an overlap at shard %d", r.shard)
-		}
-		edge = r.hi
-	}
-	if len(t.routes) == 0 || len(edge) > 0 {
-		return nil, errors.New("the shard map does not cover every key")
+	if err := page.CheckTiling(t.routes, func(r route) (uint32, []byte, []byte) { return r.shard, r.lo, r.hi }); err != nil {
+		return nil, fmt.Errorf("the shard map: %w", err)
 	}
 	return t, nil
 }

@@ -30,3 +30,30 @@ func FuzzShardMap(f *testing.F) {
 		}
 	})
 }
+
+func TestANodeCannotChooseAPathOrAControlCharacter(t *testing.T) {
+	for address, good := range map[string]bool{
+		"http://a:1": true, "https://[::1]:1/": true,
+		"http://a:1/path": false, "http://a:1?q": false, "http://u@a:1": false, "ftp://a": false,
+		"http://a\x1b:1": false, "http://a\u009b2J:1": false, "http://a\x9b2J:1": false,
+	} {
+		if _, err := new(directory).node(address); (err == nil) != good {
+			t.Errorf("%q: got %v, want it accepted: %v", address, err, good)
+		}
+	}
+}
+
+func TestAMapCannotGrowWithoutBound(t *testing.T) {
+	crowd := make([]wire.PeerInfo, maxKnownNodes+1)
+	for i := range crowd {
+		crowd[i].ID = wire.Node(i + 1)
+	}
+	for name, m := range map[string]wire.Map{
+		"holders": {Routes: []wire.Route{{Mirrors: make([]wire.Peer, maxHolders+1)}}},
+		"nodes":   {Routes: []wire.Route{{}}, Peers: crowd},
+	} {
+		if _, err := buildTable(nil, &m, new(directory)); err == nil {
+			t.Errorf("a map with too many %s was accepted", name)
+		}
+	}
+}

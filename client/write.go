@@ -14,8 +14,8 @@ import (
 
 // Limits on a record.
 const (
-	MaxKeyBytes   = 1024
-	MaxValueBytes = 1 << 20
+	MaxKeyBytes   = wire.MaxKeyBytes   // 1,024
+	MaxValueBytes = wire.MaxValueBytes // 1 MiB
 )
 
 // A Write puts or deletes one record. Writes that are under way together are

@@ -15,8 +15,6 @@ package verify
 import (
 	"errors"
 	"fmt"
-
-	"github.com/shardroot/shardroot/internal/codec"
 )
 
 // ErrInvalid is wrapped by every error that means that the bytes do not show
@@ -25,18 +23,4 @@ var ErrInvalid = errors.New("does not verify")
 
 func invalid(format string, args ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalid, fmt.Errorf(format, args...))
-}
-
-// A walker makes a function a codec.Walker, which keeps the codec out of the API.
-type walker func(*codec.C)
-
-func (w walker) Walk(c *codec.C) { w(c) }
-
-// walkMagic walks the text that a file starts with.
-func walkMagic(c *codec.C, magic string) {
-	got := []byte(magic)
-	c.Fixed(got)
-	if string(got) != magic {
-		c.Fail(fmt.Sprintf("it does not start with %q", magic))
-	}
 }

@@ -200,7 +200,7 @@ func TestLongRangesAreCutIntoSegments(t *testing.T) {
 		many.Records = append(many.Records, w.record(fmt.Appendf(nil, "a%06d", i), nil))
 	}
 	for i := range byte(9) {
-		large.Records = append(large.Records, w.record([]byte{'b', i}, bytes.Repeat([]byte{i}, proof.MaxValueBytes)))
+		large.Records = append(large.Records, w.record([]byte{'b', i}, bytes.Repeat([]byte{i}, page.MaxValueBytes)))
 	}
 	w.addShard(1, "", "", many, large)
 	segments := w.proveRange(verify.Question{}, 2)

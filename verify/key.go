@@ -68,7 +68,7 @@ func ParseRegistryKey(data []byte) (*RegistryKey, error) {
 		return nil, fmt.Errorf("registry key: over %d bytes", maxKeyBytes)
 	}
 	var parsed RegistryKey
-	if err := codec.Decode(data, walker(parsed.walk)); err != nil {
+	if err := codec.Decode(data, codec.Func(parsed.walk)); err != nil {
 		return nil, fmt.Errorf("registry key: %w", err)
 	}
 	key, err := NewRegistryKey(parsed.params, parsed.vk, parsed.founders)
@@ -82,7 +82,7 @@ func ParseRegistryKey(data []byte) (*RegistryKey, error) {
 }
 
 // Bytes encodes k with its successions.
-func (k *RegistryKey) Bytes() []byte { return codec.Append(nil, walker(k.walk)) }
+func (k *RegistryKey) Bytes() []byte { return codec.Append(nil, codec.Func(k.walk)) }
 
 // ID returns the registry's id.
 func (k *RegistryKey) ID() [32]byte { return k.params.ID }
@@ -153,14 +153,14 @@ func (k *RegistryKey) Succeed(s Succession) (*RegistryKey, error) {
 // the given epoch. It covers the founding key and every succession so far, but
 // not their signatures, of which different holders may have different majorities.
 func (k *RegistryKey) SuccessionText(epoch uint64, sealers []ed25519.PublicKey) []byte {
-	history := sha256.Sum256(codec.Append(nil, walker(func(c *codec.C) {
+	history := sha256.Sum256(codec.Append(nil, codec.Func(func(c *codec.C) {
 		k.walkFounding(c)
 		for i := range k.successions {
 			k.successions[i].walkTerms(c)
 		}
 	})))
 	next := Succession{Epoch: epoch, Sealers: sealers}
-	return codec.Append(append([]byte(successionMagic), history[:]...), walker(next.walkTerms))
+	return codec.Append(append([]byte(successionMagic), history[:]...), codec.Func(next.walkTerms))
 }
 
 func equalKeys(a, b ed25519.PublicKey) bool { return bytes.Equal(a, b) }
@@ -200,7 +200,7 @@ func (k *RegistryKey) walk(c *codec.C) {
 }
 
 func (k *RegistryKey) walkFounding(c *codec.C) {
-	walkMagic(c, keyMagic)
+	c.Magic(keyMagic)
 	c.Fixed(k.params.ID[:])
 	codec.Each(c, &k.params.Top, codec.Int[int])
 	codec.Each(c, &k.params.Lower, codec.Int[int])

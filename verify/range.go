@@ -18,14 +18,7 @@ type Question struct {
 
 // Prefix returns the question for all keys that start with prefix.
 func Prefix(prefix []byte) Question {
-	end := bytes.Clone(prefix)
-	for len(end) > 0 && end[len(end)-1] == 0xff {
-		end = end[:len(end)-1]
-	}
-	if len(end) > 0 {
-		end[len(end)-1]++
-	}
-	return Question{Start: prefix, End: end}
+	return Question{Start: prefix, End: page.PrefixEnd(prefix)}
 }
 
 // Validate returns why q cannot be asked, or nil.

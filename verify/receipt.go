@@ -36,7 +36,7 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 		return nil, invalid("the file is damaged, or is not a receipt")
 	}
 	r := new(Receipt)
-	if err := codec.Decode(body, walker(r.walk)); err != nil {
+	if err := codec.Decode(body, codec.Func(r.walk)); err != nil {
 		return nil, invalid("receipt: %w", err)
 	}
 	return r, nil
@@ -44,7 +44,7 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 
 // Bytes encodes r as a file.
 func (r *Receipt) Bytes() []byte {
-	body := codec.Append(nil, walker(r.walk))
+	body := codec.Append(nil, codec.Func(r.walk))
 	return append(body, checksum(body)...)
 }
 
@@ -93,7 +93,7 @@ func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
 }
 
 func (r *Receipt) walk(c *codec.C) {
-	walkMagic(c, receiptMagic)
+	c.Magic(receiptMagic)
 	c.Bytes(&r.SignedRoot)
 	c.Bytes(&r.Key)
 	if len(r.Key) > page.MaxKeyBytes {

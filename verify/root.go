@@ -91,14 +91,14 @@ func ParseSignedRoot(data []byte) (*SignedRoot, error) {
 		return nil, invalid("a signed root has at most %d bytes", maxSignedRootBytes)
 	}
 	s := new(SignedRoot)
-	if err := codec.Decode(data, walker(s.walk)); err != nil {
+	if err := codec.Decode(data, codec.Func(s.walk)); err != nil {
 		return nil, invalid("signed root: %w", err)
 	}
 	return s, nil
 }
 
 // Bytes encodes s.
-func (s *SignedRoot) Bytes() []byte { return codec.Append(nil, walker(s.walk)) }
+func (s *SignedRoot) Bytes() []byte { return codec.Append(nil, codec.Func(s.walk)) }
 
 // CheckSignedRoot parses a signed root, and returns it if a majority of the
 // registry's sealers signed it. It follows any successions that the root brings;

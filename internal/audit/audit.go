@@ -3,9 +3,7 @@
 package audit
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -79,21 +77,14 @@ func Run(ctx context.Context, c *client.Client, options Options, when ...client.
 // CheckTiling returns nil only if the shards, in key order, are different ones
 // and own every key once.
 func CheckTiling(params scheme.Params, shards []verify.Shard) error {
-	if len(shards) == 0 || len(shards[len(shards)-1].Hi) > 0 {
-		return errors.New("the shards stop short of the end of the key space")
-	}
-	var edge []byte
 	seen := map[uint32]bool{}
-	for i, s := range shards {
+	for _, s := range shards {
 		if uint64(s.Number) >= uint64(params.Shards()) || seen[s.Number] {
 			return fmt.Errorf("shard number %d is repeated or out of range", s.Number)
 		}
-		if !bytes.Equal(s.Lo, edge) || !page.Below(s.Lo, s.Hi) || i > 0 && len(edge) == 0 {
-			return fmt.Errorf("the range of shard %d leaves a gap or overlaps another", s.Number)
-		}
-		seen[s.Number], edge = true, s.Hi
+		seen[s.Number] = true
 	}
-	return nil
+	return page.CheckTiling(shards, func(s verify.Shard) (uint32, []byte, []byte) { return s.Number, s.Lo, s.Hi })
 }
 
 // Shards returns the shard of each commitment.

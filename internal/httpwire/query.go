@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -147,7 +148,7 @@ func (q *Query) Parse(raw string) error {
 		if len(q.Start)+len(q.End) > 0 {
 			return errors.New("give prefix, or start and end, but not both")
 		}
-		q.Start, q.End = prefix, PrefixEnd(prefix)
+		q.Start, q.End = prefix, page.PrefixEnd(prefix)
 	}
 	if q.Epoch.Set && q.MinEpoch > q.Epoch.N {
 		return errors.New("min_epoch is later than epoch")
@@ -264,15 +265,4 @@ func parseFlag(value string) (bool, error) {
 		return false, errors.New("want 1 or 0")
 	}
 	return on, nil
-}
-
-// PrefixEnd returns the least string above every string with the prefix, or
-// nil if there is none.
-func PrefixEnd(prefix []byte) []byte {
-	for i := len(prefix) - 1; i >= 0; i-- {
-		if prefix[i] != 0xff {
-			return append(prefix[:i:i], prefix[i]+1)
-		}
-	}
-	return nil
 }

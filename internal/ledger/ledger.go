@@ -8,6 +8,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -42,20 +43,21 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 			return nil, fmt.Errorf("ledger: %v cannot be a node", info.ID)
 		}
 	}
+	if err := page.CheckTiling(g.Shards, func(s wire.ShardState) (uint32, []byte, []byte) { return s.Shard, s.Lo, s.Hi }); err != nil {
+		return nil, fmt.Errorf("ledger: %w", err)
+	}
 	var root bn254.G1Jac
-	var lo []byte
 	for i, s := range g.Shards {
-		last := i == len(g.Shards)-1
 		switch {
-		case int(s.Shard) != i || string(s.Lo) != string(lo) || last != (len(s.Hi) == 0) || !s.Covers(s.Lo):
-			return nil, fmt.Errorf("ledger: shard %d does not continue the key space", i)
+		case int(s.Shard) != i:
+			return nil, fmt.Errorf("ledger: shard %d is in the place of shard %d", s.Shard, i)
 		case len(g.Terms[i]) != 1+len(params.Top):
 			return nil, fmt.Errorf("ledger: shard %d has %d terms", i, len(g.Terms[i]))
 		}
 		if err := l.checkMembers(s.Members); err != nil {
 			return nil, fmt.Errorf("ledger: shard %d: %w", i, err)
 		}
-		l.Shards[i], lo = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion}, s.Hi
+		l.Shards[i] = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion}
 		root.AddMixed(&s.Data)
 	}
 	root.AddMixed(new(l.deeds(l.Shards[:len(g.Shards)]...)))

@@ -10,12 +10,17 @@ package page
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"math/bits"
 	"sort"
 )
 
 // MaxKeyBytes is the length of the longest key, and so of the longest fence.
 const MaxKeyBytes = 1024
+
+// MaxValueBytes is the length of the longest value.
+const MaxValueBytes = 1 << 20
 
 // A Record is a key, which is never empty, and the SHA-256 of its value.
 type Record struct {
@@ -98,4 +103,32 @@ func MinBound(a, b []byte) []byte {
 		return a
 	}
 	return b
+}
+
+// PrefixEnd returns the least string above every string with the prefix, or
+// nil if there is none.
+func PrefixEnd(prefix []byte) []byte {
+	for i := len(prefix) - 1; i >= 0; i-- {
+		if prefix[i] != 0xff {
+			return append(prefix[:i:i], prefix[i]+1)
+		}
+	}
+	return nil
+}
+
+// CheckTiling returns nil only if the shards' ranges, in their order, hold every
+// key once.
+func CheckTiling[S any](shards []S, rangeOf func(S) (number uint32, lo, hi []byte)) error {
+	var edge []byte
+	for i, s := range shards {
+		number, lo, hi := rangeOf(s)
+		if !bytes.Equal(lo, edge) || !Below(lo, hi) || i > 0 && len(edge) == 0 {
+			return fmt.Errorf("the range of shard %d leaves a gap or overlaps another", number)
+		}
+		edge = hi
+	}
+	if len(shards) == 0 || len(edge) > 0 {
+		return errors.New("the shards stop short of the end of the key space")
+	}
+	return nil
 }

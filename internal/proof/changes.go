@@ -23,7 +23,7 @@ type Changes struct {
 }
 
 // Append appends the encoding of p to dst.
-func (p *Changes) Append(dst []byte) []byte { return codec.Append(dst, walker(p.walk)) }
+func (p *Changes) Append(dst []byte) []byte { return codec.Append(dst, codec.Func(p.walk)) }
 
 // ParseChanges parses the output of [Changes.Append].
 func ParseChanges(data []byte, shape scheme.Shape) (*Changes, error) {

@@ -19,7 +19,7 @@ func AppendKey(dst []byte, o *Opened, key, value []byte) []byte {
 
 // AppendKey appends r, which has one cell, to dst as a proof about key.
 func (r *Run) AppendKey(dst, key []byte) []byte {
-	return codec.Append(dst, walker(func(c *codec.C) { r.walkKey(c, scheme.Shape{}, key) }))
+	return codec.Append(dst, codec.Func(func(c *codec.C) { r.walkKey(c, scheme.Shape{}, key) }))
 }
 
 // ParseKey parses a proof about key. The run has one cell. In a record proof

@@ -81,7 +81,7 @@ func ParseRange(data []byte, shape scheme.Shape) ([]Run, error) {
 	return runs, nil
 }
 
-func walkSegment(runs *[]Run, shape scheme.Shape) walker {
+func walkSegment(runs *[]Run, shape scheme.Shape) codec.Func {
 	return func(c *codec.C) {
 		c.Version(formatRange)
 		var before *Run

@@ -23,9 +23,8 @@ const (
 
 // Limits that bound the time and memory that any input can cost.
 const (
-	MaxBytes      = 8 << 20 // of one proof or segment
-	MaxValueBytes = 1 << 20
-	maxPageCells  = 1 << 30
+	MaxBytes     = 8 << 20 // of one proof or segment
+	maxPageCells = 1 << 30
 )
 
 // An Opened is a page with what shows it under a root.
@@ -168,19 +167,14 @@ func walkValue(c *codec.C, cell *Cell) {
 		return
 	}
 	c.Bytes(&cell.Value)
-	if len(cell.Value) > MaxValueBytes {
+	if len(cell.Value) > page.MaxValueBytes {
 		c.Fail("value too long")
 	} else if c.Decoding() {
 		cell.ValueHash = sha256.Sum256(cell.Value)
 	}
 }
 
-// A walker makes a function a codec.Walker.
-type walker func(*codec.C)
-
-func (w walker) Walk(c *codec.C) { w(c) }
-
-func decode(data []byte, w walker) error {
+func decode(data []byte, w codec.Func) error {
 	if len(data) > MaxBytes {
 		return fmt.Errorf("%w: a proof has at most %d bytes", codec.ErrMalformed, MaxBytes)
 	}

@@ -20,7 +20,7 @@ func ParseShard(data []byte, shape scheme.Shape) (Opening, error) {
 	return top, err
 }
 
-func walkShard(top *Opening, levels int) walker {
+func walkShard(top *Opening, levels int) codec.Func {
 	return func(c *codec.C) {
 		c.Version(formatShard)
 		top.walk(c, levels, nil)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/page"
 )
 
 // A Peer names a node or a sealer. Zero is nobody.
@@ -196,7 +196,7 @@ func (s *ShardState) Walk(c *codec.C) {
 
 // Covers reports whether key lies in the shard's range.
 func (s *ShardState) Covers(key []byte) bool {
-	return bytes.Compare(key, s.Lo) >= 0 && (len(s.Hi) == 0 || bytes.Compare(key, s.Hi) < 0)
+	return page.Within(key, s.Lo, s.Hi)
 }
 
 // Follows reports whether p must keep up with the shard's batches.

@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/shardroot/shardroot/internal/codec"
+import (
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/codec"
+)
 
 // This file holds the requests that a sealer answers, and their replies.
 
@@ -27,6 +31,11 @@ const (
 type Failure struct {
 	Code   FailureCode
 	Detail string
+}
+
+// Failf returns a *Failure with a formatted detail.
+func Failf(code FailureCode, format string, args ...any) error {
+	return &Failure{Code: code, Detail: fmt.Sprintf(format, args...)}
 }
 
 func (f *Failure) Error() string { return f.Detail }

@@ -7,12 +7,13 @@ import (
 	"hash/crc32"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/page"
 )
 
 // Limits on a record.
 const (
-	MaxKeyBytes   = 1024
-	MaxValueBytes = 1 << 20
+	MaxKeyBytes   = page.MaxKeyBytes
+	MaxValueBytes = page.MaxValueBytes
 )
 
 // A RequestID makes retries of one write apply at most once (R7).
