@@ -48,10 +48,6 @@ type outcome struct {
 	refusal error
 }
 
-func refuse(code wire.FailureCode, format string, args ...any) error {
-	return &wire.Failure{Code: code, Detail: fmt.Sprintf(format, args...)}
-}
-
 // Amended is sealer.Config.Amended.
 func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
 	if waiter, ok := d.waiting.LoadAndDelete(id); ok {
@@ -70,7 +66,7 @@ func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, err
 		select {
 		case o := <-applied:
 			if o.refusal != nil {
-				return nil, refuse(wire.Invalid, "%v", o.refusal)
+				return nil, wire.Failf(wire.Invalid, "%v", o.refusal)
 			}
 			return o.state, nil
 		case <-ctx.Done():
@@ -78,27 +74,27 @@ func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, err
 		case <-time.After(offerInterval):
 		}
 	}
-	return nil, refuse(wire.Unavailable, "the sealers have no leader that can commit")
+	return nil, wire.Failf(wire.Unavailable, "the sealers have no leader that can commit")
 }
 
 // Answer is a transport.Host.
 func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
 	state := d.Sealer.State()
 	if state == nil {
-		return nil, refuse(wire.Unavailable, "the sealer is starting")
+		return nil, wire.Failf(wire.Unavailable, "the sealer is starting")
 	}
 	if r, ok := request.(*wire.JoinRequest); ok {
 		return d.join(ctx, state, r)
 	}
 	if visitor == nil {
-		return nil, refuse(wire.Denied, "this needs a certificate")
+		return nil, wire.Failf(wire.Denied, "this needs a certificate")
 	}
 	id, err := pki.IdentityOf(visitor)
 	switch {
 	case err != nil:
-		return nil, refuse(wire.Denied, "%v", err)
+		return nil, wire.Failf(wire.Denied, "%v", err)
 	case d.Sealer.Revocations().Covers(visitor):
-		return nil, refuse(wire.Denied, "the certificate of %v was revoked", id)
+		return nil, wire.Failf(wire.Denied, "the certificate of %v was revoked", id)
 	}
 	switch request.(type) {
 	case *wire.StandingRequest:
@@ -107,7 +103,7 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		return d.renew(state, id, visitor)
 	}
 	if id.Role != pki.Operator {
-		return nil, refuse(wire.Denied, "%v is not an operator", id)
+		return nil, wire.Failf(wire.Denied, "%v is not an operator", id)
 	}
 	switch r := request.(type) {
 	case *wire.Amendment:
@@ -119,12 +115,12 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 		}
 		return roster(state, r.Node)
 	}
-	return nil, refuse(wire.Invalid, "a sealer does not answer a visitor's %T", request)
+	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a visitor's %T", request)
 }
 
 func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment) (wire.Message, error) {
 	if a.Join != nil || a.Consent != nil || len(a.Nodes) > 0 {
-		return nil, refuse(wire.Denied, "a process is added only by invitation")
+		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
 	if n := state.Node(a.Remove); n != nil && a.Force {
 		if err := d.checkExpendable(state, n); err != nil {
@@ -177,7 +173,7 @@ func (d *Desk) checkExpendable(state *ledger.State, n *ledger.Node) error {
 	}
 	for _, s := range status.Shards {
 		if shard := state.Shard(s.Shard); shard != nil && slices.Contains(shard.Members, n.ID) && s.Healthy < needed {
-			return refuse(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", s.Shard, n.ID)
+			return wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", s.Shard, n.ID)
 		}
 	}
 	return nil
@@ -189,7 +185,7 @@ func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 	if only != 0 {
 		n, err := state.Member(only)
 		if err != nil {
-			return nil, refuse(wire.Invalid, "%v", err)
+			return nil, wire.Failf(wire.Invalid, "%v", err)
 		}
 		nodes, r.Revoked = []*ledger.Node{n}, nil
 	}

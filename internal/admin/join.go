@@ -23,15 +23,15 @@ const handoverPoll = 20 * time.Millisecond
 func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinRequest) (wire.Message, error) {
 	key, fingerprint, err := pki.CheckRequest(r.Request)
 	if err != nil {
-		return nil, refuse(wire.Invalid, "%v", err)
+		return nil, wire.Failf(wire.Invalid, "%v", err)
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
 	// Anyone can come this far, and must not be able to add to the log.
 	invitation, err := state.Invitation(join, time.Now().UnixMilli())
 	if errors.Is(err, ledger.ErrNoInvitation) {
-		return nil, refuse(wire.NotHeld, "%v", err) // This sealer may be behind.
+		return nil, wire.Failf(wire.NotHeld, "%v", err) // This sealer may be behind.
 	} else if err != nil {
-		return nil, refuse(wire.Denied, "%v", err)
+		return nil, wire.Failf(wire.Denied, "%v", err)
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
@@ -85,14 +85,14 @@ func (d *Desk) checkReplaceable(state *ledger.State, seat wire.Peer) error {
 		}
 	}
 	if needed := len(state.Sealers)/2 + 1; others < needed {
-		return refuse(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d", seat, needed, others)
+		return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d", seat, needed, others)
 	}
 	return nil
 }
 
 func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate) (wire.Message, error) {
 	if id.Peer() == 0 {
-		return nil, refuse(wire.Denied, "only the authority can renew the certificate of %v", id)
+		return nil, wire.Failf(wire.Denied, "only the authority can renew the certificate of %v", id)
 	}
 	_, certificate, err := d.certify(state, id.Peer(), old.PublicKey, pki.Fingerprint(old))
 	return &wire.Renewal{Certificate: certificate}, err
@@ -106,7 +106,7 @@ func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 		info = state.Sealers[seat]
 	}
 	if info.Key != fingerprint {
-		return info, nil, refuse(wire.Denied, "%v is not known by that key", p)
+		return info, nil, wire.Failf(wire.Denied, "%v is not known by that key", p)
 	}
 	deputy, err := pki.ParseAuthority(d.Welcome.Issuer)
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -75,7 +76,7 @@ func newSite(t *testing.T) *site {
 			},
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
-		public.Config, write.Config = api.NewHTTPServer(handler), api.NewHTTPServer(handler)
+		public.Config, write.Config = api.NewHTTPServer(handler, slog.Default()), api.NewHTTPServer(handler, slog.Default())
 		write.Listener = tls.NewListener(write.Listener, s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven))
 		public.Start()
 		write.Start()

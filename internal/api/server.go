@@ -7,7 +7,6 @@ package api
 
 import (
 	"crypto/x509"
-	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -171,41 +170,5 @@ func (s *Server) keepFresh() {
 			defer s.refreshing.Store(false)
 			s.cfg.Reads.Refresh()
 		}()
-	}
-}
-
-// Limits on connections.
-const (
-	maxConnections = 32768 // on each port
-	maxHeaderBytes = 16 << 10
-	headerTimeout  = 10 * time.Second
-	bodyTimeout    = 30 * time.Second
-	replyTimeout   = bodyTimeout + httpwire.MaxWait + 30*time.Second
-	idleTimeout    = 2 * time.Minute
-	// On one HTTP/2 connection:
-	maxStreams         = 1024
-	receiveWindowBytes = 3 << 20
-)
-
-// NewHTTPServer returns a server for one port, on which no client can hold a
-// connection for long or open too many. The caller adds TLS and a log.
-func NewHTTPServer(h http.Handler) *http.Server {
-	var open atomic.Int64
-	return &http.Server{
-		Handler:           h,
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		WriteTimeout:      replyTimeout,
-		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: receiveWindowBytes},
-		ConnState: func(c net.Conn, state http.ConnState) {
-			switch {
-			case state == http.StateNew && open.Add(1) > maxConnections:
-				c.Close()
-			case state == http.StateClosed || state == http.StateHijacked:
-				open.Add(-1)
-			}
-		},
 	}
 }

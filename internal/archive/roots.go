@@ -16,6 +16,7 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/rootlog"
@@ -80,7 +81,7 @@ type Roots struct {
 // OpenRoots opens or creates the root log in dir. The key must have followed
 // the successions up to the newest epoch that is stored.
 func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, error) {
-	if err := frame.MakeDir(fs, dir); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	r := &Roots{key: key}
@@ -96,7 +97,7 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	if r.marker.get(0, func(c *codec.C) { codec.Uint(c, &whole) }) == nil {
 		r.whole.Store(whole)
 	}
-	return r, frame.SyncDir(fs, dir)
+	return r, durable.SyncDir(fs, dir)
 }
 
 func (r *Roots) files() []*slots { return []*slots{&r.headers, &r.hashes, &r.signatures, &r.marker} }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/ledger"
 )
@@ -62,7 +63,7 @@ type Tables struct {
 
 // OpenTables opens or creates the tables in dir.
 func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
-	if err := frame.MakeDir(fs, dir); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	names, err := fs.List(dir)
@@ -74,7 +75,7 @@ func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
 	for _, name := range names {
 		if epoch, err := strconv.ParseUint(name, 10, 64); err == nil {
 			t.held[epoch] = true
-		} else if strings.HasSuffix(name, frame.TempSuffix) {
+		} else if strings.HasSuffix(name, durable.TempSuffix) {
 			if err := fs.Remove(fs.PathJoin(dir, name)); err != nil {
 				return nil, err
 			}
@@ -117,14 +118,13 @@ func (t *Tables) PutFile(epoch uint64, file []byte) error {
 }
 
 func (t *Tables) write(epoch uint64, file []byte) error {
-	f, err := frame.WriteFile(t.fs, t.path(epoch), file)
-	if err != nil {
+	if err := durable.WriteFile(t.fs, t.path(epoch), file); err != nil {
 		return err
 	}
 	t.mu.Lock()
 	t.held[epoch] = true
 	t.mu.Unlock()
-	return f.Close()
+	return nil
 }
 
 // File returns an epoch's file, for another sealer.
@@ -137,7 +137,7 @@ func (t *Tables) read(epoch uint64) ([]byte, *table, error) {
 	if !t.has(epoch) {
 		return nil, nil, ErrMissing
 	}
-	file, err := frame.ReadFile(t.fs, t.path(epoch))
+	file, err := durable.ReadFile(t.fs, t.path(epoch))
 	var rows *table
 	if err == nil {
 		rows, err = parseTable(epoch, file)

@@ -13,8 +13,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/audit"
 	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/frame"
-	"github.com/shardroot/shardroot/internal/setup"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -26,7 +25,7 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 		return nil, err
 	}
 	for _, entry := range entries {
-		if name := entry.Name(); name != ReaderFile && name != manifestFile+frame.TempSuffix {
+		if name := entry.Name(); name != ReaderFile && name != ReaderFile+durable.TempSuffix && name != manifestFile+durable.TempSuffix {
 			return nil, fmt.Errorf("%s is not empty, and holds no export to go on with", dir)
 		}
 	}
@@ -38,15 +37,15 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 	if err != nil {
 		return nil, err
 	}
-	if err := frame.MakeDir(vfs.Default, dir); err != nil {
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
 		return nil, err
 	}
 	reader, err := client.Config{RegistryKey: config.RegistryKey, Seeds: config.Seeds}.Bytes()
 	if err == nil {
-		err = setup.WriteFile(vfs.Default, filepath.Join(dir, ReaderFile), reader)
+		err = durable.WriteFile(vfs.Default, filepath.Join(dir, ReaderFile), reader)
 	}
 	if err == nil {
-		err = setup.WriteFile(vfs.Default, filepath.Join(dir, manifestFile), codec.Append(nil, &m))
+		err = durable.WriteFile(vfs.Default, filepath.Join(dir, manifestFile), codec.Append(nil, &m))
 	}
 	if err != nil {
 		return nil, err
@@ -64,12 +63,12 @@ func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progr
 		}
 		return e.fetchPart(ctx, c, shard)
 	})
-	return report, errors.Join(err, frame.SyncDir(vfs.Default, e.Dir))
+	return report, errors.Join(err, durable.SyncDir(vfs.Default, e.Dir))
 }
 
 func (e *Export) fetchPart(ctx context.Context, c *client.Client, shard verify.Shard) (Part, error) {
 	path := partPath(e.Dir, shard.Number)
-	file, err := os.Create(path + frame.TempSuffix)
+	file, err := os.Create(path + durable.TempSuffix)
 	if err != nil {
 		return Part{}, err
 	}

@@ -33,16 +33,9 @@ type manifest struct {
 }
 
 func (m *manifest) Walk(c *codec.C) {
-	walkMagic(c, manifestMagic)
+	c.Magic(manifestMagic)
 	c.Bytes(&m.signedRoot)
 	codec.Each(c, &m.shards, walkShard)
-}
-
-func walkMagic(c *codec.C, magic string) {
-	found := []byte(magic)
-	if c.Fixed(found); string(found) != magic {
-		c.Fail(fmt.Sprintf("it does not start with %q", magic))
-	}
 }
 
 func walkShard(c *codec.C, s *verify.Shard) {

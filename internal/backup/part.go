@@ -30,7 +30,7 @@ type partHeader struct {
 }
 
 func (h *partHeader) Walk(c *codec.C) {
-	walkMagic(c, partMagic)
+	c.Magic(partMagic)
 	c.Bytes(&h.signedRoot)
 	walkShard(c, &h.shard)
 }

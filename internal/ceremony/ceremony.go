@@ -22,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/curve"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/setup"
 )
@@ -60,7 +61,7 @@ func write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, t T
 		return nil, err
 	}
 	// The transcript goes first, since it is the manifest that marks a folder finished.
-	if err := setup.WriteFile(fs, fs.PathJoin(dir, transcriptName), codec.Append(nil, &t)); err != nil {
+	if err := durable.WriteFile(fs, fs.PathJoin(dir, transcriptName), codec.Append(nil, &t)); err != nil {
 		return nil, err
 	}
 	m, err := setup.Write(ctx, fs, dir, params, t.verifyingKey(), progress, keys)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/setup"
 )
@@ -76,7 +77,7 @@ func TestCondition12APartyCannotCancelAnother(t *testing.T) {
 	// Nor can whoever combines list a party and leave its key out.
 	own := must(prove(params, "combiner", secrets))
 	must(write(t.Context(), fs, "left-out", params, Transcript{own}, nil, keys))
-	if err := setup.WriteFile(fs, "left-out/transcript", codec.Append(nil, &Transcript{honest, own})); err != nil {
+	if err := durable.WriteFile(fs, "left-out/transcript", codec.Append(nil, &Transcript{honest, own})); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := Open(fs, "left-out"); !errors.Is(err, ErrInvalid) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/setup"
 )
@@ -83,7 +84,7 @@ func Open(fs vfs.FS, dir string) (*Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	data, err := setup.ReadFile(fs, fs.PathJoin(dir, transcriptName))
+	data, err := durable.ReadFile(fs, fs.PathJoin(dir, transcriptName))
 	if err != nil {
 		return nil, fmt.Errorf("%s does not come from a ceremony: %w", dir, err)
 	}

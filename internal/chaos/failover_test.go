@@ -16,8 +16,8 @@ import (
 	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/devcluster"
 	"github.com/shardroot/shardroot/internal/e2e"
-	"github.com/shardroot/shardroot/internal/history"
 	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 var (
@@ -65,12 +65,12 @@ func BenchmarkFailover(b *testing.B) {
 				for b.Loop() {
 					time.Sleep(outageTime/2 + rand.N(c.Spec.EpochInterval))
 					chosen := victims.choose()
-					gap, wait := measureOutage(b, c, func() {
+					gap, waited := measureOutage(b, c, func() {
 						for _, p := range chosen {
 							stop(p)
 						}
 					})
-					gaps, waits = append(gaps, gap.Round(probeInterval)), append(waits, wait.Round(probeInterval))
+					gaps, waits = append(gaps, gap.Round(probeInterval)), append(waits, waited.Round(probeInterval))
 					for _, p := range chosen {
 						p.Kill()
 					}
@@ -86,7 +86,7 @@ func BenchmarkFailover(b *testing.B) {
 
 // measureOutage returns the longest time between two roots reaching a client, and
 // the time until the last probed shard acknowledged a write sent after the fault.
-func measureOutage(b *testing.B, c *e2e.Cluster, inject func()) (gap, wait time.Duration) {
+func measureOutage(b *testing.B, c *e2e.Cluster, inject func()) (gap, waited time.Duration) {
 	ctx, cancel := context.WithTimeout(b.Context(), outageTime+2*c.Spec.EpochInterval)
 	defer cancel()
 	var mu sync.Mutex
@@ -98,7 +98,7 @@ func measureOutage(b *testing.B, c *e2e.Cluster, inject func()) (gap, wait time.
 			for next := uint64(0); ctx.Err() == nil; {
 				root, err := c.Client.Root(ctx, client.FromNode(p.URL), client.MinEpoch(next))
 				if err != nil {
-					history.Sleep(ctx, probeInterval)
+					wait.For(ctx, probeInterval)
 					continue
 				}
 				mu.Lock()
@@ -113,7 +113,7 @@ func measureOutage(b *testing.B, c *e2e.Cluster, inject func()) (gap, wait time.
 	inject()
 	stopped := time.Now()
 	waits := slices.Repeat([]time.Duration{e2e.Patience}, probedShards)
-	for n := 0; history.Sleep(ctx, probeInterval); n++ {
+	for n := 0; wait.For(ctx, probeInterval); n++ {
 		writes := make([]client.Write, probedShards)
 		for i := range writes {
 			writes[i].Key = fmt.Append([]byte{byte(i * 256 / probedShards)}, "probe", n)

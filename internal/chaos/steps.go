@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/devcluster"
-	"github.com/shardroot/shardroot/internal/history"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -29,7 +29,7 @@ func (r *runner) step(what string, whom ...process) {
 	r.recorder.Notef("%s", text)
 }
 
-func (r *runner) sleep(d time.Duration) { history.Sleep(r.ctx, d) }
+func (r *runner) sleep(d time.Duration) { wait.For(r.ctx, d) }
 
 func (r *runner) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(r.rand.Int64N(int64(most-least)))

@@ -86,7 +86,7 @@ func (a *app) runChaos(cmd *cobra.Command, options chaos.Options) (err error) {
 		return err
 	}
 	if keep = result.Violations > 0; keep {
-		fmt.Fprintf(a.stderr, "The history and the logs are in %s\n", cluster.Dir)
+		a.warn("The history and the logs are in %s", cluster.Dir)
 	}
 	return a.showVerdict(result, result.Report, fmt.Sprintf(" through %s, %s and %s with seed %d",
 		count(result.Faults, "fault"), count(result.Splits, "split"), count(result.Moves, "move"), result.Seed))

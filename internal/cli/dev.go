@@ -90,7 +90,7 @@ func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
 
 func (a *app) runDev(cmd *cobra.Command, options devcluster.Options) error {
 	options.Exited = func(p *devcluster.Process, err error) {
-		fmt.Fprintf(a.stderr, "%s ended (%v); its log is %s\n", p.Name, cmp.Or(err, errors.New("exit status 0")), p.Log)
+		a.warn("%s ended (%v); its log is %s", p.Name, cmp.Or(err, errors.New("exit status 0")), p.Log)
 	}
 	cluster, err := a.startCluster(cmd.Context(), options)
 	if cmd.Context().Err() != nil && err != nil {

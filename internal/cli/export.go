@@ -83,7 +83,7 @@ func (a *app) pinForExport(cmd *cobra.Command, epoch uint64) (release func()) {
 		release, err = op.Hold(context.WithoutCancel(cmd.Context()), epoch)
 	}
 	if err != nil {
-		fmt.Fprintf(a.stderr, "epoch %d is not pinned, so the export must end while it is in the proof window: %v\n", epoch, err)
+		a.warn("epoch %d is not pinned, so the export must end while it is in the proof window: %v", epoch, err)
 		return func() {}
 	}
 	return release
@@ -98,7 +98,7 @@ func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, s
 	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
 		return nil, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
 	case err == nil:
-		fmt.Fprintf(a.stderr, "%s already holds an export of epoch %d; going on with that one\n", dir, e.Signed.Epoch)
+		a.warn("%s already holds an export of epoch %d; going on with that one", dir, e.Signed.Epoch)
 		return e, nil
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
@@ -183,7 +183,7 @@ func (a *app) showExport(e *backup.Export, share backup.Share, report backup.Rep
 	lacking, causes := []uint32{}, []error{}
 	for _, f := range report.Faults {
 		lacking, causes = append(lacking, f.Shard), append(causes, f.Err)
-		fmt.Fprintf(a.stderr, "shard %d: %v\n", f.Shard, f.Err)
+		a.warn("shard %d: %v", f.Shard, f.Err)
 	}
 	verdict, failure := "ok", error(nil)
 	if len(lacking) > 0 {

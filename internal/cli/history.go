@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/shardroot/shardroot/internal/history"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 func init() {
@@ -58,7 +59,7 @@ func recordCommand(a *app) *cobra.Command {
 			if err != nil {
 				return errors.Join(clientError(err), file.Close(), os.Remove(args[0]))
 			}
-			history.Sleep(cmd.Context(), duration)
+			wait.For(cmd.Context(), duration)
 			recorder.Finish(context.WithoutCancel(cmd.Context()))
 			if err := errors.Join(recorder.Close(), file.Sync(), file.Close()); err != nil {
 				return err

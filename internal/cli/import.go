@@ -77,9 +77,9 @@ type importLog struct {
 
 func (l *importLog) badLine(bad *importer.LineError) {
 	l.report(struct {
-		Line  int      `json:"line"`
-		Error jsonText `json:"error"`
-	}{bad.Line, jsonText(bad.Err.Error())}, inline([]byte(bad.Error())))
+		Line  int    `json:"line"`
+		Error string `json:"error"`
+	}{bad.Line, bad.Err.Error()}, inline([]byte(bad.Error())))
 }
 
 func (l *importLog) unsealed(record importer.Record, result client.Result) {

@@ -113,7 +113,7 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member) {
 			if holds := describeHoldings(m); holds != shown {
 				shown = holds
-				fmt.Fprintf(a.stderr, "%v still has %s\n", node, holds)
+				a.warn("%v still has %s", node, holds)
 			}
 		})
 		if cmd.Context().Err() != nil {

@@ -136,16 +136,16 @@ var outcomeCodes = map[client.Outcome]int{
 
 // outcomeJSON is a client.Result. What an outcome lacks is null.
 type outcomeJSON struct {
-	Outcome string   `json:"outcome"`
-	Epoch   *uint64  `json:"epoch"`
-	Root    *string  `json:"root"`
-	Reason  jsonText `json:"reason"`
-	Detail  jsonText `json:"detail,omitempty"`
-	ID      string   `json:"id,omitempty"`
+	Outcome string  `json:"outcome"`
+	Epoch   *uint64 `json:"epoch"`
+	Root    *string `json:"root"`
+	Reason  string  `json:"reason"`
+	Detail  string  `json:"detail,omitempty"`
+	ID      string  `json:"id,omitempty"`
 }
 
 func outcomeOf(r client.Result) outcomeJSON {
-	o := outcomeJSON{Outcome: r.Outcome.String(), Reason: jsonText(r.Reason), Detail: jsonText(r.Detail)}
+	o := outcomeJSON{Outcome: r.Outcome.String(), Reason: string(r.Reason), Detail: r.Detail}
 	if r.Epoch > 0 {
 		o.Epoch = &r.Epoch
 	}
@@ -163,7 +163,7 @@ func (o outcomeJSON) String() string {
 	if o.Root != nil {
 		text += ", root " + *o.Root
 	}
-	for _, more := range []jsonText{o.Reason, o.Detail} {
+	for _, more := range []string{o.Reason, o.Detail} {
 		if more != "" {
 			text += ": " + inline([]byte(more))
 		}

@@ -71,7 +71,7 @@ func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error
 	for _, s := range spans {
 		if s.From != e {
 			filled++
-			fmt.Fprintf(a.stderr, "the keys from %s up to %s go back to epoch %d\n", a.showKey(s.Lo), a.showBound(s.Hi), s.From.Signed.Epoch)
+			a.warn("the keys from %s up to %s go back to epoch %d", a.showKey(s.Lo), a.showBound(s.Hi), s.From.Signed.Epoch)
 		}
 	}
 	c, err := a.connect(client.Options{WritePatience: importPatience})

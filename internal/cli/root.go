@@ -13,6 +13,7 @@ import (
 	"os/signal"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -59,7 +60,8 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	defer stop()
 	context.AfterFunc(ctx, stop)
 
-	root := (&app{stdin: stdin, stdout: stdout, stderr: stderr}).rootCommand()
+	a := &app{stdin: stdin, stdout: stdout, stderr: stderr}
+	root := a.rootCommand()
 	root.SetArgs(args)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
@@ -69,10 +71,10 @@ func Main(args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	exit := &exitError{code: exitUsage, err: err}
 	errors.As(err, &exit)
 	if exit.err != nil {
-		fmt.Fprintf(stderr, "shardroot: %v\n", err)
+		a.warn("shardroot: %v", err)
 	}
 	if exit.code == exitUsage {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", cmd.CommandPath())
+		a.warn("Run '%s --help' for usage.", cmd.CommandPath())
 	}
 	return exit.code
 }
@@ -165,11 +167,16 @@ func (a *app) key(arg string) ([]byte, error) {
 // print writes one result: object as a line of JSON with --json, and otherwise
 // the formatted text and a newline.
 func (a *app) print(object any, format string, args ...any) error {
-	if a.json {
-		encoder := json.NewEncoder(a.stdout)
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(object)
+	if !a.json {
+		_, err := fmt.Fprintln(a.stdout, inert(fmt.Sprintf(format, args...)))
+		return err
 	}
-	_, err := fmt.Fprintf(a.stdout, format+"\n", args...)
+	var line strings.Builder
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(object); err != nil {
+		return err
+	}
+	_, err := io.WriteString(a.stdout, inertJSON(line.String()))
 	return err
 }

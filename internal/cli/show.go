@@ -5,33 +5,15 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
-	"strconv"
 	"strings"
 	"time"
-	"unicode"
 	"unicode/utf8"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file prints records and what they are proven against. Keys and values
-// are anybody's bytes, so no control character of theirs is printed as it is.
-
-// inline returns b as it is if that is one line of plain text, and otherwise
-// quoted as a Go string.
-func inline(b []byte) string { return plainOrQuoted(string(b), "") }
-
-// block is inline for text that may span lines.
-func block(b []byte) string { return plainOrQuoted(string(b), "\n\t") }
-
-func plainOrQuoted(s, allowed string) string {
-	unsafe := func(r rune) bool { return !unicode.IsGraphic(r) && !strings.ContainsRune(allowed, r) }
-	if s == "" || s[0] == '"' || !utf8.ValidString(s) || strings.ContainsFunc(s, unsafe) {
-		return strconv.QuoteToGraphic(s)
-	}
-	return s
-}
+// This file prints records and what they are proven against.
 
 // showKey returns a key for people, in hex if that is how they type it.
 func (a *app) showKey(key []byte) string {
@@ -49,12 +31,8 @@ func (a *app) showBound(end []byte) string {
 	return a.showKey(end)
 }
 
-// A jsonText is a JSON string in which DEL and the C1 controls are escaped too.
-type jsonText string
-
-func (t jsonText) MarshalJSON() ([]byte, error) { return appendJSONText(nil, []byte(t)), nil }
-
-// appendJSONText appends text, which is UTF-8, as a jsonText.
+// appendJSONText appends text, which is UTF-8, as a JSON string that inertJSON
+// would leave as it is.
 func appendJSONText(out, text []byte) []byte {
 	out = append(out, '"')
 	plain := 0
@@ -89,22 +67,16 @@ func appendMember(out []byte, name string, b []byte) []byte {
 	return append(hex.AppendEncode(append(out, `_hex":"`...), b), '"')
 }
 
-// textOrHex returns b as text if it is UTF-8, and otherwise as hex.
-func textOrHex(b []byte) (*jsonText, httpwire.Hex) {
-	text, raw := httpwire.TextOrHex(b)
-	return (*jsonText)(text), raw
-}
-
 type recordJSON struct {
-	Key       *jsonText    `json:"key,omitempty"`
+	Key       *string      `json:"key,omitempty"`
 	KeyHex    httpwire.Hex `json:"key_hex,omitempty"`
-	Value     *jsonText    `json:"value,omitempty"`
+	Value     *string      `json:"value,omitempty"`
 	ValueHex  httpwire.Hex `json:"value_hex,omitempty"`
 	ValueHash httpwire.Hex `json:"value_hash,omitempty"`
 }
 
 func keyJSON(key []byte) (r recordJSON) {
-	r.Key, r.KeyHex = textOrHex(key)
+	r.Key, r.KeyHex = httpwire.TextOrHex(key)
 	return r
 }
 
@@ -148,7 +120,7 @@ func (a *app) showAnswer(key []byte, answer *verify.Answer, at basis, proofBytes
 		return withCode(exitAbsent, nil)
 	}
 	hash := sha256.Sum256(answer.Value)
-	object.Value, object.ValueHex = textOrHex(answer.Value)
+	object.Value, object.ValueHex = httpwire.TextOrHex(answer.Value)
 	object.ValueHash = hash[:]
 	return a.print(object, "%s\n%s is proven present %v; proof of %d bytes",
 		strings.TrimSuffix(block(answer.Value), "\n"), a.showKey(key), at, proofBytes)
@@ -197,21 +169,21 @@ func (p *rangePrinter) appendMembers(out []byte, r *verify.Record) []byte {
 func (p *rangePrinter) finish(last *verify.Range, at basis, proofBytes int) error {
 	object := struct {
 		Complete bool         `json:"complete"`
-		Next     *jsonText    `json:"next"`
+		Next     *string      `json:"next"`
 		NextHex  httpwire.Hex `json:"next_hex,omitempty"`
-		Start    *jsonText    `json:"start,omitempty"`
+		Start    *string      `json:"start,omitempty"`
 		StartHex httpwire.Hex `json:"start_hex,omitempty"`
-		End      *jsonText    `json:"end,omitempty"`
+		End      *string      `json:"end,omitempty"`
 		EndHex   httpwire.Hex `json:"end_hex,omitempty"`
 		Records  int          `json:"records"`
 		basis
 		ProofBytes int `json:"proof_bytes"`
 	}{Complete: last.Complete, NextHex: last.Next, Records: p.records, basis: at, ProofBytes: proofBytes}
-	object.Start, object.StartHex = textOrHex(p.question.Start)
-	object.End, object.EndHex = textOrHex(p.question.End)
+	object.Start, object.StartHex = httpwire.TextOrHex(p.question.Start)
+	object.End, object.EndHex = httpwire.TextOrHex(p.question.End)
 	end, rest := p.question.End, ""
 	if !last.Complete {
-		object.Next, _ = textOrHex(last.Next)
+		object.Next, _ = httpwire.TextOrHex(last.Next)
 		end, rest = last.Next, "; the limit was reached, and the rest starts at "+p.app.showKey(last.Next)
 	}
 	return p.app.print(object, "%s proven to be all from %s up to %s %v; proof of %d bytes%s",

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"encoding/json"
+	"io"
+	"path/filepath"
 	"strings"
 	"testing"
 	"unicode"
@@ -31,8 +34,11 @@ func FuzzTextIsExactAndInert(f *testing.F) {
 	f.Add("\xff\x9b")
 	f.Add("\u0080\u009f\u00a0\r\"")
 	f.Fuzz(func(t *testing.T, text string) {
-		line, err := json.Marshal(keyJSON([]byte(text)))
-		if direct := append(appendMember([]byte("{"), "key", []byte(text)), '}'); text != "" && !strings.ContainsAny(text, "<>&\u2028\u2029") && string(direct) != string(line) {
+		var printed, said bytes.Buffer
+		err := (&app{stdout: &printed, json: true}).print(keyJSON([]byte(text)), "")
+		line := bytes.TrimSuffix(printed.Bytes(), []byte("\n"))
+		(&app{stderr: &said}).warn("%s", text)
+		if direct := append(appendMember([]byte("{"), "key", []byte(text)), '}'); text != "" && !strings.ContainsAny(text, "\b\f\r\t\u2028\u2029") && string(direct) != string(line) {
 			t.Errorf("appendMember gives %s, and the encoder %s", direct, line)
 		}
 		var back recordJSON
@@ -46,8 +52,17 @@ func FuzzTextIsExactAndInert(f *testing.F) {
 		if got != text {
 			t.Errorf("got %q back, want %q", got, text)
 		}
-		if shown := string(line) + inline([]byte(text)); !utf8.ValidString(shown) || strings.ContainsFunc(shown, unicode.IsControl) {
+		if shown := string(line) + inline([]byte(text)) + strings.Join(strings.Fields(said.String()), ""); !utf8.ValidString(shown) || strings.ContainsFunc(shown, unicode.IsControl) {
 			t.Errorf("%q has a control character", shown)
 		}
 	})
+}
+
+// An error may hold a path, an address from a shard map, or a sealer's words.
+func TestAnErrorCannotDriveTheTerminal(t *testing.T) {
+	var stderr strings.Builder
+	Main([]string{"--config", filepath.Join(t.TempDir(), "\x1b]0;x\a\u009b2J"), "status"}, nil, io.Discard, &stderr)
+	if want := `\u001b]0;x\u0007\u009b2J`; !strings.Contains(stderr.String(), want) {
+		t.Errorf("got %q, want it to hold %s", stderr.String(), want)
+	}
 }

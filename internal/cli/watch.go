@@ -96,7 +96,7 @@ func (w *watch) load(fresh *monitor.State) error {
 }
 
 func (w *watch) run(ctx context.Context, start []client.ReadOption) (err error) {
-	options := client.Options{OnBadAnswer: func(_ string, err error) { fmt.Fprintf(w.stderr, "caught a lie: %v\n", err) }}
+	options := client.Options{OnBadAnswer: func(_ string, err error) { w.warn("caught a lie: %v", err) }}
 	if w.State.Signed != nil {
 		options.KnownRoot = w.State.Signed.Bytes()
 	}
@@ -137,7 +137,7 @@ func (w *watch) pause(ctx context.Context, cause error) {
 	select {
 	case <-ctx.Done():
 	case <-time.After(watchRetry):
-		fmt.Fprintf(w.stderr, "still at epoch %d: %v\n", w.State.Signed.Epoch, cause)
+		w.warn("still at epoch %d: %v", w.State.Signed.Epoch, cause)
 	}
 }
 

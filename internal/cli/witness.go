@@ -104,8 +104,9 @@ func (a *app) runRelay(ctx context.Context, address string, witnesses []witness.
 	if err != nil {
 		return err
 	}
-	relay := witness.NewRelay(c, a.logger(slog.LevelInfo))
-	server := api.NewHTTPServer(relay)
+	log := a.logger(slog.LevelInfo)
+	relay := witness.NewRelay(c, log)
+	server := api.NewHTTPServer(relay, log)
 	defer server.Close()
 	serving, stop := context.WithCancelCause(ctx)
 	go func() { stop(server.Serve(listener)) }()

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -63,15 +64,11 @@ func Create(disk vfs.FS, dir string, snapshot []byte) error {
 	if _, err := disk.Stat(path); err == nil {
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
-	if err := frame.MakeDir(disk, dir); err != nil {
+	if err := durable.MakeDir(disk, dir); err != nil {
 		return err
 	}
 	first := record{facts: facts{Term: 1, Commit: 1}, SnapshotAt: wire.LogPosition{Term: 1, Index: 1}, Snapshot: snapshot}
-	f, err := frame.WriteFile(disk, path, frame.Append(nil, &first))
-	if err != nil {
-		return err
-	}
-	return f.Close()
+	return durable.WriteFile(disk, path, frame.Append(nil, &first))
 }
 
 // A memory is the log as raft reads it. It may be one write ahead of the disk.
@@ -123,6 +120,18 @@ func (m memory) replay(r *record) error {
 		}
 	}
 	return nil
+}
+
+// read loads the log file, which may be missing. A bad sector ends it, as a
+// broken record does.
+func (m memory) read(disk vfs.FS, path string) (facts, error) {
+	data, readErr := durable.ReadFile(disk, path)
+	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) && !durable.IsUnreadable(readErr) {
+		return facts{}, readErr
+	}
+	f, err := m.load(data)
+	f.Learner = f.Learner || readErr != nil
+	return f, err
 }
 
 // load replays a log file up to its first broken record. Dropping the rest is

@@ -2,8 +2,11 @@ package consensus
 
 import (
 	"bytes"
+	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -53,6 +56,29 @@ func TestLoad(t *testing.T) {
 		f, err := log.load(c.file)
 		if err != nil || log.last() != c.last || f.Term != c.last.Term || f.Learner != c.learner {
 			t.Errorf("%s: got %+v up to %v, %v; want it up to %v with learner %v", c.name, f, log.last(), err, c.last, c.learner)
+		}
+	}
+}
+
+func TestABadSectorMakesALearner(t *testing.T) {
+	mem := vfs.NewMem()
+	if err := Create(mem, "d", []byte("genesis")); err != nil {
+		t.Fatal(err)
+	}
+	for cause, fatal := range map[error]bool{syscall.EIO: false, syscall.EMFILE: true} {
+		reads := 0
+		disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead {
+				if reads++; reads > 1 {
+					return cause
+				}
+			}
+			return nil
+		}))
+		log := emptyLog()
+		f, err := log.read(disk, "d/"+logName)
+		if (err != nil) != fatal || !fatal && (!f.Learner || log.last().Index != 1) {
+			t.Errorf("%v: got %+v up to %v, %v", cause, f, log.last(), err)
 		}
 	}
 }

@@ -7,9 +7,7 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"slices"
 	"time"
@@ -19,7 +17,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -80,11 +78,8 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 		g.log.voters.Voters = append(g.log.voters.Voters, raftID(p))
 	}
 	g.disk, g.path = disk, disk.PathJoin(dir, logName)
-	data, err := frame.ReadFile(disk, g.path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	if g.facts, err = g.log.load(data); err != nil {
+	var err error
+	if g.facts, err = g.log.read(disk, g.path); err != nil {
 		return nil, fmt.Errorf("%s: %w", g.path, err)
 	}
 	if g.facts.Learner {
@@ -100,7 +95,7 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 	g.newBoot()
 
 	// What was read may never have been synced, and may end in a torn record.
-	if err := frame.MakeDir(disk, dir); err != nil {
+	if err := durable.MakeDir(disk, dir); err != nil {
 		return nil, err
 	}
 	image := g.log.image(g.facts)

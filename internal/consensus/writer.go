@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -150,9 +151,9 @@ func (w *writer) write(r *record, whole bool) error {
 	data := frame.Append(nil, r)
 	if !whole {
 		// A crash here leaves a torn last record, which nobody was told of.
-		return frame.WriteSync(w.file, data)
+		return durable.Append(w.file, data)
 	}
-	file, err := frame.WriteFile(w.disk, w.path, data)
+	file, err := durable.Rewrite(w.disk, w.path, data)
 	if err != nil {
 		return err
 	}

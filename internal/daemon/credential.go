@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/operator"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const (
@@ -40,7 +41,7 @@ func (p *process) loadCredential(ctx context.Context) error {
 // watchStanding ends a process that was removed or replaced, which would
 // otherwise wait for ever for peers that refuse it.
 func (p *process) watchStanding(ctx context.Context, inService func() bool) {
-	for pause := watchInterval; sleep(ctx, pause); {
+	for pause := watchInterval; wait.For(ctx, pause); {
 		if inService() {
 			pause = watchInterval
 			continue
@@ -54,7 +55,7 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 
 // watchCredential takes up a new identity file, and asks the sealers for one when it is due.
 func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
-	for sleep(ctx, watchInterval) {
+	for wait.For(ctx, watchInterval) {
 		if time.Now().After(pki.RenewalDue(p.credential.Certificate())) {
 			if err := operator.Renew(ctx, p.gate.current(), nil); err != nil {
 				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/setup"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -95,7 +96,7 @@ func (k *openingKey) complete(ctx context.Context) {
 
 // retry calls try until it succeeds or ctx ends.
 func (k *openingKey) retry(ctx context.Context, what string, try func() error) error {
-	for logged := time.Now(); ctx.Err() == nil; sleep(ctx, fetchRetryDelay) {
+	for logged := time.Now(); ctx.Err() == nil; wait.For(ctx, fetchRetryDelay) {
 		err := try()
 		if err == nil {
 			return nil

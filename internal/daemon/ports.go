@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -51,10 +50,7 @@ func (p *process) listen() (ports, error) {
 
 func (p *process) serveHTTP(l ports, site http.Handler) {
 	serve := func(listener net.Listener, handler http.Handler) {
-		server := api.NewHTTPServer(handler)
-		// Its complaints are about clients, such as a failed handshake, so anyone can cause them.
-		server.ErrorLog = slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug)
-		p.env.Fail(server.Serve(listener))
+		p.env.Fail(api.NewHTTPServer(handler, p.Log).Serve(listener))
 	}
 	go serve(l.public, site)
 	if l.publishers != nil {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const (
@@ -73,19 +74,10 @@ func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, l
 				}
 				if ctx.Err() == nil {
 					log.Warn("a process ended and will be started again", "command", commandLine, "err", err, "after", delay)
-					sleep(ctx, delay)
+					wait.For(ctx, delay)
 				}
 			}
 		})
 	}
 	running.Wait()
-}
-
-// sleep waits for d or the end of ctx, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

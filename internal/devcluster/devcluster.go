@@ -20,8 +20,11 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/daemon"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/lockfile"
 	"github.com/shardroot/shardroot/internal/netfault"
 	"github.com/shardroot/shardroot/internal/registry"
@@ -216,11 +219,7 @@ func (c *Cluster) writeProcesses() error {
 	if err != nil {
 		return err
 	}
-	path := filepath.Join(c.Dir, processesFile)
-	if err := os.WriteFile(path+".new", append(data, '\n'), 0o644); err != nil {
-		return err
-	}
-	return os.Rename(path+".new", path)
+	return durable.Replace(vfs.Default, filepath.Join(c.Dir, processesFile), append(data, '\n'))
 }
 
 // Close stops every process and waits for it, paused ones and those that were

@@ -1,5 +1,5 @@
-// Package frame wraps the records of a sealer's files in checksums, and
-// replaces whole files atomically.
+// Package frame wraps the records of a node's log and of a sealer's files in
+// checksums.
 //
 // A frame is its payload's length, the CRC-32C of that length, the CRC-32C of
 // the payload, each as four little-endian bytes, and then the payload.
@@ -8,12 +8,7 @@ package frame
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"hash/crc32"
-	"io"
-	"os"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
 )
@@ -37,91 +32,29 @@ func Append(dst []byte, w codec.Walker) []byte {
 	return dst
 }
 
-// Next decodes the first frame of data into w, and returns what follows it.
-// With ErrBroken, rest is set only if the frame's length could be trusted. Any
-// other error means an intact frame in a format that this program cannot read.
-func Next(data []byte, w codec.Walker) (rest []byte, err error) {
+// Cut returns the payload of the first frame of data, and what follows it. With
+// ErrBroken, rest is set only if the frame's length could be trusted.
+func Cut(data []byte) (payload, rest []byte, err error) {
 	if len(data) < Overhead || crc32.Checksum(data[:4], castagnoli) != binary.LittleEndian.Uint32(data[4:]) {
-		return nil, ErrBroken
+		return nil, nil, ErrBroken
 	}
 	end := Overhead + uint64(binary.LittleEndian.Uint32(data))
 	if end > uint64(len(data)) {
-		return nil, ErrBroken
+		return nil, nil, ErrBroken
 	}
-	payload := data[Overhead:end]
+	payload = data[Overhead:end:end]
 	if crc32.Checksum(payload, castagnoli) != binary.LittleEndian.Uint32(data[8:]) {
-		return data[end:], ErrBroken
+		return nil, data[end:], ErrBroken
 	}
-	return data[end:], codec.Decode(payload, w)
+	return payload, data[end:], nil
 }
 
-// ReadFile returns the contents of a file.
-func ReadFile(fs vfs.FS, path string) ([]byte, error) {
-	f, err := fs.Open(path)
+// Next is Cut that decodes the payload into w. An error other than ErrBroken
+// means an intact frame in a format that this program cannot read.
+func Next(data []byte, w codec.Walker) (rest []byte, err error) {
+	payload, rest, err := Cut(data)
 	if err != nil {
-		return nil, err
+		return rest, err
 	}
-	data, err := io.ReadAll(f)
-	return data, errors.Join(err, f.Close())
-}
-
-// TempSuffix ends the name of a file that WriteFile has not finished.
-const TempSuffix = ".tmp"
-
-// WriteFile durably replaces a file, and may overwrite data. After a crash the
-// file has its old contents or its new ones. It returns the file, open for
-// appending.
-func WriteFile(fs vfs.FS, path string, data []byte) (vfs.File, error) {
-	f, err := fs.Create(path+TempSuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	if err = WriteSync(f, data); err == nil {
-		err = fs.Rename(path+TempSuffix, path)
-	}
-	if err == nil {
-		err = SyncDir(fs, fs.PathDir(path))
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("write %s: %w", path, err), f.Close())
-	}
-	return f, nil
-}
-
-// WriteSync appends data to f durably, and may overwrite data.
-func WriteSync(f vfs.File, data []byte) error {
-	if _, err := f.Write(data); err != nil {
-		return err
-	}
-	return f.Sync()
-}
-
-// MakeDir creates a directory and its parents durably. One that exists is synced
-// too, since the process that made it may have died before it did that.
-func MakeDir(fs vfs.FS, dir string) error {
-	parent := fs.PathDir(dir)
-	if _, err := fs.Stat(dir); err == nil {
-		if err := SyncDir(fs, parent); !errors.Is(err, os.ErrPermission) {
-			return err
-		}
-		return nil // Somebody else made it, in a folder that is not ours.
-	}
-	if parent != dir {
-		if err := MakeDir(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return SyncDir(fs, parent)
-}
-
-// SyncDir makes the names in a directory durable.
-func SyncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
+	return rest, codec.Decode(payload, w)
 }

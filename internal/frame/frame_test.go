@@ -5,8 +5,6 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardroot/shardroot/internal/codec"
 )
 
@@ -24,19 +22,6 @@ func TestAnyDamageIsSeen(t *testing.T) {
 				t.Errorf("%x: got %v, want ErrBroken", damaged, err)
 			}
 		}
-	}
-}
-
-func TestWriteFileSurvivesAPowerCut(t *testing.T) {
-	fs := vfs.NewCrashableMem()
-	if err := MakeDir(fs, "a/b"); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := WriteFile(fs, "a/b/c", []byte("kept")); err != nil {
-		t.Fatal(err)
-	}
-	if got, err := ReadFile(fs.CrashClone(vfs.CrashCloneCfg{}), "a/b/c"); string(got) != "kept" {
-		t.Errorf("got %q, %v, want the file", got, err)
 	}
 }
 

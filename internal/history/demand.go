@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const (
@@ -81,7 +82,7 @@ func (r *Recorder) DemandCopies(ctx context.Context, count int) {
 // given URLs are dead, and the rest of the cluster is well.
 func (r *Recorder) DemandFreeze(ctx context.Context, dead []string) {
 	await := func(epoch uint64) { r.insist(ctx, func() bool { return r.roots.latest() >= epoch }) }
-	Sleep(ctx, freezeGrace)
+	wait.For(ctx, freezeGrace)
 	await(r.roots.latest() + freezeGraceEpochs)
 	frozen := sample(r.withoutQuorum(ctx, dead), maxShards)
 	d := Demand{Kind: MustFreeze}

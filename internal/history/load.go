@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -34,7 +35,7 @@ func (r *Recorder) drive(ctx context.Context, limit int, do func(context.Context
 	var running sync.WaitGroup
 	defer running.Wait()
 	room := make(chan struct{}, limit)
-	for started, done := time.Now(), 0; Sleep(ctx, driveInterval); {
+	for started, done := time.Now(), 0; wait.For(ctx, driveInterval); {
 		for due := int(time.Since(started).Seconds() * float64(r.options.Rate)); done < due; done++ {
 			select {
 			case room <- struct{}{}:
@@ -82,11 +83,11 @@ func (r *Recorder) randomWrite(ctx context.Context) {
 	} else {
 		o.send(ctx, r.patient)
 	}
-	for try := 0; try < maxRetries && o.last.Outcome == client.Unknown && Sleep(ctx, retryInterval); try++ {
+	for try := 0; try < maxRetries && o.last.Outcome == client.Unknown && wait.For(ctx, retryInterval); try++ {
 		o.send(ctx, r.patient)
 	}
 	// A duplicate that arrives after other writes to the key must change nothing.
-	if o.last.Epoch != 0 && oneIn(10) && Sleep(ctx, mathrand.N(maxReplayDelay)) {
+	if o.last.Epoch != 0 && oneIn(10) && wait.For(ctx, mathrand.N(maxReplayDelay)) {
 		o.send(ctx, r.patient)
 	}
 }

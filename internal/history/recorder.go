@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const (
@@ -167,25 +168,15 @@ func (r *Recorder) refreshLayout(ctx context.Context) error {
 // insist repeats try until it succeeds or patience runs out.
 func (r *Recorder) insist(ctx context.Context, try func() bool) bool {
 	for deadline := time.Now().Add(r.options.Patience); !try(); {
-		if time.Now().After(deadline) || !Sleep(ctx, retryInterval) {
+		if time.Now().After(deadline) || !wait.For(ctx, retryInterval) {
 			return false
 		}
 	}
 	return true
 }
 
-// Sleep waits for d, and reports false if ctx ended first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func every(ctx context.Context, interval time.Duration, do func()) {
-	for Sleep(ctx, interval) {
+	for wait.For(ctx, interval) {
 		do()
 	}
 }

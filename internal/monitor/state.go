@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/setup"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -92,7 +92,7 @@ func (s *State) bytes() []byte {
 }
 
 // Save replaces the file at path durably.
-func (s *State) Save(path string) error { return setup.WriteFile(vfs.Default, path, s.bytes()) }
+func (s *State) Save(path string) error { return durable.WriteFile(vfs.Default, path, s.bytes()) }
 
 // Load reads what Save wrote. Its root is checked by the client that is given it.
 func Load(path string) (*State, error) {

@@ -76,7 +76,7 @@ func (n *Node) repair(a *attempt) error {
 func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
 	r, ok := request.(*wire.RepairRequest)
 	if !ok {
-		return nil, &wire.Failure{Code: wire.Invalid, Detail: fmt.Sprintf("a node does not answer a %T", request)}
+		return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)
 	}
 	reply, err := repair.Serve(n.store, nil, r)
 	if errors.Is(err, store.ErrDamaged) {

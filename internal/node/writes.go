@@ -17,6 +17,9 @@ const (
 	// Writes that go to one page, as appends do, cost little curve work. They have
 	// narrowRoom times that limit to themselves, so they crowd out no other shard.
 	narrowRoom = 2
+	// maxUnsealedBytes keeps all that one commit can take under 4 GiB, at which
+	// a Pebble batch panics.
+	maxUnsealedBytes = 512 << 20
 	// followerRoom is how many times its own limit a node holds for other primaries.
 	followerRoom = 4
 	// A shard refuses writes once a batch has waited this long for its seal.
@@ -165,7 +168,7 @@ func (n *Node) busyReason() wire.Reason {
 
 func (n *Node) unsealedLimit() int64 {
 	byCores := max(minUnsealedBytes, int64(n.env.Cores())*unsealedBytesPerCore)
-	return max(replica.MaxBatchBytes, min(byCores, n.memory(batchMemoryPercent)/2))
+	return max(replica.MaxBatchBytes, min(byCores, maxUnsealedBytes, n.memory(batchMemoryPercent)/2))
 }
 
 func (n *Node) ownLimit(s *shard) int64 {

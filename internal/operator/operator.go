@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/transport"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -93,18 +94,9 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 		if unknown != nil {
 			return reply, unknown
 		}
-		sleep(ctx, pause)
+		wait.For(ctx, pause)
 	}
 	return reply, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last)
-}
-
-// sleep waits for d or the end of ctx, and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }
 
 func ask[T wire.Message](ctx context.Context, o *Operator, request wire.Message) (T, error) {
@@ -145,7 +137,7 @@ func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err 
 	ctx, stop := context.WithCancel(ctx)
 	var renewing sync.WaitGroup
 	renewing.Go(func() {
-		for sleep(ctx, leaseRenewal) {
+		for wait.For(ctx, leaseRenewal) {
 			_ = lease(ctx, leaseEpochs) // If every renewal fails, reads of the epoch will say that it is gone.
 		}
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
@@ -161,7 +153,7 @@ func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err 
 // AwaitEmpty waits until a draining node holds nothing, and reports what it
 // still holds meanwhile.
 func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func(wire.Member)) error {
-	for ; ctx.Err() == nil; sleep(ctx, drainPoll) {
+	for ; ctx.Err() == nil; wait.For(ctx, drainPoll) {
 		roster, err := o.Roster(ctx, node)
 		switch {
 		case err != nil:

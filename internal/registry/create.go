@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/sealer"
@@ -123,7 +124,7 @@ func WriteManifest(dir string, m *setup.Manifest) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return setup.WriteFile(vfs.Default, filepath.Join(dir, "manifest"), m.Bytes())
+	return durable.WriteFile(vfs.Default, filepath.Join(dir, "manifest"), m.Bytes())
 }
 
 // shareOpeningKey gives the other sealers the manifest, with which they fetch

@@ -90,3 +90,11 @@ func FuzzMachines(f *testing.F) {
 		}
 	})
 }
+
+func TestMoreShardsThanTheSealersCanPassOnAreRefused(t *testing.T) {
+	spec := smallSpec()
+	spec.Shards = maxShardNumbers
+	if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), "shard numbers") {
+		t.Errorf("got %v, want a refusal of the size", err)
+	}
+}

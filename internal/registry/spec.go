@@ -43,6 +43,9 @@ const (
 	minEpochInterval = 100 * time.Millisecond
 	maxEpochInterval = 2 * time.Second
 	maxSealers       = 7
+	// maxShardNumbers keeps the sealers' snapshot, at about 600 bytes a shard,
+	// within one message (wire.MaxMessageBytes).
+	maxShardNumbers = 1 << 16
 )
 
 // A Spec is what the founder of a registry chooses.
@@ -121,6 +124,9 @@ func (s *Spec) plan() (*plan, error) {
 		if shape = s.Key.Manifest.Params.Shape; shape.Shards() < s.Shards || shape.Slots() < s.Slots {
 			return nil, fmt.Errorf("the opening key has room for %d shards of %d slots, not %d of %d", shape.Shards(), shape.Slots(), s.Shards, s.Slots)
 		}
+	}
+	if shape.Shards() > maxShardNumbers {
+		return nil, fmt.Errorf("a registry has at most %d shard numbers, spare ones included, and this one would have %d", maxShardNumbers, shape.Shards())
 	}
 	p := &plan{shape: shape}
 	p.genesis.Settings = wire.Settings{PageRecords: s.PageRecords, EpochInterval: s.EpochInterval, WindowEpochs: s.WindowEpochs, Scaling: s.Scaling}

@@ -3,7 +3,6 @@ package sealer
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -59,22 +58,18 @@ func (s *Sealer) Ready() bool {
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
 
-func refuse(code wire.FailureCode, format string, args ...any) error {
-	return &wire.Failure{Code: code, Detail: fmt.Sprintf(format, args...)}
-}
-
 // Answer implements machine.Machine.
 func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	p := s.public.Load()
 	if p.shown == nil {
-		return nil, refuse(wire.Unavailable, "%v is starting", s.Self)
+		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	}
 	reply, err := s.answer(p, from, request)
 	if !errors.Is(err, archive.ErrMissing) {
 		return reply, err
 	}
 	if from.IsSealer() {
-		return nil, refuse(wire.NotHeld, "%v: %v", s.Self, err)
+		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
 	}
 	// The backfill will fetch it; until then another sealer answers.
 	for _, other := range s.others {
@@ -82,7 +77,7 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 			return reply, nil
 		}
 	}
-	return nil, refuse(wire.Unavailable, "%v: %v", s.Self, err)
+	return nil, wire.Failf(wire.Unavailable, "%v: %v", s.Self, err)
 }
 
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
@@ -97,7 +92,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return s.answerStatus(p, from)
 	}
 	if !from.IsSealer() {
-		return nil, refuse(wire.Denied, "a node may not send a %T to a sealer", request)
+		return nil, wire.Failf(wire.Denied, "a node may not send a %T to a sealer", request)
 	}
 	switch r := request.(type) {
 	case *wire.RootsRequest:
@@ -106,14 +101,14 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		file, err := s.tables.File(r.Epoch)
 		return &wire.TableReply{File: file}, err
 	}
-	return nil, refuse(wire.Invalid, "a sealer does not answer a %T", request)
+	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a %T", request)
 }
 
 func (p *public) tooNew(epoch uint64) error {
 	if epoch <= p.shown.state.Epoch {
 		return nil
 	}
-	return refuse(wire.TooNew, "epoch %d is not sealed; the newest is %d", epoch, p.shown.state.Epoch)
+	return wire.Failf(wire.TooNew, "epoch %d is not sealed; the newest is %d", epoch, p.shown.state.Epoch)
 }
 
 func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, error) {
@@ -121,7 +116,7 @@ func (s *Sealer) answerEpoch(p *public, r *wire.EpochRequest) (wire.Message, err
 		return nil, err
 	}
 	if !p.shown.state.Provable(r.Epoch) && !p.state.Provable(r.Epoch) {
-		return nil, refuse(wire.TooOld, "epoch %d has left the proof window", r.Epoch)
+		return nil, wire.Failf(wire.TooOld, "epoch %d has left the proof window", r.Epoch)
 	}
 	e, err := s.recall(r.Epoch)
 	if err != nil {
@@ -165,7 +160,7 @@ func (s *Sealer) answerRoot(p *public, r *wire.RootRequest) (wire.Message, error
 		return reply, err
 	}
 	if r.OldSize > r.NewSize {
-		return nil, refuse(wire.Invalid, "no log shrinks from %d to %d epochs", r.OldSize, r.NewSize)
+		return nil, wire.Failf(wire.Invalid, "no log shrinks from %d to %d epochs", r.OldSize, r.NewSize)
 	}
 	if err := p.tooNew(r.NewSize - 1); err != nil {
 		return nil, err
@@ -218,7 +213,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 		}, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
-		return nil, refuse(wire.Unavailable, "the sealers are changing their leader")
+		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
 	}
 	return s.env.Call(p.leader, &wire.StatusRequest{})
 }

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/consensus"
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sim"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -161,9 +161,9 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 }
 
 func (p *process) damage(name string, spoil func([]byte) []byte) {
-	data, err := frame.ReadFile(p.fs(), dataDir+"/"+name)
+	data, err := durable.ReadFile(p.fs(), dataDir+"/"+name)
 	if err == nil {
-		_, err = frame.WriteFile(p.fs(), dataDir+"/"+name, spoil(data))
+		err = durable.WriteFile(p.fs(), dataDir+"/"+name, spoil(data))
 	}
 	if err != nil {
 		p.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 const (
@@ -103,7 +104,7 @@ func (f *Folder) section(shard uint32, section int) ([]byte, error) {
 	if err := f.fs.MkdirAll(f.fs.PathJoin(f.dir, slicesName), 0o755); err != nil {
 		return nil, err
 	}
-	if err := WriteFile(f.fs, slicePath(f.fs, f.dir, shard), file); err != nil {
+	if err := durable.Replace(f.fs, slicePath(f.fs, f.dir, shard), file); err != nil {
 		return nil, err
 	}
 	return f.readSection(shard, section)
@@ -149,7 +150,7 @@ func (f *Folder) readSlice(shard uint32) ([]byte, error) {
 	if int64(shard) >= int64(len(f.manifest.SliceHashes)) {
 		return nil, ErrNotHeld
 	}
-	file, err := ReadFile(f.fs, slicePath(f.fs, f.dir, shard))
+	file, err := durable.ReadFile(f.fs, slicePath(f.fs, f.dir, shard))
 	if err == nil {
 		err = f.layout.check(file, f.manifest.SliceHashes[shard])
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -62,19 +63,16 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 		copy(m.DeedKeys[int(shard)*width:][:width], k.Deed)
 		var file []byte
 		file, m.SliceHashes[shard] = layout.encode(k)
-		return WriteFile(fs, slicePath(fs, dir, shard), file)
+		return durable.Replace(fs, slicePath(fs, dir, shard), file)
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := syncDir(fs, fs.PathJoin(dir, slicesName)); err != nil {
+	if err := durable.SyncDir(fs, fs.PathJoin(dir, slicesName)); err != nil {
 		return nil, err
 	}
 	// A crash before here leaves no manifest, and the next attempt starts afresh.
-	if err := WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes()); err != nil {
-		return nil, err
-	}
-	return m, syncDir(fs, dir)
+	return m, durable.WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes())
 }
 
 // EachShard calls f for each shard number on all cores, until the first error.

@@ -14,12 +14,12 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -131,7 +131,7 @@ func ParseManifest(data []byte) (*Manifest, error) {
 
 // ReadManifest reads the manifest of a key folder.
 func ReadManifest(fs vfs.FS, dir string) (*Manifest, error) {
-	data, err := ReadFile(fs, fs.PathJoin(dir, manifestName))
+	data, err := durable.ReadFile(fs, fs.PathJoin(dir, manifestName))
 	if err != nil {
 		return nil, fmt.Errorf("%s is not a finished key folder: %w", dir, err)
 	}
@@ -140,35 +140,4 @@ func ReadManifest(fs vfs.FS, dir string) (*Manifest, error) {
 		return nil, fmt.Errorf("%s: %w", dir, err)
 	}
 	return m, nil
-}
-
-// ReadFile returns the whole of a file.
-func ReadFile(fs vfs.FS, path string) ([]byte, error) {
-	f, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(f)
-	return data, errors.Join(err, f.Close())
-}
-
-// WriteFile replaces a file. After a crash it is whole, old or new.
-func WriteFile(fs vfs.FS, path string, data []byte) error {
-	f, err := fs.Create(path+".new", vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return fs.Rename(path+".new", path)
-}
-
-func syncDir(fs vfs.FS, dir string) error {
-	d, err := fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }

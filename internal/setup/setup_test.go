@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -82,11 +83,11 @@ func TestCondition11SecretsAreNeverStored(t *testing.T) {
 		t.Errorf("the folder holds %v", names)
 	}
 	// Every byte of each file is accounted for by public points and hashes.
-	if !bytes.Equal(must(ReadFile(f.fs, manifestName)), f.manifest.Bytes()) {
+	if !bytes.Equal(must(durable.ReadFile(f.fs, manifestName)), f.manifest.Bytes()) {
 		t.Error("the manifest holds more than its fields")
 	}
 	for shard := range uint32(params.Shards()) {
-		if want, _ := f.layout.encode(must(f.ShardKeys(shard))); !bytes.Equal(must(ReadFile(f.fs, slicePath(f.fs, "", shard))), want) {
+		if want, _ := f.layout.encode(must(f.ShardKeys(shard))); !bytes.Equal(must(durable.ReadFile(f.fs, slicePath(f.fs, "", shard))), want) {
 			t.Errorf("slice %d holds more than its keys", shard)
 		}
 	}
@@ -173,7 +174,7 @@ func TestMissingAndDamagedSlicesAreFetched(t *testing.T) {
 		"cut short":     func(b []byte) []byte { return b[:len(b)/2] },
 		"another shard": func([]byte) []byte { return must(origin.Piece(0, 0)) },
 	} {
-		if err := WriteFile(fs, path, damage(must(ReadFile(fs, path)))); err != nil {
+		if err := durable.Replace(fs, path, damage(must(durable.ReadFile(fs, path)))); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := f.Piece(shard, 0); !errors.Is(err, ErrNotHeld) {

@@ -47,9 +47,6 @@ func (l layout) headerBytes() int { return 1 + l.sections()*sha256.Size }
 
 func (l layout) fileBytes() int { return l.headerBytes() + l.slots*(1+l.keysPerSlot)*pointBytes }
 
-// SliceBytes returns the size of each slice's file.
-func SliceBytes(shape scheme.Shape) int64 { return int64(layoutOf(shape).fileBytes()) }
-
 // chunkOf returns the slots that a section covers.
 func (l layout) chunkOf(section int) (first, slots int) {
 	first = section / commitment.Parts * commitment.ChunkSlots

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/sim"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -169,11 +169,11 @@ func TestTornWitnessIsNoDamage(t *testing.T) {
 	p := c.nodes[0]
 	p.Kill()
 	const name = dataDir + "/store/live/SYNCED"
-	witness, err := frame.ReadFile(p.Disk.Files.FS(), name)
+	witness, err := durable.ReadFile(p.Disk.Files.FS(), name)
 	c.must(err)
 	for length := range witness {
 		fs := p.Disk.Files.Clone().FS()
-		_, err := frame.WriteFile(fs, name, slices.Clone(witness[:length]))
+		_, err := durable.Rewrite(fs, name, slices.Clone(witness[:length]))
 		c.must(err)
 		var log strings.Builder
 		s, err := store.Open(fs, dataDir+"/store", store.Options{

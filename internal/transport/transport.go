@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/shardroot/shardroot/internal/openfiles"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -34,6 +35,8 @@ const (
 const (
 	// handshakeTimeout leaves a sealer time for thousands of nodes that connect at once.
 	handshakeTimeout = 8 * time.Second
+	// Handshakes and visits each take at most one in strangerShare of the process's files.
+	strangerShare    = 8
 	maxHandshakes    = 4096
 	acceptRetryDelay = 50 * time.Millisecond
 	warningInterval  = time.Second
@@ -100,7 +103,7 @@ func New(ctx context.Context, config Config) *Transport {
 	}
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		visits: semaphore.NewWeighted(maxVisits), peers: map[wire.Peer]*peer{},
+		visits: semaphore.NewWeighted(int64(openfiles.Share(strangerShare, maxVisits))), peers: map[wire.Peer]*peer{},
 	}
 }
 
@@ -131,7 +134,7 @@ func (t *Transport) Serve(l net.Listener) {
 	if t.config.Host != nil {
 		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
 	}
-	handshakes := make(chan struct{}, maxHandshakes)
+	handshakes := make(chan struct{}, openfiles.Share(strangerShare, maxHandshakes))
 	for {
 		raw, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {

@@ -1,34 +1,32 @@
 // Package wal is a node's write-ahead log: numbered segment files of
 // checksummed records.
 //
-// A segment is an 8-byte magic with the format version, then records:
+// A segment is an 8-byte magic with the format version, then a frame for each
+// record (see package frame). Each Append starts with an empty frame, which is
+// not replayed.
 //
-//	length (4 bytes) | CRC-32C of the payload (4) | CRC-32C of those 8 bytes (4) | payload
-//
-// Each Append starts with an empty record, which is not replayed.
-//
-// Reading skips whatever fails a checksum. That is safe because the log is not
-// the authority on what was sealed: a replica that misses a sealed batch learns
-// so from the sealers, and repairs itself.
+// Reading skips whatever fails a checksum or cannot be read. That is safe because
+// the log is not the authority on what was sealed: a replica that misses a sealed
+// batch learns so from the sealers, and repairs itself.
 package wal
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 const (
-	magic       = "srwal\x00\x00\x01"
-	nameFormat  = "%016x.wal"
-	headerBytes = 12
+	magic      = "srwal\x00\x00\x01"
+	nameFormat = "%016x.wal"
 	// writeBytes is how much is gathered for one write call.
 	writeBytes = 1 << 20
 )
@@ -37,8 +35,6 @@ const (
 // relied on, and it may be repeated later. After any other error the process
 // must stop (R13).
 var ErrFull = errors.New("wal: the disk is full")
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // A Log is used by one goroutine at a time.
 type Log struct {
@@ -52,7 +48,7 @@ type Log struct {
 // Open reads the log in dir, creating it if need be, and passes each intact
 // record to replay, which may keep it. Everything replayed is durable.
 func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
-	if err := fs.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("wal: %w", err)
 	}
 	names, err := fs.List(dir)
@@ -72,7 +68,7 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 			return nil, fmt.Errorf("wal: segment %d: %w", n, err)
 		}
 	}
-	return l, errors.Join(l.syncDir(dir), l.syncDir(fs.PathDir(dir)))
+	return l, durable.SyncDir(fs, dir)
 }
 
 func (l *Log) path(segment uint64) string {
@@ -90,7 +86,7 @@ func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	var data bytes.Buffer
-	if _, err := io.Copy(&data, f); err != nil {
+	if _, err := io.Copy(&data, f); err != nil && !durable.IsUnreadable(err) {
 		return err
 	}
 	last := scan(data.Bytes(), replay)
@@ -102,32 +98,22 @@ func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
 }
 
 // scan passes on the intact records of a segment, and returns the offset of the
-// last Append. It stops at a damaged header: searching for the next one could
+// last Append. It stops at a damaged length: searching for the next frame could
 // take a user's value for a record.
 func scan(segment []byte, replay func([]byte)) (lastAppend int) {
 	data, ok := bytes.CutPrefix(segment, []byte(magic))
-	for ok && len(data) >= headerBytes {
-		length := uint64(binary.LittleEndian.Uint32(data))
-		if crc32.Checksum(data[:8], castagnoli) != binary.LittleEndian.Uint32(data[8:]) || length > uint64(len(data)-headerBytes) {
-			break
-		}
-		offset, payload := len(segment)-len(data), data[headerBytes:][:length:length]
-		if length == 0 && offset > len(magic) { // The first Append also wrote the magic.
-			lastAppend = offset
-		} else if length > 0 && crc32.Checksum(payload, castagnoli) == binary.LittleEndian.Uint32(data[4:]) {
+	for ok && len(data) > 0 {
+		offset := len(segment) - len(data)
+		payload, rest, err := frame.Cut(data)
+		switch data = rest; {
+		case err != nil:
+		case len(payload) > 0:
 			replay(payload)
+		case offset > len(magic): // The first Append also wrote the magic.
+			lastAppend = offset
 		}
-		data = data[headerBytes+length:]
 	}
 	return lastAppend
-}
-
-// frame fills in the header of a record.
-func frame(record []byte) {
-	payload := record[headerBytes:]
-	binary.LittleEndian.PutUint32(record, uint32(len(payload)))
-	binary.LittleEndian.PutUint32(record[4:], crc32.Checksum(payload, castagnoli))
-	binary.LittleEndian.PutUint32(record[8:], crc32.Checksum(record[:8], castagnoli))
 }
 
 // A Record is written as its kind byte followed by its body.
@@ -136,15 +122,25 @@ type Record struct {
 	Body []byte
 }
 
+func (r *Record) write(c *codec.C) {
+	c.Fixed([]byte{r.Kind})
+	c.Fixed(r.Body)
+}
+
 // Append writes records and returns once they are durable.
 func (l *Log) Append(records []Record) error {
+	kept := len(l.segments)
 	if err := l.write(records); err != nil {
 		// The segment may end in part of a record, so nothing more goes in it.
 		_ = l.Close()
-		if errors.Is(err, syscall.ENOSPC) {
-			return ErrFull
+		if !durable.IsFull(err) {
+			return fmt.Errorf("wal: %w", err)
 		}
-		return fmt.Errorf("wal: %w", err)
+		// Otherwise each retry would leave a file, and take whatever room was freed.
+		if len(l.segments) > kept && l.fs.Remove(l.path(l.segments[kept])) == nil {
+			l.segments = l.segments[:kept]
+		}
+		return ErrFull
 	}
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("wal: fsync: %w", err)
@@ -161,16 +157,14 @@ func (l *Log) write(records []Record) error {
 			return err
 		}
 		l.file, l.segments, l.buf = f, append(l.segments, n), append(l.buf, magic...)
-		if err := l.syncDir(l.dir); err != nil {
-			return err
+		if err := durable.SyncDir(l.fs, l.dir); err != nil {
+			// The cause is not wrapped: a failed fsync is never taken for a full disk.
+			return errors.New("fsync " + l.dir + ": " + err.Error())
 		}
 	}
-	l.buf = append(l.buf, make([]byte, headerBytes)...)
-	frame(l.buf[len(l.buf)-headerBytes:])
-	for i, r := range records {
-		at := len(l.buf)
-		l.buf = append(append(append(l.buf, make([]byte, headerBytes)...), r.Kind), r.Body...)
-		frame(l.buf[at:])
+	l.buf = frame.Append(l.buf, codec.Func(func(*codec.C) {}))
+	for i := range records {
+		l.buf = frame.Append(l.buf, codec.Func(records[i].write))
 		if len(l.buf) >= writeBytes || i == len(records)-1 {
 			if _, err := l.file.Write(l.buf); err != nil {
 				return err
@@ -186,18 +180,6 @@ func (l *Log) next() uint64 {
 		return 1
 	}
 	return l.segments[len(l.segments)-1] + 1
-}
-
-func (l *Log) syncDir(dir string) error {
-	d, err := l.fs.OpenDir(dir)
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(d.Sync(), d.Close()); err != nil {
-		// The cause is not wrapped: a failed fsync is never taken for a full disk.
-		return errors.New("fsync " + dir + ": " + err.Error())
-	}
-	return nil
 }
 
 // Rotate makes the next Append start a segment, and returns that segment's number.

@@ -9,6 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/frame"
 )
 
 func open(t *testing.T, fs vfs.FS) (*Log, []string) {
@@ -75,15 +78,17 @@ func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 	for i := range data {
 		flipped := slices.Clone(data)
 		flipped[i] ^= 4
-		for _, damaged := range [][]byte{flipped, data[:i]} {
+		// The checksum of the empty frame that starts an Append covers no record.
+		harmless := i >= len(magic)+frame.Overhead-4 && i < len(magic)+frame.Overhead
+		for k, damaged := range [][]byte{flipped, data[:i]} {
 			n := 0
 			scan(damaged, func(r []byte) {
 				if n++; !slices.Contains(want, string(r[1:])) {
 					t.Errorf("damage at byte %d gave the record %q", i, r)
 				}
 			})
-			if n == len(want) {
-				t.Errorf("damage at byte %d went unnoticed", i)
+			if (n == len(want)) != (harmless && k == 0) {
+				t.Errorf("damage at byte %d left %d of %d records", i, n, len(want))
 			}
 		}
 	}
@@ -106,11 +111,61 @@ func TestOnlyAFailedWriteCountsAsAFullDisk(t *testing.T) {
 	}
 }
 
+func TestRetriesOnAFullDiskLeaveNothingBehind(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		var failure error
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite {
+				return failure
+			}
+			return nil
+		}))
+		l, _ := open(t, fs)
+		add(t, l, "before")
+		failure = cause
+		for range 5 {
+			if err := l.Append([]Record{{1, []byte("refused")}}); !errors.Is(err, ErrFull) {
+				t.Fatalf("%v: got %v, want ErrFull", cause, err)
+			}
+		}
+		if names, err := fs.List("wal"); len(names) != 1 {
+			t.Errorf("%v: the log has the files %v, %v; want only the first", cause, names, err)
+		}
+		failure = nil
+		add(t, l, "after")
+		if _, got := open(t, fs); !slices.Equal(got, []string{"before", "after"}) {
+			t.Errorf("%v: replayed %q", cause, got)
+		}
+	}
+}
+
+func TestABadSectorIsDamageButOtherErrorsAreNot(t *testing.T) {
+	mem := vfs.NewMem()
+	l, _ := open(t, mem)
+	add(t, l, "unreadable")
+	l, _ = open(t, mem)
+	add(t, l, "readable")
+	failing := func(cause error) vfs.FS {
+		return errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead && op.Path == l.path(1) {
+				return cause
+			}
+			return nil
+		}))
+	}
+	if _, got := open(t, failing(syscall.EIO)); !slices.Equal(got, []string{"readable"}) {
+		t.Errorf("replayed %q, want the second segment", got)
+	}
+	if _, err := Open(failing(syscall.ENOMEM), "wal", func([]byte) {}); err == nil {
+		t.Error("a segment was skipped for an error that may pass")
+	}
+}
+
 func FuzzScan(f *testing.F) {
-	f.Add([]byte(magic + "\x01\x00\x00\x00"))
+	f.Add(frame.Append([]byte(magic), codec.Func((&Record{1, []byte("body")}).write)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		total := 0
-		scan(data, func(r []byte) { total += headerBytes + len(r) })
+		scan(data, func(r []byte) { total += frame.Overhead + len(r) })
 		if total > len(data) {
 			t.Errorf("%d bytes held %d bytes of records", len(data), total)
 		}

@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 var (
@@ -60,7 +60,7 @@ type DB struct {
 // Open opens or creates the database in dir. One too damaged to open is
 // salvaged first.
 func Open(fs vfs.FS, dir string, options Options) (*DB, error) {
-	if err := frame.MakeDir(fs, dir); err != nil {
+	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
 	lock, err := pebble.LockDirectory(dir, fs)

@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 func must(tb testing.TB, err error) {
@@ -108,12 +108,12 @@ func files(tb testing.TB, fs vfs.FS, part string) (paths []string) {
 }
 
 func rewrite(tb testing.TB, fs vfs.FS, path string, edit func([]byte) []byte) {
-	data, err := readFile(fs, path)
+	data, err := durable.ReadFile(fs, path)
 	must(tb, err)
 	f, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	must(tb, err)
 	_, err = f.Write(edit(data))
-	must(tb, errors.Join(err, f.Sync(), f.Close(), frame.SyncDir(fs, fs.PathDir(path))))
+	must(tb, errors.Join(err, f.Sync(), f.Close(), durable.SyncDir(fs, fs.PathDir(path))))
 }
 
 func flip(at func(size int) int) func([]byte) []byte {
@@ -220,7 +220,7 @@ func eventually(t *testing.T, ok func() bool) {
 
 func TestCrashAtEveryStepOfASalvage(t *testing.T) {
 	fs, want := filled(t)
-	must(t, errors.Join(fs.Remove(files(t, fs, "marker.manifest")[0]), frame.SyncDir(fs, "db/live")))
+	must(t, errors.Join(fs.Remove(files(t, fs, "marker.manifest")[0]), durable.SyncDir(fs, "db/live")))
 	crashes := make(chan *vfs.MemFS, 1000)
 	var seed atomic.Uint64
 	db := open(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -351,7 +351,7 @@ func FuzzTable(f *testing.F) {
 	fs := vfs.NewMem()
 	db := open(f, fs, nil)
 	must(f, errors.Join(set(db, rowKey(1), []byte("value")), db.Flush()))
-	seed, err := readFile(fs, files(f, fs, ".sst")[0])
+	seed, err := durable.ReadFile(fs, files(f, fs, ".sst")[0])
 	must(f, err)
 	f.Add(seed)
 	f.Add(seed[:splitBlocks(seed)[0].Length])

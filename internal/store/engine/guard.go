@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 // errWrite marks every error that came from changing the disk.
@@ -39,14 +41,12 @@ func newGuard(fs vfs.FS, options Options) *guard {
 	return &guard{FS: fs, options: options, changed: make(chan struct{})}
 }
 
-func isFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
-
 // isDamage reports whether a failed read is the data's fault. An error of the
 // operating system, such as a lack of descriptors, says nothing about the data
 // unless the file is gone or the medium is bad.
 func isDamage(err error) bool {
 	errno, ok := errors.AsType[syscall.Errno](err)
-	return !ok || errno == syscall.ENOENT || errno == syscall.EIO || errno == syscall.EBADMSG
+	return !ok || errno == syscall.ENOENT || durable.IsUnreadable(errno)
 }
 
 // caused reports whether err comes from a failed write.
@@ -92,7 +92,7 @@ func (g *guard) update(f func()) {
 
 func (g *guard) flushEnded(err error) {
 	g.update(func() {
-		if full := isFull(err); full != g.noFlush {
+		if full := durable.IsFull(err); full != g.noFlush {
 			g.noFlush = full
 			g.options.Log.Warn("room on the store's disk changed", "full", full)
 		}
@@ -129,14 +129,14 @@ func (g *guard) change(name string, repeatable bool, op func() error) error {
 		return err
 	}
 	err := op()
-	if isFull(err) && (isTable(name) || !g.opened.Load()) {
+	if durable.IsFull(err) && (isTable(name) || !g.opened.Load()) {
 		g.pause()
 		return fmt.Errorf("%w: %w: %w", errWrite, ErrDiskFull, err)
 	}
-	if isFull(err) && repeatable {
+	if durable.IsFull(err) && repeatable {
 		g.update(func() { g.waiting++ })
 		defer g.update(func() { g.waiting-- })
-		for isFull(err) && !g.closing.Load() {
+		for durable.IsFull(err) && !g.closing.Load() {
 			g.pause()
 			err = op()
 		}

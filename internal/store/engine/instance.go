@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 const (
@@ -63,7 +63,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		guard:         newGuard(db.fs, db.options),
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
-	if err := frame.MakeDir(in.guard, dir); err != nil {
+	if err := durable.MakeDir(in.guard, dir); err != nil {
 		return nil, err
 	}
 	comparer := *pebble.DefaultComparer

@@ -4,13 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 // Pebble takes damage to its manifest for a write torn by a crash: it goes back
@@ -69,12 +70,12 @@ func checkManifest(disk vfs.FS, dir string) error {
 	var name string
 	var size int
 	var sum uint32
-	witness, _ := readFile(disk, disk.PathJoin(dir, witnessName))
+	witness, _ := durable.ReadFile(disk, disk.PathJoin(dir, witnessName))
 	_, err = fmt.Sscanf(string(witness), witnessFormat, &name, &size, &sum)
 	if err != nil || string(witness) != fmt.Sprintf(witnessFormat, name, size, sum) || name != disk.PathBase(found.ManifestFilename) {
 		return nil
 	}
-	manifest, err := readFile(disk, found.ManifestFilename)
+	manifest, err := durable.ReadFile(disk, found.ManifestFilename)
 	if err != nil && !isDamage(err) {
 		return err
 	}
@@ -82,13 +83,4 @@ func checkManifest(disk vfs.FS, dir string) error {
 		return fmt.Errorf("%w: %s is not as it was synced", ErrDamaged, found.ManifestFilename)
 	}
 	return nil
-}
-
-func readFile(disk vfs.FS, name string) ([]byte, error) {
-	f, err := disk.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return io.ReadAll(f)
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/shardroot/shardroot/internal/frame"
+	"github.com/shardroot/shardroot/internal/durable"
 )
 
 // The folders of a database. A salvage builds newDir, renames liveDir to oldDir
@@ -89,7 +89,7 @@ func (db *DB) rename(from, to string) error {
 	if err := db.fs.Rename(db.path(from), db.path(to)); err != nil {
 		return err
 	}
-	return frame.SyncDir(newGuard(db.fs, db.options), db.dir)
+	return durable.SyncDir(newGuard(db.fs, db.options), db.dir)
 }
 
 // rebuild makes a new database of the closed one's tables, for openLive to put

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/openfiles"
+)
+
+// Limits on connections.
+const (
+	// A port takes maxConnections, or one in portShare of the process's files.
+	maxConnections = 32768
+	portShare      = 4
+
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 10 * time.Second
+	bodyTimeout    = 30 * time.Second
+	replyTimeout   = bodyTimeout + httpwire.MaxWait + 30*time.Second
+	idleTimeout    = 2 * time.Minute
+	// On one HTTP/2 connection:
+	maxStreams         = 1024
+	receiveWindowBytes = 3 << 20
+)
+
+// NewHTTPServer returns a server for one port, on which no client can hold a
+// connection for long or open too many. The caller adds TLS.
+func NewHTTPServer(h http.Handler, logger *slog.Logger) *http.Server {
+	var open atomic.Int64
+	most := int64(openfiles.Share(portShare, maxConnections))
+	return &http.Server{
+		Handler:           h,
+		ErrorLog:          log.New(serverLog{logger}, "", 0),
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       bodyTimeout,
+		WriteTimeout:      replyTimeout,
+		IdleTimeout:       idleTimeout,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: receiveWindowBytes},
+		ConnState: func(c net.Conn, state http.ConnState) {
+			switch {
+			case state == http.StateNew && open.Add(1) > most:
+				c.Close()
+			case state == http.StateClosed || state == http.StateHijacked:
+				open.Add(-1)
+			}
+		},
+	}
+}
+
+// A serverLog gives net/http's lines a level. Most are about clients, such as a
+// failed handshake, so anyone can cause them. But they are also the only trace of
+// a handler's panic, and of a port that accepts nothing.
+type serverLog struct{ *slog.Logger }
+
+func (l serverLog) Write(line []byte) (int, error) {
+	level := slog.LevelDebug
+	for _, ours := range []string{"http: panic serving", "http2: panic serving", "http: Accept error"} {
+		if bytes.HasPrefix(line, []byte(ours)) {
+			level = slog.LevelError
+		}
+	}
+	l.Log(context.Background(), level, string(bytes.TrimSpace(line)))
+	return len(line), nil
+}

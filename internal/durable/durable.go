@@ -1,0 +1,122 @@
+// Package durable reads and writes whole files and folders so that a crash
+// leaves each old or new, and says what the disk's errors mean.
+//
+// A vfs.File may overwrite the bytes that it is given to write, and so may
+// every function here.
+package durable
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsFull reports whether a write failed for lack of room.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// IsUnreadable reports whether a read failed because the medium, or the file
+// system's checksum of it, is bad. Trying again will not help.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+}
+
+// ReadFile returns the contents of a file. With an error, it returns what came
+// before that.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	f, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(f)
+	return data, errors.Join(err, f.Close())
+}
+
+// TempSuffix ends the name of a file that is not finished.
+const TempSuffix = ".tmp"
+
+// WriteFile durably replaces a file.
+func WriteFile(fs vfs.FS, path string, data []byte) error {
+	f, err := Rewrite(fs, path, data)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+// Rewrite is WriteFile that leaves the file open for appending.
+func Rewrite(fs vfs.FS, path string, data []byte) (vfs.File, error) {
+	f, err := replace(fs, path, data)
+	if err != nil {
+		return nil, err
+	}
+	if err := SyncDir(fs, fs.PathDir(path)); err != nil {
+		return nil, errors.Join(fmt.Errorf("write %s: %w", path, err), f.Close())
+	}
+	return f, nil
+}
+
+// Replace is WriteFile without the sync of the folder. Until a SyncDir, a crash
+// may bring the old file back, or none, but never a part of the new one.
+func Replace(fs vfs.FS, path string, data []byte) error {
+	f, err := replace(fs, path, data)
+	if err != nil {
+		return err
+	}
+	return f.Close()
+}
+
+func replace(fs vfs.FS, path string, data []byte) (vfs.File, error) {
+	f, err := fs.Create(path+TempSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err = Append(f, data); err == nil {
+		err = fs.Rename(path+TempSuffix, path)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("write %s: %w", path, err), f.Close())
+	}
+	return f, nil
+}
+
+// Append adds data to f durably.
+func Append(f vfs.File, data []byte) error {
+	if _, err := f.Write(data); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// MakeDir creates a directory and its parents durably. One that exists is synced
+// too, since the process that made it may have died before it did that.
+func MakeDir(fs vfs.FS, dir string) error {
+	parent := fs.PathDir(dir)
+	if _, err := fs.Stat(dir); err == nil {
+		if err := SyncDir(fs, parent); !errors.Is(err, os.ErrPermission) {
+			return err
+		}
+		return nil // Somebody else made it, in a folder that is not ours.
+	}
+	if parent != dir {
+		if err := MakeDir(fs, parent); err != nil {
+			return err
+		}
+	}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(fs vfs.FS, dir string) error {
+	d, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
