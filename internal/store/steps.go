@@ -90,6 +90,8 @@ func parseStep(key, value []byte) (shard uint32, seq uint64, r storedStep, err e
 
 // readVersion returns a committed version and its step, without reading records.
 func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, error) {
+	// Asked before reading as well as after, or a step committed in between would seem damaged.
+	had := s.hasStep(shard, seq)
 	var chain []storedStep // from seq back to a step with a whole page list
 	err := s.db.Read(stepKey(shard, 0), stepKey(shard, seq+1), func(it *pebble.Iterator) error {
 		want := seq
@@ -112,7 +114,7 @@ func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, err
 		list, err = s.replay(chain)
 	}
 	if err != nil {
-		if errors.Is(err, ErrDamaged) && !s.hasStep(shard, seq) {
+		if errors.Is(err, ErrDamaged) && (!had || !s.hasStep(shard, seq)) {
 			err = ErrNotKept
 		}
 		return nil, storedStep{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
