@@ -21,7 +21,7 @@ const (
 	// a second.
 	lingerPerNode = 250 * time.Microsecond
 	minLinger     = 25 * time.Millisecond
-	maxLinger     = 200 * time.Millisecond
+	maxLinger     = 100 * time.Millisecond
 
 	maxFlightWrites = 8192
 	maxFlightBytes  = 2 << 20 // before the last write

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/home"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/reads"
@@ -96,7 +97,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	}
 	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
 	n.status.Store(&Status{})
-	n.setSealers(config.Settings.Sealers)
+	n.session.link = home.New(config.Self, n.boot, config.Settings)
 	env.Learn(config.Settings.Sealers)
 
 	var err error
@@ -180,7 +181,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.pulseAt, n.roundDue(), n.session.switchAt, n.reportDue())
+	return min(n.peers.pulseAt, n.roundDue(), n.session.link.Due(&n.session.report))
 }
 
 // soon asks for a pass after the events that are already waiting.

@@ -20,27 +20,22 @@ const (
 // onNotice moves the node to a sealed epoch.
 func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s := &n.session
+	if m.Boot == n.boot && s.informed && m.Epoch == n.epoch {
+		s.link.Current(from)
+	}
 	// A sealer that is behind this node's own disk is not believed (R14).
 	if m.Boot != n.boot || m.Epoch < s.witnessEpoch || s.informed && m.Epoch <= n.epoch {
 		return
 	}
 	now := n.env.Now()
-	s.registered, s.informed, s.noticeAt = true, true, now
-	// A home that was given up too soon is taken back: the next one may be dead,
-	// and these notices would keep the node from finding that out.
-	sealers := *s.sealers.Load()
-	if i := slices.Index(sealers, from); i >= 0 && !s.greeted {
-		n.rotateSealers(sealers, i)
-		s.greeted = true
-	}
-	s.switchAt = now + n.config.Settings.EpochInterval + noticeGrace
+	s.informed, s.noticeAt = true, now
+	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	s.report.Attestations = nil
 	n.epoch, n.pins = m.Epoch, m.Pins
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
-	n.setSealers(m.Peers)
 	n.phaseRounds(m)
 
 	changed := len(m.Shards) != len(n.ordered)

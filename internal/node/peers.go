@@ -96,8 +96,8 @@ func (n *Node) PeerDown(id wire.Peer) {
 	if p := n.peers.byID[id]; p != nil && !p.broken && p.pulse.Boot != 0 {
 		p.broken = true
 		n.review()
-	} else if id == n.home() && n.session.greeted {
-		n.switchHome()
+	} else if n.session.link.PeerDown(id, n.env.Now()) {
+		n.reattest()
 	}
 	n.soon()
 }

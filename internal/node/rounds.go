@@ -36,7 +36,7 @@ func (r *rounds) restart(sealedAt time.Duration) { *r = rounds{sealedAt: sealedA
 func (n *Node) phaseRounds(m *wire.Notice) {
 	var age time.Duration
 	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
-		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval/4))
+		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval*2/5))
 	}
 	n.rounds.restart(n.env.Now() - age)
 }

@@ -181,7 +181,12 @@ func (s *Sealer) seal() {
 		return
 	}
 	state := &s.ledger.State
-	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: s.env.Wall().UnixMilli(), Cuts: s.pool.cuts(state)}
+	// Nodes time their batches by the root's time, so it leaves out how long the check took.
+	late := s.env.Now() - s.sealAt
+	if late > s.interval()/latePart {
+		late = 0
+	}
+	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: s.env.Wall().Add(-max(late, 0)).UnixMilli(), Cuts: s.pool.cuts(state)}
 	seal.Changes = s.plan(seal.Cuts)
 	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return

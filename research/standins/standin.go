@@ -1,0 +1,214 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/home"
+	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/transport"
+	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// complaintInterval and roundPercents are those of a lightly loaded node.
+const complaintInterval = 250 * time.Millisecond
+
+var roundPercents = [...]time.Duration{47, 72, 90}
+
+// A standIn has a real node's certificate, transport and link to its home, and
+// no records or peers. Each of its shards closes a batch in every round.
+type standIn struct {
+	*crowd
+	id  wire.Peer
+	net *transport.Transport
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	link    *home.Link
+	report  wire.Report
+	epoch   uint64
+	witness []byte
+	shards  []wire.ShardState
+
+	sealedAt   time.Duration
+	round      int // rounds closed since then
+	complainAt time.Duration
+}
+
+func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, error) {
+	identity, err := os.ReadFile(p.Path(registry.IdentityFile))
+	if err != nil {
+		return nil, err
+	}
+	credential, err := pki.NewCredential([]byte(p.Authority), identity)
+	if err != nil {
+		return nil, err
+	}
+	n := &standIn{crowd: c, id: p.Self.ID, epoch: wire.NoEpoch, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
+	n.net = transport.New(ctx, transport.Config{Credential: credential, Handler: n, Log: slog.New(slog.DiscardHandler)})
+	n.net.Learn(p.Settings.Sealers)
+	return n, nil
+}
+
+func (n *standIn) start() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.timer = time.AfterFunc(0, func() { n.step(func(time.Duration) {}) })
+}
+
+// step handles an event, does what is due, and sleeps until more is.
+func (n *standIn) step(event func(now time.Duration)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Since(n.began)
+	event(now)
+	if n.link.Tick(now) {
+		n.attest()
+	}
+	for n.roundDue() <= now {
+		n.round++
+		n.attest()
+	}
+	if n.complainAt <= now {
+		n.complain(now)
+	}
+	if to, m := n.link.Next(&n.report, n.witness, now); m != nil {
+		if r, ok := m.(*wire.Report); ok {
+			r.Epoch = n.epoch
+		}
+		n.net.Send(to, m)
+	}
+	n.timer.Reset(min(n.link.Due(&n.report), n.roundDue(), n.complainAt) - now)
+}
+
+const never = time.Duration(1 << 62)
+
+func (n *standIn) roundDue() time.Duration {
+	if len(n.shards) == 0 || n.round == len(roundPercents) {
+		return never
+	}
+	return n.sealedAt + n.interval*roundPercents[n.round]/100
+}
+
+func (n *standIn) led(s *wire.ShardState) bool { return s.PrimaryBoot == n.bootOf(s.Primary) }
+
+func (n *standIn) attest() {
+	for i := range n.shards {
+		s := &n.shards[i]
+		if n.round == 0 || !n.led(s) || !slices.Contains(s.Members, n.id) {
+			continue
+		}
+		seq := s.Cut.Seq + uint64(n.round)
+		a := wire.Attestation{
+			Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Commitment: n.states[s.Shard][seq%stateCount],
+			Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Shard, seq))},
+		}
+		if s.Primary != n.id {
+			a.Terms = nil
+		}
+		n.report.Attestations = append(n.report.Attestations, a)
+	}
+}
+
+func (n *standIn) complain(now time.Duration) {
+	n.complainAt, n.report.Complaints = never, nil
+	for i := range n.shards {
+		if s := &n.shards[i]; !n.led(s) {
+			n.report.Complaints = append(n.report.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Able: true, Holds: s.Cut})
+			n.complainAt = now + complaintInterval
+		}
+	}
+}
+
+// Receive implements transport.Handler.
+func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
+	n.step(func(now time.Duration) {
+		switch m := m.(type) {
+		case *wire.BootIs:
+			if err := n.link.BootIs(m, now); err != nil {
+				fatal(err)
+			}
+		case *wire.Notice:
+			if m.Boot == n.bootOf(n.id) && (n.epoch == wire.NoEpoch || m.Epoch > n.epoch) {
+				n.takeNotice(from, m, now)
+			} else if m.Epoch == n.epoch {
+				n.link.Current(from)
+			}
+		case *wire.Assignment:
+			for _, granted := range m.Shards {
+				i := slices.IndexFunc(n.shards, func(s wire.ShardState) bool { return s.Shard == granted.Shard })
+				if m.Epoch == n.epoch && i >= 0 && granted.Generation > n.shards[i].Generation {
+					n.shards[i] = granted
+					n.attest()
+				}
+			}
+		}
+	})
+}
+
+func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) {
+	root, err := verify.ParseSignedRoot(m.SignedRoot)
+	if err != nil {
+		fatal(err)
+	}
+	n.link.Notice(from, m, now)
+	delay := time.Since(root.Time)
+	n.epoch, n.witness, n.shards = m.Epoch, m.SignedRoot, n.shards[:0]
+	n.sealedAt, n.round, n.complainAt = now-min(delay, n.interval*2/5), 0, now
+	n.report = wire.Report{HasHealth: true, Cores: 1}
+	cuts := 0
+	for _, s := range m.Shards {
+		if n.shards = append(n.shards, s.ShardState); s.Primary != n.id {
+			continue
+		}
+		n.report.Loads = append(n.report.Loads, wire.Load{Shard: s.Shard, SlotsUsed: 1, Records: 1, Writes: 1})
+		if s.CutEpoch == m.Epoch {
+			cuts++
+		}
+	}
+	n.tally(m.Epoch, root.Time, delay, cuts)
+}
+
+// PeerDown implements transport.Handler.
+func (n *standIn) PeerDown(p wire.Peer) {
+	n.step(func(now time.Duration) {
+		if n.link.PeerDown(p, now) {
+			n.attest()
+		}
+	})
+}
+
+// Answer implements transport.Handler.
+func (*standIn) Answer(wire.Peer, wire.Message) (wire.Message, error) {
+	return nil, &wire.Failure{Code: wire.NotHeld, Detail: "a stand-in holds nothing"}
+}
+
+// fetch asks the sealers in turn until one answers, as a node does.
+func (n *standIn) fetch(request wire.Message) {
+	for ; ; time.Sleep(complaintInterval) {
+		for _, sealer := range n.link.Sealers() {
+			if _, err := n.net.Call(sealer, request); err == nil {
+				return
+			}
+		}
+	}
+}
+
+// fetchKey fetches what a new node needs of the opening key, and drops it.
+func (n *standIn) fetchKey() {
+	n.fetch(&wire.ManifestRequest{Brief: true})
+	n.mu.Lock()
+	shards := slices.Clone(n.shards)
+	n.mu.Unlock()
+	for _, s := range shards {
+		n.fetch(&wire.SliceRequest{Shard: s.Shard})
+	}
+}
