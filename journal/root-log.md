@@ -8,8 +8,8 @@ is opened years later, and witnesses that we do not run.
 Each epoch's header is a leaf of an RFC 6962 log, and the sealers sign its C2SP checkpoint. Putting the state root
 in the checkpoint itself does not work with unmodified witnesses (from the design study). The checkpoint has no
 extension lines. An unmodified litewitness 0.9.0, given three sealers' keys for one origin, cosigned checkpoints of
-sizes 2, 7 and 12 that different pairs of sealers had signed, and `CheckWitnesses` accepted each. The test in the
-repository plays the witness with torchwood's library, because the real one needs an ssh-agent.
+sizes 2, 7 and 12 that different pairs of sealers had signed, and `CheckWitnesses` accepted each. The end-to-end
+tests now build and run it too.
 
 ## A binary signed root, not a signed note
 

@@ -63,7 +63,7 @@ func sealAssorted(t *testing.T, c *client.Client) {
 	writes := []client.Write{{Key: []byte("empty")}, {Key: bytes.Repeat([]byte{0xff}, client.MaxKeyBytes), Value: []byte("last")}}
 	for i := range 4 {
 		value := make([]byte, client.MaxValueBytes)
-		rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
 		writes = append(writes, client.Write{Key: fmt.Append(nil, "large/", i), Value: value})
 	}
 	sealAll(t, c, writes)
@@ -257,8 +257,8 @@ func TestLostShardThatChangedNeedsANewRegistry(t *testing.T) {
 	}
 }
 
-func TestExportOutlastsTheWindow(t *testing.T) {
-	c, dir := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 8 }), t.TempDir()
+func TestExportOutlastsTheWindowAndSplits(t *testing.T) {
+	c, dir := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs, o.Spec.PageRecords = 8, 8 }), t.TempDir()
 	seal(t, c.Client, 0, 1000)
 	keepOverwriting(t, c.Client)
 	outage, _ := behindProxies(t, c, func(_ string, r *http.Request, reply []byte) []byte {
@@ -271,7 +271,17 @@ func TestExportOutlastsTheWindow(t *testing.T) {
 	begun.want(t, "parts", 1)
 	epoch, err := strconv.ParseUint(begun.text("epoch"), 10, 64)
 	Check(t, err)
-	awaitForgotten(t, c, epoch+8)
+	seal(t, c.Client, 1000, 5000)
+	Eventually(t, func() error {
+		layout, err := c.Client.Layout(t.Context())
+		if err == nil && len(layout.Shards) < 2*c.Spec.Shards {
+			err = fmt.Errorf("only %d shards", len(layout.Shards))
+		}
+		return err
+	})
+	split, err := c.Client.Root(t.Context())
+	Check(t, err)
+	awaitForgotten(t, c, split.Epoch+8)
 
 	sh := shell{config: c.ConfigPath()}
 	sh.last(t, 0, "export", dir).want(t, "epoch", epoch, "records", 1000)
@@ -280,4 +290,32 @@ func TestExportOutlastsTheWindow(t *testing.T) {
 	// An export that ends in one run leaves no pin behind.
 	whole, _ := runBackup(t, c, 0, "export", t.TempDir())
 	awaitForgotten(t, c, whole.Epoch)
+}
+
+func TestLostShardComesBackOnOneNodeAndIsCopiedAnew(t *testing.T) {
+	t.Parallel()
+	c, dir := Start(t, func(o *devcluster.Options) { o.Spec.Scaling.ReplaceAfter = EpochInterval }), t.TempDir()
+	writes := seal(t, c.Client, 0, 500)
+	runBackup(t, c, 0, "export", dir)
+	_, holders := c.Holders(t, writes[0].Key)
+	for _, p := range holders {
+		p.Kill()
+	}
+	Check(t, os.RemoveAll(holders[0].DataDir))
+	Check(t, os.Symlink(dir, holders[0].Folder.Path(registry.RestoreDir)))
+	Check(t, holders[0].Start())
+	Eventually(t, func() error {
+		layout, err := c.Client.Layout(t.Context())
+		if err != nil {
+			return err
+		}
+		for _, s := range layout.Shards {
+			if slices.Contains(s.Holders, holders[1].URL) || slices.Contains(s.Holders, holders[2].URL) {
+				return fmt.Errorf("shard %d is still on %v", s.Number, s.Holders)
+			}
+		}
+		return nil
+	})
+	seal(t, c.Client, 500, 600)
+	shell{config: c.ConfigPath()}.last(t, 0, "audit", "--full").want(t, "records", 600)
 }

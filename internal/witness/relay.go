@@ -133,6 +133,7 @@ func (r *Relay) await(ctx context.Context, suits func(*verify.SignedRoot) bool) 
 
 // ServeHTTP implements http.Handler.
 func (r *Relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
+	w.Header().Set("Access-Control-Allow-Origin", "*")
 	var asked httpwire.CosignedRequest
 	body, err := io.ReadAll(http.MaxBytesReader(w, req.Body, maxRequestBytes))
 	if req.URL.Path != httpwire.PathCosigned || err != nil || codec.Decode(body, &asked) != nil {

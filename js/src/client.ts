@@ -8,6 +8,7 @@ import type { Connection, Query } from "./http.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Receipt } from "./receipt.js";
+import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
 import { Verifier } from "./verifier.js";
 
@@ -112,7 +113,8 @@ export class Client {
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
     const nodes = new Nodes(options);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
-    return new Client(nodes, new Follower(await Verifier.create(registryKey, witnesses), known), maxRootAgeMs);
+    const relays = witnesses?.need ? new Relays(witnesses) : undefined;
+    return new Client(nodes, new Follower(await Verifier.create(registryKey, witnesses), known, relays), maxRootAgeMs);
   }
 
   /** The verifier, with every change of sealers seen so far. */

@@ -4,6 +4,7 @@ import type { Checkpoint, Header } from "./answers.js";
 import { equal } from "./bytes.js";
 import { ForkError, must } from "./errors.js";
 import type { Connection, Query } from "./http.js";
+import type { Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
 import type { Verifier } from "./verifier.js";
 
@@ -26,6 +27,7 @@ export class Follower {
   constructor(
     public verifier: Verifier,
     signedRoot: Uint8Array | undefined,
+    private readonly relays: Relays | undefined,
   ) {
     if (!signedRoot) return;
     const { header, checkpoint, verifier: extended } = verifier.checkSignedRoot(signedRoot);
@@ -45,6 +47,10 @@ export class Follower {
     const have = this.head && this.head.checkpoint.size - 1;
     const reply = await node.get("root", { ...query, have });
     const offer = { signedRoot: reply.base64("signed_root"), have, consistency: reply.hexList("consistency") };
+    if (this.relays) {
+      offer.signedRoot = await this.relays.cosign(node, this.verifier, offer.signedRoot);
+      offer.consistency = []; // It may lead to another size than the cosigned one.
+    }
     // Roots are adopted one at a time, so that the head cannot move while one is being tied to it.
     const turn = this.lastTurn.then(() => this.adopt(node, offer));
     this.lastTurn = turn.catch(() => undefined);

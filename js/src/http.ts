@@ -56,7 +56,7 @@ function decoded<T>(what: string, decode: () => T): T {
   }
 }
 
-async function readBody(response: Response): Promise<string> {
+async function readBody(response: Response): Promise<Uint8Array> {
   const chunks: Uint8Array[] = [];
   let size = 0;
   const reader = response.body?.getReader();
@@ -64,8 +64,10 @@ async function readBody(response: Response): Promise<string> {
     must((size += part.value.length) <= MAX_REPLY_BYTES, "the reply is too large");
     chunks.push(part.value);
   }
-  return new TextDecoder().decode(concat(chunks));
+  return concat(chunks);
 }
+
+const textOf = (body: Uint8Array) => new TextDecoder().decode(body);
 
 function refusal(status: number, body: string): RefusedError {
   try {
@@ -83,7 +85,7 @@ export class Connection {
   constructor(
     readonly url: string,
     private readonly timeoutMs: number,
-    private readonly signal: AbortSignal | undefined,
+    readonly signal: AbortSignal | undefined,
   ) {}
 
   /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
@@ -92,6 +94,16 @@ export class Connection {
     for (const [name, value] of Object.entries(query)) {
       if (value !== undefined) target.searchParams.set(name, String(value));
     }
+    const body = await this.send(target, {});
+    return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
+  }
+
+  /** Posts bytes to a path under /v1, and returns those of the reply. It throws as `get` does. */
+  post(path: string, body: Uint8Array): Promise<Uint8Array> {
+    return this.send(new URL(`${this.url}/v1/${path}`), { method: "POST", body: body.slice() });
+  }
+
+  private async send(target: URL, init: RequestInit): Promise<Uint8Array> {
     const request = new AbortController();
     const abort = () => {
       request.abort(new Error(`no reply within ${this.timeoutMs} ms`));
@@ -102,10 +114,10 @@ export class Connection {
     try {
       // A node may call a lie immutable, so nothing that it says is cached. A
       // redirect would hide which node answered, and could lead to any path.
-      const response = await fetch(target, { signal: request.signal, cache: "no-store", redirect: "error", credentials: "omit" });
+      const response = await fetch(target, { ...init, signal: request.signal, cache: "no-store", redirect: "error", credentials: "omit" });
       const body = await readBody(response);
-      if (response.status !== 200) throw refusal(response.status, body);
-      return new Reply(decoded("JSON", (): unknown => JSON.parse(body)));
+      if (response.status !== 200) throw refusal(response.status, textOf(body));
+      return body;
     } finally {
       clearTimeout(timer);
       this.signal?.removeEventListener("abort", abort);

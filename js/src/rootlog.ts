@@ -4,7 +4,7 @@ import { base64 } from "@scure/base";
 import type { Checkpoint, Header } from "./answers.js";
 import { concat, equal, hash, HASH_BYTES, toBytes, toHex, uint } from "./bytes.js";
 import { G1_BYTES } from "./curve.js";
-import { Reader } from "./encoding.js";
+import { list, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
 import { type Lineage, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
 
@@ -17,6 +17,8 @@ export interface WitnessPolicy {
   /** Verifier keys, each `name+hash+key`. */
   keys: readonly string[];
   need: number;
+  /** The URLs of witness relays, from which a `Client` fetches cosignatures. */
+  relays?: readonly string[];
 }
 
 interface Cosignature {
@@ -85,6 +87,11 @@ export class Witnesses {
   }
 
   /** @internal */
+  get keyHashes(): string[] {
+    return this.witnesses.map((w) => w.keyHash);
+  }
+
+  /** @internal */
   check(checkpointText: Uint8Array, cosignatures: readonly Cosignature[]): void {
     const cosigned = new Set<string>();
     for (const { keyHash, publicKey } of this.witnesses) {
@@ -97,13 +104,38 @@ export class Witnesses {
   }
 }
 
-/** Checks a signed root, and returns it with the lineage extended by its successions. */
-export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
+/** Parses a signed root up to its signatures, which are left in `rest`, and checks nothing. */
+export function splitSignedRoot(signedRoot: Uint8Array) {
   const r = new Reader(signedRoot, MAX_SIGNED_ROOT_BYTES);
   must(r.u8() === 1, "this is not a signed root of version 1");
   const header: Header = { epoch: r.varint("the epoch"), root: r.fixed(G1_BYTES), timeMs: r.varint("the time") };
   const checkpoint: Checkpoint = { size: r.varint("the log's size"), hash: r.fixed(HASH_BYTES) };
   const inclusion = r.list("hashes", () => r.fixed(HASH_BYTES));
+  return { header, checkpoint, inclusion, rest: r };
+}
+
+/**
+ * Returns a signed root's header under the checkpoint and signatures of another, whose log is no shorter.
+ * consistency is the proof from the log that ends with that header to the other's.
+ */
+export function moveSignedRoot(signedRoot: Uint8Array, onto: Uint8Array, consistency: readonly Uint8Array[]): Uint8Array {
+  const { header, inclusion } = splitSignedRoot(signedRoot);
+  const { checkpoint, rest } = splitSignedRoot(onto);
+  let path = inclusion;
+  if (header.epoch + 1 < checkpoint.size) {
+    // The header ends a full subtree, inside which its path is the same in every log. The consistency
+    // proof is that subtree's hash, unless it is the whole older log, and then the rest of the path.
+    let [inside, subtrees] = [0, header.epoch + 1];
+    while (subtrees % 2 === 0) [inside, subtrees] = [inside + 1, subtrees / 2];
+    path = [...inclusion.slice(0, inside), ...consistency.slice(subtrees === 1 ? 0 : 1)];
+  }
+  const start = [Uint8Array.of(1), varint(header.epoch), header.root, varint(header.timeMs)];
+  return concat([...start, varint(checkpoint.size), checkpoint.hash, list(path), onto.subarray(rest.since(0).length)]);
+}
+
+/** Checks a signed root, and returns it with the lineage extended by its successions. */
+export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
+  const { header, checkpoint, inclusion, rest: r } = splitSignedRoot(signedRoot);
   const signatures = readSignatures(r);
   const cosignatures = r.list("cosignatures", () => ({
     keyHash: toHex(r.fixed(KEY_HASH_BYTES)),

@@ -8,7 +8,7 @@ import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
-import { serveLiar } from "./support/server.js";
+import { serveLiar, serveWitness } from "./support/server.js";
 import { answerVectors } from "./support/vectors.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
@@ -39,6 +39,23 @@ test("records and absences, through one seed", async () => {
   for (const key of ["\0", "A", "pkg/00005", "é".repeat(512)]) assert.equal((await client.get(key)).present, false);
   assert.equal((await client.get("A1", { epoch: 1 })).header.epoch, 1);
   await assert.rejects(client.get("A1", { epoch: 1e9 }), /future_epoch/);
+});
+
+test("required witnesses, through a relay", async (t) => {
+  const [witness, stranger] = await Promise.all([serveWitness("witness.example"), serveWitness("stranger.example")]);
+  t.after(witness.close);
+  stranger.close();
+  const relays = [await cluster.startRelay(witness.key, witness.url)];
+  const keys = [witness.key, stranger.key];
+  const client = await connect({ witnesses: { keys, need: 1, relays } });
+  const latest = await client.get("A1", { minEpoch: loaded });
+  assert.equal(text(client.verifier.checkReceipt(latest.receipt()).value), "value 1");
+  for (let epoch = 0; epoch < latest.header.epoch; epoch++) assert.equal((await client.root({ epoch })).epoch, epoch);
+
+  const bare = await (await connect()).get("A1");
+  assert.throws(() => client.verifier.checkReceipt(bare.receipt()), /0 witnesses cosigned/);
+  await assert.rejects((await connect({ witnesses: { keys, need: 2, relays } })).root(), /fewer than 2/);
+  await assert.rejects(connect({ witnesses: { keys, need: 1 } }), RangeError);
 });
 
 test("ranges across pages and shards", async () => {

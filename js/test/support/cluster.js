@@ -71,6 +71,14 @@ export async function startCluster(...flags) {
       running.push({ child: heir, exited: once(heir, "exit") });
       await command(["ready", machine, "--timeout", "2m"]);
     },
+    /** Starts a witness relay, and returns its URL. */
+    startRelay: async (...keysAndURLs) => {
+      const args = ["--config", join(dir, "client.json"), "witness", "relay", "--listen", "127.0.0.1:0", ...keysAndURLs];
+      const relay = spawn(program, args, { stdio: ["ignore", "pipe", "ignore"] });
+      running.push({ child: relay, exited: once(relay, "exit") });
+      const [line] = await once(createInterface(relay.stdout), "line");
+      return line.split(" ")[1];
+    },
     stop: async () => {
       for (const { child } of running) child.kill();
       await Promise.all(running.map((r) => r.exited));

@@ -1,13 +1,15 @@
+import { createHash, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
+import { text } from "node:stream/consumers";
 
 /**
- * Serves on a free loopback port. `answer` takes the request's URL and returns
+ * Serves on a free loopback port. `answer` takes the request's URL and the request, and returns
  * `{status, type, body}`, where a body that is not text or bytes is sent as JSON.
  */
 export async function serve(answer) {
   const server = createServer(async (request, response) => {
-    const { status = 200, type = "application/json", headers, body } = await answer(new URL(request.url, "http://localhost"));
+    const { status = 200, type = "application/json", headers, body } = await answer(new URL(request.url, "http://localhost"), request);
     response.writeHead(status, { "Content-Type": type, "Access-Control-Allow-Origin": "*", ...headers });
     response.end(typeof body === "string" || body instanceof Uint8Array ? body : JSON.stringify(body));
   });
@@ -31,4 +33,17 @@ export function serveLiar(node, { ask = () => {}, reply = () => {} }) {
     if (response.ok) reply(body, url);
     return { status: response.status, body };
   });
+}
+
+/** Stands in for a witness that cosigns whatever it is offered. */
+export async function serveWitness(name) {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const key = Buffer.concat([Buffer.of(4), Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url")]);
+  const keyHash = createHash("sha256").update(`${name}\n`).update(key).digest().subarray(0, 4);
+  const server = await serve(async (_, request) => {
+    const checkpoint = (await text(request)).split("\n\n")[1];
+    const signature = sign(null, Buffer.from(`cosignature/v1\ntime 0\n${checkpoint}\n`), privateKey);
+    return { body: `— ${name} ${Buffer.concat([keyHash, Buffer.alloc(8), signature]).toString("base64")}\n` };
+  });
+  return { ...server, key: `${name}+${keyHash.toString("hex")}+${key.toString("base64")}` };
 }
