@@ -70,7 +70,7 @@ func (c *Client) Pages(ctx context.Context, epoch uint64, shard verify.Shard, st
 	}
 	q := httpwire.Query{Epoch: r.epoch, Shard: httpwire.Some(uint64(shard.Number)), Start: start, KeysOnly: keysOnly, Local: true}
 	piece := new(Pages)
-	err = newAsk(r, c.bulkPace, httpwire.PathPages, q, func(round int) []*node { return c.holders(shard.Lo, round) },
+	err = newAsk(r, c.bulkPace, httpwire.PathPages, q, r.holders(shard.Lo),
 		func(_ context.Context, n *node, reply *httpwire.Pages) error {
 			*piece = Pages{make([]Page, len(reply.Pages)), reply.Next, n.url}
 			for i, p := range reply.Pages {

@@ -173,7 +173,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 	answer := &Answer{Key: key}
 	q := r.query()
 	q.Key = append([]byte(nil), key...) // A hedged request may outlive this call.
-	a := newAsk(r, c.keyPace, httpwire.PathKey, q, func(round int) []*node { return c.holders(key, round) },
+	a := newAsk(r, c.keyPace, httpwire.PathKey, q, r.holders(key),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if answer.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err

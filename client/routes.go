@@ -23,6 +23,9 @@ const (
 	hotReads  = 100
 	hotWindow = 100 * time.Millisecond
 
+	// maxFormer is how many of a shard's earlier primaries are remembered.
+	maxFormer = 4
+
 	minRefreshGap = 50 * time.Millisecond
 	minReloadGap  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
@@ -49,7 +52,23 @@ type route struct {
 	backups  []string // the write URLs of the other members
 	holders  []*node  // the primary first
 	mirrored bool
+	former   []formerPrimary // oldest first
 	*history
+}
+
+// A formerPrimary led a shard's keys up to about an epoch. It alone has the
+// openings of that time ready, and a new holder lacks those epochs altogether.
+type formerPrimary struct {
+	*node
+	until uint64
+}
+
+// succeed makes r remember who led its keys before epoch, which was says.
+func (r *route) succeed(was *route, epoch uint64) {
+	r.former = was.former
+	if was.writeURL != r.writeURL && was.writeURL != "" && len(was.holders) > 0 {
+		r.former = append(slices.Clip(r.former[max(0, len(r.former)+1-maxFormer):]), formerPrimary{was.holders[0], epoch})
+	}
 }
 
 // A history is what this client has done with a shard.
@@ -93,6 +112,15 @@ func (r *route) readOrder() []*node {
 	return order
 }
 
+// orderAt is readOrder, after the node that led the shard at epoch if that is another.
+func (r *route) orderAt(epoch httpwire.Optional) []*node {
+	order := r.readOrder()
+	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
+		return slices.Insert(order, 0, r.former[i].node)
+	}
+	return order
+}
+
 func shuffle(nodes []*node) {
 	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 }
@@ -123,7 +151,7 @@ func (r *router) witness(key []byte, epoch uint64) {
 
 // install makes changes to base the current table. A nil base stands for the
 // empty table, and then the result replaces even a higher version.
-func (r *router) install(base *table, changes *wire.Map, d *directory) error {
+func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uint64) error {
 	if base != nil && changes.Version <= base.version {
 		return nil
 	}
@@ -140,7 +168,8 @@ func (r *router) install(base *table, changes *wire.Map, d *directory) error {
 	for i := range t.routes {
 		route := &t.routes[i]
 		if old != nil {
-			if was := old.find(route.lo); bytes.Equal(was.lo, route.lo) && bytes.Equal(was.hi, route.hi) {
+			was := old.find(route.lo)
+			if route.succeed(was, epoch); bytes.Equal(was.lo, route.lo) && bytes.Equal(was.hi, route.hi) {
 				route.history = was.history
 				continue
 			}
@@ -231,7 +260,7 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 			return fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)
 		},
 		accept: func(_ context.Context, n *node, m *httpwire.Map) error {
-			if err := c.router.install(base, &m.Map, &c.directory); err != nil {
+			if err := c.router.install(base, &m.Map, &c.directory, c.log.have().N); err != nil {
 				return fmt.Errorf("%s: %w", n.url, err)
 			}
 			return nil
@@ -261,14 +290,17 @@ func (c *Client) sawMapVersion(n *node, version uint64) {
 	}
 }
 
-// holders returns the nodes to ask about key in a round of a read. If a whole
+// holders returns the nodes to ask about key in each round. If a whole
 // round fails, the map may be out of date, and other nodes can name the holders.
-func (c *Client) holders(key []byte, round int) []*node {
-	order := c.router.current.Load().find(key).readOrder()
-	if round == 0 && len(order) > 0 {
-		return order
+func (r *read) holders(key []byte) func(round int) []*node {
+	return func(round int) []*node {
+		c := r.client
+		order := c.router.current.Load().find(key).orderAt(r.epoch)
+		if round == 0 && len(order) > 0 {
+			return order
+		}
+		c.refreshRoutes(round > 1)
+		others := c.anyNodes()
+		return append(order, others[0], others[len(others)-1])
 	}
-	c.refreshRoutes(round > 1)
-	others := c.anyNodes()
-	return append(order, others[0], others[len(others)-1])
 }

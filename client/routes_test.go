@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -22,13 +23,30 @@ func FuzzShardMap(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data, key []byte) {
 		var m wire.Map
 		var r router
-		if codec.Decode(data, &m) != nil || r.install(nil, &m, new(directory)) != nil {
+		if codec.Decode(data, &m) != nil || r.install(nil, &m, new(directory), 0) != nil {
 			return
 		}
 		if route := r.current.Load().find(key); !page.Within(key, route.lo, route.hi) {
 			t.Errorf("%q is routed to [%q, %q)", key, route.lo, route.hi)
 		}
 	})
+}
+
+func TestOldEpochsAreAskedOfTheirOwnPrimary(t *testing.T) {
+	var r router
+	d, middle := new(directory), []byte("m")
+	peers := []wire.PeerInfo{{ID: 1, URL: "http://a:1", WriteURL: "https://a:2"}, {ID: 2, URL: "http://b:1", WriteURL: "https://b:2"}}
+	// The shard splits by epoch 10, and its upper half has moved by epoch 20.
+	for i, routes := range [][]wire.Route{{{Primary: 1}}, {{Hi: middle, Primary: 1}, {Shard: 1, Lo: middle, Primary: 1}}, {{Shard: 1, Lo: middle, Primary: 2}}} {
+		if err := r.install(r.current.Load(), &wire.Map{Version: uint64(i + 1), Routes: routes, Peers: peers}, d, uint64(10*i)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for epoch, want := range map[httpwire.Optional]string{httpwire.Some(5): "http://a:1", httpwire.Some(21): "http://b:1", {}: "http://b:1"} {
+		if got := r.current.Load().find([]byte("z")).orderAt(epoch)[0].url; got != want {
+			t.Errorf("epoch %+v: got %s first, want %s", epoch, got, want)
+		}
+	}
 }
 
 func TestANodeCannotChooseAPathOrAControlCharacter(t *testing.T) {

@@ -18,6 +18,8 @@ const (
 	// fewer. Sending one counts a third for each member.
 	maxCopies    = 256
 	maxCopyBytes = 128 << 20
+	// While a shard has all its members, its move gets only calmShare of that room.
+	calmShare = 0.25
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience.
 	learnerSilence  = 8
@@ -112,16 +114,19 @@ func (r *round) unseat(s *shard, from *host) {
 	}
 }
 
+// busy reports whether h has no room to send or take a copy of s.
+func (h *host) busy(s *shard) bool { return h.copying >= 1 || s.healthy && h.copying >= calmShare }
+
 // movable reports whether a move of s can begin now.
 func (r *round) movable(s *shard) bool {
 	return !s.changing && len(s.Learners) == 0 && s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
-		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).copying >= 1 })
+		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).busy(s) })
 }
 
 // move begins to move a replica, and reports whether it could. A busy host is
 // waited for, since the next best would only have to pass the shard on.
 func (r *round) move(s *shard, from, to *host) bool {
-	if to == nil || to.copying >= 1 {
+	if to == nil || to.busy(s) {
 		return false
 	}
 	for _, p := range s.Members {
