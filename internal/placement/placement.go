@@ -19,6 +19,9 @@ const Replicas = 3
 // more pairs of failures take some shard's quorum.
 const groupsPerNode = 6
 
+// With fewer than minLaneDomains, most pairs of domains share a shard in any case.
+const minLaneDomains = 32
+
 // A group is the nodes, by index, that hold some shards together.
 type group [Replicas]int
 
@@ -32,7 +35,17 @@ func Members(nodes []wire.PeerInfo, shards int) ([][]wire.Peer, error) {
 	if err != nil {
 		return nil, err
 	}
-	groups := formGroups(nodes, min(shards, len(nodes)*groupsPerNode/Replicas), perSite)
+	lanes := lanesOf(nodes)
+	var firsts []wire.PeerInfo
+	for _, n := range lanes[0] {
+		firsts = append(firsts, nodes[n])
+	}
+	var groups []group
+	for _, g := range formGroups(firsts, min((shards+len(lanes)-1)/len(lanes), len(firsts)*groupsPerNode/Replicas), perSite) {
+		for _, lane := range lanes {
+			groups = append(groups, group{lane[g[0]], lane[g[1]], lane[g[2]]})
+		}
+	}
 	held := assign(groups, len(nodes), shards)
 	spreadPrimaries(held, len(nodes))
 	members := make([][]wire.Peer, shards)
@@ -42,6 +55,36 @@ func Members(nodes []wire.PeerInfo, shards int) ([][]wire.Peer, error) {
 		}
 	}
 	return members, nil
+}
+
+// lanesOf divides the nodes, by index, into lanes that have the same failure
+// domain at each place. All lanes get the same groups, so the nodes of a machine
+// have their peers on the same few machines, and fewer pairs of machines hold a
+// quorum. There are as many lanes as divide every domain's nodes evenly.
+func lanesOf(nodes []wire.PeerInfo) [][]int {
+	sizes := map[string]int{}
+	for _, n := range nodes {
+		sizes[n.Domain]++
+	}
+	count := 0
+	for _, size := range sizes {
+		for size != 0 {
+			count, size = size, count%size
+		}
+	}
+	if len(sizes) < minLaneDomains {
+		count = 1
+	}
+	lanes, waiting := make([][]int, count), map[string][]int{}
+	for i, n := range nodes {
+		if waiting[n.Domain] = append(waiting[n.Domain], i); len(waiting[n.Domain]) == count {
+			for lane, node := range waiting[n.Domain] {
+				lanes[lane] = append(lanes[lane], node)
+			}
+			delete(waiting, n.Domain)
+		}
+	}
+	return lanes
 }
 
 // replicasPerSite checks that nodes can hold a shard, and returns how many of

@@ -102,3 +102,28 @@ func TestSampleBoundsShareTheSample(t *testing.T) {
 		t.Error("nine different keys were enough for ten shards")
 	}
 }
+
+func TestMachineSharesShardsWithFewOthers(t *testing.T) {
+	nodes := cluster(200, 3, 1)
+	members, err := Members(nodes, 2048)
+	if err != nil {
+		t.Fatal(err)
+	}
+	others := map[string]map[string]bool{}
+	for _, holders := range members {
+		for _, a := range holders {
+			domain := nodes[a-1].Domain
+			if others[domain] == nil {
+				others[domain] = map[string]bool{}
+			}
+			for _, b := range holders {
+				others[domain][nodes[b-1].Domain] = true
+			}
+		}
+	}
+	for domain, met := range others {
+		if got := len(met) - 1; got > 2*groupsPerNode {
+			t.Errorf("%s shares shards with %d machines, want at most %d", domain, got, 2*groupsPerNode)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+module github.com/shardroot/shardroot/research/placement
+
+go 1.26.8
+
+require github.com/shardroot/shardroot v0.0.0
+
+require (
+	github.com/bits-and-blooms/bitset v1.25.0 // indirect
+	github.com/consensys/gnark-crypto v0.22.0 // indirect
+	golang.org/x/sys v0.51.0 // indirect
+)
+
+replace github.com/shardroot/shardroot => ../..
