@@ -2,8 +2,12 @@ package verify_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/page"
@@ -123,6 +127,17 @@ func FuzzReceipt(f *testing.F) {
 			wantTrueAnswer(t, r.Key, claim.Answer)
 		} else if err == nil {
 			w.wantTrueRange(t, r.Question, claim.Range)
+		}
+	})
+}
+
+func FuzzWitness(f *testing.F) {
+	key := append([]byte{4}, make([]byte, ed25519.PublicKeySize)...)
+	hash := sha256.Sum256(append([]byte("w.example\n"), key...))
+	f.Add(fmt.Sprintf("w.example+%x+%s", hash[:4], base64.StdEncoding.EncodeToString(key)))
+	f.Fuzz(func(t *testing.T, text string) {
+		if w, err := verify.ParseWitness(text); err == nil && !strings.HasPrefix(text, fmt.Sprintf("%s+%x+", w.Name(), w.KeyHash())) {
+			t.Errorf("%q parses as %q with the hash %x", text, w.Name(), w.KeyHash())
 		}
 	})
 }

@@ -69,3 +69,24 @@ func FuzzTable(f *testing.F) {
 		}
 	})
 }
+
+// Whatever the root log's files hold, an epoch is missing or has one encoding.
+func FuzzSlot(f *testing.F) {
+	var root [32]byte
+	var unixMilli int64
+	walk := walkHeader(&root, &unixMilli)
+	f.Add(codec.Append(nil, &slot{0, walk}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		file, err := vfs.NewMem().OpenReadWrite("headers", vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.WriteAt(frame.Append(nil, raw(payload)), 0)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = slots{file, slotOverhead + 42}.get(0, walk)
+		if !errors.Is(err, ErrMissing) && !slices.Equal(codec.Append(nil, &slot{0, walk}), payload) {
+			t.Errorf("%x was read as %x at %d, %v", payload, root, unixMilli, err)
+		}
+	})
+}

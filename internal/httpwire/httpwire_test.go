@@ -85,6 +85,7 @@ func FuzzBodies(f *testing.F) {
 		&Pages{Head: head, Pages: []Page{{Records: []Record{{Key: []byte("k")}}}}},
 		&Writes{Writes: []wire.Write{{Key: []byte("k")}}},
 		&Results{Decided: make([]Decided, 2)},
+		&CosignedRequest{MinSize: 3, Need: 1, KeyHashes: make([][4]byte, 2)},
 	}
 	for _, sample := range samples {
 		f.Add(codec.Append(nil, sample))

@@ -1,6 +1,7 @@
 package pki_test
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"net"
@@ -111,6 +112,28 @@ func FuzzIdentity(f *testing.F) {
 		pem := authority.KeyPair(t, id).PEM()
 		if pair, err := tls.X509KeyPair(pem, pem); err != nil || pair.Leaf.URIs[0].String() != uri.String() {
 			t.Fatalf("%q was accepted, but is not what would be issued for %+v (%v)", text, id, err)
+		}
+	})
+}
+
+// A request comes from anyone. One that passes names the key that signed it.
+func FuzzRequest(f *testing.F) {
+	key, err := pki.NewKey()
+	if err != nil {
+		f.Fatal(err)
+	}
+	request, err := key.Request()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(request)
+	f.Fuzz(func(t *testing.T, der []byte) {
+		public, fingerprint, err := pki.CheckRequest(der)
+		if err != nil {
+			return
+		}
+		if encoded, err := x509.MarshalPKIXPublicKey(public); err != nil || sha256.Sum256(encoded) != fingerprint {
+			t.Errorf("the fingerprint %x is not that of a certificate for the key (%v)", fingerprint, err)
 		}
 	})
 }

@@ -59,6 +59,9 @@ func ReadProcess(dir string) (*Process, error) {
 	if err := readJSON(p.Path(processFile), p, &p.Version); err != nil {
 		return nil, fmt.Errorf("%s is not the folder of a node or sealer: %w", dir, err)
 	}
+	if err := checkSettings(&p.Settings); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", p.Path(processFile), err)
+	}
 	return p, nil
 }
 

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -8,6 +9,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 func smallSpec() Spec {
@@ -97,4 +101,28 @@ func TestMoreShardsThanTheSealersCanPassOnAreRefused(t *testing.T) {
 	if err := spec.Validate(); err == nil || !strings.Contains(err.Error(), "shard numbers") {
 		t.Errorf("got %v, want a refusal of the size", err)
 	}
+}
+
+// The settings in a process.json that is accepted are ones that a process can run with.
+func FuzzProcess(f *testing.F) {
+	settings := wire.Settings{PageRecords: 2, EpochInterval: time.Second, WindowEpochs: 2, Sealers: []wire.PeerInfo{{ID: wire.Sealer(1)}}}
+	good, err := encodeJSON(Process{Version: formatVersion, Self: wire.PeerInfo{ID: 1}, Settings: settings})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(good)
+	f.Add(bytes.Replace(good, []byte("EpochInterval"), []byte("EpochIntervam"), 1))
+	f.Add(bytes.Replace(good, []byte("Sealers"), []byte("Sealerr"), 1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		dir := t.TempDir()
+		if err := os.WriteFile(filepath.Join(dir, processFile), data, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		p, err := ReadProcess(dir)
+		if err == nil && (p.Settings.EpochInterval <= 0 || len(p.Settings.Sealers) == 0 || !p.Settings.Sealers[0].ID.IsSealer()) {
+			t.Errorf("got the settings %+v", p.Settings)
+		} else if err != nil && bytes.Equal(data, good) {
+			t.Error(err)
+		}
+	})
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -105,12 +106,6 @@ type plan struct {
 
 func (s *Spec) plan() (*plan, error) {
 	switch {
-	case s.PageRecords < minPageRecords || s.PageRecords > maxPageRecords:
-		return nil, fmt.Errorf("a page holds %d to %d records, not %d", minPageRecords, maxPageRecords, s.PageRecords)
-	case s.EpochInterval < minEpochInterval || s.EpochInterval > maxEpochInterval:
-		return nil, fmt.Errorf("an epoch lasts %v to %v, not %v", minEpochInterval, maxEpochInterval, s.EpochInterval)
-	case s.WindowEpochs < 2:
-		return nil, errors.New("the proof window has at least 2 epochs")
 	case s.Scaling.MaxShards != 0 && s.Scaling.MaxShards < s.Shards:
 		return nil, fmt.Errorf("a registry of at most %d shards cannot start with %d", s.Scaling.MaxShards, s.Shards)
 	case s.Scaling.SplitWrites < 0 || s.Scaling.MirrorReads < 0 || s.Scaling.ReplaceAfter < 0:
@@ -164,8 +159,22 @@ func (s *Spec) planPeers(p *plan) error {
 		p.peers = append(p.peers, peers)
 		g.Nodes, g.Sealers = append(g.Nodes, peers[:m.Nodes]...), append(g.Sealers, peers[m.Nodes:]...)
 	}
-	if n := len(g.Sealers); n%2 == 0 || n > maxSealers {
-		return fmt.Errorf("a registry has 1, 3, 5 or 7 sealers, not %d", n)
+	return checkSettings(&g.Settings)
+}
+
+// checkSettings returns why no process can run with s, or nil.
+func checkSettings(s *wire.Settings) error {
+	switch {
+	case s.PageRecords < minPageRecords || s.PageRecords > maxPageRecords:
+		return fmt.Errorf("a page holds %d to %d records, not %d", minPageRecords, maxPageRecords, s.PageRecords)
+	case s.EpochInterval < minEpochInterval || s.EpochInterval > maxEpochInterval:
+		return fmt.Errorf("an epoch lasts %v to %v, not %v", minEpochInterval, maxEpochInterval, s.EpochInterval)
+	case s.WindowEpochs < 2:
+		return errors.New("the proof window has at least 2 epochs")
+	case len(s.Sealers)%2 == 0 || len(s.Sealers) > maxSealers:
+		return fmt.Errorf("a registry has 1, 3, 5 or 7 sealers, not %d", len(s.Sealers))
+	case slices.ContainsFunc(s.Sealers, func(p wire.PeerInfo) bool { return !p.ID.IsSealer() }):
+		return errors.New("one of the sealers does not have a sealer's name")
 	}
 	return nil
 }

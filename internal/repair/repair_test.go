@@ -413,3 +413,28 @@ func FuzzServe(f *testing.F) {
 		}
 	})
 }
+
+// Whatever a peer writes over its replies, a repair fails or ends with the sealed records.
+func FuzzReplies(f *testing.F) {
+	source := newNode(f, nil)
+	sealed := source.seal(0, puts(0, 0, 40, "v"))
+	want := source.contents(sealed)
+	for nth := range uint8(3) {
+		f.Add(nth, uint16(9), []byte{1})
+	}
+	f.Fuzz(func(t *testing.T, nth uint8, at uint16, patch []byte) {
+		n, honest, replies := newNode(t, nil), node{t, source.Store, source.fs}.peer(nil), uint8(0)
+		err := n.repair(sealed, func(request wire.Message) (wire.Message, error) {
+			reply, err := honest(request)
+			if replies++; err != nil || replies != nth+1 {
+				return reply, err
+			}
+			data := wire.Append(nil, reply)
+			copy(data[int(at)%len(data):], patch)
+			return wire.Decode(data)
+		})
+		if err == nil {
+			n.holds(sealed, want)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
+	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -269,6 +270,22 @@ func FuzzParse(f *testing.F) {
 			b := newBench(t, 2)
 			if b.Receive(s); b.Head().Seq > 1 {
 				t.Errorf("one batch moved the head to %d", b.Head().Seq)
+			}
+		}
+	})
+}
+
+// A table that is loaded from the disk vouches for no more than its Meta allows.
+func FuzzStoredIDs(f *testing.F) {
+	f.Add(codec.Append(nil, &Meta{Epoch: 9, IDsFrom: 4}), codec.Append(nil, &cutIDs{epoch: 8, entries: make([]idEntry, 2)}), uint64(3))
+	f.Fuzz(func(t *testing.T, rawMeta, note []byte, idEpoch uint64) {
+		var meta Meta
+		if codec.Decode(rawMeta, &meta) != nil {
+			return
+		}
+		if ids, err := LoadIDs(meta, 0, [][]byte{note}); err == nil {
+			if _, answered := ids.lookup(wire.Fingerprint{1}, idEpoch); !answered && idEpoch < meta.IDsFrom {
+				t.Errorf("an id of epoch %d passed for new, and the table starts at %d", idEpoch, meta.IDsFrom)
 			}
 		}
 	})

@@ -2,7 +2,10 @@ package transport
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 func FuzzFrames(f *testing.F) {
@@ -47,4 +50,24 @@ func TestShortMessagePassesBetweenPieces(t *testing.T) {
 	if string(got[0]) != "short" || !bytes.Equal(got[1], want) {
 		t.Errorf("got messages of %d and %d bytes, want the short one and then the long", len(got[0]), len(got[1]))
 	}
+}
+
+func FuzzCall(f *testing.F) {
+	f.Add(wire.Append(make([]byte, callIDBytes), &wire.MapRequest{Since: 3}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if id, m, err := decodeCall(data); err == nil && !bytes.Equal(wire.Append(bytes.Clone(id), m), data) {
+			t.Errorf("%x is a second encoding of call %x: %+v", data, id, m)
+		}
+	})
+}
+
+func FuzzRoute(f *testing.F) {
+	f.Add([]byte{routeVersion, 0, 0, 0, 1, 0x80, 0, 0, 2})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if route, err := ReadRoute(bytes.NewReader(data)); err == nil {
+			if again, _ := binary.Append(nil, binary.BigEndian, routePreface{routeVersion, route}); !bytes.HasPrefix(data, again) {
+				t.Errorf("%x was read as %+v", data, route)
+			}
+		}
+	})
 }

@@ -371,3 +371,25 @@ func FuzzTable(f *testing.F) {
 		}
 	})
 }
+
+// Whatever the witness of the manifest says, the rows are there after a start.
+func FuzzManifestWitness(f *testing.F) {
+	fs := vfs.NewCrashableMem()
+	db := open(f, fs, nil)
+	must(f, errors.Join(set(db, rowKey(1), []byte("value")), db.Flush(), db.Close()))
+	const path = "db/" + liveDir + "/" + witnessName
+	seed, err := durable.ReadFile(fs, path)
+	must(f, err)
+	f.Add(seed)
+	f.Add(bytes.Replace(seed, []byte(" "), []byte(" -"), 2))
+	f.Fuzz(func(t *testing.T, witness []byte) {
+		disk := fs.CrashClone(vfs.CrashCloneCfg{})
+		must(t, durable.WriteFile(disk, path, bytes.Clone(witness)))
+		must(t, open(t, disk, nil).Read(nil, nil, func(it *pebble.Iterator) error {
+			if !it.First() || string(it.Value()) != "value" {
+				t.Errorf("the witness %q cost the row", witness)
+			}
+			return nil
+		}))
+	})
+}
