@@ -131,8 +131,14 @@ func (g *Group) lead() {
 			g.raft.ReportSnapshot(raftID(p), raft.SnapshotFailure)
 		}
 	}
+	// A follower that cannot be heard gets no more entries. It would go on giving
+	// notices, and so keep nodes whose reports it cannot pass on.
+	silent := g.Silent()
+	for _, p := range silent {
+		g.raft.ReportUnreachable(raftID(p))
+	}
 	switch {
-	case len(g.Sealers)-len(g.Silent()) < g.majority():
+	case len(g.Sealers)-len(silent) < g.majority():
 		g.resign("it hears no majority")
 	case g.diskStalled() && g.raft.BasicStatus().GetCommit() > g.durable.Index:
 		// The followers have committed without it, so their disks are better.

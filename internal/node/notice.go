@@ -51,6 +51,10 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.meetPeers()
 	}
 	for _, sh := range n.ordered {
+		if !sh.listed {
+			sh.Unlist()
+			n.touch(sh)
+		}
 		sh.LearnSplits(n.stateOf)
 	}
 	n.advanceTouched()

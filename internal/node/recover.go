@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/codec"
@@ -96,21 +97,20 @@ func (n *Node) leftBehind(s *shard) bool {
 	return now-s.behindSince >= behindGrace && (p == nil || now-p.batchAt >= behindGrace || p.batchEpoch >= s.behindEpoch)
 }
 
-// awaitsSplit reports whether another replica here is about to produce s,
-// perhaps after it has been loaded or split off itself.
+// awaitsSplit reports whether another replica here is about to produce s.
 func (n *Node) awaitsSplit(s *shard) bool {
-	if s.State().Cut.Seq == 0 {
+	if s.listed && s.State().Cut.Seq == 0 {
 		return false
 	}
-	for _, parent := range n.ordered {
-		if !parent.Splits(s.Shard()) {
-			continue
-		}
-		if parent.Base() != nil || parent.stored && !parent.loaded || !parent.stored && n.awaitsSplit(parent) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(n.ordered, func(parent *shard) bool {
+		return slices.Contains(parent.Splits(), s.Shard()) && n.replays(parent)
+	})
+}
+
+// replays reports whether s has a base to apply its batches to, or will have once
+// it has been loaded or split off itself.
+func (n *Node) replays(s *shard) bool {
+	return s.Base() != nil || s.stored && !s.loaded || !s.stored && n.awaitsSplit(s)
 }
 
 // startRecovery starts jobs. Loads use every core, since nothing is served

@@ -91,7 +91,9 @@ func (n *Node) noteUpkeepError(shard uint32, err error) {
 // in any role (R12). A shard shares rows with the halves split from it, so no
 // repair runs beside this.
 func (n *Node) dropShards() {
-	gone := func(s *shard) bool { return !s.listed && !s.busy && s.commits == 0 }
+	gone := func(s *shard) bool {
+		return !s.listed && !s.busy && s.commits == 0 && (s.Splits() == nil || !n.replays(s))
+	}
 	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {
 		return
 	}

@@ -68,14 +68,16 @@ func (r *Replica) link(s *Step) {
 // relink rebuilds the chain: the hash-chain ancestors of the sealed cut, then
 // the current generation's batches. Sequence numbers alone prove nothing (R5).
 func (r *Replica) relink() {
-	if !r.known || r.base == nil {
+	if !r.known && !r.unlisted || r.base == nil {
 		return
 	}
 	pool := append(r.chain, r.loose...) //nolint:gocritic // Both are rebuilt below.
 	slices.SortStableFunc(pool, func(a, b *Step) int { return bySeq(a, b.Seq) })
 	var sealed []*Step
-	sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
-	if !r.linked && r.replay.Seq < r.state.Cut.Seq {
+	if r.linked = false; r.known {
+		sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
+	}
+	if !r.linked && (r.unlisted || r.replay.Seq < r.state.Cut.Seq) {
 		sealed, _ = ancestors(pool, r.base.Position, r.replay)
 	}
 	r.chain, r.loose = nil, nil
@@ -114,14 +116,19 @@ func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
 	return path, true
 }
 
-// Splits reports whether the replica has a batch that makes the given shard: in
-// its chain, or among the batches that wait for a base if it has none.
-func (r *Replica) Splits(child uint32) bool {
+// Splits returns the shards that the replica's batches make: those in its chain,
+// or those that wait for a base if it has none.
+func (r *Replica) Splits() (children []uint32) {
 	steps := r.chain
 	if r.base == nil {
 		steps = r.loose
 	}
-	return child != 0 && slices.ContainsFunc(steps, func(s *Step) bool { return s.Batch.SplitTo == child })
+	for _, s := range steps {
+		if s.Batch.SplitTo != 0 {
+			children = append(children, s.Batch.SplitTo)
+		}
+	}
+	return children
 }
 
 // LearnSplits lets a replica that cannot reach its own sealed cut still go as far

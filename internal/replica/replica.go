@@ -44,6 +44,8 @@ type Replica struct {
 	// cannot reach the sealed cut still goes that far before it is repaired, or
 	// the epochs since its last flush would no longer be provable here (R16).
 	replay wire.Position
+	// unlisted says that the sealers no longer tell this node of the shard.
+	unlisted bool
 
 	// A primary that has lost its chain must not make another in that
 	// generation, or one seq would name two batches.
@@ -106,12 +108,25 @@ func (r *Replica) Abdicated() bool { return r.abdicated != 0 && r.abdicated == r
 // SetState takes committed state from the sealers, no older than the last.
 func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
 	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation
-	r.state, r.known, r.epoch = *state, true, epoch
+	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
 	r.Reattest()
 	if !unchanged {
 		r.addMarks()
 		r.relink()
 	}
+}
+
+// Unlist notes that the shard has left this node. The replica still replays what
+// it knows to be sealed, since that may split off a half that has not left.
+func (r *Replica) Unlist() {
+	if r.unlisted {
+		return
+	}
+	if r.linked {
+		r.replay = r.state.Cut
+	}
+	r.known, r.unlisted = false, true
+	r.relink()
 }
 
 // SetBase starts the replica from a sealed state that was loaded, repaired or

@@ -105,7 +105,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	for len(r.marks) > 0 && r.marks[0].Seq <= r.base.Seq {
 		r.marks = r.marks[1:]
 	}
-	if r.base.Position == r.state.Cut {
+	if r.known && r.base.Position == r.state.Cut {
 		if r.base.Data != r.state.Data {
 			return nil, ErrDiverged
 		}

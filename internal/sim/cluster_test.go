@@ -71,6 +71,7 @@ type cluster struct {
 	genesis  wire.Genesis
 
 	nodes, sealers []*process
+	mover          wire.Peer // see move
 	model
 	writers
 	readers

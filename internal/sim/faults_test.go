@@ -300,7 +300,11 @@ func crashAtASplit(c *cluster, _ *process) func() {
 		if ok && slices.ContainsFunc(r.Attestations, func(a wire.Attestation) bool { return a.Split != nil }) && c.Chance(40) {
 			c.onSend = nil
 			p, wait := c.process(from), c.UpTo(2*c.interval)
-			c.After(wait, p.stop)
+			c.After(wait, func() {
+				if c.writeGap != 0 { // The faults have not ended.
+					p.stop()
+				}
+			})
 			c.After(wait+c.UpTo(4*c.interval), p.resume)
 		}
 	}

@@ -144,6 +144,19 @@ func TestLeaderThatOneSealerHearsAndAnotherReachesResigns(t *testing.T) {
 	c.put(keyName(1))
 }
 
+func TestNodesLeaveAHomeThatTheLeaderCannotHear(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.startWriting(c.interval / 4)
+	for _, home := range c.sealers {
+		leader := c.sealers[slices.IndexFunc(c.sealers, func(p *process) bool { return p.sealer().Leading() })]
+		c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from == home.ID && to == leader.ID }
+		generation := c.shard().Generation
+		if c.keepsSealingWrites(); c.shard().Generation != generation {
+			t.Errorf("with %v unheard, the members gave up on their primary", home.ID)
+		}
+	}
+}
+
 func TestIsolatedBackupSeizesNothing(t *testing.T) {
 	c := scenario(t, oneShard)
 	c.startWriting(c.interval / 2)
@@ -221,23 +234,27 @@ type plannerFunc func(*ledger.State, *health.Tracker) []ledger.Change
 
 func (f plannerFunc) Plan(s *ledger.State, h *health.Tracker) []ledger.Change { return f(s, h) }
 
+// move plans that node 4 take the place of the cluster's mover in shard 0.
+func (c *cluster) move(s *ledger.State, h *health.Tracker) []ledger.Change {
+	if c.mover == 0 {
+		return nil
+	}
+	shard := s.Shard(0)
+	change := ledger.Change{Kind: ledger.AddLearner, Generation: shard.Generation, Node: 4}
+	if voice, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
+		change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, c.mover, []ledger.Voice{voice}, shard.Cut.Seq
+	}
+	return []ledger.Change{change}
+}
+
 // TestRemovedReplicaKeepsItsDataUntilTwoMembersHaveIt moves the shard from node 3
 // to node 4, and then leaves node 3 with the only copy that can be reached.
 func TestRemovedReplicaKeepsItsDataUntilTwoMembersHaveIt(t *testing.T) {
-	l, moving := oneShard, false
+	l := oneShard
 	l.nodes, l.window = 4, 4
-	l.planner = func(*cluster) sealer.Planner {
-		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
-			shard := s.Shard(0)
-			change := ledger.Change{Kind: ledger.AddLearner, Generation: shard.Generation, Node: 4}
-			if voice, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
-				change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, 3, []ledger.Voice{voice}, shard.Cut.Seq
-			}
-			return map[bool][]ledger.Change{true: {change}}[moving]
-		})
-	}
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
 	c := scenario(t, l)
-	moving = true
+	c.mover = 3
 	c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
 	c.nodes[0].stop()
 	c.nodes[1].stop()

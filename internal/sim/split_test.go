@@ -3,6 +3,7 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
@@ -17,13 +18,14 @@ import (
 // splitting returns a cluster, and a function that splits its last shard.
 func splitting(t *testing.T) (c *cluster, split func()) {
 	l, shards := oneShard, 1
-	l.planner = func(*cluster) sealer.Planner {
-		return plannerFunc(func(s *ledger.State, _ *health.Tracker) []ledger.Change {
+	l.nodes, l.window = 4, 3
+	l.planner = func(c *cluster) sealer.Planner {
+		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
 			all := shardsOf(s)
 			if last := all[len(all)-1]; len(all) < shards && last.SplitTo == 0 {
 				return []ledger.Change{{Kind: ledger.ReserveSplit, Shard: last.Shard, Generation: last.Generation}}
 			}
-			return nil
+			return c.move(s, h)
 		})
 	}
 	c = scenario(t, l)
@@ -42,13 +44,17 @@ func (c *cluster) stopAfter(last func(wire.Attestation) bool) {
 	}
 }
 
-// leaveNode2Behind has nodes 1 and 3 move the parent on, while node 3 gets nothing
-// of the upper half. Then node 1 loses its disk.
-func (c *cluster) leaveNode2Behind() {
+func (c *cluster) blockRepairsOfTheUpperHalf() {
 	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
 		r, ok := m.(*wire.RepairRequest)
 		return ok && r.Shard == 1
 	}
+}
+
+// leaveNode2Behind has nodes 1 and 3 move the parent on, while node 3 gets nothing
+// of the upper half. Then node 1 loses its disk.
+func (c *cluster) leaveNode2Behind() {
+	c.blockRepairsOfTheUpperHalf()
 	c.nodes[2].resume()
 	c.put(keyName(0))
 	c.replaceDisk(c.nodes[0], sim.NewFiles())
@@ -64,8 +70,10 @@ func TestTwoSplitsInARowAreReplayed(t *testing.T) {
 	c.nodes[1].CutPower()
 	c.replaceDisk(c.nodes[0], sim.NewFiles())
 	// A repair that node 2 began by mistake would outlast its replay.
+	c.nodes[1].JobTime = c.interval / 2
 	c.cutFrom(2, false)
-	c.seals(6)
+	c.seals(12)
+	c.nodes[1].JobTime = time.Millisecond
 	c.finish()
 }
 
@@ -96,5 +104,18 @@ func TestSplitIsReplayedByANodeThatRetiredItLate(t *testing.T) {
 	}
 	c.stopAfter(func(a wire.Attestation) bool { return a.Shard == 1 })
 	c.put(keyName(keyCount - 1))
+	c.leaveNode2Behind()
+}
+
+func TestSplitIsReplayedByANodeThatItsParentHasLeft(t *testing.T) {
+	c, split := splitting(t)
+	c.nodes[2].stop()
+	split()
+	c.seals(1)
+	c.nodes[1].stop()
+	c.blockRepairsOfTheUpperHalf()
+	c.nodes[2].resume()
+	c.mover = 2
+	c.await("the parent to leave node 2", func() bool { return !slices.Contains(c.shard().Holders(), 2) })
 	c.leaveNode2Behind()
 }
