@@ -106,7 +106,7 @@ func (r *round) reweigh(h *host, by float64) {
 
 // unseat prefers another member to from, to which the sealers then hand the shard.
 func (r *round) unseat(s *shard, from *host) {
-	if first := r.host(s.Members[0]); first != from && first.up {
+	if first := r.host(s.Members[0]); first != from && first.up || r.prefers == maxPrefers {
 		return
 	}
 	if next := r.leastLeading(s, func(h *host) bool { return h != from && h.up }); next != nil {

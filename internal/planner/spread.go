@@ -18,7 +18,8 @@ const (
 	maxDonorSearches = 64
 	// A site's nodes take up to maxSiteWeight times the mean to be in every shard.
 	maxSiteWeight = 2
-	// maxPrefers bounds the primaries that change in one epoch.
+	// maxPrefers bounds the primaries that change in one epoch. Each new one
+	// computes its shard's opening terms from nothing.
 	maxPrefers = 32
 )
 
@@ -93,9 +94,8 @@ func narrows(weight, from, to, mean float64) bool { return from-to > weight+tole
 
 // spreadPrimaries has members that lead much hand shards to those that lead little.
 func (r *round) spreadPrimaries() {
-	stop := min(MaxChanges, len(r.changes)+maxPrefers)
 	for s := range inTurn(r, r.shards) {
-		if len(r.changes) >= stop {
+		if r.full() || r.prefers == maxPrefers {
 			return
 		}
 		if !r.settled(s) {
@@ -123,5 +123,6 @@ func (r *round) leastLeading(s *shard, accept func(*host) bool) (best *host) {
 func (r *round) prefer(s *shard, to *host) {
 	r.host(s.Members[0]).leads -= s.weight
 	to.leads += s.weight
+	r.prefers++
 	r.propose(s, ledger.Change{Kind: ledger.Prefer, Node: to.ID})
 }

@@ -96,6 +96,7 @@ type round struct {
 	records      uint64
 	meanWeight   float64 // of a host
 	searchesLeft int
+	prefers      int
 
 	changes []ledger.Change
 }
