@@ -13,6 +13,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -237,12 +239,9 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 // fakeSegmentRecords makes a shard take several segments.
 const fakeSegmentRecords = 3
 
-func (h *history) consistency(oldSize, newSize uint64) (hashes []wire.Hash) {
+func (h *history) consistency(oldSize, newSize uint64) []tlog.Hash {
 	proof, _ := rootlog.ProveConsistency(oldSize, newSize, h.log)
-	for _, hash := range proof {
-		hashes = append(hashes, wire.Hash(hash))
-	}
-	return hashes
+	return proof
 }
 
 func (h *history) answers(t testing.TB, head httpwire.Head, body []byte) *httpwire.Answers {

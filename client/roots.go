@@ -10,7 +10,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
-	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -167,11 +166,11 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 
 // link shows that one of two checkpoints extends the other, by the offered proof
 // if it fits, and otherwise by one from n.
-func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offered []wire.Hash) error {
+func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offered []tlog.Hash) error {
 	if a.Size > b.Size {
 		a, b = b, a
 	}
-	if a.Size == 0 || a == b || verify.CheckConsistency(a, b, treeProof(offered)) == nil {
+	if a.Size == 0 || a == b || verify.CheckConsistency(a, b, offered) == nil {
 		return nil
 	}
 	if a.Size == b.Size {
@@ -181,7 +180,7 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 	if err != nil {
 		return err
 	}
-	if err := verify.CheckConsistency(a, b, treeProof(reply.Proof)); err != nil {
+	if err := verify.CheckConsistency(a, b, reply.Proof); err != nil {
 		return badProof(n, err)
 	}
 	return nil
@@ -189,14 +188,6 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 
 func fetchConsistency(ctx context.Context, c *Client, n *node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
 	return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
-}
-
-func treeProof(hashes []wire.Hash) []tlog.Hash {
-	proof := make([]tlog.Hash, len(hashes))
-	for i, h := range hashes {
-		proof[i] = tlog.Hash(h)
-	}
-	return proof
 }
 
 // Root returns the latest signed root, or the one that AtEpoch names. With

@@ -101,7 +101,7 @@ func (c *Client) witnessed(ctx context.Context, n *node, key *verify.RegistryKey
 		if err != nil {
 			return nil, err
 		}
-		consistency = treeProof(reply.Proof)
+		consistency = reply.Proof
 	}
 	if s, err = key.CheckSignedRoot(rootlog.Move(s, cosigned, consistency).Bytes()); err != nil {
 		return nil, badProof(n, fmt.Errorf("its root is not in the log that the witnesses cosigned: %w", err))
@@ -160,7 +160,7 @@ func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proo
 			return fetchConsistency(ctx, c, n, oldSize, newSize)
 		},
 		accept: func(_ context.Context, _ *node, reply *httpwire.Consistency) error {
-			proof = treeProof(reply.Proof)
+			proof = reply.Proof
 			return nil
 		},
 	}.run(ctx, c)

@@ -147,7 +147,7 @@ func (s *SignedRoot) walk(c *codec.C) {
 	} else if c.Decoding() {
 		s.Time = time.UnixMilli(int64(millis)).UTC()
 	}
-	codec.Each(c, (*[]tlog.Hash)(&s.Inclusion), func(c *codec.C, h *tlog.Hash) { c.Fixed(h[:]) })
+	codec.Hashes(c, (*[]tlog.Hash)(&s.Inclusion))
 	walkSignatures(c, &s.Signatures)
 	codec.Each(c, &s.Cosignatures, func(c *codec.C, w *Cosignature) {
 		c.Fixed(w.KeyHash[:])

@@ -3,6 +3,8 @@ package api
 import (
 	"net/http"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
@@ -58,7 +60,7 @@ func (s *Server) headJSON(x *exchange, epoch uint64) (httpwire.RootJSON, error) 
 	}, nil
 }
 
-func hexes(hashes []wire.Hash) []httpwire.Hex {
+func hexes(hashes []tlog.Hash) []httpwire.Hex {
 	out := make([]httpwire.Hex, len(hashes))
 	for i := range hashes {
 		out[i] = hashes[i][:]

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/page"
@@ -66,11 +64,7 @@ func TestRootComesOnlyWhenLacking(t *testing.T) {
 	s.get("/v1/key?key=a/1&have=1&min_epoch=3&format=bin").binary(&moved)
 	newest, err := s.Key.CheckSignedRoot(moved.SignedRoot)
 	check(t, err)
-	var hashes []tlog.Hash
-	for _, h := range moved.Consistency {
-		hashes = append(hashes, tlog.Hash(h))
-	}
-	check(t, verify.CheckConsistency(held.Checkpoint, newest.Checkpoint, hashes))
+	check(t, verify.CheckConsistency(held.Checkpoint, newest.Checkpoint, moved.Consistency))
 	check(t, s.Verifier.CheckRecord(newest.Root, []byte("a/1"), []byte("one"), moved.Proof))
 
 	var alone httpwire.Consistency

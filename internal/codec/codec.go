@@ -246,3 +246,8 @@ func Optional[T any, P walkerPointer[T]](c *C, v **T) {
 	}
 	P(*v).Walk(c)
 }
+
+// Hashes walks a list of 32-byte strings.
+func Hashes[H ~[32]byte](c *C, list *[]H) {
+	Each(c, list, func(c *C, h *H) { c.Fixed((*h)[:]) })
+}

@@ -13,15 +13,12 @@ import (
 	"syscall"
 	"testing"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/devcluster"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/rootlog"
-	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -190,15 +187,10 @@ func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
 	if q.Parse(r.URL.RawQuery) != nil {
 		return nil
 	}
-	hashes := func(proof []tlog.Hash, _ error) (all []wire.Hash) {
-		for _, h := range proof {
-			all = append(all, wire.Hash(h))
-		}
-		return all
-	}
 	switch r.URL.Path {
 	case httpwire.PathConsistency:
-		return codec.Append(nil, &httpwire.Consistency{Proof: hashes(rootlog.ProveConsistency(q.OldSize, min(q.NewSize, uint64(len(f.headers))), f.log))})
+		proof, _ := rootlog.ProveConsistency(q.OldSize, min(q.NewSize, uint64(len(f.headers))), f.log)
+		return codec.Append(nil, &httpwire.Consistency{Proof: proof})
 	case httpwire.PathRoot:
 		h := f.headers[len(f.headers)-1]
 		if q.Epoch.Set {

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -18,7 +19,7 @@ type Head struct {
 	// when to refresh its own. It is 0 when the query names an epoch.
 	MapVersion  uint64
 	SignedRoot  []byte      // of Epoch; see Query.Have and Query.Signed
-	Consistency []wire.Hash // see Query.Have
+	Consistency []tlog.Hash // see Query.Have
 }
 
 // Walk implements codec.Walker.
@@ -27,10 +28,8 @@ func (h *Head) Walk(c *codec.C) {
 	codec.Uint(c, &h.Epoch)
 	codec.Uint(c, &h.MapVersion)
 	c.Bytes(&h.SignedRoot)
-	codec.Each(c, &h.Consistency, walkHash)
+	codec.Hashes(c, &h.Consistency)
 }
-
-func walkHash(c *codec.C, h *wire.Hash) { c.Fixed(h[:]) }
 
 // An Answer holds the proof of one key, or of the first segment of a range. A
 // segment lies in one shard and is bounded in size. Checking it tells a client
@@ -106,12 +105,12 @@ func (a *Answers) Walk(c *codec.C) {
 }
 
 // Consistency proves that one size of the root log extends another.
-type Consistency struct{ Proof []wire.Hash }
+type Consistency struct{ Proof []tlog.Hash }
 
 // Walk implements codec.Walker.
 func (p *Consistency) Walk(c *codec.C) {
 	c.Version(Version)
-	codec.Each(c, &p.Proof, walkHash)
+	codec.Hashes(c, &p.Proof)
 }
 
 // A Map holds the routes and peers that changed after Query.Since; it may hold

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -74,7 +76,7 @@ func FuzzQuery(f *testing.F) {
 }
 
 func FuzzBodies(f *testing.F) {
-	head := Head{Epoch: 3, SignedRoot: []byte("root"), Consistency: make([]wire.Hash, 1)}
+	head := Head{Epoch: 3, SignedRoot: []byte("root"), Consistency: make([]tlog.Hash, 1)}
 	samples := []codec.Walker{
 		&Answer{Head: head, Proof: []byte("proof")},
 		&Questions{Items: []Question{{Key: []byte("k"), Epoch: Some(2)}}},

@@ -26,7 +26,7 @@ func (h *Head) Walk(c *codec.C) {
 	codec.Uint(c, &h.Epoch)
 	c.Fixed(h.Root[:])
 	codec.Int(c, &h.UnixMilli)
-	codec.Each(c, (*[]tlog.Hash)(&h.Inclusion), func(c *codec.C, hash *tlog.Hash) { c.Fixed(hash[:]) })
+	codec.Hashes(c, (*[]tlog.Hash)(&h.Inclusion))
 	if h.Epoch >= 1<<53 || len(h.Inclusion) != bits.OnesCount64(h.Epoch) {
 		c.Fail("the inclusion proof does not fit the epoch")
 	}

@@ -86,24 +86,16 @@ func (s *Service) Root(epoch uint64) (*Root, error) {
 
 // Consistency proves that the root log at newSize extends the log at oldSize,
 // where 1 <= oldSize <= newSize.
-func (s *Service) Consistency(oldSize, newSize uint64) ([]wire.Hash, error) {
+func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 	if oldSize == newSize {
 		return nil, nil
 	}
 	if proof, err := s.tail.Consistency(oldSize, newSize); err == nil {
-		return wireHashes(proof), nil
+		return proof, nil
 	}
 	reply, err := ask[*wire.RootReply](s, &wire.RootRequest{Epoch: newSize - 1, OldSize: oldSize, NewSize: newSize})
 	if err != nil {
 		return nil, err
 	}
 	return reply.Consistency, nil
-}
-
-func wireHashes(hashes []tlog.Hash) []wire.Hash {
-	out := make([]wire.Hash, len(hashes))
-	for i, h := range hashes {
-		out[i] = wire.Hash(h)
-	}
-	return out
 }

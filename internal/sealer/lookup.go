@@ -165,10 +165,7 @@ func (s *Sealer) answerRoot(p *public, r *wire.RootRequest) (wire.Message, error
 	if err := p.tooNew(r.NewSize - 1); err != nil {
 		return nil, err
 	}
-	proof, err := rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.roots})
-	for _, hash := range proof {
-		reply.Consistency = append(reply.Consistency, wire.Hash(hash))
-	}
+	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, eitherHashes{s.history.tail, s.roots})
 	return reply, err
 }
 

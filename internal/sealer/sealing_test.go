@@ -7,8 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/mod/sumdb/tlog"
-
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/sealer"
@@ -55,12 +53,8 @@ func (p *process) servesHistory(pins ...uint64) {
 	newest := p.sawRoot(ask[*wire.RootReply](p, &wire.RootRequest{Epoch: wire.NoEpoch}).SignedRoot)
 	for epoch := range newest.Epoch + 1 {
 		reply := ask[*wire.RootReply](p, &wire.RootRequest{Epoch: epoch, OldSize: epoch + 1, NewSize: newest.Epoch + 1})
-		var proof []tlog.Hash
-		for _, h := range reply.Consistency {
-			proof = append(proof, tlog.Hash(h))
-		}
 		root := p.sawRoot(reply.SignedRoot)
-		if err := verify.CheckConsistency(root.Checkpoint, newest.Checkpoint, proof); err != nil || root.Epoch != epoch {
+		if err := verify.CheckConsistency(root.Checkpoint, newest.Checkpoint, reply.Consistency); err != nil || root.Epoch != epoch {
 			p.Fatalf("%v: epoch %d: got epoch %d, %v", p.ID, epoch, root.Epoch, err)
 		}
 		if epoch < newest.Epoch && !root.Time.Before(newest.Time) {

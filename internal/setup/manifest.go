@@ -59,7 +59,7 @@ func (m *Manifest) Walk(c *codec.C) {
 	if codec.Each(c, &m.DeedKeys, (*codec.C).Point); m.IsBrief() {
 		c.Fixed(m.deedsHash[:])
 	}
-	codec.Each(c, &m.SliceHashes, func(c *codec.C, h *[sha256.Size]byte) { c.Fixed(h[:]) })
+	codec.Hashes(c, &m.SliceHashes)
 	if c.Decoding() {
 		if err := m.validate(); err != nil {
 			c.Fail(err.Error())

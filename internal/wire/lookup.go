@@ -3,6 +3,8 @@ package wire
 import (
 	"fmt"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/shardroot/shardroot/internal/codec"
 )
 
@@ -91,13 +93,13 @@ func (r *RootRequest) Walk(c *codec.C) {
 // A RootReply answers a RootRequest.
 type RootReply struct {
 	SignedRoot  []byte
-	Consistency []Hash
+	Consistency []tlog.Hash
 }
 
 // Walk implements codec.Walker.
 func (r *RootReply) Walk(c *codec.C) {
 	c.Bytes(&r.SignedRoot)
-	codec.List(c, &r.Consistency)
+	codec.Hashes(c, &r.Consistency)
 }
 
 // A MapRequest asks for what changed in the shard map after version Since; 0

@@ -104,9 +104,7 @@ func (c *Cluster) answerRoot(r *wire.RootRequest, newest uint64) (wire.Message, 
 	if r.OldSize == 0 {
 		return reply, nil
 	}
-	hashes, err := rootlog.ProveConsistency(r.OldSize, r.NewSize, c.log)
-	for _, h := range hashes {
-		reply.Consistency = append(reply.Consistency, wire.Hash(h))
-	}
+	var err error
+	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, c.log)
 	return reply, err
 }
