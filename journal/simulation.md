@@ -1,0 +1,89 @@
+# Simulating the cluster
+
+## The problem
+
+The node, the replica and the sealers each had tests, and a cluster of real processes survived `kill -9`.
+But the faults that lose data need several rare things in a row, and a real run cannot be repeated.
+The node's own glue (recovery, commits, the session with the
+sealers) had no test but the end-to-end ones. We wanted the real code, Pebble and the curve included,
+under a seed.
+
+## How jobs run
+
+A machine's loop is easy to simulate. Its jobs are not: they block on peers and fsyncs, and Pebble has
+goroutines of its own.
+
+| Option | Outcome |
+|---|---|
+| Run each job whole, at one instant | What the sealers' first harness did. A repair's requests take no time, and no crash falls between two disk operations. Replaced; the sealers' tests now use the shared simulation. |
+| Real goroutines under `testing/synctest` | Not built. A goroutine that waits for a mutex does not count as blocked there, the store takes locks around Pebble, and the order among runnable goroutines is not the seed's. |
+| Jobs as coroutines (`iter.Pull`) | Chosen. A job gives way at each request to a peer and each change to a file, and one thing runs at a time. |
+
+Inside Pebble a job cannot give way, so a file system may declare itself `engine.Lockstep`: each flush is
+then waited for, and nothing is compacted. A process can still die before any of Pebble's writes. That
+costs the simulation Pebble's compactions and a store without room, which the store's own tests have.
+
+A dead process gets no errors. The disk is copied at the moment of death, and the dead boot finishes its
+jobs on the old copy, unheard. So no code runs a path that a real crash would not.
+
+Pebble's `MemFS` was not used for the disk. It lists folders in map order, draws its lost writes in map
+order, and keeps or loses whole 4 KB blocks, which never tears our small records.
+
+## What it costs
+
+A first version took 0.9 core-seconds a seed. The profile is flat: pairings 18%, garbage collection 12%.
+Eight shard numbers for twelve, fewer epochs and a lazier collector gave 0.58. A finished subtest keeps its
+clean-up function, which kept its whole world: 12 GB after 1,000 seeds. Without that it is 0.47 and 1.5 GB.
+
+## What it found
+
+In the order met. Seeds are left out, since any change of the code changes what a seed does. Most faults
+now have a directed test, named in docs/testing.md.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| 2 of the first 48 seeds | After a failed fsync the node exits, as it must. Its next boot read that batch from the page cache, synced the file and attested. But Linux takes the pages of a failed fsync for clean, so the batch was on no disk. | Each append starts with a mark, and opening the WAL writes the last one again. |
+| 3 of 2,500 | A process was killed, or its fsync failed, between making its data folder and syncing the parent. The next boot found the folder and synced nothing, so a power cut could take everything. | A folder that exists is synced too. |
+| 1 of 2,500 | **Acknowledged writes lost.** A shard had split twice since the last flush. On replay the grandchild did not see that its parent was itself about to be split off, and began a repair; the replay then left it out. With the other copy's disk wiped, it was gone. | A half waits for its whole line of parents. |
+| Reading around that | **The same loss**, twice more. A node that finds the parent behind repairs it without replaying the split, if it died before hearing of the seal, or had retired the split but not yet logged that. Both were then shown by directed tests. | The child's sealed position proves that the split was sealed. A split's mark is logged at once. |
+| 5 of about 5,200 | **The same loss**, a fourth way: the parent had moved off the node while the upper half stayed. We had seen this case while fixing the others, and wrongly judged it too narrow to matter. It needs a window shorter than the time between two flushes, or a node that is down that long. | A shard that has left still replays its sealed splits before it is dropped. |
+| 1 of 2,500 | A flipped bit in a table that only reads of single rows touch. The repair's scan met nothing and salvaged nothing, so the replica was found damaged again at every read. | A repair starts with the salvage. |
+| A directed partition | A primary that is heard but hears no backup refused writes for ever. Only it complained, and a grant takes two. | A pulse says whether its sender hears the receiver. Complaining at once cost a generation whenever a lone backup restarted, so it waits 1.5 s. |
+| Seeds that did not replay | The unsynced file that vouches for Pebble's manifest, torn inside its checksum, was read as another checksum. An ordinary power cut then rewrote the whole store. It showed as a difference between runs because the manifest holds the real time. | Only a whole line counts. |
+| A deadlock of the simulation | Reading the salvage showed that a failed fsync of a folder there was logged, and did not end the process. | It goes through the same guard as Pebble's. |
+| Moving the sealers' tests over | When the leading sealer died just before a seal, a node could turn to the dead one, then get the late notice from its old home and stop looking. Its attestations went nowhere for several epochs: 5 of 8 rounds of a directed test. The old harness's one seed had missed it. | The node takes back the home that answered. |
+| 2 of 600, with one process left faulty | A leading sealer that one follower could hear and the other could reach stopped all roots for ever. It took the second one's requests for votes as a following. | Only replies count. |
+| 2 of about 5,200, the same way | A sealer that the leader could not hear still got entries, gave notices and kept its nodes, whose reports it could not pass on. | The leader sends no entries to a silent follower. |
+
+Two lessons. Every loss of data came from one assumption, that a replica's durable state is its own
+store and its own batches; the upper half of a split is neither until the next flush. Flushing at each
+split would end all four cases at once, but holds back the new half's first cut for a flush, when splits are
+most frequent; we did not measure it. And checking progress only after the faults have healed finds no
+stall that a lasting partition causes. Three of these needed a fault that stays.
+
+After the first loss we added a last fault to two seeds in five: every node loses power and one loses
+its disk. Finding a batch's bytes on two disks does not show that either node would rebuild the shard from them.
+
+## Wrong guesses in the simulation itself
+
+- We expected Pebble to be repeatable once flushes were waited for. It also deletes its empty log beside
+  the rest of `Open`, and 5 of 100 seeds diverged. The simulated disk now leaves those files.
+- A salvage syncs the folder above the store under its lock. Giving way there deadlocked a run.
+- The first check of the window asked for an epoch that was committed but had not reached the nodes yet.
+
+## The checks can fail
+
+`scripts/sabotage.sh` builds the tests with one safeguard removed through `go test -overlay`, so the
+product has no switch for it. With the directed tests and the 16 default seeds:
+
+| Removed | Tests that name the rule | Seeds among them |
+|---|---|---|
+| The WAL's fsync | 61 | 16 |
+| The generation test, in the ledger and the leader's pool | 1 | 0 (1 of 40 in an earlier run) |
+| The second attestation, in both places | 16 | 7 |
+| The comparison of a recovered commitment with the sealed one | 1 | 0 |
+
+The last column is why the directed tests exist. The fence matters only if the same boot leads again
+before its old attestations arrive. The recovery check matters only for a store that is wrong and passes
+every checksum, so the test forges one through the store's own interface. Our first attempt to remove that
+check was not caught, rightly: it is made in three places, and we had left one.
