@@ -126,8 +126,8 @@ func (l *Link) PeerDown(p wire.Peer, now time.Duration) (moved bool) {
 	if moved = p == l.Home() && l.greeted; moved {
 		l.move(now)
 	} else if p == l.Home() {
-		// It is down, not busy. The short wait keeps a node that reaches none from spinning.
-		l.moveAt = min(l.moveAt, now+2*firstRepeat)
+		// It is down, or is turning nodes away. Dialling again would only add to its work.
+		l.moveAt, l.repeat = min(l.moveAt, now+max(l.patience, minPatience)/2), maxPatience
 	}
 	return moved
 }

@@ -45,6 +45,10 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	}
 	config := t.config.Credential.ClientConfig(func(id pki.Identity) bool { return id.Peer() == to })
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
+	if t.config.Credential.Identity().Peer().IsSealer() {
+		config.ServerName = sealerHint
+	}
+	limitUnsent(raw)
 	socket := tls.Client(raw, config)
 	if t.config.Proxy != "" {
 		err = binary.Write(raw, binary.BigEndian, routePreface{routeVersion, Route{t.config.Credential.Identity().Peer(), to}})

@@ -88,7 +88,8 @@ func (t *Transport) streamEnded(c *conn, heard bool) {
 	if p.failures++; heard {
 		p.failures = 0
 	}
-	news := p.failures <= 1
+	// A sealer knows no node's address, and would log thousands of them at once.
+	news := p.failures <= 1 && p.addr != ""
 	t.mu.Unlock()
 
 	if !down || t.ctx.Err() != nil || c.wasIdle() {

@@ -134,6 +134,8 @@ func (t *Transport) Serve(l net.Listener) {
 	if t.config.Host != nil {
 		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
 	}
+	gate := newGate()
+	config.GetConfigForClient = gate.enter
 	handshakes := make(chan struct{}, openfiles.Share(strangerShare, maxHandshakes))
 	for {
 		raw, err := l.Accept()
@@ -146,13 +148,14 @@ func (t *Transport) Serve(l net.Listener) {
 		}
 		handshakes <- struct{}{}
 		go func() {
-			socket := tls.Server(raw, config)
+			limitUnsent(raw)
+			socket := tls.Server(&gated{Conn: raw, gate: gate}, config)
 			from, protocol, err := t.admit(socket)
 			<-handshakes
 			switch {
 			case err != nil:
 				t.warn("refused a connection", "remote", raw.RemoteAddr().String(), "err", err)
-				raw.Close()
+				socket.NetConn().Close()
 			case protocol == visitProtocol:
 				t.serveVisit(socket)
 			case protocol == streamProtocol:
@@ -191,7 +194,6 @@ func keyOf(socket *tls.Conn) wire.Hash {
 }
 
 func (t *Transport) handshake(socket *tls.Conn) error {
-	limitUnsent(socket.NetConn())
 	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
 	defer cancel()
 	return socket.HandshakeContext(ctx)

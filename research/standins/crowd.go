@@ -146,7 +146,7 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 		for i, n := range nodes {
 			switch command := commands.Text(); {
 			case command == startCommand:
-				n.start()
+				n.start(*ramp*time.Duration(i)/time.Duration(len(nodes)), *ramp)
 			case command == keyCommand:
 				all.Go(n.fetchKey)
 			case command == mapCommand && i%mapShare == 0:

@@ -119,8 +119,8 @@ func (d *driver) loadCrowds() error {
 	d.killAll()
 	run := strconv.FormatInt(time.Now().Unix(), 10)
 	for part := range partsOf(d.spec) {
-		cmd := daemon.Child(d.ctx, []string{os.Args[0], "-dir", *dir, "-part", strconv.Itoa(part), "-run", run}, os.Stderr)
-		cmd.Stdout, cmd.Env = nil, append(os.Environ(), "GOGC=200")
+		cmd := daemon.Child(d.ctx, []string{os.Args[0], "-dir", *dir, "-part", strconv.Itoa(part), "-run", run, "-ramp", ramp.String()}, os.Stderr)
+		cmd.Stdout, cmd.Env = nil, append(os.Environ(), "GOMAXPROCS=3", "GOGC=200")
 		in, inErr := cmd.StdinPipe()
 		out, outErr := cmd.StdoutPipe()
 		if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {

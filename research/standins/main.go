@@ -36,6 +36,7 @@ var (
 	cores   = flag.Int("cores", 8, "cores for each sealer")
 	profile = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
 	steps   = flag.String("steps", "steady,key,map,kill,pause,restart", "what to do after the first start")
+	ramp    = flag.Duration("ramp", 0, "start the stand-ins over this long, and not at once")
 	part    = flag.Int("part", -1, "internal: run this part of the stand-ins")
 	run     = flag.Int("run", 0, "internal: names the stand-ins' boots")
 )

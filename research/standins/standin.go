@@ -41,6 +41,7 @@ type standIn struct {
 	sealedAt   time.Duration
 	round      int // rounds closed since then
 	complainAt time.Duration
+	quietUntil time.Duration
 }
 
 func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, error) {
@@ -58,10 +59,12 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	return n, nil
 }
 
-func (n *standIn) start() {
+// start has n speak after a delay, and ask for no primaries before all have started.
+func (n *standIn) start(delay, allStarted time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.timer = time.AfterFunc(0, func() { n.step(func(time.Duration) {}) })
+	n.quietUntil = time.Since(n.began) + allStarted + delay/10
+	n.timer = time.AfterFunc(delay, func() { n.step(func(time.Duration) {}) })
 }
 
 // step handles an event, does what is due, and sleeps until more is.
@@ -119,6 +122,10 @@ func (n *standIn) attest() {
 }
 
 func (n *standIn) complain(now time.Duration) {
+	if now < n.quietUntil {
+		n.complainAt = n.quietUntil
+		return
+	}
 	n.complainAt, n.report.Complaints = never, nil
 	for i := range n.shards {
 		if s := &n.shards[i]; !n.led(s) {
