@@ -17,9 +17,11 @@ const (
 	// between minHedgeDelay and maxHedgeDelay, or maxBulkHedgeDelay if its reply
 	// may be large.
 	hedgeFactor       = 3
-	minHedgeDelay     = 50 * time.Millisecond
+	minHedgeDelay     = 200 * time.Millisecond
 	maxHedgeDelay     = 400 * time.Millisecond
 	maxBulkHedgeDelay = 2 * time.Second
+	// busyPatience is how long a read waits for a node that is answering others.
+	busyPatience = 3 * time.Second
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
 	// they cannot double the load on a cluster that is slow because of load.
 	hedgeCost  = 20
@@ -216,8 +218,11 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 		// A node that answers others is only busy, and its backups are colder: a
 		// first read there costs as much as a hundred on the primary.
 		last := s.waiting[len(s.waiting)-1]
-		waited, alive := now()-last.sentAt, last.to.heardAt.Load() > int64(last.sentAt)
-		if waited < s.pace.longest && (alive || !s.pace.mayHedge()) {
+		waited, silent := now()-last.sentAt, now()-time.Duration(last.to.heardAt.Load())
+		if silent < minHedgeDelay && waited < busyPatience {
+			return minHedgeDelay
+		}
+		if waited < s.pace.longest && !s.pace.mayHedge() {
 			return min(waited, s.pace.longest-waited)
 		}
 	}

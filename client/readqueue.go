@@ -12,7 +12,7 @@ import (
 const (
 	// maxReadRequests is how many requests for keys may be on their way to one
 	// node. Reads beyond that wait, and then travel together.
-	maxReadRequests = 4
+	maxReadRequests = 12
 	// maxReadBatch is far below the API's limit, since a batch is as slow as
 	// all its reads together.
 	maxReadBatch = 64
