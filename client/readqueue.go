@@ -16,6 +16,10 @@ const (
 	// maxReadBatch is far below the API's limit, since a batch is as slow as
 	// all its reads together.
 	maxReadBatch = 64
+	// maxUnbatchedRequests replaces maxReadRequests with Options.UnbatchedReads. The
+	// rest wait here, where those that nobody wants any more are skipped, and it
+	// leaves connections for the roots that answers need.
+	maxUnbatchedRequests = maxConnsPerNode * 3 / 4
 )
 
 // A readQueue holds the reads of single keys that wait for one node.
@@ -31,12 +35,20 @@ type keyRead struct {
 	replies chan<- reply[httpwire.Answer]
 }
 
+// readLimits returns how many requests may be on their way to a node, and how many keys each may have.
+func (c *Client) readLimits() (requests, keys int) {
+	if c.options.UnbatchedReads {
+		return maxUnbatchedRequests, 1
+	}
+	return maxReadRequests, maxReadBatch
+}
+
 // enqueueRead never blocks, and delivers at most one reply.
 func (c *Client) enqueueRead(n *node, read keyRead) {
 	q := &n.reads
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.senders < maxReadRequests || c.options.UnbatchedReads {
+	if most, _ := c.readLimits(); q.senders < most {
 		q.senders++
 		go c.sendReads(n, []keyRead{read})
 		return
@@ -48,10 +60,10 @@ func (c *Client) enqueueRead(n *node, read keyRead) {
 }
 
 // take returns the next batch. When that is empty, the caller stops sending.
-func (q *readQueue) take() (batch []keyRead) {
+func (q *readQueue) take(most int) (batch []keyRead) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for ; len(q.reads) > 0 && len(batch) < maxReadBatch; q.reads = q.reads[1:] {
+	for ; len(q.reads) > 0 && len(batch) < most; q.reads = q.reads[1:] {
 		if q.reads[0].ctx.Err() == nil {
 			batch = append(batch, q.reads[0])
 		}
@@ -64,7 +76,7 @@ func (q *readQueue) take() (batch []keyRead) {
 }
 
 func (c *Client) sendReads(n *node, batch []keyRead) {
-	for ; len(batch) > 0; batch = n.reads.take() {
+	for _, most := c.readLimits(); len(batch) > 0; batch = n.reads.take(most) {
 		// The request outlives a read that another node answers first, so that
 		// hedging does not cost a connection.
 		ctx, cancel := context.WithTimeout(c.life, c.options.ReadTimeout)

@@ -60,7 +60,16 @@ func BenchmarkFailover(b *testing.B) {
 				load := daemon.Child(ctx, []string{e2e.Binary(b), "bench", "--config", c.ConfigPath(),
 					"--records", "10000", "--duration", "10m", "--rate", fmt.Sprint(*failoverRate)}, io.Discard)
 				e2e.Check(b, load.Start())
-				defer func() { cancel(); _ = load.Wait() }()
+				ended := make(chan error, 1)
+				go func() { ended <- load.Wait() }()
+				defer func() {
+					early := len(ended) > 0
+					if cancel(); early {
+						b.Errorf("the load ended early: %v", <-ended)
+					} else {
+						<-ended
+					}
+				}()
 				var gaps, waits []time.Duration
 				for b.Loop() {
 					time.Sleep(outageTime/2 + rand.N(c.Spec.EpochInterval))

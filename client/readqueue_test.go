@@ -1,0 +1,30 @@
+package client
+
+import (
+	"context"
+	"testing"
+)
+
+// A backlog of reads that nobody waits for must not keep a node's connections busy
+// after an outage, with or without batching.
+func TestAbandonedReadsAreNotSent(t *testing.T) {
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	for _, unbatched := range []bool{false, true} {
+		c, n := &Client{options: Options{UnbatchedReads: unbatched}}, new(node)
+		requests, keys := c.readLimits()
+		n.reads.senders = requests
+		for _, ctx := range []context.Context{gone, t.Context(), gone, t.Context()} {
+			c.enqueueRead(n, keyRead{ctx: ctx})
+		}
+		sent := 0
+		for batch := n.reads.take(keys); len(batch) > 0; batch = n.reads.take(keys) {
+			if sent += len(batch); unbatched && len(batch) > 1 {
+				t.Errorf("got a batch of %d, want each read alone", len(batch))
+			}
+		}
+		if sent != 2 {
+			t.Errorf("unbatched %v: got %d reads sent, want 2", unbatched, sent)
+		}
+	}
+}
