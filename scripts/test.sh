@@ -5,14 +5,20 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+# A test cluster is eight processes that mostly wait for epochs to pass.
+cores=$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+parallel=$((3 + cores / 4))
+
 # folders_with prints the folders that hold a file of the given name.
 folders_with() {
 	find . -name node_modules -prune -o -name "$1" -exec dirname {} \; | sort
 }
 
+status=0
 for module in $(folders_with go.mod); do
 	echo "== go test: $module"
-	(cd "$module" && go test -timeout 20m "$@" ./...)
+	# Go's cache of results does not know that tests build and run the program.
+	go -C "$module" test -count 1 -parallel "$parallel" -timeout 20m "$@" ./... || status=1
 done
 
 for package in $(folders_with package-lock.json); do
@@ -21,5 +27,6 @@ for package in $(folders_with package-lock.json); do
 		continue
 	fi
 	echo "== npm test: $package"
-	(cd "$package" && npm ci --no-audit --no-fund && npm test)
+	(cd "$package" && npm ci --no-audit --no-fund && npm test) || status=1
 done
+exit $status

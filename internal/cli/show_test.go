@@ -47,7 +47,7 @@ func FuzzTextIsExactAndInert(f *testing.F) {
 		}
 		got := string(back.KeyHex)
 		if back.Key != nil {
-			got = string(*back.Key)
+			got = *back.Key
 		}
 		if got != text {
 			t.Errorf("got %q back, want %q", got, text)

@@ -1,6 +1,7 @@
 // A real cluster of separate processes, started with `shardroot dev`.
 
 import { execFile, spawn } from "node:child_process";
+import { randomInt } from "node:crypto";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:net";
@@ -12,13 +13,15 @@ import { REPOSITORY, scratchFolder } from "./files.js";
 export const run = promisify(execFile);
 
 const MAX_PORT_TRIES = 20;
+// Neither `dev --port 0` nor a kernel's outgoing connections take these ports.
+const [MIN_PORT, MAX_PORT] = [9000, 9999];
 
 /** Returns a loopback port that is free, as is the next. */
 async function freePortPair() {
   for (let tries = 1; ; tries++) {
     const [first, second] = [createServer(), createServer()];
     try {
-      await once(first.listen(0, "127.0.0.1"), "listening");
+      await once(first.listen(randomInt(MIN_PORT, MAX_PORT), "127.0.0.1"), "listening");
       await once(second.listen(first.address().port + 1, "127.0.0.1"), "listening");
       return first.address().port;
     } catch (error) {
