@@ -16,7 +16,11 @@ const (
 	// twice as long each time, since it may only be busy with everybody else.
 	firstRepeat = 200 * time.Millisecond
 	// noticeGrace is how late a notice may be before the node tries another home.
+	// Each time that one is, the node allows twice as much, up to maxGrace, and
+	// each notice in time takes back a part in graceDecay.
 	noticeGrace = 500 * time.Millisecond
+	maxGrace    = 4 * time.Second
+	graceDecay  = 4
 	// The next home is given minPatience, and each after it twice as long. When seals
 	// are late for everyone, each move is a handshake that makes them later.
 	minPatience = time.Second
@@ -43,6 +47,8 @@ type Link struct {
 	greeted  bool                        // the home has sent a notice
 	patience time.Duration               // given to this home; zero if it was not moved to since the last notice
 
+	grace time.Duration
+
 	own    wire.Peer     // the home that spreads the nodes evenly
 	callAt time.Duration // when to call on it, if it is not the home
 
@@ -56,7 +62,7 @@ type Link struct {
 
 // New returns the Link of a boot that has said nothing yet.
 func New(self wire.Peer, boot wire.Boot, settings wire.Settings) *Link {
-	l := &Link{self: self, boot: boot, interval: settings.EpochInterval}
+	l := &Link{self: self, boot: boot, interval: settings.EpochInterval, grace: noticeGrace}
 	l.learn(settings.Sealers)
 	return l
 }
@@ -116,6 +122,9 @@ func (l *Link) Tick(now time.Duration) (moved bool) {
 	if l.moveAt == 0 {
 		l.moveAt, l.urgent = now+minPatience, true
 	} else if moved = now >= l.moveAt; moved {
+		if l.greeted {
+			l.grace = min(2*l.grace, maxGrace)
+		}
 		l.move(now)
 	}
 	return moved
@@ -140,7 +149,8 @@ func (l *Link) BootIs(m *wire.BootIs, now time.Duration) error {
 	l.current, l.urgent = *m, true
 	switch {
 	case m.Boot == l.boot:
-		l.registered, l.moveAt = true, now+l.interval+noticeGrace
+		// A home that can commit is working, but the first seal may be far off if all start together.
+		l.registered, l.moveAt = true, now+l.interval+maxGrace
 	case l.registered:
 		return ErrReplaced
 	}
@@ -152,8 +162,10 @@ func (l *Link) BootIs(m *wire.BootIs, now time.Duration) error {
 func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	if !l.greeted {
 		l.settle(l.Sealers(), from)
+	} else {
+		l.grace = max(l.grace-l.grace/graceDecay, noticeGrace)
 	}
-	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+noticeGrace
+	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
 	l.Current(from)
 }

@@ -53,6 +53,16 @@ func TestNodeReturnsToAHomeThatWasOnlyLate(t *testing.T) {
 	}
 }
 
+func TestFalseAlarmMakesANodeMorePatient(t *testing.T) {
+	l := settled(1)
+	first, late := l.Home(), interval+noticeGrace
+	l.Tick(late)
+	l.Notice(first, &wire.Notice{}, late)
+	if l.Tick(2 * late) {
+		t.Error("the node left its home again for a notice that was as late as the last")
+	}
+}
+
 func TestSilentSealersAreAllTriedAndNotFlooded(t *testing.T) {
 	const silence = 20 * time.Second
 	l, told := settled(1), map[wire.Peer]int{}

@@ -22,6 +22,10 @@ import (
 const (
 	// mapRetryInterval is the least time between two fetches of the map.
 	mapRetryInterval = 100 * time.Millisecond
+	// A node without the map passes on changes of up to maxPassedOn routes and
+	// peers in all. Each request counts as passOnCost more.
+	maxPassedOn = 4096
+	passOnCost  = 64
 	// statusLifetime is how long one Status answers everybody.
 	statusLifetime = 250 * time.Millisecond
 	// maxSuggestions bounds the nodes that one refusal names.
@@ -76,6 +80,7 @@ type directory struct {
 	fetching sync.Mutex
 	retryAt  time.Time
 	err      error // of the last fetch
+	passedOn int
 
 	statusMu      sync.Mutex
 	status        *wire.Status
@@ -118,6 +123,11 @@ func (s *Service) shardMap() (*shardMap, error) {
 // Map returns the routes and peers that changed after version since, and
 // perhaps more; since 0 asks for all. The caller must not change them.
 func (s *Service) Map(since uint64) (*wire.Map, error) {
+	if since > 0 && s.directory.current.Load() == nil {
+		if changes := s.mapChanges(since); changes != nil {
+			return changes, nil
+		}
+	}
 	m, err := s.shardMap()
 	if err != nil {
 		return nil, err
@@ -135,6 +145,29 @@ func (s *Service) Map(since uint64) (*wire.Map, error) {
 	}
 	slices.SortFunc(out.Peers, func(a, b wire.PeerInfo) int { return cmp.Compare(a.ID, b.ID) })
 	return out, nil
+}
+
+// mapChanges answers a client that polls for changes without fetching the whole
+// map, which every node of a large cluster would soon have done. It returns nil
+// once that would be the cheaper way.
+func (s *Service) mapChanges(since uint64) *wire.Map {
+	if v := s.view.Load(); !v.empty() && since >= s.mapVersion(v) && !s.behind(v) {
+		return &wire.Map{Version: s.mapVersion(v)}
+	}
+	d := &s.directory
+	d.fetching.Lock()
+	defer d.fetching.Unlock()
+	if d.passedOn >= maxPassedOn {
+		return nil
+	}
+	d.passedOn += passOnCost
+	changes, err := ask[*wire.Map](s, &wire.MapRequest{Since: since})
+	if err != nil {
+		d.passedOn = maxPassedOn
+		return nil
+	}
+	d.passedOn += len(changes.Routes) + len(changes.Peers)
+	return changes
 }
 
 // Status returns the cluster's health. The caller must not change it.
