@@ -97,6 +97,7 @@ func partFile(dir string, shard uint32) string {
 }
 
 func TestExportVerifiesOfflineAndRestoresIntoANewRegistry(t *testing.T) {
+	t.Parallel()
 	old, dir := Start(t), filepath.Join(t.TempDir(), "export")
 	sealAssorted(t, old.Client)
 	stop := keepOverwriting(t, old.Client)
@@ -198,6 +199,7 @@ func loseShard(t *testing.T, c *Cluster, key []byte) (shard uint32, holders []*d
 }
 
 func TestLostShardComesBackFromItsPart(t *testing.T) {
+	t.Parallel()
 	c, dir := Start(t), t.TempDir()
 	sealAssorted(t, c.Client)
 	want := contents(t, c.Client)
@@ -219,6 +221,7 @@ func TestLostShardComesBackFromItsPart(t *testing.T) {
 }
 
 func TestLostShardThatChangedNeedsANewRegistry(t *testing.T) {
+	t.Parallel()
 	c, older, rest := Start(t), t.TempDir(), t.TempDir()
 	seal(t, c.Client, 0, 500)
 	before := contents(t, c.Client)
@@ -258,6 +261,7 @@ func TestLostShardThatChangedNeedsANewRegistry(t *testing.T) {
 }
 
 func TestExportOutlastsTheWindowAndSplits(t *testing.T) {
+	t.Parallel()
 	c, dir := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs, o.Spec.PageRecords = 8, 8 }), t.TempDir()
 	seal(t, c.Client, 0, 1000)
 	keepOverwriting(t, c.Client)
@@ -304,6 +308,7 @@ func TestLostShardComesBackOnOneNodeAndIsCopiedAnew(t *testing.T) {
 	Check(t, os.RemoveAll(holders[0].DataDir))
 	Check(t, os.Symlink(dir, holders[0].Folder.Path(registry.RestoreDir)))
 	Check(t, holders[0].Start())
+	// Status cannot tell when this is done: it counts the dead as up for three epochs.
 	Eventually(t, func() error {
 		layout, err := c.Client.Layout(t.Context())
 		if err != nil {
@@ -315,6 +320,22 @@ func TestLostShardComesBackOnOneNodeAndIsCopiedAnew(t *testing.T) {
 			}
 		}
 		return nil
+	})
+	for _, w := range writes {
+		_, now := c.Holders(t, w.Key)
+		if len(now) < 3 {
+			t.Fatalf("key %x has %d holders, want 3", w.Key, len(now))
+		}
+		for _, p := range now {
+			Eventually(t, func() error { return prove(t, c.Client, w, client.FromNode(p.URL)) })
+		}
+	}
+	Eventually(t, func() error {
+		status, err := holders[0].Status(t.Context())
+		if err == nil && status.ShardsUnderReplicated+status.ShardsWithoutPrimary > 0 {
+			err = fmt.Errorf("got %+v, want every shard whole", status)
+		}
+		return err
 	})
 	seal(t, c.Client, 500, 600)
 	shell{config: c.ConfigPath()}.last(t, 0, "audit", "--full").want(t, "records", 600)

@@ -12,6 +12,7 @@ import (
 )
 
 func TestCeremony(t *testing.T) {
+	t.Parallel()
 	base := t.TempDir()
 	at := func(names ...string) string { return filepath.Join(append([]string{base}, names...)...) }
 	run := func(code int, want string, args ...string) string {

@@ -21,6 +21,7 @@ import (
 )
 
 func TestDemo(t *testing.T) {
+	t.Parallel()
 	out := Run(t, "", "demo")
 	for _, want := range []string{"Record:", "Absence:", "Range:", "Forgery:", "Killed node-", "new primary"} {
 		if out.Code != 0 || !strings.Contains(out.Stdout, want) {
@@ -70,6 +71,7 @@ func wantFailure(t *testing.T, code int, text string, args ...string) {
 }
 
 func TestDevRestartsStopsAndReopens(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	dev, processes := startDev(t, dir, "--port=0", "--shards=4", "--slots=16", "--nodes=3", "--epoch-interval="+EpochInterval.String())
 	c := Open(t, filepath.Join(dir, "client.json"))
@@ -111,6 +113,7 @@ func TestDevRestartsStopsAndReopens(t *testing.T) {
 
 // Three loopback hosts stand in for machines. Each gets its own folder and nothing else.
 func TestInitThenOneCommandOnEachMachine(t *testing.T) {
+	t.Parallel()
 	const portsEach = 8
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "Host,Domain,Port\r\n"
 	first := devcluster.FreePorts(3 * portsEach)
@@ -176,6 +179,7 @@ func TestInitThenOneCommandOnEachMachine(t *testing.T) {
 }
 
 func TestRegistryFromACeremonysKey(t *testing.T) {
+	t.Parallel()
 	dir := t.TempDir()
 	path := func(name string) string { return filepath.Join(dir, name) }
 	contribute := []string{"ceremony", "contribute", "--registry=test", "--shards=4", "--slots=16"}
@@ -199,6 +203,7 @@ func TestRegistryFromACeremonysKey(t *testing.T) {
 }
 
 func TestWrongUsage(t *testing.T) {
+	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "new")
 	for text, args := range map[string][]string{
 		"unknown command":     {"frobnicate"},

@@ -37,6 +37,7 @@ func debianIndex(t *testing.T) (stanzas map[string]string, lines []byte) {
 }
 
 func TestDebianIndexVerifiesAfterTheClusterIsGone(t *testing.T) {
+	t.Parallel()
 	Binary(t)
 	stanzas, lines := debianIndex(t)
 	c := Start(t, func(o *devcluster.Options) { o.Spec.Shards, o.Spec.Slots = 16, 256 })

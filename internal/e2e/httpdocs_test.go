@@ -27,6 +27,7 @@ func consoleSteps(page string) (steps []docStep) {
 }
 
 func TestHTTPReferenceRunsAsWritten(t *testing.T) {
+	t.Parallel()
 	for _, tool := range []string{"bash", "curl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {
 			t.Skip(err)

@@ -22,6 +22,7 @@ func installed(t *testing.T, script string, tools ...string) {
 // TestGoInstallFromGit has a local repository stand in for the host, and the
 // module cache for the proxy of every other module. Nothing uses the network.
 func TestGoInstallFromGit(t *testing.T) {
+	t.Parallel()
 	installed(t, `
 		export GIT_CONFIG_GLOBAL=$PWD/gitconfig GIT_ALLOW_PROTOCOL=file
 		git config --global user.name test
@@ -40,6 +41,7 @@ func TestGoInstallFromGit(t *testing.T) {
 }
 
 func TestReleaseArchive(t *testing.T) {
+	t.Parallel()
 	installed(t, `
 		DIST=$PWD "$checkout/scripts/release.sh" v0.1.0 "$(go env GOOS)/$(go env GOARCH)"
 		shasum -a 256 -c shardroot-v0.1.0.sha256

@@ -21,6 +21,7 @@ import (
 )
 
 func TestEachDiskHoldsOnlyItsOwnShards(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	writes := seal(t, c.Client, 0, 200)
 	shardOf, held := map[string]string{}, map[*devcluster.Process]map[string]bool{}
@@ -64,6 +65,7 @@ func TestEachDiskHoldsOnlyItsOwnShards(t *testing.T) {
 }
 
 func TestOnlyPublishersWriteAndOnlyPeersReachPeerPorts(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	read := func(path ...string) []byte {
 		data, err := os.ReadFile(filepath.Join(path...))

@@ -104,6 +104,7 @@ func (f *flow) check(t *testing.T, c *client.Client) {
 }
 
 func TestKillingAnyOneProcessLosesNoWrite(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
 	flow := startFlow(t, c.Client)
 	flow.awaitProgress(t)
@@ -118,6 +119,7 @@ func TestKillingAnyOneProcessLosesNoWrite(t *testing.T) {
 }
 
 func TestShardWithOneReplicaLeftRefusesWritesAndServesProofs(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	written := seal(t, c.Client, 0, 50)[0]
 	_, holders := c.Holders(t, written.Key)

@@ -8,6 +8,7 @@ import (
 )
 
 func TestCutOffPrimaryIsReplacedAndReturns(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Partitions, o.Spec.WindowEpochs = true, 10_000 })
 	flow := startFlow(t, c.Client)
 	flow.awaitProgress(t)

@@ -81,6 +81,7 @@ func editing[T any, P interface {
 }
 
 func TestFullAuditChecksThatPagesTile(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	seal(t, c.Client, 0, 4000)
 	for complaint, edit := range map[string]func(pages []httpwire.Page) []httpwire.Page{

@@ -81,6 +81,7 @@ func (s shell) changeConfig(t *testing.T, change func(*client.Config)) shell {
 }
 
 func TestRecordCommands(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	for name, test := range map[string]func(*testing.T, shell){
 		"put, get and delete": testPutGetDelete,
@@ -228,6 +229,7 @@ func testRecordUsage(t *testing.T, sh shell) {
 
 // A proxy in front of a real node changes a value in every reply.
 func TestCommandsRejectAChangedValue(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	sh := shell{config: c.ConfigPath()}
 	sh.last(t, 0, "put", "k", "the truth")
@@ -245,6 +247,7 @@ func TestCommandsRejectAChangedValue(t *testing.T) {
 }
 
 func TestImportSurvivesAPausedPrimary(t *testing.T) {
+	t.Parallel()
 	c := Start(t)
 	var rows strings.Builder
 	rows.WriteString("key_hex,value\n")

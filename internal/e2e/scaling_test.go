@@ -68,6 +68,7 @@ func auditAll(t *testing.T, c *Cluster) {
 }
 
 func TestOneShardSplitsAndSpreadsAndEveryEpochStaysProvable(t *testing.T) {
+	t.Parallel()
 	c := Start(t, tinyShards)
 	flow := startFlow(t, c.Client)
 	awaitLayout(t, c, atLeastShards(8))
@@ -90,6 +91,7 @@ func TestOneShardSplitsAndSpreadsAndEveryEpochStaysProvable(t *testing.T) {
 }
 
 func TestAppendsLeaveFullShardsAndPagesGrowWhenNumbersRunOut(t *testing.T) {
+	t.Parallel()
 	const maxShards, step = 3, 40
 	c := Start(t, tinyShards, func(o *devcluster.Options) { o.Nodes, o.Spec.Scaling.MaxShards = 3, maxShards })
 	entry := func(n int) client.Write {
@@ -123,6 +125,7 @@ func TestAppendsLeaveFullShardsAndPagesGrowWhenNumbersRunOut(t *testing.T) {
 }
 
 func TestBusyShardSplitsThoughItIsSmall(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) {
 		o.Nodes, o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords, o.Spec.Scaling.SplitWrites = 3, 1, 256, 8, 50
 	})
@@ -135,6 +138,7 @@ func TestBusyShardSplitsThoughItIsSmall(t *testing.T) {
 }
 
 func TestDeadNodeIsReplacedAndItsDiskGivesBackTheShards(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.Scaling.ReplaceAfter, o.Spec.WindowEpochs = time.Second, 10 })
 	writes := seal(t, c.Client, 0, 200)
 	dead := c.Nodes[0]
@@ -175,6 +179,7 @@ func disksMatch(c *Cluster, l *client.Layout) error {
 }
 
 func TestHotShardGetsMirrorsThatClientsUseAndThenLosesThem(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Cores, o.Spec.Scaling.MirrorReads = 1, 10 })
 	hot := seal(t, c.Client, 0, 100)[0]
 	_, members := c.Holders(t, hot.Key)

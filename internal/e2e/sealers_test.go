@@ -11,6 +11,7 @@ import (
 // TestEachSealerReturnsFromAnOldAndAnEmptyDisk ends with no disk that was there
 // from the start, so the first root can only have been passed from hand to hand.
 func TestEachSealerReturnsFromAnOldAndAnEmptyDisk(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
 	flow := startFlow(t, c.Client)
 	for _, p := range c.Sealers {

@@ -73,6 +73,7 @@ func replay(t *testing.T, mirror map[string]string, lines []object, sealed func(
 }
 
 func TestWatchStreamsEveryEpochsChangesThroughSplits(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords = 2, 16, 4 })
 	sh, random, state := shell{config: c.ConfigPath()}, rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "state")
 	first := churn(t, c.Client, random, 20)
@@ -133,6 +134,7 @@ func awaitForgotten(t *testing.T, c *Cluster, epoch uint64) {
 }
 
 func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10 })
 	sh, random, state := shell{config: c.ConfigPath()}, rand.New(rand.NewPCG(3, 4)), filepath.Join(t.TempDir(), "state")
 	left := churn(t, c.Client, random, 400)
@@ -209,6 +211,7 @@ func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
 }
 
 func TestWatchCatchesLies(t *testing.T) {
+	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords = 16 })
 	honest, saved := shell{config: c.ConfigPath()}, filepath.Join(t.TempDir(), "state")
 	churn(t, c.Client, rand.New(rand.NewPCG(5, 6)), 400)

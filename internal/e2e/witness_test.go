@@ -99,6 +99,7 @@ func startRelay(t *testing.T, config string, witnesses ...litewitness) (relay *e
 }
 
 func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
+	t.Parallel()
 	c, tools := Start(t), t.TempDir()
 	install := exec.Command("go", "install", fmt.Sprintf(torchwood, "litewitness"), fmt.Sprintf(torchwood, "witnessctl"))
 	install.Env = append(os.Environ(), "GOBIN="+tools)
