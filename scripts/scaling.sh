@@ -33,12 +33,12 @@ start() {
 say() { echo "$SECONDS s: $* (load average $(cut -d' ' -f1 /proc/loadavg))"; }
 preload() { shardroot bench --duration 0 "$@" >/dev/null; }
 
+stats() { shardroot status --json | jq -r '.nodes[].url + "/v1/stats"' | xargs curl -s; }
+
 # spread prints the records on each node.
 spread() {
-	local status
-	status=$(shardroot status --json)
-	say "$(jq -r '"\(.shards) shards, \(.spare_shards) spare"' <<<"$status");" \
-		"$(jq -r '.nodes[].url + "/v1/stats"' <<<"$status" | xargs curl -s | jq -sr 'map([.replicas[]?.records] | add // 0) |
+	say "$(shardroot status --json | jq -r '"\(.shards) shards, \(.spare_shards) spare"');" \
+		"$(stats | jq -sr 'map([.replicas[]?.records] | add // 0) |
 			"the fullest node has \(max * length / add * 100 | round / 100) times the mean: \(.)"')"
 }
 
@@ -74,9 +74,12 @@ mirrors)
 	for spot in a z; do preload --load hot-shard --prefix $spot --seed 1; done
 	for spot in a z; do
 		say "the keys under $spot turn hot"
+		for _ in {1..10}; do
+			sleep 2
+			say "replicas that serve the two shards: $(stats | jq -sc '[.[].replicas[]? | select(.ready and .records > 0) | .shard] | group_by(.) | map(length)')"
+		done &
 		taskset -c "$NODES-$(($(nproc) - 1))" shardroot bench --load hot-shard --prefix $spot --seed 1 --round 1 \
 			--rate "${RATE:-150000}" --duration "${DURATION:-30s}" --interval 2s
-		say "mirrors by shard: $(curl -s "127.0.0.1:$PORT/v1/map" | jq -c '[.routes[].mirrors | length]')"
 	done
 	;;
 grow)

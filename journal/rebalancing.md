@@ -1,0 +1,71 @@
+# Moving replicas, and mirrors
+
+## The problem
+
+After splits, every piece of a skewed registry is on the same three nodes. Nodes also join, drain and die. Something
+must choose moves, in the leading sealer, for up to 8,192 shards and 30,000 nodes, without disturbing a registry
+that is already even.
+
+## Decisions
+
+**No plan is stored.** The ledger records only that a shard has a learner. Whom it replaces is worked out again each
+epoch, so a new leader finishes moves that it did not begin, and a move meant to relieve one node saves a replica
+from another that has died since. The price is that a new leader restarts the wait for dead nodes.
+
+**One weight, with load in absolute terms.** Balancing shares of the load would chase the benchmark's hottest key,
+which is about 1.3% of the writes: four times a node's share among 1,000, and no trouble to it. Load is therefore
+measured against the rate at which a shard splits, unless the mean node's is higher.
+
+**Peers are a cost, not a structure.** The founding layout puts each node in six groups of three. Keeping fixed
+groups would mean moving whole groups' worth of data to take in one node. Instead a move pays for each new pair of
+peers, and much more past 24. Heavy nodes are let past that, or a registry that starts on three nodes could only seep
+outward, copying each shard several times. In the model the worst node had 28 to 31 peers, where the guess had been
+26, so a hard limit of 48 was added.
+
+**An outage is waited out, not rationed.** Copying a lost site slowly would still fill the other sites with data that
+must later go back. So the wait grows twelvefold, and an operator who knows better removes the nodes.
+
+The model is a real ledger and health tracker with nodes that copy a shard in one epoch
+(`go test ./internal/planner -v`). With 16 copies a node at a time:
+
+| Case | Epochs | Moves | Fullest node / mean | Most peers |
+|---|--:|--:|--:|--:|
+| All keys in one shard of 2,048, 200 nodes | 71 | 1,689, after 511 splits | 1.30 | 30 |
+| 8 nodes become 16, 6,144 replicas | 85 | 2,628 | 1.15 | 14 |
+| 100 nodes become 200 | 44 | 3,050 | 1.24 | 31 |
+
+## What failed
+
+**Coarse shards moved for nothing.** The first rule moved a shard if two nodes differed by 30% and the shard was at
+most two thirds of that. At 3,000 nodes, with eight or nine replicas each, the modelled benchmark made four moves.
+Now the gap must be 30% beyond the shard's own weight, and it makes none.
+
+**Planning was on the seal's path.** A plan for 30,000 nodes took about 100 ms on a crowded machine, mostly cache
+misses in a map of nodes. A slice made it 30 ms, and it now runs in a job during the last quarter of the epoch.
+
+**Moves were cheap, and reads of the past were not.** The first run from 8 to 16 nodes collapsed a minute in: reads
+fell from 2,500 a second to under 200, and 323,179 requests failed, with every shard healthy. A tenth of the reads
+name an old epoch. Clients sent them to the new primary, which lacked the epoch or had to derive its opening terms
+from cold, one version at a time, and the other reads queued behind. The former primary had those terms all along.
+The client now remembers a shard's last four primaries. The next run, with a load a fifth lighter, grew without a
+refusal, and then collapsed in the drain, on a machine whose load average had passed 600. This time the reads waited
+for the newest epochs' terms: a drain had no limit on changing primaries, and each new one starts cold. With 32 an
+epoch, and at half that load again, both directions refused nothing. How much of that is the fixes and how much the
+lighter load is not known.
+
+**Sixteen copies a node was far too few for small shards.** A node lost from 8,192 shards was replaced at 2.6
+replicas a second. The count is now 256, and the limit on bytes does the pacing.
+
+## Mirrors
+
+A mirror is a follower that never attests, so it needed no new protocol. Holders that are overrun report only the
+reads that they served, and a round of adding takes at least two epochs, so doubling would need four rounds to go
+from 3 holders to 20. The planner asks for three times the reported reads at once, and trims later.
+
+A mirror is in the shard map before it has its copy. Announcing it when ready would cost another epoch, so clients
+instead pass over a node for 250 ms after it says that it is recovering.
+
+Two things did not work out. Reads served are a poor sign of overload: on starved cores three holders managed 2,000
+a second, under the threshold, and got no help. A node's own measure of its saturation would be better. And a
+mirror of a full-size shard is a 90 MB copy, which took 19 to 31 s on those cores, against a target of 10. Splitting a hot
+range first, so that each mirror copies a part, is the next thing to try.

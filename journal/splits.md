@@ -1,0 +1,64 @@
+# Splitting shards
+
+## The problem
+
+Ranges are fixed at `init`, and real keys are not even. With default settings, 5 million keys under one prefix
+all went to one shard on three of twelve nodes. The opening key has a fixed count of shard numbers, each with a
+fixed count of slots, and shards never merge. So there were three questions: when to spend a number, where to cut,
+and what happens when numbers or slots are gone.
+
+## Decisions
+
+**The planner says when, and the primary says where.** The sealers never see a key. Sending them samples would put
+keys in every report, for shards that almost never split. The primary instead looks at 15 keys of a large batch and
+reports one bit: whether most went to one page. That bit tells appends and single hot keys, which no split divides,
+from load that one would. It also chooses the cut: at the end of the appends, at the median write, or in the middle.
+
+**A split copies nothing.** Both halves stay on the same nodes, and the store's rows do not carry the shard number.
+Spreading is then an ordinary move. A split that also moved would have needed a copy inside one epoch.
+
+**Full is not enough; the shard must be growing.** A cut at the end of a log leaves a shard that is full by design.
+Splitting by slots alone would halve each of those for nothing.
+
+**Numbers get dearer as they run out.** A log that spends all numbers on full shards and then has none keeps all the
+rest in its last shard, which no move can even out. Below a quarter of the numbers, the need required rises as one
+over the numbers left. After 5 million records in a registry whose 128 numbers are meant for about 3 million, 5 to
+13 numbers were still spare, and the largest shard had 80,000 to 200,000 records.
+
+## What failed
+
+**A flooded shard never split.** The first run of 5 million ascending keys ended with 16 shards, all records in one
+of them. The split batch waited for the shard's intake to be empty, which under a flood it never is. The tests had
+passed because their writers paused. Now the split follows the next batch, and the rest of the intake goes to the
+halves. The same load then ended with 110 shards, and 123 after the registry load.
+
+**"When slots run out, pages grow" was true of one page.** With no free slot, appends all landed in the last page,
+and each batch rehashed it whole. At 50,000 writes a second a default shard of 256 slots overflows within one epoch,
+long before any planner can act, so this is the normal case and not an edge. Now a page over three times the mean
+takes slots that are freed by joining small neighbours. That made pages uneven within a shard, so the middle of such
+a shard is found by counting records: the median shard during the load went from about 23,000 records to 45,000.
+
+**Every change began a new generation,** which throws away the shard's unsealed batches. Only a new primary, a new
+member or a cancelled split needs that fence. Reserving a number, or adding a learner or a mirror, happens exactly
+when a shard is busiest, and now leaves its writes alone.
+
+**The end of a log was moved.** A new upper half reports at once, before it has been written, and looked like an idle
+shard on an overloaded node. Its primary was changed with 50,000 writes a second on their way to it. A half must now
+report for a whole epoch first.
+
+**One appender filled its node.** A node held 32 MiB of unsealed writes, and 50,000 appends a second need
+about 30, so one late seal brought refusals, and the rate fell to 3,000 a second and stayed low. Retries arrive out
+of order, and a shard that no longer looks like a log can be split by load as well. The appender also shared that
+allowance with every other shard on its node.
+Writes that go to one page now have their own, twice as large. Writes handed back by a split were counted twice
+against it, too.
+
+## What is left
+
+One shard's batches are applied one after another: 16,000 appends took 40 to 150 ms on a crowded machine. A split
+idles the shard from 72% of an epoch until the seal. Both bound one appender, whatever the size of the cluster.
+
+An appender that falls behind on starved cores still does not recover while its load lasts, and its shard's primary
+changes along the way. The planner sees only admitted writes, so an overloaded shard can look quiet to it; whether
+that or a failover is the cause was not established. One early load of ascending keys also stopped at 3.1 million
+records with its error unrecorded, and did not recur in two later loads.
