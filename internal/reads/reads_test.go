@@ -433,6 +433,27 @@ func TestHotShardUnderWrites(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutTheMapPassesOnChanges(t *testing.T) {
+	c := readstest.New(t, readstest.Options{})
+	before, err := c.Nodes[0].Reads.Map(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := c.Nodes[1]
+	if m, err := n.Reads.Map(before.Version); err != nil || m.Version != before.Version || len(m.Routes) != 0 {
+		t.Errorf("with nothing changed: got %+v, %v", m, err)
+	}
+	c.Seal(put("h", "1"), put("m", "2"))
+	c.Split(1, "k")
+	// Past its limit the node fetches the whole map, and the answers stay the same.
+	for range 100 {
+		after, err := n.Reads.Map(before.Version)
+		if err != nil || after.Version <= before.Version || !slices.ContainsFunc(after.Routes, func(r wire.Route) bool { return r.Shard == 4 }) {
+			t.Fatalf("after a split: got %+v, %v", after, err)
+		}
+	}
+}
+
 func TestMapFollowsSplits(t *testing.T) {
 	c := readstest.New(t, readstest.Options{})
 	n := c.Nodes[0]

@@ -139,7 +139,10 @@ func (t *Transport) serveCalls(c *conn, socket *tls.Conn) {
 		select {
 		case slots <- struct{}{}:
 			go func() {
-				reply := t.encode(id, asReply(t.config.Handler.Answer(c.peer, request)))
+				answer := asReply(t.config.Handler.Answer(c.peer, request))
+				t.encoding <- struct{}{}
+				reply := t.encode(id, answer)
+				<-t.encoding
 				<-slots
 				if !c.send(reply, true) {
 					c.send(t.encode(id, errBusy), true)

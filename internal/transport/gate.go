@@ -28,9 +28,9 @@ type gate struct {
 	maxWait time.Duration
 }
 
-func newGate() *gate {
-	return &gate{turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), maxWait: maxGateWait}
-}
+func halfTheCores() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
+
+func newGate() *gate { return &gate{turns: halfTheCores(), maxWait: maxGateWait} }
 
 // A gated connection holds a turn from the peer's first flight to our answer.
 // It never waits for the peer in between, so a slow one cannot keep a turn.

@@ -83,6 +83,9 @@ type Transport struct {
 	ctx      context.Context
 	warnings rate.Sometimes
 	visits   *semaphore.Weighted
+	// encoding has a turn for each reply being encoded, so that hundreds of large
+	// ones leave cores for the process's loop.
+	encoding chan struct{}
 
 	mu    sync.Mutex
 	peers map[wire.Peer]*peer
@@ -103,7 +106,8 @@ func New(ctx context.Context, config Config) *Transport {
 	}
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		visits: semaphore.NewWeighted(int64(openfiles.Share(strangerShare, maxVisits))), peers: map[wire.Peer]*peer{},
+		visits:   semaphore.NewWeighted(int64(openfiles.Share(strangerShare, maxVisits))),
+		encoding: halfTheCores(), peers: map[wire.Peer]*peer{},
 	}
 }
 
