@@ -144,6 +144,7 @@ func TestDamageLosesOnlyWhatItTouches(t *testing.T) {
 		{"flipped bit", ".sst", flip(func(n int) int { return n / 2 }), 0},
 		{"rotten block", ".sst", func(b []byte) []byte { copy(b[len(b)/2:], "rot"); return b }, blockRows},
 		{"rotten footer", ".sst", flip(func(n int) int { return n - 1 }), 0},
+		{"rotten handles", ".sst", func(b []byte) []byte { copy(b[len(b)-footerBytes+1:], bytes.Repeat([]byte{0xff}, 16)); return b }, 0},
 		{"rotten properties", ".sst", flip(func(n int) int { return n - 300 }), 50},
 		{"table without its footer", ".sst", func(b []byte) []byte { return b[:len(b)-30] }, 0},
 		{"half a table", ".sst", func(b []byte) []byte { return b[:len(b)/2] }, tableRows * 2 / 3},

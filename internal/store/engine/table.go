@@ -68,6 +68,9 @@ func openTable(fs vfs.FS, name string) (*table, error) {
 }
 
 func (t *table) readIndex() error {
+	if err := checkFooter(t.file); err != nil {
+		return err
+	}
 	readable, err := sstable.NewSimpleReadable(unclosed{t.file})
 	if err != nil {
 		return err
