@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -35,7 +36,7 @@ type history struct {
 	setup  *committest.Setup
 	sealer ed25519.PrivateKey
 	key    *verify.RegistryKey
-	log    rootlog.Memory
+	log    rootlogtest.Memory
 	states []*state
 }
 

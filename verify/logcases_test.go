@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -19,7 +20,7 @@ import (
 // 1, 2 and 3 found it; 4 replaces 1 in epoch 6, and 5 replaces 2 in epoch 10.
 type history struct {
 	*world
-	log    rootlog.Memory
+	log    rootlogtest.Memory
 	latest *verify.RegistryKey
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -158,7 +159,7 @@ type fork struct {
 	key     *verify.RegistryKey
 	signers []ed25519.PrivateKey
 	headers []verify.Header
-	log     rootlog.Memory
+	log     rootlogtest.Memory
 }
 
 // newFork copies the log up to last, but gives epoch 1 another time.

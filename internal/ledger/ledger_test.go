@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -185,7 +186,7 @@ func TestADelayedHelloDisplacesNobody(t *testing.T) {
 
 func TestEpochsMakeOneGrowingLog(t *testing.T) {
 	l := started(t)
-	var log rootlog.Memory
+	var log rootlogtest.Memory
 	for range 40 {
 		if err := log.Add(l.Header()); err != nil {
 			t.Fatal(err)

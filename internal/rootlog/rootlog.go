@@ -114,28 +114,3 @@ func Move(s, to *verify.SignedRoot, consistency []tlog.Hash) *verify.SignedRoot 
 
 // ErrNotKept means that a log in memory lacks a hash. A sealer has them all.
 var ErrNotKept = errors.New("that part of the root log is not kept here")
-
-// Memory is a whole log in memory. The zero value is empty.
-type Memory []tlog.Hash
-
-// Add appends h, which must be the header of the next epoch.
-func (m *Memory) Add(h verify.Header) error {
-	first, hashes, err := Append(h, *m)
-	if err != nil || first != int64(len(*m)) {
-		return fmt.Errorf("epoch %d is not the next of the root log", h.Epoch)
-	}
-	*m = append(*m, hashes...)
-	return nil
-}
-
-// ReadHashes implements tlog.HashReader.
-func (m Memory) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
-	hashes := make([]tlog.Hash, len(indexes))
-	for i, index := range indexes {
-		if index < 0 || index >= int64(len(m)) {
-			return nil, ErrNotKept
-		}
-		hashes[i] = m[index]
-	}
-	return hashes, nil
-}

@@ -17,7 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/commitment/committest"
 	"github.com/shardroot/shardroot/internal/reads"
-	"github.com/shardroot/shardroot/internal/rootlog"
+	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -60,7 +60,7 @@ type Cluster struct {
 	peers      []wire.PeerInfo
 	mapVersion uint64
 	pins       []uint64
-	log        rootlog.Memory
+	log        rootlogtest.Memory
 	epochs     []sealedEpoch
 }
 
