@@ -6,38 +6,48 @@
 #
 # It builds the checkout in the current directory, so it can measure an older
 # commit too. FOLDER keeps the binary, the full reports and the preloaded clusters,
-# which a later call reopens. The experiments are the functions at the end.
+# which a later call reopens cold. The experiments are the functions at the end.
 set -euo pipefail
 mkdir -p "$1"
 work=$(realpath "$1")
 shift
-: "${PORT:=7400}" "${DURATION:=20s}" "${HOT_DURATION:=8s}" "${SHARDS:=8192}" "${RECORDS:=4200000}"
+: "${PORT:=7400}" "${DURATION:=20s}" "${HOT_DURATION:=8s}" "${SHARDS:=8192}" "${SLOTS:=256}" "${RECORDS:=3700000}"
 : "${RATES:=10000 40000}" "${HOT_RATES:=25000 50000}" "${HOT_RECORDS:=366000}" "${WARM_UP:=6s}"
+: "${SMALL_SHARDS:=512}" "${SMALL_RECORDS:=400000}" "${SMALL_RATE:=5000}" "${IMPORT_RECORDS:=1000000}"
 binary=$work/shardroot
 [ -x "$binary" ] || go build -o "$binary" ./cmd/shardroot
 all_cores=0-$(($(nproc) - 1))
-server_cores=$all_cores load_cores=$all_cores dev='' cluster='' load=()
+server_cores=$all_cores load_cores=$all_cores servers=() cluster='' load=()
 
 now() { date +%s.%N; }
 since() { awk -v a="$1" -v b="$(now)" 'BEGIN { printf "%.1f", b - a }'; }
+timed() {
+	local label=$1 began
+	began=$(now)
+	shift
+	"$@" | tail -1 | cut -c-60 | tr '\n' ' '
+	echo "<- $label in $(since "$began") s"
+}
 shardroot() { taskset -c "$load_cores" "$binary" --config "$cluster/client.json" --json "$@"; }
 
 stop() {
-	[ -z "$dev" ] || { kill "$dev" && wait "$dev"; } || true
-	dev=
+	for pid in "${servers[@]}"; do { kill "$pid" && wait "$pid"; } 2>/dev/null || true; done
+	servers=()
 }
 trap stop EXIT
 
-# start NAME FLAGS... creates or reopens a cluster.
+# start NAME SHARDS FLAGS... creates or reopens a cluster.
 start() {
-	local began
+	local began fixed=()
 	began=$(now) cluster=$work/$1
-	shift
+	# Shards must not split, which older commits cannot do anyway.
+	if [[ $("$binary" dev --help) == *--max-shards* ]]; then fixed=(--max-shards "$2"); fi
+	set -- --shards "${@:2}" "${fixed[@]}"
 	: >"$work/dev.out"
 	taskset -c "$server_cores" "$binary" dev --dir "$cluster" --port "$PORT" "$@" >"$work/dev.out" 2>>"$work/dev.err" &
-	dev=$!
+	servers+=($!)
 	until grep -q '^ready' "$work/dev.out"; do
-		kill -0 "$dev" || { tail -3 "$work/dev.err" && exit 1; }
+		kill -0 $! || { tail -3 "$work/dev.err" && exit 1; }
 		sleep 0.1
 	done
 	echo "${cluster##*/}: ready in $(since "$began") s"
@@ -66,38 +76,52 @@ run() {
 
 nodes() { jq -r ".[] | select(.name | startswith(\"node\")) | $1" "$cluster/processes.json"; }
 
-# memory prints the highest resident size that any node has had.
+# memory prints the highest resident size that any node has had, and its budget.
 memory() {
-	nodes '"/proc/\(.pid)/status"' | xargs cat | awk '/^VmHWM/ && $2 > most { most = $2 } END { printf "node peak %d MiB\n", most / 1024 }'
+	nodes '"/proc/\(.pid)/status"' | xargs cat | awk -v budget="$(nodes '.command[5]' | sed 1q)" \
+		'/^VmHWM/ && $2 > most { most = $2 } END { printf "node peak %d MiB of %s\n", most / 1024, budget }'
 }
 
-# The page size gives the median shard at least 200 slots.
+# Here and in small, the page size gives the median shard at least 200 slots.
 open_registry() {
-	start registry --shards "$SHARDS" --slots 512 --page-records $((RECORDS / SHARDS / 150)) --nodes 16 --sealers 5
+	start registry "$SHARDS" --slots "$SLOTS" --page-records $((RECORDS / SHARDS / 150)) --nodes 16 --sealers 5
 	preload --records "$RECORDS"
+}
+
+# small NAME RECORDS FLAGS... runs the registry load on four nodes.
+small() {
+	start "$1" "$SMALL_SHARDS" --slots 512 --page-records $(($2 / SMALL_SHARDS / 150)) --nodes 4 --sealers 3 --memory 2GiB
+	preload --records "${@:2}"
+	run "$1" --rate "$SMALL_RATE" --duration "$DURATION"
+	memory
 }
 
 # The servers get six cores and the load the others.
 open_hot_shard() {
-	local fixed=()
 	server_cores=0-5 load_cores=6-$(($(nproc) - 1))
-	if [[ $("$binary" dev --help) == *--max-shards* ]]; then fixed=(--max-shards 1); fi
-	start hot-shard --shards 1 --slots 4096 --nodes 3 --sealers 3 --cores "${HOT_CORES:-2}" "${fixed[@]}"
+	start hot-shard 1 --slots 4096 --nodes 3 --sealers 3 --cores 2
 	preload --load hot-shard --records "$HOT_RECORDS"
+}
+
+# revive LABEL starts the first node again, and waits until all its replicas serve.
+revive() {
+	local began command
+	mapfile -t command < <(jq -r '.[0].command[]' "$cluster/processes.json")
+	began=$(now)
+	"${command[@]}" 2>>"$work/dev.err" &
+	servers+=($!)
+	until curl -fs -o /dev/null "$(jq -r '.[0].url' "$cluster/processes.json")/readyz"; do
+		kill -0 $!
+		sleep 0.05
+	done
+	echo "$1: serving in $(since "$began") s"
 }
 
 # The experiments.
 
 machine() {
 	echo "$(nproc) cores,$(grep -m1 'model name' /proc/cpuinfo | cut -d: -f2), family$(grep -m1 'cpu family' /proc/cpuinfo | cut -d: -f2)," \
-		"avx512ifma $(grep -qw avx512ifma /proc/cpuinfo && echo yes || echo no), $(free -g | awk '/^Mem/ { print $2 }') GiB," \
-		"$(df -h --output=avail "$work" | tail -1) free"
-}
-
-prepare() {
-	open_registry && memory
-	stop
-	open_hot_shard
+		"avx512ifma $(grep -qw avx512ifma /proc/cpuinfo && echo yes || echo no), $(free -g | awk '/^Mem/ { print $2 }') GiB"
 }
 
 registry() {
@@ -107,10 +131,62 @@ registry() {
 	memory
 }
 
+# compare lets the checkout in $BASELINE and this one take turns, then times the
+# client commands. Both clusters stay up, because a restart loses the opening terms.
+compare() {
+	local top=$work
+	use() { work=$top/$1 binary=$top/$1/shardroot cluster=$top/$1/registry; }
+	mkdir -p "$top/old" "$top/new"
+	cp "$binary" "$top/new"
+	go build -C "$BASELINE" -o "$top/old/shardroot" ./cmd/shardroot
+	for side in old new; do
+		use $side
+		PORT=$((PORT + 100))
+		open_registry
+	done
+	for _ in 1 2 3; do
+		for side in old new; do
+			use $side
+			preload --records "$RECORDS"
+			for rate in $RATES; do run "$side $rate" --rate "$rate" --duration "$DURATION"; done
+		done
+	done
+	for side in old new; do use $side && memory; done
+	head -c $((IMPORT_RECORDS * 174)) /dev/urandom | base64 -w 232 | sed -E '1s/.*/key\tvalue/; 2,$s/.{32}/&\t/' >"$top/import.tsv"
+	timed "audit --full" shardroot audit --full
+	timed range shardroot range '' ''
+	timed import shardroot import "$top/import.tsv"
+}
+
 hot_shard() {
 	open_hot_shard
 	run warm-up --rate "${HOT_RATES%% *}" --duration 2s
 	for rate in $HOT_RATES; do run "$rate" --rate "$rate" --duration "$HOT_DURATION"; done
+}
+
+hot_shard_variants() {
+	open_hot_shard
+	for flags in "" --zipf --batched "--write-rate 20000" "--write-rate 20000 --zipf"; do
+		# shellcheck disable=SC2086 # There are several flags.
+		run "${flags:-even}" --rate "${HOT_RATES##* }" --duration "$HOT_DURATION" $flags
+	done
+}
+
+init() { timed init "$binary" init --json --dir "$work/init" --shards "$SHARDS" --slots "$SLOTS" 10.0.0.{1..16} && rm -r "$work/init"; }
+ordinary() { small ordinary "$SMALL_RECORDS"; }
+large_values() { small large-values "$SMALL_RECORDS" --value-bytes 4096; }
+long_keys() { small long-keys "$SMALL_RECORDS" --key-bytes 500; }
+
+# Each node holds three quarters of the records. One is then killed, twice.
+tenfold() {
+	small tenfold $((SMALL_RECORDS * 10))
+	kill -9 "$(nodes .pid | sed 1q)"
+	sleep 4
+	revive restart
+	kill -9 $!
+	sleep 4
+	rm -rf "$(nodes .data_dir | sed 1q)"
+	revive wipe
 }
 
 for experiment; do
