@@ -1,0 +1,88 @@
+# Reading the code against its libraries
+
+The simulation and the fault runs break the system in the ways that their authors thought of. This review
+looked for the other kind of fault: something that the code assumes of Pebble v2.1.7, raft v3.7.0,
+gnark-crypto v0.22.0 or Go 1.26's net/http, and that the library does not promise. It read the packages that
+touch those libraries or parse bytes from outside, then the libraries' source at the points below. It did not
+read the curve kernels, the planner, the load generator, the history checker or the TypeScript client.
+
+No path to a wrong answer or a lost acknowledged write turned up. What did was ways to end a process, to keep
+it from starting, or to make it grow.
+
+## Mismatches, all fixed
+
+| The code assumed | In fact | Fix, and its test |
+|---|---|---|
+| Pebble reports every damaged table as an error | A table of rows has format 4, whose footer has no checksum, and `block.DecodeHandle` panics on a varint that overflows. Salvage opens every table, so it would have panicked at each start. | The footer is checked before Pebble sees the file. The `rotten handles` case of `TestDamageLosesOnlyWhatItTouches`, which hangs without the check |
+| 32,768 connections on a port are few enough | Descriptors run out first, and a log that cannot open a file ends the process. With a limit of 256 files, 300 idle connections to a sealer's public port ended it within 4 s. | A port takes a quarter of the limit; handshakes and visits an eighth each. The same run then ends no process. `TestConnectionsLeaveFilesForTheDisk` |
+| A damaged log shows as a bad checksum | A bad sector gives `EIO`. The store knew that, but a node's WAL and a sealer's log refused to open. | Both take it for damage, and recover from peers. `TestABadSectorIsDamageButOtherErrorsAreNot`, `TestABadSectorMakesALearner` |
+| A refused WAL append leaves nothing | Each retry, two a second, began a new segment, and kept whatever room it had filled. `EDQUOT` ended the process. | The segment is removed. `TestRetriesOnAFullDiskLeaveNothingBehind` |
+| `http.Server.ErrorLog` is only about clients, so it can be at debug level | It is also the only trace of a handler's panic, and of a failing `Accept`. | Those are errors. `TestAPanicIsLoggedAsAnError` |
+| A list no longer than its input is small | An element of one byte takes 24 or more in memory, so a reply of 64 MiB from any node could take gigabytes of a client. A shard map could also grow with every update. | Decoding may take 4 times the input and 32 MiB; a map has bounds. `TestAShortInputCannotTakeMuchMemory`, `TestAMapCannotGrowWithoutBound` |
+| `url.Parse` and `encoding/json` let no control character through | A host may hold any byte above ASCII, and JSON keeps DEL and C1. A node's map could put an escape sequence in an error, which the command line printed raw. | Results and errors each leave the command line through one function that escapes them, and the client takes only ASCII addresses. `TestAnErrorCannotDriveTheTerminal` |
+| Any shape of registry fits in a message | The sealers' snapshot is one message of at most 64 MiB, and the transport drops a larger one silently. `init` allowed a million shard numbers. | At most 65,536. `TestMoreShardsThanTheSealersCanPassOnAreRefused` |
+| A commit always fits a batch | A Pebble batch panics at 4 GiB, which a node with dozens of cores could have queued. | The queue is capped. No test: it would need that much memory |
+| A `process.json` that parses is usable | An interval of 0, or no sealers, would have panicked at the start. | It is checked as `init` checks it. `FuzzProcess` |
+
+The footer was found by a fuzz test that already existed, in its 17th second. Reading had passed over it: the
+review had assumed that the footer had a checksum, as it does from format 6 on.
+
+## Checked, and sound
+
+**Pebble.** `Logger.Fatalf` is expected not to return, and ours does; but by then the guard has stopped all
+writing and the process is exiting. A table's `Sync` always reaches `SyncData`, so the guard's buffer is
+flushed although `SyncTo` passes it by. The channel of `AsyncFlush` is the newest memtable's, so it covers all
+earlier writes. `vfs.File.Write` may overwrite its argument, and callers pass copies or do not look again.
+Iterator errors are taken from `Close`, so a scan that stops early is never read as an absence.
+
+**raft.** With `AsyncStorageWrites`, local messages are handled in order and none is dropped, except with the
+whole `RawNode` at a new boot. Responses wait for the fsync; only a new commit index skips it.
+`MemoryStorage.Compact` and `CreateSnapshot` panic past the last index, which an applied index never is. A
+heartbeat that overtakes appends carries no commit index beyond the follower's match. A lost snapshot is
+reported, or the follower would be paused for ever.
+
+**gnark-crypto.** `SetBytes` reads 32 or 64 bytes as the first bits say, and ignores what follows, so the
+verifier's parsers encode each point again and compare. G2 is checked for its subgroup; G1 has cofactor 1.
+(0, 0) is the identity and passes `IsOnCurve`. `MillerLoopFixedQ` gets copies of its lines.
+
+**net/http.** `ReadTimeout` does not end a request that is waiting for its seal, because the background read
+clears the deadline. The client follows no redirect. Its HTTP/2 transport resends a POST by itself, but only
+after a refused stream, a `GOAWAY` or a protocol error, and writes carry ids. `Location` is made of a route's
+path, an address from the ledger and a query that is encoded afresh. The status page has no `innerHTML`, and
+its policy requires trusted types.
+
+## Left as it is
+
+- A WAL segment or an archive record of another format version reads as damage, where the store and the
+  sealers' log refuse to open. One flipped bit could not be told from a version, and must not stop a start.
+  The fixtures catch a change of version.
+- A false acknowledgement that names a far epoch makes that client's later reads of the shard, and its ranges,
+  fail until it is restarted. They never give a wrong answer.
+- Strangers can use up a node's allowances for reads, or a port's connections. Writes and seals go on, since
+  their allowances are apart, unless it is the write port or the peer port that is flooded.
+- Setup multiplies by its secrets in variable time.
+
+## The design
+
+`duplicates` found only import blocks, generated files and one struct that the public client mirrors. Reading
+found more, each too short or too differently spelt for it: reading a file (three times), replacing one (three),
+syncing a folder (three), checksummed frames (two), tiling the key space (three), the end of a prefix (two) and a
+pause that a context ends (three). Each is now written once. One of these copies had drifted: an interrupted
+`export` left `manifest.new` behind, looked for `manifest.tmp`, and then refused its own folder.
+
+`deadcode` found one function that nothing called, and an in-memory root log that only tests used.
+`architecture_test.go` now holds the imports to the table in ARCHITECTURE.md; it found no import that ran the
+wrong way.
+
+These had no fuzz test, and now do: the codec itself, WAL records as a node replays them, stored request ids,
+repair's replies, the archive's slots, the manifest's witness, certificate requests, calls and routes, witness
+keys, `client.json`, `process.json`, whole HTTP requests, whole answers in the client, and a backup's messages
+to a running simulated cluster. Raft's own messages have none: they are protobuf, from a trusted sealer. All 54
+fuzz tests ran for 20 s each on one core of a very busy machine, which gave a median of 34,000 inputs.
+
+## Fixtures
+
+A saved cluster rots in two ways: its certificates expire, and its ports are in the sealers' log. Rewriting them
+would have tested other bytes than those saved. So the test copies the disks into the simulation, which has
+neither, and runs today's nodes and sealers on them. Raising the version of the WAL, the store, a replica's
+position, the sealers' log or the archive each made it fail.
