@@ -24,8 +24,8 @@ it from starting, or to make it grow.
 | A commit always fits a batch | A Pebble batch panics at 4 GiB, which a node with dozens of cores could have queued. | The queue is capped. No test: it would need that much memory |
 | A `process.json` that parses is usable | An interval of 0, or no sealers, would have panicked at the start. | It is checked as `init` checks it. `FuzzProcess` |
 
-The footer was found by a fuzz test that already existed, in its 17th second. Reading had passed over it: the
-review had assumed that the footer had a checksum, as it does from format 6 on.
+The footer was found by a fuzz test that already existed, in its 17th second. Reading had passed over it.
+Footers have a checksum only from format 6 on, which needs the columnar blocks that salvage cannot read.
 
 ## Checked, and sound
 
@@ -68,7 +68,8 @@ its policy requires trusted types.
 found more, each too short or too differently spelt for it: reading a file (three times), replacing one (three),
 syncing a folder (three), checksummed frames (two), tiling the key space (three), the end of a prefix (two) and a
 pause that a context ends (three). Each is now written once. One of these copies had drifted: an interrupted
-`export` left `manifest.new` behind, looked for `manifest.tmp`, and then refused its own folder.
+`export` would leave `manifest.new` behind, look for `manifest.tmp`, and refuse its own folder
+(`TestExportGoesOnAfterAnInterruptedStart`).
 
 `deadcode` found one function that nothing called, and an in-memory root log that only tests used.
 `architecture_test.go` now holds the imports to the table in ARCHITECTURE.md; it found no import that ran the

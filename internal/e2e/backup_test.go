@@ -16,7 +16,9 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/backup"
 	"github.com/shardroot/shardroot/internal/devcluster"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/verify"
@@ -339,4 +341,16 @@ func TestLostShardComesBackOnOneNodeAndIsCopiedAnew(t *testing.T) {
 	})
 	seal(t, c.Client, 500, 600)
 	shell{config: c.ConfigPath()}.last(t, 0, "audit", "--full").want(t, "records", 600)
+}
+
+func TestExportGoesOnAfterAnInterruptedStart(t *testing.T) {
+	c, dir := Start(t), t.TempDir()
+	for _, name := range []string{backup.ReaderFile, "manifest"} {
+		Check(t, os.WriteFile(filepath.Join(dir, name+durable.TempSuffix), []byte("cut short"), 0o600))
+	}
+	for _, command := range []string{"export", "verify-export"} {
+		if out := c.Run(t, "", command, dir); out.Code != 0 {
+			t.Fatalf("%s: %+v", command, out)
+		}
+	}
 }
