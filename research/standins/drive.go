@@ -175,7 +175,11 @@ func (d *driver) tell(command string) error {
 	return d.awaitDone()
 }
 
-func (d *driver) startAll() error { return errors.Join(d.startSealers(), d.tell(startCommand)) }
+func (d *driver) startAll() error {
+	err := errors.Join(d.startSealers(), d.tell(startCommand))
+	time.Sleep(*ramp)
+	return err
+}
 
 func (d *driver) find(leading bool) (int, error) {
 	if i := slices.IndexFunc(d.survey(), func(r reading) bool { return r != nil && r.leads() == leading }); i >= 0 {

@@ -63,7 +63,7 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 func (n *standIn) start(delay, allStarted time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.quietUntil = time.Since(n.began) + allStarted + delay/10
+	n.quietUntil = time.Since(n.began) + allStarted + delay/4
 	n.timer = time.AfterFunc(delay, func() { n.step(func(time.Duration) {}) })
 }
 
