@@ -80,6 +80,8 @@ repair's replies, the archive's slots, the manifest's witness, certificate reque
 keys, `client.json`, `process.json`, whole HTTP requests, whole answers in the client, and a backup's messages
 to a running simulated cluster. Raft's own messages have none: they are protobuf, from a trusted sealer. All 54
 fuzz tests ran for 20 s each on one core of a very busy machine, which gave a median of 34,000 inputs.
+The five slowest, and that of tables once it was fixed, then ran for 200 s and found nothing more; the one on a
+whole cluster tried 10,546 inputs. That is a brief search, not a thorough one.
 
 ## Fixtures
 
