@@ -290,7 +290,7 @@ func FuzzEntry(f *testing.F) {
 	cut := nextCut(started(f))
 	cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
 	for kind := range Release + 1 {
-		change := Change{Kind: kind, Generation: 2, Node: 3, Holders: []Voice{voice(4)}}
+		change := Change{Kind: kind, Generation: cut.Generation, Node: 3, Holders: []Voice{voice(4)}}
 		f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{cut}, Changes: []Change{change}}}))
 	}
 	f.Add(codec.Append(nil, &Entry{Amendment: wire.Amendment{Nodes: []wire.PeerInfo{{ID: 9}}, Pin: []uint64{1}}}))

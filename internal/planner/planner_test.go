@@ -12,6 +12,10 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
+// reachedPeers is the most peers that a node has in these tests. The planner stops
+// at maxPeers by force, so only a tighter limit shows that it prefers old peers.
+const reachedPeers = 32
+
 func TestTheRegistryLoadMovesNothing(t *testing.T) {
 	for _, nodes := range []int{16, 200, 3000} {
 		const shards, keys, writes = 8192, 20e6, 200_000 * 2
@@ -45,7 +49,7 @@ func TestKeysInOneShardSpreadOverAllNodes(t *testing.T) {
 		epochs := w.settle(400)
 		c := w.census()
 		t.Logf("%d nodes: %d epochs, %v, %+v", nodes, epochs, w.counts, c)
-		if c.mostRecords > 2 || c.leastRecords == 0 || c.mostPeers > maxPeers {
+		if c.mostRecords > 2 || c.leastRecords == 0 || c.mostPeers > reachedPeers {
 			t.Errorf("%d nodes: got %+v, want every node used and none over twice the mean", nodes, c)
 		}
 	}
@@ -63,7 +67,7 @@ func TestGrowingAndDraining(t *testing.T) {
 		epochs := 10 + w.settle(200)
 		c := w.census()
 		t.Logf("%d to %d nodes: %d epochs, %v, %+v", nodes, 2*nodes, epochs, w.counts, c)
-		if c.mostRecords > 1.4 || c.leastRecords < 0.6 || c.mostLeads > 1.5 || c.mostPeers > maxPeers || w.counts[ledger.AddLearner] > 3*shards*6/10 {
+		if c.mostRecords > 1.4 || c.leastRecords < 0.6 || c.mostLeads > 1.5 || c.mostPeers > reachedPeers || w.counts[ledger.AddLearner] > 3*shards*6/10 {
 			t.Errorf("%d nodes: got %+v after %v, want them even after about half the replicas moved", nodes, c, w.counts)
 		}
 
@@ -78,7 +82,7 @@ func TestGrowingAndDraining(t *testing.T) {
 				t.Fatalf("node %d is drained and holds %v", n, holds)
 			}
 		}
-		if c.mostRecords > 1.4 || c.mostPeers > maxPeers {
+		if c.mostRecords > 1.4 || c.mostPeers > reachedPeers {
 			t.Errorf("%d nodes after the drain: got %+v", nodes, c)
 		}
 	}
