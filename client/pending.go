@@ -98,10 +98,7 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}
-	if p.inDoubt {
-		patience *= doubtPatience
-	}
-	if now()-p.startedAt < patience {
+	if now() < p.deadline(patience) {
 		p.detours = 0
 		return true
 	}
@@ -111,6 +108,14 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 	}
 	p.detours++
 	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
+}
+
+// deadline returns the time after which a failed attempt is p's last.
+func (p *pending) deadline(patience time.Duration) time.Duration {
+	if p.inDoubt {
+		patience *= doubtPatience
+	}
+	return p.startedAt + patience
 }
 
 func (p *pending) result() Result {

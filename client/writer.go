@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync"
@@ -26,8 +25,6 @@ const (
 	maxFlightWrites = 8192
 	maxFlightBytes  = 2 << 20 // before the last write
 
-	firstRetryDelay = 25 * time.Millisecond
-	maxRetryDelay   = 500 * time.Millisecond
 	// watchInterval is how often the map and the root are polled while writes
 	// are under way. It bounds how late a write learns of a failover.
 	watchInterval = 300 * time.Millisecond
@@ -47,18 +44,13 @@ type writer struct {
 	running bool
 	queues  map[string]*writeQueue // by the primary's URL
 	flights map[*flight]struct{}
-	retries []retry
+	retries retries
 }
 
 type writeQueue struct {
 	writes []*pending
 	routes *table // by which they all came here; nil if by several
 	sentAt time.Duration
-}
-
-type retry struct {
-	due    time.Duration
-	writes []*pending
 }
 
 // submit admits writes piece by piece, as there is room.
@@ -174,10 +166,10 @@ func (w *writer) settle(writes []*pending) {
 	if p := again[0]; p.last.reason == Unreachable || p.last.reason == reasonOf(wire.NotPrimary) {
 		w.client.refreshRoutes(attempts >= suspectMapAttempts, w.backups(p.Key)...)
 	}
-	delay := min(firstRetryDelay<<min(attempts-1, suspectMapAttempts), maxRetryDelay)
+	r := w.newRetry(again, attempts)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.retries = append(w.retries, retry{now() + delay/2 + rand.N(delay), again})
+	w.retries.add(r)
 	w.wake()
 }
 
@@ -206,9 +198,7 @@ func (w *writer) run() {
 		if sweep {
 			w.recall(func(*flight) bool { return true }, func(_ *flight, p *pending) bool { return w.abandoned(p) }, Canceled)
 		}
-		if due := w.dueRetries(sweep); len(due) > 0 {
-			w.route(due)
-		}
+		w.resend(sweep)
 		if now()-watchedAt >= watchInterval {
 			watchedAt = now()
 			w.watch()
@@ -217,22 +207,6 @@ func (w *writer) run() {
 			return
 		}
 	}
-}
-
-// dueRetries takes the writes whose wait is over, and with sweep also those
-// that are abandoned.
-func (w *writer) dueRetries(sweep bool) (due []*pending) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	at := now()
-	w.retries = slices.DeleteFunc(w.retries, func(r retry) bool {
-		over := r.due <= at || sweep && slices.ContainsFunc(r.writes, w.abandoned)
-		if over {
-			due = append(due, r.writes...)
-		}
-		return over
-	})
-	return due
 }
 
 // launch sends the queues that have lingered enough. It reports whether any
@@ -261,7 +235,7 @@ func (w *writer) launch() bool {
 			delete(w.queues, url)
 		}
 	}
-	w.running = len(w.queues)+len(w.flights)+len(w.retries) > 0
+	w.running = len(w.queues)+len(w.flights)+len(w.retries.waiting) > 0
 	return w.running
 }
 
