@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -53,6 +54,41 @@ func TestTablesKeepTheWindowAndThePins(t *testing.T) {
 type raw []byte
 
 func (r raw) Walk(c *codec.C) { c.Fixed(r) }
+
+func TestAnotherVersionIsRefusedButDamageIsNot(t *testing.T) {
+	const size = slotOverhead + 42
+	newer := frame.Append(nil, raw{formatVersion + 1, 0})
+	damaged := frame.Append(nil, raw{formatVersion, 0})
+	damaged[frame.Overhead]++
+	for record, want := range map[string]error{string(newer): codec.ErrVersion, string(damaged): nil} {
+		fs := vfs.NewMem()
+		tables, err := OpenTables(fs, "tables")
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = errors.Join(tables.Put(stateAt(9)), tables.write(10, []byte(record)), tables.write(11, nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := OpenTables(fs, "tables"); !errors.Is(err, want) {
+			t.Errorf("table %x: got %v, want %v", record, err, want)
+		}
+		for _, number := range []int{0, 2} {
+			data := make([]byte, 3*size)
+			copy(data[number*size:], record)
+			if err := durable.WriteFile(fs, "tables/slots", data); err != nil {
+				t.Fatal(err)
+			}
+			file, err := fs.Open("tables/slots")
+			if err == nil {
+				err = slots{file, size}.checkVersion()
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("slot %d, %x: got %v, want %v", number, record, err, want)
+			}
+		}
+	}
+}
 
 func FuzzTable(f *testing.F) {
 	f.Add(codec.Append(nil, &table{Shards: stateAt(0).Shards}))

@@ -3,7 +3,8 @@
 //
 // Every sealer's archive says the same, so nothing here is irreplaceable. What
 // is missing or fails its checksum reads as ErrMissing, and is fetched from
-// another sealer. All methods block, and are safe for concurrent use.
+// another sealer. An archive that was last written in another format version
+// is refused when it is opened. All methods block, and are safe for concurrent use.
 package archive
 
 import (
@@ -28,6 +29,16 @@ const formatVersion = 1
 
 // ErrMissing means that this sealer lacks the record. Ask another.
 var ErrMissing = errors.New("not in this sealer's archive")
+
+// checkVersion returns an error if data starts with an intact frame of another
+// format version.
+func checkVersion(data []byte) error {
+	_, err := frame.Next(data, codec.Func(func(c *codec.C) { c.Version(formatVersion) }))
+	if errors.Is(err, codec.ErrVersion) {
+		return fmt.Errorf("archive: a record is in another format; run the release that wrote it: %w", err)
+	}
+	return nil
+}
 
 // slots is a file of numbered records of one size, which may have holes.
 type slots struct {
@@ -70,6 +81,24 @@ func (s slots) get(number uint64, walk func(*codec.C)) error {
 	return nil
 }
 
+// checkVersion looks at the last slot, which a later release would have added,
+// and at the first, which is in its place whatever size that release's slots have.
+func (s slots) checkVersion() error {
+	info, err := s.file.Stat()
+	if err != nil {
+		return err
+	}
+	size := int64(s.size)
+	for _, number := range []int64{0, max(0, info.Size()-1) / size} {
+		data := make([]byte, 2*size)
+		n, _ := s.file.ReadAt(data, number*size) // What cannot be read is missing.
+		if err := checkVersion(data[:n]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // Roots is the root log. Headers and signatures are apart because they come at
 // different times, and a torn write of the later must not harm the earlier.
 type Roots struct {
@@ -89,7 +118,10 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	r.signatures.size = slotOverhead + 1 + r.Majority()*(1+64)
 	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		var err error
-		if r.files()[i].file, err = fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified); err != nil {
+		if r.files()[i].file, err = fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified); err == nil {
+			err = r.files()[i].checkVersion()
+		}
+		if err != nil {
 			return nil, errors.Join(err, r.Close())
 		}
 	}

@@ -81,7 +81,18 @@ func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
 			}
 		}
 	}
-	return t, nil
+	return t, t.checkVersion()
+}
+
+// checkVersion looks at the newest table that is intact.
+func (t *Tables) checkVersion() error {
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(t.held))) {
+		file, _ := durable.ReadFile(t.fs, t.path(epoch)) // What cannot be read is missing.
+		if _, _, err := frame.Cut(file); err == nil {
+			return checkVersion(file)
+		}
+	}
+	return nil
 }
 
 func (t *Tables) path(epoch uint64) string {

@@ -20,6 +20,10 @@ import (
 // ErrMalformed means that the input is not the encoding of any value.
 var ErrMalformed = errors.New("malformed encoding")
 
+// ErrVersion is the ErrMalformed of another format version. Under a good
+// checksum it is not damage: another release wrote the bytes, so do not drop them.
+var ErrVersion = fmt.Errorf("%w: format version", ErrMalformed)
+
 // A Walker passes each of its fields to c in a fixed order. When c encodes,
 // Walk must not write to its receiver, which other goroutines may be reading.
 type Walker interface{ Walk(c *C) }
@@ -117,8 +121,8 @@ func (c *C) Bool(v *bool) {
 func (c *C) Version(want uint8) {
 	got := want
 	Uint(c, &got)
-	if got != want {
-		c.Fail(fmt.Sprintf("format version %d, want %d", got, want))
+	if got != want && c.err == nil {
+		c.err, c.buf = fmt.Errorf("%w %d, want %d", ErrVersion, got, want), nil
 	}
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/codec"
@@ -17,6 +18,8 @@ const (
 	batchRecord = 1 // an encoded wire.Batch
 	epochRecord = 2 // an encoded epochEntry
 )
+
+var errUnknownKind = errors.New("unknown kind of record")
 
 const (
 	// stuckAppend is how long an fsync may take before the node says it is stuck.
@@ -77,15 +80,19 @@ type writeAhead struct {
 }
 
 // openLog replays the WAL into the replicas, which link what they can once
-// they have a base and the sealers' word.
+// they have a base and the sealers' word. It refuses a log with an intact record
+// of another release, which the next checkpoint would otherwise delete.
 func (n *Node) openLog() (err error) {
+	var foreign error
 	n.log.wal, err = wal.Open(n.fs, n.fs.PathJoin(n.dir, "wal"), func(record []byte) {
 		n.log.bytes += int64(len(record))
-		if err := n.replay(record); err != nil {
+		if err := n.replay(record); errors.Is(err, codec.ErrVersion) || errors.Is(err, errUnknownKind) {
+			foreign = fmt.Errorf("wal: a record is in another format; run the release that wrote it: %w", err)
+		} else if err != nil {
 			n.env.Log().Warn("skipping a WAL record", "error", err)
 		}
 	})
-	return err
+	return errors.Join(err, foreign)
 }
 
 func (n *Node) replay(record []byte) error {
@@ -98,7 +105,7 @@ func (n *Node) replay(record []byte) error {
 	}
 	body, ok := bytes.CutPrefix(record, []byte{epochRecord})
 	if !ok {
-		return errors.New("unknown kind of record")
+		return errUnknownKind
 	}
 	var e epochEntry
 	if err := codec.Decode(body, &e); err != nil {

@@ -2,14 +2,49 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/wal"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // Nodes are tested as a whole in packages sim and e2e.
+
+func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
+	for _, test := range []struct {
+		kind, version byte
+		want          error
+	}{
+		{batchRecord, wire.Version + 1, codec.ErrVersion},
+		{epochRecord, wire.Version + 1, codec.ErrVersion},
+		{epochRecord + 1, wire.Version, errUnknownKind},
+	} {
+		fs := vfs.NewMem()
+		log, err := wal.Open(fs, "wal", nil)
+		if err == nil {
+			err = log.Append([]wal.Record{{Kind: test.kind, Body: []byte{test.version}}})
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := (&Node{fs: fs}).openLog(); !errors.Is(err, test.want) {
+			t.Errorf("kind %d, version %d: got %v, want %v", test.kind, test.version, err, test.want)
+		}
+		data, err := fs.UnsafeGetFileDataBuffer("wal/0000000000000001.wal")
+		if err != nil {
+			t.Fatal(err)
+		}
+		data[len(data)-1] ^= 16
+		if err := (&Node{fs: fs}).openLog(); err != nil {
+			t.Errorf("kind %d with a bad checksum: %v", test.kind, err)
+		}
+	}
+}
 
 // A replay keeps a WAL record whole, or reports it and keeps nothing.
 func FuzzReplay(f *testing.F) {

@@ -7,7 +7,8 @@
 //
 // Reading skips whatever fails a checksum or cannot be read. That is safe because
 // the log is not the authority on what was sealed: a replica that misses a sealed
-// batch learns so from the sealers, and repairs itself.
+// batch learns so from the sealers, and repairs itself. A segment of another
+// version is not damage, and Open refuses it.
 package wal
 
 import (
@@ -15,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -25,6 +27,8 @@ import (
 )
 
 const (
+	// The magic's last byte is the version. No checksum covers it, so versions
+	// have an odd number of one bits (1, 2, 4, 7), which a flipped bit undoes.
 	magic      = "srwal\x00\x00\x01"
 	nameFormat = "%016x.wal"
 	// writeBytes is how much is gathered for one write call.
@@ -89,12 +93,28 @@ func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
 	if _, err := io.Copy(&data, f); err != nil && !durable.IsUnreadable(err) {
 		return err
 	}
+	if err := checkVersion(data.Bytes()); err != nil {
+		return err
+	}
 	last := scan(data.Bytes(), replay)
 	// A file system may scribble on what it is given to write.
 	if _, err := f.WriteAt(bytes.Clone(data.Bytes()[last:]), int64(last)); err != nil {
 		return err
 	}
 	return f.Sync()
+}
+
+// checkVersion refuses a segment whose start is sound but for its version.
+func checkVersion(segment []byte) error {
+	const at = len(magic) - 1
+	rest, ok := bytes.CutPrefix(segment, []byte(magic[:at]))
+	if !ok || len(rest) == 0 || rest[0] == magic[at] || bits.OnesCount8(rest[0])%2 == 0 {
+		return nil
+	}
+	if _, _, err := frame.Cut(rest[1:]); errors.Is(err, frame.ErrBroken) {
+		return nil
+	}
+	return fmt.Errorf("run the release that wrote it: %w %d, want %d", codec.ErrVersion, rest[0], magic[at])
 }
 
 // scan passes on the intact records of a segment, and returns the offset of the

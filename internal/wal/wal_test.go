@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"syscall"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/frame"
 )
 
@@ -158,6 +160,34 @@ func TestABadSectorIsDamageButOtherErrorsAreNot(t *testing.T) {
 	}
 	if _, err := Open(failing(syscall.ENOMEM), "wal", func([]byte) {}); err == nil {
 		t.Error("a segment was skipped for an error that may pass")
+	}
+}
+
+func TestAnotherVersionIsRefusedButDamageIsSkipped(t *testing.T) {
+	const at = len(magic) - 1
+	if bits.OnesCount8(magic[at])%2 == 0 {
+		t.Error("other releases would take this version for damage")
+	}
+	opens := func(version byte, rest []byte) error {
+		fs := vfs.NewMem()
+		l, _ := open(t, fs)
+		if err := durable.WriteFile(fs, l.path(1), slices.Concat([]byte(magic[:at]), []byte{version}, rest)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Open(fs, "wal", func([]byte) { t.Errorf("version %d was replayed", version) })
+		return err
+	}
+	intact := frame.Append(nil, codec.Func((&Record{1, []byte("body")}).write))
+	if err := opens(magic[at]^3, intact); !errors.Is(err, codec.ErrVersion) {
+		t.Errorf("another version: got %v, want ErrVersion", err)
+	}
+	if err := opens(magic[at]^3, intact[1:]); err != nil {
+		t.Errorf("a torn start: %v", err)
+	}
+	for bit := range 8 {
+		if err := opens(magic[at]^1<<bit, intact); err != nil {
+			t.Errorf("bit %d of the version flipped: %v", bit, err)
+		}
 	}
 }
 
