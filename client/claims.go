@@ -23,7 +23,7 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 	if err != nil {
 		return err
 	}
-	r.raiseFloor(c.router.highest.Load())
+	r.raiseFloor(c.floorOf(&c.router.highest))
 	return newAsk(r, c.bulkPace, httpwire.PathCommitments, r.query(), func(int) []*node { return c.anyNodes() },
 		func(ctx context.Context, n *node, reply *httpwire.Commitments) error {
 			at, err := r.basis(ctx, n, &reply.Head)

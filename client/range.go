@@ -60,7 +60,7 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 		return err
 	}
 	// The first segment chooses the epoch for shards that are not known yet.
-	r.raiseFloor(c.router.highest.Load())
+	r.raiseFloor(c.floorOf(&c.router.highest))
 	q.Start, q.End = bytes.Clone(q.Start), bytes.Clone(q.End)
 	s, err := r.segment(ctx, q)
 	if err != nil {

@@ -134,7 +134,7 @@ func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, 
 
 // newAsk returns the ask that sends q to path on behalf of r.
 func newAsk[T any, P walker[T]](r *read, p *pace, path string, q httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
-	known := max(r.client.log.have().N, r.client.router.highest.Load())
+	known := max(r.client.log.have().N, r.client.router.highest.epoch.Load())
 	return ask[T]{
 		pace: p, nodes: nodes, only: r.only, accept: accept,
 		fetch: func(ctx context.Context, n *node) (*T, error) {
@@ -168,7 +168,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 		return nil, err
 	}
 	if t := c.router.current.Load(); t != nil {
-		r.raiseFloor(t.find(key).floor.Load())
+		r.raiseFloor(c.floorOf(&t.find(key).floor))
 	}
 	answer := &Answer{Key: key}
 	q := r.query()
@@ -209,6 +209,6 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 // epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64) {
 	if r.root == nil {
-		r.client.router.witness(key, epoch)
+		r.client.router.witness(key, epoch, false)
 	}
 }

@@ -77,6 +77,12 @@ func (l *rootLog) have() httpwire.Optional {
 	return httpwire.Some(l.newest.Epoch)
 }
 
+func (l *rootLog) latest() *verify.SignedRoot {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return l.newest
+}
+
 // floor returns the oldest epoch that still counts as the latest.
 func (l *rootLog) floor() uint64 {
 	l.mu.RLock()

@@ -73,7 +73,7 @@ func (r *route) succeed(was *route, epoch uint64) {
 
 // A history is what this client has done with a shard.
 type history struct {
-	floor atomic.Uint64 // the newest epoch in which it has read or written the shard
+	floor floor // the newest epoch in which it has read or written the shard
 
 	windowEnd, reads, hotUntil atomic.Int64
 }
@@ -129,7 +129,7 @@ func shuffle(nodes []*node) {
 type router struct {
 	current atomic.Pointer[table] // nil until the first load
 	// highest is the greatest floor of any shard.
-	highest atomic.Uint64
+	highest floor
 	// swap is held for writing to replace the table, and for reading to raise a
 	// floor, so that no floor is raised on a shard that has just been split.
 	swap sync.RWMutex
@@ -139,13 +139,14 @@ type router struct {
 	reloadedAt  atomic.Int64
 }
 
-// witness records that this client has seen key's shard at epoch.
-func (r *router) witness(key []byte, epoch uint64) {
+// witness records that this client has seen key's shard at epoch. See floor
+// for what is far.
+func (r *router) witness(key []byte, epoch uint64, far bool) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
-	raise(&r.highest, epoch)
+	r.highest.raise(epoch, far)
 	if t := r.current.Load(); t != nil {
-		raise(&t.find(key).floor, epoch)
+		t.find(key).floor.raise(epoch, far)
 	}
 }
 
@@ -175,7 +176,7 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 			}
 		}
 		route.history = new(history)
-		route.floor.Store(r.highest.Load())
+		route.floor.inherit(&r.highest)
 	}
 	r.current.Store(t)
 	return nil

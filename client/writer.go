@@ -96,10 +96,11 @@ func (p *pending) deliver() {
 // finish gives admitted writes their results.
 func (w *writer) finish(writes []*pending) {
 	var weight int64
+	near := w.client.log.have().N + nearEpochs
 	for _, p := range writes {
 		weight += p.weight()
 		if p.decided() {
-			w.client.router.witness(p.Key, p.last.epoch)
+			w.client.router.witness(p.Key, p.last.epoch, p.last.epoch > near)
 		}
 		p.deliver()
 	}

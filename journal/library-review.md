@@ -51,13 +51,24 @@ after a refused stream, a `GOAWAY` or a protocol error, and writes carry ids. `L
 path, an address from the ledger and a query that is encoded afresh. The status page has no `innerHTML`, and
 its policy requires trusted types.
 
+## Fixed afterwards
+
+**Another format version read as damage** in the WAL and the archive, so a downgrade could have dropped data. It
+was first left, because a flipped bit must not stop a start. But a record's version is under its checksum, so an
+intact record of another version or kind now stops the start. A segment's version has no checksum, and adding one
+would have changed the format. So versions have an odd number of one bits, which one flip cannot keep, and the
+frame after the version must be intact. The archive is too large to read at each start: it checks the newest
+intact table, and the first and last slot of each file of roots. Any other record of another version still reads
+as missing, and is fetched from another sealer.
+
+**A false acknowledgement of a far epoch** failed that client's reads of the shard, and its ranges, until it was
+restarted. Ignoring far epochs would let a client that has been idle miss its own write. Lowering the floor later
+would forget the true acknowledgements behind the false one. So an epoch more than 32 past the newest signed root is
+kept apart, and counts in full until a root reaches it or was sealed `MaxRootAge` after it came. That root covers the
+write if it was real, and its epoch becomes the floor. The price is five minutes of failed reads by default.
+
 ## Left as it is
 
-- A WAL segment or an archive record of another format version reads as damage, where the store and the
-  sealers' log refuse to open. One flipped bit could not be told from a version, and must not stop a start.
-  The fixtures catch a change of version.
-- A false acknowledgement that names a far epoch makes that client's later reads of the shard, and its ranges,
-  fail until it is restarted. They never give a wrong answer.
 - Strangers can use up a node's allowances for reads, or a port's connections. Writes and seals go on, since
   their allowances are apart, unless it is the write port or the peer port that is flooded.
 - Setup multiplies by its secrets in variable time.
