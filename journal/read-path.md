@@ -72,8 +72,35 @@ load was open loop, from a bare socket client on 192 connections that checked on
 
 So the rate is there with 1,000 writes a second, but p99 of 10 ms on six cores is not shown, and with 20,000
 it is missed. A proof is now 22% of a node's CPU; system calls are 25%, and most of the rest is `net/http` and
-the scheduler. At 20,000 writes every page is hashed again at the start of each epoch. Doing that before the
-seal, for the version that is about to be sealed, is the next thing to try.
+the scheduler. At 20,000 writes every page is hashed again at the start of each epoch.
+
+## Working ahead of the seal
+
+On three real machines of two cores, 50,000 proofs a second held with a p99 of 38 ms, and of 3 s with 20,000 writes
+a second. We suspected the start of each epoch. One cure is to keep serving the old epoch while the new one warms,
+but then a plain read could miss a write that was just acknowledged. Instead a replica guesses: a state computed
+after the round at 72% of an epoch is probably the cut. A background job opens that state's slots that were read in
+this epoch, and hashes their new pages. Openings are found by commitment and pages by digest, so a wrong guess
+costs only time.
+
+The first 8,192 reads after a seal took 30 us each without it and 17 us with it (`BenchmarkFullShard`, medians of
+five). The job takes about 140 ms an epoch. On clusters the gain is small beside the noise. These pairs ran at the
+same time on one machine with a load of 40 to 100, three nodes each with `--cores 2`:
+
+| Reads a second | Writes a second | p99 without | p99 with |
+|--:|--:|--:|--:|
+| 9,000 | 1,000 | 181 ms | 134 ms |
+| 15,000 | 1,000 | 56 ms | 46 ms |
+| 25,000 | 1,000 | 154 ms | 114 ms |
+| 15,000 | 20,000 | 159 ms | 190 ms |
+| 15,000 | 20,000 | 78 ms | 45 ms |
+
+Server CPU time was within 5% in four pairs, and 12% higher in the one that got worse. In five more pairs one cluster
+or both were overrun, with no steady winner. We kept it for the benchmark and four pairs of five. It has not been
+run at 50,000 a second or on real machines, so the 10 ms limit is still **missed**.
+
+Overrun nodes in those runs refused next to nothing: the reads waited in the client. Counting refused reads as demand
+would therefore not have brought mirrors.
 
 ## Redirects
 

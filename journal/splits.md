@@ -58,7 +58,28 @@ against it, too.
 One shard's batches are applied one after another: 16,000 appends took 40 to 150 ms on a crowded machine. A split
 idles the shard from 72% of an epoch until the seal. Both bound one appender, whatever the size of the cluster.
 
-An appender that falls behind on starved cores still does not recover while its load lasts, and its shard's primary
-changes along the way. The planner sees only admitted writes, so an overloaded shard can look quiet to it; whether
-that or a failover is the cause was not established. One early load of ascending keys also stopped at 3.1 million
-records with its error unrecorded, and did not recur in two later loads.
+An appender that falls behind on starved cores still does not recover while its load lasts. One early load of
+ascending keys also stopped at 3.1 million records with its error unrecorded, and did not recur in two later loads.
+
+## Why an appender stayed behind
+
+We logged each epoch of the shard's primary: its intake, its refusals and the time of each job. At 100,000 appends
+a second, which is too many, the rate sealed fell from 62,000 a second to 8,000. The primary was refusing up to
+1.4 million writes between two notices. The client sent its whole backlog again about twice a second, and a node
+must decrypt, decode and check a write before its loop can refuse it. Applying 16,000 appends went from about 30 ms
+to between 60 and 470, splits missed their seals, and so the shard idled longer and the backlog grew. The changes of
+primary came with new generations, to a backup and back, as a failover's do.
+
+The client now sends refused writes back to a node oldest first, and about 100,000 a second at most. To compare, we
+ran both clients at the same time on two clusters, at 50,000 a second for 36 s, and paused the sealers for 6 s.
+
+| Cores for cluster and load | Refusals by nodes, before and after | Writes that failed, of 1.8 million |
+|---|--:|--:|
+| Any; each cluster used about 4.6 | 0.71 and 0.26 million | none and none |
+| Four for each, shared with other work | 8.7 and 3.2 million | 538,000 and 11,000 |
+| The same eight for both, shared with other work | 7.9 and 4.6 million | 444,000 and 600,000 |
+
+The second row flatters the change, because that cluster happened to get more CPU. The third is the fair one, and
+shows no gain in writes. So our guess that the retries were the whole cause was wrong. Pacing bounds the waste, but
+the load needs about 4.6 server cores; with them either client catches up, and with three neither does. A node that
+refused a request before reading it would save the rest of the waste. We have not built that.

@@ -44,6 +44,14 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Openi
 	return opening, nil
 }
 
+// OpenAhead caches a slot's opening in the state after batch seq, which need not
+// be sealed yet. It does nothing unless that state was prepared.
+func (p *Prover) OpenAhead(seq uint64, data Point, slot uint32) {
+	if v := p.find(seq, data); v != nil && v.full != nil && int(slot) < v.span {
+		v.openFull(p.slice.checker, int(slot))
+	}
+}
+
 // versionFor returns the version of a sealed state. It makes one that is
 // missing: thin if a newer one is full. It also makes a much-read thin one full.
 func (p *Prover) versionFor(seq uint64, values Vector, data Point) (*version, error) {

@@ -133,7 +133,20 @@ func (n *Node) finishTask(t *task) {
 		for i, step := range t.steps {
 			step.Computed = t.results[i]
 		}
+		n.anticipate(s)
 	}
+}
+
+// anticipate has the read path ready a much-read shard's newest state, if that
+// comes so late in the epoch that it will probably be the cut.
+func (n *Node) anticipate(s *shard) {
+	head := s.Head()
+	if !s.warm || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.closing() {
+		return
+	}
+	s.anticipating = true
+	version, data := head.Version, head.Data
+	n.env.Go(machine.Bulk, func() { n.reads.Anticipate(version, data) }, func() { s.anticipating = false })
 }
 
 // compute runs in a job. It applies each task's batches, then does the curve

@@ -31,6 +31,9 @@ type rounds struct {
 
 func (r *rounds) restart(sealedAt time.Duration) { *r = rounds{sealedAt: sealedAt, before: r.writes} }
 
+// closing reports whether a busy node's last round of the epoch has passed.
+func (r *rounds) closing() bool { return r.next >= len(roundPercents)-1 }
+
 // phaseRounds lines the rounds up with a seal. The notice took some time to
 // come, which the clocks tell if they agree; if not, the error is bounded.
 func (n *Node) phaseRounds(m *wire.Notice) {

@@ -22,6 +22,7 @@ type opened struct {
 	proof.Opened
 	epoch  uint64
 	digest scheme.Scalar
+	ahead  bool // it was loaded before its epoch was sealed, and has no opening
 }
 
 // heat is a shard's recent popularity, and its cache while it has one.
@@ -120,7 +121,7 @@ func (b *hotBudget) rebalance(old, next *view, limitBytes int64) {
 
 // at returns the slot's page if it is open at epoch.
 func (s *hotSlot) at(epoch uint64) *opened {
-	if o := s.ways[epoch%2].Load(); o != nil && o.epoch == epoch {
+	if o := s.ways[epoch%2].Load(); o != nil && o.epoch == epoch && !o.ahead {
 		return o
 	}
 	return nil

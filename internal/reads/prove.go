@@ -162,6 +162,7 @@ func (s *Service) open(src source, key []byte) (*opened, error) {
 func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, err error) {
 	if same != nil && page.Within(key, same.Page.Lo, same.Page.Hi) {
 		o = new(*same)
+		o.ahead = false
 	} else if o, err = s.loadPage(src, key); err != nil {
 		return nil, err
 	}

@@ -47,6 +47,8 @@ type Cluster struct {
 	SealersDown atomic.Bool
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
+	// Prepared, if set, is shown each primary's new state just before it is sealed.
+	Prepared func(n *Node, state *store.Version, data commitment.Point)
 
 	tb      testing.TB
 	options Options
@@ -239,6 +241,12 @@ func (c *Cluster) seal(changed []wire.ShardState) uint64 {
 	}
 	reports, err := commitment.Prepare(jobs)
 	c.must(err)
+	if c.Prepared != nil {
+		for i := range changed {
+			n := c.holders(&changed[i])[0]
+			c.Prepared(n, n.Heads[changed[i].Shard], reports[i].Data)
+		}
+	}
 	c.record(changed, reports)
 	for _, n := range c.Nodes {
 		c.must(n.Store.Commit(steps[n]))

@@ -1,0 +1,56 @@
+package reads_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/reads/readstest"
+	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+func anticipate(n *readstest.Node, state *store.Version, data commitment.Point) {
+	n.Reads.Anticipate(state, data)
+}
+
+func TestAnticipate(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n := c.Nodes[0]
+	key := func(i int) string { return fmt.Sprintf("a%02d", i) }
+	setAll := func(value string) (writes []wire.Write) {
+		for i := range 40 {
+			writes = append(writes, put(key(i), value))
+		}
+		return writes
+	}
+	// readAll keeps the shard hot, and returns how many pages its readers had to hash.
+	readAll := func(epoch uint64, want string) uint64 {
+		before := n.Reads.Counts().PageMisses
+		for i := range 120 {
+			wantRead(t, c, n, epoch, key(i%40), want)
+		}
+		return n.Reads.Counts().PageMisses - before
+	}
+	readAll(c.Seal(setAll("first")...), "first")
+
+	c.Prepared = anticipate
+	epoch := c.Seal(setAll("second")...)
+	if hashed := readAll(epoch, "second"); hashed != 0 {
+		t.Errorf("readers hashed %d pages of an anticipated epoch", hashed)
+	}
+	readAll(epoch-1, "first")
+
+	// A guess at a batch that is never sealed changes no answer.
+	head := n.Heads[0]
+	guess, _, err := n.Store.Apply(head, head.Seq()+1, setAll("abandoned"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Reads.Anticipate(guess, commitment.Point{})
+	readAll(epoch, "second")
+	c.Prepared = nil
+	if readAll(c.Seal(setAll("third")...), "third") == 0 {
+		t.Error("readers hashed no page of an epoch that was not anticipated")
+	}
+}
