@@ -59,7 +59,7 @@ One shard's batches are applied one after another: 16,000 appends took 40 to 150
 idles the shard from 72% of an epoch until the seal. Both bound one appender, whatever the size of the cluster.
 
 An appender that falls behind on starved cores still does not recover while its load lasts. One early load of
-ascending keys also stopped at 3.1 million records with its error unrecorded, and did not recur in two later loads.
+ascending keys also stopped at 3.1 million records with its error unrecorded, and did not recur in three later loads.
 
 ## Why an appender stayed behind
 
