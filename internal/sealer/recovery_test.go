@@ -160,6 +160,18 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 	p.servesHistory(2)
 }
 
+// Once the log is compacted it cannot give the old roots again, so they must be durable.
+func TestRootsOutlastAPowerCutAfterASnapshot(t *testing.T) {
+	w := running(t, 3)
+	w.seals(150)
+	killAll(w.sealers...)
+	startAll(w.sealers...)
+	w.seals(2)
+	for _, p := range w.sealers {
+		p.servesHistory()
+	}
+}
+
 func (p *process) damage(name string, spoil func([]byte) []byte) {
 	data, err := durable.ReadFile(p.fs(), dataDir+"/"+name)
 	if err == nil {
