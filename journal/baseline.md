@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `012b385`. Later versions are measured against it with `scripts/measure.sh`.
-All runs below are from a virtual machine with 32 AMD EPYC cores (family 25) without AVX-512 IFMA. No answer was wrong.
+All runs below but the last section's are from a virtual machine with 32 AMD EPYC cores (family 25) without AVX-512 IFMA. No answer was wrong.
 Latencies are p99 in ms, and every run is listed, in order.
 
 ## The registry load
@@ -65,3 +65,15 @@ had gaps of 9 to 15 s. Reads were refused with "too many reads are waiting for o
 profile: the first use of a shard loads and scales its keys and computes every slot's terms from nothing. Jobs are sized
 by their writes, so one job can hold hundreds of such shards. A refused read goes on to a backup, which repeats the
 work. Keeping terms on disk, or building them before a node says that it is ready, would be the things to try.
+
+## `baseline` with AVX-512 IFMA
+
+One run each of `scripts/measure.sh FOLDER hot_shard registry`, on 32 AMD EPYC cores (family 26) at a load average of
+about 35, with the same clusters as above. No answer was wrong.
+
+| Load | Offered | Held | For each CPU-second | Ack | Read | Root gap |
+|---|--:|--:|--:|--:|--:|--:|
+| Registry, 14 s | 10,000 | 9,108 sealed/s | 880 | 2,957 | 65 | 2,129 |
+| Registry, 14 s | 20,000 | 17,982 sealed/s | 1,437 | 3,016 | 148 | 2,172 |
+| Hot shard, 8 s | 15,000 | 15,000 proofs/s | | 2,573 | 6.4 | 2,006 |
+| Hot shard, 8 s | 30,000 | 24,035 proofs/s, the rest refused | | 2,598 | never | 4,026 |
