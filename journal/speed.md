@@ -65,7 +65,7 @@ Three machines of 8 cores, 60,000 writes a second, 15 records a page: 170 us a w
 | Reads, a quarter of one for each write (openings 20, pages and values 15, ranges 7, HTTP 14) | 61 |
 | The primary's opening terms | 40 |
 | Applying batches on three replicas, page hashing included | 25 |
-| Commits, flushes and compactions (35 once compactions have caught up with the load) | 13 |
+| Commits, flushes and compactions (32 once compactions have caught up with the load) | 13 |
 | The backups' commitments | 6 |
 | The event loop, Go's scheduler and the rest | 25 |
 
