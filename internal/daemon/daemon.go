@@ -72,7 +72,6 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	p.env = newEnv(ctx, p.Cores, config)
 	p.env.gate = p.gate
-	p.env.key = newOpeningKey(p.Self.ID, p.env)
 	p.env.Learn(p.Settings.Sealers)
 	go p.env.Serve(ports.peers)
 	var site lateHandler

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/keyshare"
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/transport"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -26,8 +27,11 @@ type env struct {
 	started time.Time
 	random  *rand.ChaCha8
 	log     *slog.Logger
-	key     *openingKey
+	self    wire.Peer
+	key     *keyshare.Holder
 	gate    *gate
+	// A sealer paces its large replies to nodes.
+	keyPacer, mapPacer *pacer
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
 }
@@ -38,6 +42,9 @@ func newEnv(ctx context.Context, cores int, config transport.Config) *env {
 	e := &env{loop: newLoop(), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
 	e.jobs, e.Transport = newJobs(cores, e.Post), transport.New(ctx, config)
+	e.self = config.Credential.Identity().Peer()
+	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
+	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
 	return e
 }
 
@@ -49,7 +56,7 @@ func (e *env) Log() *slog.Logger   { return e.log }
 func (e *env) Learn(peers []wire.PeerInfo) {
 	peers = e.gate.learn(peers)
 	e.Transport.Learn(peers)
-	e.key.learn(peers)
+	e.key.Learn(peers)
 }
 
 // Fail exits at once. Nothing is flushed or closed, since that could pass off
@@ -60,10 +67,22 @@ func (e *env) Fail(err error) {
 }
 
 func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
-	if m := e.hosted.Load(); m != nil {
-		e.deliver(e.ctx, *m, from, message, sizeBytes)
+	m := e.hosted.Load()
+	if m == nil {
+		return
+	}
+	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {
+		e.key.Notice(notice)
+	}
+	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) {
+		e.deliverLast(e.ctx, receive, sizeBytes)
+	} else {
+		e.deliver(e.ctx, receive, sizeBytes)
 	}
 }
+
+// inCrowd reports whether p is one of the many nodes that this sealer faces.
+func (e *env) inCrowd(p wire.Peer) bool { return e.self.IsSealer() && !p.IsSealer() }
 
 func (e *env) PeerDown(p wire.Peer) {
 	if m := e.hosted.Load(); m != nil {
@@ -72,13 +91,24 @@ func (e *env) PeerDown(p wire.Peer) {
 }
 
 func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	var (
+		answer func(wire.Peer, wire.Message) (wire.Message, error)
+		pacer  *pacer
+	)
 	switch request.(type) {
 	case *wire.SliceRequest, *wire.ManifestRequest:
-		return e.key.answer(request)
+		answer, pacer = e.key.Answer, e.keyPacer
+	default:
+		m := e.hosted.Load()
+		if m == nil {
+			return nil, errStarting
+		}
+		if answer = (*m).Answer; listsEveryShard(request) {
+			pacer = e.mapPacer
+		}
 	}
-	m := e.hosted.Load()
-	if m == nil {
-		return nil, errStarting
+	if pacer == nil || !e.inCrowd(from) {
+		return answer(from, request)
 	}
-	return (*m).Answer(from, request)
+	return pacer.answer(e.ctx, func() (wire.Message, error) { return answer(from, request) })
 }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/wire"
 )
 
 const (
@@ -17,45 +16,80 @@ const (
 	maxInboxBytes = 64 << 20
 	// eventOverheadBytes is about what the smallest message takes once decoded.
 	eventOverheadBytes = 256
+	// crowdTurn is how many of a crowd's messages are taken before the loop looks
+	// for anything else. They take about a millisecond.
+	crowdTurn = 256
 )
 
 // A loop runs a Machine's methods and posted functions one at a time.
 type loop struct {
-	inbox *semaphore.Weighted
-	wake  chan struct{}
+	inbox, crowdInbox *semaphore.Weighted
+	wake              chan struct{}
 
 	mu     sync.Mutex
 	posted []func()
+	crowd  []func() // messages that everything else overtakes
 }
 
 func newLoop() *loop {
-	return &loop{inbox: semaphore.NewWeighted(maxInboxBytes), wake: make(chan struct{}, 1)}
+	return &loop{inbox: semaphore.NewWeighted(maxInboxBytes), crowdInbox: semaphore.NewWeighted(maxInboxBytes), wake: make(chan struct{}, 1)}
 }
 
 // Post implements machine.Env.
-func (l *loop) Post(f func()) {
+func (l *loop) Post(f func()) { l.add(&l.posted, f) }
+
+func (l *loop) add(queue *[]func(), f func()) {
 	l.mu.Lock()
-	l.posted = append(l.posted, f)
+	*queue = append(*queue, f)
 	l.mu.Unlock()
+	l.rouse()
+}
+
+func (l *loop) rouse() {
 	select {
 	case l.wake <- struct{}{}:
 	default:
 	}
 }
 
-// deliver waits for room in the inbox, and posts a message to m.
-func (l *loop) deliver(ctx context.Context, m machine.Machine, from wire.Peer, message wire.Message, sizeBytes int) {
+// deliver waits for room in the inbox, and posts the receipt of a message.
+func (l *loop) deliver(ctx context.Context, receive func(), sizeBytes int) {
+	l.admit(ctx, l.inbox, &l.posted, receive, sizeBytes)
+}
+
+// deliverLast is deliver for a message from a crowd. However many of those wait,
+// they delay other messages, finished jobs and ticks by one crowdTurn.
+func (l *loop) deliverLast(ctx context.Context, receive func(), sizeBytes int) {
+	l.admit(ctx, l.crowdInbox, &l.crowd, receive, sizeBytes)
+}
+
+func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, queue *[]func(), receive func(), sizeBytes int) {
 	weight := int64(min(sizeBytes+eventOverheadBytes, maxInboxBytes))
-	if l.inbox.Acquire(ctx, weight) == nil {
-		l.Post(func() {
-			m.Receive(from, message)
-			l.inbox.Release(weight)
+	if inbox.Acquire(ctx, weight) == nil {
+		l.add(queue, func() {
+			receive()
+			inbox.Release(weight)
 		})
 	}
 }
 
+// take returns what is to run now, and keeps spare for what is posted next.
+func (l *loop) take(spare []func()) (running []func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	turn := l.crowd[:min(len(l.crowd), crowdTurn)]
+	running, l.posted = l.posted, spare[:0]
+	running = append(running, turn...)
+	clear(turn)
+	if l.crowd = l.crowd[len(turn):]; len(l.crowd) > 0 {
+		l.rouse()
+	}
+	return running
+}
+
 // run drives m until ctx ends. A tick comes after whatever was waiting when it
-// fell due, so that a late loop does not take its own backlog for a peer's silence.
+// fell due, a crowd aside, so that a late loop does not take its own backlog for a
+// peer's silence.
 func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Duration) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -73,9 +107,7 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 			tick = true
 		case <-l.wake:
 		}
-		l.mu.Lock()
-		running, l.posted = l.posted, running[:0]
-		l.mu.Unlock()
+		running = l.take(running)
 		for i, f := range running {
 			running[i] = nil
 			f()

@@ -23,7 +23,7 @@ import (
 
 func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, error) {
 	data := p.Path(registry.DataDir)
-	keys, err := p.env.key.open(ctx, filepath.Join(data, registry.KeyDir), p.ManifestHash)
+	keys, err := p.env.key.Open(ctx, vfs.Default, filepath.Join(data, registry.KeyDir), p.ManifestHash)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -71,7 +71,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		return nil, nil, err
 	}
-	keys, err := p.env.key.open(ctx, p.Path(registry.KeyDir), p.ManifestHash)
+	keys, err := p.env.key.Open(ctx, vfs.Default, p.Path(registry.KeyDir), p.ManifestHash)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -92,7 +92,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)
-	go p.env.key.complete(ctx)
+	go p.env.key.Complete(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {
 			return state.Epoch

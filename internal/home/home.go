@@ -30,6 +30,10 @@ const (
 	callEpochs = 4
 	// reportGap spaces reports, so that each carries many attestations.
 	reportGap = 15 * time.Millisecond
+	// Complaints that have stood unchanged for some time are repeated after a part
+	// in complaintDecay of it, up to maxComplaintGap. The leader counts one for longer.
+	complaintDecay  = 4
+	maxComplaintGap = time.Second
 )
 
 // ErrReplaced ends a process when a later one has registered as the same node.
@@ -58,6 +62,10 @@ type Link struct {
 	sentAt time.Duration
 	repeat time.Duration
 	urgent bool
+
+	// complaints are the last that were sent. They went first and last at these times.
+	complaints                   []wire.Complaint
+	complainedFrom, complainedAt time.Duration
 }
 
 // New returns the Link of a boot that has said nothing yet.
@@ -120,7 +128,9 @@ func (l *Link) move(now time.Duration) {
 // attest again what is not yet sealed.
 func (l *Link) Tick(now time.Duration) (moved bool) {
 	if l.moveAt == 0 {
-		l.moveAt, l.urgent = now+minPatience, true
+		// Every node may be starting, and leaving a home that is working through
+		// their handshakes would add another.
+		l.moveAt, l.urgent = now+max(l.interval+noticeGrace, minPatience), true
 	} else if moved = now >= l.moveAt; moved {
 		if l.greeted {
 			l.grace = min(2*l.grace, maxGrace)
@@ -186,8 +196,13 @@ func (l *Link) speakAt(r *wire.Report) time.Duration {
 	switch {
 	case l.urgent:
 		return 0
-	case l.registered && (len(r.Attestations) > 0 || len(r.Complaints) > 0 || r.HasHealth):
+	case l.registered && (len(r.Attestations) > 0 || r.HasHealth):
 		return l.sentAt + reportGap
+	case l.registered && len(r.Complaints) > 0:
+		if !slices.Equal(r.Complaints, l.complaints) {
+			return l.sentAt + reportGap
+		}
+		return max(l.sentAt+reportGap, l.complainedAt+min((l.complainedAt-l.complainedFrom)/complaintDecay, maxComplaintGap))
 	case !l.registered || !l.greeted:
 		return l.sentAt + l.repeat
 	}
@@ -219,6 +234,12 @@ func (l *Link) Next(gathered *wire.Report, witness []byte, now time.Duration) (w
 	*gathered, r.Boot = wire.Report{}, l.boot
 	if !l.greeted {
 		r.Witness = witness
+	}
+	if len(r.Complaints) > 0 {
+		if !slices.Equal(r.Complaints, l.complaints) || now-l.complainedAt > 2*maxComplaintGap {
+			l.complaints, l.complainedFrom = r.Complaints, now
+		}
+		l.complainedAt = now
 	}
 	return l.Home(), &r
 }

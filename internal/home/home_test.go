@@ -97,6 +97,29 @@ func TestNodeGoesBackOnlyOnceItsOwnSealerAnswers(t *testing.T) {
 	}
 }
 
+func TestStandingComplaintSlowsDownAndAChangedOneDoesNot(t *testing.T) {
+	const review, stands = 250 * time.Millisecond, 20 * time.Second
+	l := settled(1)
+	complain := func(now time.Duration, able bool) bool {
+		l.Notice(l.Home(), &wire.Notice{}, now)
+		_, m := l.Next(&wire.Report{Complaints: []wire.Complaint{{Shard: 1, Able: able}}}, nil, now)
+		return m != nil
+	}
+	var sent []time.Duration
+	for now := review; now <= stands; now += review {
+		if complain(now, false) {
+			sent = append(sent, now)
+		}
+	}
+	last := len(sent) - 1
+	if first, final := sent[1]-sent[0], sent[last]-sent[last-1]; first != review || final != maxComplaintGap {
+		t.Errorf("the gaps went from %v to %v, want from %v to %v", first, final, review, maxComplaintGap)
+	}
+	if !complain(stands+reportGap, true) {
+		t.Error("a member that became able to lead was held back")
+	}
+}
+
 func TestLaterBootEndsThisOne(t *testing.T) {
 	if err := settled(1).BootIs(&wire.BootIs{Boot: boot + 1, Count: 2}, 0); !errors.Is(err, ErrReplaced) {
 		t.Errorf("got %v, want %v", err, ErrReplaced)

@@ -13,9 +13,9 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/durable"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/sealer"
@@ -67,8 +67,9 @@ type founding struct {
 
 func (f *founding) write(ctx context.Context, progress func(done, total int)) error {
 	for i, peers := range f.peers {
+		machineDir := f.spec.MachineDir(f.dir, i)
 		for _, info := range peers {
-			p := &Process{Self: info, Dir: filepath.Join(f.spec.MachineDir(f.dir, i), info.ID.String())}
+			p := &Process{Self: info, Dir: filepath.Join(machineDir, info.ID.String())}
 			if info.ID.IsSealer() {
 				f.sealers = append(f.sealers, p)
 			} else {
@@ -116,15 +117,7 @@ func (f *founding) writeOpeningKey(ctx context.Context, progress func(done, tota
 	if err != nil {
 		return fmt.Errorf("copy the opening key: %w", err)
 	}
-	return WriteManifest(dir, f.manifest)
-}
-
-// WriteManifest starts a key folder, into which slices can then be fetched.
-func WriteManifest(dir string, m *setup.Manifest) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	return durable.WriteFile(vfs.Default, filepath.Join(dir, "manifest"), m.Bytes())
+	return setup.WriteManifest(vfs.Default, dir, f.manifest)
 }
 
 // shareOpeningKey gives the other sealers the manifest, with which they fetch
@@ -138,7 +131,7 @@ func (f *founding) shareOpeningKey() error {
 		case filepath.Dir(p.Dir) == filepath.Dir(first.Dir):
 			err = os.Symlink(filepath.Join("..", filepath.Base(first.Dir), KeyDir), p.Path(KeyDir))
 		default:
-			err = WriteManifest(p.Path(KeyDir), f.manifest)
+			err = setup.WriteManifest(vfs.Default, p.Path(KeyDir), f.manifest)
 		}
 		if err != nil {
 			return err
@@ -197,12 +190,17 @@ func (f *founding) commitEmptyPages(ctx context.Context) error {
 }
 
 func syncTree(dir string) error {
-	return filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
+	// Syncs that run together share the file system's commits.
+	const syncsAtOnce = 64
+	var syncs errgroup.Group
+	syncs.SetLimit(syncsAtOnce)
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil {
+			syncs.Go(func() error { return syncPath(path) })
 		}
-		return syncPath(path)
+		return err
 	})
+	return errors.Join(err, syncs.Wait())
 }
 
 func syncPath(path string) error {

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/durable"
@@ -18,8 +18,6 @@ const (
 	PieceBytes = 1 << 20
 	// fetchAttempts is how often a slice is fetched before the caller is told.
 	fetchAttempts = 3
-	// fetchLocks is how many different slices can be fetched at once.
-	fetchLocks = 64
 )
 
 // ErrNotHeld means that this folder has no good copy of a slice. Ask another peer.
@@ -39,7 +37,7 @@ type Folder struct {
 	layout   layout
 	checker  *commitment.Checker
 	fetch    Fetch
-	fetching [fetchLocks]sync.Mutex
+	fetching singleflight.Group // by shard number
 }
 
 // NewFolder returns the folder of m's key at dir, which need not exist yet. It
@@ -87,27 +85,29 @@ func (f *Folder) section(shard uint32, section int) ([]byte, error) {
 	if err == nil || f.fetch == nil {
 		return data, err
 	}
-	lock := &f.fetching[shard%fetchLocks]
-	lock.Lock()
-	defer lock.Unlock()
-	if data, err := f.readSection(shard, section); err == nil {
-		return data, nil // It was fetched while this call waited.
+	if _, err, _ := f.fetching.Do(slicePath(f.fs, "", shard), func() (any, error) { return nil, f.replace(shard) }); err != nil {
+		return nil, err
+	}
+	return f.readSection(shard, section)
+}
+
+// replace fetches a slice's file, unless an earlier call just has.
+func (f *Folder) replace(shard uint32) error {
+	if _, err := f.readSlice(shard); err == nil {
+		return nil
 	}
 	file, err := f.download(shard)
 	for attempt := 1; errors.Is(err, errDamaged) && attempt < fetchAttempts; attempt++ {
 		file, err = f.download(shard)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("fetch: %w", err)
+		return fmt.Errorf("fetch: %w", err)
 	}
 	// The directory is not synced: a slice that a crash loses is fetched again.
 	if err := f.fs.MkdirAll(f.fs.PathJoin(f.dir, slicesName), 0o755); err != nil {
-		return nil, err
+		return err
 	}
-	if err := durable.Replace(f.fs, slicePath(f.fs, f.dir, shard), file); err != nil {
-		return nil, err
-	}
-	return f.readSection(shard, section)
+	return durable.Replace(f.fs, slicePath(f.fs, f.dir, shard), file)
 }
 
 func (f *Folder) readSection(shard uint32, section int) (_ []byte, err error) {

@@ -72,7 +72,7 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 		return nil, err
 	}
 	// A crash before here leaves no manifest, and the next attempt starts afresh.
-	return m, durable.WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes())
+	return m, WriteManifest(fs, dir, m)
 }
 
 // EachShard calls f for each shard number on all cores, until the first error.

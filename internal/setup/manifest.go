@@ -141,3 +141,11 @@ func ReadManifest(fs vfs.FS, dir string) (*Manifest, error) {
 	}
 	return m, nil
 }
+
+// WriteManifest gives a key folder its manifest, with which slices can be fetched into it.
+func WriteManifest(fs vfs.FS, dir string, m *Manifest) error {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return durable.WriteFile(fs, fs.PathJoin(dir, manifestName), m.Bytes())
+}

@@ -26,6 +26,7 @@ const (
 	NotHeld                        // this peer does not have it
 	Denied                         // the sender may not ask this
 	Invalid                        // the request makes no sense
+	Busy                           // too many are asking; wait, and ask no other sealer meanwhile
 )
 
 // A Failure is the reply to a request that was not answered. The caller gets

@@ -31,7 +31,7 @@ const (
 // The lines that a crowd takes on its standard input. It answers each with a done event.
 const (
 	startCommand = "start"
-	keyCommand   = "key"
+	foundCommand = "found" // start with an empty disk
 	mapCommand   = "map"
 )
 
@@ -145,12 +145,10 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 		var all sync.WaitGroup
 		for i, n := range nodes {
 			switch command := commands.Text(); {
-			case command == startCommand:
-				n.start(*ramp*time.Duration(i)/time.Duration(len(nodes)), *ramp)
-			case command == keyCommand:
-				all.Go(n.fetchKey)
-			case command == mapCommand && i%mapShare == 0:
-				all.Go(func() { n.fetch(&wire.MapRequest{}) })
+			case command != mapCommand:
+				all.Go(func() { n.start(ctx, command == foundCommand) })
+			case i%mapShare == 0:
+				all.Go(n.fetchMap)
 			}
 		}
 		all.Wait()

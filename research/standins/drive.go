@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,7 +24,7 @@ import (
 const (
 	steadyTime   = 16 * time.Second
 	pauseTime    = 8 * time.Second
-	patience     = 2 * time.Minute
+	patience     = 150 * time.Second
 	pollInterval = 100 * time.Millisecond
 	// Sealing counts as whole once wholeEpochs in a row reach every node with every shard's cut.
 	wholeEpochs = 2
@@ -53,17 +54,17 @@ func drive(ctx context.Context, spec *registry.Spec) (err error) {
 	defer d.killAll()
 	actions := map[string]func() error{
 		"steady":  func() error { time.Sleep(steadyTime); return nil },
-		"key":     func() error { return d.tell(keyCommand) },
 		"map":     func() error { return d.tell(mapCommand) },
 		"kill":    d.killLeader,
 		"pause":   d.pauseFollower,
-		"restart": d.startAll,
+		"restart": func() error { return errors.Join(d.startSealers(), d.tell(startCommand)) },
+		"found":   func() error { return errors.Join(d.startSealers(), d.tell(foundCommand)) },
 	}
-	for name := range strings.SplitSeq("restart,"+*steps, ",") {
+	for name := range strings.SplitSeq(*steps, ",") {
 		if actions[name] == nil {
 			return fmt.Errorf("there is no step %q", name)
 		}
-		if name == "restart" {
+		if name == "restart" || name == "found" {
 			if err := d.loadCrowds(); err != nil {
 				return err
 			}
@@ -80,6 +81,14 @@ func drive(ctx context.Context, spec *registry.Spec) (err error) {
 		}
 	}
 	return nil
+}
+
+// pinned keeps a command to some cores, if the machine has enough for each sealer to have its own.
+func pinned(first, end int, command []string) []string {
+	if runtime.NumCPU() <= sealerCount**cores {
+		return command
+	}
+	return append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, end-1)}, command...)
 }
 
 func kill(cmd *exec.Cmd) {
@@ -105,7 +114,7 @@ func (d *driver) startSealers() error {
 		if err != nil {
 			return err
 		}
-		cmd := daemon.Child(d.ctx, command, log)
+		cmd := daemon.Child(d.ctx, pinned(i**cores, (i+1)**cores, command), log)
 		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 			return err
 		}
@@ -119,8 +128,10 @@ func (d *driver) loadCrowds() error {
 	d.killAll()
 	run := strconv.FormatInt(time.Now().Unix(), 10)
 	for part := range partsOf(d.spec) {
-		cmd := daemon.Child(d.ctx, []string{os.Args[0], "-dir", *dir, "-part", strconv.Itoa(part), "-run", run, "-ramp", ramp.String()}, os.Stderr)
-		cmd.Stdout, cmd.Env = nil, append(os.Environ(), "GOMAXPROCS=3", "GOGC=200")
+		command := []string{os.Args[0], "-dir", *dir, "-part", strconv.Itoa(part), "-run", run}
+		cmd := daemon.Child(d.ctx, pinned(sealerCount**cores, runtime.NumCPU(), command), os.Stderr)
+		// With more threads, a crowd spends most of its time waking them.
+		cmd.Stdout, cmd.Env = nil, append(os.Environ(), "GOMAXPROCS=1", "GOGC=200")
 		in, inErr := cmd.StdinPipe()
 		out, outErr := cmd.StdoutPipe()
 		if err := errors.Join(inErr, outErr, cmd.Start()); err != nil {
@@ -173,12 +184,6 @@ func (d *driver) tell(command string) error {
 		}
 	}
 	return d.awaitDone()
-}
-
-func (d *driver) startAll() error {
-	err := errors.Join(d.startSealers(), d.tell(startCommand))
-	time.Sleep(*ramp)
-	return err
 }
 
 func (d *driver) find(leading bool) (int, error) {

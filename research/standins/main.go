@@ -24,7 +24,7 @@ const (
 	sealerCount     = 5
 	nodesPerMachine = 3
 	// crowdSize keeps a process of stand-ins below 20,000 open files.
-	crowdSize = 2000
+	crowdSize = 1500
 )
 
 var (
@@ -32,11 +32,12 @@ var (
 	binary  = flag.String("binary", "./shardroot", "the program that runs the sealers")
 	nodes   = flag.Int("nodes", 3000, "stand-in nodes, for a new registry")
 	shards  = flag.Int("shards", 8192, "shards, for a new registry")
+	slots   = flag.Int("slots", 16, "slots of each shard, for a new registry; a slice must fit one piece")
 	port    = flag.Int("port", 7400, "the sealers' first port, for a new registry")
-	cores   = flag.Int("cores", 8, "cores for each sealer")
+	cores   = flag.Int("cores", 4, "cores for each sealer")
 	profile = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
-	steps   = flag.String("steps", "steady,key,map,kill,pause,restart", "what to do after the first start")
-	ramp    = flag.Duration("ramp", 0, "start the stand-ins over this long, and not at once")
+	steps   = flag.String("steps", "found,steady,map,kill,pause,restart", "what to do, beginning with found or restart")
+	verbose = flag.Bool("v", false, "print every epoch")
 	part    = flag.Int("part", -1, "internal: run this part of the stand-ins")
 	run     = flag.Int("run", 0, "internal: names the stand-ins' boots")
 )
@@ -71,7 +72,7 @@ func partsOf(spec *registry.Spec) int { return (nodesOf(spec) + crowdSize - 1) /
 // create makes a registry whose first machine has the sealers. Nothing listens at the nodes' addresses.
 func create(ctx context.Context) (registry.Spec, error) {
 	spec, began := registry.DefaultSpec(), time.Now()
-	spec.Shards, spec.Slots = *shards, 16
+	spec.Shards, spec.Slots = *shards, *slots
 	spec.Machines = []registry.Machine{{Host: "127.0.0.1", Port: *port, Sealers: sealerCount}}
 	for i := range *nodes / nodesPerMachine {
 		spec.Machines = append(spec.Machines, registry.Machine{Host: fmt.Sprintf("127.1.%d.%d", i/250, 1+i%250), Port: *port, Nodes: nodesPerMachine})

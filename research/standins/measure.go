@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
@@ -40,9 +42,21 @@ func (d *driver) survey() (all []reading) {
 	return all
 }
 
+// crowdSeconds returns the CPU time that the running crowds have used.
+func (d *driver) crowdSeconds() (seconds float64) {
+	for _, crowd := range d.crowds {
+		if proc, err := procfs.NewProc(crowd.Process.Pid); err == nil {
+			if stat, err := proc.Stat(); err == nil {
+				seconds += stat.CPUTime()
+			}
+		}
+	}
+	return seconds
+}
+
 // measure runs a step, waits for sealing to be whole, and prints the epochs and the sealers' costs.
 func (d *driver) measure(name string, step func() error) error {
-	before, began := d.survey(), time.Now()
+	before, crowdsBefore, began := d.survey(), d.crowdSeconds(), time.Now()
 	err := step()
 	took := time.Since(began)
 	if err == nil {
@@ -50,27 +64,42 @@ func (d *driver) measure(name string, step func() error) error {
 	}
 	after, seconds := d.survey(), time.Since(began).Seconds()
 
-	fmt.Printf("\n%s: the step took %.1f s\n", name, took.Seconds())
-	fmt.Println("  epoch    at s   gap s   nodes    cuts   ms from proposal to notices: median, p99, last")
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for i, e := range d.epochs {
-		if e.SealedAt.Before(began) {
-			continue
-		}
-		slices.Sort(e.DelaysMs)
-		n := len(e.DelaysMs)
-		fmt.Printf("%7d %7.2f %7.2f %7d %7d %7d %7d %7d\n", e.Epoch, e.SealedAt.Sub(began).Seconds(),
-			e.SealedAt.Sub(d.epochs[max(0, i-1)].SealedAt).Seconds(), n, e.Cuts, e.DelaysMs[n/2], e.DelaysMs[n*99/100], e.DelaysMs[n-1])
-	}
+	fmt.Printf("%s: took %.1f s, whole after %.1f s, stand-ins %.1f cores\n",
+		name, took.Seconds(), seconds, (d.crowdSeconds()-crowdsBefore)/seconds)
+	d.printEpochs(began)
 	for i, r := range after {
 		if r == nil {
 			continue
 		}
 		rate := func(metric string) float64 { return (r[metric] - before[i][metric]) / seconds }
-		fmt.Printf("  %v: leads %-5v %.2f cores, %.1f MB/s in, %.1f MB/s out, %.0f connections, %.0f MB resident\n",
-			d.folders[i].Self.ID, r.leads(), rate("process_cpu_seconds_total"), rate("shardroot_peer_received_bytes_total")/1e6,
+		fmt.Printf("  leads %.0f, %.2f cores, MB/s %.1f in %.1f out, %.0f conns, %.0f MB\n",
+			r["shardroot_sealer_leading"], rate("process_cpu_seconds_total"), rate("shardroot_peer_received_bytes_total")/1e6,
 			rate("shardroot_peer_sent_bytes_total")/1e6, r["shardroot_peer_connections"], r["process_resident_memory_bytes"]/1e6)
 	}
 	return err
+}
+
+// printEpochs sums up the epochs since a time. Delays run from when a seal fell due to a notice.
+func (d *driver) printEpochs(since time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var gaps []float64
+	var cuts, lastDelaysMs []int
+	for i, e := range d.epochs {
+		if e.SealedAt.Before(since) {
+			continue
+		}
+		gap := e.SealedAt.Sub(d.epochs[max(0, i-1)].SealedAt).Seconds()
+		slices.Sort(e.DelaysMs)
+		n := len(e.DelaysMs)
+		gaps, cuts, lastDelaysMs = append(gaps, gap), append(cuts, e.Cuts), append(lastDelaysMs, e.DelaysMs[n-1])
+		if *verbose {
+			fmt.Printf("  epoch %d: gap %.2f s, %d nodes, %d cuts, ms %d median %d last\n", e.Epoch, gap, n, e.Cuts, e.DelaysMs[n/2], e.DelaysMs[n-1])
+		}
+	}
+	if len(gaps) > 0 {
+		slices.Sort(lastDelaysMs)
+		fmt.Printf("  first gap %.2f s, longest later %.2f s; last notice %d ms median, %d worst; cuts %v\n",
+			gaps[0], slices.Max(append(gaps[1:], 0)), lastDelaysMs[len(gaps)/2], lastDelaysMs[len(gaps)-1], cuts)
+	}
 }

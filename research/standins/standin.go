@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/home"
+	"github.com/shardroot/shardroot/internal/keyshare"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/transport"
@@ -18,8 +19,11 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// complaintInterval and roundPercents are those of a lightly loaded node.
-const complaintInterval = 250 * time.Millisecond
+// These intervals and roundPercents are those of a lightly loaded node.
+const (
+	complaintInterval = 250 * time.Millisecond
+	retryInterval     = 300 * time.Millisecond
+)
 
 var roundPercents = [...]time.Duration{47, 72, 90}
 
@@ -29,6 +33,7 @@ type standIn struct {
 	*crowd
 	id  wire.Peer
 	net *transport.Transport
+	key *keyshare.Fetcher
 
 	mu      sync.Mutex
 	timer   *time.Timer
@@ -41,7 +46,8 @@ type standIn struct {
 	sealedAt   time.Duration
 	round      int // rounds closed since then
 	complainAt time.Duration
-	quietUntil time.Duration
+	// A new stand-in cannot lead or attest until it has fetched its slices of the opening key.
+	keyless, fetching bool
 }
 
 func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, error) {
@@ -55,22 +61,32 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	}
 	n := &standIn{crowd: c, id: p.Self.ID, epoch: wire.NoEpoch, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
 	n.net = transport.New(ctx, transport.Config{Credential: credential, Handler: n, Log: slog.New(slog.DiscardHandler)})
+	n.key = keyshare.NewFetcher(n.id, n.net.Call, slog.New(slog.DiscardHandler))
 	n.net.Learn(p.Settings.Sealers)
+	n.key.Learn(p.Settings.Sealers)
 	return n, nil
 }
 
-// start has n speak after a delay, and ask for no primaries before all have started.
-func (n *standIn) start(delay, allStarted time.Duration) {
+// start has n speak. One with an empty disk first fetches the manifest, as a node does.
+func (n *standIn) start(ctx context.Context, empty bool) {
+	if empty {
+		if err := n.key.Manifest(ctx, func([]byte) error { return nil }); err != nil {
+			fatal(err)
+		}
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.quietUntil = time.Since(n.began) + allStarted + delay/4
-	n.timer = time.AfterFunc(delay, func() { n.step(func(time.Duration) {}) })
+	n.keyless = empty
+	n.timer = time.AfterFunc(0, func() { n.step(func(time.Duration) {}) })
 }
 
 // step handles an event, does what is due, and sleeps until more is.
 func (n *standIn) step(event func(now time.Duration)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.timer == nil {
+		return
+	}
 	now := time.Since(n.began)
 	event(now)
 	if n.link.Tick(now) {
@@ -106,7 +122,7 @@ func (n *standIn) led(s *wire.ShardState) bool { return s.PrimaryBoot == n.bootO
 func (n *standIn) attest() {
 	for i := range n.shards {
 		s := &n.shards[i]
-		if n.round == 0 || !n.led(s) || !slices.Contains(s.Members, n.id) {
+		if n.round == 0 || n.keyless || !n.led(s) || !slices.Contains(s.Members, n.id) {
 			continue
 		}
 		seq := s.Cut.Seq + uint64(n.round)
@@ -122,14 +138,10 @@ func (n *standIn) attest() {
 }
 
 func (n *standIn) complain(now time.Duration) {
-	if now < n.quietUntil {
-		n.complainAt = n.quietUntil
-		return
-	}
 	n.complainAt, n.report.Complaints = never, nil
 	for i := range n.shards {
 		if s := &n.shards[i]; !n.led(s) {
-			n.report.Complaints = append(n.report.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Able: true, Holds: s.Cut})
+			n.report.Complaints = append(n.report.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Able: !n.keyless, Holds: s.Cut})
 			n.complainAt = now + complaintInterval
 		}
 	}
@@ -182,6 +194,10 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) 
 		}
 	}
 	n.tally(m.Epoch, root.Time, delay, cuts)
+	if n.keyless && !n.fetching {
+		n.fetching = true
+		go n.fetchSlices(slices.Clone(n.shards))
+	}
 }
 
 // PeerDown implements transport.Handler.
@@ -198,24 +214,24 @@ func (*standIn) Answer(wire.Peer, wire.Message) (wire.Message, error) {
 	return nil, &wire.Failure{Code: wire.NotHeld, Detail: "a stand-in holds nothing"}
 }
 
-// fetch asks the sealers in turn until one answers, as a node does.
-func (n *standIn) fetch(request wire.Message) {
-	for ; ; time.Sleep(complaintInterval) {
-		for _, sealer := range n.link.Sealers() {
-			if _, err := n.net.Call(sealer, request); err == nil {
-				return
-			}
+// fetchMap asks for the whole shard map until it comes, as a node does for a client.
+func (n *standIn) fetchMap() {
+	for ; ; time.Sleep(retryInterval) {
+		if _, err := n.net.Call(n.link.Home(), &wire.MapRequest{}); err == nil {
+			return
 		}
 	}
 }
 
-// fetchKey fetches what a new node needs of the opening key, and drops it.
-func (n *standIn) fetchKey() {
-	n.fetch(&wire.ManifestRequest{Brief: true})
-	n.mu.Lock()
-	shards := slices.Clone(n.shards)
-	n.mu.Unlock()
-	for _, s := range shards {
-		n.fetch(&wire.SliceRequest{Shard: s.Shard})
+// fetchSlices fetches the slices of the shards, and drops them. Stand-ins cannot
+// supply each other, so the sealers send three times what they would to nodes.
+func (n *standIn) fetchSlices(shards []wire.ShardState) {
+	for len(shards) > 0 {
+		if _, err := n.key.Piece(shards[0].Shard, 0); err == nil {
+			shards = shards[1:]
+		} else {
+			time.Sleep(retryInterval)
+		}
 	}
+	n.step(func(time.Duration) { n.keyless = false })
 }

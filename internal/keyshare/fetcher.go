@@ -1,0 +1,210 @@
+package keyshare
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/wait"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+const (
+	// avoidFor is how long a peer that failed is asked last.
+	avoidFor = 10 * time.Second
+	// When no peer supplies something, or a sealer is busy, nothing is asked for
+	// a time. It doubles between these, and is spread so that a crowd falls out of step.
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 4 * time.Second
+	// waitLogInterval is how often a process says that it still waits for the key.
+	waitLogInterval = 10 * time.Second
+)
+
+// A Call sends a request to a peer and waits for its reply.
+type Call func(to wire.Peer, request wire.Message) (wire.Message, error)
+
+// A Fetcher chooses whom to ask for parts of the key, and when. It is safe for
+// concurrent use.
+type Fetcher struct {
+	self wire.Peer
+	call Call
+	log  *slog.Logger
+
+	mu       sync.Mutex
+	sealers  []wire.Peer
+	notice   *wire.Notice // the newest, which names the holders of this node's shards
+	failedAt map[wire.Peer]time.Time
+
+	backoff   time.Duration
+	notBefore time.Time
+	failure   error // that began the back-off
+}
+
+// NewFetcher returns a Fetcher that knows no peers.
+func NewFetcher(self wire.Peer, call Call, log *slog.Logger) *Fetcher {
+	return &Fetcher{self: self, call: call, log: log, notice: &wire.Notice{}, failedAt: map[wire.Peer]time.Time{}}
+}
+
+// Learn takes the sealers from a list of peers.
+func (f *Fetcher) Learn(peers []wire.PeerInfo) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, p := range peers {
+		if p.ID.IsSealer() && p.ID != f.self && !slices.Contains(f.sealers, p.ID) {
+			f.sealers = append(f.sealers, p.ID)
+		}
+	}
+}
+
+// Notice takes a sealer's word on who holds this node's shards.
+func (f *Fetcher) Notice(m *wire.Notice) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if m.Epoch >= f.notice.Epoch {
+		f.notice = m
+	}
+}
+
+// Manifest asks for the manifest's file until accept takes one or ctx ends.
+func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) error {
+	return f.retry(ctx, "the opening key's manifest", func() error {
+		return f.ask(nil, nil, &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
+	})
+}
+
+// Piece is a setup.Fetch. During a back-off it fails at once.
+func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
+	holders := f.holders(shard)
+	self := max(0, slices.Index(holders, f.self))
+	err = f.ask(holders[:self], holders[min(self+1, len(holders)):], &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
+		piece = data
+		return nil
+	})
+	return piece, err
+}
+
+// holders returns the nodes that follow one of this node's shards, in rank.
+func (f *Fetcher) holders(shard uint32) (holders []wire.Peer) {
+	f.mu.Lock()
+	shards := f.notice.Shards
+	f.mu.Unlock()
+	for i := range shards {
+		if s := &shards[i]; s.Shard == shard && s.Follows(f.self) {
+			holders = s.Followers()
+		}
+	}
+	slices.SortFunc(holders, func(a, b wire.Peer) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
+	return holders
+}
+
+// rank orders nodes differently for each shard, and alike in every process. A
+// node fetches a slice only for those after it, so none can wait in a circle.
+func rank(p wire.Peer, shard uint32) uint64 {
+	const odd = 0x9e3779b97f4a7c15 // Each step is one-to-one, so no two nodes tie.
+	x := (uint64(shard)<<32 | uint64(p)) * odd
+	return (x ^ x>>32) * odd
+}
+
+// supplies reports whether this process fetches a slice that it lacks when the given peer asks for it.
+func (f *Fetcher) supplies(to wire.Peer, shard uint32) bool {
+	if to.IsSealer() || f.self.IsSealer() {
+		return !to.IsSealer()
+	}
+	return len(f.holders(shard)) > 0 && rank(f.self, shard) < rank(to, shard)
+}
+
+// retry calls try until it succeeds or ctx ends.
+func (f *Fetcher) retry(ctx context.Context, what string, try func() error) error {
+	for logged := time.Now(); ctx.Err() == nil; {
+		err := try()
+		if err == nil {
+			return nil
+		}
+		if time.Since(logged) > waitLogInterval {
+			f.log.Warn("still waiting for "+what, "err", err)
+			logged = time.Now()
+		}
+		left, _ := f.resting()
+		wait.For(ctx, max(left, minBackoff))
+	}
+	return ctx.Err()
+}
+
+// resting returns how long the back-off still lasts, and why it began.
+func (f *Fetcher) resting() (time.Duration, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Until(f.notBefore), f.failure
+}
+
+// ask tries some nodes, the sealers, and then other nodes, until accept takes a
+// reply. It stops at a busy sealer, since the others are likely to be as busy,
+// and each would cost a handshake.
+func (f *Fetcher) ask(before, after []wire.Peer, request wire.Message, accept func(data []byte) error) error {
+	if left, err := f.resting(); left > 0 {
+		return err
+	}
+	err := errors.New("there is no peer to ask")
+	for _, source := range f.sources(before, after) {
+		var reply *wire.SliceReply
+		if reply, err = wire.As[*wire.SliceReply](f.call(source, request)); err == nil {
+			err = accept(reply.Data)
+		}
+		if err == nil || isBusy(err) {
+			break
+		}
+		// A node that answers may only be a moment behind with its notice.
+		if _, answered := errors.AsType[*wire.Failure](err); !answered || source.IsSealer() {
+			f.mu.Lock()
+			f.failedAt[source] = time.Now()
+			f.mu.Unlock()
+		}
+	}
+	return f.finish(err)
+}
+
+// finish ends a back-off after a success, and begins a longer one after a failure.
+func (f *Fetcher) finish(err error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err == nil {
+		f.backoff = 0
+		return nil
+	}
+	f.failure = fmt.Errorf("no peer supplied it; the last said: %w", err)
+	if now := time.Now(); !now.Before(f.notBefore) {
+		f.backoff = min(max(2*f.backoff, minBackoff), maxBackoff)
+		f.notBefore = now.Add(f.backoff/2 + rand.N(f.backoff/2))
+	}
+	return f.failure
+}
+
+// sources puts the sealers between two lists of nodes, starting from one that
+// depends on this process so that they share the work, and then moves the peers
+// that failed lately to the end.
+func (f *Fetcher) sources(before, after []wire.Peer) []wire.Peer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := f.self.Number() % max(len(f.sealers), 1)
+	var good, failed []wire.Peer
+	for _, p := range slices.Concat(before, f.sealers[first:], f.sealers[:first], after) {
+		if time.Since(f.failedAt[p]) < avoidFor {
+			failed = append(failed, p)
+		} else {
+			delete(f.failedAt, p)
+			good = append(good, p)
+		}
+	}
+	return append(good, failed...)
+}
+
+func isBusy(err error) bool {
+	failure, ok := errors.AsType[*wire.Failure](err)
+	return ok && failure.Code == wire.Busy
+}
