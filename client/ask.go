@@ -285,6 +285,7 @@ func (s *asking[T]) fail(n *node, err error) {
 		s.transient = true
 	case code == httpwire.Recovering:
 		n.copyingUntil.Store(int64(now() + copyingShun))
+		n.probed.Store(false)
 		s.transient = true
 	case code == httpwire.Overloaded, code == httpwire.Unavailable, code == httpwire.TooLarge:
 		s.transient = true

@@ -43,8 +43,9 @@ const (
 	minShun  = 500 * time.Millisecond
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
-	// copyingShun is how long a node that is not ready is asked last of a shard's mirrors.
-	copyingShun = 250 * time.Millisecond
+	// copyingShun is how long a node that is not ready is asked last of a shard's
+	// mirrors, and then how long one read has to find that it still is not.
+	copyingShun = 150 * time.Millisecond
 )
 
 var processStart = time.Now()
@@ -60,6 +61,7 @@ type node struct {
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
 	copyingUntil atomic.Int64 // it said that a replica is not ready, as a new mirror does
+	probed       atomic.Bool  // and has been asked again since
 
 	reads readQueue
 }
@@ -72,6 +74,24 @@ func (n *node) shun() {
 		n.lastShun.Store(length)
 		n.shunnedUntil.Store(int64(now()) + length)
 	}
+}
+
+// copying reports whether a read should pass the node over. Dozens of new mirrors
+// would be slowed by refusing a share of a hot shard's reads, so only one read at
+// a time finds out whether the node is ready, and only one that will ask it first.
+func (n *node) copying(at int64, first bool) bool {
+	until := n.copyingUntil.Load()
+	switch {
+	case until >= at:
+		return true
+	case until == 0 || n.probed.Load():
+		return false
+	}
+	probes := first && n.copyingUntil.CompareAndSwap(until, at+int64(copyingShun))
+	if probes {
+		n.probed.Store(true)
+	}
+	return !probes
 }
 
 func (n *node) heard() {

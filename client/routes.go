@@ -103,8 +103,11 @@ func (r *route) readOrder() []*node {
 	}
 	if r.mirrored || at < r.hotUntil.Load() {
 		shuffle(order)
-		if i := slices.IndexFunc(order, func(n *node) bool { return n.copyingUntil.Load() < at }); i > 0 {
-			order[0], order[i] = order[i], order[0]
+		ready := 0
+		for i, n := range order {
+			if !n.copying(at, ready == 0) {
+				order[ready], order[i], ready = n, order[ready], ready+1
+			}
 		}
 	} else if len(order) > 0 {
 		shuffle(order[1:])

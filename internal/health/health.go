@@ -17,6 +17,9 @@ const (
 	silentEpochs = 3
 	// minSilence keeps short epochs from making a busy node look down.
 	minSilence = time.Second
+	// heatLife is how long a node's word on its hot shards counts. It repeats it
+	// four times a second, but one that is overrun is often late.
+	heatLife = time.Second
 )
 
 // Silence returns how long a node may say nothing before it counts as down.
@@ -28,6 +31,9 @@ type node struct {
 	voice       ledger.Voice
 	heard       time.Duration
 	steadySince time.Duration
+
+	heat   []wire.Heat
+	heatAt time.Duration
 
 	// The rest is from its last report with HasHealth.
 	known   bool
@@ -63,7 +69,9 @@ func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
 	if n.voice != from || now-n.heard > t.silence {
 		n = node{voice: from, steadySince: now}
 	}
-	n.heard = now
+	if n.heard = now; len(r.Heat) > 0 {
+		n.heat, n.heatAt = r.Heat, now
+	}
 	if r.HasHealth && r.Epoch != wire.NoEpoch && r.Epoch >= n.epoch {
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.cores = int(r.Cores)
@@ -107,6 +115,43 @@ func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
 func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.Voice, bool) {
 	n, ok := t.up(s, p)
 	return n.voice, ok && n.epoch == s.Epoch && n.ready(shard)
+}
+
+// Serves reports whether p, a follower of the shard, was ready at its last report.
+func (t *Tracker) Serves(p wire.Peer, shard uint32) bool {
+	n := t.last(p)
+	return n.ready(shard)
+}
+
+// Heat sums what a shard's holders have just said of its reads.
+type Heat struct {
+	Reads float64 // a second
+	// Overrun holders have OverrunCores, and manage OverrunReads a second.
+	Overrun                    int
+	OverrunCores, OverrunReads float64
+}
+
+// Heat returns the shards that are much read at this moment.
+func (t *Tracker) Heat() map[uint32]Heat {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all, now := map[uint32]Heat{}, t.now()
+	for i := range t.nodes {
+		n := &t.nodes[i]
+		if now-n.heatAt > heatLife {
+			continue
+		}
+		for _, h := range n.heat {
+			sum, reads := all[h.Shard], float64(max(1, h.ReadsPerSecond))
+			if sum.Reads += reads; h.Overrun {
+				sum.Overrun++
+				sum.OverrunCores += float64(max(1, n.cores))
+				sum.OverrunReads += reads
+			}
+			all[h.Shard] = sum
+		}
+	}
+	return all
 }
 
 func (n *node) ready(shard uint32) bool {

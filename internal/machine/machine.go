@@ -69,6 +69,9 @@ type Env interface {
 	// Call sends a request and waits, for a bounded time, for its reply. A
 	// *wire.Failure comes back as the error. Never on the loop.
 	Call(to wire.Peer, request wire.Message) (wire.Message, error)
+	// Begin is Call without the wait, which is left to the function that it returns.
+	// Any number of jobs may call that, and all get the same reply.
+	Begin(to wire.Peer, request wire.Message) func() (wire.Message, error)
 
 	// Go runs work off the loop, and then done on the loop. Loop only.
 	Go(class Class, work, done func())

@@ -37,6 +37,8 @@ type Config struct {
 	// LastResort, unless nil, is asked in a job for a shard that no peer supplied.
 	// It calls run with any source that it has, and reports whether that succeeded.
 	LastResort func(shard uint32, run func(repair.Call) error) bool
+	// Crowded, unless nil, reports whether work has queued for the cores since it was last asked.
+	Crowded func() bool
 }
 
 // The parts of Config.MemoryBytes, in percent. The rest is room for page
@@ -46,6 +48,7 @@ const (
 	termsMemoryPercent = 15
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
+	relayMemoryPercent = 5 // only while shards are copied
 )
 
 // A Node is a [machine.Machine].
@@ -59,6 +62,7 @@ type Node struct {
 	store   *store.Store
 	reads   *reads.Service
 	terms   *commitment.Budget
+	relay   *repair.Relay
 	provers sync.Map // shard number to *commitment.Prover, once recovered (R10)
 	status  atomic.Pointer[Status]
 	revoked pki.Revocations
@@ -83,6 +87,7 @@ type Node struct {
 	upkeep   upkeep
 	writes   admission
 	publish  publisher
+	heat     heat
 	counts   Counts
 }
 
@@ -96,6 +101,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		peers:  peers{byID: map[wire.Peer]*peer{}},
 	}
 	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
+	n.relay = repair.NewRelay(env.Begin, env.Now, n.memory(relayMemoryPercent))
 	n.status.Store(&Status{})
 	n.session.link = home.New(config.Self, n.boot, config.Settings)
 	env.Learn(config.Settings.Sealers)

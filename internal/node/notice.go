@@ -58,6 +58,9 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		sh.LearnSplits(n.stateOf)
 	}
 	n.advanceTouched()
+	if changed {
+		n.startMirrors()
+	}
 	n.logEpoch()
 	n.queuePublication(m)
 	n.reportHealth()
@@ -99,17 +102,18 @@ func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Loads = true, n.stuck(), nil, nil
 	r.Cores = uint32(n.env.Cores())
-	reads := n.reads.TakeReadCounts()
+	reads := n.heat.takeEpoch()
 	for _, s := range n.ordered {
 		if !s.listed || !s.Follows() {
 			continue
 		}
+		read := reads[s.Shard()]
+		// The preferred member is about to be handed the shard, if it does not lead.
+		s.warm = read >= warmReads || n.mirrors(s) || s.State().Members[0] == n.config.Self
 		if !s.ready() || !s.Linked() {
 			r.Unready = append(r.Unready, s.Shard())
 			continue
 		}
-		read := reads[s.Shard()]
-		s.warm = read >= warmReads || slices.Contains(s.State().Mirrors, n.config.Self)
 		if v := s.Base().Version; s.Leads() || read > 0 {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),

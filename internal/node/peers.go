@@ -180,6 +180,7 @@ func (n *Node) tickPeers() {
 	}
 	n.peers.pulseAt = now + pulseInterval
 	n.peers.pulses++
+	n.reportHeat()
 	n.review()
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()

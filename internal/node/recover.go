@@ -40,6 +40,7 @@ type attempt struct {
 	shard   *shard
 	state   wire.ShardState
 	load    bool
+	empty   bool // the store has nothing of the shard
 	sources []wire.Peer
 	slice   *commitment.Slice
 
@@ -148,7 +149,7 @@ func (n *Node) startRecovery() {
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
-	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded}
+	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded, empty: !s.stored}
 	if s.serving {
 		a.slice = s.slice
 	}

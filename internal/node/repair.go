@@ -34,6 +34,30 @@ func (n *Node) sources(s *shard) []wire.Peer {
 	return slices.Concat(best[first:], best[:first], primary, rest)
 }
 
+// supply returns where a replica that has nothing of its shard gets whole pages,
+// and nil for any other.
+func (n *Node) supply(a *attempt, source wire.Peer) repair.Supply {
+	switch mirrors := a.state.Mirrors; {
+	case !a.empty:
+		return nil
+	case len(mirrors) > 1 && slices.Contains(mirrors, n.config.Self):
+		return n.relay.Supply(n.config.Self, a.state.Members, mirrors)
+	}
+	return n.relay.Supply(n.config.Self, []wire.Peer{source}, nil)
+}
+
+// mirrors reports whether the node is a mirror of s.
+func (n *Node) mirrors(s *shard) bool { return slices.Contains(s.State().Mirrors, n.config.Self) }
+
+// startMirrors has new mirrors copy their shards at once, and so all the same cut.
+func (n *Node) startMirrors() {
+	for _, s := range n.ordered {
+		if s.listed && n.mirrors(s) {
+			n.reviewRecovery(s)
+		}
+	}
+}
+
 // repair brings a shard to the cut in a notice of this boot (R11), from
 // whichever peer has it. Peers are not trusted: their pages must give the
 // sealed commitment.
@@ -60,13 +84,14 @@ func (n *Node) repair(a *attempt) error {
 	}
 	errs := errors.New("no peer supplied the sealed cut")
 	for _, source := range a.sources {
+		target.Supply = n.supply(a, source)
 		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source, m) })
 		if err == nil {
 			return nil
 		}
 		errs = fmt.Errorf("%w; %v: %w", errs, source, err)
 	}
-	if n.config.LastResort != nil && n.config.LastResort(state.Shard, run) {
+	if target.Supply = nil; n.config.LastResort != nil && n.config.LastResort(state.Shard, run) {
 		return nil
 	}
 	return errs
@@ -77,6 +102,9 @@ func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
 	r, ok := request.(*wire.RepairRequest)
 	if !ok {
 		return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)
+	}
+	if r.From != 0 {
+		return n.relay.Fetch(*r)()
 	}
 	reply, err := repair.Serve(n.store, nil, r)
 	if errors.Is(err, store.ErrDamaged) {

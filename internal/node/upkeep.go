@@ -49,6 +49,7 @@ func (n *Node) tickUpkeep() {
 // shards each epoch, and of the shards that have left the node.
 func (n *Node) ageShards() {
 	n.dropShards()
+	n.relay.Age()
 	if n.upkeep.pruning {
 		return
 	}

@@ -118,6 +118,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 	}
 	s.Admit(w, t)
 	s.writes++
+	n.heat.writes++
 	n.rounds.writes++
 	*n.writes.own(s) += int64(w.Size())
 	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {

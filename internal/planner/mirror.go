@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/shardroot/shardroot/internal/ledger"
 )
@@ -10,9 +11,15 @@ import (
 // This file gives mirrors to shards that are read more than their holders carry.
 
 const (
-	// Holders that are overrun report only the reads that they managed, and a copy
-	// takes seconds, so a shard gets room for surge times its reads at once.
+	// A copy takes seconds, so a shard gets room for surge times its reads at once.
 	surge = 3
+	// Holders that are overrun cannot tell how many reads their clients hold back,
+	// so the shard gets maxGrowth times the room that it has. Many copies cost the
+	// holders no more than one does.
+	maxGrowth = 10
+	// New mirrors have cold caches and a backlog to clear. They are not taken to be
+	// overrun until all have served for warmEpochs.
+	warmEpochs = 3
 	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
 	headroom   = 1.5
 	calmEpochs = 10
@@ -31,21 +38,49 @@ func (r *round) capacity(h *host) float64 {
 func (r *round) planMirrors() {
 	type shortfall struct {
 		*shard
-		capacity float64
+		capacity, wanted float64
 	}
-	var overrun []shortfall
+	var short []shortfall
 	for _, s := range r.shards {
-		if len(s.Mirrors) == 0 && s.reads <= float64(r.policy.MirrorReads) {
-			continue
+		if len(s.Mirrors) == 0 {
+			if s.strain = 1; s.heat.Overrun == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+				continue
+			}
 		}
-		if capacity := r.trimMirrors(s); s.reads > capacity {
-			overrun = append(overrun, shortfall{s, capacity})
+		overrun := r.overrun(s)
+		switch capacity := r.trimMirrors(s); {
+		case overrun:
+			// These holders carry less than the policy says, and would be overrun
+			// again once the mirrors were trimmed to it.
+			s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
+			short = append(short, shortfall{s, capacity, maxGrowth * capacity})
+		case s.demand() > capacity:
+			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
 		}
 	}
-	slices.SortStableFunc(overrun, func(a, b shortfall) int { return cmp.Compare(b.reads, a.reads) })
-	for _, s := range overrun[:min(len(overrun), maxMirrored)] {
-		r.addMirrors(s.shard, s.capacity)
+	slices.SortStableFunc(short, func(a, b shortfall) int { return cmp.Compare(b.demand(), a.demand()) })
+	for _, s := range short[:min(len(short), maxMirrored)] {
+		r.addMirrors(s.shard, s.wanted-s.capacity)
 	}
+}
+
+// demand returns the shard's reads a second, weighed by what they cost its holders.
+func (s *shard) demand() float64 { return max(1, s.strain) * max(s.reads, s.heat.Reads) }
+
+// overrun reports whether the shard's readers are waiting for lack of holders.
+// Without mirrors they may all be asking the primary.
+func (r *round) overrun(s *shard) bool {
+	if len(s.Mirrors) == 0 {
+		s.servedEpochs = 0
+		return s.heat.Overrun > 0
+	}
+	s.servedEpochs++
+	for _, p := range s.Mirrors {
+		if r.host(p).up && !r.health.Serves(p, s.Shard.Shard) {
+			s.servedEpochs = 0
+		}
+	}
+	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors)
 }
 
 // trimMirrors dismisses the mirrors that are of no more use, and returns what the
@@ -57,7 +92,7 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 	surplus := false
 	for _, p := range s.Mirrors {
 		h := r.host(p)
-		needless := capacity >= headroom*s.reads
+		needless := capacity >= headroom*s.demand()
 		surplus = surplus || needless
 		if needless && s.calmEpochs >= calmEpochs || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
@@ -70,25 +105,44 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 	}
 	followers := s.Followers()
 	for _, p := range followers {
-		r.host(p).hotReads += s.reads / float64(len(followers))
+		r.host(p).hotReads += s.demand() / float64(len(followers))
 	}
 	return capacity
 }
 
-// addMirrors takes the nodes that are least busy with other hot shards, and among
-// them the lightest.
-func (r *round) addMirrors(s *shard, capacity float64) {
-	holders, count := s.Holders(), len(s.Mirrors)
+// A machine is what nodes have in common when they share cores: their address
+// without its port, and their failure domain.
+type machine struct{ host, domain string }
+
+func (h *host) machine() machine {
+	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
+}
+
+// addMirrors finds room for so many more reads a second. It takes the nodes that
+// are least busy with other hot shards, and among them the lightest. A machine
+// gets one holder of a shard at most, since a second would add copying and no core.
+func (r *round) addMirrors(s *shard, reads float64) {
+	taken, count := map[machine]bool{}, len(s.Mirrors)
+	for _, p := range s.Followers() {
+		taken[r.host(p).machine()] = true
+	}
+	busy := map[machine]float64{}
+	for _, h := range r.lightest {
+		if h.hotReads > 0 {
+			busy[h.machine()] += h.hotReads
+		}
+	}
 	for _, busiest := range [...]float64{0, 1 / headroom} {
 		for _, h := range r.lightest {
-			if capacity >= surge*s.reads || count == ledger.MaxMirrors {
+			if reads <= 0 || count == ledger.MaxMirrors {
 				return
 			}
-			if h.hotReads > busiest*r.capacity(h) || slices.Contains(holders, h.ID) {
+			m := h.machine()
+			if taken[m] || busy[m] > busiest*r.capacity(h) || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
 			r.propose(s, ledger.Change{Kind: ledger.AddMirror, Node: h.ID})
-			holders, count, capacity = append(holders, h.ID), count+1, capacity+r.capacity(h)-h.hotReads
+			taken[m], count, reads, s.servedEpochs = true, count+1, reads-r.capacity(h)+busy[m], 0
 			h.hotReads += r.capacity(h) / surge
 		}
 	}

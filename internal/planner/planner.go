@@ -28,7 +28,7 @@ const (
 
 // Defaults returns the thresholds that stand for zeros in wire.Scaling.
 func Defaults() wire.Scaling {
-	return wire.Scaling{SplitWrites: 10_000, MirrorReads: 4_000, ReplaceAfter: 5 * time.Minute}
+	return wire.Scaling{SplitWrites: 10_000, MirrorReads: 8_000, ReplaceAfter: 5 * time.Minute}
 }
 
 // A Planner is a sealer.Planner.

@@ -209,6 +209,36 @@ func TestMirrorsFollowTheHotSpot(t *testing.T) {
 	}
 }
 
+func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
+	w := newWorld(t, 150, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
+	w.run(5)
+	// Each holder manages a quarter of the threshold, and twelve would be enough.
+	each := uint32(Defaults().MirrorReads / 4)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		s := w.Shard(0)
+		serving := slices.DeleteFunc(s.Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		if !slices.Contains(serving, p) {
+			return nil
+		}
+		return []wire.Heat{{ReadsPerSecond: min(each, 12*each/uint32(len(serving))), Overrun: len(serving) < 12}}
+	}
+	w.run(1)
+	machines := map[string]bool{}
+	for _, p := range w.Shard(0).Followers() {
+		machines[w.Node(p).Domain] = true
+	}
+	if len(machines) != 3*maxGrowth || len(w.Shard(0).Followers()) != len(machines) {
+		t.Fatalf("got the holders %v, want %d on as many machines", w.Shard(0).Followers(), 3*maxGrowth)
+	}
+	if w.run(5 * calmEpochs); len(w.Shard(0).Followers()) != 12*headroom || w.counts[ledger.AddMirror] != 3*maxGrowth-3 {
+		t.Errorf("got the holders %v after %v, want %v and no second copying", w.Shard(0).Followers(), w.counts, 12*headroom)
+	}
+	w.heat = nil
+	if w.run(calmEpochs + 2); len(w.Shard(0).Mirrors) > 0 {
+		t.Errorf("the shard is cold and has the mirrors %v", w.Shard(0).Mirrors)
+	}
+}
+
 func TestTheSameHistoryGivesTheSamePlans(t *testing.T) {
 	history := func() []ledger.Change {
 		w := newWorld(t, 60, 256)

@@ -41,6 +41,8 @@ type trend struct {
 	load                  float64 // writes a second, averaged, with reads at their cost
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
+	servedEpochs          uint64  // in a row in which all its mirrors served
+	strain                float64 // how many times slower than the policy says its holders were found to be
 
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the epoch before which none is tried again
@@ -56,6 +58,7 @@ type shard struct {
 	healthy  bool    // every member holds the sealed cut, and one leads
 	fresh    bool    // its primary has reported on this very epoch
 	reads    float64 // a second, in the last epoch
+	heat     health.Heat
 	weight   float64 // what a replica adds to a host's
 	changing bool    // the plan has a change for it
 }
@@ -167,9 +170,10 @@ func (r *round) surveyHosts() (wanted int) {
 
 func (r *round) surveyShards() {
 	r.numbered = make([]shard, len(r.state.Shards))
+	heat := r.health.Heat()
 	for _, status := range r.health.Shards(r.state) {
 		s := &r.numbered[status.Shard]
-		*s = shard{Shard: r.state.Shards[status.Shard], trend: &r.trends[status.Shard], reads: r.perSecond(status.Reads)}
+		*s = shard{Shard: r.state.Shards[status.Shard], trend: &r.trends[status.Shard], reads: r.perSecond(status.Reads), heat: heat[status.Shard]}
 		s.healthy = status.Led && int(status.Healthy) == len(s.Members)
 		if status.Led && status.SlotsUsed > 0 {
 			_, s.fresh = r.health.Holds(r.state, status.Shard, s.Primary)

@@ -37,7 +37,8 @@ type world struct {
 	shape    scheme.Shape
 	planner  *Planner
 	tracker  *health.Tracker
-	loads    []wire.Load // by shard; the traffic is for one epoch
+	loads    []wire.Load                 // by shard; the traffic is for one epoch
+	heat     func(wire.Peer) []wire.Heat // may be nil
 	down     map[wire.Peer]bool
 	copying  map[wire.Peer][]uint32
 	counts   map[ledger.ChangeKind]int
@@ -133,6 +134,11 @@ func (w *world) report() {
 		w.tracker.Hear(n.Voice(), r)
 	}
 	w.late = testInterval - 1
+	for _, n := range w.Nodes {
+		if n != nil && w.heat != nil {
+			w.tracker.Hear(n.Voice(), &wire.Report{Heat: w.heat(n.ID)})
+		}
+	}
 }
 
 // run seals some epochs. before, if given, is called ahead of each.
@@ -149,7 +155,7 @@ func (w *world) run(epochs int, before ...func()) {
 		}
 		w.plans, w.copying = append(w.plans, plan...), map[wire.Peer][]uint32{}
 		for _, c := range plan {
-			if w.counts[c.Kind]++; c.Kind == ledger.AddLearner {
+			if w.counts[c.Kind]++; c.Kind == ledger.AddLearner || c.Kind == ledger.AddMirror {
 				w.copying[c.Node] = append(w.copying[c.Node], c.Shard)
 			}
 		}

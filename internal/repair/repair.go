@@ -37,6 +37,9 @@ type Target struct {
 	Seq    uint64
 	Epoch  uint64 // an epoch in which it is the shard's cut, best the first
 	Meta   []byte // to store with it, as in store.Step
+	// Supply, unless nil, is asked for whole pages first. That is quicker for a
+	// replica that has nothing of the shard.
+	Supply Supply
 }
 
 // A Call sends one request to the peer and waits for the reply. It may pause, to
@@ -86,6 +89,9 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	pages, err := r.rebuild.Differing()
 	if err != nil {
 		return nil, err
+	}
+	if t.Supply != nil {
+		pages = r.copyWhole(t.Supply, pages)
 	}
 	for len(pages) > 0 {
 		records, err := r.fetchRecords(pages[:min(len(pages), maxPagesAsked)])

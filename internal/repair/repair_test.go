@@ -105,8 +105,10 @@ func (n node) peer(tamper func(wire.Message) error) Call {
 	}
 }
 
-func (n node) repair(sealed *store.Version, call Call) error {
-	t := Target{Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Meta: []byte("repaired")}
+func (n node) repair(sealed *store.Version, call Call) error { return n.repairWith(sealed, nil, call) }
+
+func (n node) repairWith(sealed *store.Version, supply Supply, call Call) error {
+	t := Target{Supply: supply, Shard: sealed.Shard(), Seq: sealed.Seq(), Epoch: sealed.Seq(), Meta: []byte("repaired")}
 	t.Lo, t.Hi = sealed.Range()
 	_, err := Run(n.Store, t, func(values commitment.Vector) error {
 		if !values.Equal(sealed.Values()) {
@@ -400,6 +402,8 @@ func FuzzServe(f *testing.F) {
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 2}))
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.RecordsPart, Skip: 3, Pages: []uint32{1, 9}}))
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.ValuesPart, Records: p.Records}))
+	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.WholePart}))
+	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.WholePart, Skip: 1 << 31}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		request, err := wire.As[*wire.RepairRequest](wire.Decode(data))
 		if err != nil {

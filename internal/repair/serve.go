@@ -46,6 +46,8 @@ func serve(s *store.Store, v *store.Version, request *wire.RepairRequest) (_ wir
 		return serveRecords(s, v, request.Pages, int(request.Skip))
 	case wire.ValuesPart:
 		return serveValues(s, v, request.Records)
+	case wire.WholePart:
+		return serveWhole(s, v, request.Skip)
 	}
 	return nil, invalid("no such part of a shard")
 }

@@ -234,6 +234,10 @@ func (e *liveEnv) Call(to wire.Peer, request wire.Message) (wire.Message, error)
 	return e.sealers[to.Number()-1].sealer.Answer(e.id, request)
 }
 
+func (e *liveEnv) Begin(to wire.Peer, request wire.Message) func() (wire.Message, error) {
+	return sync.OnceValues(func() (wire.Message, error) { return e.Call(to, request) })
+}
+
 func (e *liveEnv) Go(_ machine.Class, work, done func()) {
 	e.running.Go(func() {
 		work()

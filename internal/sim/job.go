@@ -104,17 +104,34 @@ func (j *job) awaitSync() {
 }
 
 // Call implements machine.Env.
-func (b *boot) Call(to wire.Peer, request wire.Message) (reply wire.Message, err error) {
-	j := b.world.running
-	if j == nil {
+func (b *boot) Call(to wire.Peer, request wire.Message) (wire.Message, error) {
+	if b.world.running == nil {
 		return nil, errUnreachable // A test is asking the machine directly.
 	}
-	err = errUnreachable
-	j.await(func(wake func()) {
+	return b.Begin(to, request)()
+}
+
+// Begin implements machine.Env.
+func (b *boot) Begin(to wire.Peer, request wire.Message) func() (wire.Message, error) {
+	var (
+		reply   wire.Message
+		err     = errUnreachable
+		came    = b.ended.Load()
+		waiting []func()
+	)
+	if !came {
 		b.world.call(b.ID, to, request, func(m wire.Message, failure error) {
-			reply, err = m, failure
-			wake()
+			reply, err, came = m, failure, true
+			for _, wake := range waiting {
+				wake()
+			}
 		})
-	})
-	return reply, err
+	}
+	return func() (wire.Message, error) {
+		// No job is running when a test asks the machine directly.
+		if j := b.world.running; j != nil && !came {
+			j.await(func(wake func()) { waiting = append(waiting, wake) })
+		}
+		return reply, err
+	}
 }

@@ -50,6 +50,13 @@ func (t *Transport) Call(to wire.Peer, request wire.Message) (wire.Message, erro
 	return reply, nil
 }
 
+// Begin starts a Call, and returns a function that waits for its result.
+func (t *Transport) Begin(to wire.Peer, request wire.Message) func() (wire.Message, error) {
+	result := sync.OnceValues(func() (wire.Message, error) { return t.Call(to, request) })
+	go result() //nolint:errcheck // Those who wait get the error.
+	return result
+}
+
 func (t *Transport) call(to wire.Peer, request wire.Message) (wire.Message, error) {
 	c := t.callerTo(to)
 	if c == nil {

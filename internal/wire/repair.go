@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{})
+	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{}, &RepairWhole{})
 }
 
 // A PageInfo is one entry of a shard's page list. The page ends where the next
@@ -46,6 +46,7 @@ const (
 	PagesPart   RepairPart = iota // answered by RepairPages
 	RecordsPart                   // answered by RepairRecords
 	ValuesPart                    // answered by RepairValues
+	WholePart                     // answered by RepairWhole, in place of the last two
 )
 
 // A RepairRequest asks a peer for a piece of a shard as it was after batch Seq
@@ -55,9 +56,11 @@ type RepairRequest struct {
 	Seq   uint64
 	Part  RepairPart
 	// Skip is how many pages of the list, or records of Pages[0], to leave out.
+	// With WholePart it counts chunks of pages.
 	Skip    uint32
 	Pages   []uint32      // with RecordsPart: indexes into the page list
 	Records []page.Record // with ValuesPart
+	From    Peer          // with WholePart: unless zero, the holder whose reply is to be passed on
 }
 
 // Walk implements codec.Walker.
@@ -68,6 +71,7 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Uint(c, &r.Skip)
 	codec.Each(c, &r.Pages, codec.Uint[uint32])
 	codec.Each(c, &r.Records, walkRecord)
+	codec.Uint(c, &r.From)
 }
 
 // RepairPages is a piece of a page list, in key order.
@@ -99,3 +103,10 @@ type RepairValues struct{ Values [][]byte }
 
 // Walk implements codec.Walker.
 func (r *RepairValues) Walk(c *codec.C) { codec.Each(c, &r.Values, (*codec.C).Bytes) }
+
+// RepairWhole holds the keys and values of the first few pages of a chunk. It
+// stays encoded, so that a node can pass it on at the cost of one copy.
+type RepairWhole struct{ Data []byte }
+
+// Walk implements codec.Walker.
+func (r *RepairWhole) Walk(c *codec.C) { c.Bytes(&r.Data) }

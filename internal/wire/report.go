@@ -37,6 +37,7 @@ type Report struct {
 
 	Attestations []Attestation
 	Complaints   []Complaint
+	Heat         []Heat
 
 	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
 	HasHealth bool
@@ -57,6 +58,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Revocations)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
+	codec.List(c, &r.Heat)
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
@@ -133,6 +135,21 @@ func (m *Complaint) Walk(c *codec.C) {
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.Able)
 	m.Holds.Walk(c)
+}
+
+// Heat says that a replica is much read at this moment. It is repeated several
+// times a second while that lasts.
+type Heat struct {
+	Shard, ReadsPerSecond uint32
+	// Overrun says that work queues for the node's cores, and that most of it is these reads.
+	Overrun bool
+}
+
+// Walk implements codec.Walker.
+func (h *Heat) Walk(c *codec.C) {
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.ReadsPerSecond)
+	c.Bool(&h.Overrun)
 }
 
 // Load is a replica's size, and its traffic since the last report of it.
