@@ -10,17 +10,8 @@ import (
 	"github.com/shardroot/shardroot/internal/replica"
 )
 
-const (
-	// A job takes shards until it has jobWrites, which fill the curve kernel's
-	// lanes and share one pairing check.
-	jobWrites = 768
-	// rampInterval is how much longer work must wait to get one more core.
-	rampInterval = 50 * time.Millisecond
-	// maxComputeDelay is the backlog of curve work at which writes are refused.
-	maxComputeDelay = 1200 * time.Millisecond
-	// computeRetry is the wait after a failure that was not the replica's own.
-	computeRetry = 250 * time.Millisecond
-)
+// computeRetry is the wait after a failure that was not the replica's own.
+const computeRetry = 250 * time.Millisecond
 
 // A task applies one shard's new batches and moves its commitment.
 type task struct {
@@ -36,71 +27,6 @@ type task struct {
 
 	results []replica.Computed
 	err     error
-}
-
-// computer gathers tasks into jobs. It keeps few under
-// way, so that under load the tasks behind them gather into larger ones.
-type computer struct {
-	waiting []waitingShard
-	running int
-}
-
-type waitingShard struct {
-	shard *shard
-	since time.Duration
-}
-
-func (n *Node) queueCompute(s *shard) {
-	if s.busy || !s.Advances() || s.Head().Version != nil || n.env.Now() < s.retryAt {
-		return
-	}
-	s.busy = true
-	since := n.env.Now()
-	if !s.serving {
-		since = 0 // A replay is no reason to refuse writes to other shards.
-	}
-	n.computer.waiting = append(n.computer.waiting, waitingShard{s, since})
-}
-
-// computeDelay returns for how long the oldest task has been waiting for a core.
-func (n *Node) computeDelay() time.Duration {
-	for _, w := range n.computer.waiting {
-		if w.since != 0 {
-			return n.env.Now() - w.since
-		}
-	}
-	return 0
-}
-
-// computeCores returns how many jobs may run. A round's batches all come at
-// once, and on every core they would keep reads waiting, so they start on one
-// and get more only as they wait.
-func (n *Node) computeCores() int {
-	if n.computer.waiting[0].since == 0 {
-		return n.env.Cores()
-	}
-	return min(n.env.Cores(), 1+int(n.computeDelay()/rampInterval))
-}
-
-func (n *Node) startComputing() {
-	c := &n.computer
-	for len(c.waiting) > 0 && c.running < n.computeCores() {
-		var tasks []*task
-		for writes := 0; len(c.waiting) > 0 && writes < jobWrites; {
-			if t := n.newTask(c.waiting[0].shard); t != nil {
-				tasks, writes = append(tasks, t), writes+t.writes
-			}
-			c.waiting = c.waiting[1:]
-		}
-		c.running++
-		n.env.Go(machine.Bulk, func() { n.compute(tasks) }, func() {
-			c.running--
-			for _, t := range tasks {
-				n.finishTask(t)
-			}
-			n.soon()
-		})
-	}
 }
 
 func (n *Node) newTask(s *shard) *task {
@@ -141,7 +67,7 @@ func (n *Node) finishTask(t *task) {
 // comes so late in the epoch that it will probably be the cut.
 func (n *Node) anticipate(s *shard) {
 	head := s.Head()
-	if !s.warm || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.closing() {
+	if !s.warm || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.Closing() {
 		return
 	}
 	s.anticipating = true

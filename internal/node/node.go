@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/home"
 	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/pace"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/reads"
 	"github.com/shardroot/shardroot/internal/repair"
@@ -79,7 +80,9 @@ type Node struct {
 
 	session  session
 	peers    peers
-	rounds   rounds
+	rounds   *pace.Rounds
+	sweep    sweep
+	throttle *pace.Throttle
 	log      writeAhead
 	computer computer
 	commits  committer
@@ -100,6 +103,8 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		shards: map[uint32]*shard{},
 		peers:  peers{byID: map[wire.Peer]*peer{}},
 	}
+	n.rounds = pace.NewRounds(config.Settings.EpochInterval, env.Cores())
+	n.throttle = pace.NewThrottle(config.Settings.EpochInterval, env.Cores())
 	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
 	n.relay = repair.NewRelay(env.Begin, env.Now, n.memory(relayMemoryPercent))
 	n.status.Store(&Status{})

@@ -36,7 +36,6 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
-	n.phaseRounds(m)
 
 	changed := len(m.Shards) != len(n.ordered)
 	for _, sh := range n.ordered {
@@ -57,6 +56,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
+	n.phaseRounds(m)
 	n.advanceTouched()
 	if changed {
 		n.startMirrors()
@@ -92,6 +92,9 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.splitAt, s.splitDue, s.quorum = nil, false, n.hasQuorum(s)
+		if s.Leads() {
+			n.rounds.Surprise()
+		}
 	}
 	return !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
 		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors)
@@ -167,6 +170,7 @@ func (n *Node) startPublishing() {
 		}
 	}, func() {
 		n.publish.running = false
+		n.rounds.Answered(n.env.Now())
 		n.startPublishing()
 		n.releaseAnswers()
 	})

@@ -45,6 +45,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computeDelay()
+	status.WriteLimit = n.throttle.Limit()
 	n.status.Store(&status)
 }
 

@@ -3,36 +3,23 @@ package node
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/pace"
 	"github.com/shardroot/shardroot/internal/replica"
 	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// roundPercents are the points of an epoch, from its seal, at which primaries
-// close their batches. Fewer batches cost less, but the curve work has to be
-// spread over the epoch, and the last batch must be attested before the next
-// seal. So the rounds shorten toward the end.
-var roundPercents = [...]time.Duration{10, 47, 72, 90}
+// A seal that more than one in missedPart of a node's batches missed is a surprise.
+const missedPart = 50
 
-const (
-	// lightWritesPerSecond is the most with which a node is lightly loaded. A
-	// round then costs mostly its pairing, fsyncs and messages, so the node skips
-	// the first. It alone uses the last, which leaves time for little work.
-	lightWritesPerSecond = 256
-)
-
-// rounds is the node's clock for closing batches.
-type rounds struct {
-	sealedAt time.Duration // the last seal, or when one was due
-	next     int           // index into roundPercents
-	writes   int           // taken since sealedAt
-	before   int           // and in the epoch before
+// A sweep is a round on its way through the shards.
+type sweep struct {
+	pace.Turn
+	startedAt time.Duration
+	shards    []*shard
+	done      int
 }
-
-func (r *rounds) restart(sealedAt time.Duration) { *r = rounds{sealedAt: sealedAt, before: r.writes} }
-
-// closing reports whether a busy node's last round of the epoch has passed.
-func (r *rounds) closing() bool { return r.next >= len(roundPercents)-1 }
 
 // phaseRounds lines the rounds up with a seal. The notice took some time to
 // come, which the clocks tell if they agree; if not, the error is bounded.
@@ -41,48 +28,78 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
 		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval*2/5))
 	}
-	n.rounds.restart(n.env.Now() - age)
+	now := n.env.Now()
+	n.rounds.Sealed(now-age, now)
+	n.throttle.Sealed(now)
+
+	expected, missed := 0, 0
+	for _, s := range n.ordered {
+		if s.expectedSeq == 0 {
+			continue
+		}
+		if expected++; s.State().Cut.Seq < s.expectedSeq {
+			missed++
+		}
+		s.expectedSeq = 0
+	}
+	n.counts.LateBatches += uint64(missed)
+	if missed*missedPart > expected {
+		n.rounds.Surprise()
+	}
 }
 
-// roundDue returns the time of the next round, or else when to begin the rounds
-// again although the notice is late.
+// roundDue returns when tickRounds will have something to do.
 func (n *Node) roundDue() time.Duration {
-	r, interval := &n.rounds, n.config.Settings.EpochInterval
-	if r.next == len(roundPercents) {
-		return r.sealedAt + interval + interval/4
+	if n.sweep.done < len(n.sweep.shards) {
+		return 0
 	}
-	return r.sealedAt + interval*roundPercents[r.next]/100
+	return n.rounds.Due()
 }
 
 func (n *Node) tickRounds() {
-	r, interval := &n.rounds, n.config.Settings.EpochInterval
-	if n.env.Now() < n.roundDue() {
-		return
-	}
-	if r.next == len(roundPercents) {
-		r.restart(n.env.Now() - interval/4)
-		return
-	}
-	r.next++
-	light := float64(max(r.writes, r.before)) <= lightWritesPerSecond*interval.Seconds()
-	skip := light && r.next == 1 || !light && r.next == len(roundPercents)
-	for _, s := range n.routes {
-		if !s.Leads() {
-			continue
+	now, w := n.env.Now(), &n.sweep
+	if w.done == len(w.shards) {
+		turn, ok := n.rounds.Next(now)
+		if !ok {
+			return
 		}
-		// A split ends its generation, so it comes after the epoch's last writes.
-		splitting := s.State().SplitTo != 0
-		if splitting && r.next == len(roundPercents)-2 {
+		if turn.Round == pace.Second {
+			n.chooseSplits()
+		}
+		if !turn.Used {
+			return
+		}
+		*w = sweep{Turn: turn, startedAt: now, shards: n.routes}
+	}
+	end := len(w.shards)
+	if passed := now - w.startedAt + machine.TickInterval; passed < w.Spread {
+		end = int(time.Duration(end) * passed / w.Spread)
+	}
+	for ; w.done < end; w.done++ {
+		if s := w.shards[w.done]; s.Leads() {
+			n.takeTurn(s, w.Round)
+		}
+	}
+}
+
+func (n *Node) chooseSplits() {
+	for _, s := range n.routes {
+		if s.Leads() && s.State().SplitTo != 0 {
 			n.chooseSplit(s)
 		}
-		if skip {
-			continue
-		}
-		s.due = s.IntakeBytes() > 0
-		s.splitDue = splitting && (s.splitDue || r.next >= len(roundPercents)-1)
-		if s.due || s.splitDue {
-			n.touch(s)
-		}
+	}
+}
+
+// takeTurn has the next pass close what a shard has gathered.
+func (n *Node) takeTurn(s *shard, round pace.Round) {
+	s.due = s.IntakeBytes() > 0
+	if s.due && round == pace.Main && s.Head() != nil {
+		s.expectedSeq = s.Head().Seq + 1
+	}
+	// A split ends its generation, so it comes after the epoch's last writes.
+	s.splitDue = s.State().SplitTo != 0 && (s.splitDue || round >= pace.Main)
+	if s.due || s.splitDue {
+		n.touch(s)
 	}
 }
 
@@ -95,7 +112,9 @@ func (n *Node) closeBatches(s *shard) {
 	closed := false
 	if s.due {
 		step := n.closeBatch(s)
-		closed = step != nil
+		if closed = step != nil; closed {
+			n.counts.Batches++
+		}
 		n.replicate(s, step)
 		s.due = s.IntakeBytes() > 0
 	}

@@ -6,6 +6,8 @@ import "time"
 type Counts struct {
 	Sealed           uint64 // writes acknowledged
 	Refused          uint64 // writes refused before they reached a batch
+	Batches          uint64 // batches closed
+	LateBatches      uint64 // batches that missed the seal they were closed for
 	Damaged          uint64 // times a replica was found damaged
 	Repairs          uint64 // repairs finished
 	FailedRecoveries uint64 // attempts to load or repair a replica that failed
@@ -23,6 +25,7 @@ type Status struct {
 	Unready       int // replicas that are recovering or being repaired
 	UnsealedBytes int64
 	ComputeDelay  time.Duration
+	WriteLimit    float64 // the writes a second that it takes while overloaded, or zero
 }
 
 // Ready reports whether every replica on the node is in service.

@@ -119,7 +119,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 	s.Admit(w, t)
 	s.writes++
 	n.heat.writes++
-	n.rounds.writes++
+	n.rounds.Took()
 	*n.writes.own(s) += int64(w.Size())
 	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
 		s.due = true
@@ -148,6 +148,9 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.Overloaded
 	}
 	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
+		return wire.Overloaded
+	}
+	if !s.focus.narrow && !n.throttle.Take(n.env.Now()) {
 		return wire.Overloaded
 	}
 	return wire.NoReason
