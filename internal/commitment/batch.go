@@ -15,7 +15,7 @@ type batch struct {
 	sumsTo   []*Point
 	smalls   []curve.SmallSum
 	smallsTo []*Point
-	copies   []Point // the arena of keep
+	arena    []Point // what room has given out
 	ones     []int64
 	out      []Point
 }
@@ -35,30 +35,33 @@ func (b *batch) weigh(to *Point, points []Point, weights []int64) {
 	b.smallsTo = append(b.smallsTo, to)
 }
 
-// add arranges for *to += sum of points.
-func (b *batch) add(to *Point, points ...Point) {
-	for len(b.ones) <= len(points) {
+// total arranges for *to = sum of points.
+func (b *batch) total(to *Point, points []Point) {
+	if len(points) == 1 {
+		*to = points[0]
+		return
+	}
+	for len(b.ones) < len(points) {
 		b.ones = append(b.ones, 1)
 	}
-	b.weigh(to, b.keep(*to, points...), b.ones[:1+len(points)])
+	b.weigh(to, points, b.ones[:len(points)])
 }
 
-// scale arranges for *to *= factor.
-func (b *batch) scale(to *Point, factor int64) {
-	if factor != 1 {
-		b.weigh(to, b.keep(*to), []int64{factor})
-	}
+// add arranges for *to += p.
+func (b *batch) add(to *Point, p Point) {
+	both := b.room(2)
+	both[0], both[1] = *to, p
+	b.total(to, both)
 }
 
-// keep returns a copy of the points.
-func (b *batch) keep(first Point, rest ...Point) []Point {
-	const arenaPoints = 256
-	n := 1 + len(rest)
-	if cap(b.copies)-len(b.copies) < n {
-		b.copies = make([]Point, 0, max(n, min(2*cap(b.copies), arenaPoints)))
+// room returns n points that are the caller's until b has run.
+func (b *batch) room(n int) []Point {
+	const maxArenaPoints = 1 << 14
+	if cap(b.arena)-len(b.arena) < n {
+		b.arena = make([]Point, 0, max(n, min(2*cap(b.arena), maxArenaPoints)))
 	}
-	b.copies = append(append(b.copies, first), rest...)
-	return b.copies[len(b.copies)-n:]
+	b.arena = b.arena[:len(b.arena)+n]
+	return b.arena[len(b.arena)-n:]
 }
 
 // run computes what was arranged, and leaves b empty.
@@ -82,7 +85,7 @@ func (b *batch) run() {
 	clear(b.sumsTo)
 	clear(b.smalls)
 	clear(b.smallsTo)
-	b.copies = b.copies[:0]
+	b.arena = b.arena[:0]
 	b.sums, b.sumsTo, b.smalls, b.smallsTo = b.sums[:0], b.sumsTo[:0], b.smalls[:0], b.smallsTo[:0]
 }
 

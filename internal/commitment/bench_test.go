@@ -48,9 +48,9 @@ type load struct {
 }
 
 var (
-	registryLoad = load{"registry", 64, 250, 6}
+	registryLoad = load{"registry", 64, 250, 14}
 	hotLoad      = load{"hot", 1, 4096, 500}
-	loads        = []load{registryLoad, {"one-replica", 1, 250, 6}, hotLoad}
+	loads        = []load{registryLoad, {"dense", 8, 250, 100}, {"few-replicas", 3, 250, 14}, hotLoad}
 )
 
 // A node runs a load's batches.
@@ -68,7 +68,12 @@ func newNode(b *testing.B, l load) *node {
 	for range l.shards {
 		n.jobs = append(n.jobs, commitment.Job{Prover: commitment.NewProver(n.slice, n.budget), Values: filled(n.random, l.used)})
 	}
-	n.prepare(b)
+	for _, j := range n.jobs {
+		j.Prover.WantAll()
+	}
+	for range 2 + l.used/1024 {
+		n.prepare(b)
+	}
 	return n
 }
 
@@ -165,6 +170,20 @@ func BenchmarkBackup(b *testing.B) {
 			watch.report(b, "slot")
 		})
 	}
+}
+
+// BenchmarkColdStart prepares shards that hold nothing yet, as after a restart.
+func BenchmarkColdStart(b *testing.B) {
+	const shards = 8
+	n := newNode(b, load{shards: shards, used: registryLoad.used})
+	var watch stopwatch
+	for b.Loop() {
+		for i := range n.jobs {
+			n.jobs[i].Prover = commitment.NewProver(n.slice, n.budget)
+		}
+		watch.time(shards, func() { n.prepare(b) })
+	}
+	watch.report(b, "shard")
 }
 
 // BenchmarkOpen reads each shard at the newest epoch, at an old one that its

@@ -16,10 +16,11 @@ import (
 // key, many with one multi-pairing. It is safe for concurrent use, and worth
 // keeping, because it caches.
 type Checker struct {
-	params         scheme.Params
-	top, lower     []level
-	scale, unscale Scalar                // the lower levels' scale, and its inverse
-	pairing        func() *curve.Pairing // with [1]_2, [b]_2, then each [a_i]_2
+	params     scheme.Params
+	top, lower []level
+	l          int64
+	stencil    *curve.Stencil
+	pairing    func() *curve.Pairing // with [1]_2, [b]_2, then each [a_i]_2
 
 	mu    sync.Mutex
 	deeds map[uint32]deedPoint
@@ -33,18 +34,18 @@ type deedPoint struct {
 
 // NewChecker returns a Checker for a shape and a key that have been validated.
 func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
-	c := &Checker{
-		params: params,
-		top:    topLevels(params.Shape),
-		lower:  lowerLevels(params.Shape),
-		deeds:  map[uint32]deedPoint{},
+	return &Checker{
+		params:  params,
+		top:     newLevels(params.Top),
+		lower:   newLevels(params.Lower),
+		l:       params.L(),
+		stencil: newStencil(params.Shape),
+		deeds:   map[uint32]deedPoint{},
 		pairing: sync.OnceValue(func() *curve.Pairing {
 			_, _, _, one := bn254.Generators()
 			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...))
 		}),
 	}
-	c.unscale.Inverse(c.scale.SetInt64(c.lower[0].scale))
-	return c
 }
 
 func (c *Checker) slots() int { return c.lower[0].under * c.lower[0].radix }
@@ -99,7 +100,7 @@ func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
 			}
 		}
 		if len(all.points) > start {
-			b.add(&e.a[1+i], all.points[start:]...)
+			b.total(&e.a[1+i], all.points[start:])
 		}
 	}
 	b.weigh(&timesDigits, all.points, all.weights)
@@ -159,8 +160,7 @@ func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
 	work.weigh(&minus, own.points, own.weights)
 	work.weigh(&e.one, b.points, b.weights)
 	timesDigits := a.sum(&work, &e)
-	l := c.params.L()
-	work.weigh(&e.b, []Point{roots, minus, timesDigits}, []int64{l, l, 1})
+	work.weigh(&e.b, []Point{roots, minus, timesDigits}, []int64{c.l, c.l, 1})
 	work.run()
 	if !c.holds(&e) {
 		return ErrBadTop

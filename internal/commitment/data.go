@@ -20,10 +20,10 @@ type Move struct {
 // MoveData returns D_s after each move. It is all that a backup computes.
 func MoveData(moves []Move) ([]Point, error) {
 	data := make([]Point, len(moves))
-	var b batch
+	b := batches.Get().(*batch)
 	for i, m := range moves {
 		d := diff(m.From, m.To)
-		bases, err := d.columns(m.Slice, Bases)
+		bases, err := b.columns(m.Slice, Bases, d.slots)
 		if err != nil {
 			return nil, err
 		}
@@ -31,6 +31,7 @@ func MoveData(moves []Move) ([]Point, error) {
 		b.move(&data[i], bases, d.deltas)
 	}
 	b.run()
+	batches.Put(b)
 	for i, m := range moves {
 		if !onCurve(data[i]) {
 			m.Slice.unload()
@@ -47,7 +48,7 @@ type difference struct {
 }
 
 func diff(from, to Vector) difference {
-	const usualSlots = 8
+	const usualSlots = 16
 	d := difference{make([]uint32, 0, usualSlots), make([]Scalar, 0, usualSlots)}
 	for slot, value := range from.Diff(to) {
 		old := from.Get(slot)
@@ -56,20 +57,55 @@ func diff(from, to Vector) difference {
 	return d
 }
 
-// columns returns one part of the keys of d's slots, transposed: every slot's
-// first point, then every slot's second, and so on.
-func (d difference) columns(s *Slice, part Part) ([]Point, error) {
-	var columns []Point
-	for i, slot := range d.slots {
-		row, err := s.row(slot, part)
+// between returns the difference of v from zero in the slots from lo up to hi.
+func (v Vector) between(lo, hi int) difference {
+	d := difference{make([]uint32, 0, hi-lo), make([]Scalar, 0, hi-lo)}
+	for slot := uint32(lo); slot < uint32(hi); slot++ {
+		if value := v.Get(slot); !value.IsZero() {
+			d.slots, d.deltas = append(d.slots, slot), append(d.deltas, value)
+		}
+	}
+	return d
+}
+
+// A keyedDifference has the keys of its slots too, until its batch has run.
+type keyedDifference struct {
+	difference
+	bases, keys []Point
+}
+
+// key returns each slot's W of a level, counted from 1, or its tag for 0.
+func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slots):][:len(d.slots)] }
+
+func (b *batch) keyed(s *Slice, d difference) (k keyedDifference, err error) {
+	k.difference = d
+	if k.bases, err = b.columns(s, Bases, d.slots); err == nil {
+		k.keys, err = b.columns(s, Keys, d.slots)
+	}
+	return k, err
+}
+
+// columns returns one part of the keys of some ascending slots, transposed: every
+// slot's first point, then every slot's second, and so on.
+func (b *batch) columns(s *Slice, part Part, slots []uint32) ([]Point, error) {
+	n, width := len(slots), 1
+	if n > 0 && int64(slots[n-1]) >= int64(s.checker.slots()) {
+		return nil, fmt.Errorf("shard %d has no slot %d", s.shard, slots[n-1])
+	}
+	if part == Keys {
+		width += s.checker.params.Levels()
+	}
+	columns := b.room(n * width)
+	for lo, hi := range runs(slots, ChunkSlots) {
+		chunk, err := s.chunk(int(slots[lo]/ChunkSlots), part)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("opening key of shard %d: %w", s.shard, err)
 		}
-		if i == 0 {
-			columns = make([]Point, len(row)*len(d.slots))
-		}
-		for j := range row {
-			columns[j*len(d.slots)+i] = row[j]
+		for i := lo; i < hi; i++ {
+			row := chunk[int(slots[i]%ChunkSlots)*width:][:width]
+			for j := range row {
+				columns[j*n+i] = row[j]
+			}
 		}
 	}
 	return columns, nil

@@ -13,20 +13,20 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
 		add(v.upper)
-		if v.full == nil {
+		if v.live == nil {
 			continue
 		}
-		add(v.full.report)
-		for _, leaf := range v.full.leaves {
+		add(v.live.report)
+		for _, leaf := range v.live.leaves {
 			add(leaf)
 		}
-		for i := range v.full.shares {
-			if s := v.full.shares[i].Load(); s != nil {
+		for i := range v.live.shares {
+			if s := v.live.shares[i].Load(); s != nil {
 				points = append(points, &s.a, &s.minusB)
 			}
 		}
-		for i := range v.full.openings {
-			if o := v.full.openings[i].Load(); o != nil {
+		for i := range v.live.openings {
+			if o := v.live.openings[i].Load(); o != nil {
 				add(o.A)
 				points = append(points, &o.B)
 			}
@@ -45,18 +45,32 @@ func (p *Prover) CachedPoints() (points []*Point) {
 // SlotTerm returns where the newest version keeps a slot's U and P.
 func (p *Prover) SlotTerm(slot int) (_, _ *Point) {
 	all, c := *p.versions.Load(), p.slice.checker
-	return all[len(all)-1].version.term(c, len(c.lower), slot)
+	t := split(all[len(all)-1].version.leaf(slot / c.familySlots()))
+	return &t.u[slot%c.familySlots()], &t.p[slot%c.familySlots()]
 }
 
-// Held returns the seqs of p's full and thin versions.
-func (p *Prover) Held() (full, thin []uint64) {
+// Leaves returns how many leaves the newest version has.
+func (p *Prover) Leaves() int {
+	all := *p.versions.Load()
+	return all[len(all)-1].version.live.heldLeaves()
+}
+
+// WantAll marks every family as read.
+func (p *Prover) WantAll() {
+	for i := range p.wanted {
+		p.wanted[i].Store(true)
+	}
+}
+
+// Held returns the seqs of p's live and thin versions.
+func (p *Prover) Held() (live, thin []uint64) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
-		if v.full != nil {
-			full = append(full, v.seq)
+		if v.live != nil {
+			live = append(live, v.seq)
 		} else {
 			thin = append(thin, v.seq)
 		}
 	}
-	return full, thin
+	return live, thin
 }

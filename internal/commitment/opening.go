@@ -3,6 +3,7 @@ package commitment
 import (
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -32,47 +33,57 @@ func (t terms) siblings(node, radix int) terms {
 // A share is one level's part of an opening.
 type share struct{ a, minusB Point }
 
-// A level is one digit of a position, with the weights that open it.
-//
-// L follows the largest radix of the shape, and has 47 bits if that is 32. The
-// weights of radix 16 are whole with 19. So a level has short weights, and a
-// scale by which either its terms or the sums of them are multiplied.
+// A level is one digit of a position.
 type level struct {
 	radix int
 	under int // how many shards or slots lie under one node
-	// weights[radix-1+d] is L/scale/d for the sibling d places on, and zero for
-	// the node itself.
-	weights []int64
-	scale   int64
 }
 
-// newLevels returns the levels of the given radices. Each has the shortest
-// weights that are whole for its own radix and for widest.
-func newLevels(radices []int, widest int, l int64) []level {
+func newLevels(radices []int) []level {
 	levels := make([]level, len(radices))
 	under := 1
 	for i, radix := range slices.Backward(radices) {
-		short := scheme.Shape{Top: []int{radix}, Lower: []int{widest}}.L()
-		weights := make([]int64, 2*radix-1)
-		for d := 1; d < radix; d++ {
-			weights[radix-1+d], weights[radix-1-d] = short/int64(d), -short/int64(d)
-		}
-		levels[i] = level{radix, under, weights, l / short}
+		levels[i] = level{radix, under}
 		under *= radix
 	}
 	return levels
 }
 
-func topLevels(shape scheme.Shape) []level { return newLevels(shape.Top, 0, shape.L()) }
-
-// lowerLevels share one scale, because their U's add up into each other.
-func lowerLevels(shape scheme.Shape) []level {
-	return newLevels(shape.Lower, slices.Max(shape.Lower), shape.L())
+// newStencil returns the weights of every opening: L/d for the sibling d places on.
+func newStencil(shape scheme.Shape) *curve.Stencil {
+	weights, l := make([]int64, slices.Max(shape.Radices())-1), shape.L()
+	for i := range weights {
+		weights[i] = l / int64(i+1)
+	}
+	return curve.NewStencil(weights)
 }
 
-// open arranges for *to to become a node's share, given it and its siblings.
-func (l *level) open(b *batch, to *share, node int, siblings terms) {
-	weights := l.weights[l.radix-1-node%l.radix:][:len(siblings.u)]
-	b.weigh(&to.a, siblings.u, weights)
-	b.weigh(&to.minusB, siblings.p, weights)
+// A weighing computes the shares of some nodes side by side. Share n is the pair
+// at 2n and 2n+1 of rows, then of sums, then of points.
+type weighing struct {
+	rows   []curve.Row
+	sums   []curve.Jacobian
+	points []Point
 }
+
+// add arranges the share of one of a level's nodes.
+func (w *weighing) add(level terms, node, radix int) {
+	siblings := level.siblings(node, radix)
+	w.rows = append(w.rows, curve.Row{Points: siblings.u, Centre: node % radix}, curve.Row{Points: siblings.p, Centre: node % radix})
+}
+
+// run turns the rows into sums.
+func (w *weighing) run(stencil *curve.Stencil) {
+	w.sums = slices.Grow(w.sums[:0], len(w.rows))[:len(w.rows)]
+	stencil.Apply(w.sums, w.rows)
+	clear(w.rows)
+	w.rows = w.rows[:0]
+}
+
+// divide turns the sums into points.
+func (w *weighing) divide() {
+	w.points = slices.Grow(w.points[:0], len(w.sums))[:len(w.sums)]
+	curve.Affine(w.points, w.sums)
+}
+
+func (w *weighing) share(n int) share { return share{w.points[2*n], w.points[2*n+1]} }

@@ -3,6 +3,7 @@ package commitment
 import (
 	"cmp"
 	"math"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +16,8 @@ const maxDerivers = 24
 // Limits on the versions that one Prover keeps.
 const (
 	maxUnsealed = 32
-	// fullSealed versions stay full: the newest, and the one that its readers are leaving.
-	fullSealed = 2
+	// liveSealed versions stay live: the newest, and the one that its readers are leaving.
+	liveSealed = 2
 	// dropsPerChange old versions go at each change while the budget is overdrawn.
 	// A change adds one at most, so every busy Prover gives way at the same pace.
 	dropsPerChange = 2
@@ -35,15 +36,17 @@ const (
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
-	// deriving lets one read at a time compute a missing version. That costs as
-	// much as a hundred openings, so readers that stray to a backup could
+	// cores has a place for each read that may compute a missing version now. That
+	// costs as much as a hundred openings, so readers that stray to a backup could
 	// otherwise take all of a node's cores from its writes and its own readers.
-	deriving sync.Mutex
-	derivers atomic.Int32 // those that hold deriving or wait for it
+	cores    chan struct{}
+	derivers atomic.Int32 // the reads that compute a missing version or wait for one
 }
 
 // NewBudget returns a Budget for Provers to share.
-func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+func NewBudget(limitBytes int64) *Budget {
+	return &Budget{limitBytes: limitBytes, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
+}
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
@@ -57,10 +60,14 @@ type Prover struct {
 	// versions is in ascending order of seq, and is replaced whole, so that
 	// readers take no lock.
 	versions atomic.Pointer[[]entry]
+	// wanted marks the families that a reader has found bare in a live version.
+	wanted []atomic.Bool
+	// deriving is held by the one reader that is making a version.
+	deriving sync.Mutex
 
 	mu     sync.Mutex
 	sealed uint64 // the highest seq known to be sealed
-	// The versions that were last derived and last made full for their readers stay
+	// The versions that were last derived and last revived for their readers stay
 	// whatever the budget, or an export would derive its epoch for every page.
 	derived, revived uint64
 	chargedBytes     int64
@@ -72,15 +79,16 @@ type Prover struct {
 type entry struct {
 	seq         uint64
 	upperPoints int32
-	isFull      bool
+	isLive      bool
 	version     *version
 }
 
-func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.full != nil, v} }
+func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.live != nil, v} }
 
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
 	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, revived: math.MaxUint64}
+	p.wanted = make([]atomic.Bool, slice.checker.slots()/slice.checker.familySlots())
 	p.versions.Store(new([]entry))
 	return p
 }
@@ -90,26 +98,55 @@ type Job struct {
 	Prover *Prover
 	Seq    uint64
 	Values Vector
+	// ForReads leaves the report's terms out, which are half the work.
+	ForReads bool
+}
+
+// maxFills bounds the leaves that one job makes, since its attestation waits for them.
+const maxFills = 64
+
+// Ready reports whether a job would move p by deltas alone. If not, it costs about
+// as much as changing a third of the slots in use.
+func (p *Prover) Ready(forReads bool) bool {
+	v := p.nearest(math.MaxUint64)
+	return v != nil && (forReads || v.live.report != nil)
 }
 
 // Prepare moves each Prover's terms to its job's state, by deltas from the
 // nearest state that it holds, checks them, and returns the reports for the
 // sealers. The jobs share one pairing check of about 0.6 ms, and must be of one
 // registry. A primary prepares every batch. Other replicas may, to keep reads cheap.
+//
+// A shard starts with the terms above its slots alone, which is all that an
+// attestation or a read must have. Leaves follow for the families that are read.
 func Prepare(jobs []Job) ([]Report, error) {
 	steps := make([]*step, len(jobs))
 	for i, j := range jobs {
-		steps[i] = &step{slice: j.Prover.slice, from: j.Prover.nearest(j.Seq), seq: j.Seq, values: j.Values}
+		from := j.Prover.nearest(j.Seq)
+		steps[i] = &step{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, fill: j.Prover.wantedIn(from)}
 	}
 	if err := advance(steps); err != nil {
 		return nil, err
 	}
 	reports := make([]Report, len(jobs))
 	for i, s := range steps {
-		reports[i] = Report{s.to.data(), slices.Clone(s.to.full.report)}
+		reports[i] = Report{s.to.data(), slices.Clone(s.to.live.report)}
 		jobs[i].Prover.change(func(all []entry) []entry { return insert(all, s.to) })
 	}
 	return reports, nil
+}
+
+// wantedIn returns some families that are bare in v, and that readers have asked for.
+func (p *Prover) wantedIn(v *version) (families []int) {
+	if v == nil {
+		return nil
+	}
+	for family, leaf := range v.live.leaves {
+		if leaf == nil && len(families) < maxFills && p.wanted[family].Load() {
+			families = append(families, family)
+		}
+	}
+	return families
 }
 
 // Sealed says that the state after batch seq was sealed, and that none between
@@ -177,14 +214,14 @@ func (p *Prover) find(seq uint64, data Point) *version {
 	return nil
 }
 
-// nearest returns the full version that is closest to seq, or nil.
+// nearest returns the live version that is closest to seq, or nil.
 func (p *Prover) nearest(seq uint64) (best *version) {
 	distance := func(other uint64) uint64 { return max(other, seq) - min(other, seq) }
 	for _, e := range slices.Backward(*p.versions.Load()) {
 		if best != nil && distance(e.seq) > distance(best.seq) {
 			break
 		}
-		if e.isFull {
+		if e.isLive {
 			best = e.version
 		}
 	}
@@ -206,9 +243,9 @@ func (p *Prover) change(edit func([]entry) []entry) {
 		sealed++
 	}
 	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
-	older := max(0, sealed-fullSealed)
+	older := max(0, sealed-liveSealed)
 	for i, e := range all[:older] {
-		if e.isFull && e.seq != p.revived {
+		if e.isLive && e.seq != p.revived {
 			all[i] = entryOf(e.version.thinned())
 		}
 	}
@@ -235,19 +272,18 @@ func (p *Prover) bytesOf(all []entry) int64 {
 	bytes, shares := 0, false
 	for _, e := range all {
 		bytes += versionBytes + int(e.upperPoints)*pointBytes
-		if !e.isFull {
+		if !e.isLive {
 			shares = false
 			continue
 		}
 		v := e.version
-		leaves := len(v.full.leaves)
-		if shares {
-			leaves = v.full.ownLeaves
+		leaves := v.live.ownLeaves
+		if !shares {
+			leaves = v.live.heldLeaves()
 		}
 		shares = true
 		bytes += leaves * 2 * c.familySlots() * pointBytes
-		bytes += int(v.full.familiesOpened.Load()) * 2 * c.familySlots() * pointBytes
-		bytes += int(v.full.opened.Load()) * (openingBytes + len(c.lower)*pointBytes)
+		bytes += int(v.live.opened.Load()) * (openingBytes + len(c.lower)*pointBytes)
 	}
 	return int64(bytes)
 }

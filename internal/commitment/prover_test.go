@@ -17,7 +17,7 @@ import (
 
 const testShard = 1
 
-// The top radix is the largest, so that the lower levels have a scale.
+// The top radix is the largest, so that L is more than the lower levels need.
 var testShape = scheme.Shape{Top: []int{6}, Lower: []int{4, 4, 4}}
 
 // A state is a shard after one batch.
@@ -95,6 +95,8 @@ func history(t *testing.T, p *commitment.Prover, n, used int) []state {
 	random := newRandom(5)
 	values := filled(random, used)
 	var states []state
+	p.WantAll()
+	prepare(t, p, 0, values)
 	for seq := range uint64(n) {
 		values = dirtied(random, values, 2, used)
 		states = append(states, state{seq, values, prepare(t, p, seq, values)})
@@ -103,10 +105,10 @@ func history(t *testing.T, p *commitment.Prover, n, used int) []state {
 	return states
 }
 
-func checkHeld(t *testing.T, p *commitment.Prover, wantFull, wantThin []uint64) {
+func checkHeld(t *testing.T, p *commitment.Prover, wantLive, wantThin []uint64) {
 	t.Helper()
-	if full, thin := p.Held(); !slices.Equal(full, wantFull) || !slices.Equal(thin, wantThin) {
-		t.Fatalf("full %v and thin %v, want %v and %v", full, thin, wantFull, wantThin)
+	if live, thin := p.Held(); !slices.Equal(live, wantLive) || !slices.Equal(thin, wantThin) {
+		t.Fatalf("live %v and thin %v, want %v and %v", live, thin, wantLive, wantThin)
 	}
 }
 
@@ -119,7 +121,7 @@ func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
 	s := states[1]
 	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 49)
 	checkHeld(t, p, []uint64{3, 4}, []uint64{0, 1, 2})
-	for slot := range uint32(25) {
+	for slot := range uint32(40) {
 		checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
 	}
 	checkHeld(t, p, []uint64{1, 3, 4}, []uint64{0, 2})
@@ -285,8 +287,43 @@ func TestReadersAndTheWriterShareAProver(t *testing.T) {
 	readers.Wait()
 }
 
-// A much-read version opens whole families, of which the last here is not full.
-func TestFamiliesOpenLikeSingleSlots(t *testing.T) {
+func TestLeavesAreMadeForTheFamiliesThatAreRead(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(9)
+	p, values := setup.Prover(t, testShard), filled(random, 50)
+	seq := uint64(0)
+	for _, c := range []struct {
+		reads      []uint32
+		wantLeaves int
+	}{{nil, 0}, {[]uint32{1, 2, 49}, 0}, {[]uint32{3, 20}, 2}, {[]uint32{21}, 3}, {nil, 3}} {
+		seq, values = seq+1, dirtied(random, values, 9, 50)
+		report := prepare(t, p, seq, values)
+		if got := p.Leaves(); got != c.wantLeaves {
+			t.Errorf("seq %d has %d leaves, want %d", seq, got, c.wantLeaves)
+		}
+		for _, slot := range c.reads {
+			checkOpen(t, setup, p, testShard, seq, values, report, slot)
+		}
+	}
+}
+
+func TestABackupThatKeptTermsForReadsCanReport(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(10)
+	p, values := setup.Prover(t, testShard), filled(random, 50)
+	reports, err := commitment.Prepare([]commitment.Job{{Prover: p, Seq: 1, Values: values, ForReads: true}})
+	if err != nil || reports[0].Terms != nil || reports[0].Data != recompute(setup.Params, testShard, values) {
+		t.Fatalf("got %v, %v; want the data alone", reports, err)
+	}
+	if !p.Ready(true) || p.Ready(false) {
+		t.Errorf("ready for reads: %v, and to report: %v; want true and false", p.Ready(true), p.Ready(false))
+	}
+	values = dirtied(random, values, 3, 50)
+	if got, want := prepare(t, p, 2, values), prepare(t, setup.Prover(t, testShard), 2, values); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// A much-read version opens a slot's neighbours too. The last family here is not full.
+func TestNeighboursOpenLikeSingleSlots(t *testing.T) {
 	const used = 62
 	slice := committest.New(t, testShape).Slice(t, testShard)
 	p := commitment.NewProver(slice, commitment.NewBudget(1<<30))

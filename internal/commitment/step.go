@@ -5,20 +5,30 @@ import (
 	"slices"
 )
 
-// A step makes a version by moving the terms of another by deltas.
+// A step makes a live version by moving the terms of another by deltas. What
+// the other lacks is computed from the values.
 type step struct {
 	slice  *Slice
-	from   *version // a full version, or nil to start from nothing
+	from   *version // a live version, or nil to start from nothing
 	seq    uint64
 	values Vector
-	thin   bool
+	report bool  // the report's terms are needed
+	fill   []int // families that get leaves if they are bare
+	bare   bool  // no leaves are kept
 
-	to    *version
-	dirty difference
-	// The dirty nodes of the deepest level that to keeps: the first dirty slot
-	// under each, and what is added to its U.
-	firstSlots []uint32
-	addedU     []Point
+	to *version
+	// The terms that moved are those of these slots, and those above these
+	// families, each named by its first slot.
+	movedSlots, movedFamilies []uint32
+	// A bare family is opened straight from its keys, so those of its changed
+	// slots are checked in place of their terms.
+	bareKeys []slotKey
+}
+
+// A slotKey is a slot's h and its W of the last level.
+type slotKey struct {
+	digit     int
+	base, key Point
 }
 
 // advance takes the steps, and checks every term that moved (R15). A step that
@@ -39,6 +49,9 @@ func advance(steps []*step) error {
 }
 
 func tryAdvance(steps []*step) (failed []*step, err error) {
+	if len(steps) == 0 {
+		return nil, nil
+	}
 	b := batches.Get().(*batch)
 	for _, s := range steps {
 		if err := s.multiply(b); err != nil {
@@ -46,27 +59,14 @@ func tryAdvance(steps []*step) (failed []*step, err error) {
 		}
 	}
 	b.run()
-	for _, s := range steps {
-		s.addUp(b)
+	for depth := len(steps[0].slice.checker.lower) - 1; depth >= 0; depth-- {
+		for _, s := range steps {
+			s.addUp(b, depth)
+		}
+		b.run()
 	}
-	b.run()
-	for _, s := range steps {
-		c := s.slice.checker
-		_, data := s.to.term(c, 0, 0)
-		*data = Point{}
-		b.move(data, s.to.level(c, 0).u, []Scalar{c.unscale})
-	}
-	b.run()
 	batches.Put(b)
 	return unfit(steps), nil
-}
-
-// depth returns the deepest level that s moves.
-func (s *step) depth() int {
-	if s.thin {
-		return len(s.slice.checker.lower) - 1
-	}
-	return len(s.slice.checker.lower)
 }
 
 // multiply makes s.to, and arranges every product of a delta and a key.
@@ -74,85 +74,134 @@ func (s *step) multiply(b *batch) error {
 	c, from := s.slice.checker, s.from
 	if from == nil {
 		from = c.newVersion(0, 1)
-		from.full = &fullTerms{report: make([]Point, 1+len(c.top))}
+		from.live = &liveTerms{report: make([]Point, 1+len(c.top))}
 	}
-	s.dirty = diff(from.full.values, s.values)
-	span := from.span
-	if n := len(s.dirty.slots); n > 0 {
-		span = max(span, int(s.dirty.slots[n-1])+1)
-	}
-	for depth := 1; depth <= len(c.lower) && s.from != nil; depth++ {
-		if c.hasSiblings(depth, span) && !c.hasSiblings(depth, from.span) {
-			s.from = nil // It lacks this depth's P.
-			return s.multiply(b)
-		}
-	}
-	columns, err := s.dirty.columns(s.slice, Keys)
+	dirty, err := b.keyed(s.slice, diff(from.live.values, s.values))
 	if err != nil {
 		return err
 	}
-	s.copyTerms(from, span)
-
-	slots, deltas := s.dirty.slots, s.dirty.deltas
-	n := len(slots)
-	bases, keys := columns[:n], columns[n:]
-	if !s.thin {
-		for j := range s.to.full.report {
-			b.move(&s.to.full.report[j], keys[j*n:][:n], deltas)
+	span := from.span
+	if n := len(dirty.slots); n > 0 {
+		span = max(span, int(dirty.slots[n-1])+1)
+	}
+	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
+	all := dirty
+	if s.from != nil && (!keepsUpper || s.report && !keepsReport) {
+		if all, err = b.keyed(s.slice, diff(Vector{}, s.values)); err != nil {
+			return err
 		}
 	}
-	for depth := 1; depth <= s.depth(); depth++ {
-		if !c.hasSiblings(depth, span) {
+
+	s.to, s.movedSlots, s.movedFamilies, s.bareKeys = c.newVersion(s.seq, span), nil, nil, nil
+	s.to.live = &liveTerms{values: s.values, leaves: make([][]Point, ceilDiv(span, c.familySlots()))}
+	switch {
+	case s.report && keepsReport:
+		s.moveReport(b, from.live.report, &dirty)
+	case s.report:
+		s.moveReport(b, nil, &all)
+	}
+	if !s.bare {
+		if err := s.moveLeaves(b, from.live.leaves, &dirty); err != nil {
+			return err
+		}
+	}
+	if keepsUpper {
+		for depth := range c.lower {
+			old, next := from.level(c, depth), s.to.level(c, depth)
+			copy(next.u, old.u)
+			copy(next.p, old.p)
+		}
+		s.moveUpper(b, &dirty)
+	} else {
+		s.moveUpper(b, &all)
+	}
+	slices.Sort(s.movedFamilies)
+	return nil
+}
+
+func (s *step) moveReport(b *batch, old []Point, d *keyedDifference) {
+	report := make([]Point, 1+len(s.slice.checker.top))
+	copy(report, old)
+	for level := range report {
+		b.move(&report[level], d.key(level), d.deltas)
+	}
+	s.to.live.report = report
+}
+
+// moveLeaves shares the leaves that do not change, and fills those of s.fill.
+func (s *step) moveLeaves(b *batch, old [][]Point, dirty *keyedDifference) error {
+	radix, leaves := s.slice.checker.familySlots(), s.to.live.leaves
+	copy(leaves, old)
+	for lo, hi := range runs(dirty.slots, radix) {
+		if family := int(dirty.slots[lo]) / radix; leaves[family] != nil {
+			s.moveLeaf(b, family, slices.Clone(leaves[family]), dirty, lo, hi)
+		}
+	}
+	for _, family := range s.fill {
+		if family >= len(leaves) || leaves[family] != nil {
 			continue
 		}
-		under, column := c.under(depth), keys[(len(c.top)+depth)*n:]
-		for lo, hi := range runs(slots, under) {
-			_, p := s.to.term(c, depth, int(slots[lo])/under)
-			b.move(p, column[lo:hi], deltas[lo:hi])
+		d, err := b.keyed(s.slice, s.values.between(family*radix, (family+1)*radix))
+		if err != nil {
+			return err
 		}
-	}
-	s.firstSlots, s.addedU = make([]uint32, 0, n), make([]Point, n)
-	for lo, hi := range runs(slots, c.under(s.depth())) {
-		b.move(&s.addedU[len(s.firstSlots)], bases[lo:hi], deltas[lo:hi])
-		s.firstSlots = append(s.firstSlots, slots[lo])
+		s.moveLeaf(b, family, make([]Point, 2*radix), &d, 0, len(d.slots))
+		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
 	}
 	return nil
 }
 
-// copyTerms sets s.to to a copy of from in which the dirty slots' terms may be written.
-func (s *step) copyTerms(from *version, span int) {
-	c, slots := s.slice.checker, s.dirty.slots
-	s.to = c.newVersion(s.seq, span)
-	for depth := range c.lower {
-		old, next := from.level(c, depth), s.to.level(c, depth)
-		copy(next.u, old.u)
-		copy(next.p, old.p)
+// moveLeaf gives a family a leaf of its own, moved by the slots of d from lo up to hi.
+func (s *step) moveLeaf(b *batch, family int, leaf []Point, d *keyedDifference, lo, hi int) {
+	s.to.live.leaves[family] = leaf
+	s.to.live.ownLeaves++
+	t, keys := split(leaf), d.key(s.slice.checker.params.Levels())
+	for i := lo; i < hi; i++ {
+		digit := int(d.slots[i]) % len(t.u)
+		b.move(&t.u[digit], d.bases[i:i+1], d.deltas[i:i+1])
+		b.move(&t.p[digit], keys[i:i+1], d.deltas[i:i+1])
 	}
-	if s.thin {
-		return
-	}
-	radix := c.familySlots()
-	full := &fullTerms{values: s.values, report: slices.Clone(from.full.report), leaves: make([][]Point, ceilDiv(span, radix))}
-	copy(full.leaves, from.full.leaves)
-	for lo := range runs(slots, radix) {
-		leaf := &full.leaves[int(slots[lo])/radix]
-		own := make([]Point, 2*radix)
-		copy(own, *leaf)
-		*leaf = own
-		full.ownLeaves++
-	}
-	s.to.full = full
+	s.movedSlots = append(s.movedSlots, d.slots[lo:hi]...)
 }
 
-// addUp arranges for the change in each deepest U to reach it and its ancestors.
-// So a slot's delta meets its base point once, however many levels there are.
-func (s *step) addUp(b *batch) {
+// moveUpper moves the P's above the slots, and the U's of bare families.
+func (s *step) moveUpper(b *batch, d *keyedDifference) {
 	c := s.slice.checker
-	for depth := range s.depth() + 1 {
-		under := c.under(depth)
-		for lo, hi := range runs(s.firstSlots, under) {
-			u, _ := s.to.term(c, depth, int(s.firstSlots[lo])/under)
-			b.add(u, s.addedU[lo:hi]...)
+	last := len(c.lower) - 1
+	for depth := 1; depth <= last; depth++ {
+		if !c.hasSiblings(depth, s.to.span) {
+			continue
+		}
+		under, keys, ps := c.under(depth), d.key(len(c.top)+depth), s.to.level(c, depth).p
+		for lo, hi := range runs(d.slots, under) {
+			b.move(&ps[int(d.slots[lo])/under], keys[lo:hi], d.deltas[lo:hi])
+		}
+	}
+	radix, us := c.familySlots(), s.to.level(c, last).u
+	for lo, hi := range runs(d.slots, radix) {
+		family := int(d.slots[lo]) / radix
+		if s.to.live.leaves[family] == nil {
+			b.move(&us[family], d.bases[lo:hi], d.deltas[lo:hi])
+			for i := lo; i < hi; i++ {
+				s.bareKeys = append(s.bareKeys, slotKey{int(d.slots[i]) % radix, d.bases[i], d.key(c.params.Levels())[i]})
+			}
+		}
+		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
+	}
+}
+
+// addUp arranges for each moved U of a depth to become the sum of its children's.
+// So a delta meets its base point once, however many levels there are, and the
+// data that is attested vouches for the U's that are served.
+func (s *step) addUp(b *batch, depth int) {
+	c := s.slice.checker
+	under, radix, us := c.under(depth), c.lower[depth].radix, s.to.level(c, depth).u
+	for lo := range runs(s.movedFamilies, under) {
+		node := int(s.movedFamilies[lo]) / under
+		if depth < len(c.lower)-1 {
+			b.total(&us[node], s.to.level(c, depth+1).siblings(node*radix, radix).u)
+		} else if leaf := s.to.live.leaves[node]; leaf != nil {
+			b.total(&us[node], split(leaf).u)
 		}
 	}
 }
@@ -175,22 +224,37 @@ func termsFit(steps []*step) bool {
 	c := steps[0].slice.checker
 	var us byDigit
 	var ps weighted
+	put := func(depth, digit int, u, p *Point) {
+		r := faultWeight()
+		us[len(c.top)+depth-1][digit].put(*u, r)
+		ps.put(*p, r)
+	}
+	radix := c.familySlots()
 	for _, s := range steps {
-		if !onCurve(s.to.upper[:2]...) || (!s.thin && !onCurve(s.to.full.report...)) {
+		if !onCurve(s.to.data()) || !onCurve(s.to.live.report...) {
 			return false
 		}
-		for depth := 1; depth <= s.depth(); depth++ {
+		for depth := 1; depth < len(c.lower); depth++ {
 			if !c.hasSiblings(depth, s.to.span) {
 				continue
 			}
-			l := &c.lower[depth-1]
-			for lo := range runs(s.firstSlots, l.under) {
-				node, r := int(s.firstSlots[lo])/l.under, faultWeight()
-				u, p := s.to.term(c, depth, node)
-				us[len(c.top)+depth-1][node%l.radix].put(*u, r)
-				ps.put(*p, r)
+			l, t := &c.lower[depth-1], s.to.level(c, depth)
+			for lo := range runs(s.movedFamilies, l.under) {
+				node := int(s.movedFamilies[lo]) / l.under
+				put(depth, node%l.radix, &t.u[node], &t.p[node])
 			}
 		}
+		for _, slot := range s.movedSlots {
+			digit, t := int(slot)%radix, split(s.to.live.leaves[int(slot)/radix])
+			put(len(c.lower), digit, &t.u[digit], &t.p[digit])
+		}
+		for i := range s.bareKeys {
+			k := &s.bareKeys[i]
+			put(len(c.lower), k.digit, &k.base, &k.key)
+		}
+	}
+	if len(ps.points) == 0 {
+		return true
 	}
 	var e equation
 	var b batch

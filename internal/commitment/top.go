@@ -3,6 +3,7 @@ package commitment
 import (
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -11,6 +12,7 @@ import (
 // 64 bytes for each shard number and top level, and 64 more.
 type Top struct {
 	levels   []level
+	stencil  *curve.Stencil
 	params   scheme.Params
 	deedKeys []Point
 	root     Point
@@ -35,7 +37,7 @@ type TopChange struct {
 // deedKeys holds, for each shard number, g_s and then W for each top level.
 func NewTop(params scheme.Params, deedKeys []Point) *Top {
 	t := &Top{
-		levels: topLevels(params.Shape), params: params, deedKeys: deedKeys,
+		levels: newLevels(params.Top), stencil: newStencil(params.Shape), params: params, deedKeys: deedKeys,
 		deeds: make([]Scalar, params.Shards()), deedTerms: make([]Point, len(deedKeys)),
 	}
 	for i, l := range t.levels {
@@ -105,8 +107,7 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 		next.setSums(parts[i], last)
 	})
 	var b batch
-	next.root = Point{}
-	b.add(&next.root, next.sums[0][0]...)
+	b.total(&next.root, next.sums[0][0])
 	b.run()
 	return &next
 }
@@ -132,8 +133,7 @@ func (t *Top) setSums(shards []uint32, changes []*TopChange) {
 		for lo := range runs(shards, under) {
 			node := int(shards[lo]) / under
 			for j, column := range t.sums[i] {
-				column[node] = Point{}
-				b.add(&column[node], t.sums[i+1][j][node*radix:][:radix]...)
+				b.total(&column[node], t.sums[i+1][j][node*radix:][:radix])
 			}
 		}
 		b.run()
@@ -157,44 +157,38 @@ func (t *Top) setDeeds(shards []uint32, deeds []Scalar) {
 	b.run()
 }
 
-// Open returns the top opening of each of the shards. To share the work among
-// cores, give each a stretch of neighbouring shard numbers.
+// Open returns the top opening of each of the shards. Neighbours in the list
+// share work, so sort it, and give each core a stretch of it.
 func (t *Top) Open(shards []uint32) []Opening {
 	m := len(t.levels)
-	// Level i's nodes that lie over the shards, in the order in which they are met.
-	index, shares := make([]map[int]int, m), make([][]share, m)
-	var b batch
-	for i := range t.levels {
-		l, all := &t.levels[i], terms{t.sums[i][0], t.sums[i][1+i]}
-		index[i], shares[i] = make(map[int]int, len(shards)/l.under), make([]share, min(len(shards), len(all.u)))
-		for _, shard := range shards {
-			node, next := int(shard)/l.under, len(index[i])
-			if _, met := index[i][node]; !met {
-				index[i][node] = next
-				l.open(&b, &shares[i][next], node, all.siblings(node, l.radix))
-			}
-		}
-	}
-	b.run()
+	openings, a := make([]Opening, len(shards)), make([]Point, m*len(shards))
+	var w weighing
+	// Level by level, a node's share has its own A, and the B of its ancestors too.
+	var above []int // for each shard, the share over it at the level before
 	for i, l := range t.levels {
-		for j := range len(index[i]) {
-			b.scale(&shares[i][j].a, l.scale)
-			b.scale(&shares[i][j].minusB, l.scale)
+		over, parents := make([]int, len(shards)), []int(nil)
+		for n, shard := range shards {
+			if node := int(shard) / l.under; n == 0 || node != int(shards[n-1])/l.under {
+				w.add(terms{t.sums[i][0], t.sums[i][1+i]}, node, l.radix)
+				if i > 0 {
+					parents = append(parents, above[n])
+				}
+			}
+			over[n] = len(w.rows)/2 - 1
 		}
-	}
-	b.run()
-
-	openings, a, parts := make([]Opening, len(shards)), make([]Point, m*len(shards)), make([]Point, m)
-	for n, shard := range shards {
-		opening := &openings[n]
-		opening.A = a[n*m:][:m:m]
-		for i, l := range t.levels {
-			s := &shares[i][index[i][int(shard)/l.under]]
-			opening.A[i] = s.a
-			parts[i].Neg(&s.minusB)
+		w.run(t.stencil)
+		for n, parent := range parents {
+			w.sums[2*n+1].AddMixed(&w.points[2*parent+1])
 		}
-		b.add(&opening.B, parts...)
+		w.divide()
+		for n := range shards {
+			a[n*m+i] = w.share(over[n]).a
+		}
+		above = over
 	}
-	b.run()
+	for n := range shards {
+		openings[n].A = a[n*m:][:m:m]
+		openings[n].B.Neg(&w.points[2*above[n]+1])
+	}
 	return openings
 }

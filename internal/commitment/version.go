@@ -9,48 +9,43 @@ import (
 // change once they have been checked.
 //
 // The nodes of the shard's tree have depths: 0 for the shard itself, down to
-// the number of lower levels for slots. Every version has the terms of the
-// nodes above the slots, which at radix 16 are a sixteenth of all. A full
-// version has the slots' too; a thin one derives those from values when read.
-// All terms are multiplied by the lower levels' scale.
+// the number of lower levels for slots. Slots that share a parent are a family.
+// Every version has the terms of the nodes above the slots, which at radix 16
+// are a sixteenth of all, and that is all that a thin version has. A live one
+// can be moved to other states, and has a leaf for each family that is read: the
+// terms of its slots. A family without one is bare, and is opened from its values.
 type version struct {
 	seq  uint64
 	span int // no slot from here on was ever used
 	// upper holds each depth in turn, from 0, in the layout that split reads.
 	upper []Point
-	full  *fullTerms // nil if thin
-	// derived counts the openings that were made while thin.
+	live  *liveTerms // nil if thin
+	// derived counts the openings that were made without a leaf.
 	derived atomic.Int32
 }
 
-// fullTerms are what a version loses when it is thinned.
-type fullTerms struct {
+// liveTerms are what a version loses when it is thinned.
+type liveTerms struct {
 	values Vector
-	report []Point // Report.Terms
-	// leaves hold the slots' terms, a family of siblings in each, in the layout
-	// that split reads. Versions share those that are equal.
+	report []Point // Report.Terms, or nil if nobody asked for them
+	// leaves has the layout that split reads, or nil, for each family. Versions
+	// share those that are equal.
 	leaves    [][]Point
 	ownLeaves int // how many this version made
 
-	reading  sync.Once // makes the three caches
+	reading  sync.Once // makes the two caches
 	shares   []atomic.Pointer[share]
-	openings []atomic.Pointer[cachedOpening]
+	openings []atomic.Pointer[Opening]
 	opened   atomic.Int32 // how many openings are cached
-
-	families       []atomic.Pointer[familyShares]
-	familiesOpened atomic.Int32
 }
 
-// familyShares are computed by the first reader of any of their slots.
-type familyShares struct {
-	once   sync.Once
-	shares []share
-}
-
-// A cachedOpening is computed by the first of its readers, for all of them.
-type cachedOpening struct {
-	once sync.Once
-	Opening
+func (l *liveTerms) heldLeaves() (n int) {
+	for _, leaf := range l.leaves {
+		if leaf != nil {
+			n++
+		}
+	}
+	return n
 }
 
 // under returns how many slots lie under a node of the given depth.
@@ -68,6 +63,14 @@ func (c *Checker) familySlots() int { return c.lower[len(c.lower)-1].radix }
 // given depth. If not, no opening needs that depth's P, and it is not kept.
 func (c *Checker) hasSiblings(depth, span int) bool { return span > c.under(depth) }
 
+// levelsWithSiblings counts the depths above the slots that keep their P.
+func (c *Checker) levelsWithSiblings(span int) (n int) {
+	for depth := len(c.lower) - 1; c.hasSiblings(depth, span); depth-- {
+		n++
+	}
+	return n
+}
+
 // nodesAbove returns how many nodes cover span slots at the depths less than depth.
 func (c *Checker) nodesAbove(depth, span int) (n int) {
 	for d := range depth {
@@ -76,28 +79,25 @@ func (c *Checker) nodesAbove(depth, span int) (n int) {
 	return n
 }
 
-// newVersion returns a version whose terms are all the identity.
+// newVersion returns a thin version whose terms are all the identity.
 func (c *Checker) newVersion(seq uint64, span int) *version {
 	return &version{seq: seq, span: span, upper: make([]Point, 2*c.nodesAbove(len(c.lower), span))}
 }
 
-// data returns D_s. The shard's own node has no P, so D_s is kept in its place.
-func (v *version) data() Point { return v.upper[1] }
+// data returns D_s.
+func (v *version) data() Point { return v.upper[0] }
 
 // level returns the terms of a depth above the slots.
 func (v *version) level(c *Checker, depth int) terms {
 	return split(v.upper[2*c.nodesAbove(depth, v.span) : 2*c.nodesAbove(depth+1, v.span)])
 }
 
-// term returns where a node's U and P are kept.
-func (v *version) term(c *Checker, depth, node int) (u, p *Point) {
-	if depth < len(c.lower) {
-		t := v.level(c, depth)
-		return &t.u[node], &t.p[node]
+// leaf returns a family's leaf, or nil if it is bare.
+func (v *version) leaf(family int) []Point {
+	if v.live == nil {
+		return nil
 	}
-	radix := c.familySlots()
-	t := split(v.full.leaves[node/radix])
-	return &t.u[node%radix], &t.p[node%radix]
+	return v.live.leaves[family]
 }
 
 func (v *version) thinned() *version { return &version{seq: v.seq, span: v.span, upper: v.upper} }

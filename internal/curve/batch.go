@@ -75,9 +75,23 @@ func (b *batch) flush(out []Point) {
 	}
 	b.recoding.spread(b)
 	b.collapse(0, minPairsPerSum*min(len(b.jobs), lanes))
-	b.kernel.fold(out, &b.arena, b.jobs, b.recoding.digitBits)
+	b.kernel.fold(out, &b.arena, b.takeFinished(out), b.recoding.digitBits)
 	b.reset(1)
 	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
+}
+
+// takeFinished writes out the sums with weights of ±1 that are down to one point,
+// and returns the other jobs.
+func (b *batch) takeFinished(out []Point) []job {
+	left := b.jobs[:0]
+	for _, j := range b.jobs {
+		if j.weightBits == 1 && b.lists[j.firstList].length == 1 {
+			out[j.index] = b.members(b.lists[j.firstList])[0].in(b.pool)
+		} else {
+			left = append(left, j)
+		}
+	}
+	return left
 }
 
 // binaryRecoding is the non-adjacent form: digits -1, 0 and 1, of which a

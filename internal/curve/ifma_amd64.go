@@ -63,6 +63,31 @@ func beginAffine(acc *accumulator, product *vector)
 //go:noescape
 func finishAffine(acc *accumulator, inverse *vector, out *[lanes]Point)
 
+// loadProjective sets z to the points that refs name.
+//
+//go:noescape
+func loadProjective(z *projective, pool *Point, refs *[lanes]ref)
+
+// storeProjective sets z to a multiple of x's coordinates.
+//
+//go:noescape
+func storeProjective(z *[3][lanes]fp.Element, x *projective)
+
+// negateProjective negates z.
+//
+//go:noescape
+func negateProjective(z *projective)
+
+// doubleProjective doubles z.
+//
+//go:noescape
+func doubleProjective(z *projective)
+
+// addProjective adds x, which must not be z, to z.
+//
+//go:noescape
+func addProjective(z *projective, x *projective)
+
 // twist sets z to ξ·x.
 //
 //go:noescape

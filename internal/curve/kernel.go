@@ -3,7 +3,6 @@ package curve
 import (
 	"slices"
 
-	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
@@ -23,16 +22,17 @@ type kernel interface {
 	rotate(once, twice, points []Point)
 	// fold puts the value of each job at its index in out, by Horner's rule.
 	fold(out []Point, a *arena, jobs []job, digitBits int)
+	// applyStencil is Stencil.Apply.
+	applyStencil(out []Jacobian, s *Stencil, rows []Row)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.
 	squareRoots(xs []fp.Element)
 }
 
 // plainKernel is the portable kernel, and the reference for the vector one.
 type plainKernel struct {
-	runs     []fp.Element
-	sums     []bn254.G1Jac
-	zs       []fp.Element
-	inverter inverter
+	runs []fp.Element
+	sums []Jacobian
+	divider
 }
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
@@ -58,7 +58,7 @@ func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 			out[i] = Point{}
 		}
 	}
-	k.inverter.invert(k.runs)
+	k.invert(k.runs)
 	for i, pr := range pairs {
 		if k.runs[i].IsZero() {
 			continue
@@ -84,10 +84,10 @@ func (*plainKernel) rotate(once, twice, points []Point) {
 }
 
 func (k *plainKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
-	k.sums, k.zs = resized(k.sums, len(jobs)), resized(k.zs, len(jobs))
+	k.sums = resized(k.sums, len(jobs))
 	for i := range jobs {
 		acc := &k.sums[i]
-		*acc = bn254.G1Jac{}
+		*acc = Jacobian{}
 		for _, l := range slices.Backward(a.listsOf(&jobs[i])) {
 			for n := 0; n < digitBits && !acc.Z.IsZero(); n++ {
 				acc.DoubleAssign()
@@ -97,17 +97,8 @@ func (k *plainKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
 				acc.AddMixed(&p)
 			}
 		}
-		k.zs[i] = acc.Z
 	}
-	k.inverter.invert(k.zs)
-	for i := range jobs {
-		// The identity has z = 0, which stays 0 and so gives (0, 0).
-		var zz, zzz fp.Element
-		zzz.Mul(zz.Square(&k.zs[i]), &k.zs[i])
-		p := &out[jobs[i].index]
-		p.X.Mul(&k.sums[i].X, &zz)
-		p.Y.Mul(&k.sums[i].Y, &zzz)
-	}
+	k.affine(k.sums, func(i int) *Point { return &out[jobs[i].index] })
 }
 
 func (*plainKernel) squareRoots(xs []fp.Element) {
@@ -118,6 +109,28 @@ func (*plainKernel) squareRoots(xs []fp.Element) {
 		} else {
 			x.SetZero()
 		}
+	}
+}
+
+// A divider makes many points affine with one inversion.
+type divider struct {
+	zs []fp.Element
+	inverter
+}
+
+func (d *divider) affine(points []Jacobian, out func(i int) *Point) {
+	d.zs = resized(d.zs, len(points))
+	for i := range points {
+		d.zs[i] = points[i].Z
+	}
+	d.invert(d.zs)
+	for i := range points {
+		// The identity has z = 0, which stays 0 and so gives (0, 0).
+		var zz, zzz fp.Element
+		zzz.Mul(zz.Square(&d.zs[i]), &d.zs[i])
+		p := out(i)
+		p.X.Mul(&points[i].X, &zz)
+		p.Y.Mul(&points[i].Y, &zzz)
 	}
 }
 

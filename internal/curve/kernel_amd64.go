@@ -51,6 +51,7 @@ type vectorScratch struct {
 	chords       [maxChords / (2 * lanes)]chords
 	product      vector
 	accumulators [maxAccumulators]accumulator
+	registers    [MaxReach + 1]projective
 	power        [2]vector
 	powers       [1 << rootWindow][2]vector
 }
@@ -65,6 +66,7 @@ type vectorKernel struct {
 	specialPairs []pair
 	specialSums  []Point
 	degenerate   []job
+	rowPoints    []Point
 }
 
 var (
@@ -172,7 +174,7 @@ func (k *vectorKernel) invertProduct(factor *fp.Element) {
 	for i := range products {
 		products[i].Mul(&products[i], factor)
 	}
-	k.plain.inverter.invert(products[:])
+	k.plain.invert(products[:])
 	loadElements(&k.scratch.product, &products)
 }
 

@@ -10,6 +10,7 @@ type workspace struct {
 	tabled  batch // Sums with few terms and long weights.
 	buckets buckets
 	mapper  mapper
+	divider divider
 }
 
 var workspaces = sync.Pool{New: func() any { return newWorkspace(fastestKernel()) }}

@@ -11,16 +11,11 @@ type curveWork struct {
 	moves     []commitment.Move
 	moved     []movedData
 	jobs      []commitment.Job
-	prepared  []preparedTerms
+	prepared  []*replica.Computed
 	temporary []*commitment.Prover
 }
 
 type movedData struct{ before, result *replica.Computed }
-
-type preparedTerms struct {
-	result *replica.Computed
-	report bool
-}
 
 // move computes result's data from before's, which may be an earlier move's
 // result. A nil before is the empty vector.
@@ -36,8 +31,8 @@ func (w *curveWork) move(slice *commitment.Slice, before, result *replica.Comput
 }
 
 func (w *curveWork) prepare(p *commitment.Prover, result *replica.Computed, report bool) {
-	w.jobs = append(w.jobs, commitment.Job{Prover: p, Seq: result.Version.Seq(), Values: result.Version.Values()})
-	w.prepared = append(w.prepared, preparedTerms{result, report})
+	w.jobs = append(w.jobs, commitment.Job{Prover: p, Seq: result.Version.Seq(), Values: result.Version.Values(), ForReads: !report})
+	w.prepared = append(w.prepared, result)
 }
 
 func (w *curveWork) prepareOnce(p *commitment.Prover, result *replica.Computed) {
@@ -59,10 +54,8 @@ func (w *curveWork) run() error {
 	if err != nil {
 		return err
 	}
-	for i, p := range w.prepared {
-		if p.result.Commitment = (wire.Commitment{Data: reports[i].Data}); p.report {
-			p.result.Terms = reports[i].Terms
-		}
+	for i, result := range w.prepared {
+		result.Commitment = wire.Commitment(reports[i])
 	}
 	return nil
 }

@@ -93,9 +93,13 @@ func loadElements(p *program) {
 }
 
 func storeElements(p *program) {
-	words := p.pack(p.toLibrary(p.loadElement(param(1), productBound)))
+	p.storeWords(param(0), p.pack(p.toLibrary(p.loadElement(param(1), productBound))))
+}
+
+// storeWords stores eight of the library's elements.
+func (p *program) storeWords(a address, words []*value) {
 	for i, row := range p.transpose(append(words, words...)) {
-		p.store("VMOVDQU64 {y0}", param(0).plus(32*i), row)
+		p.store("VMOVDQU64 {y0}", a.plus(32*i), row)
 	}
 }
 
@@ -220,9 +224,8 @@ func addLanes(p *program) {
 	x1, y1, z1 := p.loadAccumulator()
 	zz := p.squared(z1)
 	xWords, yWords := p.gather(param(1), param(2), 4)
-	refs := p.emit(instruction{text: fmt.Sprintf("VPMOVZXDQ %s, {r}", param(2)), unit: memory, latency: 8})
 	x2, y2 := p.unpack(xWords, libraryShift), p.unpack(yWords, libraryShift)
-	y2 = p.choose(p.anyBits(refs, p.constant(1)), p.negated(y2), y2)
+	y2 = p.choose(p.negatedRefs(param(2)), p.negated(y2), y2)
 
 	zzz := p.times(zz, z1)
 	h := p.minus(p.times(x2, zz), x1)
@@ -231,7 +234,7 @@ func addLanes(p *program) {
 	z3 := p.times(z1, h)
 	v, hhh := p.times(x1, hh), p.times(h, hh)
 	x3 := p.minus(p.squared(r), p.plus(hhh, p.plus(v, v)))
-	y3 := p.reduce(p.addProduct(p.addProduct(product{}, p.negated(y1), hhh), r, p.minus(v, x3)))
+	y3 := p.sumOfProducts(p.negated(y1), hhh, r, p.minus(v, x3))
 
 	started, present := p.load(startedAt), p.union(xWords)
 	isPresent := p.anyBits(present, present)

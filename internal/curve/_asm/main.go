@@ -37,7 +37,7 @@ func generate() map[string]string {
 	declarations.WriteString(header + "package curve\n\nimport \"github.com/consensys/gnark-crypto/ecc/bn254/fp\"\n")
 
 	data := new(constants)
-	for _, k := range slices.Concat(kernels, towerKernels) {
+	for _, k := range slices.Concat(kernels, projectiveKernels, towerKernels) {
 		signature := fmt.Sprintf("func %s(%s)", k.name, strings.Join(k.params, ", "))
 		fmt.Fprintf(&declarations, "\n// %s %s\n//\n//go:noescape\n%s\n", k.name, k.doc, signature)
 

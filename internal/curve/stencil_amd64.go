@@ -1,0 +1,73 @@
+//go:build !purego
+
+package curve
+
+import "github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+// A projective is eight points (x/z, y/z). Their formulas are complete, which a
+// chain needs: when a row has few points, its registers are often equal.
+type projective [3]vector
+
+func fastestLanes() int {
+	if haveVectors {
+		return lanes
+	}
+	return 1
+}
+
+func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
+	registers := &k.scratch.registers
+	for at := 0; at < len(rows); at += lanes {
+		group := rows[at:min(at+lanes, len(rows))]
+		c := s.chain(k.loadRows(group))
+		for _, step := range c.steps {
+			switch to, from := &registers[step.to], &registers[step.from]; step.op {
+			case opCopy:
+				*to = *from
+			case opNegate:
+				negateProjective(to)
+			case opDouble:
+				doubleProjective(to)
+			case opAdd:
+				addProjective(to, from)
+			}
+		}
+		var xyz [3][lanes]fp.Element
+		storeProjective(&xyz, &registers[c.result])
+		for i := range group {
+			p := &out[at+i]
+			p.Z = xyz[2][i]
+			p.X.Mul(&xyz[0][i], &p.Z)
+			p.Y.Square(&p.Z).Mul(&p.Y, &xyz[1][i])
+		}
+	}
+}
+
+// loadRows puts the differences of up to eight rows in the registers, and
+// returns how many each has.
+func (k *vectorKernel) loadRows(rows []Row) (reach int) {
+	var starts [lanes]int
+	k.rowPoints = append(k.rowPoints[:0], Point{})
+	for i, row := range rows {
+		starts[i], reach = len(k.rowPoints), max(reach, row.reach())
+		k.rowPoints = append(k.rowPoints, row.Points...)
+	}
+	registers := &k.scratch.registers
+	for d := 1; d <= reach; d++ {
+		var first, second [lanes]ref
+		for i, row := range rows {
+			if at := row.Centre - d; at >= 0 && at < len(row.Points) {
+				first[i] = refTo(starts[i]+at) | negated
+			}
+			if at := row.Centre + d; at < len(row.Points) {
+				first[i], second[i] = refTo(starts[i]+at), first[i]
+			}
+		}
+		loadProjective(&registers[d-1], &k.rowPoints[0], &first)
+		if second != [lanes]ref{} {
+			loadProjective(&registers[d], &k.rowPoints[0], &second)
+			addProjective(&registers[d-1], &registers[d])
+		}
+	}
+	return reach
+}

@@ -1,0 +1,65 @@
+package curve
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+// harmonicWeights returns L/1 to L/reach, for the L of radix 32.
+func harmonicWeights(reach int) (weights []int64) {
+	const l = 72201776446800
+	for d := range int64(reach) {
+		weights = append(weights, l/(d+1))
+	}
+	return weights
+}
+
+func TestStencilEqualsSmallSums(t *testing.T) {
+	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
+		for _, weights := range [][]int64{{1}, {2, 1}, {7, 7, math.MaxInt64, 1, 12345}, harmonicWeights(15), harmonicWeights(MaxReach)} {
+			var rows []Row
+			var sums []SmallSum
+			for _, points := range [][]Point{s.points(40), s.relatedPoints(), append(s.points(1), Point{}, Point{})} {
+				for range 67 {
+					row := Row{draw(s, points, s.IntN(len(weights)+2)), s.IntN(len(weights) + 1)}
+					sum := SmallSum{row.Points, make([]int64, len(row.Points))}
+					for i := range row.Points {
+						if d := i - row.Centre; d > 0 {
+							sum.Weights[i] = weights[d-1]
+						} else if d < 0 {
+							sum.Weights[i] = -weights[-d-1]
+						}
+					}
+					rows, sums = append(rows, row), append(sums, sum)
+				}
+			}
+			results, got, want := make([]Jacobian, len(rows)), make([]Point, len(rows)), make([]Point, len(rows))
+			w.binary.kernel.applyStencil(results, NewStencil(weights), rows)
+			Affine(got, results)
+			w.smallSums(want, sums)
+			for i, row := range rows {
+				if got[i] != want[i] {
+					t.Fatalf("weights %v, %d points around %d: got %v, want %v", weights, len(row.Points), row.Centre, &got[i], &want[i])
+				}
+			}
+		}
+	})
+}
+
+func BenchmarkStencil(b *testing.B) {
+	s, stencil := newSource(1), NewStencil(harmonicWeights(15))
+	for _, n := range []int{4, 512} {
+		b.Run(fmt.Sprint(n, "x15"), func(b *testing.B) {
+			rows, sums, out := make([]Row, n), make([]Jacobian, n), make([]Point, n)
+			for i := range rows {
+				rows[i] = Row{s.points(16), s.IntN(16)}
+			}
+			for b.Loop() {
+				stencil.Apply(sums, rows)
+				Affine(out, sums)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*n), "ns/row")
+		})
+	}
+}
