@@ -18,8 +18,10 @@ const (
 	// fewer. Sending one counts a third for each member.
 	maxCopies    = 256
 	maxCopyBytes = 128 << 20
-	// While a shard has all its members, its move gets only calmShare of that room.
+	// While a shard has all its members, its move gets only calmShare of that room,
+	// unless the node will have over twice the mean after foresight more of its writes.
 	calmShare = 0.25
+	foresight = 15 * time.Second
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience.
 	learnerSilence  = 8
@@ -40,8 +42,10 @@ func (r *round) finishMoves() {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 			continue
 		}
-		r.account(s, from, to)
 		voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
+		if r.account(s, from, to); !holds {
+			r.accountCopy(s, to)
+		}
 		if from.ID == s.Primary {
 			r.unseat(s, from)
 		} else if holds {
@@ -50,8 +54,9 @@ func (r *round) finishMoves() {
 	}
 }
 
-// outgoing returns the member whose seat a learner should take, or nil if R12
-// lets it take none. That is the one it was meant for, unless another has to go.
+// outgoing returns the member whose seat a learner should take, or nil if R12 and
+// maxPeers let it take none. That is the one it was meant for, unless another has
+// to go or a new leader does not know.
 func (r *round) outgoing(s *shard, to *host) (from *host) {
 	rank := func(h *host) int {
 		switch {
@@ -61,6 +66,8 @@ func (r *round) outgoing(s *shard, to *host) (from *host) {
 			return 3
 		case h.ID == s.outgoing:
 			return 2
+		case s.outgoing == 0 && s.healthy && !r.withinMaxPeers(s, h, to):
+			return -1
 		case r.fitsSite(s, h, to):
 			return 1
 		}
@@ -68,20 +75,31 @@ func (r *round) outgoing(s *shard, to *host) (from *host) {
 	}
 	for _, p := range s.Members {
 		h := r.host(p)
-		if r.fitsDomain(s, h, to) && (from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), byWeight(h, from)) > 0) {
+		if r.fitsDomain(s, h, to) && rank(h) >= 0 && (from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), byWeight(h, from)) > 0) {
 			from = h
 		}
 	}
 	return from
 }
 
-// account counts a move as if it had ended, and its copy as under way.
+// account counts a move as if it had ended.
 func (r *round) account(s *shard, from, to *host) {
+	if s.outgoing != from.ID {
+		for _, p := range s.Members {
+			if h := r.host(p); h != from {
+				r.peersOf(h)[to.ID], r.peersOf(to)[p] = true, true
+			}
+		}
+	}
 	s.outgoing = from.ID
 	r.reweigh(from, -s.weight)
 	r.reweigh(to, s.weight)
 	from.replicas--
 	to.replicas++
+}
+
+// accountCopy counts a copy as under way.
+func (r *round) accountCopy(s *shard, to *host) {
 	cost := max(1.0/maxCopies, r.size(s)/maxCopyBytes)
 	to.copying += cost
 	for _, p := range s.Members {
@@ -115,26 +133,25 @@ func (r *round) unseat(s *shard, from *host) {
 }
 
 // busy reports whether h has no room to send or take a copy of s.
-func (h *host) busy(s *shard) bool { return h.copying >= 1 || s.healthy && h.copying >= calmShare }
+func (r *round) busy(h *host, s *shard) bool {
+	excess := max(1, (h.weight+h.coming)/r.meanWeight-1)
+	return h.copying >= 1 || s.healthy && h.copying >= calmShare*excess*excess
+}
 
 // movable reports whether a move of s can begin now.
 func (r *round) movable(s *shard) bool {
 	return !s.changing && len(s.Learners) == 0 && s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
-		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.host(p).busy(s) })
+		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.busy(r.host(p), s) })
 }
 
 // move begins to move a replica, and reports whether it could. A busy host is
 // waited for, since the next best would only have to pass the shard on.
 func (r *round) move(s *shard, from, to *host) bool {
-	if to == nil || to.busy(s) {
+	if to == nil || r.busy(to, s) {
 		return false
 	}
-	for _, p := range s.Members {
-		if h := r.host(p); h != from {
-			r.peersOf(h)[to.ID], r.peersOf(to)[p] = true, true
-		}
-	}
 	r.account(s, from, to)
+	r.accountCopy(s, to)
 	r.propose(s, ledger.Change{Kind: ledger.AddLearner, Node: to.ID})
 	if from.ID == s.Primary {
 		r.unseat(s, from)

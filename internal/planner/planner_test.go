@@ -12,9 +12,9 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// reachedPeers is the most peers that a node has in these tests. The planner stops
-// at maxPeers by force, so only a tighter limit shows that it prefers old peers.
-const reachedPeers = 32
+// reachedPeers is the most peers that a node may have in these tests. It is a
+// number of its own, so that raising the planner's limit does not loosen them.
+const reachedPeers = 26
 
 func TestTheRegistryLoadMovesNothing(t *testing.T) {
 	for _, nodes := range []int{16, 200, 3000} {

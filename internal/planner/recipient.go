@@ -19,7 +19,7 @@ const (
 	// connection and pulses, and is one more with which it must not fail.
 	usualPeers = 24
 	// maxPeers is exceeded only to save a replica from a node that has to go.
-	maxPeers = 2 * usualPeers
+	maxPeers = usualPeers + 2
 	// peerCost is the share of the mean weight that a new pair of peers must gain.
 	peerCost = 0.05
 	// crowdCost is the same for a pair that takes a node past usualPeers.
@@ -52,10 +52,15 @@ func (r *round) peersOf(h *host) map[wire.Peer]bool {
 	h.peers = map[wire.Peer]bool{}
 	for _, number := range h.Holds {
 		s := &r.numbered[number]
-		if s.outgoing == h.ID || !slices.Contains(s.Members, h.ID) && !slices.Contains(s.Learners, h.ID) {
+		// A learner has no peers until it is known whom it replaces.
+		learners := s.Learners
+		if s.outgoing == 0 {
+			learners = nil
+		}
+		if s.outgoing == h.ID || !slices.Contains(s.Members, h.ID) && !slices.Contains(learners, h.ID) {
 			continue
 		}
-		for _, peers := range [...][]wire.Peer{s.Members, s.Learners} {
+		for _, peers := range [...][]wire.Peer{s.Members, learners} {
 			for _, p := range peers {
 				if p != h.ID && p != s.outgoing && !r.host(p).unwanted() {
 					h.peers[p] = true

@@ -75,6 +75,7 @@ type host struct {
 	// the preferred primary of, once the moves under way have ended.
 	weight, leads float64
 	replicas      int
+	coming        float64            // the weight that its writes may add within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
 	peers         map[wire.Peer]bool // made on first use
@@ -221,7 +222,9 @@ func (r *round) weigh(hosts int) {
 		s.weight = r.size(s)/size + loadShare*min(1, s.load/load)
 		r.meanWeight += s.weight * float64(len(s.Members)) / float64(hosts)
 		r.host(s.Members[0]).leads += s.weight
+		coming := s.writes * foresight.Seconds() * float64(recordBytes+s.bytes/max(1, s.records)) / size
 		for _, p := range s.Members {
+			r.host(p).coming += coming
 			r.host(p).weight += s.weight
 			r.host(p).replicas++
 		}
