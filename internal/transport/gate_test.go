@@ -38,3 +38,6 @@ func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
 		}
 	}
 }
+
+// LimitConnections stands in for a low limit on open files.
+func (t *Transport) LimitConnections(most int64) { t.maxConnections = most }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -83,6 +84,9 @@ type Transport struct {
 	ctx      context.Context
 	warnings rate.Sometimes
 	visits   *semaphore.Weighted
+	// maxConnections is where nodes are turned away, so that a sealer with more
+	// than it has files for can still write its log.
+	maxConnections int64
 	// encoding has a turn for each reply being encoded, so that hundreds of large
 	// ones leave cores for the process's loop.
 	encoding chan struct{}
@@ -108,6 +112,7 @@ func New(ctx context.Context, config Config) *Transport {
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
 		visits:   semaphore.NewWeighted(int64(openfiles.Share(strangerShare, maxVisits))),
 		encoding: halfTheCores(), peers: map[wire.Peer]*peer{},
+		maxConnections: 2 * int64(openfiles.Share(3, math.MaxInt32)), // Two thirds of them.
 	}
 }
 
@@ -187,6 +192,8 @@ func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, er
 		err = fmt.Errorf("%v is neither a node nor a sealer", id)
 	case state.NegotiatedProtocol == "":
 		err = fmt.Errorf("%v named no protocol", id)
+	case !id.Peer().IsSealer() && t.Stats.Connections.Load() >= t.maxConnections:
+		err = fmt.Errorf("%v would be one connection too many for the limit on open files", id)
 	default:
 		err = t.config.Admit(id.Peer(), keyOf(socket))
 	}

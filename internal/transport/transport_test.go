@@ -236,3 +236,19 @@ func TestOnlyNodesAndSealersAreAdmitted(t *testing.T) {
 		}
 	}
 }
+
+func TestSealerShortOfFilesTurnsAwayNodesButNotSealers(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	sealer := start(t, authority, wire.Sealer(1), "")
+	sealer.LimitConnections(1)
+	for _, caller := range []struct {
+		id   wire.Peer
+		want bool
+	}{{wire.Node(1), true}, {wire.Node(2), false}, {wire.Sealer(2), true}} {
+		e := start(t, authority, caller.id, "")
+		e.Learn([]wire.PeerInfo{sealer.info})
+		if _, err := e.Call(sealer.info.ID, &wire.SliceRequest{}); (err == nil) != caller.want {
+			t.Errorf("%v got the error %v; want an answer: %v", caller.id, err, caller.want)
+		}
+	}
+}
