@@ -15,6 +15,13 @@ const HashBytes = 26
 // A Hash is the start of a SHA-256 digest: a cell's, or an inner node's.
 type Hash [HashBytes]byte
 
+// set is *h = *from in two overlapping moves. The compiler would call memmove.
+func (h *Hash) set(from *Hash) {
+	const move = 16
+	*(*[move]byte)(h[:]) = [move]byte(from[:])
+	*(*[move]byte)(h[HashBytes-move:]) = [move]byte(from[HashBytes-move:])
+}
+
 // The first bytes of the three kinds of hash input.
 const (
 	cellTag = 0
@@ -22,20 +29,24 @@ const (
 	pageTag = "shardroot page 1"
 )
 
-// Digest returns the value that a slot holds for p. It is never zero. It
-// allocates nothing.
+// Digest returns the value that a slot holds for p. It is never zero.
 func Digest(params scheme.Params, shard, slot uint32, p *Page) scheme.Scalar {
-	return TreeDigest(params, shard, slot, p.Cells(), p.subtree(0, p.Cells(), nil))
+	f := p.forest()
+	defer f.Release()
+	return TreeDigest(params, shard, slot, p.Cells(), f.Tree(0).Subtree(0, p.Cells()))
 }
 
 // TreeDigest returns the digest of a page from the top of its tree.
 func TreeDigest(params scheme.Params, shard, slot uint32, cells int, top Hash) scheme.Scalar {
-	in := append(make([]byte, 0, 128), pageTag...)
-	in = append(in, params.ID[:]...)
+	return scheme.HashToScalar(appendPageInput(make([]byte, 0, 128), &params, shard, slot, cells, &top))
+}
+
+func appendPageInput(in []byte, params *scheme.Params, shard, slot uint32, cells int, top *Hash) []byte {
+	in = append(append(in, pageTag...), params.ID[:]...)
 	in = binary.BigEndian.AppendUint32(in, shard)
 	in = binary.BigEndian.AppendUint32(in, slot)
 	in = binary.BigEndian.AppendUint32(in, uint32(cells))
-	return scheme.HashToScalar(append(in, top[:]...))
+	return append(in, top[:]...)
 }
 
 const nodeBytes = 1 + 2*HashBytes
@@ -49,8 +60,8 @@ func Join(left, right Hash) Hash {
 
 func putNode(in *[nodeBytes]byte, left, right *Hash) {
 	in[0] = nodeTag
-	copy(in[1:], left[:])
-	copy(in[1+HashBytes:], right[:])
+	(*Hash)(in[1:]).set(left)
+	(*Hash)(in[1+HashBytes:]).set(right)
 }
 
 // cellFixedBytes is the length of a leaf's input without its key and fences.

@@ -19,6 +19,7 @@ const (
 // A batch gathers short messages, and puts their hashes in a Tree.
 type batch struct {
 	in     [lanes][laneBytes]byte
+	sums   [lanes][sha256.Size]byte
 	length [lanes]int
 	index  [lanes]int // in the tree
 	n      int
@@ -47,16 +48,58 @@ func (b *batch) flush(t Tree) {
 	}
 	var blocks [lanes]uint32
 	for i, length := range b.length[:n] {
-		count := (length+8)/sha256.BlockSize + 1
-		padding := b.in[i][length : count*sha256.BlockSize]
-		clear(padding)
-		padding[0] = 0x80
-		binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(8*length))
-		blocks[i] = uint32(count)
+		blocks[i] = pad(&b.in[i], length)
 	}
-	var sums [lanes][sha256.Size]byte
-	sumLanes(&sums, &b.in, &blocks)
+	b.sum(t, n, &blocks)
+}
+
+// sum hashes the first n messages, which are padded.
+func (b *batch) sum(t Tree, n int, blocks *[lanes]uint32) {
+	sumLanes(&b.sums, &b.in, blocks)
+	for i, index := range b.index[:n] {
+		t[index].set((*Hash)(b.sums[i][:]))
+	}
+}
+
+// A nodeBatch is a batch of inner nodes. They are of one length, so their
+// padding is written once.
+type nodeBatch struct {
+	batch
+	blocks [lanes]uint32
+}
+
+func (b *nodeBatch) pad() {
+	for i := range lanes {
+		b.blocks[i] = pad(&b.in[i], nodeBytes)
+	}
+}
+
+// join makes t[index] the parent of t[left] and t[right], by the next flush.
+func (b *nodeBatch) join(t Tree, index, left, right int) {
+	putNode((*[nodeBytes]byte)(b.in[b.n][:]), &t[left], &t[right])
+	b.index[b.n] = index
+	if b.n++; b.n == lanes {
+		b.flush(t)
+	}
+}
+
+func (b *nodeBatch) flush(t Tree) {
+	n := b.n
+	if b.n = 0; haveLanes && n >= minLanes {
+		b.sum(t, n, &b.blocks)
+		return
+	}
 	for i := range n {
-		t[b.index[i]] = Hash(sums[i][:HashBytes])
+		t[b.index[i]] = hash(b.in[i][:nodeBytes])
 	}
+}
+
+// pad adds SHA-256's padding to a message, and returns how many blocks that makes.
+func pad(in *[laneBytes]byte, length int) uint32 {
+	count := (length+8)/sha256.BlockSize + 1
+	padding := in[length : count*sha256.BlockSize]
+	clear(padding)
+	padding[0] = 0x80
+	binary.BigEndian.PutUint64(padding[len(padding)-8:], uint64(8*length))
+	return uint32(count)
 }

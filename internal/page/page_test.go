@@ -120,10 +120,49 @@ func TestCondition3DigestBindsEverything(t *testing.T) {
 	}
 }
 
-func TestDigestDoesNotAllocate(t *testing.T) {
-	p := evenPage(90)
-	if got := testing.AllocsPerRun(100, func() { Digest(params, 1, 2, p) }); got != 0 {
-		t.Errorf("Digest allocates %v times, want 0", got)
+// plant adds p to f. The cells for which known is true go in as ready leaves.
+func plant(f *Forest, slot uint32, p *Page, known func() bool) {
+	for i := range p.Cells() {
+		if c := p.Cell(i); known() {
+			f.AddLeaf(new(c.Hash()))
+		} else {
+			f.AddCell(&c)
+		}
+	}
+	f.EndPage(slot)
+}
+
+func TestForestMatchesItsPagesOneByOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		f := NewForest()
+		defer f.Release()
+		pages := []*Page{anyPage(t)}
+		for _, n := range rapid.SliceOfN(rapid.IntRange(0, 70), 0, 40).Draw(t, "sizes") {
+			pages = append(pages, evenPage(n))
+		}
+		for slot, p := range pages {
+			plant(f, uint32(slot), p, func() bool { return rapid.Bool().Draw(t, "known") })
+		}
+		f.Hash()
+		for slot, got := range f.Digests(&params, 1) {
+			p := pages[slot]
+			if want := Digest(params, 1, uint32(slot), p); got != want || !slices.Equal(f.Tree(slot), p.Tree()) {
+				t.Fatalf("page %d has the digest %v, want %v, or a wrong tree", slot, got, want)
+			}
+		}
+	})
+}
+
+func TestAReusedForestDoesNotAllocate(t *testing.T) {
+	f, p := NewForest(), evenPage(90)
+	got := testing.AllocsPerRun(100, func() {
+		f.Reset()
+		plant(f, 0, p, func() bool { return false })
+		f.Hash()
+		f.Digests(&params, 1)
+	})
+	if got != 0 {
+		t.Errorf("hashing allocates %v times, want 0", got)
 	}
 }
 

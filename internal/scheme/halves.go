@@ -30,6 +30,11 @@ const halfBytes = 13
 // a random scalar's have 127. That shortens every multiplication on the write path.
 func HashToScalar(data []byte) Scalar {
 	sum := sha256.Sum256(data)
+	return ScalarOfHash((*[2 * halfBytes]byte)(sum[:]))
+}
+
+// ScalarOfHash is HashToScalar for a caller that has the start of the SHA-256.
+func ScalarOfHash(sum *[2 * halfBytes]byte) Scalar {
 	var x, y, one Scalar
 	var wide [fr.Bytes]byte
 	copy(wide[fr.Bytes-halfBytes:], sum[:halfBytes])

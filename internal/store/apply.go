@@ -6,9 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -24,29 +24,73 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	if err != nil {
 		return nil, nil, err
 	}
-	b := batch{
-		writes: writes, applied: make([]bool, len(writes)),
-		changes: make([]change, 0, len(writes)), totals: v.totals,
-	}
-	dirty := make([]draft, 0, min(len(writes), v.dir.len()))
+	b := s.newBatch(v, seq)
+	defer b.end()
+	b.writes, b.applied, b.changes = writes, make([]bool, len(writes)), make([]change, 0, len(writes))
 	for len(order) > 0 {
 		var group pageGroup
 		order = group.take(v, writes, order)
-		if err := s.fetch(v, &group); err != nil {
+		first := len(b.dirty)
+		if err := b.fetch(group.pages[:group.n]); err != nil {
 			return nil, nil, err
 		}
-		for k, i := range group.pages[:group.n] {
-			if d := newDraft(v, i, group.entries[k]); b.edit(&d, group.orders[k]) {
-				dirty = append(dirty, d)
+		fetched := b.dirty[first:]
+		b.dirty = b.dirty[:first]
+		for k := range fetched {
+			if b.edit(&fetched[k], group.orders[k]) {
+				b.dirty = append(b.dirty, fetched[k])
 			}
 		}
 	}
-	next, err := s.arrange(v, dirty, b.records, &delta{seq: seq, below: v.top, changes: b.changes, retiredValues: b.retiredValues})
+	next, err := b.arrange(&delta{seq: seq, below: v.top, changes: b.changes})
 	if err != nil {
 		return nil, nil, err
 	}
 	next.totals = b.totals
 	return next, b.applied, nil
+}
+
+// A batch is the work of one Apply.
+type batch struct {
+	store  *Store
+	binder *binder
+	from   *Version
+	seq    stamp
+	// Replaced records are kept if seq is after horizon.
+	horizon stamp
+
+	writes  []wire.Write
+	applied []bool
+	changes []change
+	totals
+
+	scratch
+}
+
+// scratch is the room that one batch leaves to the next.
+type scratch struct {
+	hasher *hasher
+	dirty  []draft
+	fresh  []sheet // given to the hasher, and not filed yet
+}
+
+var batches = sync.Pool{New: func() any { return &batch{scratch: scratch{hasher: newHasher()}} }}
+
+func (s *Store) newBatch(v *Version, seq uint64) *batch {
+	b := batches.Get().(*batch)
+	b.store, b.binder, b.from, b.seq, b.totals = s, s.shelf.binder(v.shard), v, stamp(seq), v.totals
+	b.horizon = b.binder.pastHorizon(seq)
+	b.binder.applying.Lock()
+	return b
+}
+
+func (b *batch) end() {
+	b.binder.applying.Unlock()
+	b.store.shelf.evict()
+	b.hasher.reset()
+	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
+	*b = batch{scratch: scratch{b.hasher, b.dirty[:0], b.fresh}}
+	batches.Put(b)
 }
 
 // groupPages is how many pages are fetched from memory side by side. One after
@@ -55,10 +99,9 @@ const groupPages = 32
 
 // A pageGroup is some pages of a version, and the writes to each.
 type pageGroup struct {
-	n       int
-	pages   [groupPages]int
-	orders  [groupPages][]int32
-	entries [groupPages]entries
+	n      int
+	pages  [groupPages]int
+	orders [groupPages][]int32
 }
 
 // take fills g with the pages of the first writes in order, and returns the rest.
@@ -73,19 +116,56 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32
 	return order
 }
 
-func (s *Store) fetch(v *Version, g *pageGroup) (err error) {
-	var digests [groupPages]scheme.Scalar
-	for k, i := range g.pages[:g.n] {
-		digests[k] = v.values.Get(v.dir.slots[i])
+// fetch appends to b.dirty a draft of each of the pages.
+func (b *batch) fetch(pages []int) error {
+	first, v := len(b.dirty), b.from
+	for _, i := range pages {
+		b.dirty = append(b.dirty, newDraft(v, i))
 	}
-	s.pages.Warm(digests[:g.n])
-	for k, i := range g.pages[:g.n] {
-		if g.entries[k], err = s.entriesOf(v, i); err != nil {
+	drafts := b.dirty[first:]
+	b.binder.mu.Lock()
+	for k := range drafts {
+		drafts[k].find(b.binder)
+	}
+	b.binder.mu.Unlock()
+	for k := range drafts {
+		if err := b.complete(&drafts[k]); err != nil {
 			return err
 		}
 	}
-	warm(g.entries[:g.n])
+	for k := range drafts {
+		touch(drafts[k].entries)
+	}
 	return nil
+}
+
+// find gives d the sheet in its slot, if that has d's digest. The caller holds b.mu.
+func (d *draft) find(b *binder) {
+	if p := b.at(d.slot); p != nil && p.digest == d.digest {
+		d.sheet = *p
+	}
+}
+
+// complete gives d a sheet of its own if find gave it none.
+func (b *batch) complete(d *draft) error {
+	if d.present {
+		return nil
+	}
+	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from)
+	if err == nil {
+		d.sheet = newSheet(d.digest, e, b.from.Seq())
+	}
+	return err
+}
+
+// loadDraft returns a draft of one more page.
+func (b *batch) loadDraft(i int) (draft, error) {
+	d := newDraft(b.from, i)
+	b.binder.mu.Lock()
+	d.find(b.binder)
+	b.binder.mu.Unlock()
+	err := b.complete(&d)
+	return d, err
 }
 
 // keyOrder returns the indexes of writes by key, and for one key as given.
@@ -105,56 +185,67 @@ func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 	return order, nil
 }
 
-// A batch is the work of one Apply on records.
-type batch struct {
-	writes        []wire.Write
-	applied       []bool
-	changes       []change
-	retiredValues []valueKey
-	totals
-}
-
 // edit applies to d the writes listed in order, and reports whether d changed.
 func (b *batch) edit(d *draft, order []int32) bool {
-	first, oldRecords, old := len(b.changes), b.records, d.entries
-	d.appended = len(old) > 0
+	first, oldRecords := len(b.changes), b.records
+	old, firstAt, growthBytes := cursor{from: d.entries}, 0, 0
+	d.appended = d.count > 0
 	for len(order) > 0 {
 		key, n := b.writes[order[0]].Key, 1
 		for n < len(order) && bytes.Equal(b.writes[order[n]].Key, key) {
 			n++
 		}
-		before := change{Record: page.Record{Key: key}, deleted: true}
-		var found bool
-		if old, found = old.seek(key); found {
-			before.ValueHash, before.deleted = *old.hash(), false
+		before, found := change{Record: page.Record{Key: key}, deleted: true}, old.seek(key)
+		if found {
+			before.ValueHash, before.deleted = *old.from.hash(), false
 		}
 		after := b.decide(before, order[:n])
 		order = order[n:]
 		if after.deleted == before.deleted && after.ValueHash == before.ValueHash {
 			continue
 		}
+		if len(b.changes) == first {
+			firstAt = len(d.entries) - len(old.from)
+		}
 		after.overwrites = found && !after.deleted
 		b.changes = append(b.changes, after)
+		following := old.from
 		if found {
-			b.retiredValues = append(b.retiredValues, valueKeyOf(&before.ValueHash))
-			b.records--
-			b.bytes -= old.recordBytes()
-			b.garbageBytes += old.recordBytes() + rowOverheadBytes
-		} else if len(old) > 0 {
+			b.retire(d, old.from)
+			following, growthBytes = following.rest(), growthBytes-old.from.size()
+		} else if len(following) > 0 {
 			d.appended = false
 		}
 		if !after.deleted {
 			b.records++
 			b.bytes += int64(len(key) + len(after.value))
+			growthBytes += entryKeyAt + len(key)
+		}
+		if !after.overwrites {
+			old.previous.dropLeaf()
+			following.dropLeaf()
 		}
 	}
 	if len(b.changes) == first {
 		return false
 	}
-	d.entries = d.entries.with(b.changes[first:])
-	d.count += int(b.records - oldRecords)
+	d.count += int32(b.records - oldRecords)
 	d.shrunk = b.records < oldRecords
+	b.binder.mu.Lock()
+	defer b.binder.mu.Unlock()
+	d.edit(firstAt, b.changes[first:], growthBytes, b.seq, &b.hasher.spare)
+	b.binder.set(d.slot, &d.sheet)
 	return true
+}
+
+// retire notes that the first of e leaves d.
+func (b *batch) retire(d *draft, e entries) {
+	b.records--
+	b.bytes -= e.recordBytes()
+	b.garbageBytes += e.recordBytes() + rowOverheadBytes
+	if b.seq > b.horizon {
+		d.past, d.pastEnd = d.past.push(e, b.seq, b.horizon), b.seq
+	}
 }
 
 // decide returns a key's state after the writes listed in order.

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -15,50 +14,51 @@ import (
 type draft struct {
 	from, to int
 	slot     uint32
-	entries  entries
-	count    int
+	sheet
 	shrunk   bool // it has fewer records than before
 	appended bool // all its new keys come after all its old ones
 	claim    int  // the free slots that are set aside for it
 }
 
-func newDraft(v *Version, i int, e entries) draft {
-	return draft{from: i, to: i + 1, slot: v.dir.slots[i], entries: e, count: int(e.totals().records)}
+// newDraft returns page i of v, with only a digest for a sheet.
+func newDraft(v *Version, i int) draft {
+	slot := v.dir.slots[i]
+	return draft{from: i, to: i + 1, slot: slot, sheet: sheet{digest: v.values.Get(slot)}}
 }
 
 // roomyRecords is the most records that a merge or an even split puts in a
 // page, so that the next write does not split it again.
 func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
 
-// arrange returns v with the dirty pages merged, split and hashed, and completes
-// d with the slots that changed.
-func (s *Store) arrange(v *Version, dirty []draft, records int64, d *delta) (*Version, error) {
-	dirty, freed, err := s.mergeSparse(v, dirty)
+// arrange returns the version with the dirty pages merged, split and hashed, and
+// completes d with the slots that changed.
+func (b *batch) arrange(d *delta) (*Version, error) {
+	v, slots := b.from, b.store.params.Slots()
+	dirty, freed, err := b.mergeSparse(b.dirty)
 	if err != nil {
 		return nil, err
 	}
-	dirty, alsoFreed, err := s.relieve(v, dirty, records, s.params.Slots()-v.dir.len()+len(freed))
+	dirty, alsoFreed, err := b.relieve(dirty, slots-v.dir.len()+len(freed))
 	if err != nil {
 		return nil, err
 	}
 	freed = append(freed, alsoFreed...)
-	d.pages = make([]wire.PageInfo, 0, len(freed)+len(dirty)+len(dirty)/4)
-	d.retired = make([]scheme.Scalar, 0, len(freed)+len(dirty))
+	d.pages = make([]wire.PageInfo, 0, len(freed)+len(dirty)+len(dirty)/4+1)
 	for _, slot := range freed {
 		d.pages = append(d.pages, wire.PageInfo{Slot: slot})
-		d.retired = append(d.retired, v.values.Get(slot))
+		b.binder.put(slot, sheet{})
 	}
-	free := freeSlots{dir: v.dir, freed: freed, left: s.params.Slots() - v.dir.len() + len(freed)}
+	free := freeSlots{dir: v.dir, freed: freed, left: slots - v.dir.len() + len(freed)}
 	for i := range dirty {
 		dirty[i].claim = min(dirty[i].claim, free.left)
 		free.left -= dirty[i].claim
 	}
-	fresh := freshPages{store: s, shard: v.shard}
+	b.hasher.reset()
 	for i := range dirty {
-		d.retired = append(d.retired, v.values.Get(dirty[i].slot))
-		d.pages = s.cut(d.pages, v, &dirty[i], &free, &fresh)
+		if d.pages = b.cut(d.pages, &dirty[i], &free); len(b.fresh) >= groupPages || i == len(dirty)-1 {
+			b.file(d.pages[len(d.pages)-len(b.fresh):])
+		}
 	}
-	fresh.cache()
 	next := &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, d.pages), top: newLayer(d)}
 	if len(d.pages) != len(dirty) {
 		next.dir = v.dir.replace(dirty, d.pages[len(freed):])
@@ -69,7 +69,8 @@ func (s *Store) arrange(v *Version, dirty []draft, records int64, d *delta) (*Ve
 // mergeSparse joins each page that has shrunk to a quarter or less with its left
 // neighbour or else its right, for as long as one of the two is empty or the
 // result is roomy. The result keeps the lower slot.
-func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []uint32, err error) {
+func (b *batch) mergeSparse(dirty []draft) (merged []draft, freed []uint32, err error) {
+	s, v := b.store, b.from
 	merged = dirty[:0]
 	// join merges d with page i, which is the last of done or the first of todo if it is dirty.
 	join := func(d *draft, i int) (bool, error) {
@@ -84,11 +85,11 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 			other, todo = todo[0], todo[1:]
 		default:
 			var err error
-			if other, err = s.loadDraft(v, i); err != nil {
+			if other, err = b.loadDraft(i); err != nil {
 				return false, err
 			}
 		}
-		if d.count > 0 && other.count > 0 && d.count+other.count > s.roomyRecords() {
+		if d.count > 0 && other.count > 0 && int(d.count+other.count) > s.roomyRecords() {
 			return false, nil
 		}
 		left, right := *d, other
@@ -96,13 +97,13 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 			left, right = right, left
 		}
 		merged, dirty, freed = done, todo, append(freed, max(left.slot, right.slot))
-		*d = joinDrafts(left, right)
+		*d = b.join(left, right)
 		return true, nil
 	}
 	for len(dirty) > 0 {
 		d := dirty[0]
 		dirty = dirty[1:]
-		for joined := d.shrunk; joined && d.count <= s.pageRecords/4; {
+		for joined := d.shrunk; joined && int(d.count) <= s.pageRecords/4; {
 			if joined, err = join(&d, d.from-1); err == nil && !joined {
 				joined, err = join(&d, d.to)
 			}
@@ -115,72 +116,61 @@ func (s *Store) mergeSparse(v *Version, dirty []draft) (merged []draft, freed []
 	return merged, freed, nil
 }
 
-// cut appends to pages those that d becomes. An overfull draft
-// is cut evenly into roomy pages, or into full ones and a rest if its keys were
-// appended, or evenly into as many as there are slots for.
-func (s *Store) cut(pages []wire.PageInfo, v *Version, d *draft, free *freeSlots, fresh *freshPages) []wire.PageInfo {
-	pieces, packed := 1, false
+// cut appends to pages those that d becomes, without their digests. An overfull
+// draft is cut evenly into roomy pages, or into full ones and a rest if its keys
+// were appended, or evenly into as many as there are slots for.
+func (b *batch) cut(pages []wire.PageInfo, d *draft, free *freeSlots) []wire.PageInfo {
+	s, v := b.store, b.from
+	count, pieces, packed := int(d.count), 1, false
 	free.left += d.claim
-	if d.count > s.pageRecords {
+	if count > s.pageRecords {
 		each := s.roomyRecords()
 		if packed = d.appended; packed {
 			each = s.pageRecords
 		}
-		if pieces = (d.count + each - 1) / each; pieces > free.left+1 {
+		if pieces = (count + each - 1) / each; pieces > free.left+1 {
 			pieces, packed = free.left+1, false
 		}
 	}
 	rest, lo, slot := d.entries, v.dir.fence(d.from), d.slot
 	for i := range pieces {
-		e, hi := rest, v.dir.fence(d.to)
+		p, hi := d.sheet, v.dir.fence(d.to)
 		if i < pieces-1 {
-			n := d.count*(i+1)/pieces - d.count*i/pieces
+			n := count*(i+1)/pieces - count*i/pieces
 			if packed {
 				n = s.pageRecords
 			}
 			var last []byte
-			for range n {
+			for p.entries = rest; n > 0; n-- {
 				last, rest = rest.key(), rest.rest()
 			}
-			e, hi = e[:len(e)-len(rest)], page.Fence(last, rest.key())
+			p.entries, hi = p.entries[:len(p.entries)-len(rest)], slices.Clone(page.Fence(last, rest.key()))
+			p.next, p.cutIn = free.take(), b.seq
+		} else {
+			p.entries = rest
 		}
 		if pieces > 1 {
-			e = slices.Clone(e) // or the cache would hold more than it counts
+			p.entries, p.count, p.past = slices.Clone(p.entries), int32(p.entries.totals().records), d.past.within(lo, hi)
 		}
-		if i > 0 {
-			slot = free.take()
-		}
-		pages = append(pages, fresh.add(slot, lo, hi, e))
-		lo = hi
+		b.hasher.add(slot, lo, hi, p.entries)
+		b.fresh, pages = append(b.fresh, p), append(pages, wire.PageInfo{Slot: slot, Lo: lo})
+		lo, slot = hi, p.next
 	}
 	return pages
 }
 
-// freshPages hashes a shard's new pages, and caches them in groups.
-type freshPages struct {
-	store   *Store
-	shard   uint32
-	n       int
-	digests [groupPages]scheme.Scalar
-	entries [groupPages]entries
-}
-
-func (f *freshPages) add(slot uint32, lo, hi []byte, e entries) wire.PageInfo {
-	digest := f.store.digest(f.shard, slot, lo, hi, e)
-	f.digests[f.n], f.entries[f.n] = digest, e
-	if f.n++; f.n == groupPages {
-		f.cache()
+// file gives the fresh sheets and their pages their digests, and puts them in the binder.
+func (b *batch) file(pages []wire.PageInfo) {
+	digests := b.hasher.digests(&b.store.params, b.from.shard)
+	b.binder.mu.Lock()
+	for i := range pages {
+		pages[i].Digest, b.fresh[i].digest = digests[i], digests[i]
+		b.binder.set(pages[i].Slot, &b.fresh[i])
 	}
-	return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
-}
-
-// cache must be called after the last add.
-func (f *freshPages) cache() {
-	f.store.pages.Warm(f.digests[:f.n])
-	for k := range f.n {
-		f.store.pages.Put(f.digests[k], f.entries[k])
-	}
-	f.n = 0
+	b.binder.mu.Unlock()
+	b.hasher.reset()
+	clear(b.fresh)
+	b.fresh = b.fresh[:0]
 }
 
 // replace returns d with pages in place of those that the drafts cover.

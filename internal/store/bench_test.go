@@ -7,12 +7,14 @@ import (
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"runtime/pprof"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -24,11 +26,12 @@ var (
 	benchValueBytes  = flag.Int("value-bytes", 200, "length of a value")
 	benchMemoryMiB   = flag.Int64("memory-mib", 2048, "the store's memory budget")
 	benchEpochs      = flag.Uint64("epochs", 100, "epochs measured")
+	benchWrites      = flag.Int("writes", 24, "writes to each shard in an epoch")
 	benchWindow      = flag.Uint64("window", 30, "epochs kept")
 )
 
-// benchWritesPerEpoch is for each shard.
-const benchWritesPerEpoch = 24
+// readShare is the part of its shards that a node leads, and so is asked about.
+const readShare = 3
 
 func cpuTime() time.Duration {
 	var u syscall.Rusage
@@ -90,11 +93,15 @@ func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPerc
 		making += time.Since(start)
 		v, _, err := s.Apply(v, epoch, writes)
 		check(b, err)
-		l.versions[shard] = v
+		if l.versions[shard] = v; shard%readShare == 0 && insertPercent < 100 {
+			_, err = s.PageAt(v, 0)
+			check(b, err)
+		}
 		steps = append(steps, Step{To: v, Epoch: epoch, Meta: make([]byte, 40), Note: make([]byte, 17*n)})
 	}
 	check(b, s.Commit(steps))
-	for shard := range l.versions {
+	const pruneEpochs = 16
+	for shard := int(epoch % pruneEpochs); shard < len(l.versions); shard += pruneEpochs {
 		check(b, s.Prune(uint32(shard), epoch-min(epoch, *benchWindow), nil))
 	}
 	return making
@@ -134,11 +141,13 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	settle(b, s)
 	report(*benchRecords, "us/preloaded")
 
+	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "writes")))
 	for ; epoch <= preloadEpochs+*benchEpochs; epoch++ {
-		start += l.epoch(b, s, epoch, benchWritesPerEpoch, 70)
+		start += l.epoch(b, s, epoch, *benchWrites, 70)
 	}
 	settle(b, s)
-	report(int(*benchEpochs)**benchShards*benchWritesPerEpoch, "us/write")
+	report(int(*benchEpochs)**benchShards**benchWrites, "us/write")
+	pprof.SetGoroutineLabels(b.Context())
 	total, records := s.db.Metrics().Total(), 0
 	for _, v := range l.versions {
 		records += int(v.Records())
@@ -158,18 +167,31 @@ func BenchmarkRegistryLoad(b *testing.B) {
 		_, err = s.Value(v, p.Records[p.Find(key)])
 		check(b, err)
 	}
+	anyShard := func() uint32 { return l.rng.Uint32N(uint32(*benchShards/readShare)) * readShare }
 	const reads = 20_000
 	start = cpuTime()
 	for range reads {
-		read(l.versions[l.rng.IntN(*benchShards)])
+		read(l.versions[anyShard()])
 	}
 	report(reads, "us/read")
 	for range reads {
-		v, err := s.At(l.rng.Uint32N(uint32(*benchShards)), epoch-1-l.rng.Uint64N(*benchWindow))
+		v, err := s.At(anyShard(), epoch-1-l.rng.Uint64N(*benchWindow))
 		check(b, err)
 		read(v)
 	}
 	report(reads, "us/old-read")
+	const ranges, rangeRecords = 2000, 100
+	for range ranges {
+		v := l.versions[anyShard()]
+		var records []page.Record
+		for i := l.rng.IntN(v.SlotsUsed() / 2); len(records) < rangeRecords; i++ {
+			p, err := s.PageAt(v, i)
+			check(b, err)
+			records = append(records, p.Records...)
+		}
+		check(b, s.EachValue(v, records[:rangeRecords], func([]byte) bool { return true }))
+	}
+	report(ranges, "us/range")
 
 	check(b, s.Close())
 	start = cpuTime()

@@ -14,14 +14,20 @@ type Step struct {
 	Note  []byte // returned by Notes while the step is kept
 }
 
-// stepEdits is what reading one more step row costs, counted in slot changes.
-const stepEdits = 4
+const (
+	// stepEdits is what reading one more step row costs, counted in slot changes.
+	stepEdits = 4
+	// The whole page list is stored again once the changes are listEdits times as
+	// long. That weighs what At reads against what Commit writes.
+	listEdits = 2
+)
 
 // A plan is a Step ready to be written.
 type plan struct {
 	to        *Version
 	row       storedStep
 	editsLeft int
+	unsaved   []*delta // the batches whose rows it needs
 }
 
 // Commit stores, atomically, everything from each shard's last committed version
@@ -39,7 +45,7 @@ func (s *Store) Commit(steps []Step) error {
 		sizeBytes int
 	)
 	for _, st := range steps {
-		p, unsaved, err := s.plan(st, last[st.To.shard])
+		p, err := s.plan(st, last[st.To.shard])
 		if err != nil {
 			return err
 		}
@@ -52,7 +58,7 @@ func (s *Store) Commit(steps []Step) error {
 		plans = append(plans, p)
 		last[p.to.shard] = &plans[len(plans)-1]
 		sizeBytes += len(p.row.pages) + len(st.Meta) + len(st.Note) + 2*rowOverheadBytes
-		for _, d := range unsaved {
+		for _, d := range p.unsaved {
 			if !seen[d] {
 				seen[d], deltas = true, append(deltas, d)
 			}
@@ -73,15 +79,12 @@ func (s *Store) Commit(steps []Step) error {
 	for i := range plans {
 		s.record(&plans[i])
 	}
-	for _, d := range deltas {
-		s.refreshCaches(d)
-	}
 	return nil
 }
 
 // plan prepares a step that follows the plan previous, or if that is nil the
-// shard's stored state. It also returns the batches whose rows the step needs.
-func (s *Store) plan(st Step, previous *plan) (plan, []*delta, error) {
+// shard's stored state.
+func (s *Store) plan(st Step, previous *plan) (plan, error) {
 	v := st.To
 	p := plan{to: v, row: storedStep{epoch: st.Epoch, totals: v.totals, meta: st.Meta, note: st.Note}}
 	p.row.lo, p.row.hi = v.Range()
@@ -92,16 +95,16 @@ func (s *Store) plan(st Step, previous *plan) (plan, []*delta, error) {
 		s.withHistory(v.shard, func(h *history) { p.editsLeft = h.editsLeft })
 	}
 	if p.row.link == applied && v.Seq() == p.row.previousSeq {
-		return plan{}, nil, nil
+		return plan{}, nil
 	}
 	if v.Seq() < p.row.previousSeq {
-		return plan{}, nil, v.errorf("batch %d is already committed", p.row.previousSeq)
+		return plan{}, v.errorf("batch %d is already committed", p.row.previousSeq)
 	}
 
 	baseSeq, unsaved := v.unsaved()
 	follows := p.row.link == applied && baseSeq == p.row.previousSeq
 	if !follows && baseSeq > 0 && !s.keeps(v, baseSeq) {
-		return plan{}, nil, v.errorf("it builds on batch %d: %w", baseSeq, ErrNotKept)
+		return plan{}, v.errorf("it builds on batch %d: %w", baseSeq, ErrNotKept)
 	}
 	var edits pageList
 	whole := !follows
@@ -112,13 +115,12 @@ func (s *Store) plan(st Step, previous *plan) (plan, []*delta, error) {
 		}
 		edits, whole = append(edits, d.pages...), whole || d.split
 	}
-	// Storing the whole list once the changes outweigh it bounds both what At
-	// reads and what Commit writes at twice the least possible.
 	if p.editsLeft -= len(edits) + stepEdits; whole || p.editsLeft < 0 {
-		edits, whole, p.editsLeft = v.pageList(), true, v.dir.len()
+		edits, whole, p.editsLeft = v.pageList(), true, listEdits*v.dir.len()
 	}
 	p.row.setPages(edits, whole)
-	return p, unsaved, nil
+	p.unsaved = unsaved
+	return p, nil
 }
 
 func (p *plan) put(b *pebble.Batch) error {
@@ -127,11 +129,25 @@ func (p *plan) put(b *pebble.Batch) error {
 
 // record notes in memory that p has been written.
 func (s *Store) record(p *plan) {
+	b := s.shelf.binder(p.to.shard)
+	read := b.isRead(p.to.Seq())
 	s.mu.Lock()
 	h := s.historyOf(p.to.shard)
 	h.add(p.to.Seq(), &p.row)
+	h.keep(&s.shelf, p.to.Seq(), &p.row, read)
 	h.newest, h.editsLeft, h.rebuilding = p.to, p.editsLeft, nil
 	s.mu.Unlock()
+	for _, d := range p.unsaved {
+		if read {
+			s.cacheOverwrites(d)
+		}
+		if d.split {
+			b.remove(func(slot uint32, sh *sheet) bool {
+				digest := p.to.values.Get(slot)
+				return digest.IsZero() && sh.asOf <= stamp(p.to.Seq())
+			})
+		}
+	}
 	for d := p.to.top.pending.Swap(nil); d != nil; {
 		d = d.below.pending.Swap(nil)
 	}

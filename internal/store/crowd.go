@@ -15,12 +15,13 @@ const (
 
 // relieve gives each crowded draft a claim to the slots that it needs. Where
 // too few are free, it joins other pages, from the left, to free more.
-func (s *Store) relieve(v *Version, dirty []draft, records int64, free int) (_ []draft, freed []uint32, err error) {
-	limit := max(crowdedPages*s.pageRecords, int(crowdedMeans*records/int64(s.params.Slots())))
+func (b *batch) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err error) {
+	s, v := b.store, b.from
+	limit := max(crowdedPages*s.pageRecords, int(crowdedMeans*b.records/int64(s.params.Slots())))
 	roomy, lacking := limit*3/4, -free
 	for i := range dirty {
-		if d := &dirty[i]; d.count > limit {
-			d.claim = (d.count - 1) / roomy
+		if d := &dirty[i]; int(d.count) > limit {
+			d.claim = int(d.count-1) / roomy
 			lacking += d.claim
 		}
 	}
@@ -37,11 +38,11 @@ func (s *Store) relieve(v *Version, dirty []draft, records int64, free int) (_ [
 		isDirty := len(dirty) > 0 && dirty[0].from == i
 		if isDirty {
 			next, dirty = dirty[0], dirty[1:]
-		} else if next, err = s.loadDraft(v, i); err != nil {
+		} else if next, err = b.loadDraft(i); err != nil {
 			return nil, nil, err
 		}
-		if i > 0 && run.count+next.count <= roomy {
-			run, changed, freed = joinDrafts(run, next), true, append(freed, max(run.slot, next.slot))
+		if i > 0 && int(run.count+next.count) <= roomy {
+			run, changed, freed = b.join(run, next), true, append(freed, max(run.slot, next.slot))
 			continue
 		}
 		if changed {
@@ -55,15 +56,11 @@ func (s *Store) relieve(v *Version, dirty []draft, records int64, free int) (_ [
 	return append(done, dirty...), freed, nil
 }
 
-func (s *Store) loadDraft(v *Version, i int) (draft, error) {
-	e, err := s.entriesOf(v, i)
-	return newDraft(v, i, e), err
-}
-
-// joinDrafts makes one page of two neighbours, in the lower slot.
-func joinDrafts(left, right draft) draft {
+// join makes one page of two neighbours, in the lower slot. It has no past.
+func (b *batch) join(left, right draft) draft {
+	e := slices.Grow(entries(nil), len(left.entries)+len(right.entries)).addAll(left.entries).addAll(right.entries)
 	return draft{
 		from: left.from, to: right.to, slot: min(left.slot, right.slot),
-		entries: slices.Concat(left.entries, right.entries), count: left.count + right.count,
+		sheet: sheet{entries: e, count: left.count + right.count, asOf: b.seq, present: true},
 	}
 }

@@ -4,23 +4,30 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
-	"runtime"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/scheme"
 )
 
 // entries is a page's records as memory holds them: free of pointers, in key
-// order, each as its key's length (2 bytes), its value's length (4), the
-// value's hash and the key. It never comes from outside the process.
+// order, each as
+//
+//	the key's length (2 bytes), the value's length (4), a stamp (4),
+//	the hash of its cell or else zeros, the value's hash, the key
+//
+// It never comes from outside the process.
 type entries []byte
 
 const (
-	entryHashAt = 6
+	entryBornAt = 6
+	entryLeafAt = 10
+	entryHashAt = entryLeafAt + page.HashBytes
 	entryKeyAt  = entryHashAt + sha256.Size
 )
+
+// A stamp is the low half of a batch's seq. Stamps only choose the records of
+// a page that is then checked against its digest, so wrapping costs a miss.
+type stamp uint32
 
 // The methods from size to rest concern the first entry.
 
@@ -30,37 +37,49 @@ func (e entries) key() []byte { return e[entryKeyAt:e.size():e.size()] }
 
 func (e entries) hash() *[sha256.Size]byte { return (*[sha256.Size]byte)(e[entryHashAt:]) }
 
-// recordBytes returns the length of the key and the value.
-func (e entries) recordBytes() int64 {
-	return int64(binary.LittleEndian.Uint16(e)) + int64(binary.LittleEndian.Uint32(e[2:]))
+func (e entries) valueBytes() int { return int(binary.LittleEndian.Uint32(e[2:])) }
+
+// born returns the batch that wrote the record.
+func (e entries) born() stamp { return stamp(binary.LittleEndian.Uint32(e[entryBornAt:])) }
+
+func (e entries) leaf() *page.Hash { return (*page.Hash)(e[entryLeafAt:]) }
+
+// hasLeaf may rarely be false of a true leaf, which is then computed again.
+func (e entries) hasLeaf() bool { return binary.LittleEndian.Uint64(e[entryLeafAt:]) != 0 }
+
+// dropLeaf must be called when either fence of the cell moves. e may be empty.
+func (e entries) dropLeaf() {
+	if len(e) > 0 {
+		binary.LittleEndian.PutUint64(e[entryLeafAt:], 0)
+	}
 }
+
+// recordBytes returns the length of the key and the value.
+func (e entries) recordBytes() int64 { return int64(len(e.key()) + e.valueBytes()) }
 
 func (e entries) rest() entries { return e[e.size():] }
 
-// seek returns the entries from key on, and whether the first is key's.
-func (e entries) seek(key []byte) (entries, bool) {
-	for ; len(e) > 0; e = e.rest() {
-		if c := bytes.Compare(e.key(), key); c >= 0 {
-			return e, c == 0
-		}
-	}
-	return nil, false
+// A cursor moves through entries in key order.
+type cursor struct {
+	// from starts at the cursor, and previous one entry before, unless that is the start.
+	previous, from entries
 }
 
-// warm brings pages into the processor's cache. Walking a cold page waits for
-// each line in turn, because each entry says where the next one is.
-func warm(pages []entries) {
-	const lineBytes, mostBytes = 64, 16 << 10
-	var sum byte
-	for at, more := 0, true; more && at < mostBytes; at += lineBytes {
-		more = false
-		for _, e := range pages {
-			if at < len(e) {
-				sum, more = sum+e[at], true
-			}
+// seek moves on to key or the first key after it, and reports whether key is there.
+func (c *cursor) seek(key []byte) bool {
+	for ; len(c.from) > 0; c.previous, c.from = c.from, c.from.rest() {
+		if order := bytes.Compare(c.from.key(), key); order >= 0 {
+			return order == 0
 		}
 	}
-	runtime.KeepAlive(sum)
+	return false
+}
+
+// cutAt returns the entries before key, the others, and whether those start with key.
+func (e entries) cutAt(key []byte) (before, from entries, found bool) {
+	c := cursor{from: e}
+	found = c.seek(key)
+	return e[:len(e)-len(c.from)], c.from, found
 }
 
 // totals counts the records and their bytes.
@@ -72,47 +91,54 @@ func (e entries) totals() (t totals) {
 	return t
 }
 
-func (e entries) add(key []byte, hash *[sha256.Size]byte, valueBytes int) entries {
-	e = binary.LittleEndian.AppendUint16(e, uint16(len(key)))
-	e = binary.LittleEndian.AppendUint32(e, uint32(valueBytes))
-	return append(append(e, hash[:]...), key...)
+// add appends an entry without a leaf.
+func (e entries) add(key []byte, hash *[sha256.Size]byte, valueBytes int, born stamp) entries {
+	at := len(e)
+	e = slices.Grow(e, entryKeyAt+len(key))[:at+entryKeyAt+len(key)]
+	fresh := e[at:]
+	binary.LittleEndian.PutUint16(fresh, uint16(len(key)))
+	binary.LittleEndian.PutUint32(fresh[2:], uint32(valueBytes))
+	binary.LittleEndian.PutUint32(fresh[entryBornAt:], uint32(born))
+	*fresh.leaf(), *fresh.hash() = page.Hash{}, *hash
+	copy(fresh[entryKeyAt:], key)
+	return e
 }
 
-// with returns a copy of e after changes, which are in key order.
-func (e entries) with(changes []change) entries {
-	size := len(e)
-	for i := range changes {
-		size += entryKeyAt + len(changes[i].Key)
+// addFirst appends the first entry of from, without reading its leaf.
+func (e entries) addFirst(from entries) entries {
+	return e.add(from.key(), from.hash(), from.valueBytes(), from.born())
+}
+
+// addAll appends from, without reading its leaves.
+func (e entries) addAll(from entries) entries {
+	for e = slices.Grow(e, len(from)); len(from) > 0; from = from.rest() {
+		e = e.addFirst(from)
 	}
-	out := slices.Grow(entries(nil), size)
+	return e
+}
+
+// addChanged appends old after the changes of one batch, which are in key order.
+func (e entries) addChanged(old entries, changes []change, batch stamp) entries {
 	for i := range changes {
 		c := &changes[i]
-		tail, found := e.seek(c.Key)
-		out = append(out, e[:len(e)-len(tail)]...)
-		if e = tail; found {
-			e = e.rest()
+		before, from, found := old.cutAt(c.Key)
+		if e, old = append(e, before...), from; found {
+			old = old.rest()
 		}
 		if !c.deleted {
-			out = out.add(c.Key, &c.ValueHash, len(c.value))
+			e = e.add(c.Key, &c.ValueHash, len(c.value), batch)
 		}
 	}
-	return append(out, e...)
+	return append(e, old...)
 }
 
-// appendRecords appends the records to dst. Their keys alias e.
-func (e entries) appendRecords(dst []page.Record) []page.Record {
+// records returns a copy of the records, which make count cells.
+func (e entries) records(count int) []page.Record {
+	records, keys := make([]page.Record, 0, count), make([]byte, 0, max(0, len(e)-count*entryKeyAt))
 	for ; len(e) > 0; e = e.rest() {
-		dst = append(dst, page.Record{Key: e.key(), ValueHash: *e.hash()})
+		at := len(keys)
+		keys = append(keys, e.key()...)
+		records = append(records, page.Record{Key: keys[at:len(keys):len(keys)], ValueHash: *e.hash()})
 	}
-	return dst
-}
-
-var scratchPages = sync.Pool{New: func() any { return new(page.Page) }}
-
-// digest returns the digest of the page that holds e between lo and hi.
-func (s *Store) digest(shard, slot uint32, lo, hi []byte, e entries) scheme.Scalar {
-	p := scratchPages.Get().(*page.Page)
-	defer scratchPages.Put(p)
-	*p = page.Page{Lo: lo, Hi: hi, Records: e.appendRecords(p.Records[:0])}
-	return page.Digest(s.params, shard, slot, p)
+	return records
 }

@@ -16,6 +16,7 @@ type history struct {
 	steps  []step // oldest first
 	ranges []era  // the key range of the steps, oldest first
 	newest *Version
+	kept   []keptStep // the latest steps of a shard that is read
 	// editsLeft is how many more slot changes may be stored before the whole
 	// page list is stored again.
 	editsLeft int
@@ -156,10 +157,13 @@ func (s *Store) head(shard uint32) (head step, ok bool) {
 	return head, ok
 }
 
+func (h *history) hasStep(seq uint64) bool {
+	_, ok := slices.BinarySearchFunc(h.steps, seq, func(st step, seq uint64) int { return cmp.Compare(st.seq, seq) })
+	return ok
+}
+
 func (s *Store) hasStep(shard uint32, seq uint64) (ok bool) {
-	s.withHistory(shard, func(h *history) {
-		_, ok = slices.BinarySearchFunc(h.steps, seq, func(st step, seq uint64) int { return cmp.Compare(st.seq, seq) })
-	})
+	s.withHistory(shard, func(h *history) { ok = h.hasStep(seq) })
 	return ok
 }
 

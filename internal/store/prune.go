@@ -63,7 +63,15 @@ func (s *Store) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) e
 	s.tidying.Lock()
 	defer s.tidying.Unlock()
 	var p pruning
-	s.withHistory(shard, func(h *history) { p = h.planPruning(oldestEpoch, pinnedEpochs) })
+	var horizon, newestSeq uint64
+	s.withHistory(shard, func(h *history) {
+		p = h.planPruning(oldestEpoch, pinnedEpochs)
+		if floor := h.stepAt(oldestEpoch); floor >= 0 {
+			horizon, newestSeq = h.steps[floor].seq, h.steps[len(h.steps)-1].seq
+			h.forgetBefore(&s.shelf.history, horizon)
+		}
+	})
+	s.shelf.binder(shard).age(horizon, newestSeq)
 	err := s.removeSteps(shard, p)
 	if err == nil && p.sweep {
 		if err = s.sweep(p.lo, p.hi); err == nil {
@@ -235,10 +243,7 @@ func (s *Store) Drop(shard uint32) error {
 	if err != nil {
 		return fmt.Errorf("store: dropping shard %d: %w", shard, err)
 	}
-	if gone.newest != nil {
-		for _, digest := range gone.newest.values.All() {
-			s.pages.Remove(digest)
-		}
-	}
+	s.shelf.binder(shard).empty()
+	gone.forget(&s.shelf.history, len(gone.kept))
 	return nil
 }

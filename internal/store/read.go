@@ -8,42 +8,60 @@ import (
 	"github.com/shardroot/shardroot/internal/page"
 )
 
-// Page returns the page of v that holds key, and its slot. The page's keys are
-// shared, and must not be changed.
+// Page returns the page of v that holds key, and its slot.
 func (s *Store) Page(v *Version, key []byte) (slot uint32, p *page.Page, err error) {
+	return s.pageOf(v, key, nil)
+}
+
+// PageTree is Page, and also returns the page's tree. Every page is hashed and
+// compared with its slot on its way out, so the tree costs only a copy.
+func (s *Store) PageTree(v *Version, key []byte) (slot uint32, p *page.Page, tree page.Tree, err error) {
+	slot, p, err = s.pageOf(v, key, &tree)
+	return slot, p, tree, err
+}
+
+func (s *Store) pageOf(v *Version, key []byte, tree *page.Tree) (slot uint32, p *page.Page, err error) {
 	if lo, hi := v.Range(); !page.Within(key, lo, hi) {
 		return 0, nil, v.errorf("the key is outside the shard's range")
 	}
 	i := v.dir.find(key)
-	p, err = s.PageAt(v, i)
+	p, err = s.pageAt(v, i, tree)
 	return v.dir.slots[i], p, err
 }
 
 // PageAt returns the i'th page of v in key order.
-func (s *Store) PageAt(v *Version, i int) (*page.Page, error) {
-	e, err := s.entriesOf(v, i)
+func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(v, i, nil) }
+
+func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
+	b, h := s.shelf.binder(v.shard), newHasher()
+	defer h.release()
+	b.noteRead(v.Seq())
+	e, err := s.entriesOf(b, h, v, i)
 	if err != nil {
 		return nil, err
 	}
-	warm([]entries{e})
-	records := e.appendRecords(make([]page.Record, 0, e.totals().records))
-	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: records}, nil
+	if keep != nil {
+		*keep = slices.Clone(h.forest.Tree(0))
+	}
+	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: e.records(h.forest.Cells())}, nil
 }
 
-func (s *Store) entriesOf(v *Version, i int) (entries, error) {
-	digest := v.values.Get(v.dir.slots[i])
-	if e, ok := s.pages.Get(digest); ok {
-		return e, nil
+// entriesOf returns page i of v in h.spare, checked against its slot, and leaves
+// its tree in h.forest.
+func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int) (entries, error) {
+	slot, ok := v.dir.slots[i], false
+	if h.spare, ok = b.recall(h.spare[:0], slot, v.Seq()); ok && h.matches(&s.params, v, i, h.spare) {
+		return h.spare, nil
 	}
-	var found entries
-	err := s.readPages(v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {
-		found = slices.Clone(e)
+	s.pageReads.Add(1)
+	err := s.readPages(h, v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {
+		h.spare = append(h.spare[:0], e...)
 		return true
 	})
-	if err == nil && !s.superseded(v, v.dir.slots[i]) {
-		s.pages.Put(digest, found)
+	if err == nil && !s.superseded(v, slot) {
+		b.offer(slot, newSheet(v.values.Get(slot), h.spare, v.Seq()))
 	}
-	return found, err
+	return h.spare, err
 }
 
 // superseded reports whether a later committed version has another page in the
@@ -57,7 +75,7 @@ func (s *Store) superseded(v *Version, slot uint32) (yes bool) {
 
 // readPages reads the pages [from, to) of v from disk, checks each against its
 // slot, and lends it to yield until that returns false.
-func (s *Store) readPages(v *Version, from, to int, checkValues bool, yield func(sc *scanner, i int, e entries) bool) error {
+func (s *Store) readPages(h *hasher, v *Version, from, to int, checkValues bool, yield func(sc *scanner, i int, e entries) bool) error {
 	baseSeq, deltas := v.unsaved()
 	err := s.scan(v.dir.fence(from), v.dir.fence(to), baseSeq, func(sc *scanner) error {
 		sc.checkValues = checkValues
@@ -69,10 +87,10 @@ func (s *Store) readPages(v *Version, from, to int, checkValues bool, yield func
 			}
 			for _, d := range deltas {
 				if changes := within(d.changes, lo, hi); len(changes) > 0 {
-					e = e.with(changes)
+					e = entries(nil).addChanged(e, changes, stamp(d.seq))
 				}
 			}
-			if s.digest(v.shard, slot, lo, hi, e) != v.values.Get(slot) {
+			if !h.matches(&s.params, v, i, e) {
 				return fmt.Errorf("%w: the page in slot %d does not match its digest", ErrDamaged, slot)
 			}
 			if !yield(sc, i, e) {
@@ -107,7 +125,9 @@ func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, e
 			return nil, err
 		}
 	}
-	err = s.readPages(v, first, v.dir.len(), true, func(sc *scanner, i int, _ entries) bool {
+	h := newHasher()
+	defer h.release()
+	err = s.readPages(h, v, first, v.dir.len(), true, func(sc *scanner, i int, _ entries) bool {
 		if sc.readBytes >= budgetBytes && i+1 < v.dir.len() {
 			next = slices.Clone(v.dir.fence(i + 1))
 		}

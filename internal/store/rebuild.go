@@ -59,14 +59,16 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 func (r *Rebuild) Differing() (pages []uint32, err error) {
 	s, v := r.store, r.to
 	lo, hi := v.Range()
+	h := newHasher()
+	defer h.release()
 	err = s.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
 		pages = pages[:0]
-		for i, slot := range v.dir.slots {
+		for i := range v.dir.len() {
 			e, err := sc.next(v.dir.fence(i + 1))
 			if err != nil {
 				return err
 			}
-			if s.digest(v.shard, slot, v.dir.fence(i), v.dir.fence(i+1), e) != v.values.Get(slot) {
+			if !h.matches(&s.params, v, i, e) {
 				pages = append(pages, uint32(i))
 			}
 		}

@@ -176,7 +176,7 @@ func (sc *scanner) next(hi []byte) (entries, error) {
 		if len(key) > page.MaxKeyBytes {
 			return nil, errBadRow
 		}
-		sc.entries = sc.entries.add(key, hash, len(value))
+		sc.entries = sc.entries.add(key, hash, len(value), stamp(seq))
 	}
 	return sc.entries, sc.it.Error()
 }

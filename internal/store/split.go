@@ -30,13 +30,29 @@ func (s *Store) middlePage(v *Version) int {
 	}
 	i := v.dir.len()
 	for above := int64(0); i > 1 && 2*above < v.records; i-- {
-		e, err := s.entriesOf(v, i-1)
+		count, err := s.count(v, i-1)
 		if err != nil {
 			return v.dir.len() / 2 // The split itself will report it.
 		}
-		above += e.totals().records
+		above += int64(count)
 	}
 	return i
+}
+
+// count returns how many records page i of v has.
+func (s *Store) count(v *Version, i int) (int, error) {
+	b, d := s.shelf.binder(v.shard), newDraft(v, i)
+	b.mu.Lock()
+	d.find(b)
+	b.mu.Unlock()
+	if d.present {
+		return int(d.count), nil
+	}
+	p, err := s.PageAt(v, i)
+	if err != nil {
+		return 0, err
+	}
+	return len(p.Records), nil
 }
 
 // Split returns the two shards that v becomes when batch seq gives the keys from
@@ -52,24 +68,32 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 	kept, d := v.pageList()[:first], &delta{seq: seq, below: v.top, split: true}
 	var given []wire.PageInfo
 	var moved totals
-	freshLeft, freshRight := freshPages{store: s, shard: v.shard}, freshPages{store: s, shard: child}
+	b, h := s.shelf.binder(v.shard), newHasher()
+	defer h.release()
+	file := func(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
+		h.reset()
+		h.add(slot, lo, hi, e)
+		digest := h.digests(&s.params, shard)[0]
+		s.shelf.binder(shard).put(slot, newSheet(digest, e, seq))
+		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
+	}
 	for i := first; i < v.dir.len(); i++ {
-		e, err := s.entriesOf(v, i)
+		e, err := s.entriesOf(b, h, v, i)
 		if err != nil {
 			return nil, nil, err
 		}
 		p := v.PageInfo(i)
 		if bytes.Compare(p.Lo, at) < 0 {
-			tail, _ := e.seek(at)
-			kept = append(kept, freshLeft.add(p.Slot, p.Lo, at, slices.Clone(e[:len(e)-len(tail)])))
-			e, p.Lo = slices.Clone(tail), at
+			c := cursor{from: e}
+			c.seek(at)
+			c.previous.dropLeaf()
+			c.from.dropLeaf()
+			kept = append(kept, file(v.shard, p.Slot, p.Lo, at, e[:len(e)-len(c.from)]))
+			e, p.Lo = c.from, at
 		}
-		given = append(given, freshRight.add(uint32(i-first), p.Lo, v.dir.fence(i+1), e))
-		d.retired = append(d.retired, p.Digest)
+		given = append(given, file(child, uint32(i-first), p.Lo, v.dir.fence(i+1), e))
 		moved.add(e.totals())
 	}
-	freshLeft.cache()
-	freshRight.cache()
 	left, right = fromList(v.shard, seq, at, kept), fromList(child, seq, hi, given)
 	left.totals = totals{v.records - moved.records, v.bytes - moved.bytes, v.garbageBytes}
 	right.totals = moved

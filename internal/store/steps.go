@@ -109,9 +109,9 @@ func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, err
 		}
 		return fmt.Errorf("%w: step %d is missing", ErrDamaged, want)
 	})
-	var list []wire.PageInfo
+	var v *Version
 	if err == nil {
-		list, err = s.replay(chain)
+		v, err = s.replay(shard, seq, chain)
 	}
 	if err != nil {
 		if errors.Is(err, ErrDamaged) && (!had || !s.hasStep(shard, seq)) {
@@ -119,13 +119,11 @@ func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, err
 		}
 		return nil, storedStep{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
 	}
-	v := fromList(shard, seq, chain[0].hi, list)
-	v.totals = chain[0].totals
 	return v, chain[0], nil
 }
 
-// replay returns the page list after a chain of steps, given newest first.
-func (s *Store) replay(chain []storedStep) ([]wire.PageInfo, error) {
+// replay returns the version after a chain of steps, given newest first.
+func (s *Store) replay(shard uint32, seq uint64, chain []storedStep) (*Version, error) {
 	// Only the newest entry for each slot counts. Those from the oldest step come
 	// last and in order, so only the others need sorting.
 	seen, size := make([]bool, s.params.Slots()), len(chain[len(chain)-1].pages)/minPageInfoBytes
@@ -159,7 +157,9 @@ func (s *Store) replay(chain []storedStep) ([]wire.PageInfo, error) {
 	if err := s.checkList(chain[0].lo, chain[0].hi, list); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return list, nil
+	v := fromList(shard, seq, chain[0].hi, list)
+	v.totals = chain[0].totals
+	return v, nil
 }
 
 // checkList returns why list cannot be the pages of a shard that owns [lo, hi).
@@ -185,6 +185,9 @@ func (s *Store) checkList(lo, hi []byte, list []wire.PageInfo) error {
 func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	if v := s.inMemory(shard, seq); v != nil {
 		return v, nil
+	}
+	if chain := s.keptChain(shard, seq); chain != nil {
+		return s.replay(shard, seq, chain)
 	}
 	v, _, err := s.readVersion(shard, seq)
 	return v, err
@@ -212,8 +215,11 @@ func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 
 // verify reads, checks, counts and caches all the pages of v.
 func (s *Store) verify(v *Version) (found totals, err error) {
-	err = s.readPages(v, 0, v.dir.len(), false, func(_ *scanner, i int, e entries) bool {
-		s.pages.Put(v.values.Get(v.dir.slots[i]), slices.Clone(e))
+	b, h := s.shelf.binder(v.shard), newHasher()
+	defer h.release()
+	b.empty()
+	err = s.readPages(h, v, 0, v.dir.len(), false, func(_ *scanner, i int, e entries) bool {
+		b.put(v.dir.slots[i], newSheet(v.values.Get(v.dir.slots[i]), e, v.Seq()))
 		found.add(e.totals())
 		return true
 	})

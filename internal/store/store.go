@@ -26,6 +26,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,10 +53,12 @@ var (
 const (
 	formatVersion      = 1
 	defaultMemoryBytes = 256 << 20
-	// The shares of Options.MemoryBytes. The rest is for versions and histories.
-	enginePercent     = 25
-	pageCachePercent  = 65
-	valueCachePercent = 5
+	// The shares of Options.MemoryBytes. Sheets get the rest, and what they leave
+	// of it goes to history, up to its share.
+	enginePercent     = 20
+	maxEngineBytes    = 1536 << 20
+	valueCachePercent = 4
+	historyPercent    = 15
 )
 
 // Options configure a Store.
@@ -66,7 +69,7 @@ type Options struct {
 	PageRecords int
 	// MemoryBytes bounds caches and write buffers; garbage that awaits the
 	// collector comes on top. Zero means 256 MiB. Writes are fastest when it
-	// has 80 bytes and one and a half times the key's length for each record.
+	// has 130 bytes and twice the key's length for each record.
 	MemoryBytes int64
 	// Log, if not nil, is told of damage and of a full disk.
 	Log *slog.Logger
@@ -81,7 +84,8 @@ type Store struct {
 	params      scheme.Params
 	pageRecords int
 	db          *engine.DB
-	pages       *cache.Cache[scheme.Scalar] // by digest
+	shelf       shelf
+	pageReads   atomic.Uint64
 	values      *cache.Cache[valueKey]
 
 	// tidying is held while rows are removed or replaced, so that what must be
@@ -90,6 +94,8 @@ type Store struct {
 	mu      sync.Mutex
 	shards  map[uint32]*history
 }
+
+func engineBytes(memoryBytes int64) int64 { return min(memoryBytes*enginePercent/100, maxEngineBytes) }
 
 // Open opens or creates the store in dir. Of a damaged store it keeps what is
 // readable; Load finds out which shards have lost something.
@@ -105,7 +111,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	db, err := engine.Open(fs, dir, engine.Options{
-		MemoryBytes: memoryBytes * enginePercent / 100,
+		MemoryBytes: engineBytes(memoryBytes),
 		Prefix:      rowPrefix,
 		Log:         cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Failed:      options.Failed,
@@ -115,8 +121,12 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords,
-		db:     db,
-		pages:  cache.New[scheme.Scalar](memoryBytes * pageCachePercent / 100),
+		db: db,
+		shelf: shelf{
+			sheets:  budget{limitBytes: memoryBytes*(100-valueCachePercent)/100 - engineBytes(memoryBytes)},
+			history: budget{limitBytes: memoryBytes * historyPercent / 100},
+			byShard: map[uint32]*binder{},
+		},
 		values: cache.New[valueKey](memoryBytes * valueCachePercent / 100),
 	}
 	if err := s.readSalvaging(s.start); err != nil {
@@ -188,11 +198,12 @@ type Stats struct {
 	DiskBytes           int64
 	CompactionDebtBytes int64
 	PageCacheBytes      int64
+	PageReads           uint64 // pages that memory lacked
 }
 
 // Stats returns current figures.
 func (s *Store) Stats() Stats {
-	stats := Stats{PageCacheBytes: s.pages.Bytes()}
+	stats := Stats{PageCacheBytes: s.shelf.sheets.usedBytes.Load(), PageReads: s.pageReads.Load()}
 	if m := s.db.Metrics(); m != nil {
 		stats.DiskBytes, stats.CompactionDebtBytes = int64(m.DiskSpaceUsage()), int64(m.Compact.EstimatedDebt)
 	}

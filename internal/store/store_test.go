@@ -377,8 +377,8 @@ func FuzzStepRow(f *testing.F) {
 		if !bytes.Equal(row.encode(), value) {
 			t.Error("the row has a second encoding")
 		}
-		if list, err := s.replay([]storedStep{row}); err == nil {
-			fromList(0, 1, row.hi, list).Slot(row.lo)
+		if v, err := s.replay(0, 1, []storedStep{row}); err == nil {
+			v.Slot(row.lo)
 		}
 	})
 }

@@ -31,12 +31,10 @@ func (s *Store) cacheValue(hash *[sha256.Size]byte, value []byte) {
 	}
 }
 
-// refreshCaches replaces what a committed batch has superseded. The value of an
-// overwrite is cached unasked: a popular record may be written more often than
-// it is read, and then a cache filled by reads alone would never have it.
-func (s *Store) refreshCaches(d *delta) {
-	s.pages.Remove(d.retired...)
-	s.values.Remove(d.retiredValues...)
+// cacheOverwrites caches new values unasked: a popular record may be written
+// more often than it is read, and then a cache filled by reads alone would
+// never have it.
+func (s *Store) cacheOverwrites(d *delta) {
 	for i := range d.changes {
 		if c := &d.changes[i]; c.overwrites {
 			s.cacheValue(&c.ValueHash, c.value)

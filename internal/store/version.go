@@ -8,7 +8,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/scheme"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -104,13 +103,11 @@ type layer struct {
 
 // A delta is what one batch changed.
 type delta struct {
-	seq           uint64
-	below         *layer
-	changes       []change        // in key order
-	pages         []wire.PageInfo // the slots changed; later entries win
-	retired       []scheme.Scalar // the digests that they had
-	retiredValues []valueKey
-	split         bool // the range changed, and pages is not kept
+	seq     uint64
+	below   *layer
+	changes []change        // in key order
+	pages   []wire.PageInfo // the slots changed; later entries win
+	split   bool            // the range changed, and pages is not kept
 }
 
 func newLayer(d *delta) *layer {

@@ -3,12 +3,7 @@
 // shard asks for it.
 package cache
 
-import (
-	"runtime"
-	"slices"
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 const (
 	stripes    = 64
@@ -35,11 +30,9 @@ type Cache[K Key] struct {
 type stripe[K Key] struct {
 	mu      sync.Mutex
 	entries []entry[K] // a power of two, at most three quarters used
-	// view is entries again, for Warm.
-	view  atomic.Pointer[[]entry[K]]
-	used  int
-	hand  int
-	bytes int
+	used    int
+	hand    int
+	bytes   int
 }
 
 type entry[K Key] struct {
@@ -71,22 +64,6 @@ func (s *stripe[K]) find(key *K) int {
 		i = (i + 1) & mask
 	}
 	return i
-}
-
-// Warm brings the entries for a few dozen keys into the processor's cache, all
-// at once. Locks would make the misses wait for each other, so it takes none,
-// and uses nothing that it reads.
-//
-//go:norace
-func (c *Cache[K]) Warm(keys []K) {
-	var sum uint64
-	for i := range keys {
-		entries := *c.stripes[keys[i][1]%stripes].view.Load()
-		for probe := range 2 {
-			sum += entries[(int(keys[i][0])+probe)&(len(entries)-1)].key[0]
-		}
-	}
-	runtime.KeepAlive(uint8(sum))
 }
 
 // Get returns the string with the given key, if the cache has it.
@@ -125,23 +102,9 @@ func (c *Cache[K]) Put(key K, data []byte) {
 func (s *stripe[K]) resize(n int) {
 	old := s.entries
 	s.entries = make([]entry[K], n)
-	s.view.Store(new(s.entries))
 	for i := range old {
 		if old[i].used {
 			s.entries[s.find(&old[i].key)] = old[i]
-		}
-	}
-}
-
-// Remove forgets strings that are unlikely to be asked for again.
-func (c *Cache[K]) Remove(keys ...K) {
-	const together = 32
-	for group := range slices.Chunk(keys, together) {
-		c.Warm(group)
-		for i := range group {
-			s := c.lock(&group[i])
-			s.remove(s.find(&group[i]))
-			s.mu.Unlock()
 		}
 	}
 }

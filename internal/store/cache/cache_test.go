@@ -8,20 +8,24 @@ import (
 // The digests crowd into few stripes and homes, so that probes overlap and wrap.
 func digest(i int) [4]uint64 { return [4]uint64{uint64(i%37 - 20), uint64(i % 2), uint64(i)} }
 
-func TestAgainstAMap(t *testing.T) {
-	c, want, rng := New[[4]uint64](1<<30), map[int]int{}, rand.New(rand.NewPCG(1, 1))
-	for range 100_000 {
-		i := rng.IntN(300)
-		data, ok := c.Get(digest(i))
-		if size, present := want[i]; ok != present || len(data) != size {
-			t.Fatalf("page %d: got %d bytes and %t, want %d and %t", i, len(data), ok, size, present)
+// A lost entry would be one that no probe finds, but that still takes room.
+func TestEvictionsKeepTheRestFindable(t *testing.T) {
+	const keys = 300
+	c, rng := New[[4]uint64](stripes*50*entryBytes), rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		fresh := rng.IntN(keys)
+		c.Put(digest(fresh), make([]byte, fresh%10))
+		var found int64
+		for i := range keys {
+			data, ok := c.Get(digest(i))
+			if ok && len(data) != i%10 || !ok && i == fresh {
+				t.Fatalf("key %d: got %d bytes and %t, want %d", i, len(data), ok, i%10)
+			} else if ok {
+				found += int64(len(data) + entryBytes)
+			}
 		}
-		if rng.IntN(2) == 0 {
-			want[i] = rng.IntN(10)
-			c.Put(digest(i), make([]byte, want[i]))
-		} else {
-			delete(want, i)
-			c.Remove(digest(i))
+		if got := c.Bytes(); got != found {
+			t.Fatalf("the cache counts %d bytes, but %d can be found", got, found)
 		}
 	}
 }

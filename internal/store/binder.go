@@ -1,0 +1,236 @@
+package store
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+// A shelf holds the sheets of all shards, within a budget.
+type shelf struct {
+	sheets budget // for their entries
+	// history is for what makes older versions cheap to read: the sheets' pasts,
+	// and the steps that histories keep.
+	history budget
+
+	mu      sync.RWMutex
+	byShard map[uint32]*binder
+	binders []*binder
+
+	evicting sync.Mutex
+	hand     int // in binders
+}
+
+type budget struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+func (b *budget) spent() bool { return b.usedBytes.Load() > b.limitBytes }
+
+func (b *budget) add(bytes int) {
+	if bytes != 0 {
+		b.usedBytes.Add(int64(bytes))
+	}
+}
+
+// A binder holds one shard's sheets.
+type binder struct {
+	shelf *shelf
+	// applying is held throughout an Apply. Only its holder changes the bytes of
+	// sheets. It alone uses their leaves, and does so without mu.
+	applying sync.Mutex
+	// readAt is one more than the newest seq that a reader has asked for. Most
+	// replicas are never read, and keep no history.
+	readAt atomic.Uint64
+	// horizon is the batch at which the proof window starts.
+	horizon atomic.Uint64
+
+	mu     sync.Mutex
+	sheets []sheet // by slot
+}
+
+const (
+	// A shard counts as read for readBatches batches after a read.
+	readBatches = 1024
+	// recentBatches of a past are kept even without a budget, since the sealed
+	// version, which most reads ask for, is that far behind at most.
+	recentBatches = 16
+	// maxRecalledSheets bounds how many sheets one older page is put together from.
+	maxRecalledSheets = 16
+	// evictBytes is how far under its budget an eviction takes the shelf, at most.
+	evictBytes = 1 << 20
+)
+
+// shortOfHistory reports whether history must shrink. It gives way to sheets,
+// since a write whose page is missing costs ten times as much.
+func (s *shelf) shortOfHistory() bool {
+	return s.history.spent() || s.history.usedBytes.Load()+s.sheets.usedBytes.Load() > s.sheets.limitBytes
+}
+
+func (s *shelf) binder(shard uint32) *binder {
+	s.mu.RLock()
+	b := s.byShard[shard]
+	s.mu.RUnlock()
+	if b != nil {
+		return b
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b = s.byShard[shard]; b == nil {
+		b = &binder{shelf: s}
+		s.byShard[shard], s.binders = b, append(s.binders, b)
+	}
+	return b
+}
+
+// evict brings the shelf back within its budget, by the clock rule: a sheet that
+// was used since the hand passed gets another round. No binder's mu may be held.
+func (s *shelf) evict() {
+	if !s.sheets.spent() || !s.evicting.TryLock() {
+		return
+	}
+	defer s.evicting.Unlock()
+	s.mu.RLock()
+	binders := s.binders
+	s.mu.RUnlock()
+	goal := s.sheets.limitBytes - min(evictBytes, s.sheets.limitBytes/16)
+	for turn := 0; turn < 2*len(binders) && s.sheets.usedBytes.Load() > goal; turn++ {
+		s.hand = (s.hand + 1) % len(binders)
+		binders[s.hand].remove(func(_ uint32, p *sheet) bool {
+			used := p.used
+			p.used = false
+			return !used && s.sheets.usedBytes.Load() > goal
+		})
+	}
+}
+
+// set replaces a slot's sheet. The caller holds mu, and evicts afterwards.
+func (b *binder) set(slot uint32, p *sheet) {
+	if n := int(slot) + 1; n > len(b.sheets) {
+		before := cap(b.sheets)
+		b.sheets = slices.Grow(b.sheets, n-len(b.sheets))[:n]
+		b.shelf.sheets.add((cap(b.sheets) - before) * int(unsafe.Sizeof(*p)))
+	}
+	old := &b.sheets[slot]
+	b.shelf.sheets.add(cap(p.entries) - cap(old.entries))
+	b.shelf.history.add(cap(p.past) - cap(old.past))
+	*old = *p
+	old.used = p.present
+}
+
+// at returns a slot's sheet, or nil. The caller holds mu.
+func (b *binder) at(slot uint32) *sheet {
+	if int(slot) >= len(b.sheets) || !b.sheets[slot].present {
+		return nil
+	}
+	b.sheets[slot].used = true
+	return &b.sheets[slot]
+}
+
+func (b *binder) put(slot uint32, p sheet) {
+	b.mu.Lock()
+	b.set(slot, &p)
+	b.mu.Unlock()
+	b.shelf.evict()
+}
+
+// offer is put, unless the slot has a sheet that is as new.
+func (b *binder) offer(slot uint32, p sheet) {
+	b.mu.Lock()
+	if old := b.at(slot); old == nil || old.asOf < p.asOf {
+		b.set(slot, &p)
+	}
+	b.mu.Unlock()
+	b.shelf.evict()
+}
+
+// remove lets go of the sheets for which unwanted returns true.
+func (b *binder) remove(unwanted func(slot uint32, p *sheet) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for slot := range b.sheets {
+		if p := &b.sheets[slot]; p.present && unwanted(uint32(slot), p) {
+			b.set(uint32(slot), &sheet{})
+		}
+	}
+}
+
+// empty lets go of everything.
+func (b *binder) empty() {
+	b.remove(func(uint32, *sheet) bool { return true })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.shelf.sheets.add(-cap(b.sheets) * int(unsafe.Sizeof(sheet{})))
+	b.sheets = nil
+}
+
+// recall appends to dst what a slot's page probably held after the batch seq.
+func (b *binder) recall(dst entries, slot uint32, seq uint64) (_ entries, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for range maxRecalledSheets {
+		p := b.at(slot)
+		if p == nil {
+			break
+		}
+		touch(p.entries)
+		if dst, slot = p.recall(dst, stamp(seq)), p.next; p.cutIn <= stamp(seq) {
+			return dst, true
+		}
+	}
+	return dst, false
+}
+
+func (b *binder) noteRead(seq uint64) {
+	if b.readAt.Load() <= seq {
+		b.readAt.Store(seq + 1)
+	}
+}
+
+// isRead reports whether the shard, which has reached seq, has been read lately.
+func (b *binder) isRead(seq uint64) bool {
+	at := b.readAt.Load()
+	return at > 0 && seq < at+readBatches
+}
+
+// pastHorizon returns the batch up to which pasts are not worth keeping at seq.
+func (b *binder) pastHorizon(seq uint64) stamp {
+	switch {
+	case !b.isRead(seq):
+		return stamp(seq)
+	case b.shelf.shortOfHistory():
+		return stamp(seq - min(seq, recentBatches))
+	}
+	return stamp(b.horizon.Load())
+}
+
+// age moves the start of the window, and frees the pasts that end before it.
+func (b *binder) age(horizon, newestSeq uint64) {
+	b.horizon.Store(horizon)
+	end := b.pastHorizon(newestSeq)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := range b.sheets {
+		if p := &b.sheets[i]; p.past != nil && p.pastEnd <= end {
+			b.shelf.history.add(-cap(p.past))
+			p.past = nil
+		}
+	}
+}
+
+// touch brings the start of data into the processor's cache. Walking a cold
+// page waits for each line in turn, because each entry says where the next one
+// is. It uses nothing that it reads.
+//
+//go:norace
+func touch(data []byte) {
+	const lineBytes, mostBytes = 64, 16 << 10
+	var sum byte
+	for at := 0; at < min(len(data), mostBytes); at += lineBytes {
+		sum += data[at]
+	}
+	runtime.KeepAlive(sum)
+}

@@ -1,0 +1,82 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+)
+
+// This file keeps the step rows of shards that are read in memory too, so that
+// At need not seek in every level of the engine.
+
+// A keptStep is a step row without its meta and note. A history's kept steps
+// follow each other, and the first has a whole page list.
+type keptStep struct {
+	seq uint64
+	row storedStep
+}
+
+func (k *keptStep) bytes() int { return int(unsafe.Sizeof(*k)) + cap(k.row.pages) }
+
+// keep is told of each step that the shard stores, and whether it is being read.
+func (h *history) keep(s *shelf, seq uint64, r *storedStep, read bool) {
+	room := &s.history
+	if n := len(h.kept); n > 0 && (!read || r.link != applied || r.previousSeq != h.kept[n-1].seq) {
+		h.forget(room, n)
+	}
+	if s.shortOfHistory() && len(h.kept) > 0 {
+		n := 1
+		for n < len(h.kept) && !h.kept[n].row.whole {
+			n++
+		}
+		h.forget(room, n)
+	}
+	if !read || len(h.kept) == 0 && !r.whole {
+		return
+	}
+	k := keptStep{seq, storedStep{totals: r.totals, whole: r.whole, pages: r.pages}}
+	if r.whole {
+		k.row.lo, k.row.hi = slices.Clone(r.lo), slices.Clone(r.hi) // or they would keep a directory
+	}
+	h.kept = append(h.kept, k)
+	room.add(k.bytes())
+}
+
+// forget lets go of the first n kept steps.
+func (h *history) forget(room *budget, n int) {
+	for i := range n {
+		room.add(-h.kept[i].bytes())
+	}
+	h.kept = slices.Delete(h.kept, 0, n)
+}
+
+// forgetBefore lets go of the kept steps that no version from seq on needs.
+func (h *history) forgetBefore(room *budget, seq uint64) {
+	n := 0
+	for i := 0; i < len(h.kept) && h.kept[i].seq <= seq; i++ {
+		if h.kept[i].row.whole {
+			n = i
+		}
+	}
+	h.forget(room, n)
+}
+
+// keptChain returns the steps from seq back to a whole page list, or nil.
+func (s *Store) keptChain(shard uint32, seq uint64) (chain []storedStep) {
+	s.withHistory(shard, func(h *history) {
+		last, ok := slices.BinarySearchFunc(h.kept, seq, func(k keptStep, seq uint64) int { return cmp.Compare(k.seq, seq) })
+		if !ok || !h.hasStep(seq) {
+			return
+		}
+		first := last
+		for !h.kept[first].row.whole {
+			first--
+		}
+		chain = make([]storedStep, 0, last-first+1)
+		for i := last; i >= first; i-- {
+			chain = append(chain, h.kept[i].row)
+		}
+		chain[0].lo, chain[0].hi = h.kept[first].row.lo, h.kept[first].row.hi
+	})
+	return chain
+}
