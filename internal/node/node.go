@@ -45,7 +45,7 @@ type Config struct {
 // The parts of Config.MemoryBytes, in percent. The rest is room for page
 // directories, key slices in use and garbage.
 const (
-	storeMemoryPercent = 40
+	storeMemoryPercent = 55
 	termsMemoryPercent = 15
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
