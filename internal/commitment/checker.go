@@ -110,9 +110,18 @@ func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
 
 // faultWeight returns a weight for a check that looks for faults, not for an
 // attacker. One bad point never passes, and errors that are exact multiples of
-// each other cancel once in 2^24 times at most. Whether good points pass does not
-// depend on the weights, so a simulation stays repeatable.
-func faultWeight() int64 { return 1 + rand.Int64N(1<<24) }
+// each other cancel once in 1,000 times at most. It has three signed digits, so it
+// costs three additions. Whether good points pass does not depend on the weights,
+// so a simulation stays repeatable.
+func faultWeight() (weight int64) {
+	const digits, places = 3, 8
+	random := rand.Uint32()
+	for i := range digits {
+		weight += (1 - 2*int64(random&1)) << (i*places + int(random>>1%places))
+		random >>= 4
+	}
+	return weight
+}
 
 // A SealedTop is what the sealers say of one shard at one epoch.
 type SealedTop struct {

@@ -52,6 +52,7 @@ type instruction struct {
 	after    []*instruction // Instructions that read what this one overwrites.
 	unit     unit
 	latency  int
+	stage    int
 	inPlace  bool // The result overwrites argument 0, for which nil means zero.
 	foldLast bool // The last argument may be a memory operand.
 	commutes bool // The last two arguments may trade places.
@@ -62,14 +63,19 @@ type program struct {
 	code   []*instruction
 	data   *constants
 	inputs map[string]*value
+	stage  int
 }
 
 func newProgram(data *constants) *program {
 	return &program{data: data, inputs: map[string]*value{}}
 }
 
+// nextStage makes what follows less urgent than all before it. A formula with many
+// independent products would otherwise start them all, and run out of registers.
+func (p *program) nextStage() { p.stage++ }
+
 func (p *program) emit(in instruction) *value {
-	in.result = &value{def: &in}
+	in.result, in.stage = &value{def: &in}, p.stage
 	p.code = append(p.code, &in)
 	return in.result
 }
@@ -94,7 +100,7 @@ func (p *program) constant(word uint64) *value { return p.input(p.data.place(wor
 // store writes v with the given move. It must follow every use of what was
 // loaded from the same address.
 func (p *program) store(move string, a address, v *value) {
-	in := &instruction{text: fmt.Sprintf("%s, %s", move, a), args: []*value{v}, unit: memory, latency: 1}
+	in := &instruction{text: fmt.Sprintf("%s, %s", move, a), args: []*value{v}, unit: memory, latency: 1, stage: p.stage}
 	if old := p.inputs[a.String()]; old != nil {
 		for _, reader := range p.code {
 			if slices.Contains(reader.args, old) {

@@ -69,22 +69,30 @@ func negateProjective(p *program) {
 func doubleProjective(p *program) {
 	x, y, z := p.coordinates(param(0))
 	yy, bzz := p.normal(p.squared(y)), p.timesB3(p.normal(p.squared(z)))
+	p.nextStage()
 	xy, yz := p.times(x, y), p.times(y, z)
 	eightYY, less := p.shifted(yy, 3), p.minus(yy, p.thrice(bzz))
-	p.setCoordinates(p.times(less, p.shifted(xy, 1)), p.sumOfProducts(less, p.plus(yy, bzz), bzz, eightYY), p.times(yz, eightYY))
+	p.nextStage()
+	y3 := p.sumOfProducts(less, p.plus(yy, bzz), bzz, eightYY)
+	p.setCoordinates(p.times(less, p.shifted(xy, 1)), y3, p.times(yz, eightYY))
 }
 
 func addProjective(p *program) {
 	x1, y1, z1 := p.coordinates(param(0))
 	x2, y2, z2 := p.coordinates(param(1))
-	zz, xx, yy := p.times(z1, z2), p.times(x1, x2), p.times(y1, y2)
+	zz, xx := p.times(z1, z2), p.times(x1, x2)
 	// cross returns a1·b2 + a2·b1, given a1·a2 and b1·b2.
 	cross := func(a1, b1, a2, b2, aa, bb *element) *element {
 		return p.minus(p.times(p.plus(a1, b1), p.plus(a2, b2)), p.plus(aa, bb))
 	}
-	bxz := p.timesB3(cross(x1, z1, x2, z2, xx, zz))
+	p.nextStage()
+	yy, bxz := p.times(y1, y2), p.timesB3(cross(x1, z1, x2, z2, xx, zz))
+	p.nextStage()
 	xy, yz := cross(x1, y1, x2, y2, xx, yy), cross(y1, z1, y2, z2, yy, zz)
 	bzz, xx3 := p.timesB3(zz), p.thrice(xx)
 	more, less := p.plus(yy, bzz), p.minus(yy, bzz)
-	p.setCoordinates(p.sumOfProducts(xy, less, p.negated(yz), bxz), p.sumOfProducts(more, less, bxz, xx3), p.sumOfProducts(more, yz, xx3, xy))
+	p.nextStage()
+	y3 := p.sumOfProducts(more, less, bxz, xx3)
+	p.nextStage()
+	p.setCoordinates(p.sumOfProducts(xy, less, p.negated(yz), bxz), y3, p.sumOfProducts(more, yz, xx3, xy))
 }

@@ -26,7 +26,9 @@ func schedule(code []*instruction) []*instruction {
 		}
 	}
 	waiting := slices.Clone(code)
-	slices.SortStableFunc(waiting, func(a, b *instruction) int { return cmp.Compare(chain[b], chain[a]) })
+	slices.SortStableFunc(waiting, func(a, b *instruction) int {
+		return cmp.Or(cmp.Compare(a.stage, b.stage), cmp.Compare(chain[b], chain[a]))
+	})
 
 	var ordered []*instruction
 	doneAt := map[*instruction]int{}
