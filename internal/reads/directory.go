@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,8 @@ import (
 const (
 	// mapRetryInterval is the least time between two fetches of the map.
 	mapRetryInterval = 100 * time.Millisecond
+	// A sealer that was too busy is left alone for one to two times mapBusyInterval.
+	mapBusyInterval = 2 * time.Second
 	// A node without the map passes on changes of up to maxPassedOn routes and
 	// peers in all. Each request counts as passOnCost more.
 	maxPassedOn = 4096
@@ -113,6 +116,9 @@ func (s *Service) shardMap() (*shardMap, error) {
 			d.current.Store(m)
 		}
 		d.retryAt = s.cfg.Now().Add(mapRetryInterval)
+		if refusal, ok := errors.AsType[*httpwire.Error](d.err); ok && refusal.Code == httpwire.Overloaded {
+			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
+		}
 	}
 	if m == nil {
 		return nil, d.err

@@ -178,6 +178,8 @@ func ask[T wire.Message](s *Service, request wire.Message) (T, error) {
 	}
 	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.TooOld {
 		return none, httpwire.Errorf(httpwire.OutsideWindow, "%v", err)
+	} else if ok && failure.Code == wire.Busy {
+		return none, httpwire.Errorf(httpwire.Overloaded, "%v", err)
 	}
 	return none, httpwire.Errorf(httpwire.Unavailable, "asking a sealer: %v", err)
 }

@@ -45,6 +45,8 @@ type Cluster struct {
 	Settings wire.Settings
 	// SealersDown makes every request to a sealer fail.
 	SealersDown atomic.Bool
+	// SealersBusy makes them refuse it as one too many.
+	SealersBusy atomic.Bool
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
 	// Prepared, if set, is shown each primary's new state just before it is sealed.

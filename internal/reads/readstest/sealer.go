@@ -63,6 +63,9 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 	if c.SealersDown.Load() {
 		return nil, errors.New("no sealer can be reached")
 	}
+	if c.SealersBusy.Load() {
+		return nil, wire.Failf(wire.Busy, "too many are asking")
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	newest := uint64(len(c.epochs) - 1)
