@@ -32,6 +32,8 @@ const (
 	maxRounds     = 6
 	firstPause    = 50 * time.Millisecond
 	maxRoundNodes = 24
+	// maxWaiting bounds the nodes that one read waits for at a time.
+	maxWaiting = 6
 )
 
 // A pace tracks the latency of one kind of request, to decide when to hedge.
@@ -76,10 +78,10 @@ type ask[T any] struct {
 	// only, unless nil, replaces nodes and is asked once.
 	only *node
 	// fetch gets one node's answer. If start is set it is used instead, and must
-	// deliver at most one reply without blocking.
+	// not block. It has deliver called at most once, from another goroutine.
 	fetch func(ctx context.Context, n *node) (*T, error)
-	start func(ctx context.Context, n *node, replies chan<- reply[T])
-	// accept checks an answer, on the goroutine that called run.
+	start func(ctx context.Context, n *node, deliver func(reply[T]))
+	// accept checks an answer. Calls do not overlap.
 	accept func(ctx context.Context, n *node, answer *T) error
 
 	// sealed says that the epoch asked for exists, so a node that lacks it lags.
@@ -105,6 +107,7 @@ type asking[T any] struct {
 	ask[T]
 	client  *Client
 	replies chan reply[T]
+	deliver func(reply[T]) // never blocks
 
 	round     int
 	queue     []*node // this round's nodes; those before next have been asked
@@ -120,18 +123,24 @@ func (a ask[T]) run(ctx context.Context, c *Client) error {
 	}
 	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
-	s := asking[T]{ask: a, client: c, replies: make(chan reply[T], spareNodes)}
-	err := s.run(limited)
+	s := &asking[T]{ask: a, client: c, replies: make(chan reply[T], maxWaiting)}
+	s.deliver = func(r reply[T]) { s.replies <- r }
+	s.beginRound()
+	s.askNext(limited)
+	return orEnded(ctx, s.await(limited, s.pace.delay()))
+}
+
+// orEnded returns err, or in its place the reason that the caller's context has ended.
+func orEnded(ctx context.Context, err error) error {
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return err
 }
 
-func (s *asking[T]) run(ctx context.Context) error {
-	s.beginRound()
-	s.askNext(ctx)
-	timer := time.NewTimer(s.pace.delay())
+// await takes replies and asks further nodes, until an answer is accepted or it gives up.
+func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error {
+	timer := time.NewTimer(firstSilence)
 	defer timer.Stop()
 	for {
 		select {
@@ -187,7 +196,7 @@ func (s *asking[T]) mayRepeat() bool { return s.only == nil && s.transient && s.
 
 // askNext asks the next node of the round, and reports whether there was one.
 func (s *asking[T]) askNext(ctx context.Context) bool {
-	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < cap(s.replies) {
+	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting {
 		n := s.queue[s.next]
 		repeated := slices.Contains(s.queue[:s.next], n)
 		s.next++
@@ -196,13 +205,13 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		}
 		s.waiting = append(s.waiting, attempt{n, now()})
 		if s.start != nil {
-			s.start(ctx, n, s.replies)
+			s.start(ctx, n, s.deliver)
 			return true
 		}
-		go func(fetch func(context.Context, *node) (*T, error), replies chan<- reply[T]) {
-			answer, err := fetch(ctx, n)
-			replies <- reply[T]{n, answer, err}
-		}(s.fetch, s.replies)
+		go func() {
+			answer, err := s.fetch(ctx, n)
+			s.deliver(reply[T]{n, answer, err})
+		}()
 		return true
 	}
 	return false
@@ -212,16 +221,21 @@ func (s *asking[T]) waitingFor(n *node) int {
 	return slices.IndexFunc(s.waiting, func(a attempt) bool { return a.to == n })
 }
 
+// onlyBusy reports whether the node last asked is worth waiting for. One that
+// answers others is only busy, and its backups are colder: a first read there
+// costs as much as a hundred on the primary.
+func (s *asking[T]) onlyBusy() bool {
+	last := s.waiting[len(s.waiting)-1]
+	return now()-time.Duration(last.to.heardAt.Load()) < minHedgeDelay && now()-last.sentAt < busyPatience
+}
+
 // onSilence hedges or begins another round, and returns how long to wait next.
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.next < len(s.queue) && len(s.waiting) > 0 {
-		// A node that answers others is only busy, and its backups are colder: a
-		// first read there costs as much as a hundred on the primary.
-		last := s.waiting[len(s.waiting)-1]
-		waited, silent := now()-last.sentAt, now()-time.Duration(last.to.heardAt.Load())
-		if silent < minHedgeDelay && waited < busyPatience {
+		if s.onlyBusy() {
 			return minHedgeDelay
 		}
+		waited := now() - s.waiting[len(s.waiting)-1].sentAt
 		if waited < s.pace.longest && !s.pace.mayHedge() {
 			return min(waited, s.pace.longest-waited)
 		}

@@ -14,7 +14,7 @@ func TestRunningOutOfTimeIsAnError(t *testing.T) {
 	err := ask[int]{
 		pace:  newPace(time.Second, time.Second),
 		nodes: func(int) []*node { return []*node{{}} },
-		start: func(_ context.Context, n *node, replies chan<- reply[int]) { replies <- reply[int]{from: n} },
+		start: func(_ context.Context, n *node, deliver func(reply[int])) { deliver(reply[int]{from: n}) },
 		accept: func(ctx context.Context, _ *node, _ *int) error {
 			<-ctx.Done()
 			return ctx.Err()

@@ -17,7 +17,7 @@ func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, ne
 	}
 	q := r.query()
 	q.Shard, q.Since = httpwire.Some(uint64(shard.Number)), older.Epoch
-	a := newAsk(r, c.oldKeyPace, httpwire.PathChanges, q, r.holders(shard.Lo),
+	a := newAsk(r, c.oldKeyPace, httpwire.PathChanges, &q, r.holders(shard.Lo),
 		func(_ context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if slots, err = c.verifier.CheckChanges(shard.Number, older.Root, newer.Root, reply.Proof); err != nil {
 				return badProof(n, err)

@@ -24,7 +24,7 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 		return err
 	}
 	r.raiseFloor(c.floorOf(&c.router.highest))
-	return newAsk(r, c.bulkPace, httpwire.PathCommitments, r.query(), func(int) []*node { return c.anyNodes() },
+	return newAsk(r, c.bulkPace, httpwire.PathCommitments, new(r.query()), func(int) []*node { return c.anyNodes() },
 		func(ctx context.Context, n *node, reply *httpwire.Commitments) error {
 			at, err := r.basis(ctx, n, &reply.Head)
 			if err != nil {
@@ -70,7 +70,7 @@ func (c *Client) Pages(ctx context.Context, epoch uint64, shard verify.Shard, st
 	}
 	q := httpwire.Query{Epoch: r.epoch, Shard: httpwire.Some(uint64(shard.Number)), Start: start, KeysOnly: keysOnly, Local: true}
 	piece := new(Pages)
-	err = newAsk(r, c.bulkPace, httpwire.PathPages, q, r.holders(shard.Lo),
+	err = newAsk(r, c.bulkPace, httpwire.PathPages, &q, r.holders(shard.Lo),
 		func(_ context.Context, n *node, reply *httpwire.Pages) error {
 			*piece = Pages{make([]Page, len(reply.Pages)), reply.Next, n.url}
 			for i, p := range reply.Pages {

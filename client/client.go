@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -61,13 +60,12 @@ type Client struct {
 	end    context.CancelFunc
 	closed atomic.Bool
 
-	readTransport *http.Transport
-	directory     directory
-	router        router
-	log           rootLog
-	witnessing    witnessing
-	writer        *writer             // nil without a credential
-	starting      *semaphore.Weighted // held to fetch the first map and root
+	directory  directory
+	router     router
+	log        rootLog
+	witnessing witnessing
+	writer     *writer             // nil without a credential
+	starting   *semaphore.Weighted // held to fetch the first map and root
 
 	keyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace, bulkPace *pace
 }
@@ -91,7 +89,9 @@ func New(config Config, options Options) (*Client, error) {
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
-	c := &Client{options: options, verifier: verifier, readTransport: newTransport(), starting: semaphore.NewWeighted(1)}
+	c := &Client{options: options, verifier: verifier, starting: semaphore.NewWeighted(1)}
+	c.life, c.end = context.WithCancel(context.Background())
+	c.directory.life = c.life
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}
@@ -115,7 +115,6 @@ func New(config Config, options Options) (*Client, error) {
 		*p = newPace(firstLatency, maxHedgeDelay)
 	}
 	c.slowPace, c.bulkPace = newPace(maxHedgeDelay, maxHedgeDelay), newPace(maxHedgeDelay/2, maxBulkHedgeDelay)
-	c.life, c.end = context.WithCancel(context.Background())
 	return c, nil
 }
 
@@ -129,10 +128,9 @@ func (c *Client) useCredential(config Config) error {
 		return err
 	}
 	c.writer = &writer{
-		client: c, transport: newTransport(), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		client: c, transport: newWriteTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		queues: map[string]*writeQueue{}, flights: map[*flight]struct{}{},
 	}
-	c.writer.transport.TLSClientConfig, c.writer.transport.MaxConnsPerHost = settings, maxWriteDials
 	return nil
 }
 
@@ -140,7 +138,6 @@ func (c *Client) useCredential(config Config) error {
 func (c *Client) Close() {
 	c.closed.Store(true)
 	c.end()
-	c.readTransport.CloseIdleConnections()
 	if c.writer != nil {
 		c.writer.transport.CloseIdleConnections()
 	}
@@ -149,9 +146,13 @@ func (c *Client) Close() {
 // Verifier returns the verifier for the client's registry.
 func (c *Client) Verifier() *verify.Verifier { return c.verifier }
 
+func (c *Client) isReady(needRoot bool) bool {
+	return c.router.current.Load() != nil && (!needRoot || c.log.have().Set)
+}
+
 // ready makes sure that the client has a shard map, and with needRoot a root.
 func (c *Client) ready(ctx context.Context, needRoot bool) error {
-	if c.router.current.Load() != nil && (!needRoot || c.log.have().Set) {
+	if c.isReady(needRoot) {
 		return nil
 	}
 	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)

@@ -4,9 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -76,15 +74,6 @@ func (c *Client) Connect(ctx context.Context) error {
 	}
 	var group errgroup.Group
 	group.SetLimit(connectAtOnce)
-	touch := func(via http.RoundTripper, url string) {
-		limited, cancel := context.WithTimeout(ctx, 2*dialTimeout)
-		defer cancel()
-		if resp, err := request(limited, via, url, httpwire.PathLive, &httpwire.Query{}, nil); err == nil {
-			// A connection is kept only once its reply has been read.
-			_, _ = io.Copy(io.Discard, io.LimitReader(resp.Body, maxErrorBytes))
-			resp.Body.Close()
-		}
-	}
 	seen := map[string]bool{"": true}
 	for _, r := range c.router.current.Load().routes {
 		if seen[r.writeURL] || len(r.holders) == 0 {
@@ -92,9 +81,13 @@ func (c *Client) Connect(ctx context.Context) error {
 		}
 		seen[r.writeURL] = true
 		group.Go(func() error {
-			touch(c.readTransport, r.holders[0].url)
+			limited, cancel := context.WithTimeout(ctx, 4*dialTimeout)
+			defer cancel()
+			_, _ = c.fetch(limited, r.holders[0], httpwire.PathLive, &httpwire.Query{}, nil)
 			if c.writer != nil && strings.HasPrefix(r.writeURL, "https://") {
-				touch(c.writer.transport, r.writeURL)
+				if resp, err := c.writer.request(limited, r.writeURL, httpwire.PathLive, nil); err == nil {
+					resp.Body.Close()
+				}
 			}
 			return ctx.Err()
 		})

@@ -105,7 +105,7 @@ func (w *writer) fly(f *flight, writes []*pending) {
 func (w *writer) exchange(ctx context.Context, f *flight, body []byte) verdict {
 	var connected atomic.Bool
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
-	resp, err := request(ctx, w.transport, f.url, httpwire.PathWrites, &httpwire.Query{}, body)
+	resp, err := w.request(ctx, f.url, httpwire.PathWrites, body)
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		return verdict{outcome: Refused, reason: Reason(refusal.Code), detail: refusal.Error()}
 	}

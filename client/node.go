@@ -3,7 +3,9 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +18,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/http1"
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
@@ -25,11 +28,8 @@ const (
 	// if it stays silent for as long again.
 	pingInterval = 4 * time.Second
 
-	// Requests beyond maxConnsPerNode wait, since a node that is slow would only
-	// get slower from accepting more connections.
-	maxIdleConns    = 8192
 	maxConnsPerNode = 256
-	idleConnTimeout = 90 * time.Second
+	idleConnTimeout = 50 * time.Second
 
 	// Writes share HTTP/2 connections, but until there is one each request would
 	// dial, and handshakes that are slow from load would bring more handshakes.
@@ -55,7 +55,8 @@ func now() time.Duration { return time.Since(processStart) }
 
 // A node is what the client has learned about one server.
 type node struct {
-	url string
+	url  string
+	host *http1.Host
 
 	heardAt      atomic.Int64 // when it last replied to anything
 	shunnedUntil atomic.Int64
@@ -63,7 +64,9 @@ type node struct {
 	copyingUntil atomic.Int64 // it said that a replica is not ready, as a new mirror does
 	probed       atomic.Bool  // and has been asked again since
 
-	reads readQueue
+	// A read of a named epoch may cost the node ten of the latest, or a request to
+	// a sealer, so the two kinds never wait for each other.
+	latestReads, namedReads readQueue
 }
 
 func (n *node) shunned() bool { return int64(now()) < n.shunnedUntil.Load() }
@@ -103,6 +106,7 @@ func (n *node) heard() {
 
 // A directory gives each URL one node.
 type directory struct {
+	life  context.Context // It ends the nodes' connections.
 	mu    sync.Mutex
 	nodes map[string]*node
 }
@@ -124,40 +128,42 @@ func (d *directory) node(address string) (*node, error) {
 	if d.nodes == nil || len(d.nodes) >= maxKnownNodes {
 		d.nodes = map[string]*node{}
 	}
-	n := &node{url: address}
+	n := &node{url: address, host: http1.NewHost(d.life, u, http1.Limits{
+		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: dialTimeout, IdleTimeout: idleConnTimeout,
+	})}
 	d.nodes[address] = n
 	return n, nil
 }
 
-func newTransport() *http.Transport {
+// newWriteTransport returns the transport for writes, which share HTTP/2 connections.
+func newWriteTransport(settings *tls.Config) *http.Transport {
 	return &http.Transport{
 		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     settings,
 		TLSHandshakeTimeout: 2 * dialTimeout,
-		MaxIdleConns:        maxIdleConns,
-		MaxIdleConnsPerHost: maxConnsPerNode,
-		MaxConnsPerHost:     maxConnsPerNode,
-		IdleConnTimeout:     idleConnTimeout,
+		MaxConnsPerHost:     maxWriteDials,
+		IdleConnTimeout:     2 * idleConnTimeout,
 		DisableCompression:  true,
 		ForceAttemptHTTP2:   true,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingInterval},
 	}
 }
 
-// request sends a GET, or a POST if it has a body, and follows no redirect.
-// Any status but 200 is an error; if the node explained it, a *Refusal.
-func request(ctx context.Context, via http.RoundTripper, base, path string, q *httpwire.Query, body []byte) (*http.Response, error) {
+// request sends a GET, or a POST if it has a body, to a node's write URL. It
+// follows no redirect, and any status but 200 is an error.
+func (w *writer) request(ctx context.Context, base, path string, body []byte) (*http.Response, error) {
 	method, content := http.MethodGet, io.Reader(nil)
 	if body != nil {
 		method, content = http.MethodPost, bytes.NewReader(body)
 	}
-	req, err := http.NewRequestWithContext(ctx, method, base+path+"?"+q.Encode(), content)
+	req, err := http.NewRequestWithContext(ctx, method, base+path, content)
 	if err != nil {
 		return nil, err
 	}
 	if body != nil {
 		req.Header.Set("Content-Type", httpwire.TypeBinary)
 	}
-	resp, err := via.RoundTrip(req)
+	resp, err := w.transport.RoundTrip(req)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", base, err)
 	}
@@ -165,31 +171,36 @@ func request(ctx context.Context, via http.RoundTripper, base, path string, q *h
 		return resp, nil
 	}
 	defer resp.Body.Close()
-	var e httpwire.Error
 	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
-	if json.Unmarshal(text, &e) != nil || e.Code == "" {
-		return nil, fmt.Errorf("%s: HTTP status %d, and not from a Shardroot node", base, resp.StatusCode)
-	}
-	return nil, &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
+	return nil, failure(base, resp.StatusCode, text)
 }
 
-// fetch returns the body of n's reply to a read.
+// failure returns the error for a status other than 200: a *Refusal if the node explained it.
+func failure(base string, status int, body []byte) error {
+	var e httpwire.Error
+	if len(body) > maxErrorBytes || json.Unmarshal(body, &e) != nil || e.Code == "" {
+		return fmt.Errorf("%s: HTTP status %d, and not from a Shardroot node", base, status)
+	}
+	return &Refusal{Node: base, Code: string(e.Code), Message: e.Message, others: e.Nodes}
+}
+
+// fetch returns the body of n's reply to a read. It ends with ctx, at Close or
+// after Options.ReadTimeout.
 func (c *Client) fetch(ctx context.Context, n *node, path string, q *httpwire.Query, body []byte) ([]byte, error) {
-	resp, err := request(ctx, c.readTransport, n.url, path, q, body)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	n.heard()
-	const maxPrealloc = 4 << 20
-	reply := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), maxPrealloc)+bytes.MinRead))
-	if _, err := reply.ReadFrom(io.LimitReader(resp.Body, httpwire.MaxReplyBytes+1)); err != nil {
-		return nil, fmt.Errorf("%s: %w", n.url, err)
-	}
-	if reply.Len() > httpwire.MaxReplyBytes {
+	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
+	status, reply, err := n.host.Do(ctx, &http1.Request{
+		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout),
+	})
+	switch {
+	case errors.Is(err, http1.ErrTooLarge):
 		return nil, badProof(n, fmt.Errorf("the reply has more than %d bytes", httpwire.MaxReplyBytes))
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", n.url, err)
+	case status != http.StatusOK:
+		return nil, failure(n.url, status, reply)
 	}
-	return reply.Bytes(), nil
+	n.heard()
+	return reply, nil
 }
 
 type walker[T any] interface {

@@ -97,7 +97,7 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 	if query.Limit > httpwire.DefaultRangeRecords {
 		p = c.bulkPace
 	}
-	return s, newAsk(r, p, httpwire.PathRange, query, r.holders(q.Start),
+	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(q.Start),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err

@@ -133,12 +133,12 @@ func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, 
 }
 
 // newAsk returns the ask that sends q to path on behalf of r.
-func newAsk[T any, P walker[T]](r *read, p *pace, path string, q httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
+func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
 	known := max(r.client.log.have().N, r.client.router.highest.epoch.Load())
 	return ask[T]{
 		pace: p, nodes: nodes, only: r.only, accept: accept,
 		fetch: func(ctx context.Context, n *node) (*T, error) {
-			return fetchBinary[T, P](ctx, r.client, n, path, q, nil)
+			return fetchBinary[T, P](ctx, r.client, n, path, *q, nil)
 		},
 		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil,
 	}
@@ -160,20 +160,44 @@ func (a *Answer) Receipt() *verify.Receipt {
 // Get proves key's record or its absence. An absence is no error: see
 // Answer.Present.
 func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*Answer, error) {
-	if len(key) == 0 || len(key) > MaxKeyBytes {
-		return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
-	}
 	r, err := c.beginRead(ctx, options)
 	if err != nil {
 		return nil, err
 	}
+	a, answer, err := r.keyAsk(key)
+	if err == nil {
+		err = a.run(ctx, c)
+	}
+	return r.conclude(answer, err)
+}
+
+// StartGet is Get that returns at once, for callers with thousands of reads
+// under way. It calls done once, from another goroutine, and done must not block.
+// The key must not change until then.
+func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
+	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.life.Err() == nil && ctx.Err() == nil {
+		if a, answer, err := r.keyAsk(key); err == nil && a.start != nil {
+			quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
+			a.launch(ctx, c, quick, func(err error) { done(r.conclude(answer, err)) })
+			return
+		}
+	}
+	go func() { done(c.Get(ctx, key, options...)) }()
+}
+
+// keyAsk returns the ask for one key, and the answer that it fills in.
+func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
+	}
+	c := r.client
 	if t := c.router.current.Load(); t != nil {
 		r.raiseFloor(c.floorOf(&t.find(key).floor))
 	}
 	answer := &Answer{Key: key}
 	q := r.query()
-	q.Key = append([]byte(nil), key...) // A hedged request may outlive this call.
-	a := newAsk(r, c.keyPace, httpwire.PathKey, q, r.holders(key),
+	q.Key = append([]byte(nil), key...) // A hedged request may outlive the read.
+	a := newAsk(r, c.keyPace, httpwire.PathKey, &q, r.holders(key),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if answer.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
@@ -194,14 +218,18 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch.
 	if a.sealed {
-		a.start = func(ctx context.Context, n *node, replies chan<- reply[httpwire.Answer]) {
-			c.enqueueRead(n, keyRead{ctx, q, replies})
+		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) {
+			c.enqueueRead(n, keyRead{ctx, &q, deliver})
 		}
 	}
-	if err := a.run(ctx, c); err != nil {
+	return a, answer, nil
+}
+
+func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
+	if err != nil {
 		return nil, err
 	}
-	r.witness(key, answer.Epoch)
+	r.witness(answer.Key, answer.Epoch)
 	return answer, nil
 }
 

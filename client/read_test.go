@@ -119,6 +119,46 @@ func TestOneGoodReplicaIsEnough(t *testing.T) {
 	}
 }
 
+func TestStartGetSurvivesWhatGetDoes(t *testing.T) {
+	lie := func(name string) func(*fakeNode) { return func(n *fakeNode) { n.set(lies(n.fake)[name]) } }
+	for name, test := range map[string]struct {
+		fault   func(*fakeNode)
+		options []client.ReadOption
+	}{
+		"healthy":   {func(*fakeNode) {}, []client.ReadOption{client.Unchecked()}},
+		"refusing":  {func(n *fakeNode) { n.set(faults{refuse: httpwire.Recovering}) }, nil},
+		"stalled":   {func(n *fakeNode) { n.set(faults{stall: httpwire.PathKey}) }, nil},
+		"dead":      {(*fakeNode).kill, nil},
+		"lying":     {lie("changed value"), nil},
+		"malformed": {lie("no proof"), []client.ReadOption{client.Unchecked()}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFake(t, fruit)
+			c := f.client(client.Options{})
+			get := func() (answer *client.Answer, err error) {
+				done := make(chan struct{})
+				c.StartGet(t.Context(), []byte("apple"), func(a *client.Answer, e error) {
+					answer, err = a, e
+					close(done)
+				}, test.options...)
+				<-done
+				return answer, err
+			}
+			for range 2 {
+				if a, err := get(); err != nil || string(a.Value) != "red" {
+					t.Fatalf("got %+v, %v, want red", a, err)
+				}
+				test.fault(f.nodes[0])
+				test.fault(f.nodes[1])
+			}
+			c.Close()
+			if a, err := get(); !errors.Is(err, client.ErrClosed) {
+				t.Errorf("after Close: got %+v, %v", a, err)
+			}
+		})
+	}
+}
+
 func TestRefusalsAreReportedAndQuoted(t *testing.T) {
 	f := newFake(t, fruit)
 	f.setAll(faults{refuse: httpwire.OutsideWindow})

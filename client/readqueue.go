@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxReadRequests is how many requests for keys may be on their way to one
+	// maxReadRequests is how many requests for keys of one kind may be on their way to one
 	// node. Reads beyond that wait, and then travel together.
 	maxReadRequests = 12
 	// maxReadBatch is far below the API's limit, since a batch is as slow as
@@ -19,7 +19,7 @@ const (
 	// maxUnbatchedRequests replaces maxReadRequests with Options.UnbatchedReads. The
 	// rest wait here, where those that nobody wants any more are skipped, and it
 	// leaves connections for the roots that answers need.
-	maxUnbatchedRequests = maxConnsPerNode * 3 / 4
+	maxUnbatchedRequests = maxConnsPerNode * 3 / 8
 )
 
 // A readQueue holds the reads of single keys that wait for one node.
@@ -31,8 +31,8 @@ type readQueue struct {
 
 type keyRead struct {
 	ctx     context.Context // The queue skips reads that nobody waits for any more.
-	query   httpwire.Query
-	replies chan<- reply[httpwire.Answer]
+	query   *httpwire.Query
+	deliver func(reply[httpwire.Answer])
 }
 
 // readLimits returns how many requests may be on their way to a node, and how many keys each may have.
@@ -45,12 +45,15 @@ func (c *Client) readLimits() (requests, keys int) {
 
 // enqueueRead never blocks, and delivers at most one reply.
 func (c *Client) enqueueRead(n *node, read keyRead) {
-	q := &n.reads
+	q := &n.latestReads
+	if read.query.Epoch.Set {
+		q = &n.namedReads
+	}
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if most, _ := c.readLimits(); q.senders < most {
 		q.senders++
-		go c.sendReads(n, []keyRead{read})
+		go c.sendReads(n, q, []keyRead{read})
 		return
 	}
 	for len(q.reads) > 0 && q.reads[0].ctx.Err() != nil {
@@ -75,30 +78,29 @@ func (q *readQueue) take(most int) (batch []keyRead) {
 	return batch
 }
 
-func (c *Client) sendReads(n *node, batch []keyRead) {
-	for _, most := c.readLimits(); len(batch) > 0; batch = n.reads.take(most) {
+func (c *Client) sendReads(n *node, q *readQueue, batch []keyRead) {
+	for _, most := c.readLimits(); len(batch) > 0; batch = q.take(most) {
 		// The request outlives a read that another node answers first, so that
 		// hedging does not cost a connection.
-		ctx, cancel := context.WithTimeout(c.life, c.options.ReadTimeout)
+		ctx := context.Background()
 		if len(batch) == 1 {
 			c.sendRead(ctx, n, batch[0])
 		} else {
 			c.sendReadBatch(ctx, n, batch)
 		}
-		cancel()
 	}
 }
 
 func (c *Client) sendRead(ctx context.Context, n *node, read keyRead) {
-	answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathKey, read.query, nil)
-	read.replies <- reply[httpwire.Answer]{n, answer, err}
+	answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathKey, *read.query, nil)
+	read.deliver(reply[httpwire.Answer]{n, answer, err})
 }
 
 func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
 	q := httpwire.Query{Local: true, Have: c.log.have()}
 	questions := httpwire.Questions{Items: make([]httpwire.Question, len(batch))}
 	for i := range batch {
-		asked := &batch[i].query
+		asked := batch[i].query
 		questions.Items[i] = httpwire.Question{Key: asked.Key, Epoch: asked.Epoch}
 		q.MinEpoch = max(q.MinEpoch, asked.MinEpoch)
 	}
@@ -121,6 +123,6 @@ func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
 		default:
 			r.answer = &httpwire.Answer{Head: answers.Head, Proof: answers.Items[i].Proof}
 		}
-		read.replies <- r
+		read.deliver(r)
 	}
 }

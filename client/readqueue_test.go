@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
 // A backlog of reads that nobody waits for must not keep a node's connections busy
@@ -13,12 +15,12 @@ func TestAbandonedReadsAreNotSent(t *testing.T) {
 	for _, unbatched := range []bool{false, true} {
 		c, n := &Client{options: Options{UnbatchedReads: unbatched}}, new(node)
 		requests, keys := c.readLimits()
-		n.reads.senders = requests
+		n.latestReads.senders = requests
 		for _, ctx := range []context.Context{gone, t.Context(), gone, t.Context()} {
-			c.enqueueRead(n, keyRead{ctx: ctx})
+			c.enqueueRead(n, keyRead{ctx: ctx, query: new(httpwire.Query)})
 		}
 		sent := 0
-		for batch := n.reads.take(keys); len(batch) > 0; batch = n.reads.take(keys) {
+		for batch := n.latestReads.take(keys); len(batch) > 0; batch = n.latestReads.take(keys) {
 			if sent += len(batch); unbatched && len(batch) > 1 {
 				t.Errorf("got a batch of %d, want each read alone", len(batch))
 			}

@@ -217,7 +217,7 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 	waits := r.minEpoch > have.N
 	r.raiseFloor(have.N)
 	var at Basis
-	a := newAsk(r, c.rootPace, httpwire.PathRoot, r.query(), func(int) []*node { return c.anyNodes() },
+	a := newAsk(r, c.rootPace, httpwire.PathRoot, new(r.query()), func(int) []*node { return c.anyNodes() },
 		func(ctx context.Context, n *node, answer *httpwire.Answer) (err error) {
 			at, err = r.basis(ctx, n, &answer.Head)
 			return err

@@ -76,9 +76,10 @@ func newSite(t *testing.T) *site {
 			},
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
-		public.Config, write.Config = api.NewHTTPServer(handler, slog.Default()), api.NewHTTPServer(handler, slog.Default())
+		write.Config = api.NewHTTPServer(handler, slog.Default())
 		write.Listener = tls.NewListener(write.Listener, s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven))
-		public.Start()
+		public.URL = "http://" + public.Listener.Addr().String()
+		go func() { _ = api.NewPublicServer(handler, slog.Default()).Serve(public.Listener) }()
 		write.Start()
 		write.URL = strings.Replace(write.URL, "http:", "https:", 1)
 		t.Cleanup(public.Close)
@@ -132,7 +133,7 @@ func (s *site) do(client *http.Client, method, url string, body []byte, headers 
 // get asks the first node, which lacks the keys from "g" to "n".
 func (s *site) get(path string) reply {
 	s.t.Helper()
-	return s.do(s.public[0].Client(), http.MethodGet, s.public[0].URL+path, nil)
+	return s.do(http.DefaultClient, http.MethodGet, s.public[0].URL+path, nil)
 }
 
 func (r reply) json(status int, into any) {

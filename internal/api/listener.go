@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/http1/server"
 	"github.com/shardroot/shardroot/internal/httpwire"
 	"github.com/shardroot/shardroot/internal/openfiles"
 )
@@ -30,8 +31,17 @@ const (
 	receiveWindowBytes = 3 << 20
 )
 
-// NewHTTPServer returns a server for one port, on which no client can hold a
-// connection for long or open too many. The caller adds TLS.
+// NewPublicServer returns the server for a port without TLS, on which no client
+// can hold a connection for long or open too many.
+func NewPublicServer(h http.Handler, logger *slog.Logger) *server.Server {
+	return &server.Server{
+		Handler: h, Log: logger, MaxConnections: int64(openfiles.Share(portShare, maxConnections)),
+		IdleTimeout: idleTimeout, HeadTimeout: headerTimeout, BodyTimeout: bodyTimeout, ReplyTimeout: replyTimeout,
+	}
+}
+
+// NewHTTPServer returns a server with the same limits that also has HTTP/2,
+// streams replies and can be shut down. The caller adds TLS.
 func NewHTTPServer(h http.Handler, logger *slog.Logger) *http.Server {
 	var open atomic.Int64
 	most := int64(openfiles.Share(portShare, maxConnections))

@@ -125,7 +125,7 @@ func TestBatchOfKeys(t *testing.T) {
 	s := newSite(t)
 	s.Seal(readstest.Put("a/1", "two"))
 	ask := func(items ...httpwire.Question) reply {
-		return s.do(s.public[0].Client(), http.MethodPost, s.public[0].URL+"/v1/keys", codec.Append(nil, &httpwire.Questions{Items: items}))
+		return s.do(http.DefaultClient, http.MethodPost, s.public[0].URL+"/v1/keys", codec.Append(nil, &httpwire.Questions{Items: items}))
 	}
 	a, h := httpwire.Question{Key: []byte("a/1")}, httpwire.Question{Key: []byte("h")}
 	var got httpwire.Answers
@@ -231,7 +231,7 @@ func TestDescriptions(t *testing.T) {
 			t.Errorf("%s: got %d %s, want %s", path, r.status, r.body, want)
 		}
 	}
-	r := s.do(s.public[0].Client(), http.MethodOptions, s.public[0].URL+"/v1/keys", nil)
+	r := s.do(http.DefaultClient, http.MethodOptions, s.public[0].URL+"/v1/keys", nil)
 	if r.status != http.StatusNoContent || r.header.Get("Access-Control-Allow-Methods") != "GET, POST" {
 		t.Errorf("the preflight got %d %v", r.status, r.header)
 	}

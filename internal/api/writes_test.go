@@ -83,7 +83,7 @@ func batchOf(keys ...string) []byte {
 func TestBadWritesReachNoNode(t *testing.T) {
 	s := newSite(t)
 	client, one, many := s.as(acme), s.write[0].URL+"/v1/key?key=a", s.write[0].URL+"/v1/writes"
-	s.do(s.public[0].Client(), http.MethodPut, s.public[0].URL+"/v1/key?key=a", nil).refused(httpwire.Forbidden)
+	s.do(http.DefaultClient, http.MethodPut, s.public[0].URL+"/v1/key?key=a", nil).refused(httpwire.Forbidden)
 	for _, id := range []pki.Identity{pki.PeerIdentity(2), pki.PeerIdentity(wire.Sealer(1)), {Role: pki.Operator, Name: "root"}} {
 		s.do(s.as(id), http.MethodPut, one, nil).refused(httpwire.Forbidden)
 		s.do(s.as(id), http.MethodPost, many, batchOf("a")).refused(httpwire.Forbidden)

@@ -5,10 +5,13 @@ import (
 	"cmp"
 	"hash/maphash"
 	"iter"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/client"
 )
@@ -24,10 +27,15 @@ type ledger struct {
 	ranges []provenRange
 }
 
-const ledgerParts = 256
+const (
+	ledgerParts = 256
+	// Events are kept in chunks, since copying a list that has grown long would hold up the load.
+	chunkEvents = 1024
+)
 
 type ledgerPart struct {
 	mu     sync.Mutex
+	full   [][]event
 	events []event
 }
 
@@ -66,6 +74,9 @@ func (l *ledger) add(key, value []byte, present bool, epoch uint64, kind eventKi
 	}
 	p := &l.parts[e.key>>56]
 	p.mu.Lock()
+	if len(p.events) == cap(p.events) {
+		p.full, p.events = append(p.full, p.events), make([]event, 0, chunkEvents)
+	}
 	p.events = append(p.events, e)
 	p.mu.Unlock()
 }
@@ -107,12 +118,17 @@ func (l *ledger) wrongAnswers(lanes []iter.Seq[Op]) uint64 {
 	l.addOmissions(lanes)
 	var (
 		wrong atomic.Uint64
-		wg    sync.WaitGroup
+		group errgroup.Group
 	)
+	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range l.parts {
-		wg.Go(func() { wrong.Add(judge(l.parts[i].events)) })
+		group.Go(func() error {
+			p := &l.parts[i]
+			wrong.Add(judge(slices.Concat(append(p.full, p.events)...)))
+			return nil
+		})
 	}
-	wg.Wait()
+	_ = group.Wait() // Nothing fails.
 	return wrong.Load()
 }
 

@@ -28,28 +28,43 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 		}
 		timing, options = oldReads, append(options, client.AtEpoch(newest-behind))
 	}
-	read := r.get
 	if op.Kind == Range {
-		timing, read = rangeReads, r.scan
+		timing = rangeReads
 	}
 	if r.reading.Load() >= maxReads {
 		r.fail(timing, "read: too many under way")
 		return
 	}
 	r.reading.Add(1)
-	r.underWay.Go(func() {
-		defer r.reading.Add(-1)
-		check, err := read(ctx, &op, options)
-		if err != nil {
-			r.fail(timing, "read: "+err.Error())
-			return
+	r.underWay.Add(1)
+	if op.Kind == Range {
+		go func() {
+			check, err := r.scan(ctx, &op, options)
+			r.endRead(timing, op.At, check, err)
+		}()
+		return
+	}
+	r.client.StartGet(ctx, op.Key, func(a *client.Answer, err error) {
+		var check func() error
+		if err == nil {
+			check = r.got(op.Kind, a)
 		}
-		r.meter.latency[timing].add(time.Since(r.start) - op.At)
-		r.meter.read.Add(1)
-		if rand.Float64() < r.options.VerifyShare {
-			r.verify(check)
-		}
-	})
+		r.endRead(timing, op.At, check, err)
+	}, options...)
+}
+
+func (r *runner) endRead(timing int, due time.Duration, check func() error, err error) {
+	defer r.underWay.Done()
+	r.reading.Add(-1)
+	if err != nil {
+		r.fail(timing, "read: "+err.Error())
+		return
+	}
+	r.meter.latency[timing].add(time.Since(r.start) - due)
+	r.meter.read.Add(1)
+	if rand.Float64() < r.options.VerifyShare {
+		r.underWay.Go(func() { r.verify(check) })
+	}
 }
 
 func (r *runner) verify(check func() error) {
@@ -59,25 +74,21 @@ func (r *runner) verify(check func() error) {
 	}
 }
 
-// get reads a key, and returns a function that verifies the proof.
-func (r *runner) get(ctx context.Context, op *Op, options []client.ReadOption) (func() error, error) {
-	a, err := r.client.Get(ctx, op.Key, options...)
-	if err != nil {
-		return nil, err
-	}
+// got records an answer, and returns a function that verifies its proof.
+func (r *runner) got(kind Kind, a *client.Answer) func() error {
 	r.meter.proofBytes.Add(uint64(len(a.Proof) - len(a.Value)))
-	if op.Kind != GetAbsent {
-		r.ledger.saw(op.Key, a.Value, a.Present, a.Epoch)
+	if kind != GetAbsent {
+		r.ledger.saw(a.Key, a.Value, a.Present, a.Epoch)
 	} else if a.Present {
 		r.wrong("a record for a key that was never written")
 	}
 	return func() error {
-		_, err := r.client.Verifier().CheckKey(a.Root, op.Key, a.Proof)
+		_, err := r.client.Verifier().CheckKey(a.Root, a.Key, a.Proof)
 		return err
-	}, nil
+	}
 }
 
-// scan is get for a range.
+// scan reads and records a range, and returns a function that verifies its proofs.
 func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) (func() error, error) {
 	var (
 		question = verify.Question{Start: op.Key, End: op.End, Limit: op.Limit}
@@ -105,12 +116,12 @@ func (r *runner) readBack(ctx context.Context, load Load) {
 			if op.Kind > Delete || rand.Float64() >= share {
 				continue
 			}
-			check, err := r.get(ctx, &op, []client.ReadOption{client.Unchecked()})
+			a, err := r.client.Get(ctx, op.Key, client.Unchecked())
 			if err != nil {
 				r.noteCause("read back: " + err.Error())
 				return
 			}
-			r.verify(check)
+			r.verify(r.got(op.Kind, a))
 		}
 	})
 }

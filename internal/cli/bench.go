@@ -30,6 +30,8 @@ const (
 	minRandomKeyBytes = 12
 	// benchGCPercent trades the load generator's memory for steadier timing.
 	benchGCPercent = 200
+	// benchBallastBytes are never touched. They keep collections seconds apart while the heap is small.
+	benchBallastBytes = 128 << 20
 )
 
 type benchFlags struct {
@@ -184,6 +186,7 @@ func (b *benchFlags) chooseKeys() error {
 
 func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, load bench.Load) error {
 	debug.SetGCPercent(benchGCPercent)
+	defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 	progress := a.progress("preloading")
 	b.options.SkipPreload, b.options.Untouched = b.spec.Round > 0, b.spec.Round == 1
 	b.options.Progress = progress.set

@@ -52,7 +52,7 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 	serve := func(listener net.Listener, handler http.Handler) {
 		p.env.Fail(api.NewHTTPServer(handler, p.Log).Serve(listener))
 	}
-	go serve(l.public, site)
+	go func() { p.env.Fail(api.NewPublicServer(site, p.Log).Serve(l.public)) }()
 	if l.publishers != nil {
 		// A request waits seconds for its seal, so without HTTP/2 a busy publisher
 		// would need a hundred connections to each node.

@@ -175,8 +175,6 @@ func (s *Service) keepsUp(v *view, h *holding) bool {
 	return s.newestVersion(v, h) != nil || (s.cfg.Replica(h.shard) != nil && h.lastHeld.Load() >= max(1, v.epoch))
 }
 
-var errWrongPage = errors.New("a page does not match its slot's value")
-
 // failed returns the refusal for an error met in src. Only damage to the newest
 // cut is reported, because repair mends no other: otherwise anyone could keep a
 // replica in repair by asking for one old epoch.
@@ -192,7 +190,7 @@ func (s *Service) failed(src source, key []byte, err error) error {
 		return s.elsewhere(key, src.former, httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
 	case errors.Is(err, commitment.ErrBusy):
 		code = httpwire.Overloaded
-	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch), errors.Is(err, errWrongPage):
+	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
 		code = httpwire.NotHeld
 		if newest := v.newestCut(src.shard); newest != nil && newest.seq == src.seq {
 			code = httpwire.Recovering

@@ -179,14 +179,9 @@ func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, e
 // but without an opening.
 func (s *Service) loadPage(src source, key []byte) (*opened, error) {
 	s.pageMisses.Add(1)
-	slot, p, err := s.cfg.Store.Page(src.state, key)
+	slot, p, tree, err := s.cfg.Store.PageTree(src.state, key)
 	if err != nil {
 		return nil, err
 	}
-	o := &opened{Opened: proof.Opened{Shard: src.shard, Slot: slot, Page: p, Tree: p.Tree()}}
-	o.digest = page.TreeDigest(s.params, src.shard, slot, p.Cells(), o.Tree.Subtree(0, p.Cells()))
-	if o.digest != src.state.Values().Get(slot) || !page.Within(key, p.Lo, p.Hi) {
-		return nil, fmt.Errorf("slot %d: %w", slot, errWrongPage)
-	}
-	return o, nil
+	return &opened{Opened: proof.Opened{Shard: src.shard, Slot: slot, Page: p, Tree: tree}, digest: src.state.Values().Get(slot)}, nil
 }

@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// An unattended ask has no goroutine for as long as it goes well. Nearly all
+// reads do, and a goroutine, a context and a channel for each would cost more
+// than its request.
+type unattended[T any] struct {
+	asking[T]
+	ctx   context.Context
+	began time.Duration
+	// quick reports whether accept can take an answer without waiting or much work.
+	quick func(*T) bool
+	done  func(error)
+
+	// mu guards the asking until attend gives it to a goroutine.
+	mu    sync.Mutex
+	timer *time.Timer
+	ended bool
+}
+
+// launch is run that returns at once, and later calls done. It needs a.start.
+// That ctx has ended may be noticed only at the time for a hedge.
+func (a ask[T]) launch(ctx context.Context, c *Client, quick func(*T) bool, done func(error)) {
+	u := &unattended[T]{asking: asking[T]{ask: a, client: c}, ctx: ctx, began: now(), quick: quick, done: done}
+	u.deliver = u.onReply
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.beginRound()
+	u.askNext(ctx)
+	u.timer = time.AfterFunc(u.pace.delay(), u.onTimer)
+}
+
+func (u *unattended[T]) onReply(r reply[T]) {
+	u.mu.Lock()
+	if u.replies == nil {
+		u.timer.Stop()
+		u.ended = r.err == nil && u.quick(r.answer) && u.accept(u.ctx, r.from, r.answer) == nil
+		if !u.ended {
+			u.attend(u.pace.delay())
+		}
+	}
+	ended := u.ended
+	u.mu.Unlock()
+	if !ended {
+		u.replies <- r
+		return
+	}
+	u.pace.observe(now() - u.began)
+	u.done(nil)
+}
+
+func (u *unattended[T]) onTimer() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	switch {
+	case u.ended || u.replies != nil:
+	case u.onlyBusy() && u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout:
+		u.timer.Reset(minHedgeDelay)
+	default:
+		u.attend(0)
+	}
+}
+
+// attend hands the ask to a goroutine, whose first silence ends after wait.
+func (u *unattended[T]) attend(wait time.Duration) {
+	u.replies = make(chan reply[T], maxWaiting)
+	go func() {
+		limited, cancel := context.WithTimeout(u.ctx, u.client.options.ReadTimeout-(now()-u.began))
+		defer cancel()
+		u.done(orEnded(u.ctx, u.await(limited, wait)))
+	}()
+}

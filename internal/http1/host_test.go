@@ -1,0 +1,167 @@
+package http1
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var testLimits = Limits{Connections: 2, ReplyBytes: 100_000, DialTimeout: time.Minute, IdleTimeout: time.Minute}
+
+// A peer is a server of net/http's, with a Host for it.
+type peer struct {
+	*httptest.Server
+	host    *Host
+	dialed  atomic.Int32
+	stalled chan struct{} // told of each request for /stall
+	closed  chan struct{} // told of each connection's end
+}
+
+func newPeer(life context.Context, t *testing.T, limits Limits) *peer {
+	p := &peer{stalled: make(chan struct{}, 9), closed: make(chan struct{}, 9)}
+	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/stall":
+			p.stalled <- struct{}{}
+			<-r.Context().Done()
+		case "/hints":
+			w.WriteHeader(http.StatusEarlyHints)
+			w.WriteHeader(http.StatusTeapot)
+		case "/echo":
+			body, _ := io.ReadAll(r.Body)
+			_, _ = w.Write(body)
+		default:
+			w.Header().Set("Content-Length", cmp.Or(r.URL.RawQuery, "5"))
+			_, _ = io.WriteString(w, "hello")
+		}
+	}))
+	p.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		switch state {
+		case http.StateNew:
+			p.dialed.Add(1)
+		case http.StateClosed:
+			p.closed <- struct{}{}
+		default:
+		}
+	}
+	p.Start()
+	t.Cleanup(p.Close)
+	p.host = NewHost(life, &url.URL{Scheme: "http", Host: p.Listener.Addr().String()}, limits)
+	return p
+}
+
+func (p *peer) get(ctx context.Context, target string) error {
+	_, _, err := p.host.Do(ctx, &Request{Target: []byte(target)})
+	return err
+}
+
+func TestRequestsShareAConnection(t *testing.T) {
+	p, long := newPeer(t.Context(), t, testLimits), strings.Repeat("x", 50_000)
+	for _, test := range []struct {
+		request Request
+		status  int
+		body    string
+	}{
+		{Request{Target: []byte("/")}, 200, "hello"},
+		{Request{Target: []byte("/echo"), ContentType: "text/plain", Body: []byte(long)}, 200, long}, // It comes in chunks.
+		{Request{Target: []byte("/hints")}, 418, ""},
+		{Request{Target: []byte("/?5")}, 200, "hello"},
+	} {
+		if status, body, err := p.host.Do(t.Context(), &test.request); status != test.status || string(body) != test.body || err != nil {
+			t.Errorf("%s: got %d %.20q, %v; want %d %.20q", test.request.Target, status, body, err, test.status, test.body)
+		}
+	}
+	if got := p.dialed.Load(); got != 1 {
+		t.Errorf("got %d connections, want 1", got)
+	}
+	p.CloseClientConnections()
+	if err := p.get(t.Context(), "/"); err != nil {
+		t.Errorf("after the server closed an idle connection: %v", err)
+	}
+}
+
+func TestBadRepliesAreErrors(t *testing.T) {
+	p := newPeer(t.Context(), t, testLimits)
+	if err := p.get(t.Context(), "/?9"); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("a reply cut short: got %v", err)
+	}
+	if err := p.get(t.Context(), "/?100001"); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a long reply: got %v", err)
+	}
+	if _, _, err := p.host.Do(t.Context(), &Request{Target: []byte("/echo"), Body: make([]byte, 100_001)}); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a long reply in chunks: got %v", err)
+	}
+}
+
+func TestAStalledRequestEnds(t *testing.T) {
+	life, end := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(t.Context())
+	p, ended := newPeer(life, t, testLimits), make(chan error)
+	soon := func(when string) {
+		_, _, err := p.host.Do(t.Context(), &Request{Target: []byte("/stall"), Deadline: time.Now().Add(20 * time.Millisecond)})
+		if timeout, ok := errors.AsType[net.Error](err); !errors.Is(err, os.ErrDeadlineExceeded) && (!ok || !timeout.Timeout()) {
+			t.Errorf("%s: got %v, want the deadline's error", when, err)
+		}
+	}
+	for _, ctx := range []context.Context{ctx, context.Background()} {
+		go func() { ended <- p.get(ctx, "/stall") }()
+		<-p.stalled
+	}
+	if soon("waiting for a connection"); p.dialed.Load() != 2 {
+		t.Errorf("got %d connections, want 2", p.dialed.Load())
+	}
+	cancel()
+	if err := <-ended; !errors.Is(err, context.Canceled) {
+		t.Errorf("got %v, want the context's error", err)
+	}
+	soon("waiting for a reply")
+	end()
+	if err := <-ended; err == nil {
+		t.Error("a request outlived its Host")
+	}
+}
+
+func TestAnIdleConnectionIsClosed(t *testing.T) {
+	limits := testLimits
+	limits.IdleTimeout = time.Millisecond
+	p := newPeer(t.Context(), t, limits)
+	if err := p.get(t.Context(), "/"); err != nil {
+		t.Fatal(err)
+	}
+	select {
+	case <-p.closed:
+	case <-time.After(20 * time.Second):
+		t.Error("the connection is still open")
+	}
+}
+
+func FuzzReply(f *testing.F) {
+	f.Add("HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nab")
+	f.Add("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n9\r\n123456789\r\n0\r\n\r\n")
+	f.Fuzz(func(t *testing.T, received string) {
+		h := &Host{limits: Limits{ReplyBytes: 8}}
+		_, body, _, err := h.roundTrip(&hostConn{Conn: NewConn(recording{from: strings.NewReader(received)})}, &Request{})
+		if err == nil && len(body) > 8 {
+			t.Errorf("got %d bytes, want at most 8", len(body))
+		}
+	})
+}
+
+// A recording is a connection that delivers fixed bytes, whatever is written to it.
+type recording struct {
+	net.Conn
+	from io.Reader
+}
+
+func (r recording) Read(p []byte) (int, error)  { return r.from.Read(p) }
+func (r recording) Write(p []byte) (int, error) { return len(p), nil }
