@@ -76,6 +76,7 @@ type history struct {
 	floor floor // the newest epoch in which it has read or written the shard
 
 	windowEnd, reads, hotUntil atomic.Int64
+	spread                     atomic.Pointer[spread] // nil unless it is hot
 }
 
 func raise(v *atomic.Uint64, to uint64) {
@@ -90,9 +91,9 @@ func (t *table) index(key []byte) int {
 
 func (t *table) find(key []byte) *route { return &t.routes[t.index(key)] }
 
-// readOrder returns the holders in the order to ask them. The primary comes
+// readOrder returns the holders in the order to ask them about key. The primary comes
 // first, because it keeps the openings warm, unless the shard is hot.
-func (r *route) readOrder() []*node {
+func (r *route) readOrder(key []byte) []*node {
 	order, at := slices.Clone(r.holders), int64(now())
 	if at > r.windowEnd.Load() {
 		r.windowEnd.Store(at + int64(hotWindow))
@@ -101,8 +102,17 @@ func (r *route) readOrder() []*node {
 	if r.reads.Add(1) == hotReads {
 		r.hotUntil.Store(at + int64(time.Second))
 	}
-	if r.mirrored || at < r.hotUntil.Load() {
-		shuffle(order)
+	hot := at < r.hotUntil.Load()
+	if !hot && r.spread.Load() != nil {
+		r.spread.Store(nil)
+	}
+	if len(order) > 0 && (r.mirrored || hot) {
+		first := rand.N(len(order))
+		if hot {
+			first = r.spreadOf().place(key, len(order))
+		}
+		order[0], order[first] = order[first], order[0]
+		shuffle(order[1:])
 		ready := 0
 		for i, n := range order {
 			if !n.copying(at, ready == 0) {
@@ -115,9 +125,18 @@ func (r *route) readOrder() []*node {
 	return order
 }
 
+func (h *history) spreadOf() *spread {
+	s := h.spread.Load()
+	if s == nil {
+		s = new(spread)
+		h.spread.Store(s)
+	}
+	return s
+}
+
 // orderAt is readOrder, after the node that led the shard at epoch if that is another.
-func (r *route) orderAt(epoch httpwire.Optional) []*node {
-	order := r.readOrder()
+func (r *route) orderAt(key []byte, epoch httpwire.Optional) []*node {
+	order := r.readOrder(key)
 	if i := slices.IndexFunc(r.former, func(f formerPrimary) bool { return epoch.Set && epoch.N <= f.until }); i >= 0 {
 		return slices.Insert(order, 0, r.former[i].node)
 	}
@@ -299,7 +318,7 @@ func (c *Client) sawMapVersion(n *node, version uint64) {
 func (r *read) holders(key []byte) func(round int) []*node {
 	return func(round int) []*node {
 		c := r.client
-		order := c.router.current.Load().find(key).orderAt(r.epoch)
+		order := c.router.current.Load().find(key).orderAt(key, r.epoch)
 		if round == 0 && len(order) > 0 {
 			return order
 		}

@@ -43,7 +43,7 @@ func TestOldEpochsAreAskedOfTheirOwnPrimary(t *testing.T) {
 		}
 	}
 	for epoch, want := range map[httpwire.Optional]string{httpwire.Some(5): "http://a:1", httpwire.Some(21): "http://b:1", {}: "http://b:1"} {
-		if got := r.current.Load().find([]byte("z")).orderAt(epoch)[0].url; got != want {
+		if got := r.current.Load().find([]byte("z")).orderAt(nil, epoch)[0].url; got != want {
 			t.Errorf("epoch %+v: got %s first, want %s", epoch, got, want)
 		}
 	}

@@ -46,7 +46,7 @@ type hotSlot struct {
 	bytes int64      // of the ways
 
 	values atomic.Pointer[valueSet]
-	// valueMisses reaches missesBeforeLoad for one reader at a time, who loads them.
+	// valueMisses reaches its limit for one reader at a time, who loads them.
 	valueMisses atomic.Int32
 }
 

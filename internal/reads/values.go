@@ -14,8 +14,10 @@ import (
 
 const (
 	// missesBeforeLoad is how many values of a slot come from the store, one at
-	// a time, before the values of its page are loaded.
-	missesBeforeLoad = 3
+	// a time, before the values of its page are loaded. To be loaded again it needs
+	// one more for every recordsPerMiss, by when the misses have cost as much.
+	missesBeforeLoad = 2
+	recordsPerMiss   = 8
 	// maxValueSetBytes leaves pages of large values to the store.
 	maxValueSetBytes = 64 << 10
 )
@@ -59,10 +61,13 @@ func (s *Service) value(src source, o *opened, r *page.Record) ([]byte, error) {
 	}
 	if cache != nil {
 		slot := &cache.slots[o.Slot]
-		if value, ok := slot.values.Load().find(r); ok {
+		values, patience := slot.values.Load(), int32(missesBeforeLoad)
+		if value, ok := values.find(r); ok {
 			return value, nil
+		} else if values != nil {
+			patience += int32(len(values.tags) / recordsPerMiss)
 		}
-		if slot.at(src.epoch) == o && slot.valueMisses.Add(1) == missesBeforeLoad {
+		if slot.at(src.epoch) == o && slot.valueMisses.Add(1) == patience {
 			defer slot.valueMisses.Store(0)
 			if err := s.loadValues(src, o, cache); err != nil {
 				return nil, err
