@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // This file decides when a write is sent again.
@@ -18,6 +20,10 @@ const (
 	// to refuse it, so with a delay alone its work would grow with the backlog,
 	// until it had no time left to clear that.
 	retryBytesPerSecond = 48 << 20
+	// Writes that a node refuses as overloaded use up its turns at fullBytesPerSecond,
+	// about 4,000 small ones. While new writes alone are too many for it, none is sent
+	// again, so those that it takes have not waited.
+	fullBytesPerSecond = 2 << 20
 )
 
 // A retry is some writes whose attempts ended together.
@@ -26,6 +32,7 @@ type retry struct {
 	weight   int64
 	due      time.Duration
 	deadline time.Duration // the latest of its writes'
+	full     bool          // that node refused them as overloaded
 	url      string        // of the node whose turns it takes; empty if none was reached
 }
 
@@ -38,6 +45,7 @@ func (w *writer) newRetry(writes []*pending, attempts int) retry {
 	}
 	if p := writes[0]; p.last.reason != Unreachable {
 		r.url = p.target(w.client.router.current.Load())
+		r.full = p.last.reason == reasonOf(wire.Overloaded)
 	}
 	return r
 }
@@ -48,7 +56,13 @@ type retries struct {
 	turnAt  map[string]time.Duration // when a node may be sent more
 }
 
-func (rs *retries) add(r retry) {
+func (rs *retries) add(r retry, at time.Duration) {
+	if rs.turnAt == nil {
+		rs.turnAt = map[string]time.Duration{}
+	}
+	if turn := max(at, rs.turnAt[r.url]); r.full {
+		rs.turnAt[r.url] = max(turn, min(turn+time.Duration(r.weight)*time.Second/fullBytesPerSecond, at+maxRetryDelay))
+	}
 	i := sort.Search(len(rs.waiting), func(i int) bool { return rs.waiting[i].deadline > r.deadline })
 	rs.waiting = slices.Insert(rs.waiting, i, r)
 }
@@ -79,9 +93,6 @@ func (rs *retries) takeTurn(r *retry, at time.Duration) bool {
 	turn := max(at, rs.turnAt[r.url])
 	if turn > at+writerTick {
 		return false
-	}
-	if rs.turnAt == nil {
-		rs.turnAt = map[string]time.Duration{}
 	}
 	rs.turnAt[r.url] = turn + time.Duration(r.weight)*time.Second/retryBytesPerSecond
 	return true

@@ -170,7 +170,7 @@ func (w *writer) settle(writes []*pending) {
 	r := w.newRetry(again, attempts)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.retries.add(r)
+	w.retries.add(r, now())
 	w.wake()
 }
 

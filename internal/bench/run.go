@@ -36,6 +36,8 @@ type Options struct {
 	// VerifyShare is the share of proofs to verify, chosen after they arrive.
 	VerifyShare  float64
 	BatchedReads bool
+	// WritePatience is client.Options.WritePatience for the timed run.
+	WritePatience time.Duration
 	// Progress is told how far the preload is, and Interim of each Interval of the run.
 	Progress func(done, total int)
 	Interval time.Duration
@@ -70,7 +72,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 
 	var err error
 	r.client, err = client.New(config, client.Options{
-		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32,
+		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32, WritePatience: options.WritePatience,
 		OnBadAnswer: func(_ string, err error) { r.wrong(err.Error()) },
 	})
 	if err != nil {

@@ -68,6 +68,7 @@ func benchCommand(a *app) *cobra.Command {
 	f.StringVar(&b.prefix, "prefix", "", "start every random or ascending key with this")
 	f.BoolVar(&b.zipf, "zipf", false, "hot-shard: draw records by Zipf's law")
 	f.BoolVar(&b.options.BatchedReads, "batched", false, "let waiting reads share an HTTP request")
+	f.DurationVar(&b.options.WritePatience, "patience", client.DefaultWritePatience, "send a refused write again for this long")
 	f.Float64Var(&b.options.VerifyShare, "verify", 0, "share of proofs to verify (default all, or 0.01 where this machine cannot keep up)")
 	f.StringVar(&b.part, "part", "1/1", "send part `i/n` of the load; give all n machines the same other flags")
 	f.Int64Var(&b.startAt, "start-at", 0, "start the timed run at this Unix `time`")

@@ -23,7 +23,7 @@ type task struct {
 	fromSeq uint64
 	from    replica.Computed
 	steps   []*replica.Step // a job reads only their batches
-	writes  int
+	writes  int             // or as many as would take as long
 
 	results []replica.Computed
 	err     error
@@ -38,10 +38,13 @@ func (n *Node) newTask(s *shard) *task {
 	}
 	t := &task{
 		shard: s, slice: s.slice, prover: s.prover, prepare: s.Leads() || s.warm, attests: s.Leads(),
-		fromSeq: from.Seq, from: from.Computed, steps: steps, writes: 1,
+		fromSeq: from.Seq, from: from.Computed, steps: steps,
+	}
+	if t.prepare && !t.prover.Ready(!t.attests) {
+		t.writes = from.Version.SlotsUsed() / coldSlotsPerWrite
 	}
 	for _, step := range steps {
-		t.writes += len(step.Batch.Writes)
+		t.writes += max(1, len(step.Batch.Writes))
 	}
 	return t
 }

@@ -13,6 +13,8 @@ const (
 	// A job takes shards until it has jobWrites, which fill the curve kernel's
 	// lanes and share one pairing check.
 	jobWrites = 768
+	// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
+	coldSlotsPerWrite = 3
 	// maxComputeDelay is the backlog of curve work at which writes are refused.
 	maxComputeDelay = 1200 * time.Millisecond
 	// maxYield is for how long spare work gives way to what a seal needs.
@@ -105,7 +107,7 @@ func (n *Node) startComputing() {
 		n.env.Go(machine.Bulk, func() { n.compute(tasks) }, func() {
 			c.running, c.urgent = c.running-1, c.urgent-urgent
 			for _, t := range tasks {
-				n.throttle.Computed(t.writes-1, t.attests)
+				n.throttle.Computed(t.writes, t.attests)
 				n.finishTask(t)
 			}
 			n.soon()

@@ -67,13 +67,18 @@ func (a *admission) own(s *shard) *int64 {
 func (n *Node) countHeld() {
 	a := &n.writes
 	a.ownBytes, a.narrowBytes, a.heldBytes = 0, 0, 0
+	backlog := 0
 	for _, s := range n.ordered {
 		held := int64(s.IntakeBytes())
 		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
 		if a.heldBytes += held; s.Leads() {
 			*a.own(s) += held
+			if !s.focus.narrow {
+				backlog += s.Backlog()
+			}
 		}
 	}
+	n.throttle.Review(backlog, n.env.Now())
 }
 
 // Submit offers writes to the shards that this node leads. It does not block,

@@ -54,6 +54,9 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 				o.longest = max(o.longest, m.now-m.sealed[0])
 			}
 		}
+		if m.now%(250*time.Millisecond) == 0 {
+			m.throttle.Review(len(m.intake)+len(m.closed), m.now)
+		}
 		for m.owed += perSecond * step.Seconds(); m.owed >= 1; m.owed-- {
 			if !m.throttle.Take(m.now) {
 				o.refused++
@@ -146,6 +149,14 @@ func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
 	}
 	if m.run(2, 7000); m.throttle.Limit() != 0 {
 		t.Errorf("the limit is %v after the overload, want none", m.throttle.Limit())
+	}
+}
+
+func TestAFloodBuildsLittleBacklog(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(10, 3000)
+	if got := m.run(10, 100000); got.longest > 5*time.Second {
+		t.Errorf("got %+v, want no write to miss two seals", got)
 	}
 }
 

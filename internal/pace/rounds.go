@@ -48,6 +48,9 @@ const (
 	// assumedWriteCost is a core's time for a write and for following two others,
 	// until it has been measured at a like rate.
 	assumedWriteCost = 200 * time.Microsecond
+	// maxWriteGap keeps the part of a round that one tick closes to 500 writes or
+	// more, since each costs a pairing, an fsync and messages.
+	maxWriteGap = 40 * time.Microsecond
 	// The work is expected to be as dear as in the worst of memoryEpochs.
 	memoryEpochs = 4
 	// waryEpochs is how long after a surprise the work is spread as far as it can be.
@@ -162,9 +165,8 @@ func (r *Rounds) Next(now time.Duration) (turn Turn, ok bool) {
 	turn = Turn{Round: r.next, Used: r.uses(writes, work)}
 	if turn.Used {
 		r.current.rounds++
-		if !r.light(writes) {
-			turn.Spread = min(work*time.Duration(r.open)/time.Duration(2*writes), r.percent(maxSpreadPercent))
-		}
+		gap := min(work/time.Duration(2*writes+1), maxWriteGap)
+		turn.Spread = min(gap*time.Duration(r.open), r.percent(maxSpreadPercent))
 		r.current.writes, r.open = r.current.writes+r.open, 0
 	}
 	if r.next == Main {
@@ -224,14 +226,16 @@ type gauge struct {
 }
 
 func (g *gauge) set(level int, now time.Duration) {
-	g.sum += time.Duration(g.level) * (now - g.since)
-	g.level, g.since = level, now
+	g.level, g.since, g.sum = level, now, g.total(now)
+}
+
+func (g *gauge) total(now time.Duration) time.Duration {
+	return g.sum + time.Duration(g.level)*(now-g.since)
 }
 
 // take returns the sum since the last take.
 func (g *gauge) take(now time.Duration) time.Duration {
-	g.set(g.level, now)
-	sum := g.sum
-	g.sum = 0
+	sum := g.total(now)
+	g.since, g.sum = now, 0
 	return sum
 }

@@ -149,7 +149,7 @@ func (s *Sealer) check(done func()) {
 			c.verdict = good
 		}
 		for _, c := range slices.Concat(failed...) {
-			c.verdict = bad
+			s.pool.reject(c)
 			s.env.Log().Warn("an attestation's terms do not fit its commitment", "node", c.by.Node, "shard", c.Shard, "seq", c.Head.Seq)
 		}
 		done()

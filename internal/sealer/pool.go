@@ -27,8 +27,26 @@ type claim struct {
 	verdict verdict
 }
 
-// A pool holds the claims of each shard number, in order of arrival.
-type pool [][]*claim
+// A pool holds the claims of each shard number.
+type pool []pile
+
+// A pile is one shard's claims, in order of arrival.
+type pile struct {
+	claims []*claim
+	// Since the ledger last changed, pruned says that the dead claims were dropped,
+	// and seen that unchecked has nothing more to find.
+	pruned, seen bool
+}
+
+// ledgerChanged has every claim looked at afresh.
+func (p pool) ledgerChanged() {
+	for i := range p {
+		p[i].pruned, p[i].seen = false, false
+	}
+}
+
+// reject gives c a bad verdict, which may make another claim its shard's best.
+func (p pool) reject(c *claim) { c.verdict, p[c.Shard].seen = bad, false }
 
 // live reports whether c can be sealed now or after entries not yet applied here.
 func (c *claim) live(s *ledger.State, shard *ledger.Shard) bool {
@@ -71,13 +89,16 @@ func (p pool) add(s *ledger.State, by ledger.Voice, a *wire.Attestation) {
 	if count >= maxClaims {
 		claims = slices.Delete(claims, oldest, oldest+1)
 	}
-	p[a.Shard] = append(claims, c)
+	p[a.Shard].claims, p[a.Shard].seen = append(claims, c), false
 }
 
 // prune drops the shard's claims that can never be sealed, and returns the rest.
 func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*claim {
-	p[shard.Shard] = slices.DeleteFunc(p[shard.Shard], func(c *claim) bool { return !c.live(s, shard) })
-	return p[shard.Shard]
+	h := &p[shard.Shard]
+	if !h.pruned {
+		h.claims, h.pruned = slices.DeleteFunc(h.claims, func(c *claim) bool { return !c.live(s, shard) }), true
+	}
+	return h.claims
 }
 
 // best returns the highest claim of the primary that another member agrees with,
@@ -97,11 +118,13 @@ func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (prim
 }
 
 // unchecked returns the claims that would be sealed now, if they were checked.
+// Each must then get a verdict.
 func (p pool) unchecked(s *ledger.State) (claims []*claim) {
 	for i, shard := range s.Shards {
-		if len(p[i]) == 0 {
+		if len(p[i].claims) == 0 || p[i].seen {
 			continue
 		}
+		p[i].seen = true
 		if c, _ := p.best(s, shard, false); c != nil && c.verdict == unchecked {
 			claims = append(claims, c)
 		}
@@ -114,7 +137,7 @@ func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
 	cuts = make([]ledger.Cut, 0, len(s.Shards))
 	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
 	for i, shard := range s.Shards {
-		if len(p[i]) == 0 {
+		if len(p[i].claims) == 0 {
 			continue
 		}
 		c, backup := p.best(s, shard, true)
@@ -135,7 +158,7 @@ func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
 
 // attester returns the boot of node that attested cut, if one did.
 func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.Voice, bool) {
-	for _, c := range p[cut.Shard] {
+	for _, c := range p[cut.Shard].claims {
 		if c.by.Node == node && c.Head == cut.Head && c.Data == cut.Data {
 			return c.by, true
 		}

@@ -218,6 +218,7 @@ func (r *replicated) Restore(snapshot []byte) (err error) {
 	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
 		return err
 	}
+	s.pool.ledgerChanged()
 	if err := s.followLedger(); err != nil {
 		return err
 	}
@@ -235,6 +236,7 @@ func (r *replicated) Apply(data []byte) error {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
 	effects := s.ledger.Apply(&entry)
+	s.pool.ledgerChanged()
 	if err := s.followLedger(); err != nil {
 		return err
 	}
