@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -27,6 +28,13 @@ type readQueue struct {
 	mu      sync.Mutex
 	reads   []keyRead
 	senders int
+	length  atomic.Int32 // of reads and senders together
+}
+
+// unlock ends a change of the queue.
+func (q *readQueue) unlock() {
+	q.length.Store(int32(len(q.reads) + q.senders))
+	q.mu.Unlock()
 }
 
 type keyRead struct {
@@ -50,7 +58,7 @@ func (c *Client) enqueueRead(n *node, read keyRead) {
 		q = &n.namedReads
 	}
 	q.mu.Lock()
-	defer q.mu.Unlock()
+	defer q.unlock()
 	if most, _ := c.readLimits(); q.senders < most {
 		q.senders++
 		go c.sendReads(n, q, []keyRead{read})
@@ -65,7 +73,7 @@ func (c *Client) enqueueRead(n *node, read keyRead) {
 // take returns the next batch. When that is empty, the caller stops sending.
 func (q *readQueue) take(most int) (batch []keyRead) {
 	q.mu.Lock()
-	defer q.mu.Unlock()
+	defer q.unlock()
 	for ; len(q.reads) > 0 && len(batch) < most; q.reads = q.reads[1:] {
 		if q.reads[0].ctx.Err() == nil {
 			batch = append(batch, q.reads[0])

@@ -23,6 +23,9 @@ const (
 	hotReads  = 100
 	hotWindow = 100 * time.Millisecond
 
+	// shortQueue is how many reads may wait for a hot shard's holder in any case.
+	shortQueue = 32
+
 	// maxFormer is how many of a shard's earlier primaries are remembered.
 	maxFormer = 4
 
@@ -111,18 +114,29 @@ func (r *route) readOrder(key []byte) []*node {
 		if hot {
 			first = r.spreadOf().place(key, len(order))
 		}
-		order[0], order[first] = order[first], order[0]
-		shuffle(order[1:])
-		ready := 0
-		for i, n := range order {
-			if !n.copying(at, ready == 0) {
-				order[ready], order[i], ready = n, order[ready], ready+1
-			}
-		}
+		copy(order[copy(order, r.holders[first:]):], r.holders)
+		ableFirst(order, at)
 	} else if len(order) > 0 {
 		shuffle(order[1:])
 	}
 	return order
+}
+
+// ableFirst puts the nodes that are still copying last. If the first of the rest
+// has a long queue, the next with half of that takes its place: fixed shares would
+// hold every holder to the pace of the slowest.
+func ableFirst(order []*node, at int64) {
+	ready, passed := 0, false
+	for i, n := range order {
+		if n.copying(at, ready == 0) {
+			continue
+		}
+		order[ready], order[i] = n, order[ready]
+		if !passed && 2*n.latestReads.length.Load()+shortQueue < order[0].latestReads.length.Load() {
+			order[0], order[ready], passed = n, order[0], true
+		}
+		ready++
+	}
 }
 
 func (h *history) spreadOf() *spread {

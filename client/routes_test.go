@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/codec"
@@ -72,6 +73,22 @@ func TestAMapCannotGrowWithoutBound(t *testing.T) {
 	} {
 		if _, err := buildTable(nil, &m, new(directory)); err == nil {
 			t.Errorf("a map with too many %s was accepted", name)
+		}
+	}
+}
+
+func TestAHotReadPassesOverLongQueuesAndProbesACopyingMirrorOnce(t *testing.T) {
+	nodes := []*node{{url: "copying"}, {url: "slow"}, {url: "slow too"}, {url: "quick"}}
+	nodes[0].copyingUntil.Store(10)
+	nodes[1].latestReads.length.Store(4 * shortQueue)
+	nodes[2].latestReads.length.Store(3 * shortQueue)
+	for _, step := range []struct {
+		at   int64
+		want string
+	}{{5, "quick"}, {11, "copying"}, {12, "quick"}, {12 + int64(copyingShun), "copying"}, {13 + int64(copyingShun), "copying"}} {
+		order := slices.Clone(nodes)
+		if ableFirst(order, step.at); order[0].url != step.want {
+			t.Errorf("at %d: got the %s node first, want the %s one", step.at, order[0].url, step.want)
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 	surplus := false
 	for _, p := range s.Mirrors {
 		h := r.host(p)
+		h.mirroring = true
 		needless := capacity >= headroom*s.demand()
 		surplus = surplus || needless
 		if needless && s.calmEpochs >= calmEpochs || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
@@ -118,9 +119,9 @@ func (h *host) machine() machine {
 	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
 }
 
-// addMirrors finds room for so many more reads a second. It takes the nodes that
-// are least busy with other hot shards, and among them the lightest. A machine
-// gets one holder of a shard at most, since a second would add copying and no core.
+// addMirrors finds room for so many more reads a second. It takes the lightest
+// nodes, first those that have nothing to do with a hot shard. A machine gets one
+// holder of a shard at most, since a second would add copying and no core.
 func (r *round) addMirrors(s *shard, reads float64) {
 	taken, count := map[machine]bool{}, len(s.Mirrors)
 	for _, p := range s.Followers() {
@@ -132,13 +133,13 @@ func (r *round) addMirrors(s *shard, reads float64) {
 			busy[h.machine()] += h.hotReads
 		}
 	}
-	for _, busiest := range [...]float64{0, 1 / headroom} {
+	for pass, busiest := range [...]float64{0, 1 / headroom} {
 		for _, h := range r.lightest {
 			if reads <= 0 || count == ledger.MaxMirrors {
 				return
 			}
 			m := h.machine()
-			if taken[m] || busy[m] > busiest*r.capacity(h) || slices.Contains(s.Leaving, h.ID) {
+			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
 			r.propose(s, ledger.Change{Kind: ledger.AddMirror, Node: h.ID})

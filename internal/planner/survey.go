@@ -75,6 +75,7 @@ type host struct {
 	// the preferred primary of, once the moves under way have ended.
 	weight, leads float64
 	replicas      int
+	mirroring     bool
 	coming        float64            // the weight that its writes may add within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
