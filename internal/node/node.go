@@ -162,8 +162,13 @@ func (n *Node) prover(shard uint32) *commitment.Prover {
 // Receive implements machine.Machine.
 func (n *Node) Receive(from wire.Peer, m wire.Message) {
 	if !from.IsSealer() {
-		if m, ok := m.(*wire.Replicate); ok {
+		switch m := m.(type) {
+		case *wire.Replicate:
 			n.onReplicate(from, m)
+		case *wire.WantIDs:
+			n.onWantIDs(from, m)
+		case *wire.IDs:
+			n.onIDs(from, m)
 		}
 		return
 	}

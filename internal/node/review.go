@@ -19,6 +19,7 @@ const (
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
 func (n *Node) review() {
 	n.countHeld()
+	n.askForIDs()
 	n.session.report.Complaints = nil
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {

@@ -27,6 +27,8 @@ type shard struct {
 	behindSince time.Duration // when it lost its link to the sealed cut, or zero
 	behindEpoch uint64
 	askAt       time.Duration // when to ask the primary for missing batches, or zero
+	idsAt       time.Duration // when it may next ask for request ids
+	idTries     int
 
 	quorum   bool // another member can attest
 	due      bool // its intake is to be closed as soon as it can be

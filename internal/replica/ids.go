@@ -17,7 +17,7 @@ import (
 // builds an index at all.
 type IDs struct {
 	// It holds every write sealed in an epoch after from. The disk holds those
-	// after storedFrom, which is later for a shard that inherited its table.
+	// after storedFrom, which is later if a parent or a peer gave it some.
 	from, storedFrom uint64
 	cuts             []*cutIDs // ascending by epoch
 }
@@ -85,6 +85,11 @@ func (cut *cutIDs) Walk(c *codec.C) {
 	})
 }
 
+func (cut *cutIDs) encode() []byte {
+	const headerBytes, entryBytes = 16, 17
+	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
+}
+
 // lookup returns the answer for a write that must not be applied now: one that
 // was sealed, or that may have been before the table begins.
 func (t *IDs) lookup(f wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
@@ -111,4 +116,60 @@ func (r *Replica) ForgetIDs(before uint64) {
 		t.from = max(t.from, t.cuts[0].epoch)
 		t.cuts[0], t.cuts = nil, t.cuts[1:]
 	}
+}
+
+// IDsFrom returns the epoch after which the table has every sealed write.
+func (r *Replica) IDsFrom() uint64 { return r.ids.from }
+
+// A reply takes no further cut once it has sharedIDs, and never one of over maxSharedIDs.
+const sharedIDs, maxSharedIDs = 4096, 1 << 19
+
+// ShareIDs returns the newest part of what another member wants, or nil if the
+// replica has none of it.
+func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
+	if !r.Holds() || r.epoch < want.Through {
+		return nil
+	}
+	reply, count := &wire.IDs{WantIDs: *want}, 0
+	reply.After = max(want.After, r.ids.from)
+	for _, cut := range slices.Backward(r.ids.cuts) {
+		if cut.epoch > want.Through || cut.epoch <= reply.After {
+			continue
+		}
+		if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
+			reply.After = cut.epoch
+			break
+		}
+		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+len(cut.entries)
+	}
+	if reply.After >= reply.Through {
+		return nil
+	}
+	slices.Reverse(reply.Cuts)
+	return reply
+}
+
+// TakeIDs extends the table into the past, and reports whether m let it. The
+// disk does not get these ids, so a restart asks for them again.
+func (r *Replica) TakeIDs(m *wire.IDs) bool {
+	t := &r.ids
+	if m.Through != t.from || m.After >= t.from {
+		return false
+	}
+	var cuts []*cutIDs
+	epoch := m.After
+	for _, raw := range m.Cuts {
+		cut := new(cutIDs)
+		if codec.Decode(raw, cut) != nil || cut.epoch <= epoch || cut.epoch > m.Through {
+			return false
+		}
+		cuts, epoch = append(cuts, cut), cut.epoch
+	}
+	for _, cut := range t.cuts {
+		if cut.epoch > t.from {
+			cuts = append(cuts, cut)
+		}
+	}
+	t.from, t.cuts = m.After, cuts
+	return true
 }

@@ -194,6 +194,37 @@ func TestR7MissedCutsLeaveIDsUnknown(t *testing.T) {
 	backup.want(cuts-1, wire.Result{Outcome: wire.Sealed, Epoch: cuts})
 }
 
+func TestR7AMemberFillsAnothersTable(t *testing.T) {
+	source, repaired := newBench(t, 1), newBench(t, 2)
+	for id := range byte(3) {
+		source.advance(source.batch(id).Position)
+		source.hear()
+	}
+	// The second cut is large enough to end a reply.
+	source.ids.cuts[1].entries = append(source.ids.cuts[1].entries, make([]idEntry, sharedIDs)...)
+	repaired.state, repaired.epoch = source.state, source.epoch
+	repaired.state.Generation, repaired.state.Primary = 2, 2
+	repaired.SetBase(source.Base(), NoIDs(source.epoch))
+	repaired.hear()
+
+	if got := source.ShareIDs(&wire.WantIDs{Through: source.epoch + 1}); got != nil {
+		t.Errorf("the source vouched for an epoch that it has not heard of: %+v", got.WantIDs)
+	}
+	if repaired.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch - 1})) {
+		t.Error("the table took ids that leave a gap")
+	}
+	for _, want := range []uint64{1, 0} {
+		reply := source.ShareIDs(&wire.WantIDs{Through: repaired.IDsFrom()})
+		if !repaired.TakeIDs(reply) || repaired.IDsFrom() != want || repaired.TakeIDs(reply) {
+			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of %+v", repaired.IDsFrom(), want, reply.WantIDs)
+		}
+	}
+	for id := range byte(3) {
+		repaired.batch(id)
+		repaired.want(uint32(id), wire.Result{Outcome: wire.Sealed, Epoch: uint64(id) + 1})
+	}
+}
+
 func TestR8OnlyTheGrantedBootLeads(t *testing.T) {
 	b := newBench(t, 1)
 	b.state.PrimaryBoot++

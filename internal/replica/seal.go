@@ -134,7 +134,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	if exact {
 		cut := r.decide(steps, mark.Epoch)
 		r.ids.cuts = append(r.ids.cuts, cut)
-		note = codec.Append(make([]byte, 0, 16+17*len(cut.entries)), cut)
+		note = cut.encode()
 	} else {
 		r.release(last, false)
 		r.ids = NoIDs(mark.Epoch)

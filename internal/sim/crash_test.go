@@ -244,3 +244,20 @@ func TestRetryAfterACrashIsAppliedOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestR7ARetryIsAnsweredAfterEveryReplicaWasRepaired(t *testing.T) {
+	l := oneShard
+	l.window = 150
+	c := scenario(t, l)
+	w := c.put(keyName(1))[0]
+	first := w.answer
+	for _, p := range c.nodes {
+		c.replaceDisk(p, sim.NewFiles())
+		c.finish()
+		c.seals(2)
+	}
+	c.awaitPrimary(1)
+	if got := c.attempt(1, w); got != first {
+		t.Errorf("the retry got %+v, want %+v", got, first)
+	}
+}

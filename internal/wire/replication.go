@@ -7,7 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/codec"
 )
 
-func init() { register(1, &Replicate{}) }
+func init() { register(1, &Replicate{}, &WantIDs{}, &IDs{}) }
 
 // A Batch is one step of a shard's history. Its chain hash is the SHA-256 of
 // its encoding, which is also what the WAL holds.
@@ -73,7 +73,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 }
 
-// Replicate is the one stream message between nodes. It carries whatever the
+// Replicate is the main stream message between nodes. It carries what the
 // sender has for the receiver, over all the shards they share.
 type Replicate struct {
 	Epoch   uint64 // the newest that the sender knew to be sealed
@@ -92,3 +92,30 @@ func (r *Replicate) Walk(c *codec.C) {
 
 // IsHeartbeat implements Heartbeat. Batches stay in order.
 func (r *Replicate) IsHeartbeat() bool { return len(r.Batches) == 0 }
+
+// WantIDs asks another member for the request ids that a shard sealed in the
+// epochs after After, up to and including Through (R7).
+type WantIDs struct {
+	Shard          uint32
+	After, Through uint64
+}
+
+// Walk implements codec.Walker.
+func (w *WantIDs) Walk(c *codec.C) {
+	codec.Uint(c, &w.Shard)
+	codec.Uint(c, &w.After)
+	codec.Uint(c, &w.Through)
+}
+
+// IDs answers a WantIDs with every cut in the epochs that it names, which may be
+// only the newest of those asked for.
+type IDs struct {
+	WantIDs
+	Cuts [][]byte // as the store keeps them, oldest first
+}
+
+// Walk implements codec.Walker.
+func (m *IDs) Walk(c *codec.C) {
+	m.WantIDs.Walk(c)
+	codec.Each(c, &m.Cuts, (*codec.C).Bytes)
+}
