@@ -7,15 +7,16 @@
 // sums a call carries, the less each costs.
 //
 // That plan is the same on every processor. The few loops under it are a
-// kernel: generated AVX-512 IFMA assembly where the processor has it, and
-// plain Go elsewhere or with the purego build tag. Both give the same results.
+// kernel: generated AVX-512 IFMA assembly where the processor has it, generated
+// scalar assembly on other amd64 processors, and plain Go elsewhere or with the
+// purego build tag. All give the same results.
 //
 // Every call runs on the caller's goroutine and is safe for concurrent use.
 // Points must be on the curve; the identity, equal points and opposite points
 // are handled exactly. Running time depends on the scalars.
 package curve
 
-//go:generate go run -C _asm . ../ifma_amd64
+//go:generate go run -C _asm . ..
 
 import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"

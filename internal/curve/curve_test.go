@@ -17,10 +17,10 @@ import (
 // omega is the cube root of one that the rotation multiplies by.
 var omega, _ = new(big.Int).SetString("4407920970296243842393367215006156084916469457145843978461", 10)
 
-// eachKernel runs test with the plain kernel and with this processor's fastest.
+// eachKernel runs test with every kernel that this processor runs.
 func eachKernel(t *testing.T, test func(*testing.T, *workspace, *source)) {
 	t.Helper()
-	for _, k := range []kernel{new(plainKernel), fastestKernel()} {
+	for _, k := range kernels() {
 		t.Run(fmt.Sprintf("%T", k), func(t *testing.T) { test(t, newWorkspace(k), newSource(1)) })
 	}
 }
@@ -334,7 +334,10 @@ func FuzzSums(f *testing.F) {
 	f.Add(slices.Repeat([]byte{200, 32, 255, 17}, 60))
 	s := newSource(3)
 	points := s.relatedPoints()
-	plain, fastest := newWorkspace(new(plainKernel)), newWorkspace(fastestKernel())
+	var all []*workspace
+	for _, k := range kernels() {
+		all = append(all, newWorkspace(k))
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		var sum Sum
 		for len(input) > 2 {
@@ -343,7 +346,7 @@ func FuzzSums(f *testing.F) {
 			sum.Scalars = append(sum.Scalars, *new(Scalar).SetBytes(input[2:end]))
 			input = input[end:]
 		}
-		for _, w := range []*workspace{plain, fastest} {
+		for _, w := range all {
 			got := make([]Point, 1)
 			w.sums(got, []Sum{sum})
 			s.check(t, got, []Sum{sum})

@@ -28,11 +28,35 @@ type kernel interface {
 	squareRoots(xs []fp.Element)
 }
 
-// plainKernel is the portable kernel, and the reference for the vector one.
+// plainKernel is the portable kernel, and the reference for the others.
 type plainKernel struct {
-	runs []fp.Element
-	sums []Jacobian
+	formulas
+	runs      []fp.Element
+	sums      []Jacobian
+	registers [MaxReach + 1]Jacobian
 	divider
+}
+
+func newPlainKernel() *plainKernel { return &plainKernel{formulas: libraryFormulas{}} }
+
+// formulas work on one point at a time, and cover every case.
+type formulas interface {
+	double(p *Jacobian)
+	add(p, q *Jacobian)
+	// addMixed adds q, or its negation if sign is negated.
+	addMixed(p *Jacobian, q *Point, sign ref)
+}
+
+type libraryFormulas struct{}
+
+func (libraryFormulas) double(p *Jacobian) { p.DoubleAssign() }
+func (libraryFormulas) add(p, q *Jacobian) { p.AddAssign(q) }
+
+func (libraryFormulas) addMixed(p *Jacobian, q *Point, sign ref) {
+	if sign == negated {
+		q = new(Point).Neg(q)
+	}
+	p.AddMixed(q)
 }
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
@@ -90,11 +114,10 @@ func (k *plainKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
 		*acc = Jacobian{}
 		for _, l := range slices.Backward(a.listsOf(&jobs[i])) {
 			for n := 0; n < digitBits && !acc.Z.IsZero(); n++ {
-				acc.DoubleAssign()
+				k.double(acc)
 			}
 			for _, r := range a.members(l) {
-				p := r.in(a.pool)
-				acc.AddMixed(&p)
+				k.addMixed(acc, &a.pool[r>>refShift], r&negated)
 			}
 		}
 	}
@@ -148,7 +171,7 @@ func (v *inverter) invert(xs []fp.Element) {
 		}
 	}
 	if product != one {
-		product.Inverse(&product)
+		product = inverse(&product)
 	}
 	for i := len(xs) - 1; i >= 0; i-- {
 		if x := xs[i]; !x.IsZero() {

@@ -13,11 +13,16 @@ import (
 
 var haveVectors = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
 
-func fastestKernel() kernel {
-	if haveVectors {
-		return &vectorKernel{scratch: new(vectorScratch)}
+// kernels returns a new kernel of each kind that this processor runs, the fastest last.
+func kernels() []kernel {
+	all := []kernel{newPlainKernel()}
+	if haveMulx {
+		all = append(all, newMulxKernel())
 	}
-	return new(plainKernel)
+	if haveVectors {
+		all = append(all, &vectorKernel{plain: newPlainKernel(), scratch: new(vectorScratch)})
+	}
+	return all
 }
 
 // The assembly relies on the layout of vector, chords and accumulator.
@@ -59,14 +64,12 @@ type vectorScratch struct {
 // vectorKernel works on eight points at a time. It hands the cases that its
 // formulas do not cover, which it always detects, to the plain kernel.
 type vectorKernel struct {
-	plain   plainKernel
+	plain   *plainKernel
 	scratch *vectorScratch
 
-	special      []int
-	specialPairs []pair
-	specialSums  []Point
-	degenerate   []job
-	rowPoints    []Point
+	specials
+	degenerate []job
+	rowPoints  []Point
 }
 
 var (
@@ -113,19 +116,14 @@ func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
 
 // addSpecialPairs redoes the pairs that beginChords did not find ordinary.
 func (k *vectorKernel) addSpecialPairs(out, pool []Point, pairs []pair) {
-	k.special, k.specialPairs = k.special[:0], k.specialPairs[:0]
 	for at := 0; at < len(pairs); at += 2 * lanes {
 		for marks := ^k.scratch.chords[at/(2*lanes)].ordinary; marks != 0; marks &= marks - 1 {
 			if i := at + bits.TrailingZeros16(marks); i < len(pairs) {
-				k.special, k.specialPairs = append(k.special, i), append(k.specialPairs, pairs[i])
+				k.note(i, pairs[i])
 			}
 		}
 	}
-	k.specialSums = resized(k.specialSums, len(k.special))
-	k.plain.addPairs(k.specialSums, pool, k.specialPairs)
-	for n, i := range k.special {
-		out[i] = k.specialSums[n]
-	}
+	k.redo(k.plain, out, pool)
 }
 
 func (k *vectorKernel) rotate(once, twice, points []Point) {

@@ -2,8 +2,10 @@
 
 package curve
 
-func fastestKernel() kernel { return new(plainKernel) }
+import "github.com/consensys/gnark-crypto/ecc/bn254"
+
+func kernels() []kernel { return []kernel{newPlainKernel()} }
 
 func fastestLanes() int { return 1 }
 
-func fastestLoop(all []lines) millerLoop { return plainLoop(all) }
+func fastestLoop(fixed []bn254.G2Affine) millerLoop { return plainLoop(fixed) }

@@ -99,15 +99,17 @@ func TestTwinsAgreeOnEdgeCoordinates(t *testing.T) {
 		}
 		return points, squares
 	}
-	gotPoints, gotSquares := run(fastestKernel())
-	wantPoints, wantSquares := run(new(plainKernel))
-	for i := range gotPoints {
-		if gotPoints[i] != wantPoints[i] {
-			t.Fatalf("point %d: got %v, want %v", i, &gotPoints[i], &wantPoints[i])
+	wantPoints, wantSquares := run(newPlainKernel())
+	for _, k := range kernels() {
+		gotPoints, gotSquares := run(k)
+		for i := range gotPoints {
+			if gotPoints[i] != wantPoints[i] {
+				t.Fatalf("%T, point %d: got %v, want %v", k, i, &gotPoints[i], &wantPoints[i])
+			}
 		}
-	}
-	if !slices.Equal(gotSquares, wantSquares) {
-		t.Errorf("squares of roots: got %v, want %v", gotSquares, wantSquares)
+		if !slices.Equal(gotSquares, wantSquares) {
+			t.Errorf("%T, squares of roots: got %v, want %v", k, gotSquares, wantSquares)
+		}
 	}
 }
 

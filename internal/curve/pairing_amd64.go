@@ -11,12 +11,12 @@ import (
 )
 
 // fastestLoop runs one pairing in each lane, and multiplies the lanes at the end.
-func fastestLoop(all []lines) millerLoop {
+func fastestLoop(fixed []bn254.G2Affine) millerLoop {
 	if !haveVectors {
-		return plainLoop(all)
+		return plainLoop(fixed)
 	}
 	var groups []laneLines
-	for group := range slices.Chunk(all, lanes) {
+	for group := range slices.Chunk(fixed, lanes) {
 		groups = append(groups, newLaneLines(group))
 	}
 	return func(points []Point) (f bn254.GT) {
@@ -42,7 +42,11 @@ type laneLines struct {
 	squareFirst []bool // whether a squaring comes before the line
 }
 
-func newLaneLines(group []lines) (g laneLines) {
+func newLaneLines(fixed []bn254.G2Affine) (g laneLines) {
+	group := make([][2][len(bn254.LoopCounter)]bn254.LineEvaluationAff, len(fixed))
+	for i, q := range fixed {
+		group[i] = bn254.PrecomputeLines(q)
+	}
 	add := func(kind, step int, square bool) {
 		var parts [4][lanes]fp.Element
 		for lane := range group {
@@ -131,7 +135,7 @@ func (m *miller) run(f *bn254.GT, g laneLines, points []Point) {
 	}
 	for lane := range points {
 		var one bn254.GT
-		for k, c := range [...]*bn254.E2{&one.C0.B0, &one.C1.B0, &one.C0.B1, &one.C1.B1, &one.C0.B2, &one.C1.B2} {
+		for k, c := range powersOfW(&one) {
 			c.A0, c.A1 = parts[k][0][lane], parts[k][1][lane]
 		}
 		f.Mul(f, &one)

@@ -28,15 +28,18 @@ func balancedPairs(n int) (points []Point, fixed []bn254.G2Affine) {
 func TestPairingMatchesTheLibrary(t *testing.T) {
 	for n := 2; n <= 2*lanes+1; n++ {
 		points, fixed := balancedPairs(n)
-		p := NewPairing(fixed)
+		p, plain := NewPairing(fixed), plainLoop(fixed)
 		if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
 			t.Errorf("%d pairs: a product of 1 is refused", n)
 		}
 		for i := range points {
 			kept := points[i]
 			points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
-			if got, want := p.loop(points), plainLoop(precomputeLines(fixed))(points); got != want {
-				t.Errorf("%d pairs, point %d changed: the Miller loop gives %v, want %v", n, i, got, want)
+			want, err := bn254.Pair(points, fixed)
+			for kind, loop := range []millerLoop{plain, p.loop} {
+				if got := bn254.FinalExponentiation(new(loop(points))); err != nil || got != want {
+					t.Errorf("%d pairs, point %d changed: loop %d gives %v, want %v, %v", n, i, kind, got, want, err)
+				}
 			}
 			if p.IsOne(points) {
 				t.Errorf("%d pairs: a change to point %d goes unnoticed", n, i)
@@ -48,8 +51,7 @@ func TestPairingMatchesTheLibrary(t *testing.T) {
 
 func BenchmarkMillerLoopOf8(b *testing.B) {
 	points, fixed := balancedPairs(8)
-	all := precomputeLines(fixed)
-	for name, loop := range map[string]millerLoop{"plain": plainLoop(all), "fastest": fastestLoop(all)} {
+	for name, loop := range map[string]millerLoop{"plain": plainLoop(fixed), "fastest": fastestLoop(fixed)} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				loop(points)

@@ -166,17 +166,17 @@ func signedDigits(k uint64) (plus, minus uint64) {
 	return digits &^ half, digits & half
 }
 
-func (*plainKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
-	var registers [MaxReach + 1]Jacobian
+func (k *plainKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
+	registers := &k.registers
 	for i, row := range rows {
 		for d := 1; d <= row.reach(); d++ {
 			r := &registers[d-1]
 			*r = Jacobian{}
 			if at := row.Centre - d; at >= 0 && at < len(row.Points) {
-				r.Neg(r.FromAffine(&row.Points[at]))
+				k.addMixed(r, &row.Points[at], negated)
 			}
 			if at := row.Centre + d; at < len(row.Points) {
-				r.AddMixed(&row.Points[at])
+				k.addMixed(r, &row.Points[at], 0)
 			}
 		}
 		c := s.chain(row.reach())
@@ -187,9 +187,9 @@ func (*plainKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 			case opNegate:
 				to.Neg(to)
 			case opDouble:
-				to.DoubleAssign()
+				k.double(to)
 			case opAdd:
-				to.AddAssign(from)
+				k.add(to, from)
 			}
 		}
 		out[i] = registers[c.result]

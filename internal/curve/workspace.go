@@ -15,6 +15,11 @@ type workspace struct {
 
 var workspaces = sync.Pool{New: func() any { return newWorkspace(fastestKernel()) }}
 
+func fastestKernel() kernel {
+	all := kernels()
+	return all[len(all)-1]
+}
+
 func newWorkspace(k kernel) *workspace {
 	return &workspace{
 		binary:  batch{arena: newArena(k), recoding: &binaryRecoding},

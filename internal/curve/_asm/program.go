@@ -221,10 +221,10 @@ func (c *constants) place(words ...uint64) string {
 	return fmt.Sprintf("%d(%s)", 8*at, constantBase)
 }
 
-func (c *constants) write(w *strings.Builder) {
+func (c *constants) write(w *strings.Builder, name string) {
 	w.WriteString("\n")
 	for i, word := range c.words {
-		fmt.Fprintf(w, "DATA constants<>+%d(SB)/8, $%#016x\n", 8*i, word)
+		fmt.Fprintf(w, "DATA %s<>+%d(SB)/8, $%#016x\n", name, 8*i, word)
 	}
-	fmt.Fprintf(w, "GLOBL constants<>(SB), RODATA|NOPTR, $%d\n", 8*len(c.words))
+	fmt.Fprintf(w, "GLOBL %s<>(SB), RODATA|NOPTR, $%d\n", name, 8*len(c.words))
 }

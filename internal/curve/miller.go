@@ -1,0 +1,255 @@
+package curve
+
+import (
+	"math/big"
+	"math/bits"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+// The portable Miller loop merges several steps, after Costello and Stebila. For
+// a fixed point of G2 their lines multiply to one polynomial in the x and y of
+// the other point. Vertical lines divide out of it, since the final exponentiation
+// removes them anyway, and what is left has about 2^steps coefficients. Evaluating
+// that and multiplying once costs half as much as multiplying by each line.
+
+// blockSteps is how many steps are merged.
+const blockSteps = 4
+
+// A function is a polynomial on the twist. Entry k is the coefficient of the
+// monomial x^i·y^j with 2i + 3j = k and j < 2, so entry 1 is always zero.
+type function []bn254.E2
+
+// nonResidue is ξ, with w^6 = ξ.
+var nonResidue = bn254.E2{A0: fp.NewElement(9), A1: fp.NewElement(1)}
+
+// A twistConstants has b in y² = x³ + b, and the factors of the Frobenius map.
+type twistConstants struct{ b, frobeniusX, frobeniusY bn254.E2 }
+
+var theTwist = sync.OnceValue(func() (t twistConstants) {
+	three, e := fp.NewElement(3), new(big.Int).Sub(fp.Modulus(), big.NewInt(1))
+	t.b.Inverse(&nonResidue).MulByElement(&t.b, &three)
+	t.frobeniusX.Exp(nonResidue, new(big.Int).Div(e, big.NewInt(3)))
+	t.frobeniusY.Exp(nonResidue, new(big.Int).Rsh(e, 1))
+	return t
+})
+
+func frobenius(q bn254.G2Affine) bn254.G2Affine {
+	t := theTwist()
+	q.X.Conjugate(&q.X).Mul(&q.X, &t.frobeniusX)
+	q.Y.Conjugate(&q.Y).Mul(&q.Y, &t.frobeniusY)
+	return q
+}
+
+func (f function) times(g function) function {
+	product, b := make(function, len(f)+len(g)-1), theTwist().b
+	for i := range f {
+		for j := range g {
+			if i == 1 || j == 1 {
+				continue
+			}
+			var c bn254.E2
+			product[i+j].Add(&product[i+j], c.Mul(&f[i], &g[j]))
+			if i%2 == 1 && j%2 == 1 {
+				product[i+j-6].Add(&product[i+j-6], c.Mul(&c, &b))
+			}
+		}
+	}
+	return product
+}
+
+// withoutVerticals divides f by the vertical line through q as often as that is exact.
+func (f function) withoutVerticals(q *bn254.G2Affine) function {
+	for len(f) > 4 {
+		rest := append(function(nil), f...)
+		for k := len(f) - 1; k >= 2; k-- {
+			var c bn254.E2
+			if k != 3 {
+				rest[k-2].Add(&rest[k-2], c.Mul(&rest[k], &q.X))
+			}
+		}
+		if !rest[0].IsZero() || !rest[3].IsZero() {
+			break
+		}
+		f = rest[2:]
+	}
+	return f
+}
+
+// A millerWalk follows the multiples of a fixed point, and gathers their lines.
+type millerWalk struct {
+	fixed, at bn254.G2Affine
+	gathered  function // nil if there are no lines yet
+}
+
+// add moves the walk on by q, which is not the opposite of where it is.
+func (m *millerWalk) add(q bn254.G2Affine) {
+	var slope, run bn254.E2
+	from := m.at
+	if q == from {
+		run.Square(&q.X)
+		slope.Double(&run).Add(&slope, &run)
+		run.Double(&q.Y)
+	} else {
+		slope.Sub(&q.Y, &from.Y)
+		run.Sub(&q.X, &from.X)
+	}
+	slope.Mul(&slope, run.Inverse(&run))
+	m.at.X.Square(&slope).Sub(&m.at.X, &from.X).Sub(&m.at.X, &q.X)
+	m.at.Y.Sub(&from.X, &m.at.X).Mul(&m.at.Y, &slope).Sub(&m.at.Y, &from.Y)
+
+	line := make(function, 4)
+	line[0].Mul(&slope, &from.X).Sub(&line[0], &from.Y)
+	line[2].Neg(&slope)
+	line[3].SetOne()
+	if m.gathered != nil {
+		line = m.gathered.times(line).withoutVerticals(&from).withoutVerticals(&m.fixed)
+	}
+	m.gathered = line
+}
+
+// A block is a function made ready for points of G1. At (x, y), entry k is
+// multiplied by its monomial and by w^((len-1-k) mod 6).
+type block function
+
+// take returns the lines gathered so far.
+func (m *millerWalk) take() block {
+	f := m.gathered
+	m.gathered = nil
+	for k := range f {
+		for range (len(f) - 1 - k) / 6 {
+			f[k].Mul(&f[k], &nonResidue)
+		}
+	}
+	return block(f)
+}
+
+// blocksOf returns the Miller function of q: the product of its blocks, with
+// blockSteps squarings before each but the first.
+func blocksOf(q bn254.G2Affine) (blocks []block) {
+	m := millerWalk{fixed: q, at: q}
+	for step := len(bn254.LoopCounter) - 2; step >= 0; step-- {
+		if m.gathered != nil {
+			m.gathered = m.gathered.times(m.gathered)
+		}
+		m.add(m.at)
+		switch bn254.LoopCounter[step] {
+		case 1:
+			m.add(q)
+		case -1:
+			m.add(*new(bn254.G2Affine).Neg(&q))
+		}
+		if step == 0 {
+			m.add(frobenius(q))
+			m.add(frobenius(frobenius(*q.Neg(&q))))
+		}
+		if step%blockSteps == 0 {
+			blocks = append(blocks, m.take())
+		}
+	}
+	return blocks
+}
+
+// plainLoop is the portable loop.
+func plainLoop(fixed []bn254.G2Affine) millerLoop {
+	all, longest := make([][]block, len(fixed)), 0
+	for i, q := range fixed {
+		all[i] = blocksOf(q)
+		for _, b := range all[i] {
+			longest = max(longest, len(b))
+		}
+	}
+	return func(points []Point) (f bn254.GT) {
+		monomials := make([]fp.Element, len(points)*longest)
+		for i := range points {
+			m := monomials[i*longest:][:longest]
+			m[0], m[2], m[3] = one, points[i].X, points[i].Y
+			for k := 4; k < len(m); k++ {
+				m[k].Mul(&m[k-2], &m[2])
+			}
+		}
+		f.SetOne()
+		for n := range all[0] {
+			for i := 0; i < blockSteps && n > 0; i++ {
+				f.Square(&f)
+			}
+			for i := range points {
+				if !points[i].IsInfinity() {
+					var value bn254.GT
+					all[i][n].evaluate(&value, monomials[i*longest:])
+					f.Mul(&f, &value)
+				}
+			}
+		}
+		return f
+	}
+}
+
+// powersOfW returns the coefficients of w^0 to w^5.
+func powersOfW(x *bn254.GT) [6]*bn254.E2 {
+	return [...]*bn254.E2{&x.C0.B0, &x.C1.B0, &x.C0.B1, &x.C1.B1, &x.C0.B2, &x.C1.B2}
+}
+
+func (b block) evaluate(value *bn254.GT, monomials []fp.Element) {
+	for power, to := range powersOfW(value) {
+		var re, im unreduced
+		for k := len(b) - 1 - power; k >= 0; k -= 6 {
+			if k != 1 {
+				re.addProduct(&b[k].A0, &monomials[k])
+				im.addProduct(&b[k].A1, &monomials[k])
+			}
+		}
+		to.A0, to.A1 = re.reduce(), im.reduce()
+	}
+}
+
+// An unreduced is a sum of up to 16 products of field elements.
+type unreduced [8]uint64
+
+// addRow adds x·y at word i. The carry out of five words is returned.
+func (t *unreduced) addRow(i int, x *fp.Element, y, carry uint64) uint64 {
+	r := (*[5]uint64)(t[i&3:])
+	h0, l0 := bits.Mul64(x[0], y)
+	h1, l1 := bits.Mul64(x[1], y)
+	h2, l2 := bits.Mul64(x[2], y)
+	h3, l3 := bits.Mul64(x[3], y)
+	l1, c := bits.Add64(l1, h0, 0)
+	l2, c = bits.Add64(l2, h1, c)
+	l3, c = bits.Add64(l3, h2, c)
+	h3, _ = bits.Add64(h3, carry, c)
+	r[0], c = bits.Add64(r[0], l0, 0)
+	r[1], c = bits.Add64(r[1], l1, c)
+	r[2], c = bits.Add64(r[2], l2, c)
+	r[3], c = bits.Add64(r[3], l3, c)
+	r[4], c = bits.Add64(r[4], h3, c)
+	return c
+}
+
+func (t *unreduced) addProduct(x, y *fp.Element) {
+	var carry uint64
+	for i, word := range y {
+		carry = t.addRow(i, x, word, carry)
+	}
+}
+
+// reduce is Montgomery's reduction.
+func (t *unreduced) reduce() fp.Element {
+	var carry uint64
+	for i := range modulus {
+		carry = t.addRow(i, &modulus, t[i]*negInverseModulus, carry)
+	}
+	x := fp.Element(t[4:])
+	for {
+		var less fp.Element
+		var borrow uint64
+		for i := range x {
+			less[i], borrow = bits.Sub64(x[i], modulus[i], borrow)
+		}
+		if borrow != 0 {
+			return x
+		}
+		x = less
+	}
+}
