@@ -31,7 +31,7 @@ const (
 	// benchGCPercent trades the load generator's memory for steadier timing.
 	benchGCPercent = 200
 	// benchBallastBytes are never touched. They keep collections seconds apart while the heap is small.
-	benchBallastBytes = 128 << 20
+	benchBallastBytes = 256 << 20
 )
 
 type benchFlags struct {

@@ -37,7 +37,7 @@ func (n *Node) newTask(s *shard) *task {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.slice, prover: s.prover, prepare: s.Leads() || s.warm, attests: s.Leads(),
+		shard: s, slice: s.slice, prover: s.prover, prepare: s.Leads() || n.keepsWarm(s), attests: s.Leads(),
 		fromSeq: from.Seq, from: from.Computed, steps: steps,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {
@@ -66,11 +66,14 @@ func (n *Node) finishTask(t *task) {
 	}
 }
 
+// keepsWarm does not wait for the next notice to see that a shard has turned hot.
+func (n *Node) keepsWarm(s *shard) bool { return s.warm || n.reads.Hot(s.Shard()) }
+
 // anticipate has the read path ready a much-read shard's newest state, if that
 // comes so late in the epoch that it will probably be the cut.
 func (n *Node) anticipate(s *shard) {
 	head := s.Head()
-	if !s.warm || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.Closing() {
+	if !n.reads.Hot(s.Shard()) || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.Closing() {
 		return
 	}
 	s.anticipating = true

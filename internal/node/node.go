@@ -191,6 +191,7 @@ func (n *Node) Tick() {
 	n.tickRounds()
 	n.tickPeers()
 	n.tickUpkeep()
+	n.loadHotValues()
 	n.soon()
 }
 

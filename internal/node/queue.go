@@ -51,7 +51,7 @@ func (n *Node) queueCompute(s *shard) {
 // number picks it, so that all agree and each is picked as often.
 func (n *Node) standsBy(s *shard) bool {
 	state := s.State()
-	if state.Primary == n.config.Self || s.warm {
+	if state.Primary == n.config.Self || n.keepsWarm(s) {
 		return false
 	}
 	var first wire.Peer

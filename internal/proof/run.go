@@ -124,7 +124,9 @@ func (r *Run) walkPath(c *codec.C) {
 			c.Fail("cells outside their page")
 			return
 		}
-		r.outside(0, int(r.PageCells), func(int, int) { r.Path = append(r.Path, page.Hash{}) })
+		hashes := 0
+		r.outside(0, int(r.PageCells), func(int, int) { hashes++ })
+		r.Path = append(r.Path, make([]page.Hash, hashes)...)
 	}
 	for i := range r.Path {
 		c.Fixed(r.Path[i][:])

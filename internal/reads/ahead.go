@@ -8,26 +8,37 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
+// This file does in the background what the readers of a hot shard would
+// otherwise do. It only fills caches, whose entries serve no state but their own.
+// So a wrong guess costs time and nothing else, and errors are left for a reader to meet.
+
+// Hot reports whether a shard is read so often that its opened pages are kept.
+func (s *Service) Hot(shard uint32) bool { return s.view.Load().hotCache(shard) != nil }
+
+func (v *view) hotCache(shard uint32) *hotCache {
+	if h := v.holdingOf(shard); h != nil {
+		return h.heat.cache.Load()
+	}
+	return nil
+}
+
 // Anticipate readies a hot shard for a state that the next epoch will probably
 // seal: it opens the slots that are being read, and hashes their new pages.
 // Otherwise readers would do all that in the first moments after the seal.
-//
-// It only fills caches, whose entries serve no state but their own. So a wrong
-// guess costs time and nothing else, and errors are left for a reader to meet.
 func (s *Service) Anticipate(state *store.Version, data commitment.Point) {
 	v, prover := s.view.Load(), s.cfg.Replica(state.Shard())
-	h := v.holdingOf(state.Shard())
-	if h == nil || prover == nil {
+	cache := v.hotCache(state.Shard())
+	if cache == nil || prover == nil {
 		return
 	}
-	cache := h.heat.cache.Load()
-	if cache == nil {
-		return
-	}
-	src := source{cut: &cut{span: span{shard: h.shard}, epoch: v.epoch + 1}, state: state}
+	src := source{cut: &cut{span: span{shard: state.Shard()}, epoch: v.epoch + 1}, state: state}
+	// A page that has split passes its readers on to the pages after it.
+	var popular *opened
 	for i := range state.SlotsUsed() {
 		info := state.PageInfo(i)
-		if cache.slots[info.Slot].at(v.epoch) == nil {
+		if o := cache.slots[info.Slot].popular(v.epoch); o != nil {
+			popular = o
+		} else if popular == nil || !popular.covers(info.Lo) {
 			continue
 		}
 		prover.OpenAhead(state.Seq(), data, info.Slot)
@@ -38,18 +49,47 @@ func (s *Service) Anticipate(state *store.Version, data commitment.Point) {
 	}
 }
 
-// loadAhead caches a page of src without an opening, unless its slot has it.
+// loadAhead caches a page of src without an opening, unless its slot has it. It
+// holds no lock while it works, since a background job may be kept waiting.
 func (s *Service) loadAhead(src source, info wire.PageInfo, cache *hotCache) error {
 	slot := &cache.slots[info.Slot]
-	slot.mu.Lock()
-	defer slot.mu.Unlock()
-	if slot.at(src.epoch) != nil || slot.withDigest(&info.Digest) != nil {
+	if slot.withDigest(&info.Digest) != nil {
 		return nil
 	}
 	o, err := s.loadPage(src, info.Lo)
-	if err == nil {
-		o.epoch, o.ahead = src.epoch, true
+	if err != nil {
+		return err
+	}
+	o.epoch, o.ahead = src.epoch, true
+	slot.mu.Lock()
+	defer slot.mu.Unlock()
+	if slot.at(src.epoch) == nil {
 		slot.keep(o, &s.hot, cache)
 	}
-	return err
+	return nil
+}
+
+// WantsValues reports whether LoadValues has work to do.
+func (s *Service) WantsValues() bool { return s.valuesWanted.Load() }
+
+// LoadValues loads the values of the hot pages whose readers have often had to
+// go to the store. Calls must not overlap.
+func (s *Service) LoadValues() {
+	s.valuesWanted.Store(false)
+	v := s.view.Load()
+	for _, h := range v.holdings {
+		cache := h.heat.cache.Load()
+		if cache == nil || !cache.valuesWanted.Swap(false) {
+			continue
+		}
+		state := s.newestVersion(v, h)
+		for i := 0; state != nil && i < state.SlotsUsed(); i++ {
+			info := state.PageInfo(i)
+			slot := &cache.slots[info.Slot]
+			if o := slot.withDigest(&info.Digest); o != nil && slot.wantsValues() {
+				s.loadValues(state, o, cache)
+				runtime.Gosched()
+			}
+		}
+	}
 }

@@ -102,7 +102,7 @@ func (s *Service) firstKey(shard uint32) ([]byte, error) {
 
 func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
 	// No opening is sent, but making one checks the state against the seal (R15).
-	if _, err := s.open(src, from); err != nil {
+	if _, err := s.open(src, from, nil); err != nil {
 		return nil, nil, err
 	}
 	const overheadBytes = 48 // of a page or a record in memory

@@ -23,7 +23,7 @@ func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 	}
 	// No lower opening is sent, but making one checks each state against its seal (R15).
 	for _, src := range []source{older, newer} {
-		if _, err := s.open(src, key); err != nil {
+		if _, err := s.open(src, key, nil); err != nil {
 			return nil, s.failed(src, key, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
@@ -25,6 +26,8 @@ type opened struct {
 	ahead  bool // it was loaded before its epoch was sealed, and has no opening
 }
 
+func (o *opened) covers(key []byte) bool { return page.Within(key, o.Page.Lo, o.Page.Hi) }
+
 // heat is a shard's recent popularity, and its cache while it has one.
 type heat struct {
 	readsBefore atomic.Uint64 // its holding's reads at the last Publish
@@ -32,7 +35,9 @@ type heat struct {
 }
 
 type hotCache struct {
-	slots []hotSlot
+	slots        []hotSlot
+	valuesWanted atomic.Bool
+
 	mu    sync.Mutex // orders charges with the cache's end
 	bytes int64
 	ended bool
@@ -44,13 +49,15 @@ type hotSlot struct {
 	ways  [2]atomic.Pointer[opened]
 	mu    sync.Mutex // lets one reader open the page while the rest wait
 	bytes int64      // of the ways
+	// reread is the last epoch in which a reader found its page open.
+	reread atomic.Uint64
 
 	values atomic.Pointer[valueSet]
-	// valueMisses reaches its limit for one reader at a time, who loads them.
-	valueMisses atomic.Int32
+	// missed has a bit, chosen by hash, for each value that had to come from the store.
+	missed atomic.Uint64
 }
 
-const hotSlotBytes = 48
+const hotSlotBytes = 56
 
 type hotBudget struct {
 	limit, used atomic.Int64
@@ -125,6 +132,25 @@ func (s *hotSlot) at(epoch uint64) *opened {
 		return o
 	}
 	return nil
+}
+
+// hit returns the slot's page if it is open at epoch and holds key, and notes that.
+func (s *hotSlot) hit(epoch uint64, key []byte) *opened {
+	o := s.at(epoch)
+	if o == nil || !o.covers(key) {
+		return nil
+	}
+	raise(&s.reread, epoch)
+	return o
+}
+
+// popular returns the slot's page at epoch if several readers wanted it. One that
+// was read once will probably not be read in the next epoch.
+func (s *hotSlot) popular(epoch uint64) *opened {
+	if s.reread.Load() < epoch {
+		return nil
+	}
+	return s.at(epoch)
 }
 
 // withDigest returns the slot's page of any epoch, if it has the given digest.

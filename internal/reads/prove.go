@@ -23,7 +23,7 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	o, err := s.open(src, key)
+	o, err := s.open(src, key, s.hot.count(src.holding, s.params.Slots()))
 	if err != nil {
 		return Found{}, s.failed(src, key, err)
 	}
@@ -62,9 +62,9 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byte, error) {
 	var pages []proof.Opened
 	var records []page.Record
-	end := page.MinBound(q.End, src.hi)
+	end, cache := page.MinBound(q.End, src.hi), s.hot.count(src.holding, s.params.Slots())
 	for from := q.Start; len(pages) < maxSegmentPages && len(records) < q.Limit; {
-		o, err := s.open(src, from)
+		o, err := s.open(src, from, cache)
 		if err != nil {
 			return nil, err
 		}
@@ -130,15 +130,14 @@ func (s *Service) Shard(dst []byte, epoch uint64, shard uint32) ([]byte, error) 
 	return proof.AppendShard(dst, src.top.A, src.top.B), nil
 }
 
-// open returns the page of src that holds key, from the cache if the shard is hot.
-func (s *Service) open(src source, key []byte) (*opened, error) {
-	cache := s.hot.count(src.holding, s.params.Slots())
+// open returns the page of src that holds key, through cache unless that is nil.
+func (s *Service) open(src source, key []byte, cache *hotCache) (*opened, error) {
 	if cache == nil {
 		return s.openAfresh(src, key, nil)
 	}
 	slot := src.state.Slot(key)
 	cached := &cache.slots[slot]
-	if o := cached.at(src.epoch); o != nil && page.Within(key, o.Page.Lo, o.Page.Hi) {
+	if o := cached.hit(src.epoch, key); o != nil {
 		return o, nil
 	}
 	digest := src.state.Values().Get(slot)
@@ -147,7 +146,7 @@ func (s *Service) open(src source, key []byte) (*opened, error) {
 	}
 	cached.mu.Lock()
 	defer cached.mu.Unlock()
-	if o := cached.at(src.epoch); o != nil && page.Within(key, o.Page.Lo, o.Page.Hi) {
+	if o := cached.hit(src.epoch, key); o != nil {
 		return o, nil
 	}
 	o, err := s.openAfresh(src, key, cached.withDigest(&digest))
@@ -160,7 +159,7 @@ func (s *Service) open(src source, key []byte) (*opened, error) {
 // openAfresh opens the page that holds key. same, unless nil, is that page as
 // opened for another epoch, and saves reading and hashing it.
 func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, err error) {
-	if same != nil && page.Within(key, same.Page.Lo, same.Page.Hi) {
+	if same != nil && same.covers(key) {
 		o = new(*same)
 		o.ahead = false
 	} else if o, err = s.loadPage(src, key); err != nil {

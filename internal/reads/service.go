@@ -63,9 +63,11 @@ type Service struct {
 	tail      *rootlog.Tail
 	directory directory
 	hot       hotBudget
-	oldCuts   *cache[cutName, *cut]
-	oldRoots  *cache[uint64, *Root]
-	listed    listing
+	// valuesWanted is set after that of any hotCache.
+	valuesWanted atomic.Bool
+	oldCuts      *cache[cutName, *cut]
+	oldRoots     *cache[uint64, *Root]
+	listed       listing
 
 	asking                                            atomic.Int64
 	proofs, pageMisses, openingMisses, sealerRequests atomic.Uint64
@@ -130,8 +132,8 @@ func (s *Service) Counts() Counts {
 	}
 }
 
-// TakeReadCounts returns, for each shard that was read, how many pages it has
-// opened for readers since the last call. Calls must not overlap.
+// TakeReadCounts returns, for each shard that was read, how many reads it has
+// had since the last call. Calls must not overlap.
 func (s *Service) TakeReadCounts() map[uint32]uint64 {
 	counts := map[uint32]uint64{}
 	for _, h := range s.view.Load().holdings {

@@ -3,9 +3,11 @@ package reads
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/store"
 )
 
 // This file keeps the values of a hot shard's pages. Fetching one value from
@@ -13,10 +15,10 @@ import (
 // page costs little more.
 
 const (
-	// missesBeforeLoad is how many values of a slot come from the store, one at
-	// a time, before the values of its page are loaded. To be loaded again it needs
-	// one more for every recordsPerMiss, by when the misses have cost as much.
-	missesBeforeLoad = 2
+	// missesBeforeLoad is how many different values of a slot come from the store
+	// before the values of its page are wanted. To be loaded again it needs one more
+	// for every recordsPerMiss, by when the misses have cost as much.
+	missesBeforeLoad = 3
 	recordsPerMiss   = 8
 	// maxValueSetBytes leaves pages of large values to the store.
 	maxValueSetBytes = 64 << 10
@@ -61,36 +63,39 @@ func (s *Service) value(src source, o *opened, r *page.Record) ([]byte, error) {
 	}
 	if cache != nil {
 		slot := &cache.slots[o.Slot]
-		values, patience := slot.values.Load(), int32(missesBeforeLoad)
-		if value, ok := values.find(r); ok {
+		if value, ok := slot.values.Load().find(r); ok {
 			return value, nil
-		} else if values != nil {
-			patience += int32(len(values.tags) / recordsPerMiss)
 		}
-		if slot.at(src.epoch) == o && slot.valueMisses.Add(1) == patience {
-			defer slot.valueMisses.Store(0)
-			if err := s.loadValues(src, o, cache); err != nil {
-				return nil, err
-			}
-			if value, ok := slot.values.Load().find(r); ok {
-				return value, nil
-			}
+		// One popular record is no reason for a load, since the store caches that.
+		if bit := uint64(1) << (tagOf(r) % 64); slot.missed.Or(bit)&bit == 0 && slot.wantsValues() {
+			cache.valuesWanted.Store(true)
+			s.valuesWanted.Store(true)
 		}
 	}
 	return s.cfg.Store.Value(src.state, *r)
 }
 
+func (s *hotSlot) wantsValues() bool {
+	const mostMisses = 32 // half of the bits of missed
+	patience := missesBeforeLoad
+	if vs := s.values.Load(); vs != nil {
+		patience = min(patience+len(vs.tags)/recordsPerMiss, mostMisses)
+	}
+	return bits.OnesCount64(s.missed.Load()) >= patience
+}
+
 // loadValues replaces the values of o's slot, if they are small and memory is
 // not short. Opened pages save more for each byte, so they get the last of it.
-func (s *Service) loadValues(src source, o *opened, cache *hotCache) error {
+func (s *Service) loadValues(state *store.Version, o *opened, cache *hotCache) {
 	slot, records := &cache.slots[o.Slot], o.Page.Records
+	defer slot.missed.Store(0)
 	old := slot.values.Load()
-	expected := int64(len(records)) * (src.state.Bytes() / max(1, src.state.Records()))
+	expected := int64(len(records)) * (state.Bytes() / max(1, state.Records()))
 	if expected > maxValueSetBytes || (old == nil && s.hot.used.Load()+expected > s.hot.limit.Load()/8*7) {
-		return nil
+		return
 	}
 	vs := &valueSet{tags: make([]uint32, 0, len(records)), ends: make([]uint32, 0, len(records)), data: make([]byte, 0, expected)}
-	err := s.cfg.Store.EachValue(src.state, records, func(value []byte) bool {
+	err := s.cfg.Store.EachValue(state, records, func(value []byte) bool {
 		if len(vs.data)+len(value) > maxValueSetBytes {
 			return false
 		}
@@ -101,5 +106,4 @@ func (s *Service) loadValues(src source, o *opened, cache *hotCache) error {
 	if err == nil && s.hot.charge(cache, vs.bytes()-old.bytes()) {
 		slot.values.Store(vs)
 	}
-	return err
 }
