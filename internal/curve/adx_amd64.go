@@ -4,7 +4,10 @@
 
 package curve
 
-import "github.com/consensys/gnark-crypto/ecc/bn254/fp"
+import (
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
 
 // mulxDouble doubles p.
 //
@@ -33,3 +36,8 @@ func mulxBeginChord(c *chord, p *Point, q *Point, product *fp.Element, negate ui
 //
 //go:noescape
 func mulxFinishChord(c *chord, p *Point, sum *Point, inverse *fp.Element)
+
+// mulxDot is a dot.
+//
+//go:noescape
+func mulxDot(z *bn254.E2, x *[stretch - 5]bn254.E2, y *[stretch - 5]fp.Element)

@@ -19,9 +19,7 @@ const (
 type signed [5]int64
 
 var (
-	// modulus is p as plain words, and not a field element.
-	modulus       = fp.Element{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029}
-	signedModulus = signedOf(modulus)
+	signedModulus = signedOf(fp.Element{0x3c208c16d87cfd47, 0x97816a916871ca8d, 0xb85045b68181585d, 0x30644e72e131a029})
 	// signedRSquared makes the inverse of a Montgomery form come out as one.
 	signedRSquared = signedOf(fp.Element{0xf32cfc5b538afa89, 0xb5e71911d44501fb, 0x47ab1eff0a417ff6, 0x06d89f71cab8351f})
 )

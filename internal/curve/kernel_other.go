@@ -8,4 +8,6 @@ func kernels() []kernel { return []kernel{newPlainKernel()} }
 
 func fastestLanes() int { return 1 }
 
-func fastestLoop(fixed []bn254.G2Affine) millerLoop { return plainLoop(fixed) }
+func fastestLoop(fixed []bn254.G2Affine) millerLoop { return blockLoop(fixed, fastestDot()) }
+
+func fastestDot() dot { return plainDot }

@@ -2,14 +2,13 @@ package curve
 
 import (
 	"math/big"
-	"math/bits"
 	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
-// The portable Miller loop merges several steps, after Costello and Stebila. For
+// The scalar Miller loop merges several steps, after Costello and Stebila. For
 // a fixed point of G2 their lines multiply to one polynomial in the x and y of
 // the other point. Vertical lines divide out of it, since the final exponentiation
 // removes them anyway, and what is left has about 2^steps coefficients. Evaluating
@@ -111,8 +110,11 @@ func (m *millerWalk) add(q bn254.G2Affine) {
 }
 
 // A block is a function made ready for points of G1. At (x, y), entry k is
-// multiplied by its monomial and by w^((len-1-k) mod 6).
-type block function
+// multiplied by its monomial and by w^((length-1-k) mod 6).
+type block struct {
+	entries function // padded with zeros to a whole number of stretches
+	length  int
+}
 
 // take returns the lines gathered so far.
 func (m *millerWalk) take() block {
@@ -123,7 +125,7 @@ func (m *millerWalk) take() block {
 			f[k].Mul(&f[k], &nonResidue)
 		}
 	}
-	return block(f)
+	return block{append(f, make(function, (stretch-len(f)%stretch)%stretch)...), len(f)}
 }
 
 // blocksOf returns the Miller function of q: the product of its blocks, with
@@ -152,17 +154,18 @@ func blocksOf(q bn254.G2Affine) (blocks []block) {
 	return blocks
 }
 
-// plainLoop is the portable loop.
-func plainLoop(fixed []bn254.G2Affine) millerLoop {
+// blockLoop is the loop for processors without vectors.
+func blockLoop(fixed []bn254.G2Affine, dot dot) millerLoop {
 	all, longest := make([][]block, len(fixed)), 0
 	for i, q := range fixed {
 		all[i] = blocksOf(q)
 		for _, b := range all[i] {
-			longest = max(longest, len(b))
+			longest = max(longest, b.length)
 		}
 	}
 	return func(points []Point) (f bn254.GT) {
-		monomials := make([]fp.Element, len(points)*longest)
+		// Past a point's monomials come the next one's, or spare ones, which only meet zeros.
+		monomials, value := make([]fp.Element, len(points)*longest+stretch), new(bn254.GT)
 		for i := range points {
 			m := monomials[i*longest:][:longest]
 			m[0], m[2], m[3] = one, points[i].X, points[i].Y
@@ -177,9 +180,9 @@ func plainLoop(fixed []bn254.G2Affine) millerLoop {
 			}
 			for i := range points {
 				if !points[i].IsInfinity() {
-					var value bn254.GT
-					all[i][n].evaluate(&value, monomials[i*longest:])
-					f.Mul(&f, &value)
+					*value = bn254.GT{}
+					all[i][n].evaluate(value, monomials[i*longest:], dot)
+					f.Mul(&f, value)
 				}
 			}
 		}
@@ -192,64 +195,25 @@ func powersOfW(x *bn254.GT) [6]*bn254.E2 {
 	return [...]*bn254.E2{&x.C0.B0, &x.C1.B0, &x.C0.B1, &x.C1.B1, &x.C0.B2, &x.C1.B2}
 }
 
-func (b block) evaluate(value *bn254.GT, monomials []fp.Element) {
+// stretch is how many entries of a block one call of a dot covers. It reads every sixth.
+const stretch = 24
+
+// A dot adds to z the products of entries 0, 6, 12 and 18 of x and y.
+type dot func(z *bn254.E2, x *[stretch - 5]bn254.E2, y *[stretch - 5]fp.Element)
+
+func plainDot(z *bn254.E2, x *[stretch - 5]bn254.E2, y *[stretch - 5]fp.Element) {
+	for k := 0; k < len(x); k += 6 {
+		if !x[k].IsZero() {
+			z.Add(z, new(bn254.E2).MulByElement(&x[k], &y[k]))
+		}
+	}
+}
+
+// evaluate adds the block's value to value. There are monomials for its padding too.
+func (b block) evaluate(value *bn254.GT, monomials []fp.Element, dot dot) {
 	for power, to := range powersOfW(value) {
-		var re, im unreduced
-		for k := len(b) - 1 - power; k >= 0; k -= 6 {
-			if k != 1 {
-				re.addProduct(&b[k].A0, &monomials[k])
-				im.addProduct(&b[k].A1, &monomials[k])
-			}
+		for k := (b.length - 1 - power + 6) % 6; k < b.length; k += stretch {
+			dot(to, (*[stretch - 5]bn254.E2)(b.entries[k:]), (*[stretch - 5]fp.Element)(monomials[k:]))
 		}
-		to.A0, to.A1 = re.reduce(), im.reduce()
-	}
-}
-
-// An unreduced is a sum of up to 16 products of field elements.
-type unreduced [8]uint64
-
-// addRow adds x·y at word i. The carry out of five words is returned.
-func (t *unreduced) addRow(i int, x *fp.Element, y, carry uint64) uint64 {
-	r := (*[5]uint64)(t[i&3:])
-	h0, l0 := bits.Mul64(x[0], y)
-	h1, l1 := bits.Mul64(x[1], y)
-	h2, l2 := bits.Mul64(x[2], y)
-	h3, l3 := bits.Mul64(x[3], y)
-	l1, c := bits.Add64(l1, h0, 0)
-	l2, c = bits.Add64(l2, h1, c)
-	l3, c = bits.Add64(l3, h2, c)
-	h3, _ = bits.Add64(h3, carry, c)
-	r[0], c = bits.Add64(r[0], l0, 0)
-	r[1], c = bits.Add64(r[1], l1, c)
-	r[2], c = bits.Add64(r[2], l2, c)
-	r[3], c = bits.Add64(r[3], l3, c)
-	r[4], c = bits.Add64(r[4], h3, c)
-	return c
-}
-
-func (t *unreduced) addProduct(x, y *fp.Element) {
-	var carry uint64
-	for i, word := range y {
-		carry = t.addRow(i, x, word, carry)
-	}
-}
-
-// reduce is Montgomery's reduction.
-func (t *unreduced) reduce() fp.Element {
-	var carry uint64
-	for i := range modulus {
-		carry = t.addRow(i, &modulus, t[i]*negInverseModulus, carry)
-	}
-	x := fp.Element(t[4:])
-	for {
-		var less fp.Element
-		var borrow uint64
-		for i := range x {
-			less[i], borrow = bits.Sub64(x[i], modulus[i], borrow)
-		}
-		if borrow != 0 {
-			return x
-		}
-		x = less
 	}
 }

@@ -9,6 +9,13 @@ import (
 
 var haveMulx = cpu.X86.HasADX && cpu.X86.HasBMI2
 
+func fastestDot() dot {
+	if haveMulx {
+		return mulxDot
+	}
+	return plainDot
+}
+
 // mulxKernel is the plain kernel with each formula as one assembly function. That
 // saves the library's calls, most reductions, and branches that cannot be predicted.
 // The cases that a formula does not cover go to the library.

@@ -13,7 +13,7 @@ import (
 // fastestLoop runs one pairing in each lane, and multiplies the lanes at the end.
 func fastestLoop(fixed []bn254.G2Affine) millerLoop {
 	if !haveVectors {
-		return plainLoop(fixed)
+		return blockLoop(fixed, fastestDot())
 	}
 	var groups []laneLines
 	for group := range slices.Chunk(fixed, lanes) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 )
 
 // balancedPairs returns n pairs whose pairings multiply to 1. Every third point of G1 is the identity.
@@ -28,7 +29,8 @@ func balancedPairs(n int) (points []Point, fixed []bn254.G2Affine) {
 func TestPairingMatchesTheLibrary(t *testing.T) {
 	for n := 2; n <= 2*lanes+1; n++ {
 		points, fixed := balancedPairs(n)
-		p, plain := NewPairing(fixed), plainLoop(fixed)
+		p := NewPairing(fixed)
+		loops := []millerLoop{blockLoop(fixed, plainDot), blockLoop(fixed, fastestDot()), p.loop}
 		if !p.IsOne(points) || !p.IsOne(make([]Point, n)) {
 			t.Errorf("%d pairs: a product of 1 is refused", n)
 		}
@@ -36,7 +38,7 @@ func TestPairingMatchesTheLibrary(t *testing.T) {
 			kept := points[i]
 			points[i].ScalarMultiplicationBase(big.NewInt(int64(i + 1)))
 			want, err := bn254.Pair(points, fixed)
-			for kind, loop := range []millerLoop{plain, p.loop} {
+			for kind, loop := range loops {
 				if got := bn254.FinalExponentiation(new(loop(points))); err != nil || got != want {
 					t.Errorf("%d pairs, point %d changed: loop %d gives %v, want %v, %v", n, i, kind, got, want, err)
 				}
@@ -49,9 +51,26 @@ func TestPairingMatchesTheLibrary(t *testing.T) {
 	}
 }
 
+func TestDotsAgreeOnEdgeElements(t *testing.T) {
+	s, edges := newSource(6), edgeElements()
+	for range 20000 {
+		var x [stretch - 5]bn254.E2
+		e := draw(s, edges, 3*len(x)+2)
+		for i := range x {
+			x[i] = bn254.E2{A0: e[len(x)+i], A1: e[2*len(x)+i]}
+		}
+		got := bn254.E2{A0: e[len(e)-2], A1: e[len(e)-1]}
+		want, y := got, (*[len(x)]fp.Element)(e)
+		fastestDot()(&got, &x, y)
+		if plainDot(&want, &x, y); got != want {
+			t.Fatalf("got %v, want %v", &got, &want)
+		}
+	}
+}
+
 func BenchmarkMillerLoopOf8(b *testing.B) {
 	points, fixed := balancedPairs(8)
-	for name, loop := range map[string]millerLoop{"plain": plainLoop(fixed), "fastest": fastestLoop(fixed)} {
+	for name, loop := range map[string]millerLoop{"plain": blockLoop(fixed, plainDot), "scalar": blockLoop(fixed, fastestDot()), "fastest": fastestLoop(fixed)} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				loop(points)

@@ -38,13 +38,15 @@ func main() {
 func generate() map[string]string {
 	const (
 		assemblyHeader = header + "#include \"textflag.h\"\n"
-		goHeader       = header + "package curve\n\nimport \"github.com/consensys/gnark-crypto/ecc/bn254/fp\"\n"
+		library        = "github.com/consensys/gnark-crypto/ecc/bn254"
+		vectorHeader   = header + "package curve\n\nimport \"" + library + "/fp\"\n"
+		scalarHeader   = header + "package curve\n\nimport (\n\t\"" + library + "\"\n\t\"" + library + "/fp\"\n)\n"
 	)
 	vectorText, vectorDeclarations := generateVector()
 	scalarText, scalarDeclarations := generateScalar()
 	return map[string]string{
-		"ifma_amd64.s": assemblyHeader + vectorText, "ifma_amd64.go": goHeader + vectorDeclarations,
-		"adx_amd64.s": assemblyHeader + scalarText, "adx_amd64.go": goHeader + scalarDeclarations,
+		"ifma_amd64.s": assemblyHeader + vectorText, "ifma_amd64.go": vectorHeader + vectorDeclarations,
+		"adx_amd64.s": assemblyHeader + scalarText, "adx_amd64.go": scalarHeader + scalarDeclarations,
 	}
 }
 
