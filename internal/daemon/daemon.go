@@ -55,7 +55,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p := &process{Process: folder, Options: options}
 	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
-	p.apply()
+	p.apply(p.Self.ID.IsSealer())
 	p.gate = newGate(folder, p.Log)
 	if err := p.loadCredential(ctx); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/priority"
 )
 
 // jobs runs a Machine's work off its loop. Computation needs one of a fixed
@@ -12,10 +13,11 @@ import (
 type jobs struct {
 	post  func(func())
 	turns chan struct{}
+	idle  chan func() // hands a job and its turn to a waiting thread
 }
 
 func newJobs(cores int, post func(func())) *jobs {
-	return &jobs{post: post, turns: make(chan struct{}, cores)}
+	return &jobs{post: post, turns: make(chan struct{}, cores), idle: make(chan func())}
 }
 
 // Cores implements machine.Env.
@@ -23,16 +25,34 @@ func (j *jobs) Cores() int { return cap(j.turns) }
 
 // Go implements machine.Env.
 func (j *jobs) Go(class machine.Class, work, done func()) {
-	go func() {
-		if class == machine.Bulk {
-			j.turns <- struct{}{}
-			defer func() { <-j.turns }()
-		}
+	job := func() {
 		work()
 		if done != nil {
 			j.post(done)
 		}
+	}
+	if class == machine.Urgent {
+		go job()
+		return
+	}
+	go func() {
+		j.turns <- struct{}{}
+		select {
+		case j.idle <- job:
+		default:
+			j.work(job)
+		}
 	}()
+}
+
+// work runs bulk jobs, from job on, on a thread that yields to reads. The
+// thread stays for later jobs, since it could serve nothing else.
+func (j *jobs) work(job func()) {
+	priority.Lower()
+	for ; ; job = <-j.idle {
+		job()
+		<-j.turns
+	}
 }
 
 // Parallel implements machine.Env. The caller works through the items itself,

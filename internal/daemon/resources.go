@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/shardroot/shardroot/internal/priority"
 	"github.com/shardroot/shardroot/internal/registry"
 )
 
@@ -76,12 +77,17 @@ func (r Resources) liveBytes() int64 { return r.MemoryBytes / 4 * 3 }
 //
 // Bulk jobs run on at most Cores threads and the runtime has more, so a read
 // never waits out a bulk job's time slice in Go's scheduler: the kernel runs
-// the thread that has just woken.
-func (r Resources) apply() {
+// the thread that has just woken. A node's compactions take threads too.
+func (r Resources) apply(sealer bool) {
+	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
 		adviseHugePages(r.MemoryBytes)
 	}
-	runtime.GOMAXPROCS(r.Cores + 1 + r.Cores/4)
+	spare := 1 + r.Cores/4
+	if !sealer {
+		spare *= 2
+	}
+	runtime.GOMAXPROCS(r.Cores + spare)
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(r.MemoryBytes - min(r.MemoryBytes/8, maxOvershootBytes))
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/shardroot/shardroot/internal/durable"
+	"github.com/shardroot/shardroot/internal/priority"
 )
 
 const (
@@ -34,6 +35,11 @@ const (
 	// waits for up to maxBacklogPauses, so that reads do not slow without bound.
 	maxBacklogLevels = 32
 	maxBacklogPauses = 10
+	// Files are deleted at about the rate at which they are written, unless the
+	// disk has under hurriedFreeBytes. Freeing hundreds of megabytes of disk and
+	// file cache at once can stall a whole virtual machine for tens of milliseconds.
+	deletedBytesPerSecond = 128 << 20
+	hurriedFreeBytes      = 4 << 30
 	// retryPause spaces the attempts of background work that keeps failing.
 	retryPause = 100 * time.Millisecond
 )
@@ -93,8 +99,15 @@ func (db *DB) open(dir string) (*instance, error) {
 					db.options.Log.Warn("a compaction met damage", "error", err)
 				}
 			},
-			FlushEnd: func(info pebble.FlushInfo) { in.guard.flushEnded(info.Err) },
+			// Each of these runs on the goroutine that does the work, and ends with it.
+			CompactionBegin: func(pebble.CompactionInfo) { priority.Lower() },
+			FlushBegin:      func(pebble.FlushInfo) { priority.Lower() },
+			FlushEnd:        func(info pebble.FlushInfo) { in.guard.flushEnded(info.Err) },
 		},
+	}
+	_, in.lockstep = db.fs.(Lockstep)
+	if !in.lockstep {
+		options.TargetByteDeletionRate, options.FreeSpaceThresholdBytes = deletedBytesPerSecond, hurriedFreeBytes
 	}
 	options.TargetFileSizes[0] = 16 << 20
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -106,7 +119,6 @@ func (db *DB) open(dir string) (*instance, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].BlockSize = 8 << 10
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	_, in.lockstep = db.fs.(Lockstep)
 	options.DisableAutomaticCompactions, options.DisableTableStats = in.lockstep, in.lockstep
 
 	var err error

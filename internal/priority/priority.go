@@ -1,0 +1,28 @@
+// Package priority has the kernel run a process's short tasks, such as reads,
+// ahead of its long computations. Go's scheduler has no priorities.
+//
+// Long computations get a smaller share of a busy core, not what is left over:
+// they hold locks that reads need, and a flood of reads must not stop writes.
+// All of it is advice, which needs no privilege and only Linux takes.
+package priority
+
+import (
+	"runtime"
+	"sync/atomic"
+)
+
+var enabled atomic.Bool
+
+// Enable lets the process's threads, present and future, interrupt those that
+// Lower was called on. Until then Lower does nothing.
+func Enable() { enabled.Store(quickenThreads()) }
+
+// Lower gives the calling goroutine a thread of its own, which yields to the
+// process's others. A priority cannot be raised again, so the thread ends with
+// the goroutine.
+func Lower() {
+	if enabled.Load() {
+		runtime.LockOSThread()
+		lowerThread()
+	}
+}

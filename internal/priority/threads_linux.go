@@ -1,0 +1,43 @@
+package priority
+
+import (
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// From Linux 6.12, a thread that wakes interrupts one with a longer time slice.
+	shortSlice = 300 * time.Microsecond
+	longSlice  = 3 * time.Millisecond
+	// lowerBy leaves a lowered thread a quarter of a core that another wants too.
+	lowerBy = 5
+	maxNice = 19
+)
+
+// processNice is the nice value with which the process was started.
+var processNice int32
+
+// quickenThreads shortens every thread's time slice, which new threads inherit.
+// It leaves a process alone whose operator chose another policy for it.
+func quickenThreads() bool {
+	attr, err := unix.SchedGetAttr(0, 0)
+	if err != nil || attr.Policy != unix.SCHED_NORMAL {
+		return false
+	}
+	processNice, attr.Runtime = attr.Nice, uint64(shortSlice)
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		if id, err := strconv.Atoi(thread.Name()); err == nil {
+			_ = unix.SchedSetAttr(id, attr, 0)
+		}
+	}
+	return true
+}
+
+func lowerThread() {
+	nice := min(processNice+lowerBy, maxNice)
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package priority
+
+func quickenThreads() bool { return false }
+
+func lowerThread() {}
