@@ -59,10 +59,8 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 	if err != nil {
 		return err
 	}
-	// The first segment chooses the epoch for shards that are not known yet.
-	r.raiseFloor(c.floorOf(&c.router.highest))
 	q.Start, q.End = bytes.Clone(q.Start), bytes.Clone(q.End)
-	s, err := r.segment(ctx, q)
+	s, err := r.firstSegment(ctx, q)
 	if err != nil {
 		return err
 	}
@@ -83,6 +81,28 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 			}
 		}
 	}
+}
+
+// firstSegment chooses the epoch, which must do for shards that are not known yet.
+// Any shard's floor is safe, but just after a seal this shard's node may not have
+// reached the highest. So a short range first tries to end within its own shard.
+func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, error) {
+	c := r.client
+	highest := c.floorOf(&c.router.highest)
+	if t := c.router.current.Load(); t != nil && !r.epoch.Set && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
+		first := t.find(q.Start)
+		r.raiseFloor(c.floorOf(&first.floor))
+		s, err := r.segment(ctx, q)
+		if err != nil || s.Epoch >= highest {
+			return s, err
+		}
+		_, more := q.After(&s.Range)
+		if last := s.Shards[len(s.Shards)-1].Hi; !more && bytes.Equal(page.MinBound(last, first.hi), last) {
+			return s, nil
+		}
+	}
+	r.raiseFloor(highest)
+	return r.segment(ctx, q)
 }
 
 // segment proves the start of the answer to q.

@@ -338,17 +338,18 @@ func scan(t *testing.T, c *client.Client, q verify.Question, between func(), opt
 	t.Helper()
 	receipt := &verify.Receipt{Question: q}
 	var keys []byte
+	records := 0
 	for s, err := range c.Range(t.Context(), q, options...) {
 		if err != nil {
 			return string(keys), err
 		}
 		for _, r := range s.Records {
-			keys = append(keys, r.Key...)
+			keys, records = append(keys, r.Key...), records+1
 		}
 		s.AddTo(receipt)
 		between()
 	}
-	if claim, err := c.Verifier().CheckReceipt(receipt); err != nil || len(claim.Range.Records) != len(keys) {
+	if claim, err := c.Verifier().CheckReceipt(receipt); err != nil || len(claim.Range.Records) != records {
 		t.Errorf("the receipt of %+v gives %+v, %v", q, claim, err)
 	}
 	return string(keys), nil
@@ -376,6 +377,18 @@ func TestRangeSpansShardsAtOneEpoch(t *testing.T) {
 	grow := func() { n++; f.put(map[string]string{fmt.Sprint("q", n): ""}) }
 	if got, err := scan(t, c, verify.Question{Start: []byte("e"), End: []byte("s"), KeysOnly: true}, grow); got != all[4:18] || err != nil {
 		t.Errorf("while records are added: got %q, %v, want %q", got, err, all[4:18])
+	}
+}
+
+func TestAShortRangeShowsAWriteInItsLaterShard(t *testing.T) {
+	f := newFake(t, fruit)
+	c := f.client(client.Options{})
+	if r := must(c.Put(t.Context(), []byte("pear"), nil)); r.Outcome != client.Sealed {
+		t.Fatalf("got %+v", r)
+	}
+	f.nodes[0].set(faults{lag: 1})
+	if got, err := scan(t, c, verify.Question{Start: []byte("h"), Limit: 2}, func() {}); got != "kiwipear" || err != nil {
+		t.Errorf("got %q, %v, want kiwi and pear", got, err)
 	}
 }
 

@@ -3,7 +3,6 @@ package verify
 import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
-	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/proof"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
@@ -52,14 +51,11 @@ func (v *Verifier) checkMoves(shard uint32, older, newer Root, c *proof.Changes)
 		}
 		e.addOpening(*weight.Neg(&weight), root, params.TopDigits(shard), top)
 	}
-	fields, bases := make([][2]fp.Element, len(c.Moves)), make([]scheme.Point, len(c.Moves))
+	fields, values := make([][2]fp.Element, len(c.Moves)), make([]scheme.Scalar, len(c.Moves))
 	for i, m := range c.Moves {
-		fields[i] = params.SlotField(shard, m.Slot)
+		fields[i], values[i] = params.SlotField(shard, m.Slot), m.By
 	}
-	curve.MapToG1(bases, fields)
-	for i, m := range c.Moves {
-		e.addOpened(weight, m.By, bases[i])
-	}
+	e.setOpened(fields, values)
 	if !v.holds(e) {
 		return invalid("shard %d is not shown to be unchanged outside the %d pages listed", shard, len(c.Moves))
 	}

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/binary"
 
@@ -17,12 +18,13 @@ func newPairing(vk *scheme.VerifyingKey) *curve.Pairing {
 	return curve.NewPairing(append([]scheme.G2{vk.B, one}, vk.A[1:]...))
 }
 
-// A sum is a linear combination in which equal points have one term.
-type sum map[scheme.Point]scheme.Scalar
+// A sum is a linear combination in which equal points have one term. It names
+// each by its place among the equation's points.
+type sum map[int]scheme.Scalar
 
-func (s sum) add(p scheme.Point, k *scheme.Scalar) {
-	old := s[p]
-	s[p] = *old.Add(&old, k)
+func (s sum) add(point int, k *scheme.Scalar) {
+	old := s[point]
+	s[point] = *old.Add(&old, k)
 }
 
 // An equation is a weighted sum of opening equations, each written as
@@ -32,13 +34,15 @@ func (s sum) add(p scheme.Point, k *scheme.Scalar) {
 // where opened is the terms that the opening shows.
 type equation struct {
 	l      scheme.Scalar
-	sides  []sum // the G1 side of each pairing, in that order
-	points map[proof.Point]scheme.Point
-	broken bool
+	sides []sum // the G1 side of each pairing, in that order
+	// The points that proofs carry are decompressed together, at the end.
+	encoded []proof.Point
+	places  map[proof.Point]int
+	bases   curve.Sum // the rest of the first side
 }
 
 func (v *Verifier) newEquation() *equation {
-	e := &equation{points: map[proof.Point]scheme.Point{}}
+	e := &equation{places: map[proof.Point]int{}}
 	e.l.SetInt64(v.key.params.L())
 	for range 2 + v.key.params.Levels() {
 		e.sides = append(e.sides, sum{})
@@ -46,15 +50,19 @@ func (v *Verifier) newEquation() *equation {
 	return e
 }
 
-// addOpened adds weight*value*base to what is opened.
-func (e *equation) addOpened(weight, value scheme.Scalar, base scheme.Point) {
-	e.sides[0].add(base, value.Mul(&value, &weight).Mul(&value, &e.l))
+// setOpened makes what is opened the sum of values times the bases that fields map to.
+func (e *equation) setOpened(fields [][2]fp.Element, values []scheme.Scalar) {
+	e.bases = curve.Sum{Points: make([]scheme.Point, len(fields)), Scalars: make([]scheme.Scalar, len(fields))}
+	curve.MapToG1(e.bases.Points, fields)
+	for i := range values {
+		e.bases.Scalars[i].Mul(&values[i], &e.l)
+	}
 }
 
 // addOpening adds an opening at digits under root, times weight.
 func (e *equation) addOpening(weight scheme.Scalar, root Root, digits []int, o proof.Opening) {
 	var k scheme.Scalar
-	e.addOpened(weight, *k.SetInt64(-1), e.point(root))
+	e.sides[0].add(e.point(root), k.Neg(&weight).Mul(&k, &e.l))
 	e.sides[1].add(e.point(o.B), &weight)
 	for i, digit := range digits {
 		a := e.point(o.A[i])
@@ -63,26 +71,27 @@ func (e *equation) addOpening(weight scheme.Scalar, root Root, digits []int, o p
 	}
 }
 
-// point decompresses b, once however often it occurs. If b is no point, the
-// equation no longer holds.
-func (e *equation) point(b proof.Point) scheme.Point {
-	p, ok := e.points[b]
+// point returns the place of b, which is one however often b occurs.
+func (e *equation) point(b proof.Point) int {
+	place, ok := e.places[b]
 	if !ok {
-		var err error
-		p, err = scheme.Decompress(b)
-		e.points[b], e.broken = p, e.broken || err != nil
+		place, e.encoded = len(e.encoded), append(e.encoded, b)
+		e.places[b] = place
 	}
-	return p
+	return place
 }
 
+// holds is false too if a proof carries something that is no point (condition 6).
 func (v *Verifier) holds(e *equation) bool {
-	if e.broken {
+	carried := make([]scheme.Point, len(e.encoded))
+	if !curve.Decompress(carried, e.encoded) {
 		return false
 	}
 	sums := make([]curve.Sum, len(e.sides))
+	sums[0] = e.bases
 	for i, side := range e.sides {
-		for p, k := range side {
-			sums[i].Points, sums[i].Scalars = append(sums[i].Points, p), append(sums[i].Scalars, k)
+		for place, k := range side {
+			sums[i].Points, sums[i].Scalars = append(sums[i].Points, carried[place]), append(sums[i].Scalars, k)
 		}
 	}
 	points := make([]scheme.Point, len(sums))
@@ -94,15 +103,14 @@ func (v *Verifier) holds(e *equation) bool {
 // run's deed. The weights are drawn here, after the proofs are fixed (condition 5).
 func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
 	params := v.key.params
-	var fields [][2]fp.Element
-	for i := range runs {
-		fields = append(fields, params.SlotField(runs[i].Shard, runs[i].Slot), params.DeedField(runs[i].Shard))
-	}
-	bases := make([]scheme.Point, len(fields))
-	curve.MapToG1(bases, fields)
-
 	e := v.newEquation()
-	var weight scheme.Scalar
+	var (
+		fields [][2]fp.Element // of the bases of what is opened
+		values []scheme.Scalar // and its weighted values
+		deedAt int             // the place in those of the last deed
+		weight scheme.Scalar
+		deed   scheme.Scalar
+	)
 	weight.SetOne() // One opening of a batch needs no random weight.
 	for i := range runs {
 		r := &runs[i]
@@ -110,13 +118,24 @@ func (v *Verifier) checkRuns(root Root, runs []proof.Run) error {
 			weight = randomWeight()
 		}
 		e.addOpening(weight, root, params.Digits(r.Shard, r.Slot), r.Opening)
-		e.addOpened(weight, r.Digest(params), bases[2*i])
-		e.addOpened(weight, params.Deed(r.DeedLo, r.DeedHi), bases[2*i+1])
+		// Neighbours in one shard share a term for their deed.
+		if i == 0 || !sameDeed(r, &runs[i-1]) {
+			deed, deedAt = params.Deed(r.DeedLo, r.DeedHi), len(values)
+			fields, values = append(fields, params.DeedField(r.Shard)), append(values, scheme.Scalar{})
+		}
+		values[deedAt].Add(&values[deedAt], new(scheme.Scalar).Mul(&deed, &weight))
+		digest := r.Digest(params)
+		fields, values = append(fields, params.SlotField(r.Shard, r.Slot)), append(values, *digest.Mul(&digest, &weight))
 	}
+	e.setOpened(fields, values)
 	if !v.holds(e) {
 		return invalid("the proof does not match root %v", root)
 	}
 	return nil
+}
+
+func sameDeed(a, b *proof.Run) bool {
+	return a.Shard == b.Shard && bytes.Equal(a.DeedLo, b.DeedLo) && bytes.Equal(a.DeedHi, b.DeedHi)
 }
 
 // randomWeight returns one of 2^128 scalars, all of which split into halves of 64 bits.

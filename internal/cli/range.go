@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -10,6 +11,10 @@ import (
 )
 
 func init() { register(groupRecords, rangeCommand) }
+
+// rangeBallastBytes are never touched. Little of a long range is live at a time, and
+// without them the collector would run every few segments.
+const rangeBallastBytes = 64 << 20
 
 func rangeCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
@@ -62,6 +67,7 @@ func (a *app) proveRange(ctx context.Context, q verify.Question, options []clien
 		return err
 	}
 	defer c.Close()
+	defer runtime.KeepAlive(make([]byte, rangeBallastBytes))
 	printer, progress := a.rangePrinter(q), a.progress("Records proven")
 	defer progress.clear()
 	receipt := &verify.Receipt{Question: q}

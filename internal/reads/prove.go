@@ -41,7 +41,7 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 
 // Limits on one segment of a range. The last record may pass the bytes.
 const (
-	maxSegmentPages = 64
+	maxSegmentPages = proof.MaxSegmentPages
 	maxSegmentBytes = 512 << 10
 )
 
@@ -63,7 +63,12 @@ func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byt
 	var pages []proof.Opened
 	var records []page.Record
 	end, cache := page.MinBound(q.End, src.hi), s.hot.count(src.holding, s.params.Slots())
-	for from := q.Start; len(pages) < maxSegmentPages && len(records) < q.Limit; {
+	// Pages are opened only for the records that will probably fit.
+	expected := q.Limit
+	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
+		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
+	}
+	for from := q.Start; len(pages) < maxSegmentPages && len(records) < expected; {
 		o, err := s.open(src, from, cache)
 		if err != nil {
 			return nil, err

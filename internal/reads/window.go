@@ -2,11 +2,13 @@ package reads
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/curve"
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
@@ -51,10 +53,12 @@ func (s *Service) pack(state *epochState) *epochState {
 func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {
 	packed := state.packed[i*s.packedCutBytes():][:s.packedCutBytes()]
 	points := make([]commitment.Point, 2+len(s.params.Top))
-	for j := range points {
-		if _, err := points[j].SetBytes(packed[8+j*pointBytes:]); err != nil {
-			return nil, err
-		}
+	encoded := make([]curve.Compressed, len(points))
+	for j := range encoded {
+		copy(encoded[j][:], packed[8+j*pointBytes:])
+	}
+	if !curve.Decompress(points, encoded) {
+		return nil, fmt.Errorf("the record of epoch %d is damaged", state.root.Epoch)
 	}
 	return &cut{
 		span: state.layout[i], epoch: state.root.Epoch, holding: h, seq: binary.BigEndian.Uint64(packed),

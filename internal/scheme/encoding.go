@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/curve"
 )
 
 // PointBytes is the length of a compressed point.
@@ -12,9 +14,9 @@ const PointBytes = bn254.SizeOfG1AffineCompressed
 // Decompress is the inverse of Point.Bytes. It accepts the identity, and one
 // encoding of each point (condition 6).
 func Decompress(b [PointBytes]byte) (Point, error) {
-	var p Point
-	if _, err := p.SetBytes(b[:]); err != nil || p.Bytes() != b {
+	var p [1]Point
+	if !curve.Decompress(p[:], []curve.Compressed{b}) {
 		return Point{}, errors.New("not a compressed point")
 	}
-	return p, nil
+	return p[0], nil
 }
