@@ -33,7 +33,7 @@ func (s sum) add(point int, k *scheme.Scalar) {
 //
 // where opened is the terms that the opening shows.
 type equation struct {
-	l      scheme.Scalar
+	l     scheme.Scalar
 	sides []sum // the G1 side of each pairing, in that order
 	// The points that proofs carry are decompressed together, at the end.
 	encoded []proof.Point

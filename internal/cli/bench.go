@@ -32,6 +32,8 @@ const (
 	benchGCPercent = 200
 	// benchBallastBytes are never touched. They keep collections seconds apart while the heap is small.
 	benchBallastBytes = 256 << 20
+	// warmHeapReads is the most reads of a run that will not fill that heap.
+	warmHeapReads = 100_000
 )
 
 type benchFlags struct {
@@ -188,6 +190,9 @@ func (b *benchFlags) chooseKeys() error {
 func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, load bench.Load) error {
 	debug.SetGCPercent(benchGCPercent)
 	defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+	if load.ReadCount > warmHeapReads {
+		warmHeap(benchBallastBytes * benchGCPercent / 100)
+	}
 	progress := a.progress("preloading")
 	b.options.SkipPreload, b.options.Untouched = b.spec.Round > 0, b.spec.Round == 1
 	b.options.Progress = progress.set
@@ -221,6 +226,16 @@ func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, l
 		return errors.Join(err, fmt.Errorf("%d answers were wrong", r.WrongAnswers))
 	}
 	return err
+}
+
+// warmHeap touches memory and frees it. A virtual machine may take seconds to
+// supply a fresh gigabyte, which must not count as the servers' latency.
+func warmHeap(bytes int) {
+	memory := make([]byte, bytes)
+	for i := 0; i < bytes; i += os.Getpagesize() {
+		memory[i] = 1
+	}
+	runtime.GC()
 }
 
 func millis(ms float64) string {

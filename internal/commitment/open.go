@@ -31,7 +31,7 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (openi
 	v := p.find(seq, data)
 	if v == nil {
 		v, err = p.derive(seq, values, data)
-	} else if int(v.derived.Load()) >= reviveAfter+revivePerFamily*v.span/p.slice.checker.familySlots() {
+	} else if int(v.derived.Load()) >= p.reviveAt(v) {
 		v, err = p.revive(v, values)
 	}
 	if err == nil {
@@ -46,6 +46,25 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (openi
 		return Opening{}, fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, seq, err)
 	}
 	return opening, nil
+}
+
+func (p *Prover) reviveAt(v *version) int {
+	return reviveAfter + revivePerFamily*v.span/p.slice.checker.familySlots()
+}
+
+// Expect says that about n slots of a state will now be opened. If they would earn
+// it all its leaves, it gets them before the first.
+func (p *Prover) Expect(seq uint64, data Point, n int) {
+	v := p.find(seq, data)
+	if v == nil {
+		return
+	}
+	if l := v.live; l != nil {
+		n -= n * l.heldLeaves() / len(l.leaves)
+	}
+	if n >= p.reviveAt(v) {
+		v.derived.Add(int32(n))
+	}
 }
 
 // OpenAhead caches a slot's opening in the state after batch seq, which need not

@@ -138,6 +138,18 @@ func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
 	checkHeld(t, p, []uint64{4, 7}, []uint64{1, 3})
 }
 
+func TestManyExpectedOpeningsReviveAtOnce(t *testing.T) {
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	s := history(t, p, 4, 50)[0]
+	p.Expect(s.seq, s.Data, 3)
+	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 0)
+	checkHeld(t, p, []uint64{2, 3}, []uint64{0, 1})
+	p.Expect(s.seq, s.Data, 50)
+	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 1)
+	checkHeld(t, p, []uint64{0, 2, 3}, []uint64{1})
+}
+
 func TestProversStayWithinTheBudget(t *testing.T) {
 	const limit, oneState = 100 << 10, 16 << 10
 	setup, budget := committest.New(t, testShape), commitment.NewBudget(limit)
