@@ -29,7 +29,8 @@ func (h *heat) takeEpoch() (reads map[uint32]uint64) {
 	return reads
 }
 
-// reportHeat reports the shards that have been hot for two pulses in a row.
+// reportHeat reports the shards that have been hot for two pulses in a row, and
+// rations the reads of one that overruns the node.
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
 	counts, seconds := n.reads.TakeReadCounts(), (now - h.at).Seconds()
@@ -46,13 +47,21 @@ func (n *Node) reportHeat() {
 	}
 	r := &n.session.report
 	r.Heat = nil
-	if len(rates) > 0 {
+	if len(rates)+len(h.rates) > 0 {
 		crowded := n.config.Crowded != nil && n.config.Crowded()
 		for _, s := range n.ordered {
-			if rate, before := rates[s.Shard()], h.rates[s.Shard()]; rate > 0 && before > 0 {
-				// Mirrors relieve a node only of a shard that makes most of its work.
-				most := 2*counts[s.Shard()] > total+h.writes
-				r.Heat = append(r.Heat, wire.Heat{Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: crowded && most})
+			rate, before := rates[s.Shard()], h.rates[s.Shard()]
+			if before == 0 {
+				continue
+			}
+			// Mirrors relieve a node only of a shard that makes most of its work.
+			overrun := rate > 0 && (n.reads.Queued(s.Shard()) || crowded) && 2*counts[s.Shard()] > total+h.writes
+			turns := 0
+			if overrun {
+				turns = n.env.Cores()
+			}
+			if n.reads.Ration(s.Shard(), turns); rate > 0 {
+				r.Heat = append(r.Heat, wire.Heat{Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun})
 			}
 		}
 	}

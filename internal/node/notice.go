@@ -38,11 +38,13 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.env.Learn(m.Peers)
 
 	changed := len(m.Shards) != len(n.ordered)
+	var newcomers []newcomer
 	for _, sh := range n.ordered {
 		sh.listed = false
 	}
 	for i := range m.Shards {
 		sh := n.shard(m.Shards[i].Shard)
+		newcomers = appendNewcomers(newcomers, sh, &m.Shards[i].ShardState)
 		changed = n.setState(sh, &m.Shards[i].ShardState) || changed
 	}
 	if changed {
@@ -59,6 +61,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	n.phaseRounds(m)
 	n.advanceTouched()
 	if changed {
+		n.welcome(newcomers)
 		n.startMirrors()
 	}
 	n.logEpoch()

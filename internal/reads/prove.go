@@ -24,6 +24,12 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
+	if src.holding != nil {
+		if r := src.holding.ration.Load(); r != nil {
+			r.take()
+			defer r.give()
+		}
+	}
 	o, err := s.open(src, key, s.hot.count(src.holding, s.params.Slots()))
 	if err != nil {
 		return Found{}, s.failed(src, key, err)

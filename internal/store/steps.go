@@ -186,6 +186,10 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	if v := s.inMemory(shard, seq); v != nil {
 		return v, nil
 	}
+	// Each reader of a replica that is late asks for a cut that it has yet to commit.
+	if head, _ := s.head(shard); seq > head.seq {
+		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, ErrNotKept)
+	}
 	if chain := s.keptChain(shard, seq); chain != nil {
 		return s.replay(shard, seq, chain)
 	}
