@@ -123,19 +123,19 @@ func (r *route) readOrder(key []byte) []*node {
 }
 
 // ableFirst puts the nodes that are still copying last. If the first of the rest
-// has a long queue, the next with half of that takes its place: fixed shares would
-// hold every holder to the pace of the slowest.
+// has twice the queue of the second, they change places: fixed shares would hold
+// every holder to the pace of the slowest. Reads go no further than that neighbour,
+// since a holder is quick only while it is asked about few pages.
 func ableFirst(order []*node, at int64) {
-	ready, passed := 0, false
+	ready := 0
 	for i, n := range order {
 		if n.copying(at, ready == 0) {
 			continue
 		}
-		order[ready], order[i] = n, order[ready]
-		if !passed && 2*n.latestReads.length.Load()+shortQueue < order[0].latestReads.length.Load() {
-			order[0], order[ready], passed = n, order[0], true
-		}
-		ready++
+		order[ready], order[i], ready = n, order[ready], ready+1
+	}
+	if ready > 1 && order[0].latestReads.length.Load() > 2*order[1].latestReads.length.Load()+shortQueue {
+		order[0], order[1] = order[1], order[0]
 	}
 }
 

@@ -78,10 +78,10 @@ func TestAMapCannotGrowWithoutBound(t *testing.T) {
 }
 
 func TestAHotReadPassesOverLongQueuesAndProbesACopyingMirrorOnce(t *testing.T) {
-	nodes := []*node{{url: "copying"}, {url: "slow"}, {url: "slow too"}, {url: "quick"}}
+	nodes := []*node{{url: "copying"}, {url: "slow"}, {url: "quick"}, {url: "idle"}}
 	nodes[0].copyingUntil.Store(10)
 	nodes[1].latestReads.length.Store(4 * shortQueue)
-	nodes[2].latestReads.length.Store(3 * shortQueue)
+	nodes[2].latestReads.length.Store(shortQueue)
 	for _, step := range []struct {
 		at   int64
 		want string

@@ -103,7 +103,7 @@ func (b *hotBudget) count(h *holding, slots int) *hotCache {
 }
 
 // rebalance drops the caches of shards that have cooled or gone. When memory is
-// short it drops the coolest too, which leaves the hottest room to grow.
+// short it drops the coolest too, and then the hottest's unread pages.
 func (b *hotBudget) rebalance(old, next *view, limitBytes int64) {
 	b.limit.Store(limitBytes)
 	type ranked struct {
@@ -121,9 +121,28 @@ func (b *hotBudget) rebalance(old, next *view, limitBytes int64) {
 		}
 	}
 	slices.SortFunc(hot, func(a, b ranked) int { return cmp.Compare(a.reads, b.reads) })
-	for ; len(hot) > 1 && b.used.Load() > limitBytes/4*3; hot = hot[1:] {
+	short := func() bool { return b.used.Load() > limitBytes/4*3 }
+	for ; len(hot) > 1 && short(); hot = hot[1:] {
 		b.drop(hot[0].h)
 	}
+	if len(hot) > 0 && short() {
+		b.sweep(hot[0].h.heat.cache.Load(), old.epoch)
+	}
+}
+
+// sweep empties the slots that nobody has read since epoch. Clients give a holder
+// another part of the keys whenever the shard's mirrors change.
+func (b *hotBudget) sweep(c *hotCache, epoch uint64) {
+	var freed int64
+	for i := range c.slots {
+		if s := &c.slots[i]; s.at(epoch) == nil && s.mu.TryLock() {
+			freed, s.bytes = freed+s.bytes+s.values.Swap(nil).bytes(), 0
+			s.ways[0].Store(nil)
+			s.ways[1].Store(nil)
+			s.mu.Unlock()
+		}
+	}
+	b.charge(c, -freed)
 }
 
 // at returns the slot's page if it is open at epoch.

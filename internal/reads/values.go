@@ -103,7 +103,7 @@ func (s *Service) loadValues(state *store.Version, o *opened, cache *hotCache) {
 		vs.tags, vs.ends = append(vs.tags, tagOf(&records[len(vs.tags)])), append(vs.ends, uint32(len(vs.data)))
 		return true
 	})
-	if err == nil && s.hot.charge(cache, vs.bytes()-old.bytes()) {
-		slot.values.Store(vs)
+	if err == nil && s.hot.charge(cache, vs.bytes()) {
+		s.hot.charge(cache, -slot.values.Swap(vs).bytes())
 	}
 }
