@@ -14,9 +14,10 @@ shift
 : "${PORT:=7400}" "${DURATION:=20s}" "${HOT_DURATION:=8s}" "${SHARDS:=8192}" "${SLOTS:=256}" "${RECORDS:=3700000}"
 : "${RATES:=10000 40000}" "${HOT_RATES:=25000 50000}" "${HOT_RECORDS:=366000}" "${WARM_UP:=6s}"
 : "${SMALL_SHARDS:=512}" "${SMALL_RECORDS:=400000}" "${SMALL_RATE:=5000}" "${IMPORT_RECORDS:=1000000}"
+: "${SOAK_RATE:=10000}" "${SOAK_DURATION:=30m}" "${SOAK_INTERVAL:=2m}" "${SOAK_RECORDS:=2500000}" "${SOAK_MEMORY:=3GiB}"
 binary=$work/shardroot
 [ -x "$binary" ] || go build -o "$binary" ./cmd/shardroot
-all_cores=0-$(($(nproc) - 1))
+all_cores=$(taskset -pc $$ | sed 's/.*: //')
 server_cores=$all_cores load_cores=$all_cores servers=() cluster='' load=()
 
 now() { date +%s.%N; }
@@ -62,13 +63,14 @@ preload() {
 	echo 0 >"$cluster/round"
 }
 
+define_ms='def ms: if . > 1e6 or . < 0 then "never" elif . < 100 then (. * 10 | round) / 10 else round end;'
+
 # run LABEL FLAGS... prints one timed run. Latencies are p99, in ms.
 run() {
 	local label=$1 round=$(($(cat "$cluster/round") + 1))
 	shift
 	echo "$round" >"$cluster/round"
-	shardroot bench "${load[@]}" --round "$round" "$@" | tee -a "$work/reports.jsonl" | jq -r --arg name "$label" '
-		def ms: if . > 1e6 or . < 0 then "never" elif . < 100 then (. * 10 | round) / 10 else round end;
+	shardroot bench "${load[@]}" --round "$round" "$@" | tee -a "$work/reports.jsonl" | jq -r --arg name "$label" "$define_ms"'
 		"\($name): w/s \(.sealed_per_s | round) r/s \(.reads_per_s | round) ack \(.ack_p99_ms | ms)" +
 		" read \(.read_p99_ms | ms) old \(.old_read_p99_ms | ms) range \(.range_p99_ms | ms) gap \(.max_root_gap_ms | ms)" +
 		" refused \(.refused) wrong \(.wrong_answers) cpu \(.server_cpu_s | round) w/cpu \(.sealed_per_cpu_s) slots \(.median_slots_used)"'
@@ -176,6 +178,34 @@ init() { timed init "$binary" init --json --dir "$work/init" --shards "$SHARDS" 
 ordinary() { small ordinary "$SMALL_RECORDS"; }
 large_values() { small large-values "$SMALL_RECORDS" --value-bytes 4096; }
 long_keys() { small long-keys "$SMALL_RECORDS" --key-bytes 500; }
+
+# soak prints a row for each interval of one long run. Latencies are p99, in ms.
+# Memory, compaction debt and disk are the largest node's at the interval's end.
+soak() {
+	start soak 1024 --slots 512 --page-records $((SOAK_RECORDS / 1024 / 150)) --nodes 4 --sealers 3 --memory "$SOAK_MEMORY"
+	preload --records "$SOAK_RECORDS" --batched
+	echo "| Minute | Sealed/s | Ack | Read | Older epoch | Range | Refused | Memory, MiB | Compaction debt, MiB | Disk, MiB | Nodes' cores |"
+	echo "|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|"
+	local figures metrics cpu last_cpu last_at
+	scrape() {
+		metrics=$(nodes '.url + "/metrics"' | xargs curl -fs)
+		cpu=$(awk '$1 == "process_cpu_seconds_total" { sum += $2 } END { print sum }' <<<"$metrics")
+	}
+	largest() { awk -v name="$1" '$1 == name && $2 > most { most = $2 } END { printf "%d", most / 1048576 }' <<<"$metrics"; }
+	scrape
+	last_cpu=$cpu last_at=$(now)
+	shardroot bench "${load[@]}" --round 1 --rate "$SOAK_RATE" --duration "$SOAK_DURATION" --interval "$SOAK_INTERVAL" |
+		tee -a "$work/reports.jsonl" | jq -r --unbuffered "$define_ms"'
+		"| \(if has("server_cpu_s") then "All" else .seconds / 60 end) | \(.sealed_per_s | round) | \(.ack_p99_ms | ms)" +
+		" | \(.read_p99_ms | ms) | \(.old_read_p99_ms | ms) | \(.range_p99_ms | ms) | \(.refused)"' |
+		while read -r figures; do
+			scrape
+			echo "$figures | $(largest process_resident_memory_bytes) | $(largest shardroot_store_compaction_debt_bytes)" \
+				"| $(largest shardroot_store_disk_bytes) | $(awk "BEGIN { printf \"%.1f\", ($cpu - $last_cpu) / ($(now) - $last_at) }") |"
+			last_cpu=$cpu last_at=$(now)
+		done
+	memory
+}
 
 # Each node holds three quarters of the records. One is then killed, twice.
 tenfold() {

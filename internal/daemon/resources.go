@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/priority"
 	"github.com/shardroot/shardroot/internal/registry"
 )
@@ -24,8 +25,10 @@ const (
 	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
 	// little of it has pointers, and fresh memory is not.
 	gcPercent = 100
-	// The runtime's limit is soft, so it is set below the budget: by an eighth, or by this if less.
-	maxOvershootBytes = 64 << 20
+	// The runtime's limit is soft and leaves out the program's own pages, so it is set below
+	// the budget: by programBytes and one part in overshootShare, or by an eighth if that is less.
+	programBytes   = 48 << 20
+	overshootShare = 16
 	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
 	minHugePageBytes = 1 << 30
 	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
@@ -83,13 +86,13 @@ func (r Resources) apply(sealer bool) {
 	if r.MemoryBytes >= minHugePageBytes {
 		adviseHugePages(r.MemoryBytes)
 	}
-	spare := 1 + r.Cores/4
+	spare, offHeapBytes := 1+r.Cores/4, int64(0)
 	if !sealer {
-		spare *= 2
+		spare, offHeapBytes = 2*spare, node.OffHeapBytes(r.liveBytes())
 	}
 	runtime.GOMAXPROCS(r.Cores + spare)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(r.MemoryBytes - min(r.MemoryBytes/8, maxOvershootBytes))
+		debug.SetMemoryLimit(r.MemoryBytes - min(r.MemoryBytes/8, programBytes+r.MemoryBytes/overshootShare) - offHeapBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

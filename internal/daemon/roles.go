@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/internal/planner"
 	"github.com/shardroot/shardroot/internal/registry"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/webui"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -39,7 +41,9 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	return n, webui.Wrap(api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers,
-		Metrics: func() []api.Metric { return append(p.metrics(), nodeMetrics(n.Status())...) },
+		Metrics: func() []api.Metric {
+			return slices.Concat(p.metrics(), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()))
+		},
 	})), nil
 }
 
@@ -48,6 +52,16 @@ func oneIf(b bool) float64 {
 		return 1
 	}
 	return 0
+}
+
+func storeMetrics(s store.Stats) []api.Metric {
+	return []api.Metric{
+		{Name: "store_disk_bytes", Help: "Room that the store takes on disk.", Value: float64(s.DiskBytes)},
+		{Name: "store_compaction_debt_bytes", Help: "Bytes that compactions must rewrite to catch up.", Value: float64(s.CompactionDebtBytes)},
+		{Name: "store_page_cache_bytes", Help: "Pages held in memory.", Value: float64(s.PageCacheBytes)},
+		{Name: "store_page_reads_total", Help: "Pages that memory lacked, each read from disk.", Counter: true, Value: float64(s.PageReads)},
+		{Name: "store_value_seeks_total", Help: "Values sought in every level because their place on disk was not known.", Counter: true, Value: float64(s.ValueSeeks)},
+	}
 }
 
 func nodeMetrics(s node.Status) []api.Metric {

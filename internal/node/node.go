@@ -140,6 +140,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	return n, nil
 }
 
+// OffHeapBytes returns how much of Config.MemoryBytes the Go runtime does not see.
+func OffHeapBytes(memoryBytes int64) int64 {
+	return store.OffHeapBytes(memoryBytes * storeMemoryPercent / 100)
+}
+
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 
 // Close releases the node's files. The loop and its jobs must have stopped.

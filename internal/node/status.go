@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/store"
+)
 
 // Counts are totals since the process started.
 type Counts struct {
@@ -33,3 +37,6 @@ func (s Status) Ready() bool { return s.Informed && !s.Stuck && s.Unready == 0 }
 
 // Status may be called from any goroutine.
 func (n *Node) Status() Status { return *n.status.Load() }
+
+// StoreStats may be called from any goroutine.
+func (n *Node) StoreStats() store.Stats { return n.store.Stats() }

@@ -207,7 +207,6 @@ func (b *batch) edit(d *draft, order []int32) bool {
 		if len(b.changes) == first {
 			firstAt = len(d.entries) - len(old.from)
 		}
-		after.overwrites = found && !after.deleted
 		b.changes = append(b.changes, after)
 		following := old.from
 		if found {
@@ -221,7 +220,7 @@ func (b *batch) edit(d *draft, order []int32) bool {
 			b.bytes += int64(len(key) + len(after.value))
 			growthBytes += entryKeyAt + len(key)
 		}
-		if !after.overwrites {
+		if !found || after.deleted {
 			old.previous.dropLeaf()
 			following.dropLeaf()
 		}

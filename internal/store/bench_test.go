@@ -192,6 +192,8 @@ func BenchmarkRegistryLoad(b *testing.B) {
 		check(b, s.EachValue(v, records[:rangeRecords], func([]byte) bool { return true }))
 	}
 	report(ranges, "us/range")
+	b.ReportMetric(float64(s.Stats().PageReads), "pages-from-disk")
+	b.ReportMetric(float64(s.Stats().ValueSeeks), "values-sought")
 
 	check(b, s.Close())
 	start = cpuTime()

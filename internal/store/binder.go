@@ -10,10 +10,12 @@ import (
 
 // A shelf holds the sheets of all shards, within a budget.
 type shelf struct {
-	sheets budget // for their entries
-	// history is for what makes older versions cheap to read: the sheets' pasts,
-	// and the steps that histories keep.
-	history budget
+	limitBytes int64
+	sheets     meter
+	// history is what makes older versions cheap to read: the sheets' pasts, and
+	// the steps that histories keep.
+	history           meter
+	historyLimitBytes int64
 
 	mu      sync.RWMutex
 	byShard map[uint32]*binder
@@ -23,16 +25,12 @@ type shelf struct {
 	hand     int // in binders
 }
 
-type budget struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
-}
+// A meter counts bytes.
+type meter struct{ atomic.Int64 }
 
-func (b *budget) spent() bool { return b.usedBytes.Load() > b.limitBytes }
-
-func (b *budget) add(bytes int) {
+func (m *meter) add(bytes int) {
 	if bytes != 0 {
-		b.usedBytes.Add(int64(bytes))
+		m.Add(int64(bytes))
 	}
 }
 
@@ -57,17 +55,19 @@ const (
 	readBatches = 1024
 	// recentBatches of a past are kept even without a budget, since the sealed
 	// version, which most reads ask for, is that far behind at most.
-	recentBatches = 16
+	recentBatches = 12
 	// maxRecalledSheets bounds how many sheets one older page is put together from.
-	maxRecalledSheets = 16
+	maxRecalledSheets = 64
 	// evictBytes is how far under its budget an eviction takes the shelf, at most.
 	evictBytes = 1 << 20
 )
 
-// shortOfHistory reports whether history must shrink. It gives way to sheets,
-// since a write whose page is missing costs ten times as much.
+func (s *shelf) bytes() int64 { return s.sheets.Load() + s.history.Load() }
+
+// shortOfHistory reports whether history must shrink. It gives way before any
+// sheet is evicted, since a write whose page is missing costs ten times as much.
 func (s *shelf) shortOfHistory() bool {
-	return s.history.spent() || s.history.usedBytes.Load()+s.sheets.usedBytes.Load() > s.sheets.limitBytes
+	return s.history.Load() > s.historyLimitBytes || s.bytes() > s.limitBytes/16*15
 }
 
 func (s *shelf) binder(shard uint32) *binder {
@@ -89,20 +89,20 @@ func (s *shelf) binder(shard uint32) *binder {
 // evict brings the shelf back within its budget, by the clock rule: a sheet that
 // was used since the hand passed gets another round. No binder's mu may be held.
 func (s *shelf) evict() {
-	if !s.sheets.spent() || !s.evicting.TryLock() {
+	if s.bytes() <= s.limitBytes || !s.evicting.TryLock() {
 		return
 	}
 	defer s.evicting.Unlock()
 	s.mu.RLock()
 	binders := s.binders
 	s.mu.RUnlock()
-	goal := s.sheets.limitBytes - min(evictBytes, s.sheets.limitBytes/16)
-	for turn := 0; turn < 2*len(binders) && s.sheets.usedBytes.Load() > goal; turn++ {
+	goal := s.limitBytes - min(evictBytes, s.limitBytes/16)
+	for turn := 0; turn < 2*len(binders) && s.bytes() > goal; turn++ {
 		s.hand = (s.hand + 1) % len(binders)
 		binders[s.hand].remove(func(_ uint32, p *sheet) bool {
 			used := p.used
 			p.used = false
-			return !used && s.sheets.usedBytes.Load() > goal
+			return !used && s.bytes() > goal
 		})
 	}
 }
@@ -167,8 +167,9 @@ func (b *binder) empty() {
 	b.sheets = nil
 }
 
-// recall appends to dst what a slot's page probably held after the batch seq.
-func (b *binder) recall(dst entries, slot uint32, seq uint64) (_ entries, ok bool) {
+// each calls f with the sheets that a slot's page after a batch has become, until
+// it returns false, and reports whether memory had them.
+func (b *binder) each(slot uint32, after stamp, f func(*sheet) bool) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for range maxRecalledSheets {
@@ -177,11 +178,29 @@ func (b *binder) recall(dst entries, slot uint32, seq uint64) (_ entries, ok boo
 			break
 		}
 		touch(p.entries)
-		if dst, slot = p.recall(dst, stamp(seq)), p.next; p.cutIn <= stamp(seq) {
-			return dst, true
+		if slot = p.next; !f(p) || p.cutIn <= after {
+			return true
 		}
 	}
-	return dst, false
+	return false
+}
+
+// recall appends to dst what a slot's page probably held after a batch.
+func (b *binder) recall(dst entries, slot uint32, after stamp) (_ entries, ok bool) {
+	ok = b.each(slot, after, func(p *sheet) bool {
+		dst = p.recall(dst, after)
+		return true
+	})
+	return dst, ok
+}
+
+// born guesses which batch wrote the record that key had after a batch.
+func (b *binder) born(slot uint32, key []byte, after stamp) (born stamp, ok bool) {
+	b.each(slot, after, func(p *sheet) bool {
+		born, ok = p.born(key, after)
+		return !ok
+	})
+	return born, ok
 }
 
 func (b *binder) noteRead(seq uint64) {
@@ -202,7 +221,7 @@ func (b *binder) pastHorizon(seq uint64) stamp {
 	case !b.isRead(seq):
 		return stamp(seq)
 	case b.shelf.shortOfHistory():
-		return stamp(seq - min(seq, recentBatches))
+		return stamp(max(b.horizon.Load(), seq-min(seq, recentBatches)))
 	}
 	return stamp(b.horizon.Load())
 }

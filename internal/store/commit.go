@@ -2,8 +2,11 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // A Step brings a shard's stored state to a sealed version.
@@ -106,14 +109,18 @@ func (s *Store) plan(st Step, previous *plan) (plan, error) {
 	if !follows && baseSeq > 0 && !s.keeps(v, baseSeq) {
 		return plan{}, v.errorf("it builds on batch %d: %w", baseSeq, ErrNotKept)
 	}
-	var edits pageList
+	var edits []wire.PageInfo
 	whole := !follows
 	for _, d := range unsaved {
 		if d.seq == p.row.previousSeq {
-			edits, whole = edits[:0], p.row.link != applied
+			edits, whole = nil, p.row.link != applied
 			continue
 		}
-		edits, whole = append(edits, d.pages...), whole || d.split
+		if whole = whole || d.split; len(edits) == 0 {
+			edits = slices.Clip(d.pages)
+		} else {
+			edits = append(edits, d.pages...)
+		}
 	}
 	if p.editsLeft -= len(edits) + stepEdits; whole || p.editsLeft < 0 {
 		edits, whole, p.editsLeft = v.pageList(), true, listEdits*v.dir.len()
@@ -138,9 +145,6 @@ func (s *Store) record(p *plan) {
 	h.newest, h.editsLeft, h.rebuilding = p.to, p.editsLeft, nil
 	s.mu.Unlock()
 	for _, d := range p.unsaved {
-		if read {
-			s.cacheOverwrites(d)
-		}
 		if d.split {
 			b.remove(func(slot uint32, sh *sheet) bool {
 				digest := p.to.values.Get(slot)

@@ -38,6 +38,7 @@ type step struct {
 	// adjacent says that the step before it in the history is the one that it
 	// was applied to, so that the versions between them are whole too.
 	adjacent bool
+	whole    bool // its row has the whole page list
 }
 
 // An era is a shard's range from one seq until the next era.
@@ -70,7 +71,7 @@ func (h *history) add(seq uint64, r *storedStep) {
 	}
 	n := len(h.steps)
 	h.steps = append(h.steps, step{
-		seq: seq, epoch: r.epoch,
+		seq: seq, epoch: r.epoch, whole: r.whole,
 		liveBytes: r.bytes + r.records*rowOverheadBytes, garbageBytes: r.garbageBytes,
 		adjacent: n > 0 && r.link == applied && r.previousSeq == h.steps[n-1].seq,
 	})

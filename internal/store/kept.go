@@ -43,7 +43,7 @@ func (h *history) keep(s *shelf, seq uint64, r *storedStep, read bool) {
 }
 
 // forget lets go of the first n kept steps.
-func (h *history) forget(room *budget, n int) {
+func (h *history) forget(room *meter, n int) {
 	for i := range n {
 		room.add(-h.kept[i].bytes())
 	}
@@ -51,7 +51,7 @@ func (h *history) forget(room *budget, n int) {
 }
 
 // forgetBefore lets go of the kept steps that no version from seq on needs.
-func (h *history) forgetBefore(room *budget, seq uint64) {
+func (h *history) forgetBefore(room *meter, seq uint64) {
 	n := 0
 	for i := 0; i < len(h.kept) && h.kept[i].seq <= seq; i++ {
 		if h.kept[i].row.whole {

@@ -30,16 +30,18 @@ func contents(s *Store, v *Version) (map[string]string, error) {
 		if !bytes.Equal(p.Lo, key) || !wellFormed(p) || page.Digest(s.params, v.shard, slot, p) != v.Values().Get(slot) {
 			return nil, fmt.Errorf("the page at %q is wrong: %v", key, p)
 		}
-		var stored []string // read past the cache of values, which would hide a lost row
-		if err := s.EachValue(v, p.Records, func(b []byte) bool { stored = append(stored, string(b)); return true }); err != nil {
-			return nil, err
-		}
-		for i, r := range p.Records {
+		for _, r := range p.Records {
 			value, err := s.Value(v, r)
 			if err != nil {
 				return nil, err
-			} else if string(value) != stored[i] {
-				return nil, fmt.Errorf("the key %q has the values %q and %q", r.Key, value, stored[i])
+			}
+			// Value may have found another record's row, which would hide a lost one.
+			reader := s.newValueReader(v)
+			stored, err := reader.seek(&r)
+			if err != nil {
+				return nil, s.explain(v, reader.baseSeq, err)
+			} else if !bytes.Equal(value, stored) {
+				return nil, fmt.Errorf("the key %q has the values %q and %q", r.Key, value, stored)
 			}
 			got[string(r.Key)], size = string(value), size+len(r.Key)+len(value)
 		}

@@ -129,8 +129,23 @@ func (h *history) planPruning(oldestEpoch uint64, pinnedEpochs []uint64) (p prun
 	if !p.sweep && len(p.remove) < maxExpiredSteps {
 		return pruning{}
 	}
+	if !p.sweep {
+		p.stopAtWhole(h.steps[max(0, floor+1-maxExpiredSteps) : floor+1])
+	}
 	p.lo, p.hi = h.extent()
 	return p
+}
+
+// stopAtWhole spares the steps from the last of these that has a whole page list,
+// so that none after it must be read and written again.
+func (p *pruning) stopAtWhole(steps []step) {
+	for _, st := range slices.Backward(steps) {
+		if st.whole {
+			spared := func(seq uint64) bool { return seq >= st.seq }
+			p.remove, p.whole = slices.DeleteFunc(p.remove, spared), slices.DeleteFunc(p.whole, spared)
+			return
+		}
+	}
 }
 
 // extent returns a range that covers every key that the shard has rows for.

@@ -50,7 +50,7 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 // its tree in h.forest.
 func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int) (entries, error) {
 	slot, ok := v.dir.slots[i], false
-	if h.spare, ok = b.recall(h.spare[:0], slot, v.Seq()); ok && h.matches(&s.params, v, i, h.spare) {
+	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok && h.matches(&s.params, v, i, h.spare) {
 		return h.spare, nil
 	}
 	s.pageReads.Add(1)

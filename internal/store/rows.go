@@ -67,6 +67,16 @@ func rowPrefix(row []byte) int {
 	return len(row)
 }
 
+// rowTag tags the rows that have a value by its hash.
+func rowTag(kind byte, row []byte) (uint64, bool) {
+	if kind != recordRow || len(row) < sha256.Size {
+		return 0, false
+	}
+	return hashTag((*[sha256.Size]byte)(row)), true
+}
+
+func hashTag(hash *[sha256.Size]byte) uint64 { return binary.LittleEndian.Uint64(hash[:]) }
+
 // splitRowKey returns the part of a record row's key that all the rows of one
 // record share, and the row's seq.
 func splitRowKey(row []byte) (name []byte, seq uint64, err error) {
@@ -110,16 +120,10 @@ func rowsBytes(changes []change) (n int) {
 	return n
 }
 
-// seekRow returns the hash and value that key had after batch seq, or nil. A
-// lone key is found faster through the tables' filters, and one of a run by
-// moving on from the last.
-func seekRow(it *pebble.Iterator, key []byte, seq uint64, lone bool) []byte {
-	seek := it.SeekGE
-	if lone {
-		seek = it.SeekPrefixGE
-	}
+// seekRow returns the hash and value that key had after batch seq, or nil.
+func seekRow(it *pebble.Iterator, key []byte, seq uint64) []byte {
 	row := appendRowKey(make([]byte, 0, len(key)+2*suffixBytes), key, seq)
-	if seek(row) && bytes.HasPrefix(it.Key(), row[:len(row)-seqBytes]) && len(it.Value()) >= sha256.Size {
+	if it.SeekPrefixGE(row) && bytes.HasPrefix(it.Key(), row[:len(row)-seqBytes]) && len(it.Value()) >= sha256.Size {
 		return it.Value()
 	}
 	return nil

@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/page"
@@ -63,14 +64,8 @@ func (p *sheet) recall(dst entries, after stamp) entries {
 		return dst.addAll(p.entries)
 	}
 	gone := make([]entries, 0, 32)
-	for rest := p.past; len(rest) > 0; {
-		var e entries
-		var died stamp
-		if rest, e, died = rest.pop(); died <= after {
-			break
-		} else if e.born() <= after {
-			gone = append(gone, e)
-		}
+	for e := range p.past.aliveAfter(after) {
+		gone = append(gone, e)
 	}
 	slices.SortFunc(gone, func(a, b entries) int { return bytes.Compare(a.key(), b.key()) })
 	for e := p.entries; len(e) > 0; e = e.rest() {
@@ -88,6 +83,19 @@ func (p *sheet) recall(dst entries, after stamp) entries {
 	return dst
 }
 
+// born returns the batch that wrote the record that key had after a batch.
+func (p *sheet) born(key []byte, after stamp) (stamp, bool) {
+	if _, e, found := p.entries.cutAt(key); found && e.born() <= after {
+		return e.born(), true
+	}
+	for e := range p.past.aliveAfter(after) {
+		if bytes.Equal(e.key(), key) {
+			return e.born(), true
+		}
+	}
+	return 0, false
+}
+
 // A past is the records that have left a sheet, oldest first. Each is an entry,
 // the stamp of the batch that replaced it, and the entry's size (2 bytes), so
 // that it is read from its end.
@@ -99,6 +107,18 @@ func (p past) pop() (rest past, e entries, died stamp) {
 	end := len(p) - pastTrailerBytes
 	start := end - int(binary.LittleEndian.Uint16(p[end+4:]))
 	return p[:start], entries(p[start:end]), stamp(binary.LittleEndian.Uint32(p[end:]))
+}
+
+// aliveAfter yields the records that were on the sheet after a batch.
+func (p past) aliveAfter(batch stamp) iter.Seq[entries] {
+	return func(yield func(entries) bool) {
+		for len(p) > 0 {
+			rest, e, died := p.pop()
+			if p = rest; died <= batch || e.born() <= batch && !yield(e) {
+				return
+			}
+		}
+	}
 }
 
 // since returns at most maxBytes from the end of p, and only what left after a batch.

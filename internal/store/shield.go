@@ -97,7 +97,7 @@ func (s *Store) shields(deltas []*delta, later []span) (shields []*delta, err er
 func appendSeen(dst []change, it *pebble.Iterator, changes []change, seq uint64) []change {
 	for i := 0; i < len(changes) && it.Error() == nil; i++ {
 		seen := change{deleted: true}
-		if row := seekRow(it, changes[i].Key, seq, true); row != nil {
+		if row := seekRow(it, changes[i].Key, seq); row != nil {
 			seen = change{value: bytes.Clone(row[sha256.Size:])}
 			copy(seen.ValueHash[:], row)
 		}

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // A link says how a step came after the one before it.
@@ -32,7 +29,7 @@ type storedStep struct {
 	lo, hi      []byte
 	totals
 	meta, note []byte
-	// pages is an encoded pageList: all the pages if whole, and otherwise the
+	// pages is a list of storedPage: all the pages if whole, and otherwise the
 	// slots that changed since the step previousSeq.
 	whole bool
 	pages []byte
@@ -53,18 +50,6 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.note)
 	c.Bool(&r.whole)
 	c.Bytes(&r.pages)
-}
-
-// What an entry of a pageList takes: at least, and with a short fence.
-const minPageInfoBytes, pageInfoBytes = 34, 40
-
-type pageList []wire.PageInfo
-
-// Walk implements codec.Walker.
-func (l *pageList) Walk(c *codec.C) { codec.List(c, (*[]wire.PageInfo)(l)) }
-
-func (r *storedStep) setPages(list pageList, whole bool) {
-	r.whole, r.pages = whole, codec.Append(make([]byte, 0, len(list)*pageInfoBytes), &list)
 }
 
 func (r *storedStep) encode() []byte {
@@ -120,64 +105,6 @@ func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, err
 		return nil, storedStep{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
 	}
 	return v, chain[0], nil
-}
-
-// replay returns the version after a chain of steps, given newest first.
-func (s *Store) replay(shard uint32, seq uint64, chain []storedStep) (*Version, error) {
-	// Only the newest entry for each slot counts. Those from the oldest step come
-	// last and in order, so only the others need sorting.
-	seen, size := make([]bool, s.params.Slots()), len(chain[len(chain)-1].pages)/minPageInfoBytes
-	edits, newer := make(pageList, 0, size), make([]wire.PageInfo, 0, size)
-	for i, r := range chain {
-		if edits = edits[:0]; codec.Decode(r.pages, &edits) != nil {
-			return nil, errBadRow
-		}
-		for k, p := range slices.Backward(edits) {
-			if int(p.Slot) >= len(seen) {
-				return nil, errBadRow
-			}
-			if seen[p.Slot] {
-				edits[k].Digest.SetZero()
-			}
-			seen[p.Slot] = true
-		}
-		if edits = slices.DeleteFunc(edits, func(p wire.PageInfo) bool { return p.Digest.IsZero() }); i < len(chain)-1 {
-			newer = append(newer, edits...)
-		}
-	}
-	slices.SortFunc(newer, func(a, b wire.PageInfo) int { return bytes.Compare(a.Lo, b.Lo) })
-	list := make([]wire.PageInfo, 0, len(edits)+len(newer))
-	for _, p := range edits {
-		for ; len(newer) > 0 && bytes.Compare(newer[0].Lo, p.Lo) < 0; newer = newer[1:] {
-			list = append(list, newer[0])
-		}
-		list = append(list, p)
-	}
-	list = append(list, newer...)
-	if err := s.checkList(chain[0].lo, chain[0].hi, list); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	v := fromList(shard, seq, chain[0].hi, list)
-	v.totals = chain[0].totals
-	return v, nil
-}
-
-// checkList returns why list cannot be the pages of a shard that owns [lo, hi).
-func (s *Store) checkList(lo, hi []byte, list []wire.PageInfo) error {
-	if len(list) == 0 || len(hi) > wire.MaxKeyBytes || !bytes.Equal(list[0].Lo, lo) || !page.Below(list[len(list)-1].Lo, hi) {
-		return errors.New("the pages do not cover the shard's range")
-	}
-	used := make([]bool, s.params.Slots())
-	for i, p := range list {
-		if int(p.Slot) >= len(used) || used[p.Slot] || p.Digest.IsZero() {
-			return fmt.Errorf("page %d cannot be in slot %d", i, p.Slot)
-		}
-		if len(p.Lo) > wire.MaxKeyBytes || i > 0 && bytes.Compare(list[i-1].Lo, p.Lo) >= 0 {
-			return fmt.Errorf("page %d has an impossible fence", i)
-		}
-		used[p.Slot] = true
-	}
-	return nil
 }
 
 // At returns the version that a Commit or a repair brought the shard to, or

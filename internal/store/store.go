@@ -32,7 +32,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/scheme"
-	"github.com/shardroot/shardroot/internal/store/cache"
 	"github.com/shardroot/shardroot/internal/store/engine"
 )
 
@@ -55,10 +54,10 @@ const (
 	defaultMemoryBytes = 256 << 20
 	// The shares of Options.MemoryBytes. Sheets get the rest, and what they leave
 	// of it goes to history, up to its share.
-	enginePercent     = 20
-	maxEngineBytes    = 1536 << 20
-	valueCachePercent = 4
-	historyPercent    = 15
+	enginePercent  = 20
+	maxEngineBytes = 1536 << 20
+	placesPercent  = 7
+	historyPercent = 15
 )
 
 // Options configure a Store.
@@ -86,7 +85,7 @@ type Store struct {
 	db          *engine.DB
 	shelf       shelf
 	pageReads   atomic.Uint64
-	values      *cache.Cache[valueKey]
+	valueSeeks  atomic.Uint64
 
 	// tidying is held while rows are removed or replaced, so that what must be
 	// kept does not grow meanwhile. It is taken before mu.
@@ -96,6 +95,10 @@ type Store struct {
 }
 
 func engineBytes(memoryBytes int64) int64 { return min(memoryBytes*enginePercent/100, maxEngineBytes) }
+
+// OffHeapBytes returns how much of Options.MemoryBytes the Go runtime does not
+// see, and so does not count towards its memory limit.
+func OffHeapBytes(memoryBytes int64) int64 { return engine.OffHeapBytes(engineBytes(memoryBytes)) }
 
 // Open opens or creates the store in dir. Of a damaged store it keeps what is
 // readable; Load finds out which shards have lost something.
@@ -113,6 +116,8 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	db, err := engine.Open(fs, dir, engine.Options{
 		MemoryBytes: engineBytes(memoryBytes),
 		Prefix:      rowPrefix,
+		Tag:         rowTag,
+		PlacesBytes: memoryBytes * placesPercent / 100,
 		Log:         cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Failed:      options.Failed,
 	})
@@ -123,11 +128,10 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		params: options.Params, pageRecords: options.PageRecords,
 		db: db,
 		shelf: shelf{
-			sheets:  budget{limitBytes: memoryBytes*(100-valueCachePercent)/100 - engineBytes(memoryBytes)},
-			history: budget{limitBytes: memoryBytes * historyPercent / 100},
-			byShard: map[uint32]*binder{},
+			limitBytes:        memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
+			historyLimitBytes: memoryBytes * historyPercent / 100,
+			byShard:           map[uint32]*binder{},
 		},
-		values: cache.New[valueKey](memoryBytes * valueCachePercent / 100),
 	}
 	if err := s.readSalvaging(s.start); err != nil {
 		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))
@@ -199,11 +203,12 @@ type Stats struct {
 	CompactionDebtBytes int64
 	PageCacheBytes      int64
 	PageReads           uint64 // pages that memory lacked
+	ValueSeeks          uint64 // values whose place on disk was not known
 }
 
 // Stats returns current figures.
 func (s *Store) Stats() Stats {
-	stats := Stats{PageCacheBytes: s.shelf.sheets.usedBytes.Load(), PageReads: s.pageReads.Load()}
+	stats := Stats{PageCacheBytes: s.shelf.bytes(), PageReads: s.pageReads.Load(), ValueSeeks: s.valueSeeks.Load()}
 	if m := s.db.Metrics(); m != nil {
 		stats.DiskBytes, stats.CompactionDebtBytes = int64(m.DiskSpaceUsage()), int64(m.Compact.EstimatedDebt)
 	}

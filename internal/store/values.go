@@ -3,53 +3,19 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/page"
 )
 
-// maxCachedValueBytes keeps a few large values from displacing many small ones.
-const maxCachedValueBytes = 4 << 10
-
-// A valueKey is a value's hash.
-type valueKey [4]uint64
-
-func valueKeyOf(hash *[sha256.Size]byte) (key valueKey) {
-	for i := range key {
-		key[i] = binary.LittleEndian.Uint64(hash[8*i:])
-	}
-	return key
-}
-
-func (s *Store) cacheValue(hash *[sha256.Size]byte, value []byte) {
-	if len(value) <= maxCachedValueBytes {
-		s.values.Put(valueKeyOf(hash), bytes.Clone(value))
-	}
-}
-
-// cacheOverwrites caches new values unasked: a popular record may be written
-// more often than it is read, and then a cache filled by reads alone would
-// never have it.
-func (s *Store) cacheOverwrites(d *delta) {
-	for i := range d.changes {
-		if c := &d.changes[i]; c.overwrites {
-			s.cacheValue(&c.ValueHash, c.value)
-		}
-	}
-}
-
 // Value returns the value of a record from one of v's pages, checked against
 // its hash.
 func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
-	if cached, ok := s.values.Get(valueKeyOf(&r.ValueHash)); ok {
-		return append([]byte{}, cached...), nil
-	}
 	err = s.EachValue(v, []page.Record{r}, func(b []byte) bool {
-		s.cacheValue(&r.ValueHash, b)
 		value = append([]byte{}, b...)
 		return true
 	})
@@ -57,35 +23,97 @@ func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
 }
 
 // EachValue lends yield the values of records in turn, until it returns false.
-// For records in key order it is much cheaper than Value. yield must not call
-// the store.
 func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
-	baseSeq, deltas := v.unsaved()
-	err := s.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
-		for _, r := range records {
-			value, found := unsavedValue(deltas, r.Key)
-			if !found {
-				if row := seekRow(it, r.Key, baseSeq, len(records) == 1); row != nil {
-					value, found = row[sha256.Size:], true
-				}
-			}
-			if !found || sha256.Sum256(value) != r.ValueHash {
-				return fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)
-			}
-			if !yield(value) {
-				break
-			}
+	reader := s.newValueReader(v)
+	defer reader.release()
+	for i := range records {
+		value, err := reader.read(&records[i])
+		if err != nil {
+			return s.explain(v, reader.baseSeq, err)
 		}
-		return nil
-	})
-	return s.explain(v, baseSeq, err)
-}
-
-func unsavedValue(deltas []*delta, key []byte) ([]byte, bool) {
-	for _, d := range slices.Backward(deltas) {
-		if c := from(d.changes, key); len(c) > 0 && bytes.Equal(c[0].Key, key) {
-			return c[0].value, true
+		if !yield(value) {
+			break
 		}
 	}
-	return nil, false
+	return nil
 }
+
+// A valueReader finds values of one version. Each is valid until the next call.
+type valueReader struct {
+	store   *Store
+	version *Version
+	baseSeq uint64
+	deltas  []*delta
+	row     []byte
+	key     []byte
+}
+
+var valueReaders = sync.Pool{New: func() any { return new(valueReader) }}
+
+func (s *Store) newValueReader(v *Version) *valueReader {
+	r := valueReaders.Get().(*valueReader)
+	r.store, r.version = s, v
+	r.baseSeq, r.deltas = v.unsaved()
+	return r
+}
+
+func (r *valueReader) release() {
+	*r = valueReader{row: r.row, key: r.key}
+	valueReaders.Put(r)
+}
+
+// read tries the cheapest ways first. Any of them is right if the hash is.
+func (r *valueReader) read(record *page.Record) ([]byte, error) {
+	r.key = appendRowKey(r.key[:0], record.Key, 0)
+	var row []byte
+	accept := func(guess []byte) bool { row = guess; return holds(guess, record) }
+	if r.store.db.Peek(r.key[:len(r.key)-seqBytes], hashTag(&record.ValueHash), &r.row, accept) {
+		return row[sha256.Size:], nil
+	}
+	// A row that is in no table yet is new, so the engine finds its key at once.
+	if seq, ok := r.rowSeq(record.Key); ok {
+		var err error
+		r.key = appendRowKey(r.key[:0], record.Key, seq)
+		if r.row, err = r.store.db.Get(r.row[:0], r.key); err != nil {
+			return nil, err
+		} else if holds(r.row, record) {
+			return r.row[sha256.Size:], nil
+		}
+	}
+	return r.seek(record)
+}
+
+func holds(row []byte, record *page.Record) bool {
+	return len(row) >= sha256.Size && sha256.Sum256(row[sha256.Size:]) == record.ValueHash
+}
+
+// rowSeq guesses which committed batch wrote key's record.
+func (r *valueReader) rowSeq(key []byte) (seq uint64, ok bool) {
+	v := r.version
+	born, ok := r.store.shelf.binder(v.shard).born(v.Slot(key), key, stamp(v.Seq()))
+	seq = v.Seq() - uint64(stamp(v.Seq())-born)
+	return seq, ok && seq <= r.baseSeq
+}
+
+// seek needs no guess.
+func (r *valueReader) seek(record *page.Record) (value []byte, err error) {
+	for _, d := range slices.Backward(r.deltas) {
+		if c := from(d.changes, record.Key); len(c) > 0 && bytes.Equal(c[0].Key, record.Key) {
+			if sha256.Sum256(c[0].value) != record.ValueHash {
+				return nil, errBadValue
+			}
+			return c[0].value, nil
+		}
+	}
+	r.store.valueSeeks.Add(1)
+	err = r.store.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
+		if r.row = append(r.row[:0], seekRow(it, record.Key, r.baseSeq)...); !holds(r.row, record) {
+			return errBadValue
+		}
+		value = r.row[sha256.Size:]
+		return nil
+	})
+	return value, err
+}
+
+var errBadValue = fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)

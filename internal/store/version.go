@@ -130,9 +130,8 @@ func (v *Version) unsaved() (baseSeq uint64, deltas []*delta) {
 // A change gives a key a new record, or none.
 type change struct {
 	page.Record
-	value      []byte
-	deleted    bool
-	overwrites bool // the key had another value
+	value   []byte
+	deleted bool
 }
 
 // from returns the changes to key and all later keys.

@@ -82,34 +82,61 @@ type row struct {
 	value []byte
 }
 
-// parseBlock returns the rows of a block, or nil if it is not a block of rows.
-func parseBlock(data []byte) (rows []row) {
+// blockRows returns the part of a block that has its rows.
+func blockRows(data []byte) []byte {
 	if len(data) < 4 {
 		return nil
 	}
 	end := int64(len(data)) - 4 - 4*int64(binary.LittleEndian.Uint32(data[len(data)-4:]))
-	var key []byte
-	for data = data[:max(end, 0)]; len(data) > 0; {
-		var lengths [3]int
-		for i := range lengths {
-			length, n := binary.Uvarint(data)
-			if n <= 0 || length > uint64(end) {
-				return nil
-			}
-			lengths[i], data = int(length), data[n:]
+	return data[:max(end, 0)]
+}
+
+// A rowHeader says where a row's parts lie, counted from its start.
+type rowHeader struct {
+	shared              int
+	keyAt, valueAt, end int
+}
+
+// maxRowPartBytes keeps the sum of a header's lengths from overflowing.
+const maxRowPartBytes = 1 << 28
+
+func parseRowHeader(data []byte) (r rowHeader, ok bool) {
+	var lengths [3]int
+	for i := range lengths {
+		length, n := binary.Uvarint(data[r.keyAt:])
+		if n <= 0 || length > maxRowPartBytes {
+			return r, false
 		}
-		shared, keyEnd, valueEnd := lengths[0], lengths[1], lengths[1]+lengths[2]
-		if shared > len(key) || valueEnd > len(data) || shared+keyEnd < 8 {
+		lengths[i], r.keyAt = int(length), r.keyAt+n
+	}
+	r.shared, r.valueAt = lengths[0], r.keyAt+lengths[1]
+	r.end = r.valueAt + lengths[2]
+	return r, true
+}
+
+// value returns the value of the row that starts data. A row of the kind Set,
+// and no other, has a byte before its value to say where the value is. The kind
+// is the first of the key's last 8 bytes, which a row never shares.
+func (r rowHeader) value(data []byte) []byte {
+	if kindAt := r.valueAt - 8; kindAt >= r.keyAt && r.end > r.valueAt &&
+		pebble.InternalKeyKind(data[kindAt]&^obsoleteBit) == pebble.InternalKeyKindSet {
+		return data[r.valueAt+1 : r.end]
+	}
+	return data[r.valueAt:r.end]
+}
+
+// parseBlock returns the rows of a block, or nil if it is not a block of rows.
+func parseBlock(data []byte) (rows []row) {
+	var key []byte
+	for data = blockRows(data); len(data) > 0; {
+		r, ok := parseRowHeader(data)
+		if !ok || r.shared > len(key) || r.end > len(data) || r.valueAt-r.keyAt < 8 {
 			return nil
 		}
-		key = append(key[:shared:shared], data[:keyEnd]...)
+		key = append(key[:r.shared:r.shared], data[r.keyAt:r.valueAt]...)
 		trailer := pebble.InternalKeyTrailer(binary.LittleEndian.Uint64(key[len(key)-8:]) &^ obsoleteBit)
-		r := row{pebble.InternalKey{UserKey: key[:len(key)-8], Trailer: trailer}, data[keyEnd:valueEnd]}
-		// Only this kind has a byte before the value, to say where the value is.
-		if r.key.Kind() == pebble.InternalKeyKindSet && len(r.value) > 0 {
-			r.value = r.value[1:]
-		}
-		rows, data = append(rows, r), data[valueEnd:]
+		rows = append(rows, row{pebble.InternalKey{UserKey: key[:len(key)-8], Trailer: trailer}, r.value(data)})
+		data = data[r.end:]
 	}
 	return rows
 }

@@ -37,11 +37,18 @@ type Options struct {
 	// Prefix returns the length of the part of a key that SeekPrefixGE looks for.
 	// Tables have a filter of these prefixes, none of which may start another.
 	Prefix func(key []byte) int
-	Log    *slog.Logger
+	// Tag names the rows that Peek finds. Their places take up to PlacesBytes.
+	Tag         TagFunc
+	PlacesBytes int64
+	Log         *slog.Logger
 	// Failed is called once, from any goroutine, when a write or fsync fails
 	// for any reason but lack of room. Nothing is written afterwards.
 	Failed func(error)
 }
+
+// A TagFunc returns an evenly spread number for a row's value, or false. kind is
+// the first byte of the row's key.
+type TagFunc func(kind byte, value []byte) (tag uint64, ok bool)
 
 // A DB is an ordered table of rows. It is safe for concurrent use, but a
 // function passed to one of its methods must not call another.
@@ -121,6 +128,31 @@ func (db *DB) Read(lo, hi []byte, f func(*pebble.Iterator) error) error {
 		}
 		return err
 	})
+}
+
+// Peek guesses, usually with one read of the disk, the value of a row that has
+// the given prefix and tag. It offers accept its guesses, which lie in buf, and
+// reports whether one was taken. It may miss a row, or offer one that is deleted
+// or bytes that are wrong, so accept must be able to tell.
+func (db *DB) Peek(prefix []byte, tag uint64, buf *[]byte, accept func(value []byte) bool) (ok bool) {
+	_ = db.use(func(in *instance) error { ok = in.locator.peek(prefix, tag, buf, accept); return nil })
+	return ok
+}
+
+// Get appends to dst the value of the row with exactly the given key, if there is
+// one. It stops at the first level that has the row, so it is quick for new rows.
+func (db *DB) Get(dst, key []byte) (_ []byte, err error) {
+	err = db.use(func(in *instance) error {
+		value, closer, err := in.pebble.Get(key)
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return db.classify(err)
+		}
+		dst = append(dst, value...)
+		return closer.Close()
+	})
+	return dst, err
 }
 
 // Write applies, atomically, what fill adds to a batch of about sizeBytes. It

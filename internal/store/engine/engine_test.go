@@ -3,6 +3,8 @@ package engine
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -35,7 +37,7 @@ func open(tb testing.TB, fs vfs.FS, failed func(error)) *DB {
 	if failed == nil {
 		failed = func(err error) { tb.Errorf("the store failed: %v", err) }
 	}
-	db, err := Open(fs, "db", Options{MemoryBytes: 4 << 20, Prefix: prefix, Log: slog.New(slog.DiscardHandler), Failed: failed})
+	db, err := Open(fs, "db", Options{MemoryBytes: 4 << 20, Prefix: prefix, Tag: tagOf, PlacesBytes: 1 << 20, Log: slog.New(slog.DiscardHandler), Failed: failed})
 	must(tb, err)
 	tb.Cleanup(func() { must(tb, db.Close()) })
 	return db
@@ -44,6 +46,11 @@ func open(tb testing.TB, fs vfs.FS, failed func(error)) *DB {
 // prefix makes ten rows versions of one, which Pebble would by default store
 // apart from the first, where salvage does not look.
 func prefix(key []byte) int { return min(len(key), len("k0000")) }
+
+func tagOf(_ byte, value []byte) (uint64, bool) {
+	sum := sha256.Sum256(value)
+	return binary.LittleEndian.Uint64(sum[:]), len(value) > 0
+}
 
 func rowKey(i int) []byte { return fmt.Appendf(nil, "k%05d", i) }
 
@@ -364,6 +371,8 @@ func FuzzTable(f *testing.F) {
 		must(t, err)
 		_, err = file.Write(bytes.Clone(data))
 		must(t, err)
+		new(surveyor).survey(fs, "1.sst", tagOf)
+		readValue(file, 0, new([]byte))
 		table, err := openTable(fs, "1.sst")
 		must(t, err)
 		for ok := true; ok; {

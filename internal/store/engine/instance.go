@@ -22,10 +22,15 @@ const (
 	pebbleFormat = pebble.FormatValueSeparation
 
 	minMemtableBytes = 256 << 10
-	maxMemtableBytes = 256 << 20
-	// memtableShare leaves room for a memtable being filled, one being flushed,
-	// one that Pebble recycles, and as much again for blocks.
-	memtableShare = 4
+	maxMemtableBytes = 512 << 20
+	// memtableShare leaves room for a memtable being filled, one being flushed or
+	// recycled, and as much for blocks.
+	memtableShare = 3
+	// About flushesTogether flushes are compacted at once. The more, the less is
+	// rewritten, and the more a read costs that memory and Peek cannot answer.
+	flushesTogether = 16
+	// maxBacklogTables starts a compaction even of flushes that do not overlap.
+	maxBacklogTables = 1000
 	// rowOverheadBytes is about what a memtable spends on a row's links.
 	rowOverheadBytes = 48
 	// Everything is compacted when one byte in reclaimShare would be freed.
@@ -33,7 +38,7 @@ const (
 	minReclaimBytes = 1 << 20
 	// While more than maxBacklogLevels flushes await compaction, each further one
 	// waits for up to maxBacklogPauses, so that reads do not slow without bound.
-	maxBacklogLevels = 32
+	maxBacklogLevels = 3 * flushesTogether
 	maxBacklogPauses = 10
 	// Files are deleted at about the rate at which they are written, unless the
 	// disk has under hurriedFreeBytes. Freeing hundreds of megabytes of disk and
@@ -53,6 +58,7 @@ type Lockstep interface{ Lockstep() }
 type instance struct {
 	pebble        *pebble.DB
 	guard         *guard
+	locator       *locator
 	memtableBytes int
 	lockstep      bool
 
@@ -69,6 +75,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		guard:         newGuard(db.fs, db.options),
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
+	in.locator = newLocator(db.fs, dir, db.options)
 	if err := durable.MakeDir(in.guard, dir); err != nil {
 		return nil, err
 	}
@@ -87,10 +94,11 @@ func (db *DB) open(dir string) (*instance, error) {
 		// or a full disk, that would be for ever.
 		MemTableStopWritesThreshold: 1 << 10,
 		L0StopWritesThreshold:       math.MaxInt32,
-		// Flushes are compacted about eight at a time. With half as many, a write
-		// cost a fifth more and a read a fifth less.
-		L0CompactionThreshold:      16,
-		LBaseMaxBytes:              16 * int64(in.memtableBytes),
+		// Pebble starts at half of this threshold. Flushes go straight to the last
+		// level until that would rewrite more than a level between would.
+		L0CompactionThreshold:      2 * flushesTogether,
+		L0CompactionFileThreshold:  maxBacklogTables,
+		LBaseMaxBytes:              3 * flushesTogether * int64(in.memtableBytes),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) { db.damaged.Store(true) },
@@ -102,14 +110,19 @@ func (db *DB) open(dir string) (*instance, error) {
 			// Each of these runs on the goroutine that does the work, and ends with it.
 			CompactionBegin: func(pebble.CompactionInfo) { priority.Lower() },
 			FlushBegin:      func(pebble.FlushInfo) { priority.Lower() },
-			FlushEnd:        func(info pebble.FlushInfo) { in.guard.flushEnded(info.Err) },
+			FlushEnd: func(info pebble.FlushInfo) {
+				in.guard.flushEnded(info.Err)
+				in.locator.tablesChanged()
+			},
+			CompactionEnd: func(pebble.CompactionInfo) { in.locator.tablesChanged() },
+			TableDeleted:  func(pebble.TableDeleteInfo) { in.locator.tablesChanged() },
 		},
 	}
 	_, in.lockstep = db.fs.(Lockstep)
 	if !in.lockstep {
 		options.TargetByteDeletionRate, options.FreeSpaceThresholdBytes = deletedBytesPerSecond, hurriedFreeBytes
 	}
-	options.TargetFileSizes[0] = 16 << 20
+	options.TargetFileSizes[0] = max(16<<20, int64(in.memtableBytes)/16)
 	options.Experimental.ReadSamplingMultiplier = -1
 	// Salvage reads only uncompressed blocks of rows that hold their own values.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
@@ -128,8 +141,11 @@ func (db *DB) open(dir string) (*instance, error) {
 		}
 		return nil, fmt.Errorf("opening %s: %w", dir, err)
 	}
-	if in.lockstep {
+	if in.locator.pebble = in.pebble; in.lockstep {
 		in.pebble.TestOnlyWaitForCleaning()
+		in.locator.catchUp()
+	} else {
+		in.locator.start()
 	}
 	in.guard.opened.Store(true)
 	return in, nil
@@ -176,6 +192,7 @@ func (in *instance) startFlush() (err error) {
 	in.filledBytes = 0
 	if err == nil && in.lockstep {
 		err = in.guard.await(in.flushed)
+		in.locator.catchUp()
 	}
 	return err
 }
@@ -222,6 +239,7 @@ func (in *instance) reclaim(deletedBytes int64) error {
 
 func (in *instance) close() error {
 	in.guard.closing.Store(true)
+	in.locator.close()
 	if err := in.pebble.Close(); err != nil && !in.guard.caused(err) {
 		return err
 	}

@@ -1,0 +1,93 @@
+package store
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// churn seals batches of inserts, overwrites and a few deletions on a shard that
+// is read, and returns each version with what it should hold.
+func churn(t *testing.T, s *Store, batches int) (versions []*Version, wants []map[string]string) {
+	rng, want := rand.New(rand.NewPCG(1, 1)), map[string]string{}
+	v := s.Empty(0, nil, nil)
+	for range batches {
+		_, err := s.PageAt(v, 0)
+		check(t, err)
+		var writes []wire.Write
+		for range 20 {
+			w := wire.Write{Key: numbered(rng.IntN(600)), Delete: rng.IntN(20) == 0}
+			if !w.Delete {
+				w.Value = binaryValue(rng, 1+rng.IntN(900))
+			}
+			applyToMap(want, w)
+			writes = append(writes, w)
+		}
+		v = seal(t, s, v, writes)
+		versions, wants = append(versions, v), append(wants, maps.Clone(want))
+	}
+	return versions, wants
+}
+
+// Memory only guesses, and the disk puts a wrong guess right, so no other test
+// would notice if every guess were wrong.
+func TestOlderVersionsAreReadWithoutSeeking(t *testing.T) {
+	s := openStore(t, lockstep{vfs.NewMem()}, testOptions(32, 8, 8))
+	versions, wants := churn(t, s, 60)
+	for round := range 2 { // The values are in the memtable, and then in tables.
+		before := s.Stats()
+		for i, sealed := range versions {
+			if s.keptChain(0, sealed.Seq()) == nil {
+				t.Fatalf("step %d is not in memory", sealed.Seq())
+			}
+			v, err := s.At(0, sealed.Seq())
+			check(t, err)
+			got := map[string]string{}
+			for k := range v.SlotsUsed() {
+				p, err := s.PageAt(v, k)
+				check(t, err)
+				for _, r := range p.Records {
+					value, err := s.Value(v, r)
+					check(t, err)
+					got[string(r.Key)] = string(value)
+				}
+			}
+			if !maps.Equal(got, wants[i]) || !v.Values().Equal(sealed.Values()) {
+				t.Fatalf("version %d is wrong", v.Seq())
+			}
+		}
+		if after := s.Stats(); after.PageReads != before.PageReads || after.ValueSeeks != before.ValueSeeks {
+			t.Errorf("round %d: the counts went from %+v to %+v, want no page read and no seek", round, before, after)
+		}
+		check(t, s.Flush())
+	}
+}
+
+func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
+	for _, memoryBytes := range []int64{64 << 10, 16 << 20} {
+		options := testOptions(8, 16, 16)
+		options.MemoryBytes = memoryBytes
+		s := openStore(t, vfs.NewMem(), options)
+		versions, wants := churn(t, s, 60)
+		head := versions[len(versions)-1]
+		if got, err := contents(s, head); err != nil || !maps.Equal(got, wants[len(wants)-1]) {
+			t.Errorf("with %d bytes, the last version is wrong (%v)", memoryBytes, err)
+		}
+		if got := s.Stats().PageCacheBytes; got == 0 || got > memoryBytes {
+			t.Errorf("sheets and history take %d bytes of %d", got, memoryBytes)
+		}
+		before := s.shelf.history.Load()
+		check(t, s.Prune(0, head.Seq(), nil))
+		if got := s.shelf.history.Load(); got > before/2 {
+			t.Errorf("history takes %d bytes after the window has passed, and took %d", got, before)
+		}
+		check(t, s.Drop(0))
+		if sheets, history := s.shelf.sheets.Load(), s.shelf.history.Load(); sheets != 0 || history != 0 {
+			t.Errorf("a dropped shard has %d bytes of sheets and %d of history", sheets, history)
+		}
+	}
+}
