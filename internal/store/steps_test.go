@@ -27,7 +27,7 @@ func TestAStepCommittedDuringItsReadIsNotDamage(t *testing.T) {
 
 	// The read takes its view of the rows, and then needs the table with the first step.
 	duringRead.Store(new(func() { check(t, s.Commit([]Step{{To: second}})) }))
-	_, err := s.At(0, second.Seq())
+	_, _, err := s.readVersion(0, second.Seq())
 	if !s.hasStep(0, second.Seq()) {
 		t.Fatal("the commit did not run during the read")
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/openfiles"
+	"github.com/shardroot/shardroot/internal/priority"
 )
 
 // A locator remembers where in Pebble's tables each tagged row lies, so that one
@@ -79,6 +80,7 @@ func newLocator(fs vfs.FS, dir string, options Options) *locator {
 func (l *locator) start() {
 	l.tablesChanged()
 	l.worker.Go(func() {
+		priority.Lower()
 		for <-l.wake; !l.closed.Load(); <-l.wake {
 			l.catchUp()
 		}
