@@ -2,7 +2,7 @@
 # Measures how shards follow the keys and the load, on a cluster on this machine.
 # It needs curl, jq and taskset. docs/scaling-out.md has the results.
 #
-#   scripts/scaling.sh keys [bench flags]   load one set of keys, then run the registry load on it
+#   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it until some is refused
 #   scripts/scaling.sh append               append beside the registry load
 #   scripts/scaling.sh mirrors [bench flags] turn one shard hot and then another, on one-core nodes
 #   scripts/scaling.sh grow                 go from 8 nodes to 16 and back under the registry load
@@ -18,7 +18,7 @@ stop() {
 	rm -rf "$work"
 }
 trap stop EXIT
-go build -o "$work/shardroot" ./cmd/shardroot
+CGO_ENABLED=0 go build -o "$work/shardroot" ./cmd/shardroot
 export PATH="$work:$PATH" SHARDROOT_CONFIG="$work/cluster/client.json"
 
 start() {
@@ -49,16 +49,21 @@ keys)
 	start --nodes 12
 	preload "${load[@]}"
 	spread
-	sleep 30
+	sleep 15
 	spread
-	shardroot bench "${load[@]}" --round 1 --rate "${RATE:-10000}" --duration 20s
+	round=0
+	for rate in ${RATES:-20000 40000 60000 80000 120000 160000}; do
+		shardroot bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 12s | tail -n 1 >"$work/run"
+		jq -c --arg offered "$rate" '{$offered, sealed_per_s, ack_p99_ms, read_p99_ms, refused, wrong_answers, sealed_per_cpu_s}' "$work/run"
+		jq -e '.refused == 0' "$work/run" >/dev/null || break
+	done
 	spread
 	;;
 append)
 	start --nodes 12 --shards 256 --slots 1024
 	preload --records 500000 --seed 1
 	say "appending"
-	shardroot bench --records 500000 --seed 1 --round 1 --rate 4000 --duration 44s >"$work/others" &
+	shardroot bench --records 500000 --seed 1 --round 1 --rate 4000 --batched --duration 44s >"$work/others" &
 	others=$!
 	shardroot bench --load append --keys ascending --prefix log/ --records 1000 --rate "${RATE:-50000}" --read-rate 100 --duration 40s --interval 4s
 	wait $others
@@ -92,7 +97,7 @@ grow)
 	load=(--records "${RECORDS:-2000000}" --seed 1)
 	start --nodes 8 --shards 512 --slots 512 --page-records 16
 	preload "${load[@]}"
-	shardroot bench "${load[@]}" --round 1 --rate "${RATE:-10000}" --duration "${DURATION:-150s}" --interval 10s &
+	shardroot bench "${load[@]}" --round 1 --batched --rate "${RATE:-10000}" --duration "${DURATION:-150s}" --interval 10s &
 	bench=$!
 	sleep 20
 	spread

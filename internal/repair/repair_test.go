@@ -34,12 +34,14 @@ type node struct {
 	fs *vfs.MemFS
 }
 
-func newNode(tb testing.TB, fs *vfs.MemFS) node {
+func newNode(tb testing.TB, fs *vfs.MemFS) node { return newNodeOf(tb, fs, []int{8, 8}, 16) }
+
+func newNodeOf(tb testing.TB, fs *vfs.MemFS, lower []int, pageRecords int) node {
 	if fs == nil {
 		fs = vfs.NewCrashableMem()
 	}
-	params := scheme.Params{Shape: scheme.Shape{Top: []int{32}, Lower: []int{8, 8}}}
-	s, err := store.Open(fs, "store", store.Options{Params: params, PageRecords: 16, MemoryBytes: 32 << 20})
+	params := scheme.Params{Shape: scheme.Shape{Top: []int{32}, Lower: lower}}
+	s, err := store.Open(fs, "store", store.Options{Params: params, PageRecords: pageRecords, MemoryBytes: 32 << 20})
 	must(tb, err)
 	tb.Cleanup(func() { must(tb, s.Close()) })
 	return node{tb, s, fs}
@@ -379,17 +381,23 @@ func TestRepairSalvagesByItself(t *testing.T) {
 	}
 }
 
-// BenchmarkWipe counts both ends, on disks in memory.
+// BenchmarkWipe counts both ends, on disks in memory, with pages of 128 records.
 func BenchmarkWipe(b *testing.B) {
 	const records = 100_000
-	source := newNode(b, nil)
-	sealed := source.seal(0, puts(0, 0, records, strings.Repeat("v", 200)))
-	must(b, source.Flush())
-	for b.Loop() {
-		n := newNode(b, nil)
-		must(b, errors.Join(n.repair(sealed, source.peer(nil)), n.Flush(), n.Close()))
+	open := func() node { return newNodeOf(b, nil, []int{32, 32}, 128) }
+	s := newSwarm(b)
+	s.source = open()
+	sealed := s.source.seal(0, puts(0, 0, records, strings.Repeat("v", 200)))
+	must(b, s.source.Flush())
+	for name, supply := range map[string]Supply{"rounds": nil, "whole": s.relays[sharers[0]].Supply(sharers[0], holders, nil)} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				n := open()
+				must(b, errors.Join(n.repairWith(sealed, supply, s.source.peer(nil)), n.Flush(), n.Close()))
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*records), "us/record")
+		})
 	}
-	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*records), "us/record")
 }
 
 func FuzzServe(f *testing.F) {

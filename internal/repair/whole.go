@@ -57,31 +57,26 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 		return nil, invalid("no such page")
 	}
 	var pages wholePages
-	values, size := make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages)), 0
-	for i := first; i < min(first+chunkPages, v.SlotsUsed()); i++ {
-		p, err := s.PageAt(v, i)
-		if err != nil {
-			return nil, err
-		}
-		records, grown := make([]keyValue, 0, len(p.Records)), size
-		err = s.EachValue(v, p.Records, func(value []byte) bool {
-			key := p.Records[len(records)].Key
-			if grown += len(key) + len(value) + lengthsBytes; grown > ChunkBytes {
-				return false
-			}
-			values = append(values, value...)
-			records = append(records, keyValue{key, values[len(values)-len(value):]})
-			return true
-		})
-		if err != nil {
-			return nil, err
-		}
-		if grown > ChunkBytes {
-			break
-		}
-		pages, size = append(pages, records), grown
+	var records []keyValue
+	kept, size := make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4)), 0
+	keep := func(lent []byte) []byte {
+		kept = append(kept, lent...)
+		return kept[len(kept)-len(lent):]
 	}
-	return &wire.RepairWhole{Data: codec.Append(make([]byte, 0, size+lengthsBytes*chunkPages), &pages)}, nil
+	err := s.Dump(v, first, func(key, value []byte) {
+		if size += len(key) + len(value) + lengthsBytes; size <= ChunkBytes {
+			records = append(records, keyValue{keep(key), keep(value)})
+		}
+	}, func() bool {
+		if size <= ChunkBytes {
+			pages, records = append(pages, records), make([]keyValue, 0, len(records))
+		}
+		return size <= ChunkBytes && len(pages) < chunkPages
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.RepairWhole{Data: codec.Append(make([]byte, 0, min(size, ChunkBytes)+lengthsBytes*chunkPages), &pages)}, nil
 }
 
 // lengthsBytes is the most that the lengths of a key and a value take.

@@ -102,6 +102,27 @@ func (s *Store) readPages(h *hasher, v *Version, from, to int, checkValues bool,
 	return s.explain(v, baseSeq, err)
 }
 
+// Dump lends record the keys and values of a committed version, from page from on,
+// and calls endPage after each page, until that returns false. It is far cheaper
+// than EachValue, and checks nothing: it is for a repair, whose other end does.
+func (s *Store) Dump(v *Version, from int, record func(key, value []byte), endPage func() bool) error {
+	baseSeq, deltas := v.unsaved()
+	if len(deltas) > 0 {
+		return v.errorf("%w", ErrNotKept)
+	}
+	_, hi := v.Range()
+	err := s.scan(v.dir.fence(from), hi, baseSeq, func(sc *scanner) error {
+		sc.lend = record
+		for i := from; i < v.dir.len(); i++ {
+			if _, err := sc.next(v.dir.fence(i + 1)); err != nil || !endPage() {
+				return err
+			}
+		}
+		return nil
+	})
+	return s.explain(v, baseSeq, err)
+}
+
 // explain completes an error from reading v's rows. Rows that are missing
 // because their version was pruned are no damage.
 func (s *Store) explain(v *Version, baseSeq uint64, err error) error {

@@ -137,6 +137,8 @@ type scanner struct {
 	// the zero hash, so that its page will not match its digest.
 	checkValues bool
 	readBytes   int
+	// lend, unless nil, is shown each record with its value.
+	lend func(key, value []byte)
 
 	name, end []byte
 	entries   entries
@@ -179,6 +181,9 @@ func (sc *scanner) next(hi []byte) (entries, error) {
 		key := unescape(name)
 		if len(key) > page.MaxKeyBytes {
 			return nil, errBadRow
+		}
+		if sc.lend != nil {
+			sc.lend(key, value)
 		}
 		sc.entries = sc.entries.add(key, hash, len(value), stamp(seq))
 	}
