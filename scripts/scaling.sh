@@ -3,7 +3,7 @@
 # It needs curl, jq and taskset. docs/scaling-out.md has the results.
 #
 #   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it until some is refused
-#   scripts/scaling.sh append               append beside the registry load
+#   scripts/scaling.sh append               append beside the registry load; STALL=6 pauses the sealers for 6 s
 #   scripts/scaling.sh mirrors [bench flags] turn one shard hot and then another, on one-core nodes
 #   scripts/scaling.sh grow                 go from 8 nodes to 16 and back under the registry load
 set -euo pipefail
@@ -65,6 +65,9 @@ append)
 	say "appending"
 	shardroot bench --records 500000 --seed 1 --round 1 --rate 4000 --batched --duration 44s >"$work/others" &
 	others=$!
+	if [[ ${STALL:-} ]]; then
+		(sleep 15 && pids sealer | xargs kill -STOP && sleep "$STALL" && pids sealer | xargs kill -CONT) &
+	fi
 	shardroot bench --load append --keys ascending --prefix log/ --records 1000 --rate "${RATE:-50000}" --read-rate 100 --duration 40s --interval 4s
 	wait $others
 	say "meanwhile, on the other shards:"
