@@ -72,7 +72,9 @@ type Node struct {
 	ordered []*shard // by number
 	routes  []*shard // those that this node is a member of, by range
 	touched []*shard
-	passDue bool
+	// routePrefixes has the prefixOf each route's lower bound.
+	routePrefixes []uint64
+	passDue       bool
 
 	epoch    uint64
 	pins     []uint64
@@ -250,4 +252,8 @@ func (n *Node) reorder() {
 		}
 	}
 	slices.SortFunc(n.routes, func(a, b *shard) int { return compareLo(a, b.State().Lo) })
+	n.routePrefixes = make([]uint64, len(n.routes))
+	for i, s := range n.routes {
+		n.routePrefixes[i] = prefixOf(s.State().Lo)
+	}
 }

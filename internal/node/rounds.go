@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/machine"
@@ -50,7 +51,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 
 // roundDue returns when tickRounds will have something to do.
 func (n *Node) roundDue() time.Duration {
-	if n.sweep.done < len(n.sweep.shards) {
+	if len(n.sweep.shards) > 0 {
 		return 0
 	}
 	return n.rounds.Due()
@@ -58,7 +59,7 @@ func (n *Node) roundDue() time.Duration {
 
 func (n *Node) tickRounds() {
 	now, w := n.env.Now(), &n.sweep
-	if w.done == len(w.shards) {
+	if len(w.shards) == 0 {
 		turn, ok := n.rounds.Next(now)
 		if !ok {
 			return
@@ -66,10 +67,7 @@ func (n *Node) tickRounds() {
 		if turn.Round == pace.Second {
 			n.chooseSplits()
 		}
-		if !turn.Used {
-			return
-		}
-		*w = sweep{Turn: turn, startedAt: now, shards: n.routes}
+		*w = sweep{Turn: turn, startedAt: now, shards: n.fullest(turn.Share)}
 	}
 	end := len(w.shards)
 	if passed := now - w.startedAt + machine.TickInterval; passed < w.Spread {
@@ -80,6 +78,30 @@ func (n *Node) tickRounds() {
 			n.takeTurn(s, w.Round)
 		}
 	}
+	if w.done == len(w.shards) {
+		*w = sweep{}
+	}
+}
+
+// fullest returns as few shards as have the given share of the waiting writes.
+func (n *Node) fullest(share float64) []*shard {
+	switch share {
+	case 0:
+		return nil
+	case 1:
+		return n.routes
+	}
+	total := 0
+	shards := slices.DeleteFunc(slices.Clone(n.routes), func(s *shard) bool {
+		total += s.IntakeBytes()
+		return s.IntakeBytes() == 0
+	})
+	slices.SortStableFunc(shards, func(a, b *shard) int { return b.IntakeBytes() - a.IntakeBytes() })
+	taken := 0
+	for left := int(share * float64(total)); left > 0; taken++ {
+		left -= shards[taken].IntakeBytes()
+	}
+	return shards[:taken]
 }
 
 func (n *Node) chooseSplits() {

@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/replica"
@@ -194,10 +196,21 @@ func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Set
 
 func compareLo(s *shard, key []byte) int { return bytes.Compare(s.State().Lo, key) }
 
-// route returns the shard that covers key, if this node is a member of it.
+// prefixOf returns a key's first bytes, as a number that sorts as they do.
+func prefixOf(key []byte) uint64 {
+	var first [8]byte
+	copy(first[:], key)
+	return binary.BigEndian.Uint64(first[:])
+}
+
+// route returns the shard that covers key, if this node is a member of it. The
+// prefixes settle most of the search without a visit to any shard.
 func (n *Node) route(key []byte) *shard {
-	i, found := slices.BinarySearchFunc(n.routes, key, compareLo)
-	if !found {
+	prefix := prefixOf(key)
+	lo, _ := slices.BinarySearch(n.routePrefixes, prefix)
+	same := sort.Search(len(n.routes)-lo, func(i int) bool { return n.routePrefixes[lo+i] > prefix })
+	i, found := slices.BinarySearchFunc(n.routes[lo:lo+same], key, compareLo)
+	if i += lo; !found {
 		i--
 	}
 	if i < 0 || !n.routes[i].State().Covers(key) {

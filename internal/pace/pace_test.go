@@ -36,6 +36,7 @@ func newModel(delay time.Duration) *model {
 type outcome struct {
 	rounds         []Round // those used in the last
 	taken, refused int
+	early          int // closed before Main
 	longest        time.Duration
 }
 
@@ -66,8 +67,12 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			m.rounds.Took()
 			m.intake = append(m.intake, m.now)
 		}
-		if turn, ok := m.rounds.Next(m.now); ok && turn.Used {
-			o.rounds, m.closed, m.intake = append(o.rounds, turn.Round), append(m.closed, m.intake...), nil
+		if turn, ok := m.rounds.Next(m.now); ok && turn.Share > 0 {
+			n := int(turn.Share * float64(len(m.intake)))
+			o.rounds, m.closed, m.intake = append(o.rounds, turn.Round), append(m.closed, m.intake[:n]...), m.intake[n:]
+			if turn.Round < Main {
+				o.early += n
+			}
 		}
 		m.compute()
 	}
@@ -104,6 +109,15 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 				t.Errorf("notices after %v, %v writes a second: got %+v, want rounds %v, in time", delay, c.perSecond, got, c.want)
 			}
 		}
+	}
+}
+
+func TestAnEarlyRoundClosesOnlyTheExcess(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(10, 2500)
+	// An epoch's work is 0.5 s, and Main has time for 0.39 s.
+	if got := m.run(10, 2500); got.early < got.taken/10 || got.early > got.taken/4 {
+		t.Errorf("got %+v, want about a fifth closed early", got)
 	}
 }
 

@@ -3,7 +3,10 @@
 // those of machine.Env.Now.
 package pace
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // A Round is a point of the epoch at which a primary may close its batches.
 // One batch an epoch costs least, but its work must fit between Main and the seal.
@@ -11,8 +14,8 @@ type Round uint8
 
 // The rounds, in order.
 const (
-	First  Round = iota // used when two rounds would not spread the work enough
-	Second              // used when one would not
+	First  Round = iota // used for the work that Second and Main have no time for
+	Second              // used for the work that Main has no time for
 	Main                // always used
 	Late                // used by a lightly loaded node, to answer sooner
 	none
@@ -40,8 +43,6 @@ const (
 const (
 	// fillPercent is how much of the time for it the expected work may take.
 	fillPercent = 70
-	// roundPercent is about what each further round adds to an epoch's work.
-	roundPercent = 15
 	// lightWritesPerSecond is the most with which a node is lightly loaded. A
 	// round then costs mostly its pairing, fsyncs and messages.
 	lightWritesPerSecond = 256
@@ -59,11 +60,11 @@ const (
 	delayMemory = 4
 )
 
-// An effort is the writes that one epoch's rounds closed, and for how long work
-// that the seal needed was under way.
+// An effort is the writes that one epoch's rounds closed, and for how long after
+// Main work that the seal needed was under way.
 type effort struct {
-	writes, rounds int
-	busy           time.Duration
+	writes, early int // early are those closed before Main
+	busy          time.Duration
 }
 
 // Rounds is a node's clock for closing batches.
@@ -77,7 +78,7 @@ type Rounds struct {
 	next     Round
 	wary     int // epochs
 
-	writes, open int // taken since Main, and since the last round that was used
+	writes, open int // taken since Main, and not yet closed
 	current      effort
 	past         [memoryEpochs]effort // newest first
 	busy         gauge
@@ -145,9 +146,10 @@ func (r *Rounds) Due() time.Duration {
 // A Turn is a round that has come.
 type Turn struct {
 	Round Round
-	// Used says to close the batches, evenly over Spread. The cores could not take
-	// them faster, and all at once they would queue ahead of reads in the network.
-	Used   bool
+	// Share is the part of the waiting writes to close, from 0 to 1.
+	Share float64
+	// Spread is the time over which to close them. The cores could not take them
+	// faster, and all at once they would queue ahead of reads in the network.
 	Spread time.Duration
 }
 
@@ -160,63 +162,55 @@ func (r *Rounds) Next(now time.Duration) (turn Turn, ok bool) {
 		r.begin(now - r.percent(overduePercent))
 		return Turn{}, false
 	}
-	writes := r.expectedWrites()
-	work := r.work(writes)
-	turn = Turn{Round: r.next, Used: r.uses(writes, work)}
-	if turn.Used {
-		r.current.rounds++
-		gap := min(work/time.Duration(2*writes+1), maxWriteGap)
-		turn.Spread = min(gap*time.Duration(r.open), r.percent(maxSpreadPercent))
-		r.current.writes, r.open = r.current.writes+r.open, 0
-	}
-	if r.next == Main {
+	// Writes are expected to go on as they have since Main, and as in the last epoch.
+	passed := [...]int{First: 100 - firstPercent, Second: 100 - secondPercent, Main: 100, Late: 100}[r.next]
+	writes := max(1, r.writes*100/passed, r.current.writes, r.past[0].writes)
+	cost := r.cost(writes)
+
+	turn = Turn{Round: r.next, Share: r.share(writes, writes*(100-passed)/100, cost)}
+	closed := int(turn.Share * float64(r.open))
+	turn.Spread = min(min(cost/2, maxWriteGap)*time.Duration(closed), r.percent(maxSpreadPercent))
+	r.current.writes, r.open = r.current.writes+closed, r.open-closed
+	if r.next < Main {
+		r.current.early += closed
+	} else if r.next == Main {
 		r.writes = 0
+		r.busy.take(now)
 	}
 	r.next++
 	return turn, true
 }
 
-func (r *Rounds) light(writes int) bool {
-	return float64(writes) <= lightWritesPerSecond*r.interval.Seconds()
-}
-
-// uses reports whether the next round is used in an epoch of so many writes and so much work.
-func (r *Rounds) uses(writes int, work time.Duration) bool {
-	window := r.lead - max(r.delay/2, r.percent(minTransitPercent))
-	fits := func(room time.Duration) bool { return r.wary == 0 && work <= room*fillPercent/100 }
-	switch r.next {
-	case First:
-		return !r.light(writes) && !fits(window+r.percent(secondPercent))
-	case Second:
-		return !fits(window)
-	case Late:
-		return r.light(writes)
-	default:
-		return true
+// share returns the next round's Share in an epoch of so many writes, some of
+// them still to come. An early round closes what the later ones have no time for.
+func (r *Rounds) share(writes, coming int, cost time.Duration) float64 {
+	light := float64(writes) <= lightWritesPerSecond*r.interval.Seconds()
+	switch {
+	case r.next == First && light, r.next == Late && !light:
+		return 0
+	case r.next >= Main, r.wary > 0:
+		return 1
 	}
+	room := r.lead - max(r.delay/2, r.percent(minTransitPercent))
+	if r.next == First {
+		room += r.percent(secondPercent)
+	}
+	excess := cost*time.Duration(r.open+coming) - room*fillPercent/100
+	if excess <= 0 {
+		return 0
+	}
+	return min(1, float64(excess)/float64(cost*time.Duration(r.open)))
 }
 
-// expectedWrites returns how many writes this epoch will close, if they go on
-// coming as they have since Main, and no fewer than the last one closed.
-func (r *Rounds) expectedWrites() int {
-	passed := [...]int{First: 100 - firstPercent, Second: 100 - secondPercent, Main: 100, Late: 100}[r.next]
-	return max(r.writes*100/passed, r.current.writes, r.past[0].writes)
-}
-
-// work returns for how long so many writes would keep the node busy in one round.
-// An epoch with far fewer is no guide, since fixed costs weigh more in it.
-func (r *Rounds) work(writes int) (most time.Duration) {
-	guided := false
+// cost returns for how long one write keeps the node busy after Main, in an epoch
+// of so many. An epoch with far fewer is no guide, since fixed costs weigh more in it.
+func (r *Rounds) cost(writes int) (most time.Duration) {
 	for _, e := range r.past {
-		if e.writes > 0 && 2*e.writes >= writes {
-			busy := e.busy * 100 / time.Duration(100+roundPercent*(e.rounds-1))
-			guided, most = true, max(most, busy*time.Duration(writes)/time.Duration(e.writes))
+		if e.writes > e.early && 2*e.writes >= writes {
+			most = max(most, e.busy/time.Duration(e.writes-e.early))
 		}
 	}
-	if !guided {
-		return assumedWriteCost * time.Duration(writes) / time.Duration(r.cores)
-	}
-	return most
+	return cmp.Or(most, assumedWriteCost/time.Duration(r.cores))
 }
 
 // A gauge sums a level over time.

@@ -16,10 +16,13 @@ import (
 // attestations, and proposes a seal every interval.
 
 const (
-	// Claims are checked ahead in the last 1/checkAheadPart of an epoch, in rounds
-	// at least checkAheadPause apart. Earlier ones would mostly be overtaken.
-	checkAheadPart  = 4
-	checkAheadPause = 80 * time.Millisecond
+	// The seal is planned in the last 1/planAheadPart of an epoch.
+	planAheadPart = 4
+	// Claims are checked in rounds at least checkAheadPause apart, and as late as can
+	// be, since earlier ones are often overtaken: for twice as long as the last epoch's
+	// checks took, but between these parts of an epoch.
+	leastCheckPart, mostCheckPart = 10, 3
+	checkAheadPause               = 80 * time.Millisecond
 	// minCheckBatch is the fewest reports that are worth a core and its pairings.
 	minCheckBatch = 256
 	// takeoverGrace lets the homes repeat their reports to a new leader.
@@ -43,6 +46,8 @@ type leadership struct {
 	pool     pool
 	checking bool
 	checkAt  time.Duration
+	// How long the checks took for the coming seal, and for the last.
+	checkTime, lastCheckTime time.Duration
 
 	pending    ledger.Entry // what the next tick proposes
 	grievances map[uint32]*grievance
@@ -103,17 +108,22 @@ func (s *Sealer) lead() {
 
 // pace starts a check or a seal if it is time for one.
 func (s *Sealer) pace() {
-	now := s.env.Now()
+	now, interval := s.env.Now(), s.interval()
+	checkAhead := min(max(2*s.lastCheckTime, interval/leastCheckPart), interval/mostCheckPart)
 	switch {
 	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch || s.ledger.Handover != nil:
 	case now >= max(s.sealAt, s.notBefore):
 		if !s.lacksWitness() {
 			s.check(s.seal)
 		}
-	case now >= max(s.sealAt-s.interval()/checkAheadPart, s.checkAt):
-		s.checkAt = now + checkAheadPause
-		s.planAhead()
-		s.check(s.pace)
+	default:
+		if now >= s.sealAt-interval/planAheadPart {
+			s.planAhead()
+		}
+		if now >= max(s.sealAt-checkAhead, s.checkAt) {
+			s.checkAt = now + checkAheadPause
+			s.check(s.pace)
+		}
 	}
 }
 
@@ -139,12 +149,13 @@ func (s *Sealer) check(done func()) {
 	}
 	failed := make([][]*claim, batches)
 	s.checking = true
+	startedAt := s.env.Now()
 	s.background(machine.Urgent, func() {
 		s.env.Parallel(batches, func(i int) {
 			failed[i] = s.misfits(claims[i*len(claims)/batches:(i+1)*len(claims)/batches], rand.NewChaCha8(seeds[i]))
 		})
 	}, func() {
-		s.checking = false
+		s.checking, s.checkTime = false, s.checkTime+s.env.Now()-startedAt
 		for _, c := range claims {
 			c.verdict = good
 		}
@@ -191,7 +202,7 @@ func (s *Sealer) seal() {
 	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return
 	}
-	s.proposed = seal.Epoch
+	s.proposed, s.checkTime, s.lastCheckTime = seal.Epoch, 0, s.checkTime
 	if now := s.env.Now(); now-s.sealAt > s.interval()/latePart {
 		s.sealAt = now
 	}

@@ -19,8 +19,8 @@ var errUnreachable = errors.New("the peer is unreachable")
 
 // A Network carries encoded messages. Its fields may be changed at any time.
 type Network struct {
-	// MaxDelay bounds the delay of a message that stays in order.
-	MaxDelay time.Duration
+	// A stream message that stays in order takes Distance, and up to MaxDelay more.
+	Distance, MaxDelay time.Duration
 	// Each message may be lost, doubled, or held back while others pass it.
 	LossPercent, DoublePercent, ReorderPercent int
 	// Blocked, if set, loses the messages, requests and replies for which it is true.
@@ -55,7 +55,7 @@ func (w *World) Send(from, to wire.Peer, m wire.Message) {
 		return
 	}
 	link := [2]wire.Peer{from, to}
-	w.arrivals[link] = max(w.arrivals[link], w.now+w.UpTo(w.MaxDelay))
+	w.arrivals[link] = max(w.arrivals[link], w.now+w.Distance+w.UpTo(w.MaxDelay))
 	w.After(w.arrivals[link]-w.now, deliver)
 }
 

@@ -30,7 +30,7 @@ type writers struct {
 // A write is what a client knows of one write, and what the model does.
 type write struct {
 	wire.Write
-	bornAt             time.Duration
+	bornAt, answeredAt time.Duration
 	attempts, refusals int
 	answers            int
 	last               wire.Result
@@ -142,7 +142,7 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 		c.checkDurable(w)
 	}
 	if w.answers, w.last = w.answers+1, r; !w.decided() {
-		w.answer = r
+		w.answer, w.answeredAt = r, c.Now()
 	}
 }
 

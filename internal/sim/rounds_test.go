@@ -1,0 +1,43 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The times here are simulated, so they test the schedule and not the machine.
+func TestWritesMakeTheirSealAcrossDistantSites(t *testing.T) {
+	const groupGap, epochs = 100 * time.Millisecond, 4
+	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
+		for _, perSecond := range []int{10, 300} {
+			t.Run(fmt.Sprint(roundTrip, "/", perSecond), func(t *testing.T) {
+				l := oneShard
+				l.interval, l.memoryBytes = 2*time.Second, 64<<20
+				c := scenario(t, l)
+				c.Distance = roundTrip / 2
+				c.seals(8)
+				var writes []*write
+				for range epochs * l.interval / groupGap {
+					for range perSecond / int(time.Second/groupGap) {
+						w := c.newWrite(keyName(len(writes) % keyCount))
+						writes = append(writes, w)
+						c.submit(1, w)
+					}
+					c.Run(groupGap)
+				}
+				c.seals(3)
+				var longest time.Duration
+				for _, w := range writes {
+					if !w.decided() {
+						t.Fatalf("%v got %+v", w, w.last)
+					}
+					longest = max(longest, w.answeredAt-w.bornAt+roundTrip)
+				}
+				if t.Log(longest); longest < l.interval || longest > 3*time.Second {
+					t.Errorf("the slowest write took %v, with its client's round trip", longest)
+				}
+			})
+		}
+	}
+}
