@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -129,7 +130,8 @@ func (c *Client) useCredential(config Config) error {
 	}
 	c.writer = &writer{
 		client: c, transport: newWriteTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		queues: map[string]*writeQueue{}, flights: map[*flight]struct{}{},
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)),
+		queues:   map[string]*writeQueue{}, flights: map[*flight]struct{}{},
 	}
 	return nil
 }

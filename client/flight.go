@@ -125,7 +125,9 @@ func (w *writer) exchange(ctx context.Context, f *flight, body []byte) verdict {
 		} else if err != nil {
 			return verdict{reason: Unreachable, detail: err.Error()}
 		}
+		w.settling <- struct{}{}
 		w.settle(f.takeDecided(results.Decided))
+		<-w.settling
 	}
 }
 

@@ -32,6 +32,8 @@ type pending struct {
 	from    *submission
 	index   int
 	invalid error
+	table   *table
+	route   *route // its key's, in table
 
 	startedAt time.Duration
 	attempts  int
@@ -63,9 +65,16 @@ func (p *pending) weight() int64 { return int64(len(p.Key)+len(p.Value)) + pendi
 // maxDetours is how many backups a shard has.
 const maxDetours = 2
 
+func (p *pending) routeIn(t *table) *route {
+	if p.table != t {
+		p.table, p.route = t, t.find(p.Key)
+	}
+	return p.route
+}
+
 // target returns the URL that p's next attempt goes to.
 func (p *pending) target(t *table) string {
-	r := t.find(p.Key)
+	r := p.routeIn(t)
 	if p.detours > 0 && p.detours <= len(r.backups) {
 		return r.backups[p.detours-1]
 	}

@@ -237,6 +237,6 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 // epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64) {
 	if r.root == nil {
-		r.client.router.witness(key, epoch, false)
+		r.client.router.witness(key, epoch)
 	}
 }

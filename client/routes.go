@@ -175,14 +175,26 @@ type router struct {
 	reloadedAt  atomic.Int64
 }
 
-// witness records that this client has seen key's shard at epoch. See floor
-// for what is far.
-func (r *router) witness(key []byte, epoch uint64, far bool) {
+// witness records that this client has read key's shard at epoch.
+func (r *router) witness(key []byte, epoch uint64) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
-	r.highest.raise(epoch, far)
+	r.highest.raise(epoch, false)
 	if t := r.current.Load(); t != nil {
-		t.find(key).floor.raise(epoch, far)
+		t.find(key).floor.raise(epoch, false)
+	}
+}
+
+// witnessWrites is witness for the writes that were decided. Epochs after near are far; see floor.
+func (r *router) witnessWrites(writes []*pending, near uint64) {
+	r.swap.RLock()
+	defer r.swap.RUnlock()
+	t := r.current.Load()
+	for _, p := range writes {
+		if epoch := p.last.epoch; p.decided() {
+			r.highest.raise(epoch, epoch > near)
+			p.routeIn(t).floor.raise(epoch, epoch > near)
+		}
 	}
 }
 

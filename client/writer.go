@@ -38,7 +38,10 @@ type writer struct {
 	client    *Client
 	transport *http.Transport
 	room      *semaphore.Weighted // of Options.MaxPendingBytes
-	sweepDue  atomic.Bool         // some submission was canceled
+	// settling holds one for each flight that is handing out results. A seal decides
+	// two seconds of writes at once, and on every core they would keep reads waiting.
+	settling chan struct{}
+	sweepDue atomic.Bool // some submission was canceled
 
 	mu      sync.Mutex
 	running bool
@@ -96,12 +99,9 @@ func (p *pending) deliver() {
 // finish gives admitted writes their results.
 func (w *writer) finish(writes []*pending) {
 	var weight int64
-	near := w.client.log.have().N + nearEpochs
+	w.client.router.witnessWrites(writes, w.client.log.have().N+nearEpochs)
 	for _, p := range writes {
 		weight += p.weight()
-		if p.decided() {
-			w.client.router.witness(p.Key, p.last.epoch, p.last.epoch > near)
-		}
 		p.deliver()
 	}
 	w.room.Release(weight)
