@@ -205,7 +205,7 @@ func BenchmarkOpen(b *testing.B) {
 							n.open(b, j.Prover, now[i], (r*41+i)%l.used)
 						}
 					})
-					kept.time(1, func() { n.open(b, j.Prover, epochs[len(epochs)-3][i], n.anySlot()) })
+					kept.time(1, func() { n.open(b, j.Prover, epochs[max(0, len(epochs)-6)][i], n.anySlot()) })
 				}
 				backup.time(1, func() { n.open(b, follower, now[0], n.anySlot()) })
 				distant := state{seq: 1, values: filled(n.random, l.used)}

@@ -74,6 +74,8 @@ func (w *weighted) put(p Point, weight int64) {
 	w.points, w.weights = append(w.points, p), append(w.weights, weight)
 }
 
+func (w *weighted) reset() { w.points, w.weights = w.points[:0], w.weights[:0] }
+
 // A byDigit holds weighted points that belong to nodes, sorted by the node's
 // level and last digit. One pass over them then gives both sums that an
 // equation needs: for each level, and with each point times its digit.

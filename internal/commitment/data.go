@@ -57,12 +57,12 @@ func diff(from, to Vector) difference {
 	return d
 }
 
-// between returns the difference of v from zero in the slots from lo up to hi.
-func (v Vector) between(lo, hi int) difference {
+// diffWithin is diff for the slots from lo up to hi.
+func diffWithin(from, to Vector, lo, hi int) difference {
 	d := difference{make([]uint32, 0, hi-lo), make([]Scalar, 0, hi-lo)}
 	for slot := uint32(lo); slot < uint32(hi); slot++ {
-		if value := v.Get(slot); !value.IsZero() {
-			d.slots, d.deltas = append(d.slots, slot), append(d.deltas, value)
+		if old, value := from.Get(slot), to.Get(slot); old != value {
+			d.slots, d.deltas = append(d.slots, slot), append(d.deltas, *value.Sub(&value, &old))
 		}
 	}
 	return d
@@ -76,6 +76,9 @@ type keyedDifference struct {
 
 // key returns each slot's W of a level, counted from 1, or its tag for 0.
 func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slots):][:len(d.slots)] }
+
+// lastKey returns each slot's W of the last level.
+func (d *keyedDifference) lastKey() []Point { return d.keys[len(d.keys)-len(d.slots):] }
 
 func (b *batch) keyed(s *Slice, d difference) (k keyedDifference, err error) {
 	k.difference = d

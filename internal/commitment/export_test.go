@@ -13,6 +13,13 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
 		add(v.upper)
+		if made := v.made.Load(); made != nil {
+			for i := range made.families {
+				if leaf := made.families[i].Load(); leaf != nil {
+					add(leaf.terms)
+				}
+			}
+		}
 		if v.live == nil {
 			continue
 		}
@@ -45,7 +52,7 @@ func (p *Prover) CachedPoints() (points []*Point) {
 // SlotTerm returns where the newest version keeps a slot's U and P.
 func (p *Prover) SlotTerm(slot int) (_, _ *Point) {
 	all, c := *p.versions.Load(), p.slice.checker
-	t := split(all[len(all)-1].version.leaf(slot / c.familySlots()))
+	t := split(all[len(all)-1].version.live.leaves[slot/c.familySlots()])
 	return &t.u[slot%c.familySlots()], &t.p[slot%c.familySlots()]
 }
 
@@ -53,6 +60,17 @@ func (p *Prover) SlotTerm(slot int) (_, _ *Point) {
 func (p *Prover) Leaves() int {
 	all := *p.versions.Load()
 	return all[len(all)-1].version.live.heldLeaves()
+}
+
+// MadeLeaves returns how many leaves readers have made and each version has kept.
+func (p *Prover) MadeLeaves() (counts []int) {
+	for _, e := range *p.versions.Load() {
+		counts = append(counts, 0)
+		if made := e.version.made.Load(); made != nil {
+			counts[len(counts)-1] = int(made.count.Load())
+		}
+	}
+	return counts
 }
 
 // WantAll marks every family as read.

@@ -13,14 +13,6 @@ var ErrMismatch = errors.New("the slot values do not match the sealed commitment
 // primary, which keeps them ready, or again soon.
 var ErrBusy = errors.New("too many reads are waiting for opening terms")
 
-// A version gets all its leaves once it has given reviveAfter openings without
-// one, and revivePerFamily more for each family. By then they have cost about
-// as much as the leaves do.
-const (
-	reviveAfter     = 8
-	revivePerFamily = 2
-)
-
 // Open returns the lower levels' opening of a slot that is in use, in the sealed
 // state after batch seq. data is D_s as the sealers gave it, and the opening is
 // good only with a top opening that was checked for that data (R15).
@@ -31,8 +23,6 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (openi
 	v := p.find(seq, data)
 	if v == nil {
 		v, err = p.derive(seq, values, data)
-	} else if int(v.derived.Load()) >= p.reviveAt(v) {
-		v, err = p.revive(v, values)
 	}
 	if err == nil {
 		opening, err = p.openSlot(v, values, int(slot))
@@ -46,25 +36,6 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (openi
 		return Opening{}, fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, seq, err)
 	}
 	return opening, nil
-}
-
-func (p *Prover) reviveAt(v *version) int {
-	return reviveAfter + revivePerFamily*v.span/p.slice.checker.familySlots()
-}
-
-// Expect says that about n slots of a state will now be opened. If they would earn
-// it all its leaves, it gets them before the first.
-func (p *Prover) Expect(seq uint64, data Point, n int) {
-	v := p.find(seq, data)
-	if v == nil {
-		return
-	}
-	if l := v.live; l != nil {
-		n -= n * l.heldLeaves() / len(l.leaves)
-	}
-	if n >= p.reviveAt(v) {
-		v.derived.Add(int32(n))
-	}
 }
 
 // OpenAhead caches a slot's opening in the state after batch seq, which need not
@@ -99,36 +70,6 @@ func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error)
 	}
 	p.change(func(all []entry) []entry {
 		p.sealed, p.derived = max(p.sealed, seq), seq
-		return insert(all, s.to)
-	})
-	return s.to, nil
-}
-
-// revive gives a much-read version all its leaves. It waits for nobody: if the
-// node is deriving other things, or another reader is at it, v serves as it is.
-func (p *Prover) revive(v *version, values Vector) (*version, error) {
-	if !p.deriving.TryLock() {
-		return v, nil
-	}
-	defer p.deriving.Unlock()
-	select {
-	case p.budget.cores <- struct{}{}:
-		defer func() { <-p.budget.cores }()
-	default:
-		return v, nil
-	}
-	if p.find(v.seq, v.data()) != v {
-		return v, nil
-	}
-	s := &step{slice: p.slice, from: p.nearest(v.seq), seq: v.seq, values: values, report: v.live != nil && v.live.report != nil}
-	for family := range ceilDiv(v.span, p.slice.checker.familySlots()) {
-		s.fill = append(s.fill, family)
-	}
-	if err := s.reach(v.data()); err != nil {
-		return v, err
-	}
-	p.change(func(all []entry) []entry {
-		p.sealed, p.revived = max(p.sealed, v.seq), v.seq
 		return insert(all, s.to)
 	})
 	return s.to, nil

@@ -10,7 +10,7 @@ import (
 // Join returns a slot's opening from its shard's top levels and its own lower levels.
 func Join(top, lower Opening) scheme.Opening {
 	whole := scheme.Opening{A: slices.Concat(top.A, lower.A)}
-	whole.B.Add(&top.B, &lower.B)
+	whole.B = curve.Add(&top.B, &lower.B)
 	return whole
 }
 

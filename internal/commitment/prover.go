@@ -26,6 +26,7 @@ const (
 // What the Budget is charged.
 const (
 	pointBytes   = 64
+	scalarBytes  = 32
 	versionBytes = 256 // with its entry, and what the allocator rounds up
 	openingBytes = 128 // beside its A's
 )
@@ -67,11 +68,11 @@ type Prover struct {
 
 	mu     sync.Mutex
 	sealed uint64 // the highest seq known to be sealed
-	// The versions that were last derived and last revived for their readers stay
+	// The versions that were last derived and last much read stay
 	// whatever the budget, or an export would derive its epoch for every page.
-	derived, revived uint64
-	chargedBytes     int64
-	closed           bool
+	derived, muchRead uint64
+	chargedBytes      int64
+	closed            bool
 }
 
 // An entry lists a version. It repeats what each change to the list looks at,
@@ -87,7 +88,7 @@ func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.live
 
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
-	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, revived: math.MaxUint64}
+	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, muchRead: math.MaxUint64}
 	p.wanted = make([]atomic.Bool, slice.checker.slots()/slice.checker.familySlots())
 	p.versions.Store(new([]entry))
 	return p
@@ -103,7 +104,7 @@ type Job struct {
 }
 
 // maxFills bounds the leaves that one job makes, since its attestation waits for them.
-const maxFills = 64
+const maxFills = 256
 
 // Ready reports whether a job would move p by deltas alone. If not, it costs about
 // as much as changing a third of the slots in use.
@@ -245,14 +246,14 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
 	older := max(0, sealed-liveSealed)
 	for i, e := range all[:older] {
-		if e.isLive && e.seq != p.revived {
+		if e.isLive {
 			all[i] = entryOf(e.version.thinned())
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {
 		drops := 0
 		kept := slices.DeleteFunc(all[:older], func(e entry) bool {
-			if e.seq == p.derived || e.seq == p.revived {
+			if e.seq == p.derived || e.seq == p.muchRead {
 				return false
 			}
 			drops++
@@ -272,6 +273,11 @@ func (p *Prover) bytesOf(all []entry) int64 {
 	bytes, shares := 0, false
 	for _, e := range all {
 		bytes += versionBytes + int(e.upperPoints)*pointBytes
+		if e.isLive || e.seq == p.muchRead {
+			if made := e.version.made.Load(); made != nil {
+				bytes += int(made.count.Load()) * c.familySlots() * (2*pointBytes + scalarBytes)
+			}
+		}
 		if !e.isLive {
 			shares = false
 			continue

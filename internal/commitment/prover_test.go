@@ -112,25 +112,17 @@ func checkHeld(t *testing.T, p *commitment.Prover, wantLive, wantThin []uint64) 
 	}
 }
 
-func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
+func TestVersionsAreThinnedAndDropped(t *testing.T) {
 	setup := committest.New(t, testShape)
 	p := setup.Prover(t, testShard)
-	states := history(t, p, 5, 50)
+	s := history(t, p, 5, 50)[1]
 	checkHeld(t, p, []uint64{3, 4}, []uint64{0, 1, 2})
-
-	s := states[1]
-	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 49)
-	checkHeld(t, p, []uint64{3, 4}, []uint64{0, 1, 2})
-	for slot := range uint32(40) {
-		checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
-	}
-	checkHeld(t, p, []uint64{1, 3, 4}, []uint64{0, 2})
 
 	for seq := uint64(5); seq <= 8; seq++ {
 		prepare(t, p, seq, s.values)
 	}
 	p.Sealed(7)
-	checkHeld(t, p, []uint64{1, 4, 7, 8}, []uint64{0, 2, 3})
+	checkHeld(t, p, []uint64{4, 7, 8}, []uint64{0, 1, 2, 3})
 	p.DropAfter(7)
 	p.Forget(3)
 	checkHeld(t, p, []uint64{4, 7}, []uint64{3})
@@ -138,16 +130,30 @@ func TestVersionsAreThinnedRevivedAndDropped(t *testing.T) {
 	checkHeld(t, p, []uint64{4, 7}, []uint64{1, 3})
 }
 
-func TestManyExpectedOpeningsReviveAtOnce(t *testing.T) {
+func TestTheLastMuchReadOldVersionKeepsItsLeaves(t *testing.T) {
 	setup := committest.New(t, testShape)
 	p := setup.Prover(t, testShard)
-	s := history(t, p, 4, 50)[0]
-	p.Expect(s.seq, s.Data, 3)
-	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 0)
-	checkHeld(t, p, []uint64{2, 3}, []uint64{0, 1})
-	p.Expect(s.seq, s.Data, 50)
-	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 1)
-	checkHeld(t, p, []uint64{0, 2, 3}, []uint64{1})
+	states := history(t, p, 5, 50)
+	for _, c := range []struct {
+		seq, reads uint32
+		want       []int
+	}{{1, 6, []int{0, 0, 0, 0, 0}}, {1, 12, []int{0, 3, 0, 0, 0}}, {2, 16, []int{0, 0, 3, 0, 0}}} {
+		s := states[c.seq]
+		for slot := range c.reads {
+			checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
+		}
+		if got := p.MadeLeaves(); !slices.Equal(got, c.want) {
+			t.Errorf("after %d reads of seq %d, the versions keep %v leaves, want %v", c.reads, c.seq, got, c.want)
+		}
+	}
+	s := states[2]
+	for _, slot := range []uint32{15, 20} {
+		wrong := s.values.With([]commitment.Change{{Slot: slot, Value: number(1)}})
+		if _, err := p.Open(s.seq, wrong, s.Data, slot); !errors.Is(err, commitment.ErrMismatch) {
+			t.Errorf("slot %d: got %v, want ErrMismatch", slot, err)
+		}
+		checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
+	}
 }
 
 func TestProversStayWithinTheBudget(t *testing.T) {

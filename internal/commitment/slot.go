@@ -7,9 +7,9 @@ import (
 	"github.com/shardroot/shardroot/internal/curve"
 )
 
-// muchRead is how many openings a live version gives, beside one for every two
+// neighboursAfter is how many openings a live version gives, beside one for every two
 // families, before it also opens a slot's neighbours. Most will then be read.
-const muchRead = 32
+const neighboursAfter = 32
 
 // openSlot returns a slot's opening in v, whose values the caller holds.
 func (p *Prover) openSlot(v *version, values Vector, slot int) (Opening, error) {
@@ -18,20 +18,13 @@ func (p *Prover) openSlot(v *version, values Vector, slot int) (Opening, error) 
 	}
 	opening := v.cachedOpening(slot)
 	if opening == nil {
+		leaf, err := p.leafFor(v, values, slot)
+		if err != nil {
+			return Opening{}, err
+		}
 		o := slotOpeners.Get().(*slotOpener)
 		o.begin(p.slice.checker, v, slot)
-		family := slot / p.slice.checker.familySlots()
-		if leaf := v.leaf(family); leaf != nil {
-			o.addLeaf(leaf, slot)
-		} else {
-			v.derived.Add(1)
-			if v.live != nil {
-				p.wanted[family].Store(true)
-			}
-			if err := o.addBare(p.slice, values, slot); err != nil {
-				return Opening{}, err
-			}
-		}
+		o.addLeaf(leaf, slot)
 		opening = o.finish()
 		slotOpeners.Put(o)
 	}
@@ -63,14 +56,13 @@ type slotOpener struct {
 	upper  []share
 	missed []int
 	slots  []int
-	bare   []curve.Jacobian // the slot's share, if it came from values
 }
 
 var slotOpeners = sync.Pool{New: func() any { return new(slotOpener) }}
 
 // begin finds or arranges the shares above a slot.
 func (o *slotOpener) begin(c *Checker, v *version, slot int) {
-	o.c, o.v, o.upper, o.missed, o.bare = c, v, o.upper[:0], o.missed[:0], o.bare[:0]
+	o.c, o.v, o.upper, o.missed = c, v, o.upper[:0], o.missed[:0]
 	o.slots = append(o.slots[:0], slot)
 	for i := range len(c.lower) - 1 {
 		o.upper = append(o.upper, share{})
@@ -100,7 +92,7 @@ func (o *slotOpener) addLeaf(leaf []Point, slot int) {
 	t, l := split(leaf), o.v.live
 	radix := len(t.u)
 	o.add(t, slot%radix, radix)
-	if int(l.opened.Load()) <= muchRead+len(l.leaves)/2 {
+	if l == nil || int(l.opened.Load()) <= neighboursAfter+len(l.leaves)/2 {
 		return
 	}
 	for digit := 0; digit < radix && len(o.rows)%curve.Lanes() != 0; digit++ {
@@ -111,41 +103,9 @@ func (o *slotOpener) addLeaf(leaf []Point, slot int) {
 	}
 }
 
-// addBare derives a slot's share from its family's values. Those are right if
-// their U's add up to their parent's, which was checked. Weighting the values
-// first gives the share without making the terms one by one.
-func (o *slotOpener) addBare(s *Slice, values Vector, slot int) error {
-	c, b := o.c, batches.Get().(*batch)
-	radix := c.familySlots()
-	first := slot - slot%radix
-	family, err := b.keyed(s, values.between(first, first+radix))
-	if err != nil {
-		return err
-	}
-	weighted := make([]Scalar, len(family.slots))
-	for i, t := range family.slots {
-		if distance := int64(t) - int64(slot); distance != 0 {
-			weighted[i].SetInt64(c.l/distance).Mul(&weighted[i], &family.deltas[i])
-		}
-	}
-	var parent Point
-	var last share
-	b.move(&parent, family.bases, family.deltas)
-	b.move(&last.a, family.bases, weighted)
-	b.move(&last.minusB, family.key(c.params.Levels()), weighted)
-	b.run()
-	batches.Put(b)
-	if parent != o.v.level(c, len(c.lower)-1).u[slot/radix] {
-		return ErrMismatch
-	}
-	o.bare = append(o.bare, *new(curve.Jacobian).FromAffine(&last.a), *new(curve.Jacobian).FromAffine(&last.minusB))
-	return nil
-}
-
 // finish returns the first slot's opening. A live version caches all that was made.
 func (o *slotOpener) finish() (first *Opening) {
 	o.run(o.c.stencil)
-	o.sums = append(o.sums, o.bare...)
 	var minusB curve.Jacobian
 	for i := range o.upper {
 		minusB.AddMixed(&o.upper[i].minusB)

@@ -20,8 +20,8 @@ type step struct {
 	// The terms that moved are those of these slots, and those above these
 	// families, each named by its first slot.
 	movedSlots, movedFamilies []uint32
-	// A bare family is opened straight from its keys, so those of its changed
-	// slots are checked in place of their terms.
+	// A bare family's readers make its leaf without a pairing, so the keys of its
+	// changed slots are checked in place of their terms.
 	bareKeys []slotKey
 }
 
@@ -134,33 +134,28 @@ func (s *step) moveLeaves(b *batch, old [][]Point, dirty *keyedDifference) error
 	copy(leaves, old)
 	for lo, hi := range runs(dirty.slots, radix) {
 		if family := int(dirty.slots[lo]) / radix; leaves[family] != nil {
-			s.moveLeaf(b, family, slices.Clone(leaves[family]), dirty, lo, hi)
+			s.ownLeaf(b, family, slices.Clone(leaves[family]), dirty, lo, hi)
 		}
 	}
 	for _, family := range s.fill {
 		if family >= len(leaves) || leaves[family] != nil {
 			continue
 		}
-		d, err := b.keyed(s.slice, s.values.between(family*radix, (family+1)*radix))
+		d, err := b.keyed(s.slice, diffWithin(Vector{}, s.values, family*radix, (family+1)*radix))
 		if err != nil {
 			return err
 		}
-		s.moveLeaf(b, family, make([]Point, 2*radix), &d, 0, len(d.slots))
+		s.ownLeaf(b, family, make([]Point, 2*radix), &d, 0, len(d.slots))
 		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
 	}
 	return nil
 }
 
-// moveLeaf gives a family a leaf of its own, moved by the slots of d from lo up to hi.
-func (s *step) moveLeaf(b *batch, family int, leaf []Point, d *keyedDifference, lo, hi int) {
+// ownLeaf gives a family a leaf of its own, moved by the slots of d from lo up to hi.
+func (s *step) ownLeaf(b *batch, family int, leaf []Point, d *keyedDifference, lo, hi int) {
 	s.to.live.leaves[family] = leaf
 	s.to.live.ownLeaves++
-	t, keys := split(leaf), d.key(s.slice.checker.params.Levels())
-	for i := lo; i < hi; i++ {
-		digit := int(d.slots[i]) % len(t.u)
-		b.move(&t.u[digit], d.bases[i:i+1], d.deltas[i:i+1])
-		b.move(&t.p[digit], keys[i:i+1], d.deltas[i:i+1])
-	}
+	b.moveLeaf(leaf, d, lo, hi)
 	s.movedSlots = append(s.movedSlots, d.slots[lo:hi]...)
 }
 
@@ -183,7 +178,7 @@ func (s *step) moveUpper(b *batch, d *keyedDifference) {
 		if s.to.live.leaves[family] == nil {
 			b.move(&us[family], d.bases[lo:hi], d.deltas[lo:hi])
 			for i := lo; i < hi; i++ {
-				s.bareKeys = append(s.bareKeys, slotKey{int(d.slots[i]) % radix, d.bases[i], d.key(c.params.Levels())[i]})
+				s.bareKeys = append(s.bareKeys, slotKey{int(d.slots[i]) % radix, d.bases[i], d.lastKey()[i]})
 			}
 		}
 		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
@@ -204,61 +199,4 @@ func (s *step) addUp(b *batch, depth int) {
 			b.total(&us[node], split(leaf).u)
 		}
 	}
-}
-
-// unfit returns the steps whose terms fail the check, found by bisection.
-func unfit(steps []*step) []*step {
-	switch {
-	case len(steps) == 0 || termsFit(steps):
-		return nil
-	case len(steps) == 1:
-		return steps
-	}
-	return slices.Concat(unfit(steps[:len(steps)/2]), unfit(steps[len(steps)/2:]))
-}
-
-// termsFit tests P = (a_i - digit*b)*U for every lower term that the steps
-// moved, as one random sum. The sealers test the reports' terms in that way, so
-// those only have to be undamaged here.
-func termsFit(steps []*step) bool {
-	c := steps[0].slice.checker
-	var us byDigit
-	var ps weighted
-	put := func(depth, digit int, u, p *Point) {
-		r := faultWeight()
-		us[len(c.top)+depth-1][digit].put(*u, r)
-		ps.put(*p, r)
-	}
-	radix := c.familySlots()
-	for _, s := range steps {
-		if !onCurve(s.to.data()) || !onCurve(s.to.live.report...) {
-			return false
-		}
-		for depth := 1; depth < len(c.lower); depth++ {
-			if !c.hasSiblings(depth, s.to.span) {
-				continue
-			}
-			l, t := &c.lower[depth-1], s.to.level(c, depth)
-			for lo := range runs(s.movedFamilies, l.under) {
-				node := int(s.movedFamilies[lo]) / l.under
-				put(depth, node%l.radix, &t.u[node], &t.p[node])
-			}
-		}
-		for _, slot := range s.movedSlots {
-			digit, t := int(slot)%radix, split(s.to.live.leaves[int(slot)/radix])
-			put(len(c.lower), digit, &t.u[digit], &t.p[digit])
-		}
-		for i := range s.bareKeys {
-			k := &s.bareKeys[i]
-			put(len(c.lower), k.digit, &k.base, &k.key)
-		}
-	}
-	if len(ps.points) == 0 {
-		return true
-	}
-	var e equation
-	var b batch
-	b.weigh(&e.one, ps.points, ps.weights)
-	e.b = us.sum(&b, &e)
-	return c.holds(&e)
 }

@@ -13,14 +13,15 @@ import (
 // Every version has the terms of the nodes above the slots, which at radix 16
 // are a sixteenth of all, and that is all that a thin version has. A live one
 // can be moved to other states, and has a leaf for each family that is read: the
-// terms of its slots. A family without one is bare, and is opened from its values.
+// terms of its slots. A family without one is bare, and a reader makes its leaf.
 type version struct {
 	seq  uint64
 	span int // no slot from here on was ever used
 	// upper holds each depth in turn, from 0, in the layout that split reads.
 	upper []Point
 	live  *liveTerms // nil if thin
-	// derived counts the openings that were made without a leaf.
+	made  atomic.Pointer[madeLeaves]
+	// derived counts the leaves that readers made and it did not keep.
 	derived atomic.Int32
 }
 
@@ -90,14 +91,6 @@ func (v *version) data() Point { return v.upper[0] }
 // level returns the terms of a depth above the slots.
 func (v *version) level(c *Checker, depth int) terms {
 	return split(v.upper[2*c.nodesAbove(depth, v.span) : 2*c.nodesAbove(depth+1, v.span)])
-}
-
-// leaf returns a family's leaf, or nil if it is bare.
-func (v *version) leaf(family int) []Point {
-	if v.live == nil {
-		return nil
-	}
-	return v.live.leaves[family]
 }
 
 func (v *version) thinned() *version { return &version{seq: v.seq, span: v.span, upper: v.upper} }

@@ -58,6 +58,14 @@ func SmallSums(out []Point, sums []SmallSum) {
 	workspaces.Put(w)
 }
 
+// Add returns p + q.
+func Add(p, q *Point) Point {
+	w := workspaces.Get().(*workspace)
+	sum := w.plus(p, q)
+	workspaces.Put(w)
+	return sum
+}
+
 // ScaleAll sets out[i] to s·points[i]. The two slices may be the same.
 func ScaleAll(out, points []Point, s *Scalar) {
 	w := workspaces.Get().(*workspace)

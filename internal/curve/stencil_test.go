@@ -47,6 +47,17 @@ func TestStencilEqualsSmallSums(t *testing.T) {
 	})
 }
 
+func TestAddEqualsTheLibrarys(t *testing.T) {
+	points := newSource(2).relatedPoints()
+	for _, p := range points {
+		for _, q := range points {
+			if got, want := Add(&p, &q), *new(Point).Add(&p, &q); got != want {
+				t.Fatalf("%v + %v = %v, want %v", &p, &q, &got, &want)
+			}
+		}
+	}
+}
+
 func BenchmarkStencil(b *testing.B) {
 	s, stencil := newSource(1), NewStencil(harmonicWeights(15))
 	for _, n := range []int{4, 512} {

@@ -60,6 +60,13 @@ func (w *workspace) scaleAll(out, points []Point, s *Scalar) {
 	w.flush(out)
 }
 
+func (w *workspace) plus(p, q *Point) (sum Point) {
+	var j [1]Jacobian
+	j[0].FromAffine(p).AddMixed(q)
+	w.divider.affine(j[:], func(int) *Point { return &sum })
+	return sum
+}
+
 // maxBinaryBits is the longest weight for which a table of multiples costs
 // more than it saves.
 const maxBinaryBits = 64

@@ -8,7 +8,6 @@ import (
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/store"
 )
 
 // A Found is the answer to a read of one key.
@@ -80,9 +79,7 @@ func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byt
 		if err != nil {
 			return nil, err
 		}
-		if pages = append(pages, o.Opened); len(pages) == 1 {
-			src.prover.Expect(src.seq, src.data, pagesFor(src.state, from, end, expected))
-		}
+		pages = append(pages, o.Opened)
 		records = append(records, within(o.Page, from, end)...)
 		if from = o.Page.Hi; len(from) == 0 || !page.Below(from, end) {
 			break
@@ -104,15 +101,6 @@ func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byt
 		records, values = records[1:], values[1:]
 		return value, nil
 	})
-}
-
-// pagesFor returns about how many pages hold the first records of [from, end).
-func pagesFor(state *store.Version, from, end []byte, records int) int {
-	last := state.SlotsUsed()
-	if _, hi := state.Range(); len(end) > 0 && page.Below(end, hi) {
-		last = state.PageOf(end)
-	}
-	return min(last-state.PageOf(from), int(int64(records)*int64(state.SlotsUsed())/max(1, state.Records())), maxSegmentPages)
 }
 
 // within returns the records of p in [from, end).
