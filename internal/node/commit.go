@@ -47,6 +47,7 @@ func (n *Node) retire(s *shard) {
 		if r == nil {
 			return
 		}
+		r.Steps[0].Served = s.Leads()
 		q := retired{Retirement: r, shard: s, prover: s.prover}
 		s.commits++
 		if r.Child != nil {

@@ -20,6 +20,7 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	if seq <= v.Seq() {
 		return nil, nil, v.errorf("batch %d does not follow it", seq)
 	}
+	v.dir.touch(len(writes))
 	order, err := keyOrder(v, writes)
 	if err != nil {
 		return nil, nil, err

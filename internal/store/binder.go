@@ -1,7 +1,6 @@
 package store
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -238,18 +237,4 @@ func (b *binder) age(horizon, newestSeq uint64) {
 			p.past = nil
 		}
 	}
-}
-
-// touch brings the start of data into the processor's cache. Walking a cold
-// page waits for each line in turn, because each entry says where the next one
-// is. It uses nothing that it reads.
-//
-//go:norace
-func touch(data []byte) {
-	const lineBytes, mostBytes = 64, 16 << 10
-	var sum byte
-	for at := 0; at < min(len(data), mostBytes); at += lineBytes {
-		sum += data[at]
-	}
-	runtime.KeepAlive(sum)
 }

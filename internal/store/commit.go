@@ -3,9 +3,11 @@ package store
 import (
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -15,6 +17,9 @@ type Step struct {
 	Epoch uint64 // the epoch that sealed it
 	Meta  []byte // returned by Load while this is the shard's last step
 	Note  []byte // returned by Notes while the step is kept
+	// Served says that readers ask this replica first, so that its history is worth
+	// keeping in memory even before they do.
+	Served bool
 }
 
 const (
@@ -29,6 +34,7 @@ const (
 type plan struct {
 	to        *Version
 	row       storedStep
+	served    bool
 	editsLeft int
 	unsaved   []*delta // the batches whose rows it needs
 }
@@ -89,7 +95,7 @@ func (s *Store) Commit(steps []Step) error {
 // shard's stored state.
 func (s *Store) plan(st Step, previous *plan) (plan, error) {
 	v := st.To
-	p := plan{to: v, row: storedStep{epoch: st.Epoch, totals: v.totals, meta: st.Meta, note: st.Note}}
+	p := plan{to: v, served: st.Served, row: storedStep{epoch: st.Epoch, totals: v.totals, meta: st.Meta, note: st.Note}}
 	p.row.lo, p.row.hi = v.Range()
 	if previous != nil {
 		p.row.link, p.row.previousSeq, p.editsLeft = applied, previous.to.Seq(), previous.editsLeft
@@ -123,20 +129,35 @@ func (s *Store) plan(st Step, previous *plan) (plan, error) {
 		}
 	}
 	if p.editsLeft -= len(edits) + stepEdits; whole || p.editsLeft < 0 {
-		edits, whole, p.editsLeft = v.pageList(), true, listEdits*v.dir.len()
+		p.setWhole()
+	} else {
+		p.row.setPages(len(edits), func(i int) wire.PageInfo { return edits[i] })
 	}
-	p.row.setPages(edits, whole)
 	p.unsaved = unsaved
 	return p, nil
 }
 
+// setWhole gives the step its version's whole page list.
+func (p *plan) setWhole() {
+	p.row.whole, p.editsLeft = true, listEdits*p.to.dir.len()
+	p.row.setPages(p.to.dir.len(), p.to.PageInfo)
+}
+
+var stepBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 func (p *plan) put(b *pebble.Batch) error {
-	return b.Set(stepKey(p.to.shard, p.to.Seq()), p.row.encode(), nil)
+	buf := stepBuffers.Get().(*[]byte)
+	defer stepBuffers.Put(buf)
+	*buf = codec.Append((*buf)[:0], &p.row)
+	return b.Set(stepKey(p.to.shard, p.to.Seq()), *buf, nil)
 }
 
 // record notes in memory that p has been written.
 func (s *Store) record(p *plan) {
 	b := s.shelf.binder(p.to.shard)
+	if p.served {
+		b.noteRead(p.to.Seq())
+	}
 	read := b.isRead(p.to.Seq())
 	s.mu.Lock()
 	h := s.historyOf(p.to.shard)

@@ -35,6 +35,16 @@ func (d *directory) find(key []byte) int {
 	return sort.Search(d.len()-1, func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 })
 }
 
+// touch brings d into the processor's cache if so many searches would miss more lines.
+func (d *directory) touch(searches int) {
+	const pagesForEachSearch = 128
+	if searches*pagesForEachSearch >= d.len() {
+		touch(d.ends)
+		touch(d.fences)
+		touch(d.slots)
+	}
+}
+
 // add appends a page. After the last, the caller adds the closing fence.
 func (d *directory) add(slot uint32, lo []byte) {
 	d.slots = append(d.slots, slot)

@@ -32,11 +32,12 @@ func (p *storedPage) Walk(c *codec.C) {
 const minStoredPageBytes, storedPageBytes = 2 + fr.Bytes, 40
 
 // setPages stores a count and then each page.
-func (r *storedStep) setPages(list []wire.PageInfo, whole bool) {
-	r.whole, r.pages = whole, codec.Append(make([]byte, 0, len(list)*storedPageBytes), codec.Func(func(c *codec.C) {
-		codec.Uint(c, new(uint64(len(list))))
-		for i := range list {
-			p := storedPage{list[i].Slot, list[i].Lo, list[i].Digest.Bytes()}
+func (r *storedStep) setPages(count int, at func(i int) wire.PageInfo) {
+	r.pages = codec.Append(make([]byte, 0, count*storedPageBytes), codec.Func(func(c *codec.C) {
+		codec.Uint(c, new(uint64(count)))
+		for i := range count {
+			info := at(i)
+			p := storedPage{info.Slot, info.Lo, info.Digest.Bytes()}
 			p.Walk(c)
 		}
 	}))

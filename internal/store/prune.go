@@ -178,8 +178,8 @@ func (s *Store) removeSteps(shard uint32, p pruning) error {
 			return err
 		}
 		if !row.whole {
-			row.setPages(v.pageList(), true)
 			rewrite = append(rewrite, plan{to: v, row: row})
+			rewrite[len(rewrite)-1].setWhole()
 		}
 	}
 	// Memory forgets first, so that a reader who misses a row is told ErrNotKept.

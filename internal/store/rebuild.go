@@ -180,9 +180,9 @@ func (r *Rebuild) Finish(epoch uint64, meta []byte) (*Version, error) {
 		return nil, err
 	}
 	v.totals = totals{found.records, found.bytes, r.head.garbageBytes}
-	p := plan{to: v, row: storedStep{epoch: epoch, link: rebuilt, totals: v.totals, meta: meta}, editsLeft: v.dir.len()}
+	p := plan{to: v, row: storedStep{epoch: epoch, link: rebuilt, totals: v.totals, meta: meta}}
 	p.row.lo, p.row.hi = v.Range()
-	p.row.setPages(v.pageList(), true)
+	p.setWhole()
 
 	s.tidying.Lock()
 	defer s.tidying.Unlock()

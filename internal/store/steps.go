@@ -52,12 +52,6 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.pages)
 }
 
-func (r *storedStep) encode() []byte {
-	const numbersBytes = 64
-	size := len(r.lo) + len(r.hi) + len(r.meta) + len(r.note) + len(r.pages) + numbersBytes
-	return codec.Append(make([]byte, 0, size), r)
-}
-
 const stepKeyBytes = 1 + 4 + seqBytes
 
 func stepKey(shard uint32, seq uint64) []byte {

@@ -366,15 +366,15 @@ func TestReadsAndAppliesDuringCommits(t *testing.T) {
 
 func FuzzStepRow(f *testing.F) {
 	s := openStore(f, vfs.NewMem(), testOptions(4, 16))
-	row := storedStep{meta: []byte("meta")}
-	row.setPages(apply(f, s, s.Empty(0, nil, nil), puts(0, 9, []byte("x"))).pageList(), true)
-	f.Add(codec.Append(nil, &row))
+	p := plan{to: apply(f, s, s.Empty(0, nil, nil), puts(0, 9, []byte("x"))), row: storedStep{meta: []byte("meta")}}
+	p.setWhole()
+	f.Add(codec.Append(nil, &p.row))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		_, _, row, err := parseStep(stepKey(0, 1), value)
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(row.encode(), value) {
+		if !bytes.Equal(codec.Append(nil, &row), value) {
 			t.Error("the row has a second encoding")
 		}
 		if v, err := s.replay(0, 1, []storedStep{row}); err == nil {

@@ -33,6 +33,9 @@ const (
 	nameFormat = "%016x.wal"
 	// writeBytes is how much is gathered for one write call.
 	writeBytes = 1 << 20
+	// maxCachedBytes of the log stay in the kernel's file cache. Only a restart reads
+	// it, and freeing a whole segment's cache at once can stall a virtual machine.
+	maxCachedBytes = 4 << 20
 )
 
 // ErrFull means that the disk had no room. Nothing of that Append may be
@@ -42,11 +45,12 @@ var ErrFull = errors.New("wal: the disk is full")
 
 // A Log is used by one goroutine at a time.
 type Log struct {
-	fs       vfs.FS
-	dir      string
-	segments []uint64 // those on disk, ascending
-	file     vfs.File // the last segment, unless the next Append must start one
-	buf      []byte
+	fs          vfs.FS
+	dir         string
+	segments    []uint64 // those on disk, ascending
+	file        vfs.File // the last segment, unless the next Append must start one
+	buf         []byte
+	cachedBytes int // written since the file cache was last told to let go
 }
 
 // Open reads the log in dir, creating it if need be, and passes each intact
@@ -165,6 +169,10 @@ func (l *Log) Append(records []Record) error {
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("wal: fsync: %w", err)
 	}
+	if l.cachedBytes >= maxCachedBytes {
+		uncache(l.file)
+		l.cachedBytes = 0
+	}
 	return nil
 }
 
@@ -189,6 +197,7 @@ func (l *Log) write(records []Record) error {
 			if _, err := l.file.Write(l.buf); err != nil {
 				return err
 			}
+			l.cachedBytes += len(l.buf)
 			l.buf = l.buf[:0]
 		}
 	}

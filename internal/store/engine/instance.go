@@ -152,7 +152,8 @@ func (db *DB) open(dir string) (*instance, error) {
 }
 
 func (in *instance) write(sizeBytes int, fill func(*pebble.Batch) error) error {
-	b := in.pebble.NewBatchWithSize(sizeBytes)
+	// The spare room lets Pebble reuse the batch for a somewhat larger write.
+	b := in.pebble.NewBatchWithSize(sizeBytes+sizeBytes/4, pebble.WithMaxRetainedSizeBytes(in.memtableBytes/8))
 	defer b.Close()
 	if err := fill(b); err != nil || b.Empty() {
 		return err
