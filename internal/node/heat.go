@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -19,8 +18,6 @@ type heat struct {
 	writes uint64             // taken since then
 	epoch  map[uint32]uint64  // reads by shard since the last report of health
 	rates  map[uint32]float64 // reads a second of the shards that were hot
-
-	loading bool // their values
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -66,12 +63,4 @@ func (n *Node) reportHeat() {
 		}
 	}
 	h.at, h.writes, h.rates = now, 0, rates
-}
-
-// loadHotValues has the read path load the values that its readers keep missing.
-func (n *Node) loadHotValues() {
-	if h := &n.heat; !h.loading && n.reads.WantsValues() {
-		h.loading = true
-		n.env.Go(machine.Bulk, n.reads.LoadValues, func() { h.loading = false })
-	}
 }

@@ -198,7 +198,6 @@ func (n *Node) Tick() {
 	n.tickRounds()
 	n.tickPeers()
 	n.tickUpkeep()
-	n.loadHotValues()
 	n.soon()
 }
 

@@ -68,28 +68,3 @@ func (s *Service) loadAhead(src source, info wire.PageInfo, cache *hotCache) err
 	}
 	return nil
 }
-
-// WantsValues reports whether LoadValues has work to do.
-func (s *Service) WantsValues() bool { return s.valuesWanted.Load() }
-
-// LoadValues loads the values of the hot pages whose readers have often had to
-// go to the store. Calls must not overlap.
-func (s *Service) LoadValues() {
-	s.valuesWanted.Store(false)
-	v := s.view.Load()
-	for _, h := range v.holdings {
-		cache := h.heat.cache.Load()
-		if cache == nil || !cache.valuesWanted.Swap(false) {
-			continue
-		}
-		state := s.newestVersion(v, h)
-		for i := 0; state != nil && i < state.SlotsUsed(); i++ {
-			info := state.PageInfo(i)
-			slot := &cache.slots[info.Slot]
-			if o := slot.withDigest(&info.Digest); o != nil && slot.wantsValues() {
-				s.loadValues(state, o, cache)
-				runtime.Gosched()
-			}
-		}
-	}
-}

@@ -32,7 +32,9 @@ func TestAnticipate(t *testing.T) {
 		}
 		return n.Reads.Counts().PageMisses - before
 	}
-	readAll(c.Seal(setAll("first")...), "first")
+	if readAll(c.Seal(setAll("first")...), "first"); !n.Reads.Hot(0) {
+		t.Error("the shard is not hot")
+	}
 
 	c.Prepared = anticipate
 	epoch := c.Seal(setAll("second")...)
@@ -53,34 +55,4 @@ func TestAnticipate(t *testing.T) {
 	if readAll(c.Seal(setAll("third")...), "third") == 0 {
 		t.Error("readers hashed no page of an epoch that was not anticipated")
 	}
-}
-
-func TestLoadedValuesFollowTheirRecords(t *testing.T) {
-	c := readstest.New(t, readstest.Options{Nodes: 1})
-	n := c.Nodes[0]
-	key := func(i int) string { return fmt.Sprintf("a%03d", i) }
-	var writes []wire.Write
-	for i := range 200 {
-		writes = append(writes, put(key(i), "of "+key(i)))
-	}
-	epoch := c.Seal(writes...)
-	for range 200 {
-		wantRead(t, c, n, epoch, key(0), "of a000")
-	}
-	if !n.Reads.Hot(0) || n.Reads.WantsValues() {
-		t.Errorf("after reads of one key: hot %v, wants values %v", n.Reads.Hot(0), n.Reads.WantsValues())
-	}
-	for i := range 200 {
-		wantRead(t, c, n, epoch, key(i), "of "+key(i))
-	}
-	before, wanted := n.Reads.Counts().CacheBytes, n.Reads.WantsValues()
-	if n.Reads.LoadValues(); !wanted || n.Reads.WantsValues() || n.Reads.Counts().CacheBytes <= before {
-		t.Errorf("wanted %v, then %v; the cache went from %d to %d bytes", wanted, n.Reads.WantsValues(), before, n.Reads.Counts().CacheBytes)
-	}
-	next := c.Seal(put(key(7), "new"))
-	for i := range 200 {
-		wantRead(t, c, n, epoch, key(i), "of "+key(i))
-	}
-	wantRead(t, c, n, next, key(7), "new")
-	wantRead(t, c, n, next, key(8), "of a008")
 }

@@ -35,9 +35,7 @@ type heat struct {
 }
 
 type hotCache struct {
-	slots        []hotSlot
-	valuesWanted atomic.Bool
-
+	slots []hotSlot
 	mu    sync.Mutex // orders charges with the cache's end
 	bytes int64
 	ended bool
@@ -51,13 +49,9 @@ type hotSlot struct {
 	bytes int64      // of the ways
 	// reread is the last epoch in which a reader found its page open.
 	reread atomic.Uint64
-
-	values atomic.Pointer[valueSet]
-	// missed has a bit, chosen by hash, for each value that had to come from the store.
-	missed atomic.Uint64
 }
 
-const hotSlotBytes = 56
+const hotSlotBytes = 40
 
 type hotBudget struct {
 	limit, used atomic.Int64
@@ -136,7 +130,7 @@ func (b *hotBudget) sweep(c *hotCache, epoch uint64) {
 	var freed int64
 	for i := range c.slots {
 		if s := &c.slots[i]; s.at(epoch) == nil && s.mu.TryLock() {
-			freed, s.bytes = freed+s.bytes+s.values.Swap(nil).bytes(), 0
+			freed, s.bytes = freed+s.bytes, 0
 			s.ways[0].Store(nil)
 			s.ways[1].Store(nil)
 			s.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 type Found struct {
 	Proof   []byte // appended to the caller's buffer
 	Present bool
-	Value   []byte // shared; it must not be changed
+	Value   []byte
 }
 
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
@@ -36,7 +36,7 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 	var found Found
 	if record := o.Page.Cell(o.Page.Find(key)).Record; bytes.Equal(record.Key, key) {
 		found.Present = true
-		if found.Value, err = s.value(src, o, &record); err != nil {
+		if found.Value, err = s.cfg.Store.Value(src.state, record); err != nil {
 			return Found{}, s.failed(src, key, err)
 		}
 	}

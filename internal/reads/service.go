@@ -63,11 +63,9 @@ type Service struct {
 	tail      *rootlog.Tail
 	directory directory
 	hot       hotBudget
-	// valuesWanted is set after that of any hotCache.
-	valuesWanted atomic.Bool
-	oldCuts      *cache[cutName, *cut]
-	oldRoots     *cache[uint64, *Root]
-	listed       listing
+	oldCuts   *cache[cutName, *cut]
+	oldRoots  *cache[uint64, *Root]
+	listed    listing
 
 	asking                                            atomic.Int64
 	proofs, pageMisses, openingMisses, sealerRequests atomic.Uint64
