@@ -40,11 +40,6 @@ const (
 	// waits for up to maxBacklogPauses, so that reads do not slow without bound.
 	maxBacklogLevels = 3 * flushesTogether
 	maxBacklogPauses = 10
-	// Files are deleted at about the rate at which they are written, unless the
-	// disk has under hurriedFreeBytes. Freeing hundreds of megabytes of disk and
-	// file cache at once can stall a whole virtual machine for tens of milliseconds.
-	deletedBytesPerSecond = 128 << 20
-	hurriedFreeBytes      = 4 << 30
 	// retryPause spaces the attempts of background work that keeps failing.
 	retryPause = 100 * time.Millisecond
 )
@@ -58,6 +53,7 @@ type Lockstep interface{ Lockstep() }
 type instance struct {
 	pebble        *pebble.DB
 	guard         *guard
+	trash         *trash
 	locator       *locator
 	memtableBytes int
 	lockstep      bool
@@ -71,10 +67,13 @@ type instance struct {
 }
 
 func (db *DB) open(dir string) (*instance, error) {
+	bin := newTrash(db.fs, dir)
 	in := &instance{
-		guard:         newGuard(db.fs, db.options),
+		guard:         newGuard(bin, db.options),
+		trash:         bin,
 		memtableBytes: int(min(max(db.options.MemoryBytes/memtableShare, minMemtableBytes), maxMemtableBytes)),
 	}
+	_, in.lockstep = db.fs.(Lockstep)
 	in.locator = newLocator(db.fs, dir, db.options)
 	if err := durable.MakeDir(in.guard, dir); err != nil {
 		return nil, err
@@ -117,10 +116,6 @@ func (db *DB) open(dir string) (*instance, error) {
 			CompactionEnd: func(pebble.CompactionInfo) { in.locator.tablesChanged() },
 			TableDeleted:  func(pebble.TableDeleteInfo) { in.locator.tablesChanged() },
 		},
-	}
-	_, in.lockstep = db.fs.(Lockstep)
-	if !in.lockstep {
-		options.TargetByteDeletionRate, options.FreeSpaceThresholdBytes = deletedBytesPerSecond, hurriedFreeBytes
 	}
 	options.TargetFileSizes[0] = max(16<<20, int64(in.memtableBytes)/16)
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -241,6 +236,7 @@ func (in *instance) reclaim(deletedBytes int64) error {
 func (in *instance) close() error {
 	in.guard.closing.Store(true)
 	in.locator.close()
+	defer in.trash.empty()
 	if err := in.pebble.Close(); err != nil && !in.guard.caused(err) {
 		return err
 	}
