@@ -29,6 +29,9 @@ func (p *Page) forest() *Forest {
 	return f
 }
 
+// Cells returns how many cells the page has.
+func (t Tree) Cells() int { return (len(t) + 1) / 2 }
+
 // Subtree returns the hash of the subtree over the cells [from, to).
 func (t Tree) Subtree(from, to int) Hash { return t[treeIndex(from, to)] }
 

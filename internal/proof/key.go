@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/scheme"
 )
 
@@ -11,9 +12,13 @@ import (
 // key lies in o's page. If the page has a record for it, value is that record's.
 func AppendKey(dst []byte, o *Opened, key, value []byte) []byte {
 	i := o.Page.Find(key)
-	cell := Cell{Cell: o.Page.Cell(i), Value: value}
-	cell.HasValue = bytes.Equal(cell.Key, key)
-	r := o.run(i, []Cell{cell})
+	return AppendCell(dst, o, i, o.Page.Cell(i), key, value)
+}
+
+// AppendCell is AppendKey for a caller that has o.Tree and the cell that holds key,
+// which is the i'th, and so needs no o.Page.
+func AppendCell(dst []byte, o *Opened, i int, cell page.Cell, key, value []byte) []byte {
+	r := o.run(i, []Cell{{Cell: cell, HasValue: bytes.Equal(cell.Key, key), Value: value}})
 	return r.AppendKey(dst, key)
 }
 

@@ -63,10 +63,10 @@ func (o *Opened) run(first int, cells []Cell) Run {
 	}
 	r := Run{
 		Shard: o.Shard, Slot: o.Slot, DeedLo: o.DeedLo, DeedHi: o.DeedHi, Opening: Compress(o.Opening),
-		PageCells: uint32(o.Page.Cells()), First: uint32(first), Cells: cells,
+		PageCells: uint32(tree.Cells()), First: uint32(first), Cells: cells,
 		Path: make([]page.Hash, 0, 8),
 	}
-	r.outside(0, o.Page.Cells(), func(from, to int) { r.Path = append(r.Path, tree.Subtree(from, to)) })
+	r.outside(0, tree.Cells(), func(from, to int) { r.Path = append(r.Path, tree.Subtree(from, to)) })
 	return r
 }
 

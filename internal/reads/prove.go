@@ -29,19 +29,52 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 			defer r.give()
 		}
 	}
-	o, err := s.open(src, key, s.hot.count(src.holding, s.params.Slots()))
+	var found Found
+	if cache := s.hot.count(src.holding, s.params.Slots()); cache != nil {
+		found, err = s.hotKey(dst, src, key, cache)
+	} else {
+		found, err = s.coldKey(dst, src, key)
+	}
 	if err != nil {
 		return Found{}, s.failed(src, key, err)
 	}
-	var found Found
+	s.proofs.Add(1)
+	return found, nil
+}
+
+// hotKey proves key from its whole page, which the next reads will share.
+func (s *Service) hotKey(dst []byte, src source, key []byte, cache *hotCache) (found Found, err error) {
+	o, err := s.open(src, key, cache)
+	if err != nil {
+		return Found{}, err
+	}
 	if record := o.Page.Cell(o.Page.Find(key)).Record; bytes.Equal(record.Key, key) {
 		found.Present = true
 		if found.Value, err = s.cfg.Store.Value(src.state, record); err != nil {
-			return Found{}, s.failed(src, key, err)
+			return Found{}, err
 		}
 	}
 	found.Proof = proof.AppendKey(dst, &o.Opened, key, found.Value)
-	s.proofs.Add(1)
+	return found, nil
+}
+
+// coldKey proves key from its cell alone.
+func (s *Service) coldKey(dst []byte, src source, key []byte) (found Found, err error) {
+	s.pageMisses.Add(1)
+	x, err := s.cfg.Store.Excerpt(src.state, key)
+	if err != nil {
+		return Found{}, err
+	}
+	o := proof.Opened{Shard: src.shard, Slot: x.Slot, Tree: x.Tree}
+	if err := s.openSlot(src, &o); err != nil {
+		return Found{}, err
+	}
+	if found.Present = bytes.Equal(x.Cell.Key, key); found.Present {
+		if found.Value, err = s.cfg.Store.Value(src.state, x.Cell.Record); err != nil {
+			return Found{}, err
+		}
+	}
+	found.Proof = proof.AppendCell(dst, &o, x.Index, x.Cell, key, found.Value)
 	return found, nil
 }
 
@@ -176,13 +209,21 @@ func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, e
 	} else if o, err = s.loadPage(src, key); err != nil {
 		return nil, err
 	}
-	s.openingMisses.Add(1)
-	lower, err := src.prover.Open(src.seq, src.state.Values(), src.data, o.Slot)
-	if err != nil {
+	if err := s.openSlot(src, &o.Opened); err != nil {
 		return nil, err
 	}
-	o.epoch, o.DeedLo, o.DeedHi, o.Opening = src.epoch, src.lo, src.hi, commitment.Join(src.top, lower)
+	o.epoch = src.epoch
 	return o, nil
+}
+
+// openSlot gives o its shard's deed and its slot's opening.
+func (s *Service) openSlot(src source, o *proof.Opened) error {
+	s.openingMisses.Add(1)
+	lower, err := src.prover.Open(src.seq, src.state.Values(), src.data, o.Slot)
+	if err == nil {
+		o.DeedLo, o.DeedHi, o.Opening = src.lo, src.hi, commitment.Join(src.top, lower)
+	}
+	return err
 }
 
 // loadPage returns the page that holds key, checked against its slot's value,

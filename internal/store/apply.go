@@ -72,7 +72,8 @@ type batch struct {
 type scratch struct {
 	hasher *hasher
 	dirty  []draft
-	fresh  []sheet // given to the hasher, and not filed yet
+	fresh  []sheet   // given to the hasher, and not filed yet
+	beside []entries // next to a key that comes or goes
 }
 
 var batches = sync.Pool{New: func() any { return &batch{scratch: scratch{hasher: newHasher()}} }}
@@ -90,7 +91,7 @@ func (b *batch) end() {
 	b.store.shelf.evict()
 	b.hasher.reset()
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
-	*b = batch{scratch: scratch{b.hasher, b.dirty[:0], b.fresh}}
+	*b = batch{scratch: scratch{b.hasher, b.dirty[:0], b.fresh, b.beside}}
 	batches.Put(b)
 }
 
@@ -152,7 +153,7 @@ func (b *batch) complete(d *draft) error {
 	if d.present {
 		return nil
 	}
-	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from)
+	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from, entries.dropLeaves)
 	if err == nil {
 		d.sheet = newSheet(d.digest, e, b.from.Seq())
 	}
@@ -222,8 +223,7 @@ func (b *batch) edit(d *draft, order []int32) bool {
 			growthBytes += entryKeyAt + len(key)
 		}
 		if !found || after.deleted {
-			old.previous.dropLeaf()
-			following.dropLeaf()
+			b.beside = append(b.beside, old.previous, following)
 		}
 	}
 	if len(b.changes) == first {
@@ -233,6 +233,11 @@ func (b *batch) edit(d *draft, order []int32) bool {
 	d.shrunk = b.records < oldRecords
 	b.binder.mu.Lock()
 	defer b.binder.mu.Unlock()
+	for _, e := range b.beside {
+		e.dropLeaf()
+	}
+	clear(b.beside)
+	b.beside = b.beside[:0]
 	d.edit(firstAt, b.changes[first:], growthBytes, b.seq, &b.hasher.spare)
 	b.binder.set(d.slot, &d.sheet)
 	return true

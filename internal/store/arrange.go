@@ -163,6 +163,7 @@ func (b *batch) cut(pages []wire.PageInfo, d *draft, free *freeSlots) []wire.Pag
 func (b *batch) file(pages []wire.PageInfo) {
 	digests := b.hasher.digests(&b.store.params, b.from.shard)
 	b.binder.mu.Lock()
+	b.hasher.giveLeaves()
 	for i := range pages {
 		pages[i].Digest, b.fresh[i].digest = digests[i], digests[i]
 		b.binder.set(pages[i].Slot, &b.fresh[i])

@@ -162,9 +162,9 @@ func BenchmarkRegistryLoad(b *testing.B) {
 
 	read := func(v *Version) {
 		key := l.popularKey(int(v.Shard()))
-		_, p, err := s.Page(v, key)
+		x, err := s.Excerpt(v, key)
 		check(b, err)
-		_, err = s.Value(v, p.Records[p.Find(key)])
+		_, err = s.Value(v, x.Cell.Record)
 		check(b, err)
 	}
 	anyShard := func() uint32 { return l.rng.Uint32N(uint32(*benchShards/readShare)) * readShare }

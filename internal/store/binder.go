@@ -37,7 +37,7 @@ func (m *meter) add(bytes int) {
 type binder struct {
 	shelf *shelf
 	// applying is held throughout an Apply. Only its holder changes the bytes of
-	// sheets. It alone uses their leaves, and does so without mu.
+	// sheets, under mu, so it alone may read them without.
 	applying sync.Mutex
 	// readAt is one more than the newest seq that a reader has asked for. Most
 	// replicas are never read, and keep no history.

@@ -58,7 +58,8 @@ func (b *batch) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err
 
 // join makes one page of two neighbours, in the lower slot. It has no past.
 func (b *batch) join(left, right draft) draft {
-	e := slices.Grow(entries(nil), len(left.entries)+len(right.entries)).addAll(left.entries).addAll(right.entries)
+	e := slices.Concat(left.entries, right.entries)
+	e.dropLeaves()
 	return draft{
 		from: left.from, to: right.to, slot: min(left.slot, right.slot),
 		sheet: sheet{entries: e, count: left.count + right.count, asOf: b.seq, present: true},

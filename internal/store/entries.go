@@ -104,17 +104,29 @@ func (e entries) add(key []byte, hash *[sha256.Size]byte, valueBytes int, born s
 	return e
 }
 
-// addFirst appends the first entry of from, without reading its leaf.
-func (e entries) addFirst(from entries) entries {
+// addBare appends the first entry of from, without its leaf.
+func (e entries) addBare(from entries) entries {
 	return e.add(from.key(), from.hash(), from.valueBytes(), from.born())
 }
 
-// addAll appends from, without reading its leaves.
-func (e entries) addAll(from entries) entries {
-	for e = slices.Grow(e, len(from)); len(from) > 0; from = from.rest() {
-		e = e.addFirst(from)
+// dropLeaves has every cell hashed again.
+func (e entries) dropLeaves() {
+	for ; len(e) > 0; e = e.rest() {
+		e.dropLeaf()
 	}
-	return e
+}
+
+// locate returns the index of the cell that holds key, and the entries from
+// the cell before and from that cell on.
+func (e entries) locate(key []byte) (i int, previous, from entries) {
+	for from = e; len(from) > 0; i++ {
+		next := from.rest()
+		if len(next) == 0 || bytes.Compare(key, next.key()) < 0 && bytes.Compare(key, page.Fence(from.key(), next.key())) < 0 {
+			break
+		}
+		previous, from = from, next
+	}
+	return i, previous, from
 }
 
 // addChanged appends old after the changes of one batch, which are in key order.

@@ -8,7 +8,7 @@ import (
 )
 
 // A hasher computes the digests of several pages together. It hashes only the
-// cells whose entries have no leaf, and gives them one.
+// cells whose entries have no leaf.
 type hasher struct {
 	forest *page.Forest
 	bare   []bareEntry
@@ -67,16 +67,28 @@ func (h *hasher) add(slot uint32, lo, hi []byte, e entries) {
 // digests returns those of the pages added. They are valid until the next reset.
 func (h *hasher) digests(params *scheme.Params, shard uint32) []scheme.Scalar {
 	h.forest.Hash()
-	for _, b := range h.bare {
-		*b.leaf = *h.forest.Leaf(b.cell)
-	}
 	return h.forest.Digests(params, shard)
 }
 
-// matches reports whether e is page i of v. The forest then has that page alone.
-func (h *hasher) matches(params *scheme.Params, v *Version, i int, e entries) bool {
+// giveLeaves gives the entries the leaves that digests computed.
+func (h *hasher) giveLeaves() {
+	for _, b := range h.bare {
+		*b.leaf = *h.forest.Leaf(b.cell)
+	}
+}
+
+// digest returns the digest of one page, and gives it its leaves. The forest then
+// has that page alone.
+func (h *hasher) digest(params *scheme.Params, shard, slot uint32, lo, hi []byte, e entries) scheme.Scalar {
 	h.reset()
+	h.add(slot, lo, hi, e)
+	digest := h.digests(params, shard)[0]
+	h.giveLeaves()
+	return digest
+}
+
+// matches reports whether e is page i of v, by calling digest.
+func (h *hasher) matches(params *scheme.Params, v *Version, i int, e entries) bool {
 	slot := v.dir.slots[i]
-	h.add(slot, v.dir.fence(i), v.dir.fence(i+1), e)
-	return h.digests(params, v.shard)[0] == v.values.Get(slot)
+	return h.digest(params, v.shard, slot, v.dir.fence(i), v.dir.fence(i+1), e) == v.values.Get(slot)
 }

@@ -1,12 +1,14 @@
 package store
 
 import (
+	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -50,6 +52,7 @@ func TestOlderVersionsAreReadWithoutSeeking(t *testing.T) {
 			for k := range v.SlotsUsed() {
 				p, err := s.PageAt(v, k)
 				check(t, err)
+				check(t, checkExcerpts(s, v, v.dir.slots[k], p))
 				for _, r := range p.Records {
 					value, err := s.Value(v, r)
 					check(t, err)
@@ -88,6 +91,30 @@ func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
 		check(t, s.Drop(0))
 		if sheets, history := s.shelf.sheets.Load(), s.shelf.history.Load(); sheets != 0 || history != 0 {
 			t.Errorf("a dropped shard has %d bytes of sheets and %d of history", sheets, history)
+		}
+	}
+}
+
+func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
+	want := sha256.Sum256([]byte("x"))
+	for name, read := range map[string]func(*Store, *Version) (page.Record, error){
+		"Excerpt": func(s *Store, v *Version) (page.Record, error) {
+			x, err := s.Excerpt(v, numbered(1))
+			return x.Cell.Record, err
+		},
+		"Page": func(s *Store, v *Version) (page.Record, error) {
+			_, p, err := s.Page(v, numbered(0))
+			if err != nil {
+				return page.Record{}, err
+			}
+			return p.Records[1], nil
+		},
+	} {
+		s := openStore(t, vfs.NewMem(), testOptions(8, 16))
+		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 3, []byte("x")))
+		s.shelf.binder(0).sheets[0].entries.rest().hash()[0] ^= 1
+		if got, err := read(s, v); err != nil || got.ValueHash != want {
+			t.Errorf("%s gave the hash %x (%v), want %x", name, got.ValueHash, err, want)
 		}
 	}
 }

@@ -30,6 +30,9 @@ func contents(s *Store, v *Version) (map[string]string, error) {
 		if !bytes.Equal(p.Lo, key) || !wellFormed(p) || page.Digest(s.params, v.shard, slot, p) != v.Values().Get(slot) {
 			return nil, fmt.Errorf("the page at %q is wrong: %v", key, p)
 		}
+		if err := checkExcerpts(s, v, slot, p); err != nil {
+			return nil, err
+		}
 		for _, r := range p.Records {
 			value, err := s.Value(v, r)
 			if err != nil {
@@ -56,6 +59,26 @@ func contents(s *Store, v *Version) (map[string]string, error) {
 		return nil, fmt.Errorf("%d slots have no page, or %d records of %d bytes are counted as %v", -1-slots, len(got), size, v.totals)
 	}
 	return got, nil
+}
+
+// checkExcerpts asks for each cell of p by its first key or by its record's.
+func checkExcerpts(s *Store, v *Version, slot uint32, p *page.Page) error {
+	tree := p.Tree()
+	for i := range p.Cells() {
+		want := p.Cell(i)
+		key := want.Lo
+		if (i+int(v.Seq()))%2 == 0 && len(p.Records) > 0 {
+			key = want.Key
+		}
+		got, err := s.Excerpt(v, key)
+		if err != nil {
+			return err
+		}
+		if got.Slot != slot || got.Index != i || got.Cell.Hash() != want.Hash() || !slices.Equal(got.Tree, tree) {
+			return fmt.Errorf("the excerpt for %q is %v, want cell %d, %v", key, got, i, want)
+		}
+	}
+	return nil
 }
 
 // A cut is a sealed state of a shard, as a plain map and as the leader made it.

@@ -21,10 +21,10 @@ func (s *Store) PageTree(v *Version, key []byte) (slot uint32, p *page.Page, tre
 }
 
 func (s *Store) pageOf(v *Version, key []byte, tree *page.Tree) (slot uint32, p *page.Page, err error) {
-	if lo, hi := v.Range(); !page.Within(key, lo, hi) {
-		return 0, nil, v.errorf("the key is outside the shard's range")
+	i, err := v.find(key)
+	if err != nil {
+		return 0, nil, err
 	}
-	i := v.dir.find(key)
 	p, err = s.pageAt(v, i, tree)
 	return v.dir.slots[i], p, err
 }
@@ -36,7 +36,7 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i)
+	e, err := s.entriesOf(b, h, v, i, entries.dropLeaves)
 	if err != nil {
 		return nil, err
 	}
@@ -46,12 +46,64 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: e.records(h.forest.Cells())}, nil
 }
 
+// An Excerpt is what a proof about one key needs of a page.
+type Excerpt struct {
+	Slot  uint32
+	Index int // of Cell in its page
+	Cell  page.Cell
+	Tree  page.Tree
+}
+
+// Excerpt is a cheaper PageTree for one key. The key's cell is hashed, and from it
+// the path to the slot's digest, but the other cells only if memory lacks their leaves.
+func (s *Store) Excerpt(v *Version, key []byte) (x Excerpt, err error) {
+	i, err := v.find(key)
+	if err != nil {
+		return x, err
+	}
+	b, h := s.shelf.binder(v.shard), newHasher()
+	defer h.release()
+	b.noteRead(v.Seq())
+	e, err := s.entriesOf(b, h, v, i, func(e entries) {
+		_, _, from := e.locate(key)
+		from.dropLeaf()
+	})
+	if err != nil {
+		return x, err
+	}
+	x = Excerpt{Slot: v.dir.slots[i], Cell: page.Cell{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1)}, Tree: slices.Clone(h.forest.Tree(0))}
+	if len(e) == 0 {
+		return x, nil
+	}
+	var previous entries
+	x.Index, previous, e = e.locate(key)
+	x.Cell.Record = page.Record{Key: slices.Clone(e.key()), ValueHash: *e.hash()}
+	if previous != nil {
+		x.Cell.Lo = page.Fence(previous.key(), x.Cell.Key)
+	}
+	if next := e.rest(); len(next) > 0 {
+		x.Cell.Hi = slices.Clone(page.Fence(x.Cell.Key, next.key()))
+	}
+	return x, nil
+}
+
+// find returns the place in key order of the page that holds key.
+func (v *Version) find(key []byte) (int, error) {
+	if lo, hi := v.Range(); !page.Within(key, lo, hi) {
+		return 0, v.errorf("the key is outside the shard's range")
+	}
+	return v.dir.find(key), nil
+}
+
 // entriesOf returns page i of v in h.spare, checked against its slot, and leaves
-// its tree in h.forest.
-func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int) (entries, error) {
+// its tree in h.forest. Of a page from memory, distrust drops the leaves of the
+// cells that the caller will rely on, so that they are checked too.
+func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, distrust func(entries)) (entries, error) {
 	slot, ok := v.dir.slots[i], false
-	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok && h.matches(&s.params, v, i, h.spare) {
-		return h.spare, nil
+	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok {
+		if distrust(h.spare); h.matches(&s.params, v, i, h.spare) {
+			return h.spare, nil
+		}
 	}
 	s.pageReads.Add(1)
 	err := s.readPages(h, v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {

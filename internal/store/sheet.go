@@ -58,27 +58,43 @@ func (p *sheet) edit(at int, changes []change, growthBytes int, batch stamp, spa
 	p.entries, p.digest, p.asOf = head.addChanged(tail, changes, batch), scheme.Scalar{}, batch
 }
 
-// recall appends to dst the sheet's records as they were after a batch.
+// recall appends to dst the sheet's records as they were after a batch. A
+// record keeps its leaf if it had the same two neighbours on the sheet then.
 func (p *sheet) recall(dst entries, after stamp) entries {
 	if p.asOf <= after {
-		return dst.addAll(p.entries)
+		return append(dst, p.entries...)
 	}
 	gone := make([]entries, 0, 32)
 	for e := range p.past.aliveAfter(after) {
 		gone = append(gone, e)
 	}
 	slices.SortFunc(gone, func(a, b entries) int { return bytes.Compare(a.key(), b.key()) })
+	last, adjacent := -1, false // where dst's last record from the sheet is, and whether e follows it
+	interrupt := func() {
+		if adjacent {
+			dst[last:].dropLeaf()
+		}
+		adjacent = false
+	}
 	for e := p.entries; len(e) > 0; e = e.rest() {
 		if e.born() > after {
+			interrupt()
 			continue
 		}
 		for ; len(gone) > 0 && bytes.Compare(gone[0].key(), e.key()) < 0; gone = gone[1:] {
-			dst = dst.addFirst(gone[0])
+			interrupt()
+			dst = dst.addBare(gone[0])
 		}
-		dst = dst.addFirst(e)
+		last = len(dst)
+		if adjacent {
+			dst = append(dst, e[:e.size()]...)
+		} else {
+			dst, adjacent = dst.addBare(e), true
+		}
 	}
+	interrupt()
 	for _, e := range gone {
-		dst = dst.addFirst(e)
+		dst = dst.addBare(e)
 	}
 	return dst
 }

@@ -71,14 +71,12 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	file := func(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
-		h.reset()
-		h.add(slot, lo, hi, e)
-		digest := h.digests(&s.params, shard)[0]
+		digest := h.digest(&s.params, shard, slot, lo, hi, e)
 		s.shelf.binder(shard).put(slot, newSheet(digest, e, seq))
 		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
 	}
 	for i := first; i < v.dir.len(); i++ {
-		e, err := s.entriesOf(b, h, v, i)
+		e, err := s.entriesOf(b, h, v, i, entries.dropLeaves)
 		if err != nil {
 			return nil, nil, err
 		}
