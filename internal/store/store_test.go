@@ -193,7 +193,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 		if got, most := countRows(t, s, stepRow), window+maxExpiredSteps+2; got > most {
 			t.Errorf("pins %v: %d steps remain, want at most %d", pins, got, most)
 		}
-		if written := int64(epochs * perEpoch * valueBytes); peak > written/2 {
+		if written := int64(epochs * perEpoch * valueBytes); peak > written/5 {
 			t.Errorf("pins %v: tables grew to %d bytes of the %d written", pins, peak, written)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -29,6 +30,8 @@ const (
 	// About flushesTogether flushes are compacted at once. The more, the less is
 	// rewritten, and the more a read costs that memory and Peek cannot answer.
 	flushesTogether = 16
+	// Hurried flushes are this many times smaller, which brings the compaction forward.
+	hurryFactor = 8
 	// maxBacklogTables starts a compaction even of flushes that do not overlap.
 	maxBacklogTables = 1000
 	// rowOverheadBytes is about what a memtable spends on a row's links.
@@ -64,6 +67,11 @@ type instance struct {
 	flushed     <-chan struct{} // closed when that flush has ended
 	// idleGarbageBytes is how far deletions have outrun writes.
 	idleGarbageBytes int64
+
+	// garbageBytes is about what has been deleted and not yet compacted away. While that
+	// is most of the tables, flushes are hurried.
+	garbageBytes atomic.Int64
+	hurried      atomic.Bool
 }
 
 func (db *DB) open(dir string) (*instance, error) {
@@ -113,7 +121,7 @@ func (db *DB) open(dir string) (*instance, error) {
 				in.guard.flushEnded(info.Err)
 				in.locator.tablesChanged()
 			},
-			CompactionEnd: func(pebble.CompactionInfo) { in.locator.tablesChanged() },
+			CompactionEnd: in.compactionEnded,
 			TableDeleted:  func(pebble.TableDeleteInfo) { in.locator.tablesChanged() },
 		},
 	}
@@ -167,7 +175,11 @@ func (in *instance) makeRoom(sizeBytes int) error {
 	if err := in.guard.trouble(); err != nil {
 		return err
 	}
-	if in.filledBytes > 0 && in.filledBytes+sizeBytes > in.memtableBytes {
+	mostBytes := in.memtableBytes
+	if in.hurried.Load() {
+		mostBytes /= hurryFactor
+	}
+	if in.filledBytes > 0 && in.filledBytes+sizeBytes > mostBytes {
 		if err := in.guard.await(in.flushed); err != nil {
 			return err
 		}
@@ -207,11 +219,37 @@ func (in *instance) flush() error {
 	return in.guard.await(flushed)
 }
 
+func (in *instance) compactionEnded(info pebble.CompactionInfo) {
+	in.locator.tablesChanged()
+	if info.Err != nil {
+		return
+	}
+	var freedBytes int64
+	for _, level := range info.Input {
+		freedBytes += sizeOf(level.Tables)
+	}
+	if freedBytes -= sizeOf(info.Output.Tables); in.garbageBytes.Add(-max(freedBytes, 0)) <= 0 {
+		in.garbageBytes.Store(0)
+		in.hurried.Store(false)
+	}
+}
+
+func sizeOf(tables []pebble.TableInfo) (bytes int64) {
+	for i := range tables {
+		bytes += int64(tables[i].Size)
+	}
+	return bytes
+}
+
 func (in *instance) reclaim(deletedBytes int64) error {
+	tablesBytes := in.pebble.Metrics().Total().TablesSize
+	// Rows that die in a memtable are never compacted away, so the count is capped.
+	garbageBytes := min(in.garbageBytes.Load()+deletedBytes, tablesBytes)
+	in.garbageBytes.Store(garbageBytes)
+	in.hurried.Store(garbageBytes*2 >= max(tablesBytes, int64(in.memtableBytes)))
 	in.mu.Lock()
 	in.idleGarbageBytes += deletedBytes
-	due := in.idleGarbageBytes >= minReclaimBytes &&
-		in.idleGarbageBytes*reclaimShare >= in.pebble.Metrics().Total().TablesSize
+	due := in.idleGarbageBytes >= minReclaimBytes && in.idleGarbageBytes*reclaimShare >= tablesBytes
 	if due {
 		in.idleGarbageBytes = 0
 	}
