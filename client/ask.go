@@ -203,6 +203,10 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		if repeated || s.waitingFor(n) >= 0 {
 			continue
 		}
+		if s.next > 1 && !n.mayAsk(int64(now())) {
+			s.transient = true
+			continue
+		}
 		s.waiting = append(s.waiting, attempt{n, now()})
 		if s.start != nil {
 			s.start(ctx, n, s.deliver)
@@ -267,6 +271,7 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 		}
 		return false
 	}
+	r.from.answered()
 	for _, loser := range s.waiting {
 		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(min(loser.sentAt, now()-maxHedgeDelay)) {
 			loser.to.shun()

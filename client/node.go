@@ -43,8 +43,7 @@ const (
 	minShun  = 500 * time.Millisecond
 	maxShun  = 8 * time.Second
 	liarShun = time.Minute
-	// copyingShun is how long a node that is not ready is asked last of a shard's
-	// mirrors, and then how long one read has to find that it still is not.
+	// copyingShun is how often a node that is not ready is asked again.
 	copyingShun = 150 * time.Millisecond
 )
 
@@ -61,7 +60,7 @@ type node struct {
 	heardAt      atomic.Int64 // when it last replied to anything
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
-	copyingUntil atomic.Int64 // it said that a replica is not ready, as a new mirror does
+	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
 	probed       atomic.Bool  // and has been asked again since
 
 	// A read of a named epoch may cost the node ten of the latest, or a request to
@@ -79,22 +78,26 @@ func (n *node) shun() {
 	}
 }
 
-// copying reports whether a read should pass the node over. Dozens of new mirrors
-// would be slowed by refusing a share of a hot shard's reads, so only one read at
-// a time finds out whether the node is ready, and only one that will ask it first.
-func (n *node) copying(at int64, first bool) bool {
+// copying reports whether the node has yet to show that it is ready.
+func (n *node) copying() bool { return n.copyingUntil.Load() != 0 }
+
+// mayAsk reports whether a read should be put to the node. Refusing a share of a
+// hot shard's reads would leave a new mirror no time to copy it, so only one read
+// at a time finds out whether it is ready, and the caller must then ask.
+func (n *node) mayAsk(at int64) bool {
 	until := n.copyingUntil.Load()
-	switch {
-	case until >= at:
-		return true
-	case until == 0 || n.probed.Load():
-		return false
-	}
-	probes := first && n.copyingUntil.CompareAndSwap(until, at+int64(copyingShun))
+	probes := until != 0 && until < at && n.copyingUntil.CompareAndSwap(until, at+int64(copyingShun))
 	if probes {
 		n.probed.Store(true)
 	}
-	return !probes
+	return until == 0 || probes
+}
+
+// answered notes a good answer, which may be to a probe.
+func (n *node) answered() {
+	if n.probed.Load() && n.probed.Swap(false) {
+		n.copyingUntil.Store(0)
+	}
 }
 
 func (n *node) heard() {

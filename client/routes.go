@@ -74,6 +74,15 @@ func (r *route) succeed(was *route, epoch uint64) {
 	}
 }
 
+// expectCopying marks the holders that a mirrored shard has gained since was.
+func (r *route) expectCopying(was *route) {
+	for _, n := range r.holders {
+		if r.mirrored && !slices.Contains(was.holders, n) {
+			n.copyingUntil.CompareAndSwap(0, int64(now()))
+		}
+	}
+}
+
 // A history is what this client has done with a shard.
 type history struct {
 	floor floor // the newest epoch in which it has read or written the shard
@@ -129,12 +138,11 @@ func (r *route) readOrder(key []byte) []*node {
 func ableFirst(order []*node, at int64) {
 	ready := 0
 	for i, n := range order {
-		if n.copying(at, ready == 0) {
-			continue
+		if !n.copying() || ready == 0 && n.mayAsk(at) {
+			order[ready], order[i], ready = n, order[ready], ready+1
 		}
-		order[ready], order[i], ready = n, order[ready], ready+1
 	}
-	if ready > 1 && order[0].latestReads.length.Load() > 2*order[1].latestReads.length.Load()+shortQueue {
+	if ready > 1 && !order[0].copying() && order[0].latestReads.length.Load() > 2*order[1].latestReads.length.Load()+shortQueue {
 		order[0], order[1] = order[1], order[0]
 	}
 }
@@ -218,6 +226,7 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 		route := &t.routes[i]
 		if old != nil {
 			was := old.find(route.lo)
+			route.expectCopying(was)
 			if route.succeed(was, epoch); bytes.Equal(was.lo, route.lo) && bytes.Equal(was.hi, route.hi) {
 				route.history = was.history
 				continue

@@ -85,10 +85,13 @@ func TestAHotReadPassesOverLongQueuesAndProbesACopyingMirrorOnce(t *testing.T) {
 	for _, step := range []struct {
 		at   int64
 		want string
-	}{{5, "quick"}, {11, "copying"}, {12, "quick"}, {12 + int64(copyingShun), "copying"}, {13 + int64(copyingShun), "copying"}} {
+	}{{5, "quick"}, {11, "copying"}, {12, "quick"}, {12 + int64(copyingShun), "copying"}, {13 + int64(copyingShun), "quick"}} {
 		order := slices.Clone(nodes)
 		if ableFirst(order, step.at); order[0].url != step.want {
 			t.Errorf("at %d: got the %s node first, want the %s one", step.at, order[0].url, step.want)
 		}
+	}
+	if nodes[0].answered(); nodes[0].copying() {
+		t.Error("the mirror answered a probe, and still counts as copying")
 	}
 }

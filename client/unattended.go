@@ -50,6 +50,7 @@ func (u *unattended[T]) onReply(r reply[T]) {
 		u.replies <- r
 		return
 	}
+	r.from.answered()
 	u.pace.observe(now() - u.began)
 	u.done(nil)
 }

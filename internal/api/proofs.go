@@ -129,8 +129,10 @@ func (s *Server) key(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	turn := takeTurn(s.cfg.Reads.RationOf(key))
+	defer turn.give()
 	found, err := s.cfg.Reads.Key(x.proof, epoch, key)
-	if err != nil {
+	if turn.give(); err != nil {
 		return err
 	}
 	x.proof = found.Proof
@@ -183,6 +185,8 @@ func (s *Server) keys(x *exchange) error {
 	x.immutable = false // The URL does not name the keys.
 	reply := httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
 	var firstErr error
+	turn := takeTurn(s.cfg.Reads.RationOf(questions[0].Key))
+	defer turn.give()
 	for i, question := range questions {
 		if reply.Items[i].Proof, err = s.answer(x, question, epoch); err != nil {
 			reply.Items[i].Code = asRefusal(err).Code
@@ -191,6 +195,7 @@ func (s *Server) keys(x *exchange) error {
 			}
 		}
 	}
+	turn.give()
 	if len(x.proof) == 0 && !x.q.Local && len(asRefusal(firstErr).Nodes) > 0 {
 		return firstErr
 	}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/wire"
@@ -18,6 +20,10 @@ type heat struct {
 	writes uint64             // taken since then
 	epoch  map[uint32]uint64  // reads by shard since the last report of health
 	rates  map[uint32]float64 // reads a second of the shards that were hot
+
+	rationed  *shard
+	computing bool          // the rationed shard had batches to compute
+	copier    atomic.Uint32 // a node that has been given whole pages since
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -44,23 +50,36 @@ func (n *Node) reportHeat() {
 	}
 	r := &n.session.report
 	r.Heat = nil
-	if len(rates)+len(h.rates) > 0 {
+	var overrun *shard
+	if len(rates) > 0 {
 		crowded := n.config.Crowded != nil && n.config.Crowded()
+		queued := n.reads.Queued()
 		for _, s := range n.ordered {
 			rate, before := rates[s.Shard()], h.rates[s.Shard()]
-			if before == 0 {
+			if rate == 0 || before == 0 {
 				continue
 			}
-			// Mirrors relieve a node only of a shard that makes most of its work.
-			overrun := rate > 0 && (n.reads.Queued(s.Shard()) || crowded) && 2*counts[s.Shard()] > total+h.writes
-			turns := 0
-			if overrun {
-				turns = n.env.Cores()
+			// Mirrors relieve a node only of a shard that makes most of its work. A
+			// short ration may hold its reads below the node's writes.
+			if most := 2*counts[s.Shard()] > total+h.writes; crowded && most || queued && s == h.rationed {
+				overrun = s
 			}
-			if n.reads.Ration(s.Shard(), turns); rate > 0 {
-				r.Heat = append(r.Heat, wire.Heat{Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun})
-			}
+			r.Heat = append(r.Heat, wire.Heat{Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun == s})
 		}
 	}
 	h.at, h.writes, h.rates = now, 0, rates
+	n.ration(overrun)
+}
+
+// ration has the reads of s take turns, and leave most of the time to a copy for a
+// new mirror or to batches that wait. Nil ends that.
+func (n *Node) ration(s *shard) {
+	h := &n.heat
+	h.rationed = s
+	copier, waited := wire.Peer(h.copier.Swap(0)), h.computing
+	if h.computing = s != nil && s.Head() != nil && s.Head().Version == nil; s == nil {
+		n.reads.EndRation()
+		return
+	}
+	n.reads.SetRation(s.Shard(), n.env.Cores(), waited && h.computing || slices.Contains(s.State().Mirrors, copier))
 }

@@ -127,13 +127,16 @@ func (n *Node) repair(a *attempt) error {
 }
 
 // Answer implements machine.Machine. A node answers other nodes' repairs.
-func (n *Node) Answer(_ wire.Peer, request wire.Message) (wire.Message, error) {
+func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	r, ok := request.(*wire.RepairRequest)
 	if !ok {
 		return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)
 	}
 	if r.From != 0 {
 		return n.relay.Fetch(*r)()
+	}
+	if r.Part == wire.WholePart {
+		n.heat.copier.Store(uint32(from))
 	}
 	reply, err := repair.Serve(n.store, nil, r)
 	if errors.Is(err, store.ErrDamaged) {

@@ -23,12 +23,6 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 	if err != nil {
 		return Found{}, err
 	}
-	if src.holding != nil {
-		if r := src.holding.ration.Load(); r != nil {
-			r.take()
-			defer r.give()
-		}
-	}
 	var found Found
 	if cache := s.hot.count(src.holding, s.params.Slots()); cache != nil {
 		found, err = s.hotKey(dst, src, key, cache)

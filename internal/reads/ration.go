@@ -2,46 +2,45 @@ package reads
 
 import "sync/atomic"
 
-// This file keeps a flood of reads from starving the rest of a node. Go shares
-// the cores among goroutines, so with hundreds of readers the one job that
-// computes the shard's batches, or copies it to a mirror, gets almost nothing.
+// A Ration lets only a few requests for one shard's keys run at once. Go shares the
+// cores among goroutines, so with hundreds of readers the one job that computes the
+// shard's batches, or copies it to a mirror, would get almost nothing.
+type Ration struct {
+	// Turns holds a token for each request that is running.
+	Turns chan struct{}
+	// Short says that such work is waiting, so that reads should leave it most of the time.
+	Short atomic.Bool
+	// Requests counts those that took a turn, and Waits those that found none free.
+	Requests, Waits atomic.Uint64
 
-// A ration lets only a few of a shard's reads run at once.
-type ration struct {
-	turns        chan struct{}
-	took, waited atomic.Uint64
+	shard uint32
 }
 
-// take waits for a turn, which give returns.
-func (r *ration) take() {
-	r.took.Add(1)
-	select {
-	case r.turns <- struct{}{}:
-	default:
-		r.waited.Add(1)
-		r.turns <- struct{}{}
+// SetRation begins or continues to ration a shard, and ends the ration of any other.
+func (s *Service) SetRation(shard uint32, turns int, short bool) {
+	r := s.ration.Load()
+	if r == nil || r.shard != shard {
+		r = &Ration{Turns: make(chan struct{}, turns), shard: shard}
+		s.ration.Store(r)
 	}
+	r.Short.Store(short)
 }
 
-func (r *ration) give() { <-r.turns }
+// EndRation lets reads run freely.
+func (s *Service) EndRation() { s.ration.Store(nil) }
 
-// Ration lets at most turns reads of keys in a shard run at once. Zero ends that.
-func (s *Service) Ration(shard uint32, turns int) {
-	switch h := s.view.Load().holdingOf(shard); {
-	case h == nil:
-	case turns == 0:
-		h.ration.Store(nil)
-	default:
-		h.ration.CompareAndSwap(nil, &ration{turns: make(chan struct{}, turns)})
+// RationOf returns the ration of key's shard, or nil.
+func (s *Service) RationOf(key []byte) *Ration {
+	if r := s.ration.Load(); r != nil {
+		if h := s.view.Load().holding(key); h != nil && h.shard == r.shard {
+			return r
+		}
 	}
+	return nil
 }
 
-// Queued reports whether most of a shard's reads since the last call had to wait for their ration.
-func (s *Service) Queued(shard uint32) bool {
-	h := s.view.Load().holdingOf(shard)
-	if h == nil {
-		return false
-	}
-	r := h.ration.Load()
-	return r != nil && 2*r.waited.Swap(0) > r.took.Swap(0)
+// Queued reports whether most rationed requests since the last call had to wait.
+func (s *Service) Queued() bool {
+	r := s.ration.Load()
+	return r != nil && 2*r.Waits.Swap(0) > r.Requests.Swap(0)
 }

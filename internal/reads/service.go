@@ -56,8 +56,9 @@ type Service struct {
 
 	view      atomic.Pointer[view]
 	key       atomic.Pointer[verify.RegistryKey]
-	heard     atomic.Uint64 // the newest epoch known to be sealed
-	assigned  atomic.Uint64 // the newest map version of an Assignment
+	heard     atomic.Uint64          // the newest epoch known to be sealed
+	assigned  atomic.Uint64          // the newest map version of an Assignment
+	ration    atomic.Pointer[Ration] // nil unless one shard's reads overrun the node
 	refreshed atomic.Pointer[time.Time]
 
 	tail      *rootlog.Tail

@@ -98,7 +98,6 @@ type holding struct {
 	reads    atomic.Uint64 // ever
 	reported uint64        // reads at the last TakeReadCounts
 	heat     heat
-	ration   atomic.Pointer[ration] // nil unless its reads overrun the node
 }
 
 type holders struct {

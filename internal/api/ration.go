@@ -1,0 +1,57 @@
+package api
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/reads"
+)
+
+// This file makes the readers of a shard that overruns the node take turns.
+
+const (
+	// A request goes ahead without a turn after maxTurnWait, so that one which is
+	// stuck on a disk or a sealer holds the others up no longer.
+	maxTurnWait = 2 * time.Second
+	// While a ration is short, a turn stays unused for restFactor times as long as
+	// it was used, between minRest and maxRest.
+	restFactor = 3
+	minRest    = 500 * time.Microsecond
+	maxRest    = 20 * time.Millisecond
+)
+
+// A turn is the right to read keys now. The zero turn is that of a read with no ration.
+type turn struct {
+	ration *reads.Ration
+	began  time.Time
+}
+
+func takeTurn(r *reads.Ration) turn {
+	if r == nil {
+		return turn{}
+	}
+	r.Requests.Add(1)
+	select {
+	case r.Turns <- struct{}{}:
+	default:
+		r.Waits.Add(1)
+		select {
+		case r.Turns <- struct{}{}:
+		case <-time.After(maxTurnWait):
+			return turn{}
+		}
+	}
+	return turn{r, time.Now()}
+}
+
+// give ends the turn, and does nothing if that has been done.
+func (t *turn) give() {
+	r := t.ration
+	if t.ration = nil; r == nil {
+		return
+	}
+	if r.Short.Load() {
+		time.AfterFunc(min(max(restFactor*time.Since(t.began), minRest), maxRest), func() { <-r.Turns })
+	} else {
+		<-r.Turns
+	}
+}
