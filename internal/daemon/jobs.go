@@ -31,16 +31,20 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 			j.post(done)
 		}
 	}
-	if class == machine.Urgent {
-		go job()
-		return
-	}
 	go func() {
-		j.turns <- struct{}{}
-		select {
-		case j.idle <- job:
-		default:
-			j.work(job)
+		switch class {
+		case machine.Urgent:
+			job()
+		case machine.Patient:
+			priority.Lower()
+			job()
+		case machine.Bulk:
+			j.turns <- struct{}{}
+			select {
+			case j.idle <- job:
+			default:
+				j.work(job)
+			}
 		}
 	}()
 }

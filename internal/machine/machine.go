@@ -48,6 +48,8 @@ const (
 	Urgent Class = iota
 	// Bulk jobs compute, and wait their turn for a bounded number of cores.
 	Bulk
+	// Patient jobs start at once, as they often wait for peers, but yield to reads as Bulk ones do.
+	Patient
 )
 
 // Env is the world as a Machine sees it.

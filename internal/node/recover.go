@@ -125,13 +125,16 @@ func (n *Node) startRecovery() {
 	for len(r.waiting) > 0 && r.running < limit {
 		size := min(recoveryGroup, (len(r.waiting)-1)/(limit-r.running)+1)
 		attempts := make([]*attempt, size)
+		class := machine.Patient // No reader or writer waits for a learner.
 		for i, s := range r.waiting[:size] {
-			attempts[i] = n.newAttempt(s)
+			if attempts[i] = n.newAttempt(s); !slices.Contains(s.State().Learners, n.config.Self) {
+				class = machine.Urgent
+			}
 		}
 		r.waiting = r.waiting[size:]
 		r.running++
 		var err error
-		n.env.Go(machine.Urgent, func() { err = n.recover(attempts) }, func() {
+		n.env.Go(class, func() { err = n.recover(attempts) }, func() {
 			r.running--
 			if err != nil {
 				n.storeFailed(err)

@@ -16,7 +16,9 @@ import (
 const (
 	// A node takes up to maxCopies shards at once, or maxCopyBytes if that is
 	// fewer. Sending one counts a third for each member.
-	maxCopies    = 256
+	maxCopies = 256
+	// A copy of a shard that has all its members counts as calmCount, however small.
+	calmCount    = 4
 	maxCopyBytes = 128 << 20
 	// While a shard has all its members, its move gets only calmShare of that room,
 	// unless the node will have over twice the mean after foresight more of its writes.
@@ -100,7 +102,11 @@ func (r *round) account(s *shard, from, to *host) {
 
 // accountCopy counts a copy as under way.
 func (r *round) accountCopy(s *shard, to *host) {
-	cost := max(1.0/maxCopies, r.size(s)/maxCopyBytes)
+	cost := 1.0 / maxCopies
+	if s.healthy {
+		cost *= calmCount
+	}
+	cost = max(cost, r.size(s)/maxCopyBytes)
 	to.copying += cost
 	for _, p := range s.Members {
 		if h := r.host(p); h.up {
