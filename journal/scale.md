@@ -2,8 +2,8 @@
 
 The design was tuned on a few large nodes, where every fixed cost is shared by hundreds of shards. At 3,000 nodes
 each has eight replicas and leads three, and at 30,000 it has one. We looked for what breaks there on one machine
-of 32 cores, before paying for 1,000. Other work kept its load average between 80 and 250 throughout, so every
-time here is a single noisy run, and latencies say as much about the machine as about the code.
+of 32 cores, before paying for 1,000. Until [the second attempt](#the-second-attempt), other work kept its load
+average between 80 and 250, so every time is a single noisy run, and says as much about the machine as about the code.
 
 ## Real nodes with eight replicas
 
@@ -12,7 +12,7 @@ We blamed the crowded machine, and then hedged reads making backups derive their
 or minor. We also capped the client at two connections a node, to stop handshakes piling up, and writes all but
 stopped. The client's profile showed why: it was speaking HTTP/1.1. The publishers' port had never offered HTTP/2,
 so every request that waited for its seal held a TLS connection, and any slow moment opened thousands more. Five
-large nodes had hidden it. We did not repeat the run of 150 afterwards.
+large nodes had hidden it.
 
 An idle node woke about 900 times a second. Its profile was the scheduler and socket calls, with next to none of
 our own code. So a node now says when it next needs a tick (`machine.Sleeper`), and sends half the pulses while
@@ -63,12 +63,12 @@ A slow check would push the last round past the next seal. The stamp is now the 
 
 Closing idle connections after 10 s, not 30, failed the transport's tests: a dead peer then looks like an idle one.
 
-### Results
+### First results
 
-The figures for 3,000 and 12,000 stand-ins are in [capacity.md](../docs/capacity.md). The run of 12,000 came before
-the patience after false alarms and the turns for encoding.
+3,000 and 12,000 stand-ins held, with the last notice 0.7 s after the seal. The run of 12,000 came before the patience
+after false alarms and the turns for encoding.
 
-**30,000 was not reached.** Five runs failed to seal every shard in two epochs running. In the best, the stand-ins
+**30,000 was not reached then.** Five runs failed to seal every shard in two epochs running. In the best, the stand-ins
 started over 80 s. All 30,000 connected and got a root every 2.00 s, the last of them 0.65 s after it fell due,
 with about 1,600 shards changing. Then the rest began to ask for primaries, four times a second each. Notices fell
 10 s and more behind, and the run did not recover in two minutes. The stand-ins were using about 20 of the
@@ -86,3 +86,86 @@ stand-ins, 6,840 with 12,000, and all in the next. Avoiding it would take an ans
 From 3,000 to 12,000 nodes a follower went from about 0.3 cores to 0.8 and the leader from 0.7 to 1.3. That puts
 30,000 at two to three cores, and relays would add a hop to every seal. What we would try first is to slow down
 complaints that have stood for seconds, and to let nodes fetch slices from each other before the sealers.
+
+## The second attempt
+
+This time we had 32 cores to ourselves, without AVX-512 IFMA, and gave each sealer four of them. The aim was that no
+number of nodes can hold up a seal, so that nobody has to start machines in order.
+
+### What fed the overload
+
+We found these by reading the code, and changed them together, so most have no figure of their own.
+
+| Fault | Change |
+|---|---|
+| A sealer served the key and the map as fast as it was asked. | It serves them in order, at 48 and 24 MiB a second, and refuses what would wait over 5 s. |
+| A refused node asked the next sealer, with a new handshake, and began again after 0.3 s at most. | A refusal for being busy has its own code. The node stays with that sealer, and backs off to 4 s with jitter. |
+| Only the first sealer has the key at first. The others said "not held", so nodes tried them all and ended at the first. | A sealer fetches a slice when a node asks for it, ahead of its background copy. |
+| All three holders fetched each slice from a sealer. | They rank themselves by a hash of shard and node. The first asks a sealer, and fetches for the others if they ask sooner. A test counts one slice from the sealers for each shard. |
+| Raft's messages, finished jobs and ticks queued behind every node's report. | Nodes' messages have a queue of their own, taken 256 at a time. |
+| A node without a primary complained four times a second for ever. | An unchanged complaint slows to once a second. It cannot go slower, since the leader forgets it after 1.5 s. |
+| A new boot left its home after 1 s, though a handshake may queue for 2 s. | It waits 2.5 s. |
+
+Fetching for others could deadlock. The key folder had 64 locks shared among shards, so two nodes could each hold
+the lock that the other's request needed. It now has one fetch for each shard, and the rank is the same in every
+process whatever its notice says, so no circle can form.
+
+We considered putting the manifest in each node's folder. It is 12 GB of the traffic at 30,000 nodes, and 51 of the
+55 s that they take to start. But a machine's folder would go from 30 KB to 1.2 MB and `init` would write those 12 GB,
+to save a minute once. Sealers are not paced among themselves: they are four connections, which TCP shares fairly with
+Raft's. We have not tried that on a full link.
+
+The stand-ins changed too. They now start as a new node does, with the product's own fetcher, and each process of
+them has one thread, not three. 30,000 use 3.3 cores while steady.
+
+### Which part mattered
+
+30,000 stand-ins, all started at once:
+
+| Sealers | Stand-ins | Outcome |
+|---|---|---|
+| Old | Old, not fetching the key | **All five sealers exited** after five epochs, with `too many open files`. |
+| Old | New, fetching the key | Whole after 62 s. Roots came every 2 s, but an epoch's last notice took 9.8 s in the median and 19.6 s at worst. Each sealer had 14,000 connections. |
+| New | New, fetching the key | Whole after 55 s, in both runs. The last notice took 0.3 s, and 0.56 s at worst. 11,000 connections. |
+
+The first row was a surprise. We had put the earlier failures down to CPU alone, and do not know whether some of them
+were this. The machine allowed a process 20,000 files, nodes that move keep their old connections for 30 s, and a sealer
+that cannot open its next table stops. A sealer now turns nodes away at two thirds of its limit. That did its work in
+a later restart with two cores for each sealer: it hit the limit, sealed every 2 s, and was whole after 38 s.
+
+So the nodes' patience ends the collapse, and the sealers' pacing keeps notices on time. Pacing cost no time: unpaced,
+the start was 7 s slower. The host took some CPU away during the second row's run, and so much during two earlier
+tries at it that they timed out and tell nothing.
+
+One earlier figure was mostly the crowded machine. With the old code and quiet cores, 3,000 stand-ins fetched their
+key in 1.9 s with no late root, where we had seen a gap of 7.8 s.
+
+### Still no relays
+
+We had extrapolated two to three cores for each sealer at 30,000. It is 1.3 for the leader and 1.0 for a follower,
+against 0.85 and 0.5 at 3,000, because most of the work is for each shard and not for each node. In a profile at
+30,000, the leader spent 0.3 cores checking terms, 0.2 on top openings, and 0.2 on its loop. The last notice comes
+0.43 s after the seal falls due, and a relay would add a hop to that.
+[capacity.md](../docs/capacity.md#sealers) has the rest.
+
+### A paused home, left as it is
+
+It costs 23 to 37% of the shards one epoch, and nothing after. We built none of the cures, for these reasons:
+
+- Sending every report to two sealers doubles the connections and the socket work, always, for a rare fault.
+- An answer to each report, with a move when it is missed, has to fit between the last batch and the seal. That
+  leaves a few hundred milliseconds for a timeout and a handshake, which does not work between sites 80 ms apart. So short
+  a timeout would also fire whenever a sealer is busy, which is the feedback that we had just removed.
+- A peer cannot pass on an attestation, since only the connection says whose it is (R2). Signing each would cost the
+  sealers up to 24,576 signature checks for every round.
+
+### Real nodes again
+
+300 real nodes with eight replicas each were in service 6 to 8 s after all were started, and took 20,000 writes a
+second with none refused. That is the load for each machine of 200,000 on 1,000. 900 nodes with 8,192 shards took 22 s.
+Read p99 was 83 to 148 ms over four runs,
+far over its limit, and we did not find out why. All nodes close their batches at about the same point of an epoch,
+and here they share cores, but we have not shown that this is the cause. Six nodes and three sealers on two cores
+with AVX-512, at the same load for each node, had 30 and 44 ms. Their profile was flat, at 4% of a core each.
+
+`systemd-analyze verify` has nothing to say of the unit in the manual. We have not run it under systemd.

@@ -6,6 +6,7 @@
 //	go run . -dir /tmp/crowd -nodes 30000
 //
 // The registry in -dir is made on the first run. 30,000 nodes take about 10 GB of memory.
+// On a machine with cores to spare, taskset gives each sealer its own.
 package main
 
 import (
