@@ -24,7 +24,7 @@ const (
 	hotWindow = 100 * time.Millisecond
 
 	// shortQueue is how many reads may wait for a hot shard's holder in any case.
-	shortQueue = 32
+	shortQueue = 96
 
 	// maxFormer is how many of a shard's earlier primaries are remembered.
 	maxFormer = 4

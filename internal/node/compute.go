@@ -73,12 +73,12 @@ func (n *Node) keepsWarm(s *shard) bool { return s.warm || n.reads.Hot(s.Shard()
 // comes so late in the epoch that it will probably be the cut.
 func (n *Node) anticipate(s *shard) {
 	head := s.Head()
-	if !n.reads.Hot(s.Shard()) || s.anticipating || !s.ready() || head.Version == nil || !n.rounds.Closing() {
+	if !s.ready() || head.Version == nil || !n.rounds.Closing() {
 		return
 	}
-	s.anticipating = true
-	version, data := head.Version, head.Data
-	n.env.Go(machine.Bulk, func() { n.reads.Anticipate(version, data) }, func() { s.anticipating = false })
+	for _, job := range n.reads.Anticipate(head.Version, head.Data, n.env.Cores()) {
+		n.env.Go(machine.Bulk, job, func() {})
+	}
 }
 
 // compute runs in a job. It applies each task's batches, then does the curve

@@ -37,8 +37,7 @@ type shard struct {
 	splitDue bool
 	warm     bool // it is read enough to keep opening terms ready
 
-	expectedSeq  uint64 // the batch that the next seal should take, or zero
-	anticipating bool   // a job is readying its next cut for readers
+	expectedSeq uint64 // the batch that the next seal should take, or zero
 
 	writes uint64      // since the last report
 	aging  []wire.Mark // its base now and then, to tell which terms have left the window

@@ -67,7 +67,12 @@ func (p *Page) fence(i int) []byte {
 
 // Find returns the index of the cell that holds key, which lies in p's range.
 func (p *Page) Find(key []byte) int {
-	return sort.Search(p.Cells()-1, func(i int) bool { return bytes.Compare(key, p.fence(i+1)) < 0 })
+	// It is that of the first record at or after key, or of the one before.
+	i := sort.Search(p.Cells()-1, func(i int) bool { return bytes.Compare(key, p.Records[i].Key) <= 0 })
+	if i > 0 && bytes.Compare(key, p.fence(i)) < 0 {
+		return i - 1
+	}
+	return i
 }
 
 // Fence returns the shortest prefix of right that sorts after left. It needs

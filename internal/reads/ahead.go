@@ -1,7 +1,7 @@
 package reads
 
 import (
-	"runtime"
+	"iter"
 
 	"github.com/shardroot/shardroot/internal/commitment"
 	"github.com/shardroot/shardroot/internal/store"
@@ -22,30 +22,56 @@ func (v *view) hotCache(shard uint32) *hotCache {
 	return nil
 }
 
-// Anticipate readies a hot shard for a state that the next epoch will probably
-// seal: it opens the slots that are being read, and hashes their new pages.
-// Otherwise readers would do all that in the first moments after the seal.
-func (s *Service) Anticipate(state *store.Version, data commitment.Point) {
+// readsPerJob is how many reads in an epoch earn a shard one more job of Anticipate's.
+const readsPerJob = 4096
+
+// Anticipate returns jobs, no more than cores, that ready a hot shard for a state
+// that the next epoch will probably seal: they open the slots that are being read,
+// and hash their new pages. Otherwise readers would do all that in the first
+// moments after the seal. The jobs for the shard's earlier states stop.
+func (s *Service) Anticipate(state *store.Version, data commitment.Point, cores int) (jobs []func()) {
 	v, prover := s.view.Load(), s.cfg.Replica(state.Shard())
-	cache := v.hotCache(state.Shard())
+	h, cache := v.holdingOf(state.Shard()), v.hotCache(state.Shard())
 	if cache == nil || prover == nil {
-		return
+		return nil
 	}
-	src := source{cut: &cut{span: span{shard: state.Shard()}, epoch: v.epoch + 1}, state: state}
-	// A page that has split passes its readers on to the pages after it.
-	var popular *opened
-	for i := range state.SlotsUsed() {
-		info := state.PageInfo(i)
-		if o := cache.slots[info.Slot].popular(v.epoch); o != nil {
-			popular = o
-		} else if popular == nil || !popular.covers(info.Lo) {
-			continue
+	src := source{cut: &cut{span: span{shard: h.shard}, epoch: v.epoch + 1, seq: state.Seq(), data: data}, state: state, prover: prover}
+	guess := cache.guesses.Add(1)
+	parts := min(cores, 1+int((h.reads.Load()-h.heat.readsBefore.Load())/readsPerJob))
+	for part := range parts {
+		jobs = append(jobs, func() {
+			for i, info := range cache.popularPages(state, v.epoch) {
+				if i%parts != part {
+					continue
+				}
+				if cache.guesses.Load() != guess {
+					return
+				}
+				if prover.OpenAhead(src.seq, data, info.Slot); s.loadAhead(src, info, cache) != nil {
+					return
+				}
+			}
+		})
+	}
+	return jobs
+}
+
+// popularPages yields the pages of state whose keys several readers wanted at
+// epoch, with their places in key order. A page may have split since.
+func (c *hotCache) popularPages(state *store.Version, epoch uint64) iter.Seq2[int, wire.PageInfo] {
+	return func(yield func(int, wire.PageInfo) bool) {
+		var last *opened
+		for i := range state.SlotsUsed() {
+			info := state.PageInfo(i)
+			if o := c.slots[info.Slot].popular(epoch); o != nil {
+				last = o
+			} else if last == nil || !last.covers(info.Lo) {
+				continue
+			}
+			if !yield(i, info) {
+				return
+			}
 		}
-		prover.OpenAhead(state.Seq(), data, info.Slot)
-		if s.loadAhead(src, info, cache) != nil {
-			return
-		}
-		runtime.Gosched() // Readers go first.
 	}
 }
 

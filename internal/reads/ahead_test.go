@@ -11,7 +11,9 @@ import (
 )
 
 func anticipate(n *readstest.Node, state *store.Version, data commitment.Point) {
-	n.Reads.Anticipate(state, data)
+	for _, job := range n.Reads.Anticipate(state, data, 2) {
+		job()
+	}
 }
 
 func TestAnticipate(t *testing.T) {
@@ -49,7 +51,12 @@ func TestAnticipate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.Reads.Anticipate(guess, commitment.Point{})
+	superseded, before := n.Reads.Anticipate(guess, commitment.Point{}, 1), n.Reads.Counts().PageMisses
+	n.Reads.Anticipate(guess, commitment.Point{}, 1)
+	if superseded[0](); n.Reads.Counts().PageMisses != before {
+		t.Error("a job went on after a newer guess")
+	}
+	anticipate(n, guess, commitment.Point{})
 	readAll(epoch, "second")
 	c.Prepared = nil
 	if readAll(c.Seal(setAll("third")...), "third") == 0 {

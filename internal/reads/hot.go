@@ -35,7 +35,9 @@ type heat struct {
 }
 
 type hotCache struct {
-	slots []hotSlot
+	slots   []hotSlot
+	guesses atomic.Uint64 // calls of Anticipate
+
 	mu    sync.Mutex // orders charges with the cache's end
 	bytes int64
 	ended bool
