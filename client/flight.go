@@ -98,6 +98,7 @@ func (w *writer) fly(f *flight, writes []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	delete(w.flights, f)
+	w.linger.observe(now() - f.sentAt)
 }
 
 // exchange settles the writes that the primary decides, and returns the

@@ -15,12 +15,6 @@ import (
 
 const (
 	writerTick = 5 * time.Millisecond
-	// A node's first write leaves at once, and later ones wait for company. The
-	// wait grows with the number of nodes written to, which bounds the requests
-	// a second.
-	lingerPerNode = 250 * time.Microsecond
-	minLinger     = 25 * time.Millisecond
-	maxLinger     = 100 * time.Millisecond
 
 	maxFlightWrites = 8192
 	maxFlightBytes  = 2 << 20 // before the last write
@@ -48,6 +42,7 @@ type writer struct {
 	queues  map[string]*writeQueue // by the primary's URL
 	flights map[*flight]struct{}
 	retries retries
+	linger  linger
 }
 
 type writeQueue struct {
@@ -216,7 +211,7 @@ func (w *writer) launch() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at := now()
-	linger := min(max(time.Duration(len(w.queues))*lingerPerNode, minLinger), maxLinger)
+	linger := w.linger.among(len(w.queues))
 	for url, q := range w.queues {
 		switch {
 		case at-q.sentAt < linger && len(q.writes) < maxFlightWrites:

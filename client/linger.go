@@ -1,0 +1,34 @@
+package client
+
+import "time"
+
+// A node's first write leaves at once, and later ones wait for company. The wait
+// grows with the number of nodes written to, which bounds the requests a second.
+const (
+	lingerPerNode = 250 * time.Microsecond
+	minLinger     = 25 * time.Millisecond
+	// Beyond freeLinger, it takes only the time that flights leave of answerGoal.
+	freeLinger = 100 * time.Millisecond
+	maxLinger  = 400 * time.Millisecond
+	answerGoal = 2850 * time.Millisecond
+	// The spare time grows by spareStep with each flight that leaves more, and shrinks
+	// by spareOdds steps with each that leaves less. It settles where one in a hundred does.
+	spareStep = 100 * time.Microsecond
+	spareOdds = 99
+)
+
+// A linger decides how long writes wait for company.
+type linger struct{ spare time.Duration }
+
+// observe takes note of how long a flight took to have all its results.
+func (l *linger) observe(took time.Duration) {
+	if answerGoal-took > l.spare {
+		l.spare = min(l.spare+spareStep, maxLinger)
+	} else {
+		l.spare = max(l.spare-spareOdds*spareStep, 0)
+	}
+}
+
+func (l *linger) among(nodes int) time.Duration {
+	return min(max(time.Duration(nodes)*lingerPerNode, minLinger), max(freeLinger, l.spare))
+}
