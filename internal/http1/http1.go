@@ -4,7 +4,7 @@
 // It parses with net/http. What it leaves out is their helper goroutines, which
 // watch each connection while a request is handled: here one goroutine makes a
 // whole exchange, with one write and usually one read. So neither side notices
-// that the other has gone until it next uses the connection.
+// that the other has gone until it next uses the connection, or a handler waits.
 package http1
 
 import (

@@ -29,6 +29,7 @@ type reply struct {
 
 type progress struct {
 	request  *http.Request
+	body     *body // the request's, or nil
 	status   int
 	length   int64 // as the handler declared it, or -1
 	written  int64
@@ -37,9 +38,9 @@ type progress struct {
 	err      error
 }
 
-func (w *reply) begin(r *http.Request, now time.Time) {
+func (w *reply) begin(r *http.Request, b *body, now time.Time) {
 	clear(w.header)
-	w.progress = progress{request: r}
+	w.progress = progress{request: r, body: b}
 	if now.Unix() != w.dateSecond {
 		w.dateSecond, w.date = now.Unix(), now.UTC().AppendFormat(w.date[:0], http.TimeFormat)
 	}
@@ -130,6 +131,9 @@ func (w *reply) writeHead(out *bytes.Buffer) {
 		if w.header["Content-Type"] == nil {
 			b = append(b, "\r\nContent-Type: text/plain; charset=utf-8"...)
 		}
+	}
+	if w.body != nil && w.body.hopeless() {
+		w.request.Close = true
 	}
 	if w.request.Close {
 		b = append(b, "\r\nConnection: close"...)

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/http"
 	"runtime/debug"
-	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	// maxUnreadBytes is how much of a body that the handler left is read to keep the connection.
-	maxUnreadBytes = 256 << 10
 	// lingerTime lets a client that is still sending read its reply before the connection is reset.
 	lingerTime = 500 * time.Millisecond
 	// acceptPause is the wait after a failure to accept, such as a lack of files.
@@ -26,8 +23,8 @@ const (
 
 // A Server serves HTTP/1.0 and 1.1 without TLS. All its fields are required.
 //
-// A request's context never ends, so a handler must bound its own waits. A reply
-// without a Content-Length is kept in memory until the handler returns.
+// A request's context ends when its client has gone, provided that its body has been
+// read. A reply without a Content-Length is kept in memory until the handler returns.
 type Server struct {
 	Handler        http.Handler
 	Log            *slog.Logger
@@ -67,15 +64,16 @@ func (s *Server) serveConn(c *http1.Conn) {
 			s.Log.Error("a request's handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	w := &reply{conn: c, header: http.Header{}}
+	w, client := &reply{conn: c, header: http.Header{}}, newPresence(c)
+	defer client.end()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for {
 		c.ExpectHead()
 		_ = c.SetReadDeadline(time.Now().Add(s.IdleTimeout))
-		if _, err := c.Reader.Peek(1); err != nil {
+		if !awaitRequest(c) {
 			return
 		}
-		if !s.serveRequest(c, w) {
+		if !s.serveRequest(c, w, client) {
 			break
 		}
 	}
@@ -85,56 +83,42 @@ func (s *Server) serveConn(c *http1.Conn) {
 	}
 }
 
+// awaitRequest reports whether a request has begun. It passes over empty lines,
+// which some clients send after a body.
+func awaitRequest(c *http1.Conn) bool {
+	for {
+		next, err := c.Reader.Peek(1)
+		if err != nil || next[0] != '\r' && next[0] != '\n' {
+			return err == nil
+		}
+		_, _ = c.Reader.Discard(1) // It is in the buffer.
+	}
+}
+
 // serveRequest makes one exchange, and reports whether another may follow.
-func (s *Server) serveRequest(c *http1.Conn, w *reply) bool {
+func (s *Server) serveRequest(c *http1.Conn, w *reply, client *presence) bool {
 	began := time.Now()
 	_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
 	_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
 	r, err := http.ReadRequest(c.Reader)
 	if status := objection(c, r, err); status != 0 {
-		w.begin(&http.Request{Close: true}, began)
+		w.begin(&http.Request{Close: true}, nil, began)
 		http.Error(w, http.StatusText(status), status)
 		w.finish()
 		return false
 	}
 	c.ExpectBody()
-	body := r.Body
-	if body != http.NoBody {
+	*r = *r.WithContext(client) // In place, which allocates nothing.
+	var b *body
+	if r.Body == http.NoBody {
+		client.allowWatching()
+	} else {
 		_ = c.SetReadDeadline(began.Add(s.BodyTimeout))
-		if r.ProtoAtLeast(1, 1) && strings.EqualFold(r.Header.Get("Expect"), "100-continue") {
-			_, _ = io.WriteString(c, "HTTP/1.1 100 Continue\r\n\r\n") // A failure shows in the body.
-		}
+		b = &body{r.Body, w, client, r.ContentLength, r.ProtoMinor > 0 && r.Header["Expect"] != nil}
+		r.Body = b
 	}
-	w.begin(r, began)
+	w.begin(r, b, began)
 	s.Handler.ServeHTTP(w, r)
-	if !w.finish() || r.Close {
-		return false
-	}
-	if body == http.NoBody {
-		return true
-	}
-	// A body that was cut short ends like this too, but then nothing follows it.
-	_, err = io.CopyN(io.Discard, body, maxUnreadBytes+1)
-	return errors.Is(err, io.EOF)
-}
-
-// objection returns the status that refuses what ReadRequest returned, or 0.
-func objection(c *http1.Conn, r *http.Request, err error) int {
-	switch {
-	case err != nil && c.Overrun():
-		return http.StatusRequestHeaderFieldsTooLarge
-	case err != nil:
-		return http.StatusBadRequest
-	case r.ProtoMajor != 1:
-		return http.StatusHTTPVersionNotSupported
-	case r.ProtoMinor > 0 && r.Host == "":
-		return http.StatusBadRequest
-	}
-	// A proxy might take "Content-Length : 5" for a length, which ReadRequest does not.
-	for name := range r.Header {
-		if strings.Contains(name, " ") {
-			return http.StatusBadRequest
-		}
-	}
-	return 0
+	client.stopWatching()
+	return w.finish() && !r.Close && (b == nil || b.skip())
 }

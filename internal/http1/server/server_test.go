@@ -3,6 +3,8 @@ package server
 import (
 	"bufio"
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -33,6 +35,11 @@ func testHandler(w http.ResponseWriter, r *http.Request) {
 		_, _ = io.WriteString(w, "cut")
 	case "/nothing":
 		w.WriteHeader(http.StatusNoContent)
+	case "/brief":
+		r.Context().Done()
+	case "/quote":
+		w.Header().Set("X", r.URL.Query().Get("q"))
+		_, _ = io.WriteString(w, "hello")
 	case "/panic":
 		panic("a broken invariant")
 	default:
@@ -96,6 +103,16 @@ var conversations = []struct {
 	{"an unread body is no request", post("/", "Content-Length: 27\r\n\r\n"+get), []string{"200 hello", "200 hello"}},
 	{"a long unread body", post("/", "Content-Length: 300000\r\n\r\n"+strings.Repeat("x", 300000)), []string{"200 hello"}},
 	{"expect", post("/echo", "Expect: 100-continue\r\nContent-Length: 1\r\n\r\nx"), []string{"100", "200 x", "200 hello"}},
+	{"a body that is not wanted is not invited", post("/", "Expect: 100-continue\r\nContent-Length: 27\r\n\r\n"), []string{"200 hello"}},
+	{"another expectation", post("/", "Expect: more\r\n\r\n"), []string{"417 Expectation Failed"}},
+	{"a line end after a body", post("/echo", "Content-Length: 1\r\n\r\nx\r\n"), []string{"200 x", "200 hello"}},
+	{"a length beside chunks", post("/echo", "Content-Length: 32\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"), []string{"200", "200 hello"}},
+	{"another encoding", post("/", "Transfer-Encoding: gzip\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a control in a value", post("/", "X: a\rb\r\n\r\n"), []string{"400 Bad Request"}},
+	{"two hosts", post("/", "Host: b\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a path in the host", "GET / HTTP/1.1\r\nHost: a/b\r\n\r\n", []string{"400 Bad Request"}},
+	{"a line end in a reply's header", post("/quote?q=%0d%0a%0d%0aevil", "\r\n"), []string{"200 hello", "200 hello"}},
+	{"a wait that ends by itself", post("/brief", "\r\n"), []string{"200", "200 hello"}},
 	{"no content", post("/nothing", "\r\n"), []string{"204", "200 hello"}},
 	{"two writes", post("/sized?2", "\r\n"), []string{"200 aabb", "200 hello"}},
 	{"a reply cut short", post("/short", "\r\n"), []string{"200 cut"}},
@@ -125,6 +142,48 @@ func TestHeadHasALengthAndNoBody(t *testing.T) {
 	got, err := io.ReadAll(dial(t, serve(t, testServer()), "HEAD / HTTP/1.0\r\n\r\n"))
 	if text := string(got); err != nil || !strings.Contains(text, "Content-Length: 5\r\n") || !strings.HasSuffix(text, "\r\n\r\n") {
 		t.Errorf("got %q, %v", got, err)
+	}
+}
+
+func TestAnEndThatIsForeseenIsAnnounced(t *testing.T) {
+	addr := serve(t, testServer())
+	for _, rest := range []string{"Content-Length: 300000\r\n\r\n", "Expect: 100-continue\r\nContent-Length: 1\r\n\r\n"} {
+		reply, err := http.ReadResponse(bufio.NewReader(dial(t, addr, post("/", rest))), nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if reply.Body.Close(); !reply.Close {
+			t.Errorf("after %q: the reply offers to keep the connection", rest)
+		}
+	}
+}
+
+func TestAWaitEndsWhenItsClientGoes(t *testing.T) {
+	s, steps := testServer(), make(chan error)
+	s.Handler = http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		_, _ = io.ReadAll(r.Body)
+		ctx, cancel := context.WithTimeout(r.Context(), 20*time.Second)
+		defer cancel()
+		if steps <- ctx.Err(); r.URL.Path == "/wait" {
+			<-ctx.Done()
+			steps <- ctx.Err()
+		}
+	})
+	addr := serve(t, s)
+	for _, rest := range []string{"\r\n", "Content-Length: 1\r\n\r\nx"} {
+		c := dial(t, addr, get)
+		first := <-steps
+		if _, err := bufio.NewReader(c).ReadString('\n'); err != nil {
+			t.Fatal(err)
+		}
+		_, _ = io.WriteString(c, post("/wait", rest))
+		if second := <-steps; first != nil || second != nil {
+			t.Errorf("while the client is there: got %v and %v", first, second)
+		}
+		c.Close()
+		if got := <-steps; !errors.Is(got, context.Canceled) {
+			t.Errorf("once it has gone: got %v", got)
+		}
 	}
 }
 
