@@ -92,6 +92,29 @@ so those buffers held a small part of a 25 MB shard. Shards much larger than the
 the serial rate; checking one segment while fetching the next has not been tried. The same records in 8,192
 shards took 4.2 and 4.6 s.
 
+## A range of everything
+
+With 4 million records in pages of up to 3, a whole range took 73 s where `audit --full` took 7. We guessed that the
+reading ahead was too shallow. It was not: every page has an opening to make and to check, and there were 2 million.
+An audit makes none. A range cannot do as it does, since one shard's top levels do not bind its commitment
+(condition 9). So we cut the cost of a page. These are first scans of an eighth of that registry (1,024 shards,
+231,000 pages), one run each:
+
+| After | Client, CPU-s | Nodes, CPU-s |
+|---|--:|--:|
+| Nothing | 32 to 39 | 23 |
+| Points decompressed together in vector lanes, one deed for each shard, 256 pages a segment, fewer collections | 10 | 21 |
+| A shard gets its leaves before a long segment, not after 40 openings from values | 9.5 | 17 |
+
+A second scan costs the nodes 6 s, so most of the rest is making terms that no reader had needed before.
+
+## Reads of one shard's floor
+
+A range must name one epoch before it knows its shards, so it used to ask for the highest floor of any. Just after a
+seal that made it wait for its node to catch up with the fastest. A short range now asks for its first shard's floor,
+and asks again only if it both got an older epoch and went past that shard. Reads of named epochs also have their own
+queue for each node, so that they delay no batch of the latest. Neither change was measured by itself.
+
 ## Files as people save them
 
 Spreadsheets quote TSV fields and Unix tools do not, so `"x"` has two readings. Lazy quoting in encoding/csv
