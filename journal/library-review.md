@@ -100,3 +100,36 @@ A saved cluster rots in two ways: its certificates expire, and its ports are in 
 would have tested other bytes than those saved. So the test copies the disks into the simulation, which has
 neither, and runs today's nodes and sealers on them. Raising the version of the WAL, the store, a replica's
 position, the sealers' log or the archive each made it fail.
+
+## The second review, after the work on speed
+
+That work replaced net/http's server and client on the public port, read Pebble's tables past Pebble, edited
+pages in place, made opening terms lazily, and rewrote the Miller loop, the inversion and point decompression. This
+review read those changes, apart from generated assembly and its generator, for which it relied on the twin tests.
+It found no path to a lost write or a wrong answer. The race detector found nothing in the tests of 13 changed
+packages, nor in eight processes and a load generator under 45 s of writes, reads and splits.
+
+**The thin server had lost five of net/http's habits.** They were found by reading `conn.readRequest` and
+`conn.serve` beside it. All are fixed, and the first four had tests that failed.
+
+| net/http | The thin server did | Test |
+|---|---|---|
+| Sends `100 Continue` when the handler first reads | Sent it at once, so a client sent a body that was then refused as too large | `TestConversations` |
+| Refuses a malformed `Host`, and an `Expect` that it does not know | Served both | The same |
+| Passes over a line end after a body | Answered 400 and closed | The same |
+| Says `Connection: close` when it will not read the rest of a body | Closed without saying so | `TestAnEndThatIsForeseenIsAnnounced` |
+| Ends a request's context when its client goes | Let a read wait out an epoch and a second, holding its place among the 8,192 | `TestAWaitEndsWhenItsClientGoes` |
+
+Watching every connection is the cost that the thin server exists to avoid. So the context starts its watcher
+only when a handler asks for `Done`, which only a read that must wait does.
+
+**Sound.** `http.ReadRequest` itself refuses two hosts, two lengths, controls in values and unknown encodings,
+and prefers chunks to a length; `Header.Write` takes line ends out of values. Those now have cases too. Pebble
+calls `FlushBegin` and `CompactionBegin` on goroutines that end with their work, so a lowered thread goes to
+nothing else, and Go makes new threads from a template, not from a locked thread. Renaming an obsolete table is
+as durable as deleting it. A sheet, a recalled page and a located row are each believed only after a hash matches,
+and a leaf is dropped wherever a fence moves. `curve.Decompress` encodes each point again, and is fuzzed against
+gnark-crypto. The merged Miller loop is compared with the library's pairing.
+
+**Weaker than before, on purpose.** The weights of the checks for faults in opening terms and top openings now
+have 4,096 values, not 2^24. One bad point is still always caught. Clients check every proof with weights of their own.
