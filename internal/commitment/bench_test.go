@@ -68,12 +68,13 @@ func newNode(b *testing.B, l load) *node {
 	for range l.shards {
 		n.jobs = append(n.jobs, commitment.Job{Prover: commitment.NewProver(n.slice, n.budget), Values: filled(n.random, l.used)})
 	}
+	n.prepare(b)
 	for _, j := range n.jobs {
-		j.Prover.WantAll()
+		if err := j.Prover.ReadAll(); err != nil {
+			b.Fatal(err)
+		}
 	}
-	for range 2 + l.used/1024 {
-		n.prepare(b)
-	}
+	n.prepare(b)
 	return n
 }
 

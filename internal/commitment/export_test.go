@@ -52,7 +52,9 @@ func (p *Prover) CachedPoints() (points []*Point) {
 // SlotTerm returns where the newest version keeps a slot's U and P.
 func (p *Prover) SlotTerm(slot int) (_, _ *Point) {
 	all, c := *p.versions.Load(), p.slice.checker
-	t := split(all[len(all)-1].version.live.leaves[slot/c.familySlots()])
+	v := all[len(all)-1].version
+	leaf, _ := p.leafFor(v, v.live.values, slot)
+	t := split(leaf)
 	return &t.u[slot%c.familySlots()], &t.p[slot%c.familySlots()]
 }
 
@@ -73,11 +75,16 @@ func (p *Prover) MadeLeaves() (counts []int) {
 	return counts
 }
 
-// WantAll marks every family as read.
-func (p *Prover) WantAll() {
-	for i := range p.wanted {
-		p.wanted[i].Store(true)
+// ReadAll makes every leaf of the newest version, as its readers would.
+func (p *Prover) ReadAll() error {
+	all := *p.versions.Load()
+	v := all[len(all)-1].version
+	for slot := 0; slot < v.span; slot += p.slice.checker.familySlots() {
+		if _, err := p.leafFor(v, v.live.values, slot); err != nil {
+			return err
+		}
 	}
+	return nil
 }
 
 // Held returns the seqs of p's live and thin versions.

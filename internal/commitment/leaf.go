@@ -2,6 +2,7 @@ package commitment
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -18,47 +19,59 @@ type madeLeaves struct {
 
 // A madeLeaf is computed by the first of its readers, for all of them.
 type madeLeaf struct {
+	family int
 	once   sync.Once
-	values []Scalar // what it was made from
+	good   atomic.Bool // the fields below are set
+	values Vector      // what it was made from, which is vouched for in this family only
 	terms  []Point
-	err    error
 }
 
 // leafFor returns the terms of a slot's family in v, whose values the caller holds.
 func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
-	radix := p.slice.checker.familySlots()
-	family := slot / radix
-	if v.live != nil {
-		if leaf := v.live.leaves[family]; leaf != nil {
-			return leaf, nil
-		}
-		p.wanted[family].Store(true)
+	family := slot / p.slice.checker.familySlots()
+	if v.live != nil && v.live.leaves[family] != nil {
+		return v.live.leaves[family], nil
 	}
 	made := p.madeLeaves(v)
 	if made == nil {
 		return p.makeLeaf(v, values, family)
 	}
 	cell := &made.families[family]
-	if cell.Load() == nil && cell.CompareAndSwap(nil, new(madeLeaf)) {
+	if cell.Load() == nil && cell.CompareAndSwap(nil, &madeLeaf{family: family}) {
 		made.count.Add(1)
 	}
 	leaf := cell.Load()
-	if leaf != nil {
-		leaf.once.Do(func() {
-			for t := range radix {
-				leaf.values = append(leaf.values, values.Get(uint32(family*radix+t)))
-			}
-			leaf.terms, leaf.err = p.makeLeaf(v, values, family)
-		})
-		if leaf.err == nil && leaf.values[slot%radix] == values.Get(uint32(slot)) {
-			return leaf.terms, nil
+	leaf.once.Do(func() {
+		if terms, err := p.makeLeaf(v, values, family); err == nil {
+			leaf.values, leaf.terms = values, terms
+			leaf.good.Store(true)
 		}
-		// The fault may have been that reader's alone.
-		if leaf.err != nil && cell.CompareAndSwap(leaf, nil) {
-			made.count.Add(-1)
+	})
+	if leaf.good.Load() && leaf.values.Get(uint32(slot)) == values.Get(uint32(slot)) {
+		return leaf.terms, nil
+	}
+	// The fault may have been the first reader's alone, so each finds out for itself.
+	return p.makeLeaf(v, values, family)
+}
+
+// toAdopt returns the leaves that readers of live versions have made for families
+// that are bare in v, the newest first.
+func (p *Prover) toAdopt(v *version) (leaves []*madeLeaf) {
+	if v == nil || !slices.ContainsFunc(v.live.leaves, func(leaf []Point) bool { return leaf == nil }) {
+		return nil
+	}
+	for _, e := range slices.Backward(*p.versions.Load()) {
+		if !e.isLive {
+			break
+		}
+		made := e.version.made.Load()
+		for family := 0; made != nil && family < min(len(made.families), len(v.live.leaves)); family++ {
+			if leaf := made.families[family].Load(); leaf != nil && leaf.good.Load() && v.live.leaves[family] == nil {
+				leaves = append(leaves, leaf)
+			}
 		}
 	}
-	return p.makeLeaf(v, values, family)
+	return leaves
 }
 
 // madeLeaves returns where v keeps the leaves that its readers make, or nil if it

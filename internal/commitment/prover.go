@@ -26,7 +26,6 @@ const (
 // What the Budget is charged.
 const (
 	pointBytes   = 64
-	scalarBytes  = 32
 	versionBytes = 256 // with its entry, and what the allocator rounds up
 	openingBytes = 128 // beside its A's
 )
@@ -61,8 +60,6 @@ type Prover struct {
 	// versions is in ascending order of seq, and is replaced whole, so that
 	// readers take no lock.
 	versions atomic.Pointer[[]entry]
-	// wanted marks the families that a reader has found bare in a live version.
-	wanted []atomic.Bool
 	// deriving is held by the one reader that is making a version.
 	deriving sync.Mutex
 
@@ -89,7 +86,6 @@ func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.live
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
 	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, muchRead: math.MaxUint64}
-	p.wanted = make([]atomic.Bool, slice.checker.slots()/slice.checker.familySlots())
 	p.versions.Store(new([]entry))
 	return p
 }
@@ -102,9 +98,6 @@ type Job struct {
 	// ForReads leaves the report's terms out, which are half the work.
 	ForReads bool
 }
-
-// maxFills bounds the leaves that one job makes, since its attestation waits for them.
-const maxFills = 256
 
 // Ready reports whether a job would move p by deltas alone. If not, it costs about
 // as much as changing a third of the slots in use.
@@ -119,12 +112,12 @@ func (p *Prover) Ready(forReads bool) bool {
 // registry. A primary prepares every batch. Other replicas may, to keep reads cheap.
 //
 // A shard starts with the terms above its slots alone, which is all that an
-// attestation or a read must have. Leaves follow for the families that are read.
+// attestation or a read must have. It keeps each leaf that a reader then makes.
 func Prepare(jobs []Job) ([]Report, error) {
 	steps := make([]*step, len(jobs))
 	for i, j := range jobs {
 		from := j.Prover.nearest(j.Seq)
-		steps[i] = &step{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, fill: j.Prover.wantedIn(from)}
+		steps[i] = &step{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, adopt: j.Prover.toAdopt(from)}
 	}
 	if err := advance(steps); err != nil {
 		return nil, err
@@ -135,19 +128,6 @@ func Prepare(jobs []Job) ([]Report, error) {
 		jobs[i].Prover.change(func(all []entry) []entry { return insert(all, s.to) })
 	}
 	return reports, nil
-}
-
-// wantedIn returns some families that are bare in v, and that readers have asked for.
-func (p *Prover) wantedIn(v *version) (families []int) {
-	if v == nil {
-		return nil
-	}
-	for family, leaf := range v.live.leaves {
-		if leaf == nil && len(families) < maxFills && p.wanted[family].Load() {
-			families = append(families, family)
-		}
-	}
-	return families
 }
 
 // Sealed says that the state after batch seq was sealed, and that none between
@@ -275,7 +255,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 		bytes += versionBytes + int(e.upperPoints)*pointBytes
 		if e.isLive || e.seq == p.muchRead {
 			if made := e.version.made.Load(); made != nil {
-				bytes += int(made.count.Load()) * c.familySlots() * (2*pointBytes + scalarBytes)
+				bytes += int(made.count.Load()) * 2 * c.familySlots() * pointBytes
 			}
 		}
 		if !e.isLive {

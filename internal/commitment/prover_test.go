@@ -95,8 +95,10 @@ func history(t *testing.T, p *commitment.Prover, n, used int) []state {
 	random := newRandom(5)
 	values := filled(random, used)
 	var states []state
-	p.WantAll()
 	prepare(t, p, 0, values)
+	if err := p.ReadAll(); err != nil {
+		t.Fatal(err)
+	}
 	for seq := range uint64(n) {
 		values = dirtied(random, values, 2, used)
 		states = append(states, state{seq, values, prepare(t, p, seq, values)})
@@ -321,6 +323,21 @@ func TestLeavesAreMadeForTheFamiliesThatAreRead(t *testing.T) {
 		for _, slot := range c.reads {
 			checkOpen(t, setup, p, testShard, seq, values, report, slot)
 		}
+	}
+}
+
+func TestAReadersLeafIsCheckedBeforeItIsKept(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(11)
+	for _, damageU := range []bool{true, false} {
+		p, values := setup.Prover(t, testShard), filled(random, 20)
+		checkOpen(t, setup, p, testShard, 1, values, prepare(t, p, 1, values), 8)
+		if u, term := p.SlotTerm(9); damageU {
+			u.Double(u)
+		} else {
+			term.Double(term)
+		}
+		values = values.With([]commitment.Change{{Slot: 0, Value: number(3)}})
+		checkOpen(t, setup, p, testShard, 2, values, prepare(t, p, 2, values), 10)
 	}
 }
 

@@ -12,9 +12,9 @@ type step struct {
 	from   *version // a live version, or nil to start from nothing
 	seq    uint64
 	values Vector
-	report bool  // the report's terms are needed
-	fill   []int // families that get leaves if they are bare
-	bare   bool  // no leaves are kept
+	report bool        // the report's terms are needed
+	adopt  []*madeLeaf // leaves for bare families, which are checked as if they had moved
+	bare   bool        // no leaves are kept
 
 	to *version
 	// The terms that moved are those of these slots, and those above these
@@ -40,7 +40,7 @@ func advance(steps []*step) error {
 	}
 	for _, s := range failed {
 		s.slice.unload()
-		s.from = nil
+		s.from, s.adopt = nil, nil
 	}
 	if failed, err = tryAdvance(failed); len(failed) > 0 {
 		return fmt.Errorf("shard %d: %w", failed[0].slice.shard, ErrDamaged)
@@ -128,35 +128,40 @@ func (s *step) moveReport(b *batch, old []Point, d *keyedDifference) {
 	s.to.live.report = report
 }
 
-// moveLeaves shares the leaves that do not change, and fills those of s.fill.
+// moveLeaves shares the leaves that do not change, moves the others, and adopts new ones.
 func (s *step) moveLeaves(b *batch, old [][]Point, dirty *keyedDifference) error {
 	radix, leaves := s.slice.checker.familySlots(), s.to.live.leaves
 	copy(leaves, old)
 	for lo, hi := range runs(dirty.slots, radix) {
 		if family := int(dirty.slots[lo]) / radix; leaves[family] != nil {
-			s.ownLeaf(b, family, slices.Clone(leaves[family]), dirty, lo, hi)
+			b.moveLeaf(s.ownLeaf(family, leaves[family]), dirty, lo, hi)
+			s.movedSlots = append(s.movedSlots, dirty.slots[lo:hi]...)
 		}
 	}
-	for _, family := range s.fill {
-		if family >= len(leaves) || leaves[family] != nil {
+	for _, made := range s.adopt {
+		lo, hi := made.family*radix, (made.family+1)*radix
+		if made.family >= len(leaves) || leaves[made.family] != nil {
 			continue
 		}
-		d, err := b.keyed(s.slice, diffWithin(Vector{}, s.values, family*radix, (family+1)*radix))
+		d, err := b.keyed(s.slice, diffWithin(made.values, s.values, lo, hi))
 		if err != nil {
 			return err
 		}
-		s.ownLeaf(b, family, make([]Point, 2*radix), &d, 0, len(d.slots))
-		s.movedFamilies = append(s.movedFamilies, uint32(family*radix))
+		b.moveLeaf(s.ownLeaf(made.family, made.terms), &d, 0, len(d.slots))
+		for slot := lo; slot < hi; slot++ {
+			s.movedSlots = append(s.movedSlots, uint32(slot))
+		}
+		s.movedFamilies = append(s.movedFamilies, uint32(lo))
 	}
 	return nil
 }
 
-// ownLeaf gives a family a leaf of its own, moved by the slots of d from lo up to hi.
-func (s *step) ownLeaf(b *batch, family int, leaf []Point, d *keyedDifference, lo, hi int) {
-	s.to.live.leaves[family] = leaf
-	s.to.live.ownLeaves++
-	b.moveLeaf(leaf, d, lo, hi)
-	s.movedSlots = append(s.movedSlots, d.slots[lo:hi]...)
+// ownLeaf gives a family a copy of a leaf, and returns that.
+func (s *step) ownLeaf(family int, leaf []Point) []Point {
+	l := s.to.live
+	l.leaves[family] = slices.Clone(leaf)
+	l.ownLeaves++
+	return l.leaves[family]
 }
 
 // moveUpper moves the P's above the slots, and the U's of bare families.

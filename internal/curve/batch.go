@@ -5,7 +5,7 @@ import "math/bits"
 const (
 	// batchAdditions is the work at which a batch is evaluated: enough to hide
 	// its inversions, while its points stay near the core.
-	batchAdditions = 16384
+	batchAdditions = 8192
 	// minPairsPerSum is how many additions a round needs, for each lane that
 	// Horner's rule would keep busy, to be worth an inversion.
 	minPairsPerSum = 24

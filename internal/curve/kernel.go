@@ -10,7 +10,7 @@ const (
 	// lanes is how many points the vector kernel holds side by side.
 	lanes = 8
 	// maxChords is the most additions that share one inversion.
-	maxChords = 2048
+	maxChords = 1024
 )
 
 // A kernel runs the inner loops. It owns scratch memory, so it serves one
