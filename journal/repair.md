@@ -30,7 +30,8 @@ repair, to any later cut and from any peer, has less to fetch. The test crashes 
 every reply.
 
 Skipping batches has two costs. The request ids of those batches are unknown, so the
-store says from which epoch its notes are complete (R7). And a lagging parent can write
+store says from which epoch its notes are complete (R7), and another member supplies the rest
+(replication.md). And a lagging parent can write
 into a repaired child's gap, which the model test found; see storage.md.
 
 ## Outlasting the window

@@ -44,6 +44,12 @@ its batches one by one and declares its table of ids incomplete.
 **The table of ids is a list of cuts, not a map.** An id names an epoch before its write, so a first
 attempt need only be looked for in the one or two cuts since. Backups never build an index.
 
+**A table of ids is refilled beside the repair, not in it.** A repaired replica knew no earlier ids, so after restarts in
+quick succession a retry could end unknown. Ids cannot be checked against the commitment, and a repair takes its pages from
+anyone, so they do not belong there. Instead any member whose table is short asks another member, newest cuts first. That
+also covers missed notices. It is served from memory, not from the store, so a table can be handed on through any number of
+repairs; the simulation wipes all three replicas in turn and still gets the first answer.
+
 **The WAL is trimmed by logging again.** A checkpoint starts a segment with every batch that the store
 does not have yet, flushes the store, and deletes the older segments. A lagging shard cannot pin a
 segment, and there is no per-shard bookkeeping to get wrong.

@@ -23,7 +23,7 @@ One entry an epoch holds every cut, about 300 bytes each. Three things were left
 - **Compressed points.** They would nearly halve the entry, but at the design study's 6 us each, 32,768 of them cost
   every sealer 200 ms.
 
-The leader checks only each shard's best pair, and only in the last quarter of an epoch, since earlier ones are
+The leader checks only each shard's best pair, and only near the end of an epoch, since earlier ones are
 mostly overtaken. What is still unchecked when the seal is due is checked then.
 
 The ledger holds the right edge of the root log. A sealer that was sent a snapshot can therefore sign the next
