@@ -36,7 +36,7 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 		case machine.Urgent:
 			job()
 		case machine.Patient:
-			priority.Lower()
+			priority.Lower(priority.Awaited)
 			job()
 		case machine.Bulk:
 			j.turns <- struct{}{}
@@ -52,7 +52,7 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 // work runs bulk jobs, from job on, on a thread that yields to reads. The
 // thread stays for later jobs, since it could serve nothing else.
 func (j *jobs) work(job func()) {
-	priority.Lower()
+	priority.Lower(priority.Awaited)
 	for ; ; job = <-j.idle {
 		job()
 		<-j.turns

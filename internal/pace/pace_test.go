@@ -115,9 +115,9 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 func TestAnEarlyRoundClosesOnlyTheExcess(t *testing.T) {
 	m := newModel(100 * time.Millisecond)
 	m.run(10, 2500)
-	// An epoch's work is 0.5 s, and Main has time for 0.39 s.
-	if got := m.run(10, 2500); got.early < got.taken/10 || got.early > got.taken/4 {
-		t.Errorf("got %+v, want about a fifth closed early", got)
+	// An epoch's work is 0.5 s, and Main has time for 0.31 s.
+	if got := m.run(10, 2500); got.early < got.taken*30/100 || got.early > got.taken*45/100 {
+		t.Errorf("got %+v, want about two fifths closed early", got)
 	}
 }
 

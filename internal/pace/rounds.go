@@ -42,7 +42,7 @@ const (
 
 const (
 	// fillPercent is how much of the time for it the expected work may take.
-	fillPercent = 70
+	fillPercent = 55
 	// lightWritesPerSecond is the most with which a node is lightly loaded. A
 	// round then costs mostly its pairing, fsyncs and messages.
 	lightWritesPerSecond = 256

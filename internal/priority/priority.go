@@ -11,6 +11,16 @@ import (
 	"sync/atomic"
 )
 
+// A Level is how far a thread yields, in steps of the kernel's nice value.
+type Level int32
+
+const (
+	// Awaited work has a deadline. It gets a quarter of a core that a read wants too.
+	Awaited Level = 5
+	// Upkeep has none. It gets a sixth of a core that awaited work wants too.
+	Upkeep Level = 12
+)
+
 var enabled atomic.Bool
 
 // Enable lets the process's threads, present and future, interrupt those that
@@ -20,9 +30,9 @@ func Enable() { enabled.Store(quickenThreads()) }
 // Lower gives the calling goroutine a thread of its own, which yields to the
 // process's others. A priority cannot be raised again, so the thread ends with
 // the goroutine.
-func Lower() {
+func Lower(to Level) {
 	if enabled.Load() {
 		runtime.LockOSThread()
-		lowerThread()
+		lowerThread(to)
 	}
 }

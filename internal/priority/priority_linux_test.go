@@ -35,7 +35,7 @@ func TestOnlyTheCallerIsLowered(t *testing.T) {
 	}
 	for range goroutines {
 		ended.Go(func() {
-			Lower()
+			Lower(Awaited)
 			if got := policy(t); got != unix.SCHED_BATCH {
 				t.Errorf("a lowered goroutine has policy %d", got)
 			}

@@ -12,9 +12,7 @@ const (
 	// From Linux 6.12, a thread that wakes interrupts one with a longer time slice.
 	shortSlice = 300 * time.Microsecond
 	longSlice  = 3 * time.Millisecond
-	// lowerBy leaves a lowered thread a quarter of a core that another wants too.
-	lowerBy = 5
-	maxNice = 19
+	maxNice    = 19
 )
 
 // processNice is the nice value with which the process was started.
@@ -37,7 +35,7 @@ func quickenThreads() bool {
 	return true
 }
 
-func lowerThread() {
-	nice := min(processNice+lowerBy, maxNice)
+func lowerThread(to Level) {
+	nice := min(processNice+int32(to), maxNice)
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
 }

@@ -4,4 +4,4 @@ package priority
 
 func quickenThreads() bool { return false }
 
-func lowerThread() {}
+func lowerThread(Level) {}

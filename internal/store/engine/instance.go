@@ -106,7 +106,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		L0CompactionThreshold:      2 * flushesTogether,
 		L0CompactionFileThreshold:  maxBacklogTables,
 		LBaseMaxBytes:              3 * flushesTogether * int64(in.memtableBytes),
-		CompactionConcurrencyRange: func() (int, int) { return 1, 4 },
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(pebble.DataCorruptionInfo) { db.damaged.Store(true) },
 			BackgroundError: func(err error) {
@@ -115,8 +115,8 @@ func (db *DB) open(dir string) (*instance, error) {
 				}
 			},
 			// Each of these runs on the goroutine that does the work, and ends with it.
-			CompactionBegin: func(pebble.CompactionInfo) { priority.Lower() },
-			FlushBegin:      func(pebble.FlushInfo) { priority.Lower() },
+			CompactionBegin: func(pebble.CompactionInfo) { priority.Lower(priority.Upkeep) },
+			FlushBegin:      func(pebble.FlushInfo) { priority.Lower(priority.Awaited) },
 			FlushEnd: func(info pebble.FlushInfo) {
 				in.guard.flushEnded(info.Err)
 				in.locator.tablesChanged()

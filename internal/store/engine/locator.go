@@ -80,7 +80,7 @@ func newLocator(fs vfs.FS, dir string, options Options) *locator {
 func (l *locator) start() {
 	l.tablesChanged()
 	l.worker.Go(func() {
-		priority.Lower()
+		priority.Lower(priority.Awaited)
 		for <-l.wake; !l.closed.Load(); <-l.wake {
 			l.catchUp()
 		}
