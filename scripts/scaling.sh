@@ -49,11 +49,10 @@ keys)
 	start --nodes 12
 	preload "${load[@]}"
 	spread
-	sleep 15
-	spread
+	for _ in 1 2 3; do sleep 6 && spread; done
 	round=0
 	for rate in ${RATES:-20000 40000 60000 80000 120000 160000}; do
-		shardroot bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 12s | tail -n 1 >"$work/run"
+		shardroot bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 12s >"$work/run" || { cat "$work/run" && exit 1; }
 		jq -c --arg offered "$rate" '{$offered, sealed_per_s, ack_p99_ms, read_p99_ms, refused, wrong_answers, sealed_per_cpu_s}' "$work/run"
 		jq -e '.refused == 0' "$work/run" >/dev/null || break
 	done
@@ -100,7 +99,7 @@ grow)
 	load=(--records "${RECORDS:-2000000}" --seed 1)
 	start --nodes 8 --shards 512 --slots 512 --page-records 16
 	preload "${load[@]}"
-	shardroot bench "${load[@]}" --round 1 --batched --rate "${RATE:-10000}" --duration "${DURATION:-150s}" --interval 10s &
+	shardroot bench "${load[@]}" --round 1 --batched --rate "${RATE:-10000}" --duration "${DURATION:-160s}" --interval 10s &
 	bench=$!
 	sleep 20
 	spread
@@ -112,7 +111,7 @@ grow)
 	sleep 55
 	spread
 	shardroot drain --no-wait node-{9..16} >/dev/null
-	sleep 70
+	sleep 80
 	spread
 	wait $bench
 	;;

@@ -20,9 +20,11 @@ const (
 	// A copy of a shard that has all its members counts as calmCount, however small.
 	calmCount    = 4
 	maxCopyBytes = 128 << 20
-	// While a shard has all its members, its move gets only calmShare of that room,
-	// unless the node will have over twice the mean after foresight more of its writes.
+	// While a shard has all its members, its move gets only calmShare of that room.
+	// It gets more, up to maxShare, if a member will have over twice the mean after
+	// foresight more of its writes.
 	calmShare = 0.25
+	maxShare  = 2
 	foresight = 15 * time.Second
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience.
@@ -140,8 +142,15 @@ func (r *round) unseat(s *shard, from *host) {
 
 // busy reports whether h has no room to send or take a copy of s.
 func (r *round) busy(h *host, s *shard) bool {
-	excess := max(1, (h.weight+h.coming)/r.meanWeight-1)
-	return h.copying >= 1 || s.healthy && h.copying >= calmShare*excess*excess
+	share := calmShare
+	for _, p := range s.Members {
+		excess := max(1, (r.host(p).weight+r.host(p).coming)/r.meanWeight-1)
+		share = max(share, min(calmShare*excess*excess, maxShare))
+	}
+	if !s.healthy {
+		share = max(share, 1)
+	}
+	return h.copying >= share
 }
 
 // movable reports whether a move of s can begin now.

@@ -37,6 +37,7 @@ type trend struct {
 	reports               uint64 // since its range last changed
 	slots, records, bytes uint64
 	grew                  bool    // at its last report
+	narrow                bool    // likewise
 	writes                float64 // a second, at its last report
 	load                  float64 // writes a second, averaged, with reads at their cost
 	hotEpochs             uint64  // in a row with writes that a split would divide
@@ -194,11 +195,13 @@ func (r *round) observe(s *shard, load wire.Load) {
 	writes := r.perSecond(load.Writes)
 	// A shard that has just split reports the traffic of both halves.
 	if justSplit := s.splitEpochs > 0 && s.SplitTo == 0; justSplit {
-		writes, s.load, s.reports = 0, s.load/2, 0
+		if writes, s.load, s.reports = 0, s.load/2, 0; s.narrow {
+			s.load = 0 // Appends go on in the upper half.
+		}
 	}
 	s.grew, s.writes = s.reports > 0 && load.Records > s.records, writes
 	s.slots, s.records, s.bytes = uint64(load.SlotsUsed), load.Records, load.Bytes
-	s.reports++
+	s.reports, s.narrow = s.reports+1, load.Narrow
 	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
 	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
 		s.hotEpochs = 0
