@@ -54,7 +54,9 @@ func (b *batch) add(index int, start *Point, points []Point, weights []weight, w
 }
 
 // full reports whether the batch is large enough and would leave no lane idle.
-func (b *batch) full() bool { return b.additions >= batchAdditions && len(b.jobs)%lanes == 0 }
+func (b *batch) full() bool {
+	return b.additions >= batchAdditions && len(b.jobs)%b.kernel.width() == 0
+}
 
 // openJob gives j count lists, and puts its start in the first.
 func (b *batch) openJob(j *job, count int) []list {
@@ -74,7 +76,7 @@ func (b *batch) flush(out []Point) {
 		return
 	}
 	b.recoding.spread(b)
-	b.collapse(0, minPairsPerSum*min(len(b.jobs), lanes))
+	b.collapse(0, minPairsPerSum*min(len(b.jobs), b.kernel.width()))
 	b.kernel.fold(out, &b.arena, b.takeFinished(out), b.recoding.digitBits)
 	b.reset(1)
 	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0

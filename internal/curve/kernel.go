@@ -16,6 +16,8 @@ const (
 // A kernel runs the inner loops. It owns scratch memory, so it serves one
 // workspace. Outputs do not overlap the inputs that are read.
 type kernel interface {
+	// width is how many sums or rows take the time of one.
+	width() int
 	// addPairs sets out[i] to the sum of pairs[i], for at most maxChords pairs.
 	addPairs(out, pool []Point, pairs []pair)
 	// rotate multiplies points by ω and by ω².
@@ -58,6 +60,8 @@ func (libraryFormulas) addMixed(p *Jacobian, q *Point, sign ref) {
 	}
 	p.AddMixed(q)
 }
+
+func (*plainKernel) width() int { return 1 }
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 	// Until the runs are inverted, out holds the second point's x and the rise.

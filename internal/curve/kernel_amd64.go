@@ -87,6 +87,8 @@ var (
 	}()
 )
 
+func (*vectorKernel) width() int { return lanes }
+
 func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
 	const width = 2 * lanes
 	s := k.scratch

@@ -6,8 +6,6 @@ import "github.com/consensys/gnark-crypto/ecc/bn254"
 
 func kernels() []kernel { return []kernel{newPlainKernel()} }
 
-func fastestLanes() int { return 1 }
-
 func fastestLoop(fixed []bn254.G2Affine) millerLoop { return blockLoop(fixed, fastestDot()) }
 
 func fastestDot() dot { return plainDot }

@@ -56,7 +56,9 @@ func (s *Stencil) Apply(out []Jacobian, rows []Row) {
 }
 
 // Lanes returns how many rows Apply does in the time of one.
-func Lanes() int { return fastestLanes() }
+func Lanes() int { return fastestWidth() }
+
+var fastestWidth = sync.OnceValue(func() int { return fastestKernel().width() })
 
 // Affine sets out[i] to points[i], with one inversion for all.
 func Affine(out []Point, points []Jacobian) {

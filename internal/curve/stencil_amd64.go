@@ -8,13 +8,6 @@ import "github.com/consensys/gnark-crypto/ecc/bn254/fp"
 // chain needs: when a row has few points, its registers are often equal.
 type projective [3]vector
 
-func fastestLanes() int {
-	if haveVectors {
-		return lanes
-	}
-	return 1
-}
-
 func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 	registers := &k.scratch.registers
 	for at := 0; at < len(rows); at += lanes {
