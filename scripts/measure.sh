@@ -14,7 +14,7 @@ shift
 : "${PORT:=7400}" "${DURATION:=20s}" "${HOT_DURATION:=8s}" "${SHARDS:=8192}" "${SLOTS:=256}" "${RECORDS:=3700000}"
 : "${RATES:=10000 40000}" "${HOT_RATES:=25000 50000}" "${HOT_RECORDS:=366000}" "${WARM_UP:=6s}"
 : "${SMALL_SHARDS:=512}" "${SMALL_RECORDS:=400000}" "${SMALL_RATE:=5000}" "${IMPORT_RECORDS:=1000000}"
-: "${SOAK_RATE:=10000}" "${SOAK_DURATION:=30m}" "${SOAK_INTERVAL:=2m}" "${SOAK_RECORDS:=2500000}" "${SOAK_MEMORY:=3GiB}"
+: "${SOAK_RATE:=8000}" "${SOAK_DURATION:=30m}" "${SOAK_INTERVAL:=2m}" "${SOAK_RECORDS:=2500000}" "${SOAK_MEMORY:=3840MiB}"
 binary=$work/shardroot
 [ -x "$binary" ] || go build -o "$binary" ./cmd/shardroot
 all_cores=$(taskset -pc $$ | sed 's/.*: //')
@@ -199,6 +199,7 @@ soak() {
 		"| \(if has("server_cpu_s") then "All" else .seconds / 60 end) | \(.sealed_per_s | round) | \(.ack_p99_ms | ms)" +
 		" | \(.read_p99_ms | ms) | \(.old_read_p99_ms | ms) | \(.range_p99_ms | ms) | \(.refused)"' |
 		while read -r figures; do
+			if [[ $figures == "| All"* ]]; then echo "$figures | | | | |" && continue; fi
 			scrape
 			echo "$figures | $(largest process_resident_memory_bytes) | $(largest shardroot_store_compaction_debt_bytes)" \
 				"| $(largest shardroot_store_disk_bytes) | $(awk "BEGIN { printf \"%.1f\", ($cpu - $last_cpu) / ($(now) - $last_at) }") |"
