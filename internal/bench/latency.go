@@ -21,8 +21,12 @@ const (
 type histogram [buckets + 1]atomic.Uint64
 
 func (h *histogram) add(d time.Duration) {
+	h[bucketOf(d)].Add(1)
+}
+
+func bucketOf(d time.Duration) int {
 	i := math.Ceil(math.Log(float64(max(d, firstBucket))/float64(firstBucket)) / math.Log(bucketGrowth))
-	h[min(int(i), buckets-1)].Add(1)
+	return min(int(i), buckets-1)
 }
 
 func (h *histogram) fail() { h[buckets].Add(1) }
@@ -56,6 +60,15 @@ func (s *snapshot) succeeded() (n uint64) {
 // quantileMS returns the latency that the given share of requests stayed within.
 func (s *snapshot) quantileMS(q float64) float64 {
 	return s.rankMS(uint64(math.Ceil(q * float64(s.succeeded()+s.failed()))))
+}
+
+// latePercent returns how many requests in a hundred failed, or may have taken over limit.
+func (s *snapshot) latePercent(limit time.Duration) float64 {
+	var late uint64
+	for _, count := range s[bucketOf(limit):] {
+		late += count
+	}
+	return math.Round(1e5*float64(late)/float64(max(1, s.succeeded()+s.failed()))) / 1e3
 }
 
 // slowestMS returns the longest latency among the requests that succeeded.

@@ -17,6 +17,12 @@ const (
 	timings
 )
 
+// The service limits for the p99 of acks and of latestReads.
+const (
+	ackLimit  = 3 * time.Second
+	readLimit = 25 * time.Millisecond
+)
+
 // A meter counts what happens, concurrently.
 type meter struct {
 	latency                                  [timings]histogram
@@ -54,10 +60,13 @@ type Figures struct {
 	RangeP99MS     float64 `json:"range_p99_ms"`
 	MaxRootGapMS   float64 `json:"max_root_gap_ms"`
 	RootAgeP50MS   float64 `json:"root_age_p50_ms"`
-	Refused        uint64  `json:"refused"` // writes and reads, and those that timed out
-	RefusedReads   uint64  `json:"refused_reads"`
-	UnknownWrites  uint64  `json:"unknown_writes"`
-	WrongAnswers   uint64  `json:"wrong_answers"`
+	// Unlike a p99, the shares past the limits can be averaged over several machines' parts.
+	LateAcksPercent  float64 `json:"late_acks_percent"`
+	LateReadsPercent float64 `json:"late_reads_percent"`
+	Refused          uint64  `json:"refused"` // writes and reads, and those that timed out
+	RefusedReads     uint64  `json:"refused_reads"`
+	UnknownWrites    uint64  `json:"unknown_writes"`
+	WrongAnswers     uint64  `json:"wrong_answers"`
 }
 
 func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
@@ -75,6 +84,7 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 		ReadP50MS: l[latestReads].quantileMS(0.5), ReadP99MS: l[latestReads].quantileMS(0.99),
 		OldReadP99MS: l[oldReads].quantileMS(0.99), RangeP99MS: l[rangeReads].quantileMS(0.99),
 		MaxRootGapMS: l[rootGaps].slowestMS(), RootAgeP50MS: l[rootAges].quantileMS(0.5),
+		LateAcksPercent: l[acks].latePercent(ackLimit), LateReadsPercent: l[latestReads].latePercent(readLimit),
 		Refused: l[acks].failed() + refusedReads, RefusedReads: refusedReads,
 		UnknownWrites: r.unknown - earlier.unknown, WrongAnswers: r.wrong - earlier.wrong,
 	}
