@@ -48,31 +48,75 @@ CPU-second), so that gain is unproven.
 
 ## 4. When batches close
 
-A write waits for the next close, the seal and the notice, and the limit is 3 s with 2 s epochs. One batch
-an epoch would be cheapest, but all curve work would have to fit in the last 0.8 s. So there are three, at
-10%, 47% and 72% of the epoch, the last being the shortest. That predicts a worst case of 2.56 s plus the
-notice's delay; the measured p99 is 2.7 to 2.9 s. No other schedule was measured.
+Batches first closed three times an epoch, which spread the curve work and paid each batch's fixed costs three times.
+A node now closes one when the work fits ([batch-schedule.md](batch-schedule.md)).
 
-A round's batches all arrive at once, so curve work starts on one core and gets another for each 50 ms that
-it waits. An execution trace at 250,000 writes a second showed no goroutine runnable for more than 12 ms.
+## 5. CPU, everywhere at once
 
-## 5. Where the time goes now
+At this point 128 cores gave out near 390,000 writes a second. On three machines of 8 cores, with 15 records a page,
+a write cost 170 us in the nodes' profiles, and 220 to 280 us with 60 records a page.
 
-Three machines of 8 cores, 60,000 writes a second, 15 records a page: 170 us a write in the nodes' profiles.
+| Part | us a write | Where it went next |
+|---|--:|---|
+| Reads, a quarter of one for each write (openings 20, pages and values 15, ranges 7, HTTP 14) | 61 | [read-path.md](read-path.md), [http.md](http.md) |
+| The primary's opening terms | 40 | [opening-terms.md](opening-terms.md) |
+| Applying batches on three replicas, page hashing included | 25 | [pages.md](pages.md) |
+| Commits, flushes and compactions (32 once compactions have caught up with the load) | 13 | [storage.md](storage.md) |
+| The backups' commitments | 6 | |
+| The event loop, Go's scheduler and the rest | 25 | |
 
-| Part | us a write |
-|---|--:|
-| Reads, a quarter of one for each write (openings 20, pages and values 15, ranges 7, HTTP 14) | 61 |
-| The primary's opening terms | 40 |
-| Applying batches on three replicas, page hashing included | 25 |
-| Commits, flushes and compactions (32 once compactions have caught up with the load) | 13 |
-| The backups' commitments | 6 |
-| The event loop, Go's scheduler and the rest | 25 |
+No part was large enough to be the answer, so each was redesigned on its own. After that, 16 machines sealed 418,000
+writes a second with their nodes at about 45% of the cores, and 140 us a write. Only the reads' p99 missed its limit:
+56 to 74 ms, against 25.
 
-At 100 million records and more, pages hold 60 records, hashing takes 14% of a node and compaction 12%, and
-a sealed write costs 220 to 280 us. That, and the read tail, are why 400,000 is missed. The read tail is not
-explained: it is not Go's scheduler, and it varies from 27 to 80 ms between half-minutes of one run. The test
-network's single-threaded tunnels and the hosts' other tenants are suspects, not findings.
+## 6. The tail of reads
 
-What to try next: keep a page's inner hashes so that a write rehashes a path; run curve work and compactions
-at a lower kernel priority than reads; keep values out of compactions for inserts, which are 70% of the load.
+### Kernel priorities
+
+Our guess was that reads wait behind curve work. On one core with three nodes and 2,400 writes a second, one run each:
+
+| Bulk jobs' threads | Read p99, ms | CPU-seconds |
+|---|--:|--:|
+| As all others | 16 | 8.1 |
+| Nice +10 | 16 | 8.1 |
+| `SCHED_IDLE` | 28 | 11.7 |
+| `SCHED_BATCH`, and 0.3 ms time slices for the others | 26 | 9.3 |
+| Nice +10 and the short slices | 17 | 9.9 |
+
+So on one core it gained nothing. `SCHED_IDLE` was worse, and once gave 205 ms; we think that the runtime's other threads
+spin while they wait for the starved one. On three machines of 8 cores at 85,000 writes a second, each machine ran another
+policy at the same time, and the policies then changed places. This is the p99 of a trivial HTTP request:
+
+| Policy | First run, ms | Second run, ms |
+|---|--:|--:|
+| None | 11.1 | 19.8 |
+| Bulk jobs on 6 of the 8 cores | 10.9 | 13.5 |
+| Nice +7, short slices for the others, and three more threads | **7.3** | **12.7** |
+
+We kept the last, at nice +5 so that another program on the machine cannot starve writes as easily. It was a small part
+of the answer: inside the node, a read's p99 was already under 1 ms.
+
+### Memory given back
+
+A bare TCP echo between the same machines had a p99 of 22 to 33 ms under that load, so most of the tail was outside our
+process. We blamed the test network, which was half right. With no server running, writing and syncing files disturbed
+the echo little, but it stalled for up to 270 ms after a large process exited, and up to 90 ms after files were deleted.
+Sampling the kernel's counters at each stall showed why. The virtual machines hand free memory back to their host, and
+their network stands still meanwhile, about 0.4 ms for each megabyte. A compaction ends by deleting gigabytes of tables,
+and so frees their file cache.
+
+| Obsolete tables are deleted | On 3 machines: MB handed back in 25 s | On 16 machines at 460,000 to 470,000 writes a second: read p99, ms |
+|---|--:|--:|
+| At once | 42 to 714 | |
+| At 128 MB a second, by Pebble's own pacing | 0 to 376 | 21 to 74, over five load machines and three runs |
+| As fast as new tables are written (`engine/trash.go`) | | 13 to 30, over eight load machines |
+
+The last step is confounded: it came with three more load machines and a cheaper way to read values. A load machine's own
+tunnel matters, since the slowest of them always had the slowest echo too.
+
+### Compactions against rounds
+
+The first run of five minutes then held for three. After that acknowledgements took up to 15 s and 0.2% of all requests
+were refused. Some disks had filled, and batches missed their seal while compactions ran on four threads at the same
+priority as the round. Compactions now yield to rounds and use two threads, and a round plans to fill 55% of its time,
+not 70%. With a smaller opening key to leave room on the disks, the next run refused nothing.
