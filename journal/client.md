@@ -51,7 +51,7 @@ in a CSV file looked like its end.
 
 ## Batching reads
 
-A node gets at most four requests for keys at once, and reads that wait behind them go together. An idle
+A node got at most four requests for keys at once (now twelve), and reads that wait behind them go together. An idle
 client so pays no delay. With 256 readers and no pairing checks on a five-node cluster, two runs gave 21,800
 and 24,500 reads a second, against 21,000 and 17,400 with a request for each read. That is a far smaller gain
 than the design study's 500,000 replies a second in batches of 16 suggested; the machine was saturated, and
@@ -107,6 +107,10 @@ An audit makes none. A range cannot do as it does, since one shard's top levels 
 | A shard gets its leaves before a long segment, not after 40 openings from values | 9.5 | 17 |
 
 A second scan costs the nodes 6 s, so most of the rest is making terms that no reader had needed before.
+
+The whole registry (8,192 shards, 4 million records, 1.8 million pages) then took 20 s at first and 14 s the second
+time, with six nodes and the client on nine cores. `audit --full` took 5.6 s. The 73 s was on 32 cores without IFMA, so
+only the table compares like with like.
 
 ## Reads of one shard's floor
 

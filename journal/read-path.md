@@ -58,7 +58,7 @@ The bottlenecks, in the order met (`BenchmarkFullShard`: 366,000 records, 2,000 
 
 A cold read of that shard took 151 us, one of an old epoch 959 us, and a range of 100 took 577 us.
 
-## Where it stands
+## The first runs at 50,000 a second
 
 Three nodes with `--cores 2` and 4 GiB each, one shard, 50,000 single-proof requests a second for 16 s. The
 load was open loop, from a bare socket client on 192 connections that checked only each reply's status.
@@ -96,11 +96,55 @@ same time on one machine with a load of 40 to 100, three nodes each with `--core
 | 15,000 | 20,000 | 78 ms | 45 ms |
 
 Server CPU time was within 5% in four pairs, and 12% higher in the one that got worse. In five more pairs one cluster
-or both were overrun, with no steady winner. We kept it for the benchmark and four pairs of five. It has not been
-run at 50,000 a second or on real machines, so the 10 ms limit is still **missed**.
+or both were overrun, with no steady winner. We kept it for the benchmark and four pairs of five. It had not been
+run at 50,000 a second then.
 
 Overrun nodes in those runs refused next to nothing: the reads waited in the client. Counting refused reads as demand
 would therefore not have brought mirrors.
+
+## Reaching 10 ms
+
+We stopped reading one p99 for a run, and printed one for every 100 ms, in rows of an epoch. Beside that went the
+collector's log and the start and end of each job that works ahead. Each cause then had a shape. In order, all at
+50,000 reads a second on six cores:
+
+1. **The generator**, which was slower than the servers. [http.md](http.md) has that, and the servers' part of HTTP.
+2. **Every holder kept the whole shard.** With 20,000 writes a second even 30,000 reads collapsed within 20 s, and a
+   node spent 23% of its time hashing pages for readers and 15% reading their values. Routing by a key's hash would
+   not help, since every page has keys of every hash. The client knows no page's fences, and a hot shard's keys may
+   share any prefix. So it cuts a sample of its own reads into equal parts (`spread.go`). A holder then loads about
+   1,365 pages an epoch, not 4,096, and the next run held 50,000 with those writes, at a p99 of 243 ms.
+3. **The first two epochs**, with peaks of 400 to 700 ms. Whether to work ahead was decided at a notice, so a shard
+   that had just turned hot met one more seal unprepared. Now its cache decides. What remains is the first 0.1 to
+   0.4 s, while backups make their terms and every page is cold.
+4. **The guess was wrong in most epochs** at 20,000 writes. The last round filled two batches. The job took the
+   first, and the second found it running. It also took 350 to 700 ms once bulk work had a low priority, and often
+   ended after the seal. Now a newer batch stops the old job, the pages are divided among the cores, and it no longer
+   yields after each one. It takes 40 to 320 ms.
+
+Two things went. Values were kept page by page while a read from the store cost 36 us. We first moved that loading to
+the background; then the store got down to one system call. Without the copy, the servers used 4% more CPU time (65.1
+against 62.6 s) with the same tail by eye, so we removed it. And a page that is read once in an epoch is no longer
+opened ahead, since under the registry load it will not be read again. That one is reasoning, not a measurement.
+
+We did not try serving the old epoch until the new one is warm. A client that has just been acknowledged demands the
+new one anyway.
+
+Three nodes and three sealers on six cores, 60 s from a cold start, the generator on six others:
+
+| Writes a second | Read p99 | Servers' cores used | The rest of the machine |
+|--:|--:|--:|---|
+| 1,000 | 12 ms | 3.9 | busy; before step 4, generator on five cores |
+| 20,000 | 312 ms | 5.0 | the same |
+| 1,000 | 3.1 ms | 2.3 | quieter |
+| 20,000 | 6.1 and 4.8 ms | 3.2 and 2.9 | quieter |
+
+Step 4 cannot explain the fall in CPU time. The same work cost 70% more while the neighbouring cores were busy, and
+the last rows were not repeated in that state, so the margin at 20,000 writes is unknown.
+
+With splits and mirrors allowed (five nodes, 40 s), p99 was 4.5 ms at 1,000 writes and **21 ms** at 20,000. There the
+shard split during the run, and the first two five-second windows had 65 and 40 ms. A new half starts as cold as a shard
+that has just turned hot, which is the likely cause. Nothing works ahead for it yet.
 
 ## Redirects
 
