@@ -59,6 +59,7 @@ const (
 	maxRecalledSheets = 64
 	// evictBytes is how far under its budget an eviction takes the shelf, at most.
 	evictBytes = 1 << 20
+	sheetBytes = int(unsafe.Sizeof(sheet{}))
 )
 
 func (s *shelf) bytes() int64 { return s.sheets.Load() + s.history.Load() }
@@ -111,7 +112,7 @@ func (b *binder) set(slot uint32, p *sheet) {
 	if n := int(slot) + 1; n > len(b.sheets) {
 		before := cap(b.sheets)
 		b.sheets = slices.Grow(b.sheets, n-len(b.sheets))[:n]
-		b.shelf.sheets.add((cap(b.sheets) - before) * int(unsafe.Sizeof(*p)))
+		b.shelf.sheets.add((cap(b.sheets) - before) * sheetBytes)
 	}
 	old := &b.sheets[slot]
 	b.shelf.sheets.add(cap(p.entries) - cap(old.entries))
@@ -150,21 +151,22 @@ func (b *binder) offer(slot uint32, p sheet) {
 func (b *binder) remove(unwanted func(slot uint32, p *sheet) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	left := false
 	for slot := range b.sheets {
-		if p := &b.sheets[slot]; p.present && unwanted(uint32(slot), p) {
+		p := &b.sheets[slot]
+		if p.present && unwanted(uint32(slot), p) {
 			b.set(uint32(slot), &sheet{})
 		}
+		left = left || p.present
+	}
+	if !left {
+		b.shelf.sheets.add(-cap(b.sheets) * sheetBytes)
+		b.sheets = nil
 	}
 }
 
 // empty lets go of everything.
-func (b *binder) empty() {
-	b.remove(func(uint32, *sheet) bool { return true })
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.shelf.sheets.add(-cap(b.sheets) * int(unsafe.Sizeof(sheet{})))
-	b.sheets = nil
-}
+func (b *binder) empty() { b.remove(func(uint32, *sheet) bool { return true }) }
 
 // each calls f with the sheets that a slot's page after a batch has become, until
 // it returns false, and reports whether memory had them.

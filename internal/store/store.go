@@ -10,8 +10,10 @@
 //     row may be missing but is never false.
 //   - A step row says how a Commit changed a shard's page list.
 //
-// Every page read from disk is hashed and compared with its slot, and every
-// value with its hash, so that no fault of the disk gives a wrong answer.
+// Memory has one sheet for each slot, from which recent versions of its page can
+// be recalled. Every page that is read, from there or from disk, is hashed and
+// compared with its slot, and every value with its hash, so that no fault of the
+// disk and no wrong guess gives a wrong answer.
 //
 // All methods are safe for concurrent use, except that one shard's Commit, Drop
 // and Rebuild calls must follow each other.
@@ -68,7 +70,7 @@ type Options struct {
 	PageRecords int
 	// MemoryBytes bounds caches and write buffers; garbage that awaits the
 	// collector comes on top. Zero means 256 MiB. Writes are fastest when it
-	// has 130 bytes and twice the key's length for each record.
+	// has 130 bytes and one and a half times the key's length for each record.
 	MemoryBytes int64
 	// Log, if not nil, is told of damage and of a full disk.
 	Log *slog.Logger
