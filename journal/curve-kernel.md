@@ -117,3 +117,63 @@ for the assembly while the machine was quieter.
 - Setup multiplies each base by seven secrets and could share the doublings, for about half the
   instructions by count. It runs once, so we did not build that. Its running time depends on the
   secrets, as the library's does.
+
+## Second pass
+
+Figures here are medians of short runs that alternated with their rivals on the same cores. They supersede the
+tables above for openings and for processors without IFMA, and batches are now of 8,192 additions.
+
+### One chain for every opening
+
+An opening weighs the sibling d places away by L/d. We had treated those as arbitrary short weights, different in
+each sum. But after subtracting the left neighbour from the right one at each distance, every opening has the same
+weights, so any eight sums can follow one addition chain in the lanes, with a single inversion at the end.
+
+| Chain for L/1 to L/15, with the L of radix 32 | Additions | Doublings |
+|---|--:|--:|
+| Bos and Coster's, which subtracts the two largest weights | 72 | 31 |
+| **Merge the two weights with the largest common factor for their size** | 37 | 61 |
+
+We had expected Bos and Coster's to find the common factors by itself. It does not. The merging chain ends by
+multiplying by the factor that all weights share, so the keys no longer need scaling as they are loaded.
+
+In a row with few points, a chain often adds a point to itself. So its formulas are the complete projective ones of
+Renes, Costello and Batina, which need no fallback. Their addition has six independent products, and the scheduler
+started them all: 1,123 spills and reloads, and 222 ns. Ordering it in stages of two products gave 285 and 153 ns,
+the multiplier's rate. The sealers' top openings use the same chain: 50 ms for 8,192 shards, from 82, measured
+before the stages.
+
+### Inversion
+
+In a running node the library's inversion was a ninth of all curve time. Its inner loop branches on each bit.
+Bernstein and Yang's division steps, in plain Go, take 2.6 us where it takes 5.0.
+
+### Without IFMA
+
+`-tags purego` also turns the library's assembly off, so the plain figures above overstate the cost on amd64.
+`GODEBUG=cpu.avx512ifma=off` is the true case.
+
+By count, AVX2 would take about 26 cycles a product at best, against about 45 for MULX, and would need a second
+vector back end. We generate scalar assembly instead: each group formula is one function that keeps its values below
+2p and never branches on them. A single product went from 75 to 41 us on a crowded machine.
+
+A record check spent over half its time in the Miller loop. The points of G2 are fixed, so four steps' lines can be
+multiplied together in advance. Dividing out the vertical lines leaves a polynomial of about 22 coefficients, whose
+evaluation and one full product replace five or six sparse ones. The loop for eight pairs went from 1,131 to 724 us
+with the evaluation in Go, and in another run from 1,008 to 500 us with it in assembly. Five steps were another 6 to
+10% faster, but the polynomials double in length, and preparing a key already takes 14 ms where it took 3.
+
+| Checking a record, ms | Before | After |
+|---|--:|--:|
+| Without IFMA | 1.10 | 0.64 |
+| With it | 0.49 | 0.41 |
+
+Both are on a processor that has IFMA. One that really lacks it had taken 1.33 ms, and was not at hand.
+
+### What did not help
+
+- Batches of 8,192 additions with 1,024 to an inversion are 2 to 4% faster than twice those, on a busy machine.
+  Halving them again is no better.
+- Prefetching the next pairs gained no more than that, and prefetching for Horner's rule gained nothing.
+- With a cheaper inversion, running the affine rounds on to fewer pairs should pay. It changed a primary's time by
+  under 1% in batches of a useful size.

@@ -85,3 +85,108 @@ that, at the cost of making them wait for each other. It is not built.
 For a hot shard, each slot's opening is cached in its version behind an atomic pointer, and the first reader
 computes it for all who wait. The upper levels' shares are cached for each node too. A lookup takes no lock: it
 took 1.06, 0.26 and 0.09 us of wall time on 1, 4 and 8 threads, much of it cache misses.
+
+## Second pass: make a term when a read needs it
+
+The sections above describe the first design. This one replaced its scaled keys, its opening of whole families and
+its reviving of old versions. Unless a figure says otherwise it is the median of five short runs that alternated
+with the old code on the same cores. "Without IFMA" is `GODEBUG=cpu.avx512ifma=off`.
+
+### The restart
+
+After all nodes of 8,192 shards restarted on a processor without IFMA, the cluster refused requests for over a
+minute. A primary's first batch made every term of its shard before it attested: 27 ms, after scaling the keys. A
+job was sized by its writes, so it could hold hundreds of such shards on one core. Meanwhile every read of a shard
+without terms queued for one lock of the whole node, to do the same work again.
+
+Most of that work is the slots' own terms, which are single products and cost three to six times as much as a term
+of a long sum. Neither an attestation nor the first read needs them. So now:
+
+- A shard starts with the report and the terms above its slots. Both are long sums.
+- A reader that finds its family bare makes that one leaf. The next batch adopts it, and keeps it current.
+- A backup that keeps terms for its readers leaves out the report, four of the seven products.
+- Readers wait only for their own shard's derivation. Half of the cores may derive at once.
+- A job counts a cold shard as a third of its slots.
+
+We stopped and started three nodes with 1,536 shards of about 217 slots, so that each led 512 as at full scale.
+They had no IFMA, shared five cores with the load generator, and were offered 1,500 writes a second for 40 s as
+soon as they were ready. There is one run of each, and the second has other work of the same day in it too.
+
+| | Refused | Longest acknowledgement | Read p99 | Within the service limits | Server CPU |
+|---|--:|--:|--:|--:|--:|
+| Before | 10,293 | 34 s | never | not in 40 s | 207 s |
+| After | 0 | 7.8 s | 24 ms | after 12 s | 54 s |
+
+With 1,024 shards on four nodes of 3 million records each, killing one node refused nothing. The longest
+acknowledgement took 4.3 s at 6,000 writes a second with IFMA, and 4.8 s at 2,500 without. Restarting all four on
+those five cores took 13 to 21 s until they were ready; half of that loads records, and an eighth is curve work.
+
+We did not keep terms on disk. A backup has none to save, so a failover would need this path anyway.
+
+A shard that nobody reads never gets leaves. That is the gain that the first design left alone, and it needs no
+backlog: the terms above the slots are always current, so a reader never waits for more than one leaf.
+
+### What failed on the way
+
+**Opening a bare family straight from its values.** That was how old epochs were opened, so the first version used
+it for all bare families, marked them, and let the next batches make up to 64 leaves each. A shard that turned hot
+without IFMA then had a median read of 355 ms for its first 4 s. A leaf's 32 single products fill the lanes, which
+the three long sums did not, so with IFMA the leaf is the cheaper way to open even one slot, and it serves the next
+reader too. The median fell to 2.2 ms, with some changes to the read path in between. Reviving became a cache of leaves, and the limit of 64 went.
+
+**Unchecked keys.** With no leaves, a batch checked nothing that involved the last level's keys, and the test with
+another shard's keys passed a batch that it should refuse. Now the keys of a bare family's changed slots go into the
+batch's pairing check in place of their terms. A reader's leaf is thus checked keys times values that add up to a
+checked U, as an old epoch's opening always was. Before a batch keeps it, it goes through the pairing as well.
+
+**Making each leaf twice.** At first the reader's leaf stayed in its version, and the next batch made it again. The
+readers' half alone was 2.4 us a write in the first minute of a load.
+
+### The checks
+
+A U above the slots is now the sum of its children, not its old value plus a delta. So the D that two replicas
+attest vouches for every U of the families that moved.
+
+The random weights of fault checks had 24 bits, eight additions a point. They now have three signed digits. One bad
+point still never passes. Two errors that are exact multiples of each other cancel about once in 1,000 times instead
+of once in 16 million; such a pair comes from a bug, not from a flipped bit, and a bug repeats. The sealers' check
+of reports faces attackers, and keeps its 128 bits.
+
+### Results
+
+`go test -run xxx -bench . -cpu 1 ./internal/commitment`, in microseconds, for shards of 250 slots. The column
+without IFMA includes the new scalar kernel (curve-kernel.md).
+
+| | With IFMA, before | After | Without, before | After |
+|---|--:|--:|--:|--:|
+| A cold shard's first batch, keys loaded | 3,598 | 2,096 | 27,910 | 6,863 |
+| A write on a primary, 14 a batch | 19.8 | 17.2 | 146 | 73 |
+| The same, 100 a batch | 13.7 | 12.7 | 106 | 55 |
+| A write on a backup, 14 a batch | 1.6 | 1.5 | 10.4 | 6.0 |
+| A cold opening | 29.5 | 19.0 | 120 | 61 |
+| One of an old epoch | 135 | 97 | 593 | 407 |
+| A backup's first in an epoch | 1,891 | 1,158 | 7,617 | 2,251 |
+
+Two clusters then ran side by side on five crowded cores, with IFMA, and differed only in `commitment` and `curve`.
+This was before leaves were adopted. The figures are microseconds a write in the nodes' profiles, one run each.
+
+| Writes a second for each shard | Primary | Both backups | Openings | All curve work |
+|--:|--:|--:|--:|--:|
+| 7 | 48.8 to 42.8 | 11.2 to 9.8 | 34.5 to 24.4 | 97 to 79 |
+| 52 | 32.3 to 28.8 | 7.1 to 7.6 | 28.7 to 20.5 | 68 to 57 |
+
+Without IFMA, a full-size hot shard offered 10,000 reads a second on those cores has a p99 of 5 to 6 ms after its
+first 4 s, and of 320 ms in them. The system as it was before this pass, on a busier machine, refused reads there.
+
+**The aim was to halve the curve work of a write. That is met without IFMA, and missed with it.** A changed slot is
+nine products over three replicas, and the kernel runs them near the multiplier's rate. These were counted, in
+multiplier instructions or from profiles, and not built:
+
+| Idea | Why not |
+|---|---|
+| Store each key's multiple by 2^53, to halve the doublings | The second table of multiples takes back nearly all of it |
+| Store six such multiples and build no table | 40% off the single products, but three times the keys' memory, and a slot must be written twice to repay them |
+| Lower terms once an epoch | An epoch now has one batch when the work fits. D would need a product of its own for the others |
+| Keep old epochs' leaves, shared by slot | About 3 us a write, for 0.3 to 1.2 GB a node and millions of pointers |
+| Gather several readers' openings | An opening is now under 20 us, and at 7,000 reads a second on a node two seldom meet |
+| Fold a batch's pairing into the epoch's | 9 us a write on a node with eight replicas, which is a thousandth of its core |
