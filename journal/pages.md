@@ -25,8 +25,8 @@ cells, and the page's own fences need not be sent, because they are just the fir
 nearly free: the lower is a prefix of the key, and the upper differs from it in one byte. With a 32-byte key a leaf
 takes two SHA-256 blocks with or without them.
 
-The price is that a leaf depends on its neighbours' keys, so an insert changes up to three leaves. Nothing keeps
-leaves between writes today, so that costs nothing yet.
+The price is that a leaf depends on its neighbours' keys, so an insert changes up to three leaves. That cost nothing
+until the store began to keep leaves between writes ([store-speed.md](store-speed.md)).
 
 **26 bytes.** A hash of 208 bits resists collisions to 104 bits, which is what the curve gives anyway. Two of them
 and a tag are 53 bytes, which fit one SHA-256 block with its padding; two whole hashes need two blocks. So
@@ -56,8 +56,8 @@ The tree is now hashed level by level, sixteen messages at a time, by generated 
 | Sixteen lanes (the same run) | 2.8 us | 8.6 us | 16.0 us |
 
 I had estimated 6 us for 90. About half the time is the kernel, and the top levels of a tree leave most lanes empty.
-Hashing several pages in one batch would fill them; it has not been tried. The cost still grows with the page, so a
-write to a page of ten times the records hashes about six times as long.
+Hashing several pages in one batch would fill them; that came later ([store-speed.md](store-speed.md)). Until
+then a write to a page of ten times the records hashed about six times as long.
 
 A server that keeps a hot page's `Tree` makes a proof in 1.0 us, against 11.6 us with rehashing.
 

@@ -1,7 +1,7 @@
 # The store's second pass: sheets and places
 
 With the curve work in hand, the store was the largest cost. In a node's profile under the full one-machine load
-(258 us a write), Apply took 12.3%, reads of Pebble 8.5% and Commit 5.2%. On 128 cores, hashing took 14% and
+(about 260 us a write), Apply took 12.3%, reads of Pebble 8.5% and Commit 5.2%. On 128 cores, hashing took 14% and
 compaction 12%. The aim was to halve each, with no change to digests, proofs or what is on disk.
 
 ## Result
@@ -25,7 +25,7 @@ CPU time of the whole process in us, two runs each, old and new side by side on 
 
 Writes were halved with large pages and not with small ones. **Ranges did not gain.** The rows for reads flatter the
 old code twice: they run on a settled, warm database, and the new figures include hashing the page, which the read
-path used to do afterwards. On clusters under load a value took 61 us before (full size) and 28 after (1,024 shards
+path used to do afterwards. On clusters under load a value took 55 us before (full size) and 28 after (1,024 shards
 on five cores). The same code's figures moved by a factor of two with the machine's other work.
 
 ## Pages are changed in place
@@ -97,7 +97,7 @@ the tables is known to be garbage, and the peak is 3.1 MB.
 
 ## The memory budget
 
-A node had gone 4% over `--memory` in a preload. We suspected the collector's soft limit. The cause was the build: with
+A node had gone 4% over `--memory` in a preload. The cause was the build: with
 cgo, which `go build` turns on wherever there is a C compiler, Pebble takes memtables and blocks from `malloc`, where
 the runtime's limit does not see them. Peak resident MiB of three nodes with 768 MiB, preloading 1.5 million records:
 
