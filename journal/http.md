@@ -2,7 +2,7 @@
 
 ## The problem
 
-The hot shard's target is 50,000 proofs a second with a request for each, and a cached proof takes under 10 us.
+The hot shard's target is 50,000 proofs a second with a request for each, and a cached proof takes about 10 us.
 Everything else in a read was HTTP. On three cores the load generator reached 22,000 reads a second, at about
 150 us each, so the tails that it reported were partly its own queue.
 

@@ -117,7 +117,7 @@ collector's log and the start and end of each job that works ahead. Each cause t
 3. **The first two epochs**, with peaks of 400 to 700 ms. Whether to work ahead was decided at a notice, so a shard
    that had just turned hot met one more seal unprepared. Now its cache decides. What remains is the first 0.1 to
    0.4 s, while backups make their terms and every page is cold.
-4. **The guess was wrong in most epochs** at 20,000 writes. The last round filled two batches. The job took the
+4. **The guess was wrong in about half of the epochs** at 20,000 writes. The last round filled two batches. The job took the
    first, and the second found it running. It also took 350 to 700 ms once bulk work had a low priority, and often
    ended after the seal. Now a newer batch stops the old job, the pages are divided among the cores, and it no longer
    yields after each one. It takes 40 to 320 ms.
@@ -139,7 +139,7 @@ Three nodes and three sealers on six cores, 60 s from a cold start, the generato
 | 1,000 | 3.1 ms | 2.3 | quieter |
 | 20,000 | 6.1 and 4.8 ms | 3.2 and 2.9 | quieter |
 
-Step 4 cannot explain the fall in CPU time. The same work cost 70% more while the neighbouring cores were busy, and
+Step 4 cannot explain the fall in CPU time. The same work seems to cost 70% more while other cores are busy, and
 the last rows were not repeated in that state, so the margin at 20,000 writes is unknown.
 
 With splits and mirrors allowed (five nodes, 40 s), p99 was 4.5 ms at 1,000 writes and **21 ms** at 20,000. There the
