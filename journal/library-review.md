@@ -133,3 +133,9 @@ gnark-crypto. The merged Miller loop is compared with the library's pairing.
 
 **Weaker than before, on purpose.** The weights of the checks for faults in opening terms and top openings now
 have 4,096 values, not 2^24. One bad point is still always caught. Clients check every proof with weights of their own.
+
+**A false alarm.** A run on ascending keys reported 8,641 wrong answers while shards moved, and the new refill of
+request ids was the first suspect. A smaller run gave 8,229, always from its second rate on. Printing the events
+showed that each read had a value which the run itself wrote a few epochs later. The script counted its rounds inside
+a pipeline, so every run was round 1, and repeated the one before on a preload that it took for untouched. With true
+rounds, 15,000, 30,000 and 40,000 writes a second gave no wrong answer. `bench` now refuses a round that it finds was run.

@@ -110,3 +110,27 @@ func FuzzReadTrace(f *testing.F) {
 		}
 	})
 }
+
+func TestARoundThatWasRunIsToldFromANewOne(t *testing.T) {
+	s := Spec{Seed: 1, Records: 50, Duration: time.Second, WriteRate: 100, ReadRate: 25, ValueBytes: 200, Keys: AscendingKeys(nil), Parts: 1, Round: 1, Lanes: 2}
+	first, stored := s.Registry(), map[string][]byte{}
+	valueOf := func(key []byte) []byte { return stored[string(key)] }
+	store := func(lanes []iter.Seq[Op]) {
+		for _, lane := range lanes {
+			for op := range lane {
+				if op.Kind == Put {
+					stored[string(op.Key)] = op.appendValue(nil)
+				}
+			}
+		}
+	}
+	if store(first.Preload); first.wasRun(valueOf) {
+		t.Error("the preload was taken for round 1")
+	}
+	store(first.Run)
+	next := s
+	next.Round = 2
+	if second := next.Registry(); !first.wasRun(valueOf) || second.wasRun(valueOf) {
+		t.Errorf("after round 1: got %v for it and %v for round 2, want true and false", first.wasRun(valueOf), second.wasRun(valueOf))
+	}
+}

@@ -118,6 +118,7 @@ func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),
 		ReadCount:    int(s.ReadRate*s.Duration.Seconds()) / s.Parts,
+		Round:        s.Round,
 	}
 }
 

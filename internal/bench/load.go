@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
 	"math/rand/v2"
@@ -41,6 +42,32 @@ type Load struct {
 	Duration     time.Duration
 	// PreloadCount and ReadCount are how many writes the preload has, and reads the run.
 	PreloadCount, ReadCount int
+	// Round is the Spec's, or 0 for a trace.
+	Round int
+}
+
+// To tell whether a run was made before, probeWrites of the first probeOps of its lanes are looked up.
+const probeWrites, probeOps = 8, 16
+
+// wasRun reports whether the registry shows one of the run's first writes. valueOf
+// returns a key's value, or nil.
+func (l *Load) wasRun(valueOf func(key []byte) []byte) bool {
+	const tellingBytes = 8 // A shorter value may be there by chance.
+	probes := 0
+	for _, lane := range l.Run {
+		ops := 0
+		for op := range lane {
+			if ops++; ops > probeOps || probes == probeWrites {
+				break
+			}
+			if op.Kind == Put && op.ValueSize >= tellingBytes {
+				if probes++; bytes.Equal(valueOf(op.Key), op.appendValue(nil)) {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // appendValue appends the incompressible value of a Put.

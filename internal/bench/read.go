@@ -108,6 +108,15 @@ func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) 
 	}, nil
 }
 
+// valueOf returns key's latest value, or nil if it has none or cannot be read.
+func (r *runner) valueOf(ctx context.Context, key []byte) []byte {
+	a, err := r.client.Get(ctx, key)
+	if err != nil {
+		return nil
+	}
+	return a.Value
+}
+
 // readBack proves a sample of the written keys, which the load may never have read.
 func (r *runner) readBack(ctx context.Context, load Load) {
 	share := readBackWrites / float64(max(1, r.meter.sealed.Load()))

@@ -177,6 +177,11 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The same writes again would change nothing, and so cost little, and the checks
+	// would take what the first run left for wrong answers.
+	if load.Round > 0 && load.wasRun(func(key []byte) []byte { return r.valueOf(ctx, key) }) {
+		return nil, fmt.Errorf("round %d was already run on this preload; choose a new one", load.Round)
+	}
 	if r.options.SkipPreload && r.options.Untouched {
 		eachLane(load.Preload, func(lane iter.Seq[Op]) {
 			for op := range lane {
