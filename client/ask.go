@@ -22,6 +22,9 @@ const (
 	maxBulkHedgeDelay = 2 * time.Second
 	// busyPatience is how long a read waits for a node that is answering others.
 	busyPatience = 3 * time.Second
+	// A node for which longQueue reads wait is overrun, and may be silent for overrunSilence.
+	longQueue      = 8 * shortQueue
+	overrunSilence = 1500 * time.Millisecond
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
 	// they cannot double the load on a cluster that is slow because of load.
 	hedgeCost  = 20
@@ -230,15 +233,19 @@ func (s *asking[T]) waitingFor(n *node) int {
 // costs as much as a hundred on the primary.
 func (s *asking[T]) onlyBusy() bool {
 	last := s.waiting[len(s.waiting)-1]
-	return now()-time.Duration(last.to.heardAt.Load()) < minHedgeDelay && now()-last.sentAt < busyPatience
+	silent := now() - time.Duration(last.to.heardAt.Load())
+	// A hot shard's queue grows so long only when its other holders are overrun too.
+	// Hedging such a backlog would flood the nodes that are to relieve them.
+	return silent < minHedgeDelay && now()-last.sentAt < busyPatience ||
+		silent < overrunSilence && last.to.latestReads.length.Load() > longQueue
 }
 
 // onSilence hedges or begins another round, and returns how long to wait next.
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
+	if len(s.waiting) > 0 && s.onlyBusy() && (s.next < len(s.queue) || s.waiting[0].to.latestReads.length.Load() > longQueue) {
+		return minHedgeDelay
+	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 {
-		if s.onlyBusy() {
-			return minHedgeDelay
-		}
 		waited := now() - s.waiting[len(s.waiting)-1].sentAt
 		if waited < s.pace.longest && !s.pace.mayHedge() {
 			return min(waited, s.pace.longest-waited)

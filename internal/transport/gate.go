@@ -7,12 +7,17 @@ import (
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 const (
 	// maxGateWait is far below handshakeTimeout, so that no work is spent on a
 	// peer that has given up.
 	maxGateWait = 2 * time.Second
+	// nodeTurns is for a node, whose largest crowd is a hot shard's new mirrors.
+	// Each handshake then waits behind the readers, and one at a time would take seconds.
+	nodeTurns = 64
 	// sealerHint is the server name that sealers ask for. It proves nothing and
 	// only skips the gate, so that they find each other amid a crowd of nodes.
 	sealerHint = "from-sealer"
@@ -30,7 +35,12 @@ type gate struct {
 
 func halfTheCores() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
-func newGate() *gate { return &gate{turns: halfTheCores(), maxWait: maxGateWait} }
+func newGate(self wire.Peer) *gate {
+	if self.IsSealer() {
+		return &gate{turns: halfTheCores(), maxWait: maxGateWait}
+	}
+	return &gate{turns: make(chan struct{}, nodeTurns), maxWait: maxGateWait}
+}
 
 // A gated connection holds a turn from the peer's first flight to our answer.
 // It never waits for the peer in between, so a slow one cannot keep a turn.

@@ -143,7 +143,7 @@ func (t *Transport) Serve(l net.Listener) {
 	if t.config.Host != nil {
 		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
 	}
-	gate := newGate()
+	gate := newGate(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = gate.enter
 	handshakes := make(chan struct{}, openfiles.Share(strangerShare, maxHandshakes))
 	for {
