@@ -12,8 +12,10 @@ const (
 	// A request goes ahead without a turn after maxTurnWait, so that one which is
 	// stuck on a disk or a sealer holds the others up no longer.
 	maxTurnWait = 2 * time.Second
-	// While a ration is short, a turn stays unused for restFactor times as long as
-	// it was used, between minRest and maxRest.
+	// While a ration is short, each request owes a rest of restFactor times its own
+	// time, between minRest and maxRest. A turn rests once restAfter is owed, since
+	// a timer on a busy machine is late by more than one request owes.
+	restAfter  = 5 * time.Millisecond
 	restFactor = 3
 	minRest    = 500 * time.Microsecond
 	maxRest    = 20 * time.Millisecond
@@ -49,8 +51,8 @@ func (t *turn) give() {
 	if t.ration = nil; r == nil {
 		return
 	}
-	if r.Short.Load() {
-		time.AfterFunc(min(max(restFactor*time.Since(t.began), minRest), maxRest), func() { <-r.Turns })
+	if r.Short.Load() && r.Owed.Add(int64(min(max(restFactor*time.Since(t.began), minRest), maxRest))) >= int64(restAfter) {
+		time.AfterFunc(time.Duration(r.Owed.Swap(0)), func() { <-r.Turns })
 	} else {
 		<-r.Turns
 	}

@@ -28,9 +28,11 @@ func TestTurns(t *testing.T) {
 
 		second := take(0)
 		r.Short.Store(true)
-		time.Sleep(time.Millisecond)
 		second.give()
-		take(restFactor * time.Millisecond)
+		third := take(0)
+		time.Sleep(restAfter)
+		third.give()
+		take(minRest + restFactor*restAfter)
 		if got := r.Waits.Load(); got != 2 {
 			t.Errorf("got %d waits, want 2", got)
 		}

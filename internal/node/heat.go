@@ -44,7 +44,7 @@ func (n *Node) reportHeat() {
 	rates := map[uint32]float64{}
 	for shard, count := range counts {
 		h.epoch[shard], total = h.epoch[shard]+count, total+count
-		if rate := float64(count) / seconds; rate >= hotReadsPerSecond {
+		if rate := float64(count) / seconds; rate >= hotReadsPerSecond || h.rationed != nil && shard == h.rationed.Shard() {
 			rates[shard] = rate
 		}
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
@@ -133,7 +134,9 @@ func (r *round) addMirrors(s *shard, reads float64) {
 			busy[h.machine()] += h.hotReads
 		}
 	}
-	for pass, busiest := range [...]float64{0, 1 / headroom} {
+	// A hot spot that has just moved away leaves every machine looking busy, and a
+	// shard that got only a few mirrors would wait for those before it got more.
+	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1)} {
 		for _, h := range r.lightest {
 			if reads <= 0 || count == ledger.MaxMirrors {
 				return
@@ -143,7 +146,7 @@ func (r *round) addMirrors(s *shard, reads float64) {
 				continue
 			}
 			r.propose(s, ledger.Change{Kind: ledger.AddMirror, Node: h.ID})
-			taken[m], count, reads, s.servedEpochs = true, count+1, reads-r.capacity(h)+busy[m], 0
+			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
 			h.hotReads += r.capacity(h) / surge
 		}
 	}

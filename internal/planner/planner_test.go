@@ -239,6 +239,18 @@ func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
 	}
 }
 
+func TestAHotSpotThatMovesGetsAllItsMirrorsAtOnce(t *testing.T) {
+	w := newWorld(t, 12, 64)
+	w.run(5)
+	flood := uint64(2 * 12 * Defaults().MirrorReads)
+	w.loads[0].Reads = flood
+	w.run(3)
+	w.loads[1].Reads = flood // The old spot's last report is still that of a flood.
+	if w.run(1); len(w.Shard(0).Mirrors) != 9 || len(w.Shard(1).Mirrors) != 9 {
+		t.Errorf("the old spot has the mirrors %v and the new one %v, want 9 each", w.Shard(0).Mirrors, w.Shard(1).Mirrors)
+	}
+}
+
 func TestTheSameHistoryGivesTheSamePlans(t *testing.T) {
 	history := func() []ledger.Change {
 		w := newWorld(t, 60, 256)

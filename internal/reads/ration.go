@@ -10,6 +10,8 @@ type Ration struct {
 	Turns chan struct{}
 	// Short says that such work is waiting, so that reads should leave it most of the time.
 	Short atomic.Bool
+	// Owed is the time, in nanoseconds, that they have yet to leave it.
+	Owed atomic.Int64
 	// Requests counts those that took a turn, and Waits those that found none free.
 	Requests, Waits atomic.Uint64
 
