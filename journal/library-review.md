@@ -139,3 +139,6 @@ request ids was the first suspect. A smaller run gave 8,229, always from its sec
 showed that each read had a value which the run itself wrote a few epochs later. The script counted its rounds inside
 a pipeline, so every run was round 1, and repeated the one before on a preload that it took for untouched. With true
 rounds, 15,000, 30,000 and 40,000 writes a second gave no wrong answer. `bench` now refuses a round that it finds was run.
+
+Afterwards, two minutes of `chaos` built with the race detector (19 faults, 29 splits, 78 moves) gave no race and no
+violation. The seven fuzz tests of the new or changed parsers ran for 25 s each on four cores, and found nothing.
