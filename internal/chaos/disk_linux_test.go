@@ -126,13 +126,14 @@ func TestFullDiskRefusesAndPasses(t *testing.T) {
 	w.finish(t)
 }
 
-func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
-	w := watch(t)
-	p := w.Sealers[0]
-	// The loop stands for `serve`, and keeps the file system from ending with the process.
+// supervise has a loop start p again whenever it ends. The loop stands for `serve`,
+// and keeps a small file system from ending with the process.
+func supervise(p process) {
 	p.Command = append([]string{"sh", "-c", `while :; do setpriv --pdeathsig KILL "$@"; sleep 1; done`, "sh"}, p.Command...)
-	fill, free := w.moveToSmallDisk(t, p)
-	fill()
+}
+
+func awaitThreeEndsForLackOfRoom(t *testing.T, p process) {
+	t.Helper()
 	e2e.Eventually(t, func() error {
 		log, err := os.ReadFile(p.Log)
 		if err == nil && strings.Count(string(log), syscall.ENOSPC.Error()) < 3 {
@@ -140,6 +141,15 @@ func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
 		}
 		return err
 	})
+}
+
+func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
+	w := watch(t)
+	p := w.Sealers[0]
+	supervise(p)
+	fill, free := w.moveToSmallDisk(t, p)
+	fill()
+	awaitThreeEndsForLackOfRoom(t, p)
 	w.writeEverywhere(t)
 	free()
 	w.Restart(t)
@@ -147,4 +157,25 @@ func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
 	w.Sealers[1].Kill()
 	w.writeEverywhere(t)
 	w.finish(t, w.Sealers[1])
+}
+
+func TestNodeStartedOnAFullDiskEndsAndReturns(t *testing.T) {
+	w := watch(t)
+	_, holders := w.Holders(t, []byte("k"))
+	p := holders[0]
+	supervise(p)
+	fill, free := w.moveToSmallDisk(t, p)
+	fill()
+	child, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", p.PID))
+	e2e.Check(t, err)
+	pid, err := strconv.Atoi(strings.TrimSpace(string(child)))
+	e2e.Check(t, err)
+	e2e.Check(t, syscall.Kill(pid, syscall.SIGKILL))
+	awaitThreeEndsForLackOfRoom(t, p)
+	free()
+	w.Restart(t)
+	// From here on every write to their shards needs that node.
+	holders[1].Kill()
+	w.writeEverywhere(t)
+	w.finish(t, holders[1])
 }

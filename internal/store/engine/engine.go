@@ -42,7 +42,8 @@ type Options struct {
 	PlacesBytes int64
 	Log         *slog.Logger
 	// Failed is called once, from any goroutine, when a write or fsync fails
-	// for any reason but lack of room. Nothing is written afterwards.
+	// for any reason but lack of room, or for that one while the database opens.
+	// Nothing is written afterwards, and Open may never return.
 	Failed func(error)
 }
 

@@ -290,6 +290,28 @@ func TestFullDiskRefusesAndRecovers(t *testing.T) {
 	}
 }
 
+func TestOpeningOnAFullDiskEndsTheProcess(t *testing.T) {
+	fs, want := filled(t)
+	var full atomic.Bool
+	full.Store(true)
+	ended := make(chan error, 1)
+	options := Options{MemoryBytes: 1 << 20, Prefix: prefix, Log: slog.New(slog.DiscardHandler), Failed: func(err error) {
+		ended <- err
+		select {} // The process has ended.
+	}}
+	go func() {
+		_, err := Open(failing(fs, &full, syscall.ENOSPC, "", errorfs.OpFileWrite), "db", options)
+		ended <- err
+	}()
+	eventually(t, func() bool { return len(ended) > 0 })
+	if err := <-ended; !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("got %v, want ErrDiskFull", err)
+	}
+	if got, err := rows(open(t, fs.CrashClone(vfs.CrashCloneCfg{}), nil)); err != nil || !maps.Equal(got, want) {
+		t.Errorf("with room again, %d rows differ (%v)", differences(got, want), err)
+	}
+}
+
 func TestCloseOnAFullDisk(t *testing.T) {
 	for _, file := range []string{".sst", "MANIFEST"} {
 		var full atomic.Bool

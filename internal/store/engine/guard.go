@@ -91,6 +91,12 @@ func (g *guard) update(f func()) {
 }
 
 func (g *guard) flushEnded(err error) {
+	// Pebble flushes while it opens, and tries that for ever. It cannot succeed
+	// later either, because a failed write to the manifest leaves that unusable.
+	if durable.IsFull(err) && !g.opened.Load() {
+		_ = g.fail(err)
+		return
+	}
 	g.update(func() {
 		if full := durable.IsFull(err); full != g.noFlush {
 			g.noFlush = full
