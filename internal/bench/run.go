@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -183,12 +185,9 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 		return nil, fmt.Errorf("round %d was already run on this preload; choose a new one", load.Round)
 	}
 	if r.options.SkipPreload && r.options.Untouched {
-		eachLane(load.Preload, func(lane iter.Seq[Op]) {
-			for op := range lane {
-				w := op.write()
-				r.ledger.add(w.Key, w.Value, !w.Delete, root.Epoch, sealedWrite)
-			}
-		})
+		if err := r.assumePreload(ctx, load, root.Epoch); err != nil {
+			return nil, err
+		}
 	}
 	r.first.Store(root.Epoch)
 	if late := time.Since(r.options.StartAt); !r.options.StartAt.IsZero() && late > 0 {
@@ -206,6 +205,26 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	}
 	r.newest.Store(root.Epoch)
 	return before, nil
+}
+
+// assumePreload enters an earlier command's preload in the ledger. It looks for
+// each lane's last record, since every missing one would count as a wrong answer.
+func (r *runner) assumePreload(ctx context.Context, load Load, epoch uint64) error {
+	var missing atomic.Bool
+	eachLane(load.Preload, func(lane iter.Seq[Op]) {
+		var w client.Write
+		for op := range lane {
+			w = op.write()
+			r.ledger.add(w.Key, w.Value, !w.Delete, epoch, sealedWrite)
+		}
+		if w.Key != nil && !bytes.Equal(r.valueOf(ctx, w.Key), w.Value) {
+			missing.Store(true)
+		}
+	})
+	if missing.Load() {
+		return errors.New("the preload is missing or incomplete; first run this with --duration 0 and no --round")
+	}
+	return nil
 }
 
 func sleepUntil(ctx context.Context, t time.Time) {
