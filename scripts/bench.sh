@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Builds Shardroot, starts a cluster on this machine, runs one benchmark on it and
-# stops it. The last line of output is the report, in JSON.
+# Builds Shardroot as a release is built, starts a cluster on this machine, runs one
+# benchmark on it and stops it. The last line of output is the report, in JSON.
 #
-#   scripts/bench.sh registry [bench flags]     8,192 shards on 16 nodes
+#   scripts/bench.sh registry [bench flags]     8,192 shards on 6 nodes
 #   scripts/bench.sh hot-shard [bench flags]    one full-size shard on 3 nodes
 #
 # The variables below change the cluster and the load. With several RATES, each
@@ -14,7 +14,7 @@ shift || true
 
 case $load in
 hot-shard) : "${MAX_SHARDS:=1}" "${SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${RATES:=50000}" "${DURATION:=30s}" ;;
-*) : "${SHARDS:=8192}" "${SLOTS:=512}" "${NODES:=16}" "${RECORDS:=20000000}" "${RATES:=50000}" "${DURATION:=2m}" ;;
+*) : "${SHARDS:=8192}" "${SLOTS:=512}" "${NODES:=6}" "${RECORDS:=20000000}" "${RATES:=50000}" "${DURATION:=2m}" ;;
 esac
 # Pages are about 70% full, so this gives the median shard at least 200 slots.
 : "${PAGE_RECORDS:=$((RECORDS / SHARDS / 150 > 2 ? RECORDS / SHARDS / 150 : 2))}"
@@ -27,7 +27,7 @@ stop() {
 	rm -rf "$work"
 }
 trap stop EXIT
-go build -o "$work/shardroot" ./cmd/shardroot
+CGO_ENABLED=0 go build -o "$work/shardroot" ./cmd/shardroot
 
 # shellcheck disable=SC2086 # DEV_FLAGS holds several words.
 "$work/shardroot" dev --dir "$work/cluster" --port "$PORT" --shards "$SHARDS" --slots "$SLOTS" \

@@ -12,9 +12,11 @@ mkdir -p "$1"
 work=$(realpath "$1")
 shift
 : "${PORT:=7400}" "${DURATION:=20s}" "${HOT_DURATION:=60s}" "${SHARDS:=8192}" "${SLOTS:=256}" "${RECORDS:=3700000}"
-: "${RATES:=10000 40000}" "${HOT_RATES:=25000 50000}" "${HOT_RECORDS:=366000}" "${WARM_UP:=6s}"
+: "${RATES:=10000 40000}" "${HOT_RATES:=25000 50000}" "${HOT_RECORDS:=366000}"
 : "${SMALL_SHARDS:=512}" "${SMALL_RECORDS:=400000}" "${SMALL_RATE:=5000}" "${IMPORT_RECORDS:=1000000}"
 : "${SOAK_RATE:=8000}" "${SOAK_DURATION:=30m}" "${SOAK_INTERVAL:=2m}" "${SOAK_RECORDS:=2500000}" "${SOAK_MEMORY:=3840MiB}"
+: "${NODES:=16}" "${DEV_FLAGS:=}" "${BENCH_FLAGS:=}" "${RESTART_RATE:=10000}"
+export CGO_ENABLED=0 # Releases are built so.
 binary=$work/shardroot
 [ -x "$binary" ] || go build -o "$binary" ./cmd/shardroot
 all_cores=$(taskset -pc $$ | sed 's/.*: //')
@@ -85,9 +87,10 @@ memory() {
 }
 
 # Here and in small, the page size gives the median shard at least 200 slots.
+# shellcheck disable=SC2086 # Both variables hold several words.
 open_registry() {
-	start registry "$SHARDS" --slots "$SLOTS" --page-records $((RECORDS / SHARDS / 150)) --nodes 16 --sealers 5
-	preload --records "$RECORDS"
+	start registry "$SHARDS" --slots "$SLOTS" --page-records $((RECORDS / SHARDS / 150)) --nodes "$NODES" --sealers 5 $DEV_FLAGS
+	preload --records "$RECORDS" $BENCH_FLAGS
 }
 
 # small NAME RECORDS FLAGS... runs the registry load on four nodes.
@@ -128,13 +131,28 @@ machine() {
 
 registry() {
 	open_registry
-	run warm-up --rate "${RATES%% *}" --duration "$WARM_UP"
 	for rate in $RATES; do run "$rate" --rate "$rate" --duration "$DURATION"; done
 	memory
 }
 
-# compare lets the checkout in $BASELINE and this one take turns, then times the
-# client commands. Both clusters stay up, because a restart loses the opening terms.
+# restart puts the load on a cluster that an earlier experiment left, as soon as it is ready.
+restart() {
+	open_registry
+	for part in first second third; do run "$part" --rate "$RESTART_RATE" --duration 10s; done
+}
+
+# bulk times the commands that read or write everything. It spoils the preload for
+# later runs, because bench does not know the imported records.
+bulk() {
+	open_registry
+	head -c $((IMPORT_RECORDS * 174)) /dev/urandom | base64 -w 232 | sed -E '1s/.*/key\tvalue/; 2,$s/.{32}/&\t/' >"$work/import.tsv"
+	timed "audit --full" shardroot audit --full
+	timed range shardroot range '' ''
+	timed import shardroot import "$work/import.tsv"
+}
+
+# compare lets the checkout in $BASELINE and this one take turns. Both clusters stay
+# up, because a restart loses the opening terms.
 compare() {
 	local top=$work
 	use() { work=$top/$1 binary=$top/$1/shardroot cluster=$top/$1/registry; }
@@ -154,10 +172,6 @@ compare() {
 		done
 	done
 	for side in old new; do use $side && memory; done
-	head -c $((IMPORT_RECORDS * 174)) /dev/urandom | base64 -w 232 | sed -E '1s/.*/key\tvalue/; 2,$s/.{32}/&\t/' >"$top/import.tsv"
-	timed "audit --full" shardroot audit --full
-	timed range shardroot range '' ''
-	timed import shardroot import "$top/import.tsv"
 }
 
 hot_shard() {
