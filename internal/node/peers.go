@@ -122,13 +122,13 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	}
 	for _, raw := range m.Batches {
 		// A node without room drops batches, and is repaired later.
-		if n.writes.heldBytes+n.commits.bytes > n.followerLimit() || n.upkeep.diskFull || n.log.full {
+		if n.upkeep.diskFull || n.log.full || !n.makeRoom() {
 			break
 		}
 		step, err := replica.Parse(raw, from)
 		if err != nil {
 			n.env.Log().Warn("a peer sent a bad batch", "peer", from, "error", err)
-		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed {
+		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed && !s.outrun {
 			n.writes.heldBytes += int64(len(raw))
 			s.Receive(step)
 			n.touch(s)

@@ -145,10 +145,36 @@ func (n *Node) startRecovery() {
 		})
 	}
 	for _, s := range r.waiting {
-		if s.loaded && s.Base() == nil {
+		if s.loaded {
 			s.Shed()
 		}
 	}
+}
+
+// makeRoom reports whether the node can take another batch. At its limit it gives
+// up what repairs have gathered, the largest first, and those shards are repaired
+// once more. If every shard lost batches alike, the sound ones would need repairs
+// too, and under a steady load the node would never catch up.
+func (n *Node) makeRoom() bool {
+	for n.writes.heldBytes+n.commits.bytes > n.followerLimit() {
+		var largest *shard
+		var mostBytes int64
+		for _, s := range n.ordered {
+			if !s.busy || !s.loaded || s.Base() != nil {
+				continue
+			}
+			if bytes := s.SheddableBytes(); bytes > mostBytes {
+				largest, mostBytes = s, bytes
+			}
+		}
+		if largest == nil {
+			return false
+		}
+		largest.Shed()
+		largest.outrun = true
+		n.writes.heldBytes -= mostBytes
+	}
+	return true
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
@@ -160,7 +186,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		// Batches after the cut gather meanwhile, so the repair converges however
 		// fast the shard is written.
 		s.Reset()
-		s.loaded, a.sources = true, n.sources(s)
+		s.loaded, s.outrun, a.sources = true, false, n.sources(s)
 		n.askResend(s, a.state.Cut.Seq)
 	}
 	return a
@@ -245,7 +271,7 @@ func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point
 
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
-	s.busy = false
+	s.busy, s.outrun = false, false
 	n.touch(s)
 	if a.load {
 		n.recovery.loading--

@@ -21,6 +21,7 @@ type shard struct {
 	damaged bool // it is to be reset as soon as no job uses it
 	touched bool
 	busy    bool // a job is loading, computing, repairing or dropping it
+	outrun  bool // its repair has given up the batches since its cut, and takes no more
 	commits int  // its retirements that have not reached the store
 	retryAt time.Duration
 

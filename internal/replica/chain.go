@@ -37,9 +37,19 @@ func (r *Replica) After(seq uint64) []*Step {
 
 // Shed drops the batches up to the sealed cut from a replica that cannot use
 // them, since it will be repaired past them.
-func (r *Replica) Shed() {
-	r.loose = slices.DeleteFunc(r.loose, func(s *Step) bool { return s.Seq <= r.state.Cut.Seq })
+func (r *Replica) Shed() { r.loose = slices.DeleteFunc(r.loose, r.sheds) }
+
+// SheddableBytes returns the size of the batches that Shed would drop.
+func (r *Replica) SheddableBytes() (bytes int64) {
+	for _, s := range r.loose {
+		if r.sheds(s) {
+			bytes += int64(len(s.Raw))
+		}
+	}
+	return bytes
 }
+
+func (r *Replica) sheds(s *Step) bool { return s.Seq <= r.state.Cut.Seq }
 
 func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/sim"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -179,4 +180,31 @@ func TestFlippedDeltaIsNeverSealed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// TestSlowRepairCostsOtherShardsNoBatches has one shard's repair outlast the room
+// that its node has for batches.
+func TestSlowRepairCostsOtherShardsNoBatches(t *testing.T) {
+	l := oneShard
+	l.shards, l.interval, l.memoryBytes = 2, 500*time.Millisecond, 80<<20
+	c := scenario(t, l)
+	p := c.nodes[2]
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.RepairRequest)
+		return ok && r.Shard == 1
+	}
+	c.replaceDisk(p, sim.NewFiles())
+	c.await("the repair of shard 0", func() bool { return p.node() != nil && p.node().Status().Repairs == 1 })
+	for range 16 {
+		for range 30 {
+			w := c.newWrite(keyName(keyCount-1), func(w *wire.Write) { w.Value = append(w.Value, make([]byte, 100<<10)...) })
+			c.submit(c.current[1].Primary, w)
+		}
+		c.put(keyName(0))
+	}
+	c.seals(4)
+	if repairs := p.node().Status().Repairs; repairs != 1 {
+		t.Errorf("shard 0 was repaired %d times, want once", repairs)
+	}
+	c.finish()
 }
