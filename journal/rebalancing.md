@@ -1,4 +1,4 @@
-# Moving replicas, and mirrors
+# Moving replicas
 
 ## The problem
 
@@ -56,16 +56,31 @@ lighter load is not known.
 **Sixteen copies a node was far too few for small shards.** A node lost from 8,192 shards was replaced at 2.6
 replicas a second. The count is now 256, and the limit on bytes does the pacing.
 
-## Mirrors
+## A second look at the pace
 
-A mirror is a follower that never attests, so it needed no new protocol. Holders that are overrun report only the
-reads that they served, and a round of adding takes at least two epochs, so doubling would need four rounds to go
-from 3 holders to 20. The planner asks for three times the reported reads at once, and trims later.
+**A log outgrew its moves.** After 5 million ascending keys on four cores the fullest node had 3.2 times the mean, and
+2.8 times 24 s later: about one shard moved in an epoch. A finished copy held its room until its swap, and the room was
+the same however uneven the nodes were. It now grows with the square of the excess that a node is heading for, and the
+same load ended at 2.0. On 32 cores the load is quicker, and ended at 3.7. A shard split from a log kept half the
+appends' load in its average, and looked too busy to move for several epochs; and the receiving nodes were still held
+to the calm pace. With both mended, two loads ended at 2.3 and 2.2, and were under 2 within 6 s.
 
-A mirror is in the shard map before it has its copy. Announcing it when ready would cost another epoch, so clients
-instead pass over a node for 250 ms after it says that it is recovering.
+**Moves and the read tail.** On four cores, growing from 4 nodes to 8 took read p99 from 10 ms to as much as 86. A
+preferred member already kept opening terms before the hand-over. A learner's copy now runs at low priority, and a
+node takes 16 small shards at a time, not 64. On 32 cores, 8 to 16 and back then had a p99 of 5.2 ms. We did not
+measure the changes apart from the extra cores.
 
-Two things did not work out. Reads served are a poor sign of overload: on starved cores three holders managed 2,000
-a second, under the threshold, and got no help. A node's own measure of its saturation would be better. And a
-mirror of a full-size shard is a 90 MB copy, which took 19 to 31 s on those cores, against a target of 10. Splitting a hot
-range first, so that each mirror copies a part, is the next thing to try.
+## The model's test, reviewed
+
+Its bound on peers had gone from 26 to 32, the most that the planner happened to reach. With the hard limit lowered
+from 48 to 26, one case still reached 31. That case changes leader, and a new leader chose whom a learner replaces with
+no regard to peers. It now keeps to the limit, or dismisses the learner: 3 of 3,008 moves. The bound is 26 again. It
+costs 1,920 moves in place of about 1,760 to spread one shard's keys over 200 nodes, and no evenness.
+
+The model's 232 bytes a record are the benchmark's, and are right. But the test does depend on them. The planner evens
+bytes, and counts 512 for each slot of opening key, while the test counts records. With 32 bytes a record in the
+model's small shards the fullest node has 2.08 times the mean records, and with none 19 times. So a registry of tiny
+records in mostly empty shards is evened by disk, and not by records. With 4,096 bytes the growth case fails too; we
+did not look into why.
+
+Mirrors are in [mirrors.md](mirrors.md).

@@ -8,7 +8,7 @@ not trusted, and finish while the shard takes writes.
 The page list is checked against the sealed commitment, a page's keys and hashes
 against its digest, and each value against its hash.
 
-The obvious design sends whole pages with their values. We did not build it. A page
+The obvious design sends whole pages with their values. We did not build it at first. A page
 can be checked only when all of it has arrived, and a page can be very large: 128
 values of 1 MiB, or any size once the shard's slots have run out. It would have to be
 held in memory or written unchecked. Fetching keys and hashes first bounds every reply
@@ -50,5 +50,6 @@ blames its disk.
 Rebuilding a wiped shard of 100,000 records with 200-byte values takes 6.3 us a record
 for both ends together, on one core with disks in memory and no network
 (`go test ./internal/repair -run xx -bench Wipe -cpu 1`). That is about 19 core-seconds
-for 3 million records, before compaction, TLS and the commitment check. Requests go one
-at a time for each shard; a node repairs several shards at once.
+for 3 million records, before compaction, TLS and the commitment check. These rounds go one
+request at a time. A replica that has nothing now first asks for whole pages, 16 requests at once
+([mirrors.md](mirrors.md)); pages too large for a reply still come in rounds.

@@ -83,3 +83,11 @@ The second row flatters the change, because that cluster happened to get more CP
 shows no gain in writes. So our guess that the retries were the whole cause was wrong. Pacing bounds the waste, but
 the load needs about 4.6 server cores; with them either client catches up, and with three neither does. A node that
 refused a request before reading it would save the rest of the waste. We have not built that.
+
+## With room to spare
+
+On 32 cores, after writes had become cheaper, the appender held 50,000 a second with a p99 of 2.76 s, and cleared a 6 s
+pause of the sealers within 8 s. The earlier 3.9 s needed no change to splits. On four cores it still falls behind.
+
+One run on ascending keys counted 8,641 wrong answers. The script had counted its rounds in a subshell, so it repeated
+the first, and the checker took the preload to be untouched. With true rounds there were none.
