@@ -87,6 +87,11 @@ That doubled the peak disk use of a load of pure overwrites, 6.8 MB to 13.3 in `
 limit was loose enough to pass it; its running time gave it away. Flushes are now an eighth of the size while half of
 the tables is known to be garbage, and the peak is 3.1 MB.
 
+The 30-minute run was less kind than these short ones. One node flushed 4,188 MiB and compacted 19,366, so **each byte was
+written 5.6 times**. Its 95 flushes averaged 44 MiB, under half a memtable, probably because the checkpoint flushes once a
+minute as well; the base level is sized for full ones. That is the next thing to try. The run also showed that Pebble's
+estimate of compaction debt equals the size of a store with two levels, so the metric became the size of level 0.
+
 ## No gain, or not tried
 
 - Prefetch instructions two pages ahead, in place of loads: Apply took 20.5 s against 20.9, and 9.5 against 10.2 with

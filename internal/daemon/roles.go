@@ -57,7 +57,7 @@ func oneIf(b bool) float64 {
 func storeMetrics(s store.Stats) []api.Metric {
 	return []api.Metric{
 		{Name: "store_disk_bytes", Help: "Room that the store takes on disk.", Value: float64(s.DiskBytes)},
-		{Name: "store_compaction_debt_bytes", Help: "Bytes that await compaction. It rises until about 16 flushes have gathered, and then falls.", Value: float64(s.CompactionDebtBytes)},
+		{Name: "store_compaction_debt_bytes", Help: "Bytes flushed and not yet compacted. About 16 flushes are let gather.", Value: float64(s.CompactionDebtBytes)},
 		{Name: "store_page_cache_bytes", Help: "Pages held in memory.", Value: float64(s.PageCacheBytes)},
 		{Name: "store_page_reads_total", Help: "Pages that memory lacked, each read from disk.", Counter: true, Value: float64(s.PageReads)},
 		{Name: "store_value_seeks_total", Help: "Values sought in every level because their place on disk was not known.", Counter: true, Value: float64(s.ValueSeeks)},

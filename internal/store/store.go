@@ -201,7 +201,9 @@ func (s *Store) Shards() []uint32 {
 
 // Stats describes a store's use of its machine.
 type Stats struct {
-	DiskBytes           int64
+	DiskBytes int64
+	// CompactionDebtBytes has been flushed and not compacted yet. Pebble's own
+	// estimate adds all that it will be merged with, which is often the whole store.
 	CompactionDebtBytes int64
 	PageCacheBytes      int64
 	PageReads           uint64 // pages that memory lacked
@@ -212,7 +214,7 @@ type Stats struct {
 func (s *Store) Stats() Stats {
 	stats := Stats{PageCacheBytes: s.shelf.bytes(), PageReads: s.pageReads.Load(), ValueSeeks: s.valueSeeks.Load()}
 	if m := s.db.Metrics(); m != nil {
-		stats.DiskBytes, stats.CompactionDebtBytes = int64(m.DiskSpaceUsage()), int64(m.Compact.EstimatedDebt)
+		stats.DiskBytes, stats.CompactionDebtBytes = int64(m.DiskSpaceUsage()), m.Levels[0].TablesSize
 	}
 	return stats
 }
