@@ -169,3 +169,29 @@ and here they share cores, but we have not shown that this is the cause. Six nod
 with AVX-512, at the same load for each node, had 30 and 44 ms. Their profile was flat, at 4% of a core each.
 
 `systemd-analyze verify` has nothing to say of the unit in the manual. We have not run it under systemd.
+
+## 3,008 nodes on real machines
+
+The plan was 1,000 machines. Of 312 small ones that we asked for, 219 came, a request for 35 machines at once was
+refused whole, and a machine that fails to come still counts against the limit of 1,000. So we kept the number of
+nodes and shards, and crowded them: 8 nodes on each of 216 machines with one core, and 80 on each of 16 with eight.
+
+The start went as the stand-ins had promised. Everything was started at once, and every shard had its replicas and a
+primary within a minute. The load did not:
+
+| Offered a second | What happened |
+|---|---|
+| A preload of 100 million at full speed | Six of eight generators gave up at 57 million in all, each on a write that was refused as overloaded for two minutes. |
+| 225,000 writes | 178,000 sealed. The median read took up to 3.3 s, 12% of the writes were refused, and root gaps as the generators saw them reached 7.8 s. |
+| 80,000 writes | 71,000 sealed, with roots on time. Read p99 was 280 to 830 ms, depending on the generator. |
+
+The run at 225,000 also counted 935,000 wrong answers, all on the six generators whose preload had stopped, and none on
+the other two. They took the records that were never written for lost ones. `bench` now looks for the end of its preload first.
+
+We expected the one-core machines to be the limit, and now suspect the large ones. Each machine's network runs through
+one thread, which 80 idle nodes already kept 16 to 31% busy, and the large machines had 43% of the nodes. We did not
+profile them under load, so this is not shown. Nor does it explain why the generators differ threefold in their read tail. Each
+holds 3,000 connections, and gets a reply on most of them just after every seal.
+
+The same load for each machine as 200,000 on 1,000 does keep the limits when it is small: 23 machines with three nodes each
+had a read p99 of 13 ms. What lies between that and 3,000 nodes is the open question.
