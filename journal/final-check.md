@@ -1,11 +1,15 @@
-# The final check, on one machine
+# The final checks
+
+There were two. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
+
+## The first check
 
 Every promise of the mission, the README and docs/ was listed afresh, without reference to the tests, and then
 matched with something that would fail if it were broken. No run lost a write or gave a wrong answer. The check
 found one fsync that no sealer test guarded, and four statements to correct. Runs on real machines are in
 [performance-cluster.md](../docs/performance-cluster.md#faults-under-load).
 
-## The runs
+### The runs
 
 Each commit's runs went side by side on 12 shared cores, with seeds not used before. `chaos` had its default load
 of 200 writes a second, and 2 cores and 512 MiB a process. Seed 9004 had `--shards 8192 --slots 4 --nodes 8`, 3 cores and 1 GiB.
@@ -25,7 +29,7 @@ passed at `149d723`. Seeds 600,001 to 600,500 passed at `d6a7b86`.
 
 "By hand" below means the installed program from a fresh clone of `149d723`, against `dev` or `init` clusters.
 
-## The five promises
+### The five promises
 
 | Promise | What the history checker requires | By hand |
 |---|---|---|
@@ -43,7 +47,7 @@ What the history checker cannot see:
 - **A flaw in the verifier.** It uses the same `verify` package as the client. The forgery tests and the TypeScript verifier cover that.
 - **Time.** It reports the longest root gap (8.7 s in the first four runs, which also stop most sealers) and sets no limit on it.
 
-## The other promises, by hand
+### The other promises, by hand
 
 | Promise | Tried | Found |
 |---|---|---|
@@ -69,7 +73,7 @@ takes up to 3 s, which does not hold in a failover. Both are corrected.
 
 One false alarm: `verify-export` passed a part into which a `Z` had been written. That byte had been a `Z` already.
 
-## Tests that were changed after they failed
+### Tests that were changed after they failed
 
 **`TestDamagedReplicaBecomesPrimary`: as strict.** The added wait requires a live primary before the test chooses whom
 to kill. It removes no assertion, and the damaged node must still lead and prove a new write. Since an earlier
@@ -94,3 +98,86 @@ a missing fsync, so three were removed in turn, before the port and after it.
 
 The last is an older gap, in the tests and not the code. `TestRootsOutlastAPowerCutAfterASnapshot` now cuts all
 sealers' power after a compaction, and fails without that fsync.
+
+## The second check
+
+After `1c4a247` the write path, the store, the curve code, HTTP, mirrors and start-up were rewritten for speed. The
+promises were listed again before the section above was read. No run lost a write or gave a wrong answer. Two faults
+kept a node from recovering, and both are fixed.
+
+### What was promised, and what judged it
+
+The first check ran `chaos` at 200 writes a second, which flushes little and never compacts, evicts or mirrors. So this
+time `bench` ran beside it. Reading the recorder showed what else it leaves out: values over 20,000 bytes, long keys,
+pages that are emptied, ranges across shards, and refusals inside the window. A throwaway **model client** covered those.
+It wrote seven patterns of keys (ascending, descending, random, 1,000 bytes long, prefixes of each other, values up to
+1 MiB, constant overwrites), with conditions and deletions of whole pages, and compared records and ranges at old and new
+epochs with an exact copy.
+
+| Promise | Judged by |
+|---|---|
+| Durable and sealed | `check`, `bench` and the model client. For the fsync, the simulation and power cuts on real machines |
+| Exact roots | `check`, with every shard recomputed at the end of each run |
+| No guessing | `chaos`. By hand, with two holders paused: exit codes 6 and then 4, roots on time, and the refused write never appeared |
+| Only good proofs | `check` verifies every proof. The model client shows that a verified answer is also the one that was written |
+| Recover, then serve | `scripts/sabotage.sh`, which caught all four removals. By hand, a wiped node refused 15 reads with `recovering` and then gave the newest value |
+| A fault costs only time; nodes resume by themselves | `chaos`, and the run by hand below. **Both bugs were here** |
+| At most once under one id; conditions; no read goes back | `check` and the model client |
+| The window and pins, across restarts (R16) | Without faults, none of 12,729 reads up to 70 epochs back was refused. A pinned epoch's 231,065 records hashed the same after two restarts of everything, rot, full disks and over 300 epochs |
+| Damage is found and mended, and only where it is | Bits flipped in every table of a running node; a table cut short and one deleted under another. Only those two logged damage, and `audit --full` passed throughout |
+| `watch` shows every change | Through that same run, its 58,722 keys ended as a range proof had them |
+| Commands, exit codes, limits, receipts, `import`, `export` | By hand, as in the first check |
+| The HTTP API, now on a server of our own | By hand: `HEAD`, HTTP/1.0, a preflight, chunked bodies, `Expect`, 50 pipelined requests, a 100 kB address |
+| Operators, publishers, witnesses, restores, the browser client | Only `scripts/test.sh` |
+| The memory budget | Sampled in one run. **Not kept** at the least budget: see below |
+
+Not checked: the figures for speed and size, and macOS.
+
+### The runs
+
+Each had five cores for the cluster and all its clients, on a busy machine. *Release* is `CGO_ENABLED=0`.
+
+| Commit | Seed | Build | Cluster and load | Minutes | Faults | Recorded writes | Proofs | Splits / moves | Violations |
+|---|--:|---|---|--:|--:|--:|--:|--:|--:|
+| `568c61f` | 9101 | Release | 256 MiB; 2,000 writes a second of 600 bytes; 1 GB on a node | 10 | 48 | 69,049 | 303,694 | 198 / 1,313 | 0 |
+| | 9102 | cgo, no AVX-512 | 2,000 reads a second of one prefix | 10 | 84 | 52,437 | 231,378 | 53 / 373 | 0 |
+| `3358818` | 9103 | Release | A hot shard, whose five mirrors came and went | 9 | 81 | 53,360 | 294,099 | 0 / 44 | 0 |
+| | By hand | Release | 192 MiB; rot, lost tables, full disks, restarts | 7 | 7 | 34,649 | 140,480 | 88 / not counted | 0, and **a hung node** |
+| `4fe3821` | 9104 | cgo | 1,024 shards, 1 GiB, 2 s epochs; 4,000 writes a second | 9 | 49 | 63,406 | 291,403 | 348 / 2,582 | 0 |
+| | 9105 | Release, no AVX-512 | 128 MiB; 3,000 ascending writes a second; mostly disk faults | 9 | 28 | 44,011 | 149,249 | 27 / 85 | **`no_progress`** |
+| `2c8b7ea` | 9105 | The same | The same, after the fix | 9 | 40 | 46,618 | 209,736 | 28 / 143 | 0 |
+
+Beside those, `bench` had 5.2 million writes sealed and the model client 1.1 million, with no wrong answer. Simulation
+seeds 700,001 to 701,500 passed at `568c61f`.
+
+### A node that started on a full disk never came up
+
+A node was killed and started while its disk was full. Two minutes after the disk had room again it still answered "the
+process is starting", on most of a core. Pebble flushes while it opens, and retries that for ever; the failed write had
+left its manifest unusable. Every test had filled the disk under a running node.
+
+| Option | |
+|---|---|
+| Delete Pebble's empty logs first, so that it has nothing to flush | Rejected on reading: that flush also writes a new manifest, which makes durable one whose fsync had failed |
+| Wait for room | Opening cannot be cancelled, so the node would ignore SIGTERM |
+| **Exit, as a sealer does** | `serve` starts it again until there is room. Until then it serves no proofs |
+
+### A wiped node repaired in circles
+
+With seed 9105 a wiped node was not whole after four minutes. It had made 104 repairs for 26 replicas, and its unready
+replicas went from 24 to 2 and back to 20. Batches gather behind a repair. When they filled the node's room it dropped
+every shard's batches, so the sound replicas fell behind and needed repairs too. Now it gives up what the largest repair
+has gathered, and only that shard is repaired again. Replicas that wait for a repair no longer keep sealed batches.
+
+| | Before | After |
+|---|--:|--:|
+| `TestSlowRepairCostsOtherShardsNoBatches`: repairs of the sound shard | 6 | 1 |
+| A wipe of 24 replicas at 128 MiB, of 1.5 million records under 6 MB/s of writes, once each | 78 repairs, 22 s | 27 repairs, 8 s |
+| The same at 192 MiB and 700,000 records, twice each | 24 repairs, 3 to 4 s | 24 repairs, 3 s |
+
+The passing run of seed 9105 shows less than these do, since a seed does not fix the timing. It was still slow at its end:
+one node took 109 s, and in a profile spent 45% of its time collecting garbage and 3% repairing. It held up to a million
+records in 128 MiB, under a third of what the manual asks for. In the first run one such node peaked at 324 MiB. That is not fixed.
+
+One false alarm: the model client first reported records that it had not written. They were the recorder's, which draws
+keys inside a shard, and shards had split inside the model's prefixes. It now passes over keys that it never sent.
