@@ -83,7 +83,10 @@ type ask[T any] struct {
 	// fetch gets one node's answer. If start is set it is used instead, and must
 	// not block. It has deliver called at most once, from another goroutine.
 	fetch func(ctx context.Context, n *node) (*T, error)
-	start func(ctx context.Context, n *node, deliver func(reply[T]))
+	start func(ctx context.Context, n *node, deliver func(reply[T])) *ticket
+	// relief, unless nil, returns a better node for a question that is still in
+	// from's queue, or nil.
+	relief func(from *node) *node
 	// accept checks an answer. Calls do not overlap.
 	accept func(ctx context.Context, n *node, answer *T) error
 
@@ -103,6 +106,7 @@ type reply[T any] struct {
 type attempt struct {
 	to     *node
 	sentAt time.Duration
+	ticket *ticket
 }
 
 // asking is the state of one run of an ask.
@@ -145,6 +149,7 @@ func orEnded(ctx context.Context, err error) error {
 func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error {
 	timer := time.NewTimer(firstSilence)
 	defer timer.Stop()
+	defer s.withdraw()
 	for {
 		select {
 		case r := <-s.replies:
@@ -210,9 +215,9 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 			s.transient = true
 			continue
 		}
-		s.waiting = append(s.waiting, attempt{n, now()})
+		s.waiting = append(s.waiting, attempt{to: n, sentAt: now()})
 		if s.start != nil {
-			s.start(ctx, n, s.deliver)
+			s.waiting[len(s.waiting)-1].ticket = s.start(ctx, n, s.deliver)
 			return true
 		}
 		go func() {
@@ -222,6 +227,33 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		return true
 	}
 	return false
+}
+
+// withdraw takes the question out of the queues that it is still in. A node that
+// was sent reads whose time has run out would never get to the others.
+func (s *asking[T]) withdraw() {
+	for _, a := range s.waiting {
+		a.ticket.claim()
+	}
+}
+
+// move takes the question from a long queue to a node that has room, and reports
+// whether it did. Unlike a hedge, that adds no load.
+func (s *asking[T]) move(ctx context.Context) bool {
+	if s.relief == nil || len(s.waiting) == 0 {
+		return false
+	}
+	last := &s.waiting[len(s.waiting)-1]
+	if !last.ticket.open() {
+		return false
+	}
+	n := s.relief(last.to)
+	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.claim() {
+		return false
+	}
+	s.transient = true // The node that it leaves has not failed, and is worth another round.
+	*last = attempt{n, now(), s.start(ctx, n, s.deliver)}
+	return true
 }
 
 func (s *asking[T]) waitingFor(n *node) int {
@@ -242,6 +274,9 @@ func (s *asking[T]) onlyBusy() bool {
 
 // onSilence hedges or begins another round, and returns how long to wait next.
 func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
+	if s.move(ctx) {
+		return s.pace.delay()
+	}
 	if len(s.waiting) > 0 && s.onlyBusy() && (s.next < len(s.queue) || s.waiting[0].to.latestReads.length.Load() > longQueue) {
 		return minHedgeDelay
 	}

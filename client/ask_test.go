@@ -14,7 +14,10 @@ func TestRunningOutOfTimeIsAnError(t *testing.T) {
 	err := ask[int]{
 		pace:  newPace(time.Second, time.Second),
 		nodes: func(int) []*node { return []*node{{}} },
-		start: func(_ context.Context, n *node, deliver func(reply[int])) { deliver(reply[int]{from: n}) },
+		start: func(_ context.Context, n *node, deliver func(reply[int])) *ticket {
+			deliver(reply[int]{from: n})
+			return nil
+		},
 		accept: func(ctx context.Context, _ *node, _ *int) error {
 			<-ctx.Done()
 			return ctx.Err()

@@ -218,8 +218,12 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch.
 	if a.sealed {
-		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) {
-			c.enqueueRead(n, keyRead{ctx, &q, deliver})
+		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
+			t := c.router.current.Load()
+			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, deliver: deliver, mirrored: t != nil && !q.Epoch.Set && t.find(key).mirrored})
+		}
+		if r.only == nil && !r.epoch.Set {
+			a.relief = func(from *node) *node { return c.router.current.Load().find(key).relief(key, from) }
 		}
 	}
 	return a, answer, nil

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
@@ -21,6 +23,14 @@ const (
 	// rest wait here, where those that nobody wants any more are skipped, and it
 	// leaves connections for the roots that answers need.
 	maxUnbatchedRequests = maxConnsPerNode * 3 / 8
+
+	// A mirrored shard has many readers, and what they have sent cannot be moved to
+	// a new mirror. So its holders get minWindow requests at a time, and more only
+	// while replies take less than twice the quickest plus windowSlack.
+	minWindow   = 3
+	windowSlack = 50 * time.Millisecond
+	// The quickest latency rises by quickestCreep with each reply, since paths change.
+	quickestCreep = 10 * time.Microsecond
 )
 
 // A readQueue holds the reads of single keys that wait for one node.
@@ -29,7 +39,38 @@ type readQueue struct {
 	reads   []keyRead
 	senders int
 	length  atomic.Int32 // of reads and senders together
+
+	widened  int // the requests beyond minWindow that the node has earned
+	quickest time.Duration
 }
+
+// window returns how many requests may be on their way when read is sent.
+func (q *readQueue) window(read *keyRead, most int) int {
+	if read.mirrored {
+		return min(minWindow+q.widened, most)
+	}
+	return most
+}
+
+// observe adjusts the window to the latency of a request.
+func (q *readQueue) observe(took time.Duration, most int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.quickest = min(took, cmp.Or(q.quickest, took)+quickestCreep)
+	if took > 2*q.quickest+windowSlack {
+		q.widened = max(q.widened-1, 0)
+	} else if len(q.reads) > 0 && q.senders >= minWindow+q.widened {
+		q.widened = min(q.widened+1, most-minWindow)
+	}
+}
+
+// A ticket stands for a read in a queue. It is claimed once: by the queue to send
+// the read, or by the reader to withdraw it. A read that never waited has none.
+type ticket struct{ claimed atomic.Bool }
+
+func (t *ticket) open() bool { return t != nil && !t.claimed.Load() }
+
+func (t *ticket) claim() bool { return t.open() && !t.claimed.Swap(true) }
 
 // unlock ends a change of the queue.
 func (q *readQueue) unlock() {
@@ -38,10 +79,14 @@ func (q *readQueue) unlock() {
 }
 
 type keyRead struct {
-	ctx     context.Context // The queue skips reads that nobody waits for any more.
-	query   *httpwire.Query
-	deliver func(reply[httpwire.Answer])
+	ctx      context.Context // The queue skips reads that nobody waits for any more.
+	query    *httpwire.Query
+	deliver  func(reply[httpwire.Answer])
+	mirrored bool
+	ticket   *ticket
 }
+
+func (r *keyRead) wanted() bool { return r.ticket.open() && r.ctx.Err() == nil }
 
 // readLimits returns how many requests may be on their way to a node, and how many keys each may have.
 func (c *Client) readLimits() (requests, keys int) {
@@ -52,31 +97,37 @@ func (c *Client) readLimits() (requests, keys int) {
 }
 
 // enqueueRead never blocks, and delivers at most one reply.
-func (c *Client) enqueueRead(n *node, read keyRead) {
+func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
 	q := &n.latestReads
 	if read.query.Epoch.Set {
 		q = &n.namedReads
 	}
 	q.mu.Lock()
 	defer q.unlock()
-	if most, _ := c.readLimits(); q.senders < most {
+	if most, _ := c.readLimits(); q.senders < q.window(&read, most) {
 		q.senders++
 		go c.sendReads(n, q, []keyRead{read})
-		return
+		return nil
 	}
-	for len(q.reads) > 0 && q.reads[0].ctx.Err() != nil {
+	for len(q.reads) > 0 && !q.reads[0].wanted() {
 		q.reads = q.reads[1:]
 	}
+	read.ticket = new(ticket)
 	q.reads = append(q.reads, read)
+	return read.ticket
 }
 
 // take returns the next batch. When that is empty, the caller stops sending.
-func (q *readQueue) take(most int) (batch []keyRead) {
+func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 	q.mu.Lock()
 	defer q.unlock()
-	for ; len(q.reads) > 0 && len(batch) < most; q.reads = q.reads[1:] {
-		if q.reads[0].ctx.Err() == nil {
-			batch = append(batch, q.reads[0])
+	if len(q.reads) > 0 && q.senders > q.window(&q.reads[0], requests) {
+		q.senders--
+		return nil
+	}
+	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
+		if read := &q.reads[0]; read.wanted() && read.ticket.claim() {
+			batch = append(batch, *read)
 		}
 	}
 	if len(batch) == 0 {
@@ -87,15 +138,16 @@ func (q *readQueue) take(most int) (batch []keyRead) {
 }
 
 func (c *Client) sendReads(n *node, q *readQueue, batch []keyRead) {
-	for _, most := c.readLimits(); len(batch) > 0; batch = q.take(most) {
+	for requests, keys := c.readLimits(); len(batch) > 0; batch = q.take(requests, keys) {
 		// The request outlives a read that another node answers first, so that
 		// hedging does not cost a connection.
-		ctx := context.Background()
+		ctx, began := context.Background(), now()
 		if len(batch) == 1 {
 			c.sendRead(ctx, n, batch[0])
 		} else {
 			c.sendReadBatch(ctx, n, batch)
 		}
+		q.observe(now()-began, requests)
 	}
 }
 

@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
@@ -20,13 +23,77 @@ func TestAbandonedReadsAreNotSent(t *testing.T) {
 			c.enqueueRead(n, keyRead{ctx: ctx, query: new(httpwire.Query)})
 		}
 		sent := 0
-		for batch := n.latestReads.take(keys); len(batch) > 0; batch = n.latestReads.take(keys) {
+		for batch := n.latestReads.take(requests, keys); len(batch) > 0; batch = n.latestReads.take(requests, keys) {
 			if sent += len(batch); unbatched && len(batch) > 1 {
 				t.Errorf("got a batch of %d, want each read alone", len(batch))
 			}
 		}
 		if sent != 2 {
 			t.Errorf("unbatched %v: got %d reads sent, want 2", unbatched, sent)
+		}
+	}
+}
+
+// StartGet's reads carry the caller's context, which outlives their own time.
+func TestAReadThatTimedOutLeavesItsQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := &Client{life: t.Context(), options: Options{ReadTimeout: time.Second}}, new(node)
+		n.latestReads.senders = maxReadRequests
+		ended := make(chan error, 1)
+		queuedAsk(c, n).launch(t.Context(), c, nil, func(err error) { ended <- err })
+		if err := <-ended; !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got %v, want the deadline's error", err)
+		}
+		if batch := n.latestReads.take(c.readLimits()); len(batch) > 0 {
+			t.Error("the read was sent after it had failed")
+		}
+	})
+}
+
+func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, overrun, mirror := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		overrun.latestReads.senders, mirror.latestReads.senders = maxReadRequests, maxReadRequests
+		a, ended := queuedAsk(c, overrun), make(chan error, 1)
+		a.relief = func(*node) *node { return mirror }
+		a.launch(t.Context(), c, func(*httpwire.Answer) bool { return true }, func(err error) { ended <- err })
+		time.Sleep(time.Second)
+		stayed, moved := overrun.latestReads.take(c.readLimits()), mirror.latestReads.take(c.readLimits())
+		if len(stayed) != 0 || len(moved) != 1 {
+			t.Fatalf("got %d reads for the overrun node and %d for the mirror, want 0 and 1", len(stayed), len(moved))
+		}
+		moved[0].deliver(reply[httpwire.Answer]{from: mirror, answer: new(httpwire.Answer)})
+		if err := <-ended; err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+// queuedAsk returns an ask that goes to n's queue and accepts any answer.
+func queuedAsk(c *Client, n *node) ask[httpwire.Answer] {
+	return ask[httpwire.Answer]{
+		pace:  newPace(firstLatency, maxHedgeDelay),
+		nodes: func(int) []*node { return []*node{n} },
+		start: func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
+			return c.enqueueRead(n, keyRead{ctx: ctx, query: new(httpwire.Query), deliver: deliver})
+		},
+		accept: func(context.Context, *node, *httpwire.Answer) error { return nil },
+	}
+}
+
+func TestTheWindowOfAMirroredShardFollowsLatency(t *testing.T) {
+	const most, far = 20, 80 * time.Millisecond
+	q := &readQueue{reads: []keyRead{{mirrored: true}}, senders: most}
+	for _, step := range []struct {
+		replies int
+		took    time.Duration
+		want    int
+	}{{0, 0, minWindow}, {2 * most, far, most}, {2 * most, 10 * far, minWindow}, {1, far, minWindow + 1}} {
+		for range step.replies {
+			q.observe(step.took, most)
+		}
+		if got := q.window(&q.reads[0], most); got != step.want || q.window(new(keyRead), most) != most {
+			t.Errorf("after %d replies in %v: got a window of %d, want %d, and %d for other shards", step.replies, step.took, got, step.want, most)
 		}
 	}
 }

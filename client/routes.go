@@ -25,6 +25,9 @@ const (
 
 	// shortQueue is how many reads may wait for a hot shard's holder in any case.
 	shortQueue = 96
+	// reach is how many holders, from a key's own on, may be given its reads. A holder
+	// is quick only while it is asked about few pages.
+	reach = 4
 
 	// maxFormer is how many of a shard's earlier primaries are remembered.
 	maxFormer = 4
@@ -55,6 +58,7 @@ type route struct {
 	backups  []string // the write URLs of the other members
 	holders  []*node  // the primary first
 	mirrored bool
+	members  int             // how many of the holders are no mirrors
 	former   []formerPrimary // oldest first
 	*history
 }
@@ -125,6 +129,12 @@ func (r *route) readOrder(key []byte) []*node {
 		}
 		copy(order[copy(order, r.holders[first:]):], r.holders)
 		ableFirst(order, at)
+		// The first mirrors to be ready would drown in the reads of all the rest.
+		if far := (slices.Index(r.holders, order[0])+len(order)-first)%len(order) >= reach; far && !order[0].copying() {
+			if member := r.holders[first*r.members/len(order)]; !member.copying() {
+				order[slices.Index(order, member)], order[0] = order[0], member
+			}
+		}
 	} else if len(order) > 0 {
 		shuffle(order[1:])
 	}
@@ -145,6 +155,24 @@ func ableFirst(order []*node, at int64) {
 	if ready > 1 && !order[0].copying() && order[0].latestReads.length.Load() > 2*order[1].latestReads.length.Load()+shortQueue {
 		order[0], order[1] = order[1], order[0]
 	}
+}
+
+// relief returns a holder to take over a read of key that waits for from, or nil.
+// The backlog that grew before the mirrors were ready thus reaches each as it has room.
+func (r *route) relief(key []byte, from *node) *node {
+	if !r.mirrored || len(r.holders) == 0 {
+		return nil
+	}
+	home := r.spreadOf().home(key, len(r.holders))
+	for i := range min(reach, len(r.holders)) {
+		switch n := r.holders[(home+i)%len(r.holders)]; {
+		case n == from && n.latestReads.length.Load() <= shortQueue:
+			return nil
+		case n != from && n.latestReads.length.Load() < shortQueue && !n.shunned() && n.mayAsk(int64(now())):
+			return n
+		}
+	}
+	return nil
 }
 
 func (h *history) spreadOf() *spread {
@@ -273,6 +301,7 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 				next.holders = append(next.holders, n)
 			}
 		}
+		next.members = min(len(r.Members), len(next.holders))
 		for _, id := range r.Members {
 			if id != r.Primary {
 				next.backups = append(next.backups, t.peers[id].WriteURL)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -93,5 +94,38 @@ func TestAHotReadPassesOverLongQueuesAndProbesACopyingMirrorOnce(t *testing.T) {
 	}
 	if nodes[0].answered(); nodes[0].copying() {
 		t.Error("the mirror answered a probe, and still counts as copying")
+	}
+}
+
+func TestReadsOfCopyingMirrorsGoToMembersAndMoveOnlyNearby(t *testing.T) {
+	const members, holders, ready = 3, 32, 20
+	r := &route{mirrored: true, members: members, history: new(history)}
+	for i := range holders {
+		n := new(node)
+		if r.holders = append(r.holders, n); i >= members && i != ready {
+			n.copyingUntil.Store(math.MaxInt64)
+		}
+	}
+	// Key i belongs to holder i.
+	var sample [][]byte
+	for i := range sampleKeys {
+		sample = append(sample, []byte{byte(i * holders / sampleKeys)})
+	}
+	r.hotUntil.Store(math.MaxInt64)
+	r.spreadOf().inUse.Store(&sample)
+	overrun := r.holders[0]
+	overrun.latestReads.length.Store(longQueue)
+	for i := members; i <= ready; i++ {
+		key, near := []byte{byte(i)}, ready-i < reach
+		if got := slices.Index(r.holders, r.readOrder(key)[0]); (got == ready) != near || !near && got >= members {
+			t.Errorf("key %d went to holder %d", i, got)
+		}
+		if got := r.relief(key, overrun); (got == r.holders[ready]) != near || !near && got != nil {
+			t.Errorf("key %d moved to holder %d", i, slices.Index(r.holders, got))
+		}
+	}
+	r.holders[ready].latestReads.length.Store(shortQueue)
+	if r.relief([]byte{ready}, overrun) != nil {
+		t.Error("a read moved to a holder with no room")
 	}
 }

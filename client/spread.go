@@ -35,10 +35,16 @@ type spread struct {
 
 // place returns which of n holders is to be asked about key.
 func (s *spread) place(key []byte, n int) int {
-	sample := s.inUse.Load()
-	if sample == nil || len(*sample) < sampleKeys || rand.N(sampleGap) == 0 {
+	home := s.home(key, n)
+	if sample := s.inUse.Load(); sample == nil || len(*sample) < sampleKeys || rand.N(sampleGap) == 0 {
 		s.note(key)
 	}
+	return home
+}
+
+// home is place for a read that has been counted already.
+func (s *spread) home(key []byte, n int) int {
+	sample := s.inUse.Load()
 	if sample == nil {
 		return rand.N(n)
 	}

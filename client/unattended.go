@@ -60,7 +60,7 @@ func (u *unattended[T]) onTimer() {
 	defer u.mu.Unlock()
 	switch {
 	case u.ended || u.replies != nil:
-	case u.onlyBusy() && u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout:
+	case u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout && (u.move(u.ctx) || u.onlyBusy()):
 		u.timer.Reset(minHedgeDelay)
 	default:
 		u.attend(0)

@@ -15,8 +15,10 @@ const (
 	// A copy takes seconds, so a shard gets room for surge times its reads at once.
 	surge = 3
 	// Holders that are overrun cannot tell how many reads their clients hold back,
-	// so the shard gets maxGrowth times the room that it has. Many copies cost the
-	// holders no more than one does.
+	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
+	// holders no more than one does, and a second round of them costs as much again.
+	overrunGrowth = 24
+	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
 	// overrun until all have served for warmEpochs.
@@ -54,7 +56,7 @@ func (r *round) planMirrors() {
 			// These holders carry less than the policy says, and would be overrun
 			// again once the mirrors were trimmed to it.
 			s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
-			short = append(short, shortfall{s, capacity, maxGrowth * capacity})
+			short = append(short, shortfall{s, capacity, overrunGrowth * capacity})
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
 		}

@@ -210,7 +210,7 @@ func TestMirrorsFollowTheHotSpot(t *testing.T) {
 }
 
 func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
-	w := newWorld(t, 150, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
+	w := newWorld(t, 240, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
 	w.run(5)
 	// Each holder manages a quarter of the threshold, and twelve would be enough.
 	each := uint32(Defaults().MirrorReads / 4)
@@ -227,10 +227,10 @@ func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
 	for _, p := range w.Shard(0).Followers() {
 		machines[w.Node(p).Domain] = true
 	}
-	if len(machines) != 3*maxGrowth || len(w.Shard(0).Followers()) != len(machines) {
-		t.Fatalf("got the holders %v, want %d on as many machines", w.Shard(0).Followers(), 3*maxGrowth)
+	if len(machines) != 3+ledger.MaxMirrors || len(w.Shard(0).Followers()) != len(machines) {
+		t.Fatalf("got the holders %v, want %d on as many machines", w.Shard(0).Followers(), 3+ledger.MaxMirrors)
 	}
-	if w.run(5 * calmEpochs); len(w.Shard(0).Followers()) != 12*headroom || w.counts[ledger.AddMirror] != 3*maxGrowth-3 {
+	if w.run(5 * calmEpochs); len(w.Shard(0).Followers()) != 12*headroom || w.counts[ledger.AddMirror] != ledger.MaxMirrors {
 		t.Errorf("got the holders %v after %v, want %v and no second copying", w.Shard(0).Followers(), w.counts, 12*headroom)
 	}
 	w.heat = nil
