@@ -125,7 +125,7 @@ epochs with an exact copy.
 | At most once under one id; conditions; no read goes back | `check` and the model client |
 | The window and pins, across restarts (R16) | Without faults, none of 12,729 reads up to 70 epochs back was refused. A pinned epoch's 231,065 records hashed the same after two restarts of everything, rot, full disks and over 300 epochs |
 | Damage is found and mended, and only where it is | Bits flipped in every table of a running node; a table cut short and one deleted under another. Only those two logged damage, and `audit --full` passed throughout |
-| `watch` shows every change | Through that same run, its 58,722 keys ended as a range proof had them |
+| `watch` shows every change | Through that same run, all 58,722 keys that it reported ended as a range proof had them |
 | Commands, exit codes, limits, receipts, `import`, `export` | By hand, as in the first check |
 | The HTTP API, now on a server of our own | By hand: `HEAD`, HTTP/1.0, a preflight, chunked bodies, `Expect`, 50 pipelined requests, a 100 kB address |
 | Operators, publishers, witnesses, restores, the browser client | Only `scripts/test.sh` |
@@ -135,7 +135,7 @@ Not checked: the figures for speed and size, and macOS.
 
 ### The runs
 
-Each had five cores for the cluster and all its clients, on a busy machine. *Release* is `CGO_ENABLED=0`.
+Each had four or five cores for the cluster and all its clients, on a busy machine. *Release* is `CGO_ENABLED=0`.
 
 | Commit | Seed | Build | Cluster and load | Minutes | Faults | Recorded writes | Proofs | Splits / moves | Violations |
 |---|--:|---|---|--:|--:|--:|--:|--:|--:|
@@ -146,9 +146,27 @@ Each had five cores for the cluster and all its clients, on a busy machine. *Rel
 | `4fe3821` | 9104 | cgo | 1,024 shards, 1 GiB, 2 s epochs; 4,000 writes a second | 9 | 49 | 63,406 | 291,403 | 348 / 2,582 | 0 |
 | | 9105 | Release, no AVX-512 | 128 MiB; 3,000 ascending writes a second; mostly disk faults | 9 | 28 | 44,011 | 149,249 | 27 / 85 | **`no_progress`** |
 | `2c8b7ea` | 9105 | The same | The same, after the fix | 9 | 40 | 46,618 | 209,736 | 28 / 143 | 0 |
+| `fe85edc` | By hand | Release | As the first by hand, after the fix | 4 | 7 | 21,731 | 90,210 | 85 / not counted | 0 |
+| `56081b3` | 9106 | Release | A hot shard with mirrors; 5,000 reads a second | 6 | 54 | 30,135 | 181,584 | 0 / 26 | 0 |
+| | 9107 | cgo | 256 MiB; 1,500 writes a second of 600 bytes | 6 | 46 | 36,288 | 161,230 | 145 / 535 | 0 |
 
-Beside those, `bench` had 5.2 million writes sealed and the model client 1.1 million, with no wrong answer. Simulation
-seeds 700,001 to 701,500 passed at `568c61f`.
+Beside those, the runs of `bench` that reached their end had 5.9 million writes sealed, and the model client 1.4 million,
+with no wrong answer. The simulation passed seeds 700,001 to 701,500 at `568c61f`, 720,001 to 720,800 at `fe85edc`, and
+730,001 to 732,000 at `56081b3`. From a fresh clone of that last commit, `demo` and `scripts/test.sh` passed as the README
+has them, with the saved data directory and proofs of `internal/fixtures`, which have not changed since `1c4a247`.
+
+### On real machines
+
+These add what one machine cannot show: power cuts, and links that are really lost. Only the checker's totals were
+reviewed here, not the histories. `bench` found no wrong answer in either.
+
+| Commit | Cluster and load | Faults | Recorded writes | Proofs | Violations |
+|---|---|---|--:|--:|--:|
+| `0c493f7` | 3,008 nodes on 232 machines; 80,000 writes a second | 11 machines and then the leading sealer lost power; 24 were cut off | 88,500 | 408,062 | 0 |
+| `fe85edc` | 16 machines; 200,000 writes a second, and 100,000 at the last fault | A power cut with the leading sealer, a pause, partitions both ways and one way, a slow disk, a wipe, and a power cut of all 16 | 172,756 | 795,159 | 0 |
+
+After the second, `audit --full` recomputed the root from all 43,961,907 records. `record` does not judge that a shard
+without a quorum stands still, so that promise rests on `chaos` and the simulation.
 
 ### A node that started on a full disk never came up
 
@@ -176,7 +194,7 @@ has gathered, and only that shard is repaired again. Replicas that wait for a re
 | The same at 192 MiB and 700,000 records, twice each | 24 repairs, 3 to 4 s | 24 repairs, 3 s |
 
 The passing run of seed 9105 shows less than these do, since a seed does not fix the timing. It was still slow at its end:
-one node took 109 s, and in a profile spent 45% of its time collecting garbage and 3% repairing. It held up to a million
+one node took 109 s, and in a profile spent 45% of its time collecting garbage and 3% repairing. Nodes held up to a million
 records in 128 MiB, under a third of what the manual asks for. In the first run one such node peaked at 324 MiB. That is not fixed.
 
 One false alarm: the model client first reported records that it had not written. They were the recorder's, which draws
