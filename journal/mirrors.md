@@ -24,7 +24,7 @@ goroutines, and reports four times a second. Mirrors were granted 1 to 4 s after
 
 Whole pages cost no less CPU than repair's three rounds (4.1 against 4.0 us a record, both ends). The gain is that
 16 requests are under way, and the members send the shard once. Three mirrors on free cores copy it in 1.3 s. Since
-more mirrors cost the members no further copy, an overrun shard gets ten times its holders at once.
+more mirrors cost the members no further copy, an overrun shard gets many at once: first ten times its holders, now 24.
 
 ## What failed
 
@@ -46,8 +46,43 @@ to 5, and on 36 machines batched reads reached the rate in the 6th second, and t
 node is copying is for the node and not the shard: after any `recovering`, it gets one fallback read in 150 ms until it
 answers one.
 
-**Still missed.** With one proof a request, the second spot served almost nothing for 20 s in three runs of three. A
+**The stall.** With one proof a request, the second spot served almost nothing for 20 s in three runs of three. A
 holder's log showed it refusing its mirrors' handshakes, which it took one at a time. Mending that, and hedging no
-backlog, changed nothing. Our present guess is the planner: all machines counted as busy with the old spot, so the new
-one got few mirrors, and waited for those before it got more. That flaw is real and is mended, but we could not
-reproduce the stall on one machine, and have not run the fix on real ones.
+backlog, changed nothing. We then blamed the planner, which counted all machines as busy with the old spot. That flaw
+was real, but with it mended, 216 machines gave these thousands of proofs in each second:
+
+| Reads | Spot | Each second |
+|---|---|---|
+| Batched | Second | 71 146 86 25 42 65 62 116 191 193 168 158 149 154 149 150 150 151 120 122 76 133; 477,000 refused |
+| Single | First | 6 5 3 5 6 8 7 25 57 38 45 48 40 15 6 6 19 67 84 120 138 140 |
+| Single | Second | 3 2 2 2 1 3 3 3 4 5 2 0 0 0 0 12 35 16 3 4 42 60 |
+
+The first batched spot had only 5/12 of the load by mistake, and was served from the 7th second.
+
+## Ending the stall
+
+Reading the client showed two faults. A read begun with `StartGet` stayed in its node's queue after it had timed out,
+so a long queue sent only reads that nobody wanted. And since a backlog was never hedged, it stayed with the members
+while the mirrors stood ready, and filled the load's limit of 20,000 reads under way. Three changes followed.
+
+1. **The client.** A queued read has a ticket, so it can be withdrawn, or moved to one of the four holders nearest its
+   key. Reads of a mirror that is copying go to the members, and not all to the first mirror that is ready. A mirrored
+   shard's holder gets a window of requests that follows its latency. We measured these only together.
+2. **One round of copies.** The map showed 27 mirrors at 3 s and 64 at 8 s, and the rate fell from 350,000 to 96,000
+   while the second lot copied. An overrun shard now gets 24 times its room. That costs copies which are trimmed later.
+3. **Members give way from the grant.** They rested only once whole pages were asked for, and their rates suggested that
+   this came 3 s after the grant. They now rest for those 3 s too.
+
+These are all the runs, on 71 one-core machines, as the second from which the first and the second spot had the full
+rate. We did not run the old code on these 71, so the comparison with it is across cluster sizes.
+
+| Changes | Batched | Batched, just after a restart of all nodes | Single |
+|---|---|---|---|
+| 1 | 13 and 12 | | 17 and 16 |
+| 1, 2 | 9 and 12; 9 and 11 | 9 and 18 | 12 and 10; 12 and 12 |
+| 1, 2, 3 | 9 and 10; 8 and 8; 9 and 9 | 10 and 19 | 10 and 11; 11 and 11 |
+
+**Still missed.** Single reads are a second late. A mirror's core is nearly full for about 5 s of the copy, which begins
+3 to 4 s after the heat does, so the rest must come from a cheaper copy. After a restart, the second spot was far too
+slow both times. In the run that we watched, the mirrors had their pages by 13 s and then sat idle until 18 s, while
+one member's core was full throughout. We have not found what they waited for.

@@ -14,6 +14,10 @@ import (
 // hotReadsPerSecond is the rate from which a shard's reads are told at each pulse.
 const hotReadsPerSecond = 250
 
+// copyLead is for how long reads give way after a shard has gained mirrors. These
+// must connect and fetch the list of pages before they ask for any page.
+const copyLead = 3 * time.Second
+
 // heat is the node's traffic at the last pulse.
 type heat struct {
 	at     time.Duration
@@ -24,6 +28,10 @@ type heat struct {
 	rationed  *shard
 	computing bool          // the rationed shard had batches to compute
 	copier    atomic.Uint32 // a node that has been given whole pages since
+
+	watched    *shard // the last that was rationed
+	mirrors    int    // that it had then
+	yieldUntil time.Duration
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -71,6 +79,15 @@ func (n *Node) reportHeat() {
 	n.ration(overrun)
 }
 
+// expectsCopy notes how many mirrors s has, and reports whether it has just gained some.
+func (h *heat) expectsCopy(s *shard, mirrors int) bool {
+	if s == h.watched && mirrors > h.mirrors {
+		h.yieldUntil = h.at + copyLead
+	}
+	h.watched, h.mirrors = s, mirrors
+	return h.at < h.yieldUntil
+}
+
 // ration has the reads of s take turns, and leave most of the time to a copy for a
 // new mirror or to batches that wait. Nil ends that.
 func (n *Node) ration(s *shard) {
@@ -81,5 +98,7 @@ func (n *Node) ration(s *shard) {
 		n.reads.EndRation()
 		return
 	}
-	n.reads.SetRation(s.Shard(), n.env.Cores(), waited && h.computing || slices.Contains(s.State().Mirrors, copier))
+	mirrors := s.State().Mirrors
+	expected := !n.mirrors(s) && h.expectsCopy(s, len(mirrors))
+	n.reads.SetRation(s.Shard(), n.env.Cores(), waited && h.computing || expected || slices.Contains(mirrors, copier))
 }
