@@ -158,12 +158,13 @@ has them, with the saved data directory and proofs of `internal/fixtures`, which
 ### On real machines
 
 These add what one machine cannot show: power cuts, and links that are really lost. Only the checker's totals were
-reviewed here, not the histories. `bench` found no wrong answer in either.
+reviewed here, not the histories. `bench` found no wrong answer in any.
 
 | Commit | Cluster and load | Faults | Recorded writes | Proofs | Violations |
 |---|---|---|--:|--:|--:|
 | `0c493f7` | 3,008 nodes on 232 machines; 80,000 writes a second | 11 machines and then the leading sealer lost power; 24 were cut off | 88,500 | 408,062 | 0 |
 | `fe85edc` | 16 machines; 200,000 writes a second, and 100,000 at the last fault | A power cut with the leading sealer, a pause, partitions both ways and one way, a slow disk, a wipe, and a power cut of all 16 | 172,756 | 795,159 | 0 |
+| `a33f2cb` | 15 machines in three sites 80 ms apart; 150,000 writes a second | A site with two sealers was cut off | 38,222 | 170,097 | 0 |
 
 After the second, `audit --full` recomputed the root from all 43,961,907 records. `record` does not judge that a shard
 without a quorum stands still, so that promise rests on `chaos` and the simulation.

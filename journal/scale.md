@@ -194,4 +194,5 @@ profile them under load, so this is not shown. Nor does it explain why the gener
 holds 3,000 connections, and gets a reply on most of them just after every seal.
 
 The same load for each machine as 200,000 on 1,000 does keep the limits when it is small: 23 machines with three nodes each
-had a read p99 of 13 ms. What lies between that and 3,000 nodes is the open question.
+had a read p99 of 13 ms. What lies between that and 3,000 nodes is the open question. An earlier build on 176 such
+machines had 115 ms at 36,000 sealed writes a second. In three sites 80 ms apart, it lost one of them with no root gap over 2.2 s.

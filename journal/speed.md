@@ -120,3 +120,12 @@ The first run of five minutes then held for three. After that acknowledgements t
 were refused. Some disks had filled, and batches missed their seal while compactions ran on four threads at the same
 priority as the round. Compactions now yield to rounds and use two threads, and a round plans to fill 55% of its time,
 not 70%. With a smaller opening key to leave room on the disks, the next run refused nothing.
+
+## 7. What is left
+
+On 128 cores the reads' tail now breaks first, at about 450,000 sealed writes a second, and CPU near 530,000. In five minutes
+at 410,000 the p99 of ten-second stretches rose from about 12 ms to between 20 and 80 after the second minute. We think that
+is the first large compactions, but did not confirm it. In a node's profile at that rate, shortly before the store's last
+changes, a third went to serving reads, a quarter to moving commitments and their terms, and a sixth to applying batches.
+
+With 3,000 small nodes a write costs ten times as much, and reads are slow for a reason not yet found ([scale.md](scale.md)).
