@@ -6,7 +6,7 @@
 #   scripts/bench.sh hot-shard [bench flags]    one full-size shard on 3 nodes
 #
 # The variables below change the cluster and the load. With several RATES, each
-# is run in turn on one preload. The registry load needs about 45 GB of disk.
+# is run in turn on one preload. The registry load needs up to 50 GB of disk.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 load=${1:-registry}

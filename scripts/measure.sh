@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Runs the named one-machine experiments of docs/performance.md, and prints a line
-# for each result. It needs Linux, jq, curl, 16 or more cores and 30 GB of disk.
+# for each result. It needs Linux, jq, curl, 12 or more cores and up to 50 GB of disk.
 #
 #   scripts/measure.sh FOLDER EXPERIMENT...
 #
