@@ -149,6 +149,7 @@ Each had four or five cores for the cluster and all its clients, on a busy machi
 | `fe85edc` | By hand | Release | As the first by hand, after the fix | 4 | 7 | 21,731 | 90,210 | 85 / not counted | 0 |
 | `56081b3` | 9106 | Release | A hot shard with mirrors; 5,000 reads a second | 6 | 54 | 30,135 | 181,584 | 0 / 26 | 0 |
 | | 9107 | cgo | 256 MiB; 1,500 writes a second of 600 bytes | 6 | 46 | 36,288 | 161,230 | 145 / 535 | 0 |
+| `a33f2cb` | 17561 | Release | 600 writes a second, with mirrors allowed from 20 reads; eight cores | 3 | 28 | 74,176 | 352,183 | 169 / 368 | 0 |
 
 Beside those, the runs of `bench` that reached their end had 5.9 million writes sealed, and the model client 1.4 million,
 with no wrong answer. The simulation passed seeds 700,001 to 701,500 at `568c61f`, 720,001 to 720,800 at `fe85edc`, and
