@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const (
@@ -227,12 +228,7 @@ func (r *runner) assumePreload(ctx context.Context, load Load, epoch uint64) err
 	return nil
 }
 
-func sleepUntil(ctx context.Context, t time.Time) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(time.Until(t)):
-	}
-}
+func sleepUntil(ctx context.Context, t time.Time) { wait.For(ctx, time.Until(t)) }
 
 // send runs the timed part, and waits for the last answer.
 func (r *runner) send(ctx context.Context, load Load) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/monitor"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -134,9 +135,7 @@ func (w *watch) run(ctx context.Context, start []client.ReadOption) (err error) 
 }
 
 func (w *watch) pause(ctx context.Context, cause error) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(watchRetry):
+	if wait.For(ctx, watchRetry) {
 		w.warn("still at epoch %d: %v", w.State.Signed.Epoch, cause)
 	}
 }

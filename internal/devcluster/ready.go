@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/daemon"
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/wait"
 )
 
 const pollInterval = 50 * time.Millisecond
@@ -32,10 +33,8 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 				return nil
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !wait.For(ctx, pollInterval) {
 			return fmt.Errorf("%w while waiting for the cluster: %w", ctx.Err(), err)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -97,9 +98,7 @@ func (r *Relay) feed(ctx context.Context, w Endpoint) {
 }
 
 func (r *Relay) pause(ctx context.Context, warning string, args ...any) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(retryPause):
+	if wait.For(ctx, retryPause) {
 		r.log.Warn(warning, args...)
 	}
 }
