@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -65,17 +66,21 @@ func (c *Client) Status(ctx context.Context) (*Status, error) {
 // connectAtOnce bounds the nodes that Connect waits for at one time.
 const connectAtOnce = 128
 
-// Connect opens connections to every primary, so that a heavy load on a large
-// cluster does not begin with thousands of handshakes. It is never required. It
-// passes over nodes that do not answer.
-func (c *Client) Connect(ctx context.Context) error {
+// Connect opens connections to the primaries of the keys in [start, end), so that a
+// heavy load on a large cluster does not begin with thousands of handshakes. An empty
+// end has no bound. It is never required. It passes over nodes that do not answer.
+func (c *Client) Connect(ctx context.Context, start, end []byte) error {
 	if err := c.ready(ctx, false); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(connectAtOnce)
 	seen := map[string]bool{"": true}
-	for _, r := range c.router.current.Load().routes {
+	t := c.router.current.Load()
+	for _, r := range t.routes[t.index(start):] {
+		if len(end) > 0 && bytes.Compare(r.lo, end) >= 0 {
+			break
+		}
 		if seen[r.writeURL] || len(r.holders) == 0 {
 			continue
 		}

@@ -4,8 +4,9 @@ import "time"
 
 // A node's first write leaves at once, and later ones wait for company. The wait
 // grows with the number of nodes written to, which bounds the requests a second.
+// A whole epoch's requests are answered at one seal, and reads wait behind those answers.
 const (
-	lingerPerNode = 250 * time.Microsecond
+	lingerPerNode = time.Millisecond
 	minLinger     = 25 * time.Millisecond
 	// Beyond freeLinger, it takes only the time that flights leave of answerGoal.
 	freeLinger = 100 * time.Millisecond

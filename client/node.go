@@ -100,6 +100,12 @@ func (n *node) answered() {
 	}
 }
 
+// familiar reports whether the node has replied so lately that its connection is open.
+func (n *node) familiar() bool {
+	at := time.Duration(n.heardAt.Load())
+	return at != 0 && now()-at < idleConnTimeout/2
+}
+
 func (n *node) heard() {
 	n.heardAt.Store(int64(now()))
 	if !n.shunned() && n.lastShun.Load() != 0 {

@@ -36,6 +36,8 @@ const (
 	minReloadGap  = 3 * time.Second
 	// spareNodes is how many nodes are asked when the map's choice will not do.
 	spareNodes = 6
+	// maxFamiliarTries bounds the search for a node that has a connection open.
+	maxFamiliarTries = 128
 	// maxHolders is more members and mirrors than the sealers give a shard.
 	maxHolders = 128
 )
@@ -316,12 +318,23 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 	return t, nil
 }
 
+// anyNode returns a random node. With familiar, it looks through a few for one that has
+// replied lately, since polling a large cluster would otherwise open a connection each
+// time. It never looks through many, so that no one node becomes the client's only source.
+func (t *table) anyNode(familiar bool) *node {
+	n := t.nodes[rand.IntN(len(t.nodes))]
+	for tries := min(len(t.nodes)/8, maxFamiliarTries); familiar && tries > 0 && !n.familiar(); tries-- {
+		n = t.nodes[rand.IntN(len(t.nodes))]
+	}
+	return n
+}
+
 // anyNodes returns first, then a few nodes of the map, then a few seeds.
 func (c *Client) anyNodes(first ...*node) []*node {
 	nodes := slices.Clone(first)
 	if t := c.router.current.Load(); t != nil && len(t.nodes) > 0 {
 		for range spareNodes {
-			nodes = append(nodes, t.nodes[rand.IntN(len(t.nodes))])
+			nodes = append(nodes, t.anyNode(len(nodes) < spareNodes/2))
 		}
 	}
 	seeds := slices.Clone(c.seeds)

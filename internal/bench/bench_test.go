@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"iter"
 	"slices"
 	"strings"
@@ -132,5 +133,44 @@ func TestARoundThatWasRunIsToldFromANewOne(t *testing.T) {
 	next.Round = 2
 	if second := next.Registry(); !first.wasRun(valueOf) || second.wasRun(valueOf) {
 		t.Errorf("after round 1: got %v for it and %v for round 2, want true and false", first.wasRun(valueOf), second.wasRun(valueOf))
+	}
+}
+
+func TestPartsWithOwnRangesTileTheKeysEvenly(t *testing.T) {
+	const parts, records = 7, 70_000
+	var (
+		sixteenths [16]int
+		lastEnd    = make([]byte, 8)
+	)
+	for part := range parts {
+		spec := Spec{
+			Seed: 1, Records: records, PreloadRate: 7000, Duration: time.Second, WriteRate: 700, ReadRate: 700,
+			Keys: RandomKeys(nil, 32), Part: part, Parts: parts, OwnRange: true, Lanes: 1,
+		}
+		load := spec.Registry()
+		if !bytes.Equal(load.Start, lastEnd) {
+			t.Errorf("part %d starts at %x, want %x", part, load.Start, lastEnd)
+		}
+		lastEnd = load.End
+		for _, lane := range slices.Concat(load.Preload, load.Run) {
+			for op := range lane {
+				if bytes.Compare(op.Key, load.Start) < 0 || bytes.Compare(op.Key, load.End) >= 0 {
+					t.Fatalf("part %d has key %x, outside [%x, %x)", part, op.Key, load.Start, load.End)
+				}
+			}
+		}
+		var last time.Duration
+		for op := range load.Preload[0] {
+			sixteenths[op.Key[0]>>4]++
+			last = op.At
+		}
+		if last.Round(time.Second) != 10*time.Second {
+			t.Errorf("part %d: the preload ends at %v, want 10 s", part, last)
+		}
+	}
+	for i, got := range sixteenths {
+		if want := records / 16; got < want*9/10 || got > want*11/10 {
+			t.Errorf("sixteenth %d has %d keys, want about %d", i, got, want)
+		}
 	}
 }

@@ -1,11 +1,16 @@
 package bench
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/page"
 )
 
 // A Spec describes a generated load.
@@ -15,10 +20,15 @@ type Spec struct {
 	Duration time.Duration
 	// WriteRate and ReadRate are requests a second.
 	WriteRate, ReadRate float64
-	ValueBytes          int // on average
+	PreloadRate         float64 // 0 for as fast as the cluster takes it
+	ValueBytes          int     // on average
 	Keys                Keys
+	Prefix              []byte // that all the Keys have
 	// Part of Parts load machines. Each sends its share, on keys of its own.
 	Part, Parts int
+	// OwnRange keeps each part's keys in its share of all byte strings, as a prefix does
+	// a publisher's. The Keys must start with eight random bytes.
+	OwnRange bool
 	// Round tells apart the runs on one preload, so that each inserts new keys.
 	Round int
 	Lanes int
@@ -63,7 +73,26 @@ func mix(x uint64) uint64 {
 }
 
 func (s *Spec) key(space, n int) []byte {
-	return s.Keys(s.Seed, uint64(space)<<spaceShift|uint64(n*s.Parts+s.Part))
+	key := s.Keys(s.Seed, uint64(space)<<spaceShift|uint64(n*s.Parts+s.Part))
+	if s.OwnRange {
+		binary.BigEndian.PutUint64(key, s.within(s.Part, binary.BigEndian.Uint64(key)))
+	}
+	return key
+}
+
+// within scales a place among all keys down to the same place in a part's range.
+func (s *Spec) within(part int, place uint64) uint64 {
+	width := math.MaxUint64 / uint64(s.Parts)
+	offset, _ := bits.Mul64(place, width)
+	return uint64(part)*width + offset
+}
+
+// bounds returns a range that has all of this part's keys.
+func (s *Spec) bounds() (start, end []byte) {
+	if !s.OwnRange {
+		return s.Prefix, page.PrefixEnd(s.Prefix)
+	}
+	return binary.BigEndian.AppendUint64(nil, s.within(s.Part, 0)), binary.BigEndian.AppendUint64(nil, s.within(s.Part+1, 0))
 }
 
 func (s *Spec) preloaded(n int) []byte { return s.key(0, n) }
@@ -112,8 +141,11 @@ func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
 		rate /= float64(s.Parts)
 		return s.stream(2*s.Round+id, int(rate*s.Duration.Seconds()), rate, op)
 	}
+	start, end := s.bounds()
+	preloadRate := cmp.Or(s.PreloadRate, math.Inf(1)) / float64(s.Parts)
 	return Load{
-		Preload:      s.stream(0, s.ownRecords(), math.Inf(1), func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
+		Start: start, End: end,
+		Preload:      s.stream(0, s.ownRecords(), preloadRate, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
 		Run:          append(paced(1, s.WriteRate, write), paced(2, s.ReadRate, read)...),
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),

@@ -44,6 +44,8 @@ type Load struct {
 	PreloadCount, ReadCount int
 	// Round is the Spec's, or 0 for a trace.
 	Round int
+	// Every key is in [Start, End). An empty End has no bound.
+	Start, End []byte
 }
 
 // To tell whether a run was made before, probeWrites of the first probeOps of its lanes are looked up.

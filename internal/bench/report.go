@@ -91,7 +91,7 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 }
 
 // A Report describes a whole run. The server figures are the whole cluster's,
-// even when this machine sent a part of the load.
+// even when this machine sent a part of the load, and zero with Options.SkipSurvey.
 type Report struct {
 	Figures
 	Sealed            uint64         `json:"sealed"`

@@ -34,6 +34,8 @@ type Options struct {
 	// SkipPreload is for a cluster that has it already. Untouched says that no
 	// run has changed it since, so that it can be checked.
 	SkipPreload, Untouched bool
+	// SkipSurvey leaves the servers' figures to another load machine.
+	SkipSurvey bool
 	// StartAt, unless zero, is when several load machines start together.
 	StartAt time.Time
 	// VerifyShare is the share of proofs to verify, chosen after they arrive.
@@ -87,7 +89,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 		return nil, err
 	}
 	r.send(ctx, load)
-	after, err := surveyServers(ctx, r.client)
+	after, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +104,9 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	report.WrongAnswers, report.ProofsVerified = r.meter.wrong.Load(), r.meter.verified.Load()
 	report.MeanProofBytes = r.meter.proofBytes.Load() / max(1, report.Reads)
 	report.ServerCPUSeconds, report.ServersLost = after.cpuSince(before)
-	report.SealedPerCPU = math.Round(float64(report.Sealed) / max(report.ServerCPUSeconds, pace.Seconds()))
+	if report.ServerCPUSeconds > 0 {
+		report.SealedPerCPU = math.Round(float64(report.Sealed) / report.ServerCPUSeconds)
+	}
 	report.ServerMemoryBytes, report.MedianSlotsUsed, report.Failures = after.memoryBytes(), before.medianSlotsUsed(), r.failures
 	return report, ctx.Err()
 }
@@ -114,7 +118,7 @@ func (op *Op) write() client.Write {
 	return client.Write{Key: op.Key, Value: op.appendValue(make([]byte, 0, op.ValueSize))}
 }
 
-// preload writes as fast as the cluster takes it, and waits for the seals.
+// preload makes each write when it is due and the cluster takes it, and waits for the seals.
 func (r *runner) preload(ctx context.Context, config client.Config, load Load) error {
 	c, err := client.New(config, client.Options{WritePatience: preloadPatience})
 	if err != nil {
@@ -139,10 +143,12 @@ func (r *runner) preload(ctx context.Context, config client.Config, load Load) e
 			return err
 		})
 	}
+	began := time.Now()
 	eachLane(load.Preload, func(lane iter.Seq[Op]) {
 		var writes []client.Write
 		for op := range lane {
 			if writes = append(writes, op.write()); len(writes) == preloadGroup {
+				sleepUntil(ctx, began.Add(op.At))
 				submit(writes)
 				writes = nil
 			}
@@ -169,7 +175,7 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	// Connections that were made long before the start would be closed as idle.
 	sleepUntil(ctx, r.options.StartAt.Add(-connectAhead))
-	if err := r.client.Connect(ctx); err != nil {
+	if err := r.client.Connect(ctx, load.Start, load.End); err != nil {
 		return nil, err
 	}
 	root, err := r.client.Root(ctx)
@@ -196,7 +202,7 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	}
 	// The survey takes a moment, and must not count the CPU time of the wait.
 	sleepUntil(ctx, r.options.StartAt.Add(-statsTimeout))
-	before, err := surveyServers(ctx, r.client)
+	before, err := r.survey(ctx)
 	sleepUntil(ctx, r.options.StartAt)
 	if err == nil {
 		root, err = r.client.Root(ctx)

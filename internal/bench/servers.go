@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/httpwire"
 )
 
@@ -22,8 +21,11 @@ const (
 // servers holds the statistics of each node and sealer that answered, by name.
 type servers map[string]*httpwire.Stats
 
-func surveyServers(ctx context.Context, c *client.Client) (servers, error) {
-	layout, err := c.Layout(ctx)
+func (r *runner) survey(ctx context.Context) (servers, error) {
+	if r.options.SkipSurvey {
+		return servers{}, nil
+	}
+	layout, err := r.client.Layout(ctx)
 	if err != nil {
 		return nil, err
 	}

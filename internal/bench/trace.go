@@ -68,6 +68,7 @@ func ReadTrace(r io.Reader, part, parts, lanes int) (Load, error) {
 		switch lane := keyHash / uint64(parts) % uint64(lanes); {
 		case keyHash%uint64(parts) != uint64(part):
 		case preloads:
+			op.At = 0
 			preload[lane] = append(preload[lane], op)
 			load.PreloadCount++
 		default:

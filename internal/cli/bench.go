@@ -73,6 +73,8 @@ func benchCommand(a *app) *cobra.Command {
 	f.DurationVar(&b.options.WritePatience, "patience", client.DefaultWritePatience, "send a refused write again for this long")
 	f.Float64Var(&b.options.VerifyShare, "verify", 0, "share of proofs to verify (default all, or 0.01 where this machine cannot keep up)")
 	f.StringVar(&b.part, "part", "1/1", "send part `i/n` of the load; give all n machines the same other flags")
+	f.BoolVar(&b.spec.OwnRange, "own-range", false, "keep each part's random keys in a range of its own, as a prefix does a publisher's")
+	f.Float64Var(&b.spec.PreloadRate, "preload-rate", 0, "preload at most this many records a second (default no limit)")
 	f.Int64Var(&b.startAt, "start-at", 0, "start the timed run at this Unix `time`")
 	f.IntVar(&b.spec.Round, "round", 0, "1, 2, ...: skip the preload, which an earlier command with this --seed and --duration 0 made")
 	f.DurationVar(&b.options.Interval, "interval", 0, "also report this often")
@@ -119,12 +121,14 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 		s.ReadRate = b.rate / 4
 	}
 	switch {
-	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.Duration < 0 || s.Round < 0:
+	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0:
 		return bench.Load{}, usageErrorf("--records and --rate must be positive, and no figure negative")
 	case s.ValueBytes < 0 || s.ValueBytes*3/2 > client.MaxValueBytes:
 		return bench.Load{}, usageErrorf("--value-bytes must be 0 to %d", client.MaxValueBytes*2/3)
 	case b.trace == "" && !given("seed") && (s.Parts > 1 || s.Round > 0):
 		return bench.Load{}, usageErrorf("--part and --round need a --seed")
+	case s.OwnRange && (b.load == "hot-shard" || b.keys != "random" || b.prefix != "" || b.trace != ""):
+		return bench.Load{}, usageErrorf("--own-range needs random keys over all shards, so no --prefix, --keys, --trace or hot shard")
 	case !given("seed"):
 		s.Seed = rand.Uint64()
 	}
@@ -170,9 +174,9 @@ func (b *benchFlags) chooseKeys() error {
 		if size > client.MaxKeyBytes {
 			return usageErrorf("keys would have %d bytes; the most is %d", size, client.MaxKeyBytes)
 		}
-		b.spec.Keys = bench.RandomKeys(prefix, size)
+		b.spec.Keys, b.spec.Prefix = bench.RandomKeys(prefix, size), prefix
 	case "ascending":
-		b.spec.Keys = bench.AscendingKeys(prefix)
+		b.spec.Keys, b.spec.Prefix = bench.AscendingKeys(prefix), prefix
 	default:
 		data, err := os.ReadFile(b.keys)
 		if err != nil {
@@ -195,6 +199,7 @@ func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, l
 	}
 	progress := a.progress("preloading")
 	b.options.SkipPreload, b.options.Untouched = b.spec.Round > 0, b.spec.Round == 1
+	b.options.SkipSurvey = b.spec.Part > 0 || load.Duration == 0 && b.spec.Parts > 1
 	b.options.Progress = progress.set
 	b.options.Interim = func(f bench.Figures) {
 		progress.clear()
@@ -209,18 +214,22 @@ func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, l
 	if err != nil {
 		return err
 	}
+	var servers string
+	if !b.options.SkipSurvey {
+		servers = fmt.Sprintf("servers  %.1f CPU-seconds, %.0f sealed for each; the median shard uses %d slots\n",
+			r.ServerCPUSeconds, r.SealedPerCPU, r.MedianSlotsUsed)
+	}
 	var failures strings.Builder
 	for _, cause := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(&failures, "\n  %d times %q", r.Failures[cause], cause)
 	}
 	err = a.print(r, "writes   %.0f sealed/s, %.0f superseded/s; acknowledged in %s (p50), %s (p99)\n"+
 		"reads    %.0f/s; %s (p50), %s (p99); p99 for older epochs %s, for ranges %s\n"+
-		"roots    at most %s apart\n"+
-		"servers  %.1f CPU-seconds, %.0f sealed for each; the median shard uses %d slots\n"+
+		"roots    at most %s apart\n%s"+
 		"checks   %d refused, %d wrong answers, %d proofs verified%s",
 		r.SealedPerS, r.SupersededPerS, millis(r.AckP50MS), millis(r.AckP99MS),
 		r.ReadsPerS, millis(r.ReadP50MS), millis(r.ReadP99MS), millis(r.OldReadP99MS), millis(r.RangeP99MS),
-		millis(r.MaxRootGapMS), r.ServerCPUSeconds, r.SealedPerCPU, r.MedianSlotsUsed,
+		millis(r.MaxRootGapMS), servers,
 		r.Refused, r.WrongAnswers, r.ProofsVerified, &failures)
 	if r.WrongAnswers > 0 {
 		return errors.Join(err, fmt.Errorf("%d answers were wrong", r.WrongAnswers))

@@ -12,7 +12,7 @@ import (
 func TestWaitingWritesShareAConnection(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
-	Check(t, c.Client.Connect(t.Context()))
+	Check(t, c.Client.Connect(t.Context(), nil, nil))
 	config, err := client.LoadConfig(c.ConfigPath())
 	Check(t, err)
 	settings, err := config.TLS()
