@@ -76,10 +76,10 @@ func newSite(t *testing.T) *site {
 			},
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
-		write.Config = api.NewHTTPServer(handler, slog.Default())
+		write.Config = api.NewHTTPServer(handler, slog.Default(), 4096)
 		write.Listener = tls.NewListener(write.Listener, s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven))
 		public.URL = "http://" + public.Listener.Addr().String()
-		go func() { _ = api.NewPublicServer(handler, slog.Default()).Serve(public.Listener) }()
+		go func() { _ = api.NewPublicServer(handler, slog.Default(), 4096).Serve(public.Listener) }()
 		write.Start()
 		write.URL = strings.Replace(write.URL, "http:", "https:", 1)
 		t.Cleanup(public.Close)

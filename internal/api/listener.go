@@ -12,15 +12,10 @@ import (
 
 	"github.com/shardroot/shardroot/internal/http1/server"
 	"github.com/shardroot/shardroot/internal/httpwire"
-	"github.com/shardroot/shardroot/internal/openfiles"
 )
 
 // Limits on connections.
 const (
-	// A port takes maxConnections, or one in portShare of the process's files.
-	maxConnections = 32768
-	portShare      = 4
-
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 10 * time.Second
 	bodyTimeout    = 30 * time.Second
@@ -33,18 +28,17 @@ const (
 
 // NewPublicServer returns the server for a port without TLS, on which no client
 // can hold a connection for long or open too many.
-func NewPublicServer(h http.Handler, logger *slog.Logger) *server.Server {
+func NewPublicServer(h http.Handler, logger *slog.Logger, maxConnections int) *server.Server {
 	return &server.Server{
-		Handler: h, Log: logger, MaxConnections: int64(openfiles.Share(portShare, maxConnections)),
+		Handler: h, Log: logger, MaxConnections: int64(maxConnections),
 		IdleTimeout: idleTimeout, HeadTimeout: headerTimeout, BodyTimeout: bodyTimeout, ReplyTimeout: replyTimeout,
 	}
 }
 
 // NewHTTPServer returns a server with the same limits that also has HTTP/2,
 // streams replies and can be shut down. The caller adds TLS.
-func NewHTTPServer(h http.Handler, logger *slog.Logger) *http.Server {
+func NewHTTPServer(h http.Handler, logger *slog.Logger, maxConnections int) *http.Server {
 	var open atomic.Int64
-	most := int64(openfiles.Share(portShare, maxConnections))
 	return &http.Server{
 		Handler:           h,
 		ErrorLog:          log.New(serverLog{logger}, "", 0),
@@ -56,7 +50,7 @@ func NewHTTPServer(h http.Handler, logger *slog.Logger) *http.Server {
 		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: receiveWindowBytes},
 		ConnState: func(c net.Conn, state http.ConnState) {
 			switch {
-			case state == http.StateNew && open.Add(1) > most:
+			case state == http.StateNew && open.Add(1) > int64(maxConnections):
 				c.Close()
 			case state == http.StateClosed || state == http.StateHijacked:
 				open.Add(-1)

@@ -44,9 +44,9 @@ func BenchmarkExchange(b *testing.B) {
 		client func(*url.URL) func() error
 		serve  func(net.Listener) error
 	}{
-		{"standard-to-standard", standard, NewHTTPServer(handler, log).Serve},
-		{"lean-to-standard", lean, NewHTTPServer(handler, log).Serve},
-		{"lean-to-lean", lean, NewPublicServer(handler, log).Serve},
+		{"standard-to-standard", standard, NewHTTPServer(handler, log, 4096).Serve},
+		{"lean-to-standard", lean, NewHTTPServer(handler, log, 4096).Serve},
+		{"lean-to-lean", lean, NewPublicServer(handler, log, 4096).Serve},
 	} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

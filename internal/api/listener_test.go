@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"syscall"
 	"testing"
 )
 
@@ -21,20 +20,10 @@ func serveOn(t *testing.T, server *http.Server) *httptest.Server {
 }
 
 func TestConnectionsLeaveFilesForTheDisk(t *testing.T) {
-	const files = 200
-	var usual syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
-		t.Fatal(err)
-	}
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: files, Max: usual.Max}); err != nil {
-		t.Fatal(err)
-	}
-	server := NewHTTPServer(http.HandlerFunc(live), slog.New(slog.DiscardHandler))
-	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual); err != nil {
-		t.Fatal(err)
-	}
+	const want = 50
+	server := NewHTTPServer(http.HandlerFunc(live), slog.New(slog.DiscardHandler), want)
 	addr, served := serveOn(t, server).Listener.Addr().String(), 0
-	for range files / 2 {
+	for range 2 * want {
 		c, err := net.Dial("tcp", addr)
 		if err != nil {
 			t.Fatal(err)
@@ -45,7 +34,7 @@ func TestConnectionsLeaveFilesForTheDisk(t *testing.T) {
 			served++
 		}
 	}
-	if want := files / portShare; served != want {
+	if served != want {
 		t.Errorf("served %d connections at once, want %d", served, want)
 	}
 }
@@ -60,7 +49,7 @@ func (l lines) Write(line []byte) (int, error) {
 func TestAPanicIsLoggedAsAnError(t *testing.T) {
 	logged := make(lines, 1)
 	broken := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a broken invariant") })
-	s := serveOn(t, NewHTTPServer(broken, slog.New(slog.NewTextHandler(logged, nil))))
+	s := serveOn(t, NewHTTPServer(broken, slog.New(slog.NewTextHandler(logged, nil)), 1))
 	if reply, err := s.Client().Get(s.URL); err == nil {
 		reply.Body.Close()
 	}

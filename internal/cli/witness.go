@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/api"
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/openfiles"
 	"github.com/shardroot/shardroot/internal/rootlog"
 	"github.com/shardroot/shardroot/internal/witness"
 )
@@ -106,7 +107,7 @@ func (a *app) runRelay(ctx context.Context, address string, witnesses []witness.
 	}
 	log := a.logger(slog.LevelInfo)
 	relay := witness.NewRelay(c, log)
-	server := api.NewHTTPServer(relay, log)
+	server := api.NewHTTPServer(relay, log, openfiles.Node().PublicPort)
 	defer server.Close()
 	serving, stop := context.WithCancelCause(ctx)
 	go func() { stop(server.Serve(listener)) }()

@@ -13,7 +13,11 @@ import (
 
 	"github.com/shardroot/shardroot/internal/api"
 	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/openfiles"
 )
+
+// maxProfilers is how many connections the port for profiles takes.
+const maxProfilers = 8
 
 // ports are a process's listeners. Those that it does not have are nil.
 type ports struct{ peers, public, publishers, profile net.Listener }
@@ -49,23 +53,27 @@ func (p *process) listen() (ports, error) {
 }
 
 func (p *process) serveHTTP(l ports, site http.Handler) {
-	serve := func(listener net.Listener, handler http.Handler) {
-		p.env.Fail(api.NewHTTPServer(handler, p.Log).Serve(listener))
+	files := openfiles.Node()
+	if p.Self.ID.IsSealer() {
+		files = openfiles.Sealer()
 	}
-	go func() { p.env.Fail(api.NewPublicServer(site, p.Log).Serve(l.public)) }()
+	serve := func(listener net.Listener, handler http.Handler, maxConnections int) {
+		p.env.Fail(api.NewHTTPServer(handler, p.Log, maxConnections).Serve(listener))
+	}
+	go func() { p.env.Fail(api.NewPublicServer(site, p.Log, files.PublicPort).Serve(l.public)) }()
 	if l.publishers != nil {
 		// A request waits seconds for its seal, so without HTTP/2 a busy publisher
 		// would need a hundred connections to each node.
 		config := p.credential.ServerConfig(tls.VerifyClientCertIfGiven)
 		config.NextProtos = []string{"h2", "http/1.1"}
-		go serve(tls.NewListener(l.publishers, config), site)
+		go serve(tls.NewListener(l.publishers, config), site, files.PublisherPort)
 	}
 	if l.profile != nil {
 		mux := http.NewServeMux()
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-		go serve(l.profile, mux)
+		go serve(l.profile, mux, maxProfilers)
 	}
 }
 

@@ -1,16 +1,51 @@
 // Package openfiles divides a process's file descriptors. Anyone may connect to
 // its ports, and a log that cannot open its next file ends the process, so
-// connections from strangers must never take them all.
+// connections must never take them all.
 package openfiles
 
-import "syscall"
+import (
+	"math"
+	"syscall"
+)
 
-// Share returns one part in parts of the files that the process may have open,
-// or most if that is less. The Go runtime has raised that limit as far as it can.
-func Share(parts, most int) int {
+// Shares are the most files that each user of many may hold at once. Together
+// they leave an eighth of the limit, or more, for logs, keys and listeners.
+type Shares struct {
+	// PublicPort and PublisherPort are connections to the HTTP and HTTPS ports.
+	PublicPort, PublisherPort int
+	// A connection to the peer port is one of the Handshakes until it is known to be
+	// a node's or a visit. Those of sealers, and those that the process dials, are few.
+	Handshakes, Nodes, Visits int
+	// The tables of a store are opened by its engine, and by the index beside it.
+	EngineTables, LocatedTables int
+}
+
+// Node returns the shares of a process that is a node.
+func Node() Shares { return nodeShares(limit()) }
+
+// Sealer returns the shares of a process that is a sealer.
+func Sealer() Shares { return sealerShares(limit()) }
+
+func nodeShares(files int) Shares {
+	return Shares{
+		PublicPort: min(files/4, 32768), PublisherPort: min(files/4, 32768),
+		Handshakes: min(files/16, 4096), Nodes: files / 8,
+		EngineTables: min(files/16, 1000), LocatedTables: min(files/16, 4096),
+	}
+}
+
+// sealerShares favours nodes, since each may hold two connections to one sealer.
+func sealerShares(files int) Shares {
+	return Shares{PublicPort: min(files/16, 4096), Handshakes: min(files/16, 4096), Nodes: files / 3 * 2, Visits: min(files/16, 1024)}
+}
+
+// limit returns how many files the process may have open. The Go runtime has
+// raised that as far as it can.
+func limit() int {
+	const usualFiles, leastFiles = 1024, 16
 	var limit syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) != nil {
-		return most
+		return usualFiles
 	}
-	return max(1, int(min(limit.Cur/uint64(parts), uint64(most))))
+	return int(min(max(limit.Cur, leastFiles), math.MaxInt32))
 }

@@ -6,6 +6,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
 func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
@@ -40,4 +42,4 @@ func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
 }
 
 // LimitConnections stands in for a low limit on open files.
-func (t *Transport) LimitConnections(most int64) { t.maxConnections = most }
+func (t *Transport) LimitConnections(most int64) { t.nodes = semaphore.NewWeighted(most) }

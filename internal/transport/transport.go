@@ -13,7 +13,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -36,9 +35,6 @@ const (
 const (
 	// handshakeTimeout leaves a sealer time for thousands of nodes that connect at once.
 	handshakeTimeout = 8 * time.Second
-	// Handshakes and visits each take at most one in strangerShare of the process's files.
-	strangerShare    = 8
-	maxHandshakes    = 4096
 	acceptRetryDelay = 50 * time.Millisecond
 	warningInterval  = time.Second
 )
@@ -83,10 +79,9 @@ type Transport struct {
 	config   Config
 	ctx      context.Context
 	warnings rate.Sometimes
-	visits   *semaphore.Weighted
-	// maxConnections is where nodes are turned away, so that a sealer with more
-	// than it has files for can still write its log.
-	maxConnections int64
+	// An inbound connection holds a place in one of these, unless it is a sealer's,
+	// so that a process with more callers than files can still write its log.
+	handshakes, nodes, visits *semaphore.Weighted
 	// encoding has a turn for each reply being encoded, so that hundreds of large
 	// ones leave cores for the process's loop.
 	encoding chan struct{}
@@ -108,11 +103,16 @@ func New(ctx context.Context, config Config) *Transport {
 	if config.Admit == nil {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
+	files := openfiles.Node()
+	if config.Credential.Identity().Peer().IsSealer() {
+		files = openfiles.Sealer()
+	}
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		visits:   semaphore.NewWeighted(int64(openfiles.Share(strangerShare, maxVisits))),
-		encoding: halfTheCores(), peers: map[wire.Peer]*peer{},
-		maxConnections: 2 * int64(openfiles.Share(3, math.MaxInt32)), // Two thirds of them.
+		handshakes: semaphore.NewWeighted(int64(files.Handshakes)),
+		nodes:      semaphore.NewWeighted(int64(files.Nodes)),
+		visits:     semaphore.NewWeighted(int64(files.Visits)),
+		encoding:   halfTheCores(), peers: map[wire.Peer]*peer{},
 	}
 }
 
@@ -145,7 +145,6 @@ func (t *Transport) Serve(l net.Listener) {
 	}
 	gate := newGate(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = gate.enter
-	handshakes := make(chan struct{}, openfiles.Share(strangerShare, maxHandshakes))
 	for {
 		raw, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -155,24 +154,45 @@ func (t *Transport) Serve(l net.Listener) {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		handshakes <- struct{}{}
+		if t.handshakes.Acquire(t.ctx, 1) != nil {
+			raw.Close()
+			return
+		}
 		go func() {
 			limitUnsent(raw)
-			socket := tls.Server(&gated{Conn: raw, gate: gate}, config)
-			from, protocol, err := t.admit(socket)
-			<-handshakes
-			switch {
-			case err != nil:
-				t.warn("refused a connection", "remote", raw.RemoteAddr().String(), "err", err)
-				socket.NetConn().Close()
-			case protocol == visitProtocol:
-				t.serveVisit(socket)
-			case protocol == streamProtocol:
-				t.acceptStream(newConn(t.ctx, from, true), socket)
-			default:
-				t.serveCalls(newConn(t.ctx, from, true), socket)
-			}
+			t.serveInbound(tls.Server(&gated{Conn: raw, gate: gate}, config))
 		}()
+	}
+}
+
+// serveInbound serves a connection that has a place among the handshakes. It
+// keeps that place until it has another or is closed.
+func (t *Transport) serveInbound(socket *tls.Conn) {
+	from, protocol, err := t.admit(socket)
+	if err == nil && !from.IsSealer() {
+		places := t.nodes
+		if protocol == visitProtocol {
+			places = t.visits
+		}
+		if places.TryAcquire(1) {
+			defer places.Release(1)
+		} else {
+			err = errors.New("it would be one too many for the limit on open files")
+		}
+	}
+	if err != nil {
+		t.warn("refused a connection", "remote", socket.RemoteAddr().String(), "err", err)
+		socket.NetConn().Close()
+	}
+	t.handshakes.Release(1)
+	switch {
+	case err != nil:
+	case protocol == visitProtocol:
+		t.serveVisit(socket)
+	case protocol == streamProtocol:
+		t.acceptStream(newConn(t.ctx, from, true), socket)
+	default:
+		t.serveCalls(newConn(t.ctx, from, true), socket)
 	}
 }
 
@@ -192,8 +212,6 @@ func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, er
 		err = fmt.Errorf("%v is neither a node nor a sealer", id)
 	case state.NegotiatedProtocol == "":
 		err = fmt.Errorf("%v named no protocol", id)
-	case !id.Peer().IsSealer() && t.Stats.Connections.Load() >= t.maxConnections:
-		err = fmt.Errorf("%v would be one connection too many for the limit on open files", id)
 	default:
 		err = t.config.Admit(id.Peer(), keyOf(socket))
 	}

@@ -22,7 +22,6 @@ const (
 	maxVisitRequestBytes = 64 << 10
 	visitRequestTimeout  = 2 * time.Second
 	visitTimeout         = 15 * time.Second
-	maxVisits            = 1024
 )
 
 // A Host answers a visitor, whose certificate is the authority's, or nil if it
@@ -53,10 +52,6 @@ func Visit(ctx context.Context, addr string, config *tls.Config, request wire.Me
 
 func (t *Transport) serveVisit(socket *tls.Conn) {
 	defer socket.Close()
-	if !t.visits.TryAcquire(1) {
-		return
-	}
-	defer t.visits.Release(1)
 	ctx, cancel := context.WithTimeout(t.ctx, visitTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.NetConn().Close() })()

@@ -47,13 +47,15 @@ func (s *Server) Serve(l net.Listener) error {
 			time.Sleep(acceptPause)
 			continue
 		}
-		admitted := s.open.Add(1) <= s.MaxConnections
+		if s.open.Load() >= s.MaxConnections {
+			c.Close()
+			continue
+		}
+		s.open.Add(1)
 		go func() {
 			defer s.open.Add(-1)
 			defer c.Close()
-			if admitted {
-				s.serveConn(http1.NewConn(c))
-			}
+			s.serveConn(http1.NewConn(c))
 		}()
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/shardroot/shardroot/internal/durable"
+	"github.com/shardroot/shardroot/internal/openfiles"
 	"github.com/shardroot/shardroot/internal/priority"
 )
 
@@ -95,6 +96,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		Logger:             logger{db.options.Log, in.guard},
 		FormatMajorVersion: pebbleFormat,
 		BytesPerSync:       8 << 20,
+		MaxOpenFiles:       openfiles.Node().EngineTables,
 		DisableWAL:         true,
 		MemTableSize:       uint64(in.memtableBytes),
 		// Pebble must never stall a writer: if compactions are stuck on damage

@@ -60,18 +60,13 @@ type stretch struct {
 	tables []*locatedTable
 }
 
-const (
-	// The locator keeps open one in fileShare of the process's files, and at most maxLocatedTables.
-	fileShare        = 16
-	maxLocatedTables = 4096
-	// peekBytes is the first read of a row, whose length is not known.
-	peekBytes = 512
-)
+// peekBytes is the first read of a row, whose length is not known.
+const peekBytes = 512
 
 func newLocator(fs vfs.FS, dir string, options Options) *locator {
 	return &locator{
 		fs: fs, dir: dir, options: options,
-		maxTables: openfiles.Share(fileShare, maxLocatedTables),
+		maxTables: openfiles.Node().LocatedTables,
 		wake:      make(chan struct{}, 1),
 	}
 }
