@@ -111,13 +111,15 @@ func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
 }
 
 // faultWeight returns a weight for a check that looks for faults, not for an
-// attacker. One bad point never passes, and errors that are exact multiples of
-// each other cancel once in 1,000 times at most. It has three signed digits, so it
-// costs three additions. Whether good points pass does not depend on the weights,
-// so a simulation stays repeatable.
-func faultWeight() (weight int64) {
+// attacker. It is never zero, so one bad point never passes. No value comes more
+// than once in 2,048 draws, so no errors cancel more often than that. Whether good
+// points pass does not depend on the weights, so a simulation stays repeatable.
+func faultWeight() int64 { return shortWeight(rand.Uint32()) }
+
+// shortWeight makes three signed digits of twelve random bits, so that the
+// weight costs three additions.
+func shortWeight(random uint32) (weight int64) {
 	const digits, places = 3, 8
-	random := rand.Uint32()
 	for i := range digits {
 		weight += (1 - 2*int64(random&1)) << (i*places + int(random>>1%places))
 		random >>= 4
