@@ -13,12 +13,13 @@ const (
 	// stuck on a disk or a sealer holds the others up no longer.
 	maxTurnWait = 2 * time.Second
 	// While a ration is short, each request owes a rest of restFactor times its own
-	// time, between minRest and maxRest. A turn rests once restAfter is owed, since
-	// a timer on a busy machine is late by more than one request owes.
+	// time, between minRest and maxRest. Most of a single read's cost is the kernel's,
+	// outside its turn. A turn rests once restAfter is owed, since a timer on a busy
+	// machine is late by more than one request owes.
 	restAfter  = 5 * time.Millisecond
-	restFactor = 3
-	minRest    = 500 * time.Microsecond
-	maxRest    = 20 * time.Millisecond
+	restFactor = 7
+	minRest    = 1500 * time.Microsecond
+	maxRest    = 40 * time.Millisecond
 )
 
 // A turn is the right to read keys now. The zero turn is that of a read with no ration.

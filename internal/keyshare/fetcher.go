@@ -16,6 +16,9 @@ import (
 )
 
 const (
+	// fanOut is how many of a shard's holders ask the same one for its slice first.
+	// A hot shard gains dozens at once.
+	fanOut = 8
 	// avoidFor is how long a peer that failed is asked last.
 	avoidFor = 10 * time.Second
 	// When no peer supplies something, or a sealer is busy, nothing is asked for
@@ -82,6 +85,10 @@ func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) 
 func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
 	holders := f.holders(shard)
 	self := max(0, slices.Index(holders, f.self))
+	if self > 0 {
+		parent := (self - 1) / fanOut
+		holders[0], holders[parent] = holders[parent], holders[0]
+	}
 	err = f.ask(holders[:self], holders[min(self+1, len(holders)):], &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
 		piece = data
 		return nil

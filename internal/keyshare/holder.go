@@ -3,7 +3,8 @@
 //
 // One sealer starts with the whole key. The other sealers fetch it in the
 // background, and ahead of that whatever a node asks them for. Of the nodes that
-// hold a shard, one fetches its slice from a sealer and the others from that one.
+// hold a shard, one fetches its slice from a sealer and the others from that one,
+// or through a tree if they are many.
 // So each slice crosses each link about once, in whatever order machines start.
 package keyshare
 

@@ -43,6 +43,7 @@ type attempt struct {
 	empty   bool // the store has nothing of the shard
 	sources []wire.Peer
 	slice   *commitment.Slice
+	stages  *stages
 
 	base *replica.Step
 	ids  replica.IDs
@@ -55,6 +56,15 @@ func (n *Node) slice(shard uint32) (*commitment.Slice, error) {
 		return nil, fmt.Errorf("%w: %w", errNoKey, err)
 	}
 	return slice, nil
+}
+
+// fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
+func (n *Node) fetchKey(a *attempt) (err error) {
+	if a.slice == nil {
+		a.slice, err = n.slice(a.state.Shard)
+		a.stages.end("key")
+	}
+	return err
 }
 
 // reviewRecovery queues a shard that needs a base, or a newer one.
@@ -178,7 +188,7 @@ func (n *Node) makeRoom() bool {
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
-	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded, empty: !s.stored}
+	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded, empty: !s.stored, stages: s.start}
 	if s.serving {
 		a.slice = s.slice
 	}
@@ -197,11 +207,8 @@ func (n *Node) newAttempt(s *shard) *attempt {
 func (n *Node) recover(attempts []*attempt) error {
 	wrote := false
 	for _, a := range attempts {
-		if a.slice == nil {
-			a.slice, a.err = n.slice(a.state.Shard)
-		}
+		a.stages.end("wait")
 		switch {
-		case a.err != nil:
 		case a.load:
 			a.err = n.load(a)
 		case a.state.Cut.Seq == 0:
@@ -220,6 +227,9 @@ func (n *Node) recover(attempts []*attempt) error {
 // load recomputes a shard's commitment from its stored keys and value hashes.
 // The replica compares it with the sealers' before it does anything (R10).
 func (n *Node) load(a *attempt) error {
+	if err := n.fetchKey(a); err != nil {
+		return err
+	}
 	number := a.state.Shard
 	version, rawMeta, err := n.store.Load(number)
 	if err != nil {
@@ -247,6 +257,9 @@ func (n *Node) oldestID(epoch uint64) uint64 {
 
 // found stores the empty state of a shard that has never been written.
 func (n *Node) found(a *attempt) error {
+	if err := n.fetchKey(a); err != nil {
+		return err
+	}
 	version := n.store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
 	data, err := dataOf(a.slice, version.Values())
 	if err != nil {
@@ -272,6 +285,7 @@ func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
 	s.busy, s.outrun = false, false
+	a.stages.end("flush")
 	n.touch(s)
 	if a.load {
 		n.recovery.loading--

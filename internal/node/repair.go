@@ -82,6 +82,9 @@ func (n *Node) welcome(newcomers []newcomer) {
 func (n *Node) startMirrors() {
 	for _, s := range n.ordered {
 		if s.listed && n.mirrors(s) {
+			if s.start == nil && !s.serving {
+				s.start = newStages(n.env.Now)
+			}
 			n.reviewRecovery(s)
 		}
 	}
@@ -94,9 +97,13 @@ func (n *Node) repair(a *attempt) error {
 	state := &a.state
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
-		Meta: codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
+		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
+		Reached: a.stages.end,
 	}
 	check := func(values commitment.Vector) error {
+		if err := n.fetchKey(a); err != nil {
+			return err
+		}
 		data, err := dataOf(a.slice, values)
 		if err == nil && data != state.Data {
 			err = replica.ErrDiverged
@@ -115,8 +122,8 @@ func (n *Node) repair(a *attempt) error {
 	for _, source := range a.sources {
 		target.Supply = n.supply(a, source)
 		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source, m) })
-		if err == nil {
-			return nil
+		if err == nil || errors.Is(err, errNoKey) {
+			return err
 		}
 		errs = fmt.Errorf("%w; %v: %w", errs, source, err)
 	}
@@ -138,7 +145,7 @@ func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error
 	if r.Part == wire.WholePart {
 		n.heat.copier.Store(uint32(from))
 	}
-	reply, err := repair.Serve(n.store, nil, r)
+	reply, err := repair.Serve(n.store, r)
 	if errors.Is(err, store.ErrDamaged) {
 		n.reportDamage(r.Shard, err)
 	}

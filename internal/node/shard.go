@@ -38,6 +38,8 @@ type shard struct {
 	splitDue bool
 	warm     bool // it is read enough to keep opening terms ready
 
+	start *stages // of a mirror that does not serve yet
+
 	expectedSeq uint64 // the batch that the next seal should take, or zero
 
 	writes uint64      // since the last report
@@ -92,6 +94,7 @@ func (n *Node) advance(s *shard) {
 	if !s.serving && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
 		s.serving = true
 		n.provers.Store(s.Shard(), s.prover)
+		n.logStart(s)
 		if s.Holds() {
 			n.reads.Offer(s.Base().Version)
 		}

@@ -40,6 +40,8 @@ type Target struct {
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
 	// replica that has nothing of the shard.
 	Supply Supply
+	// Reached, unless nil, is told the name of each stage as it ends.
+	Reached func(stage string)
 }
 
 // A Call sends one request to the peer and waits for the reply. It may pause, to
@@ -51,6 +53,9 @@ type Call = func(wire.Message) (wire.Message, error)
 // the sealed commitment. After an error the shard is where it was, and another
 // Run, toward any later cut and with any peer, reuses what this one fetched.
 func Run(s *store.Store, t Target, check func(commitment.Vector) error, call Call) (*store.Version, error) {
+	if t.Reached == nil {
+		t.Reached = func(string) {}
+	}
 	r := run{target: t, call: call}
 	v, err := r.repair(s, check)
 	if err != nil {
@@ -76,13 +81,18 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if err != nil {
 		return nil, err
 	}
+	t.Reached("list")
 	v, err := s.Describe(t.Shard, t.Seq, t.Lo, t.Hi, list)
 	if err != nil {
 		return nil, err
 	}
+	if t.Supply != nil {
+		t.Supply.Expect(r.chunkRequest(0), (len(list)+chunkPages-1)/chunkPages)
+	}
 	if err := check(v.Values()); err != nil {
 		return nil, err
 	}
+	t.Reached("check")
 	if r.rebuild, err = s.Rebuild(v); err != nil {
 		return nil, err
 	}
@@ -92,6 +102,7 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	}
 	if t.Supply != nil {
 		pages = r.copyWhole(t.Supply, pages)
+		t.Reached("pages")
 	}
 	for len(pages) > 0 {
 		records, err := r.fetchRecords(pages[:min(len(pages), maxPagesAsked)])
@@ -108,6 +119,8 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 		pages = pages[len(records):]
 	}
 	// A crash before this leaves the shard where it was, with some rows to spare.
+	t.Reached("rest")
+	defer t.Reached("finish")
 	return r.rebuild.Finish(t.Epoch, t.Meta)
 }
 

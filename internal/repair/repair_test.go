@@ -91,7 +91,7 @@ func (n node) peer(tamper func(wire.Message) error) Call {
 	return func(m wire.Message) (wire.Message, error) {
 		request, err := wire.As[*wire.RepairRequest](wire.Decode(wire.Append(nil, m)))
 		must(n, err)
-		reply, err := Serve(n.Store, nil, request)
+		reply, err := Serve(n.Store, request)
 		if err != nil {
 			return nil, err
 		}
@@ -420,7 +420,7 @@ func FuzzServe(f *testing.F) {
 		if !bytes.Equal(wire.Append(nil, request), data) {
 			t.Error("the request has a second encoding")
 		}
-		if _, err := Serve(n.Store, nil, request); err != nil && !errors.As(err, new(*wire.Failure)) {
+		if _, err := Serve(n.Store, request); err != nil && !errors.As(err, new(*wire.Failure)) {
 			t.Errorf("a sound replica answered %v, want a *wire.Failure", err)
 		}
 	})

@@ -17,12 +17,11 @@ const itemBytes = 36
 
 func recordBytes(r page.Record) int { return len(r.Key) + itemBytes }
 
-// Serve answers a peer's request from any version that s keeps, or from current,
-// which is a sealed version that may not be committed yet, or nil. It returns a
+// Serve answers a peer's request from any version that s keeps. It returns a
 // *wire.Failure if the request is at fault or the version is not here, and
 // store.ErrDamaged if this replica needs a repair itself.
-func Serve(s *store.Store, current *store.Version, request *wire.RepairRequest) (wire.Message, error) {
-	reply, err := serve(s, current, request)
+func Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	reply, err := serve(s, request)
 	if errors.Is(err, store.ErrNotKept) {
 		err = &wire.Failure{Code: wire.NotHeld, Detail: err.Error()}
 	}
@@ -32,13 +31,11 @@ func Serve(s *store.Store, current *store.Version, request *wire.RepairRequest) 
 	return reply, nil
 }
 
-func serve(s *store.Store, v *store.Version, request *wire.RepairRequest) (_ wire.Message, err error) {
-	if v == nil || v.Shard() != request.Shard || v.Seq() != request.Seq {
-		if v, err = s.At(request.Shard, request.Seq); err != nil {
-			return nil, err
-		}
+func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	v, err := s.Hold(request.Shard, request.Seq)
+	if err != nil {
+		return nil, err
 	}
-	s.Hold(v)
 	switch request.Part {
 	case wire.PagesPart:
 		return servePages(v, int(request.Skip)), nil

@@ -1,7 +1,6 @@
 package repair
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -113,14 +112,21 @@ func (s *supply) sharer(chunk uint32, failures int) wire.Peer {
 	return 0
 }
 
-// Order puts this node's own part first, so that the holders are asked for all
-// the parts at once.
-func (s *supply) Order(chunks []uint32) []uint32 {
-	if own := slices.Index(s.sharers, s.self); own >= 0 {
-		theirs := func(chunk uint32) int { return min(1, (int(chunk)+len(s.sharers)-own)%len(s.sharers)) }
-		slices.SortStableFunc(chunks, func(a, b uint32) int { return cmp.Compare(theirs(a), theirs(b)) })
+// Expect begins to fetch this node's own part, so that the holders are sending
+// while the sharers still fetch keys and check the list of pages.
+func (s *supply) Expect(request wire.RepairRequest, chunks int) {
+	own := slices.Index(s.sharers, s.self)
+	for i := 0; own >= 0 && i < s.Window() && own+i*len(s.sharers) < chunks; i++ {
+		request.Skip = uint32(own + i*len(s.sharers))
+		s.Ask(request, 0)
 	}
-	return chunks
+}
+
+// Order has each sharer go round the others from its own place on, so that none
+// is asked by all at once.
+func (s *supply) Order(chunks []uint32) []uint32 {
+	own, _ := slices.BinarySearch(chunks, uint32(max(0, slices.Index(s.sharers, s.self))))
+	return slices.Concat(chunks[own:], chunks[:own])
 }
 
 func (s *supply) Ask(request wire.RepairRequest, failures int) Pending {

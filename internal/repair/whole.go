@@ -1,11 +1,9 @@
 package repair
 
 import (
-	"crypto/sha256"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/page"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
 )
@@ -28,6 +26,8 @@ type Pending = func() (wire.Message, error)
 
 // A Supply gives chunks of whole pages.
 type Supply interface {
+	// Expect is told early that chunks like first will be asked for, and how many there are.
+	Expect(first wire.RepairRequest, chunks int)
 	// Order returns chunks, which ascend, in the order to ask for them.
 	Order(chunks []uint32) []uint32
 	// Ask begins the request for a chunk, which has failed so many times before.
@@ -36,16 +36,14 @@ type Supply interface {
 	Window() int
 }
 
-type keyValue struct{ key, value []byte }
-
 // wholePages is the content of a wire.RepairWhole.
-type wholePages [][]keyValue
+type wholePages [][]store.Pair
 
 func (w *wholePages) Walk(c *codec.C) {
-	codec.Each(c, (*[][]keyValue)(w), func(c *codec.C, records *[]keyValue) {
-		codec.Each(c, records, func(c *codec.C, r *keyValue) {
-			c.Bytes(&r.key)
-			c.Bytes(&r.value)
+	codec.Each(c, (*[][]store.Pair)(w), func(c *codec.C, records *[]store.Pair) {
+		codec.Each(c, records, func(c *codec.C, r *store.Pair) {
+			c.Bytes(&r.Key)
+			c.Bytes(&r.Value)
 		})
 	})
 }
@@ -57,7 +55,7 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 		return nil, invalid("no such page")
 	}
 	var pages wholePages
-	var records []keyValue
+	var records []store.Pair
 	kept, size := make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4)), 0
 	keep := func(lent []byte) []byte {
 		kept = append(kept, lent...)
@@ -65,11 +63,11 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 	}
 	err := s.Dump(v, first, func(key, value []byte) {
 		if size += len(key) + len(value) + lengthsBytes; size <= ChunkBytes {
-			records = append(records, keyValue{keep(key), keep(value)})
+			records = append(records, store.Pair{Key: keep(key), Value: keep(value)})
 		}
 	}, func() bool {
 		if size <= ChunkBytes {
-			pages, records = append(pages, records), make([]keyValue, 0, len(records))
+			pages, records = append(pages, records), make([]store.Pair, 0, len(records))
 		}
 		return size <= ChunkBytes && len(pages) < chunkPages
 	})
@@ -82,6 +80,10 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 // lengthsBytes is the most that the lengths of a key and a value take.
 const lengthsBytes = 6
 
+func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
+	return wire.RepairRequest{Shard: r.target.Shard, Seq: r.target.Seq, Part: wire.WholePart, Skip: chunk}
+}
+
 // copyWhole fetches the given pages from supply, and returns those that it did not get.
 func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
 	type request struct {
@@ -90,8 +92,7 @@ func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
 		reply    Pending
 	}
 	ask := func(chunk uint32, failures int) request {
-		m := wire.RepairRequest{Shard: r.target.Shard, Seq: r.target.Seq, Part: wire.WholePart, Skip: chunk}
-		return request{chunk, failures, supply.Ask(m, failures)}
+		return request{chunk, failures, supply.Ask(r.chunkRequest(chunk), failures)}
 	}
 	wanted := map[uint32][]uint32{}
 	var chunks []uint32
@@ -138,28 +139,11 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 	if err := codec.Decode(m.Data, &got); err != nil {
 		return 0, err
 	}
-	var records [][]page.Record
-	var all []keyValue
+	var pairs [][]store.Pair
 	for _, i := range pages {
-		if int(i%chunkPages) >= len(got) {
-			break
-		}
-		whole := got[i%chunkPages]
-		hashed := make([]page.Record, len(whole))
-		for k, kv := range whole {
-			hashed[k] = page.Record{Key: kv.key, ValueHash: sha256.Sum256(kv.value)}
-		}
-		records, all = append(records, hashed), append(all, whole...)
-	}
-	missing, err := r.rebuild.SetPages(pages[:len(records)], records)
-	if err != nil {
-		return 0, err
-	}
-	values := make([][]byte, 0, len(missing))
-	for _, kv := range all {
-		if len(values) < len(missing) && string(kv.key) == string(missing[len(values)].Key) {
-			values = append(values, kv.value)
+		if int(i%chunkPages) < len(got) {
+			pairs = append(pairs, got[i%chunkPages])
 		}
 	}
-	return len(records), r.rebuild.PutValues(missing, values)
+	return len(pairs), r.rebuild.PutPages(pages[:len(pairs)], pairs)
 }

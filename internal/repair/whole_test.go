@@ -109,3 +109,26 @@ func FuzzChunks(f *testing.F) {
 		s.copyTo(sharers[1], s.source.seal(0, puts(0, 0, 40, "v")))
 	})
 }
+
+// A copy does not read its rows back, so it must itself remove what an abandoned one left.
+func TestACopyReplacesWhatAnAbandonedOneLeft(t *testing.T) {
+	s, n := newSwarm(t), newNode(t, nil)
+	first := s.source.seal(0, puts(0, 0, 900, "old"))
+	answered := 0
+	s.tamper[1] = func(wire.Message) error {
+		if answered++; answered > 1 {
+			return errors.New("no answer")
+		}
+		return nil
+	}
+	onlyLists := s.source.peer(func(m wire.Message) error {
+		_, err := wire.As[*wire.RepairPages](m, nil)
+		return err
+	})
+	if n.repairWith(first, s.relays[4].Supply(4, holders[:1], nil), onlyLists) == nil {
+		t.Fatal("a copy of one chunk succeeded")
+	}
+	sealed := s.source.seal(0, puts(0, 0, 900, "new"), puts(0, 3, 6, ""))
+	must(t, n.repairWith(sealed, s.relays[4].Supply(4, holders[1:], nil), onlyLists))
+	n.restart().holds(sealed, s.source.contents(sealed))
+}

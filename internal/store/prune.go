@@ -26,10 +26,19 @@ const (
 	maxHolds = 8
 )
 
-// Hold keeps a committed version from being pruned for a while, and makes At
-// cheap for it. Calling it again extends the time, so a repair that outlasts the
-// proof window still finishes.
-func (s *Store) Hold(v *Version) {
+// Hold is At, and keeps the version from being pruned for a while. Calling it again
+// is cheap and extends the time, so a repair that outlasts the proof window still finishes.
+func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
+	v := s.inMemory(shard, seq)
+	if v == nil {
+		// New mirrors all ask for one version at once, and one of them reads it.
+		s.holding.Lock()
+		defer s.holding.Unlock()
+		var err error
+		if v, err = s.At(shard, seq); err != nil {
+			return nil, err
+		}
+	}
 	s.withHistory(v.shard, func(h *history) {
 		if i := h.holdOf(v.Seq()); i >= 0 {
 			h.holds = slices.Delete(h.holds, i, i+1)
@@ -38,6 +47,7 @@ func (s *Store) Hold(v *Version) {
 		}
 		h.holds = append(h.holds, hold{v, h.oldestEpoch + holdEpochs})
 	})
+	return v, nil
 }
 
 // A pruning is what one call of Prune will do.

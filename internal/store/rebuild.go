@@ -3,8 +3,10 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -23,6 +25,11 @@ type Rebuild struct {
 	store *Store
 	to    *Version
 	head  step
+	// alone says that no other shard here had any of its keys when it began.
+	alone bool
+	// whole has the totals of the pages that PutPages has stored, by their indexes.
+	whole   map[uint32]totals
+	changes []change // room to work in
 }
 
 // Describe returns the version with the given pages, after checking that they
@@ -51,7 +58,18 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	defer s.mu.Unlock()
 	lo, hi := to.Range()
 	s.historyOf(to.shard).rebuilding = &span{lo, hi, to.Seq(), math.MaxUint64}
-	return &Rebuild{store: s, to: to, head: head}, nil
+	return &Rebuild{store: s, to: to, head: head, alone: s.aloneLocked(to), whole: map[uint32]totals{}}, nil
+}
+
+// aloneLocked reports whether no other shard has rows in v's range, or is about to.
+func (s *Store) aloneLocked(v *Version) bool {
+	lo, hi := v.Range()
+	for shard, h := range s.shards {
+		if b := h.rebuilding; shard != v.shard && (len(h.appendSpans(nil, lo, hi)) > 0 || b != nil && overlap(lo, hi, b.lo, b.hi)) {
+			return false
+		}
+	}
+	return true
 }
 
 // Differing reads the whole shard from disk, values included, and returns the
@@ -96,12 +114,22 @@ func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []p
 	for k, i := range pages {
 		p := page.Page{Lo: v.dir.fence(int(i)), Hi: v.dir.fence(int(i) + 1), Records: records[k]}
 		if slot := v.dir.slots[i]; !wellFormed(&p) || page.Digest(s.params, v.shard, slot, &p) != v.values.Get(slot) {
-			return nil, v.errorf("the records offered for slot %d do not match its digest", slot)
+			return nil, r.mismatch(i)
 		}
 	}
-	var deletions []change
+	missing, deletions, err := r.compare(pages, func(k int) []page.Record { return records[k] })
+	if err != nil {
+		return nil, err
+	}
+	return missing, r.put(deletions)
+}
+
+// compare returns the records that the disk lacks of the given pages, and the
+// deletions of those that it has and they lack.
+func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missing []page.Record, deletions []change, err error) {
+	v := r.to
 	lo, hi := v.Range()
-	err = s.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
+	err = r.store.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
 		missing, deletions = missing[:0], deletions[:0]
 		for k, i := range pages {
 			if k == 0 || pages[k-1]+1 != i {
@@ -111,14 +139,64 @@ func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []p
 			if err != nil {
 				return err
 			}
-			missing, deletions = compare(stored, records[k], missing, deletions)
+			missing, deletions = compare(stored, want(k), missing, deletions)
 		}
 		return nil
 	})
-	if err != nil {
-		return nil, err
+	return missing, deletions, err
+}
+
+// A Pair is a record with its value.
+type Pair struct{ Key, Value []byte }
+
+// PutPages checks and stores pairs[k] as the whole of page pages[k], where pages
+// ascend. It hashes everything once, and keeps the pages in memory for their readers.
+func (r *Rebuild) PutPages(pages []uint32, pairs [][]Pair) error {
+	s, v, h := r.store, r.to, newHasher()
+	defer h.release()
+	changes, sheets := r.changes[:0], make([]sheet, len(pages))
+	var p page.Page
+	for k, i := range pages {
+		p.Lo, p.Hi, p.Records, h.spare = v.dir.fence(int(i)), v.dir.fence(int(i)+1), p.Records[:0], h.spare[:0]
+		for _, pair := range pairs[k] {
+			p.Records = append(p.Records, page.Record{Key: pair.Key, ValueHash: sha256.Sum256(pair.Value)})
+		}
+		if !wellFormed(&p) {
+			return r.mismatch(i)
+		}
+		for j := range p.Records {
+			record, value := &p.Records[j], pairs[k][j].Value
+			h.spare = h.spare.add(record.Key, &record.ValueHash, len(value), stamp(v.Seq()))
+			changes = append(changes, change{Record: *record, value: value})
+		}
+		if !h.matches(&s.params, v, int(i), h.spare) {
+			return r.mismatch(i)
+		}
+		sheets[k] = newSheet(v.values.Get(v.dir.slots[i]), h.spare, v.Seq())
 	}
-	return missing, r.put(deletions)
+	r.changes = changes
+	// The disk may have records of these pages that they lack.
+	_, stale, err := r.compare(pages, func(int) []page.Record { return nil })
+	if err != nil {
+		return err
+	}
+	stale = slices.DeleteFunc(stale, func(c change) bool {
+		kept := from(changes, c.Key)
+		return len(kept) > 0 && bytes.Equal(kept[0].Key, c.Key)
+	})
+	if err := errors.Join(r.put(stale), r.put(changes)); err != nil {
+		return err
+	}
+	b := s.shelf.binder(v.shard)
+	for k, i := range pages {
+		r.whole[i] = sheets[k].entries.totals()
+		b.put(v.dir.slots[i], sheets[k])
+	}
+	return nil
+}
+
+func (r *Rebuild) mismatch(i uint32) error {
+	return r.to.errorf("the records offered for slot %d do not match its digest", r.to.dir.slots[i])
 }
 
 // wellFormed reports whether p's keys ascend within its fences, as a digest
@@ -171,11 +249,26 @@ func (r *Rebuild) put(changes []change) error {
 	return r.store.writeRows([]*delta{{seq: r.to.Seq(), changes: changes}}, later, 0, func(*pebble.Batch) error { return nil })
 }
 
-// Finish checks every page against the disk, as Load would, and commits the
-// version as one step. Like Commit, it does not sync.
+// check returns the version's totals once its rows are known to be right. It reads
+// them back, as Load would, unless PutPages wrote them all and nobody else any.
+func (r *Rebuild) check() (found totals, err error) {
+	s := r.store
+	s.mu.Lock()
+	alone := r.alone && s.aloneLocked(r.to)
+	s.mu.Unlock()
+	if !alone || len(r.whole) < r.to.dir.len() {
+		return s.verify(r.to)
+	}
+	for _, t := range r.whole {
+		found.add(t)
+	}
+	return found, nil
+}
+
+// Finish checks the version's rows, and commits it as one step. Like Commit, it does not sync.
 func (r *Rebuild) Finish(epoch uint64, meta []byte) (*Version, error) {
 	s, v := r.store, new(*r.to)
-	found, err := s.verify(v)
+	found, err := r.check()
 	if err != nil {
 		return nil, err
 	}

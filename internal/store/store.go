@@ -89,6 +89,8 @@ type Store struct {
 	pageReads   atomic.Uint64
 	valueSeeks  atomic.Uint64
 
+	// holding is held while a version is read to be held.
+	holding sync.Mutex
 	// tidying is held while rows are removed or replaced, so that what must be
 	// kept does not grow meanwhile. It is taken before mu.
 	tidying sync.Mutex

@@ -229,7 +229,9 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), options)
 	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
 	v := seal(t, s, old, puts(0, 20, []byte("new")))
-	s.Hold(old)
+	if _, err := s.Hold(old.Shard(), old.Seq()); err != nil {
+		t.Fatal(err)
+	}
 	check(t, s.Prune(0, 2, nil))
 	if _, err := contents(s, old); err != nil {
 		t.Errorf("a held version gave %v", err)

@@ -1,0 +1,35 @@
+package node
+
+import "time"
+
+// stages times a mirror's start, from its grant to its first chance to serve. The
+// loop and the mirror's repair use it in turn. A nil one times nothing.
+type stages struct {
+	now          func() time.Duration
+	began, ended time.Duration
+	fields       []any // for the log: names and lengths
+}
+
+func newStages(now func() time.Duration) *stages {
+	return &stages{now: now, began: now(), ended: now()}
+}
+
+// maxStages bounds the record of a mirror that fails again and again.
+const maxStages = 32
+
+// end notes that the stage of the given name is over.
+func (t *stages) end(name string) {
+	if t != nil && len(t.fields) < 2*maxStages {
+		now := t.now()
+		t.fields, t.ended = append(t.fields, name, (now-t.ended).Round(time.Millisecond)), now
+	}
+}
+
+// logStart says how long each stage took, if s is a new mirror that has begun to serve.
+func (n *Node) logStart(s *shard) {
+	if t := s.start; t != nil {
+		t.end("catch_up")
+		n.env.Log().Info("a mirror serves", append([]any{"shard", s.Shard(), "after", (t.now() - t.began).Round(time.Millisecond)}, t.fields...)...)
+		s.start = nil
+	}
+}
