@@ -18,17 +18,6 @@ import (
 )
 
 const (
-	// A shard that this client reads hotReads times in hotWindow is hot, and
-	// its reads go to all its holders evenly.
-	hotReads  = 100
-	hotWindow = 100 * time.Millisecond
-
-	// shortQueue is how many reads may wait for a hot shard's holder in any case.
-	shortQueue = 96
-	// reach is how many holders, from a key's own on, may be given its reads. A holder
-	// is quick only while it is asked about few pages.
-	reach = 4
-
 	// maxFormer is how many of a shard's earlier primaries are remembered.
 	maxFormer = 4
 
@@ -39,7 +28,7 @@ const (
 	// maxFamiliarTries bounds the search for a node that has a connection open.
 	maxFamiliarTries = 128
 	// maxHolders is more members and mirrors than the sealers give a shard.
-	maxHolders = 128
+	maxHolders = 256
 )
 
 // A table is one version of the shard map. It never changes, and it is only a
@@ -95,6 +84,7 @@ type history struct {
 
 	windowEnd, reads, hotUntil atomic.Int64
 	spread                     atomic.Pointer[spread] // nil unless it is hot
+	roster                     atomic.Pointer[roster]
 }
 
 func raise(v *atomic.Uint64, to uint64) {
@@ -108,83 +98,6 @@ func (t *table) index(key []byte) int {
 }
 
 func (t *table) find(key []byte) *route { return &t.routes[t.index(key)] }
-
-// readOrder returns the holders in the order to ask them about key. The primary comes
-// first, because it keeps the openings warm, unless the shard is hot.
-func (r *route) readOrder(key []byte) []*node {
-	order, at := slices.Clone(r.holders), int64(now())
-	if at > r.windowEnd.Load() {
-		r.windowEnd.Store(at + int64(hotWindow))
-		r.reads.Store(0)
-	}
-	if r.reads.Add(1) == hotReads {
-		r.hotUntil.Store(at + int64(time.Second))
-	}
-	hot := at < r.hotUntil.Load()
-	if !hot && r.spread.Load() != nil {
-		r.spread.Store(nil)
-	}
-	if len(order) > 0 && (r.mirrored || hot) {
-		first := rand.N(len(order))
-		if hot {
-			first = r.spreadOf().place(key, len(order))
-		}
-		copy(order[copy(order, r.holders[first:]):], r.holders)
-		ableFirst(order, at)
-		// The first mirrors to be ready would drown in the reads of all the rest.
-		if far := (slices.Index(r.holders, order[0])+len(order)-first)%len(order) >= reach; far && !order[0].copying() {
-			if member := r.holders[first*r.members/len(order)]; !member.copying() {
-				order[slices.Index(order, member)], order[0] = order[0], member
-			}
-		}
-	} else if len(order) > 0 {
-		shuffle(order[1:])
-	}
-	return order
-}
-
-// ableFirst puts the nodes that are still copying last. If the first of the rest
-// has twice the queue of the second, they change places: fixed shares would hold
-// every holder to the pace of the slowest. Reads go no further than that neighbour,
-// since a holder is quick only while it is asked about few pages.
-func ableFirst(order []*node, at int64) {
-	ready := 0
-	for i, n := range order {
-		if !n.copying() || ready == 0 && n.mayAsk(at) {
-			order[ready], order[i], ready = n, order[ready], ready+1
-		}
-	}
-	if ready > 1 && !order[0].copying() && order[0].latestReads.length.Load() > 2*order[1].latestReads.length.Load()+shortQueue {
-		order[0], order[1] = order[1], order[0]
-	}
-}
-
-// relief returns a holder to take over a read of key that waits for from, or nil.
-// The backlog that grew before the mirrors were ready thus reaches each as it has room.
-func (r *route) relief(key []byte, from *node) *node {
-	if !r.mirrored || len(r.holders) == 0 {
-		return nil
-	}
-	home := r.spreadOf().home(key, len(r.holders))
-	for i := range min(reach, len(r.holders)) {
-		switch n := r.holders[(home+i)%len(r.holders)]; {
-		case n == from && n.latestReads.length.Load() <= shortQueue:
-			return nil
-		case n != from && n.latestReads.length.Load() < shortQueue && !n.shunned() && n.mayAsk(int64(now())):
-			return n
-		}
-	}
-	return nil
-}
-
-func (h *history) spreadOf() *spread {
-	s := h.spread.Load()
-	if s == nil {
-		s = new(spread)
-		h.spread.Store(s)
-	}
-	return s
-}
 
 // orderAt is readOrder, after the node that led the shard at epoch if that is another.
 func (r *route) orderAt(key []byte, epoch httpwire.Optional) []*node {

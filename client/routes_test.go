@@ -1,8 +1,6 @@
 package client
 
 import (
-	"math"
-	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/codec"
@@ -75,57 +73,5 @@ func TestAMapCannotGrowWithoutBound(t *testing.T) {
 		if _, err := buildTable(nil, &m, new(directory)); err == nil {
 			t.Errorf("a map with too many %s was accepted", name)
 		}
-	}
-}
-
-func TestAHotReadPassesOverLongQueuesAndProbesACopyingMirrorOnce(t *testing.T) {
-	nodes := []*node{{url: "copying"}, {url: "slow"}, {url: "quick"}, {url: "idle"}}
-	nodes[0].copyingUntil.Store(10)
-	nodes[1].latestReads.length.Store(4 * shortQueue)
-	nodes[2].latestReads.length.Store(shortQueue)
-	for _, step := range []struct {
-		at   int64
-		want string
-	}{{5, "quick"}, {11, "copying"}, {12, "quick"}, {12 + int64(copyingShun), "copying"}, {13 + int64(copyingShun), "quick"}} {
-		order := slices.Clone(nodes)
-		if ableFirst(order, step.at); order[0].url != step.want {
-			t.Errorf("at %d: got the %s node first, want the %s one", step.at, order[0].url, step.want)
-		}
-	}
-	if nodes[0].answered(); nodes[0].copying() {
-		t.Error("the mirror answered a probe, and still counts as copying")
-	}
-}
-
-func TestReadsOfCopyingMirrorsGoToMembersAndMoveOnlyNearby(t *testing.T) {
-	const members, holders, ready = 3, 32, 20
-	r := &route{mirrored: true, members: members, history: new(history)}
-	for i := range holders {
-		n := new(node)
-		if r.holders = append(r.holders, n); i >= members && i != ready {
-			n.copyingUntil.Store(math.MaxInt64)
-		}
-	}
-	// Key i belongs to holder i.
-	var sample [][]byte
-	for i := range sampleKeys {
-		sample = append(sample, []byte{byte(i * holders / sampleKeys)})
-	}
-	r.hotUntil.Store(math.MaxInt64)
-	r.spreadOf().inUse.Store(&sample)
-	overrun := r.holders[0]
-	overrun.latestReads.length.Store(longQueue)
-	for i := members; i <= ready; i++ {
-		key, near := []byte{byte(i)}, ready-i < reach
-		if got := slices.Index(r.holders, r.readOrder(key)[0]); (got == ready) != near || !near && got >= members {
-			t.Errorf("key %d went to holder %d", i, got)
-		}
-		if got := r.relief(key, overrun); (got == r.holders[ready]) != near || !near && got != nil {
-			t.Errorf("key %d moved to holder %d", i, slices.Index(r.holders, got))
-		}
-	}
-	r.holders[ready].latestReads.length.Store(shortQueue)
-	if r.relief([]byte{ready}, overrun) != nil {
-		t.Error("a read moved to a holder with no room")
 	}
 }

@@ -126,6 +126,14 @@ func (c *C) Version(want uint8) {
 	}
 }
 
+// Versions is Version for a format that has the versions from 1 to newest.
+func (c *C) Versions(version *uint8, newest uint8) {
+	Uint(c, version)
+	if (*version == 0 || *version > newest) && c.err == nil {
+		c.err, c.buf = fmt.Errorf("%w %d, want 1 to %d", ErrVersion, *version, newest), nil
+	}
+}
+
 // Magic walks the text that a file starts with, and rejects any other.
 func (c *C) Magic(want string) {
 	got := []byte(want)

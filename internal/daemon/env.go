@@ -71,8 +71,13 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	if m == nil {
 		return
 	}
-	if notice, ok := message.(*wire.Notice); ok && from.IsSealer() {
-		e.key.Notice(notice)
+	if from.IsSealer() {
+		switch message := message.(type) {
+		case *wire.Notice:
+			e.key.Notice(message)
+		case *wire.Assignment:
+			e.key.Assignment(message)
+		}
 	}
 	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) {
 		e.deliverLast(e.ctx, receive, sizeBytes)

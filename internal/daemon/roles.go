@@ -32,7 +32,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	n, err := node.New(p.env, vfs.Default, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
-		Crowded: new(crowding).crowded,
+		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy,
 	})
 	if err != nil {
 		return nil, nil, err

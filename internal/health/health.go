@@ -126,6 +126,8 @@ func (t *Tracker) Serves(p wire.Peer, shard uint32) bool {
 // Heat sums what a shard's holders have just said of its reads.
 type Heat struct {
 	Reads float64 // a second
+	// BusyCores is how many of the holders' cores are taken, by these reads or anything else.
+	BusyCores float64
 	// Overrun holders have OverrunCores, and manage OverrunReads a second.
 	Overrun                    int
 	OverrunCores, OverrunReads float64
@@ -143,6 +145,7 @@ func (t *Tracker) Heat() map[uint32]Heat {
 		}
 		for _, h := range n.heat {
 			sum, reads := all[h.Shard], float64(max(1, h.ReadsPerSecond))
+			sum.BusyCores += float64(max(1, n.cores)) * float64(min(h.BusyPercent, 100)) / 100
 			if sum.Reads += reads; h.Overrun {
 				sum.Overrun++
 				sum.OverrunCores += float64(max(1, n.cores))

@@ -41,7 +41,8 @@ type Fetcher struct {
 
 	mu       sync.Mutex
 	sealers  []wire.Peer
-	notice   *wire.Notice // the newest, which names the holders of this node's shards
+	notice   *wire.Notice      // the newest, which names the holders of this node's shards
+	granted  []wire.ShardState // the shards that have gained mirrors since
 	failedAt map[wire.Peer]time.Time
 
 	backoff   time.Duration
@@ -70,7 +71,21 @@ func (f *Fetcher) Notice(m *wire.Notice) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if m.Epoch >= f.notice.Epoch {
+		if m.Epoch > f.notice.Epoch {
+			f.granted = nil
+		}
 		f.notice = m
+	}
+}
+
+// Assignment is Notice for the mirrors that are granted between two seals.
+func (f *Fetcher) Assignment(m *wire.Assignment) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, s := range m.Shards {
+		if m.Epoch == f.notice.Epoch && len(s.Mirrors) > 0 && !slices.ContainsFunc(f.granted, func(g wire.ShardState) bool { return g.Shard == s.Shard }) {
+			f.granted = append(f.granted, s)
+		}
 	}
 }
 
@@ -99,12 +114,18 @@ func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
 // holders returns the nodes that follow one of this node's shards, in rank.
 func (f *Fetcher) holders(shard uint32) (holders []wire.Peer) {
 	f.mu.Lock()
-	shards := f.notice.Shards
+	shards, granted := f.notice.Shards, f.granted
 	f.mu.Unlock()
-	for i := range shards {
-		if s := &shards[i]; s.Shard == shard && s.Follows(f.self) {
+	take := func(s *wire.ShardState) {
+		if s.Shard == shard && s.Follows(f.self) {
 			holders = s.Followers()
 		}
+	}
+	for i := range shards {
+		take(&shards[i].ShardState)
+	}
+	for i := range granted {
+		take(&granted[i])
 	}
 	slices.SortFunc(holders, func(a, b wire.Peer) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
 	return holders

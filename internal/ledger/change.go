@@ -9,7 +9,7 @@ import (
 // Limits on the followers of one shard.
 const (
 	MaxLearners = 2
-	MaxMirrors  = 64
+	MaxMirrors  = 128
 )
 
 // change applies h, if it fits. before is the state just before its Seal.

@@ -7,7 +7,8 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-const entryVersion = 1
+// An entry has the second version if, and only if, it has Reliefs.
+const entryVersion, reliefVersion = 1, 2
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -16,15 +17,37 @@ type Entry struct {
 	Registrations []Registration
 	Grants        []Grant
 	Seal          *Seal
+	Reliefs       []Relief
 }
 
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
-	c.Version(entryVersion)
+	version := uint8(entryVersion)
+	if len(e.Reliefs) > 0 {
+		version = reliefVersion
+	}
+	c.Versions(&version, reliefVersion)
 	e.Amendment.Walk(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)
 	codec.Optional(c, &e.Seal)
+	if version == reliefVersion {
+		if codec.List(c, &e.Reliefs); len(e.Reliefs) == 0 {
+			c.Fail("it has the version of an entry with reliefs, and none")
+		}
+	}
+}
+
+// A Relief gives a shard its first mirrors, without waiting for a seal.
+type Relief struct {
+	Shard   uint32
+	Mirrors []wire.Peer
+}
+
+// Walk implements codec.Walker.
+func (r *Relief) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
 }
 
 // A Registration is a node's wire.Hello.

@@ -155,7 +155,30 @@ func (l *Ledger) Apply(e *Entry) Effects {
 		l.expire()
 		effects.Sealed = true
 	}
+	for i := range e.Reliefs {
+		if l.relieve(&e.Reliefs[i]) {
+			effects.Granted = append(effects.Granted, e.Reliefs[i].Shard)
+		}
+	}
 	return effects
+}
+
+// relieve adds the mirrors that fit to a shard that has none. No cut is tested against them.
+func (l *Ledger) relieve(r *Relief) bool {
+	s := l.Shard(r.Shard)
+	if s == nil || len(s.Mirrors) > 0 {
+		return false
+	}
+	next := *s
+	for _, p := range r.Mirrors {
+		l.addFollower(&next, p, true)
+	}
+	if len(next.Mirrors) == 0 {
+		return false
+	}
+	l.place(&next)
+	next.ChangedEpoch = l.Epoch + 1
+	return true
 }
 
 // grant applies R8. From here on the old generation's cuts no longer fit.

@@ -67,7 +67,7 @@ func (n *Node) finishTask(t *task) {
 }
 
 // keepsWarm does not wait for the next notice to see that a shard has turned hot.
-func (n *Node) keepsWarm(s *shard) bool { return s.warm || n.reads.Hot(s.Shard()) }
+func (n *Node) keepsWarm(s *shard) bool { return s.warm || n.mirrors(s) || n.reads.Hot(s.Shard()) }
 
 // anticipate has the read path ready a much-read shard's newest state, if that
 // comes so late in the epoch that it will probably be the cut.

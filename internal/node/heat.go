@@ -9,10 +9,14 @@ import (
 )
 
 // This file tells the sealers of much-read shards between the reports of each
-// epoch, so that mirrors come with the next seal.
+// epoch, so that mirrors come at once.
 
-// hotReadsPerSecond is the rate from which a shard's reads are told at each pulse.
+// hotReadsPerSecond is the rate from which a shard's reads are told at each pulse,
+// even if it has no mirrors.
 const hotReadsPerSecond = 250
+
+// overrunLogGap is the least time between two lines about an overrun.
+const overrunLogGap = 10 * time.Second
 
 // copyLead is for how long reads give way after a shard has gained mirrors. These
 // must connect and fetch the list of pages before they ask for any page.
@@ -24,6 +28,8 @@ type heat struct {
 	writes uint64             // taken since then
 	epoch  map[uint32]uint64  // reads by shard since the last report of health
 	rates  map[uint32]float64 // reads a second of the shards that were hot
+
+	quietUntil time.Duration // when an overrun may next be logged
 
 	rationed  *shard
 	computing bool          // the rationed shard had batches to compute
@@ -52,7 +58,8 @@ func (n *Node) reportHeat() {
 	rates := map[uint32]float64{}
 	for shard, count := range counts {
 		h.epoch[shard], total = h.epoch[shard]+count, total+count
-		if rate := float64(count) / seconds; rate >= hotReadsPerSecond || h.rationed != nil && shard == h.rationed.Shard() {
+		s := n.shards[shard]
+		if rate := float64(count) / seconds; rate >= hotReadsPerSecond || s != nil && (s == h.rationed || len(s.State().Mirrors) > 0) {
 			rates[shard] = rate
 		}
 	}
@@ -61,7 +68,10 @@ func (n *Node) reportHeat() {
 	var overrun *shard
 	if len(rates) > 0 {
 		crowded := n.config.Crowded != nil && n.config.Crowded()
-		queued := n.reads.Queued()
+		queued, busy := n.reads.Queued(), 0.0
+		if n.config.Busy != nil {
+			busy = min(1, n.config.Busy())
+		}
 		for _, s := range n.ordered {
 			rate, before := rates[s.Shard()], h.rates[s.Shard()]
 			if rate == 0 || before == 0 {
@@ -72,8 +82,14 @@ func (n *Node) reportHeat() {
 			if most := 2*counts[s.Shard()] > total+h.writes; crowded && most || queued && s == h.rationed {
 				overrun = s
 			}
-			r.Heat = append(r.Heat, wire.Heat{Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun == s})
+			r.Heat = append(r.Heat, wire.Heat{
+				Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun == s, BusyPercent: uint8(100 * busy),
+			})
 		}
+	}
+	if overrun != nil && overrun != h.rationed && now >= h.quietUntil {
+		n.env.Log().Info("a shard's reads overrun the node", "shard", overrun.Shard(), "reads_per_s", int(rates[overrun.Shard()]))
+		h.quietUntil = now + overrunLogGap
 	}
 	h.at, h.writes, h.rates = now, 0, rates
 	n.ration(overrun)

@@ -40,6 +40,8 @@ type Config struct {
 	LastResort func(shard uint32, run func(repair.Call) error) bool
 	// Crowded, unless nil, reports whether work has queued for the cores since it was last asked.
 	Crowded func() bool
+	// Busy, unless nil, returns the share of the cores that has lately been taken, by anyone.
+	Busy func() float64
 }
 
 // The parts of Config.MemoryBytes, in percent. The rest is room for page

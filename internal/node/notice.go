@@ -74,13 +74,30 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	if !n.session.informed || m.Epoch != n.epoch {
 		return
 	}
+	n.env.Learn(m.Peers)
+	var newcomers []newcomer
 	for i := range m.Shards {
 		state := &m.Shards[i]
-		if s := n.shards[state.Shard]; s != nil && s.listed && state.Generation > s.State().Generation {
+		s := n.shards[state.Shard]
+		if listed := s != nil && s.listed; listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
+			s = n.shard(state.Shard)
+			newcomers = appendNewcomers(newcomers, s, state)
 			n.setState(s, state)
 		}
 	}
+	if len(newcomers) > 0 {
+		n.reorder()
+		n.meetPeers()
+		n.welcome(newcomers)
+		n.startMirrors()
+	}
 	n.reads.Assign(m)
+}
+
+// supersedes reports whether next is the later of two states of one epoch, within
+// which generations and lists of mirrors only grow.
+func supersedes(next, old *wire.ShardState) bool {
+	return next.Generation > old.Generation || len(next.Mirrors) > len(old.Mirrors)
 }
 
 // setState gives a shard committed state, and reports whether its range or its
@@ -115,7 +132,7 @@ func (n *Node) reportHealth() {
 		}
 		read := reads[s.Shard()]
 		// The preferred member is about to be handed the shard, if it does not lead.
-		s.warm = read >= warmReads || n.mirrors(s) || s.State().Members[0] == n.config.Self
+		s.warm = read >= warmReads || s.State().Members[0] == n.config.Self
 		if !s.ready() || !s.Linked() {
 			r.Unready = append(r.Unready, s.Shard())
 			continue

@@ -53,6 +53,9 @@ func (n *Node) meetPeers() {
 			continue
 		}
 		for _, id := range s.State().Followers() {
+			if !neighbours(s.State(), n.config.Self, id) {
+				continue
+			}
 			if met[id] = n.peers.byID[id]; met[id] == nil {
 				met[id] = &peer{id: id, wellAt: n.env.Now(), hearsAt: n.env.Now()}
 			}
@@ -130,15 +133,15 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 			n.env.Log().Warn("a peer sent a bad batch", "peer", from, "error", err)
 		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed && !s.outrun {
 			n.writes.heldBytes += int64(len(raw))
-			s.Receive(step)
+			if s.Receive(step) && n.mirrors(s) {
+				n.feed(s, step)
+			}
 			n.touch(s)
 		}
 	}
 	for _, r := range m.Resends {
-		if s := n.shards[r.Shard]; s != nil && s.Leads() && s.State().Follows(from) {
-			for _, step := range s.After(r.Seq) {
-				n.sendBatch(p, step.Raw)
-			}
+		if s := n.shards[r.Shard]; s != nil && s.listed {
+			n.resend(s, p, r.Seq)
 		}
 	}
 	n.soon()
@@ -148,13 +151,6 @@ func (n *Node) sendBatch(p *peer, raw []byte) {
 	p.out.Batches = append(p.out.Batches, raw)
 	if p.outSize += len(raw); p.outSize >= maxReplicateBytes {
 		n.sendTo(p)
-	}
-}
-
-// askResend asks a shard's primary for its batches after seq.
-func (n *Node) askResend(s *shard, seq uint64) {
-	if p := n.peers.byID[s.State().Primary]; p != nil {
-		p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: seq})
 	}
 }
 

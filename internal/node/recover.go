@@ -98,12 +98,12 @@ func (n *Node) reviewRecovery(s *shard) {
 }
 
 // leftBehind reports whether a replica lacks sealed batches that will not come.
-// They may while its primary's stream is still delivering older ones.
+// They may while its feeder's stream is still delivering older ones.
 func (n *Node) leftBehind(s *shard) bool {
 	if s.State().Cut.Seq < s.Base().Seq {
 		return false // Repair never goes back (R11).
 	}
-	p := n.peers.byID[s.State().Primary]
+	p := n.peers.byID[n.liveFeeder(s.State(), n.config.Self)]
 	now := n.env.Now()
 	return now-s.behindSince >= behindGrace && (p == nil || now-p.batchAt >= behindGrace || p.batchEpoch >= s.behindEpoch)
 }

@@ -49,35 +49,6 @@ func (n *Node) supply(a *attempt, source wire.Peer) repair.Supply {
 // mirrors reports whether the node is a mirror of s.
 func (n *Node) mirrors(s *shard) bool { return slices.Contains(s.State().Mirrors, n.config.Self) }
 
-// A newcomer is a new follower of a shard that this node leads.
-type newcomer struct {
-	shard *shard
-	id    wire.Peer
-}
-
-func appendNewcomers(all []newcomer, s *shard, next *wire.ShardState) []newcomer {
-	if s.Leads() {
-		for _, id := range slices.Concat(next.Learners, next.Mirrors) {
-			if !s.State().Follows(id) {
-				all = append(all, newcomer{s, id})
-			}
-		}
-	}
-	return all
-}
-
-// welcome sends newcomers the unsealed batches. They ask for those too, but in vain
-// if they had their notice first, and would then have to be repaired a second time.
-func (n *Node) welcome(newcomers []newcomer) {
-	for _, c := range newcomers {
-		if p := n.peers.byID[c.id]; p != nil {
-			for _, step := range c.shard.After(c.shard.State().Cut.Seq) {
-				n.sendBatch(p, step.Raw)
-			}
-		}
-	}
-}
-
 // startMirrors has new mirrors copy their shards at once, and so all the same cut.
 func (n *Node) startMirrors() {
 	for _, s := range n.ordered {

@@ -84,7 +84,7 @@ func (n *Node) reviewGaps(s *shard) {
 	case s.Leads():
 		s.askAt = now + n.config.Settings.EpochInterval
 		for _, step := range s.After(s.State().Cut.Seq) {
-			n.replicate(s, step)
+			n.feed(s, step)
 		}
 	default:
 		s.askAt = now + n.config.Settings.EpochInterval/2

@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/machine"
 	"github.com/shardroot/shardroot/internal/pace"
-	"github.com/shardroot/shardroot/internal/replica"
 	"github.com/shardroot/shardroot/internal/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -137,22 +136,11 @@ func (n *Node) closeBatches(s *shard) {
 		if closed = step != nil; closed {
 			n.counts.Batches++
 		}
-		n.replicate(s, step)
+		n.feed(s, step)
 		s.due = s.IntakeBytes() > 0
 	}
 	// A split does not wait for the intake to empty, which under a flood it never does.
 	if s.splitDue && s.splitAt != nil && (!s.due || closed) {
-		n.replicate(s, s.CloseSplit(s.splitAt))
-	}
-}
-
-func (n *Node) replicate(s *shard, step *replica.Step) {
-	if step == nil {
-		return
-	}
-	for _, id := range s.State().Followers() {
-		if p := n.peers.byID[id]; p != nil {
-			n.sendBatch(p, step.Raw)
-		}
+		n.feed(s, s.CloseSplit(s.splitAt))
 	}
 }

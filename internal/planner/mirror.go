@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // This file gives mirrors to shards that are read more than their holders carry.
@@ -17,7 +19,7 @@ const (
 	// Holders that are overrun cannot tell how many reads their clients hold back,
 	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
 	// holders no more than one does, and a second round of them costs as much again.
-	overrunGrowth = 24
+	overrunGrowth = 48
 	// maxGrowth bounds the growth for reads that were counted.
 	maxGrowth = 10
 	// New mirrors have cold caches and a backlog to clear. They are not taken to be
@@ -26,6 +28,12 @@ const (
 	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
 	headroom   = 1.5
 	calmEpochs = 10
+	// What a read costs a machine is not known beforehand, and grows with its other
+	// load. So mirrors also stay while fewer holders would be over easyBusy, and more
+	// come when they are headroom times that. Beyond 1/leastShare of the policy's
+	// reads each, the load must be another's, and more mirrors would not help.
+	easyBusy   = 0.4
+	leastShare = 32
 	// maxMirrored bounds the shards that gain mirrors in one epoch.
 	maxMirrored = 8
 )
@@ -38,6 +46,28 @@ func (r *round) capacity(h *host) float64 {
 	return float64(max(1, h.cores) * r.policy.MirrorReads)
 }
 
+// Relieve returns the first mirrors of the shards that have been overrun since the
+// last plan, whose survey it uses.
+func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs []ledger.Relief) {
+	r := p.latest
+	if r == nil || state.Epoch > r.state.Epoch+1 || len(state.Nodes) > len(r.hosts) {
+		return nil
+	}
+	heat := heard.Heat()
+	for _, s := range r.shards {
+		now := state.Shard(s.Shard.Shard)
+		if heat[now.Shard].Overrun == 0 || len(now.Mirrors) > 0 || s.mirrorsDue > state.Epoch || len(reliefs) == maxMirrored {
+			continue
+		}
+		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1
+		r.noteOverrun(s)
+		if mirrors := r.chooseMirrors(s, (overrunGrowth-1)*r.membersCapacity(s)); len(mirrors) > 0 {
+			reliefs = append(reliefs, ledger.Relief{Shard: now.Shard, Mirrors: mirrors})
+		}
+	}
+	return reliefs
+}
+
 func (r *round) planMirrors() {
 	type shortfall struct {
 		*shard
@@ -46,6 +76,9 @@ func (r *round) planMirrors() {
 	var short []shortfall
 	for _, s := range r.shards {
 		if len(s.Mirrors) == 0 {
+			if s.mirrorsDue > r.state.Epoch {
+				continue
+			}
 			if s.strain = 1; s.heat.Overrun == 0 && s.demand() <= float64(r.policy.MirrorReads) {
 				continue
 			}
@@ -53,22 +86,44 @@ func (r *round) planMirrors() {
 		overrun := r.overrun(s)
 		switch capacity := r.trimMirrors(s); {
 		case overrun:
-			// These holders carry less than the policy says, and would be overrun
-			// again once the mirrors were trimmed to it.
-			s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
+			r.noteOverrun(s)
 			short = append(short, shortfall{s, capacity, overrunGrowth * capacity})
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
+		case s.servedEpochs > warmEpochs && r.easyRoom(s) > headroom*capacity:
+			short = append(short, shortfall{s, capacity, r.easyRoom(s)})
 		}
 	}
 	slices.SortStableFunc(short, func(a, b shortfall) int { return cmp.Compare(b.demand(), a.demand()) })
 	for _, s := range short[:min(len(short), maxMirrored)] {
-		r.addMirrors(s.shard, s.wanted-s.capacity)
+		for _, p := range r.chooseMirrors(s.shard, s.wanted-s.capacity) {
+			r.propose(s.shard, ledger.Change{Kind: ledger.AddMirror, Node: p})
+			s.mirrorsDue = r.state.Epoch + 1
+		}
 	}
+}
+
+// noteOverrun remembers that the shard's holders carry less than the policy says,
+// or they would be overrun again once the mirrors were trimmed to it.
+func (r *round) noteOverrun(s *shard) {
+	s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
 }
 
 // demand returns the shard's reads a second, weighed by what they cost its holders.
 func (s *shard) demand() float64 { return max(1, s.strain) * max(s.reads, s.heat.Reads) }
+
+// easyRoom returns the capacity with which the shard's holders would be at ease,
+// if all their work were its reads. Since some is not, it is reached in steps, from above.
+func (r *round) easyRoom(s *shard) float64 {
+	return min(s.heat.BusyCores/easyBusy*float64(r.policy.MirrorReads), leastShare*max(s.reads, s.heat.Reads))
+}
+
+func (r *round) membersCapacity(s *shard) (capacity float64) {
+	for _, p := range s.Members {
+		capacity += r.capacity(r.host(p))
+	}
+	return capacity
+}
 
 // overrun reports whether the shard's readers are waiting for lack of holders.
 // Without mirrors they may all be asking the primary.
@@ -89,14 +144,12 @@ func (r *round) overrun(s *shard) bool {
 // trimMirrors dismisses the mirrors that are of no more use, and returns what the
 // other holders carry. Mirrors that are still copying count.
 func (r *round) trimMirrors(s *shard) (capacity float64) {
-	for _, p := range s.Members {
-		capacity += r.capacity(r.host(p))
-	}
+	capacity = r.membersCapacity(s)
 	surplus := false
 	for _, p := range s.Mirrors {
 		h := r.host(p)
 		h.mirroring = true
-		needless := capacity >= headroom*s.demand()
+		needless := capacity >= max(headroom*s.demand(), r.easyRoom(s))
 		surplus = surplus || needless
 		if needless && s.calmEpochs >= calmEpochs || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
@@ -122,10 +175,10 @@ func (h *host) machine() machine {
 	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
 }
 
-// addMirrors finds room for so many more reads a second. It takes the lightest
+// chooseMirrors finds room for so many more reads a second. It takes the lightest
 // nodes, first those that have nothing to do with a hot shard. A machine gets one
 // holder of a shard at most, since a second would add copying and no core.
-func (r *round) addMirrors(s *shard, reads float64) {
+func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
 	taken, count := map[machine]bool{}, len(s.Mirrors)
 	for _, p := range s.Followers() {
 		taken[r.host(p).machine()] = true
@@ -141,15 +194,16 @@ func (r *round) addMirrors(s *shard, reads float64) {
 	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1)} {
 		for _, h := range r.lightest {
 			if reads <= 0 || count == ledger.MaxMirrors {
-				return
+				return chosen
 			}
 			m := h.machine()
 			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
-			r.propose(s, ledger.Change{Kind: ledger.AddMirror, Node: h.ID})
+			chosen = append(chosen, h.ID)
 			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
 			h.hotReads += r.capacity(h) / surge
 		}
 	}
+	return chosen
 }

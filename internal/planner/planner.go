@@ -40,6 +40,7 @@ type Planner struct {
 	first, last uint64   // the run of epochs that it has planned for, with no long gap
 	trends      []trend  // by shard number; nil before the first plan
 	downFor     []uint64 // by node number, the epochs since it was last steady
+	latest      *round
 }
 
 // New returns the Planner of a registry.
@@ -64,6 +65,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	p.last = state.Epoch
 
 	r := p.survey(state, heard)
+	p.latest = r
 	r.finishMoves()
 	r.planMirrors()
 	r.rescue()

@@ -210,7 +210,7 @@ func TestMirrorsFollowTheHotSpot(t *testing.T) {
 }
 
 func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
-	w := newWorld(t, 240, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
+	w := newWorld(t, 480, 64, func(n *wire.PeerInfo) { n.Domain = fmt.Sprint(n.ID.Number() / 3) })
 	w.run(5)
 	// Each holder manages a quarter of the threshold, and twelve would be enough.
 	each := uint32(Defaults().MirrorReads / 4)
@@ -236,6 +236,73 @@ func TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem(t *testing.T) {
 	w.heat = nil
 	if w.run(calmEpochs + 2); len(w.Shard(0).Mirrors) > 0 {
 		t.Errorf("the shard is cold and has the mirrors %v", w.Shard(0).Mirrors)
+	}
+}
+
+// busyWorld has machines that are otherwise busy for the given share, and on which
+// 4,000 reads a second take a core. Shard 0 gets *reads.
+func busyWorld(t *testing.T, otherwise float64, reads *float64) *world {
+	w := newWorld(t, 200, 64)
+	w.run(5)
+	w.heat = func(p wire.Peer) []wire.Heat {
+		serving := slices.DeleteFunc(w.Shard(0).Followers(), func(p wire.Peer) bool { return len(w.copying[p]) > 0 })
+		if !slices.Contains(serving, p) {
+			return nil
+		}
+		each := *reads / float64(len(serving))
+		busy := otherwise + each/4000
+		return []wire.Heat{{ReadsPerSecond: uint32(min(each, (1-otherwise)*4000)), Overrun: busy > 1, BusyPercent: uint8(100 * min(busy, 1))}}
+	}
+	return w
+}
+
+func TestMirrorsAreTrimmedOnlyAsFarAsTheirMachinesStayAtEase(t *testing.T) {
+	// 50,000 reads take 12.5 cores, and get what the other load leaves of easyBusy.
+	for otherwise, want := range map[float64]int{0: 32, 0.2: 63, 0.5: 3 + ledger.MaxMirrors} {
+		w := busyWorld(t, otherwise, new(50_000.0))
+		w.run(20 * calmEpochs)
+		if got := len(w.Shard(0).Followers()); got < want-3 || got > want+3 || w.counts[ledger.AddMirror] != ledger.MaxMirrors {
+			t.Errorf("machines %v busy: got %d holders after %v, want about %d and no second copying", otherwise, got, w.counts, want)
+		}
+	}
+}
+
+func TestMirrorsFollowTheirMachinesLoadButNotAnothers(t *testing.T) {
+	reads := 50_000.0
+	w := busyWorld(t, 0, &reads)
+	w.run(3 * calmEpochs)
+	reads *= 1.8
+	if w.run(2); len(w.Shard(0).Followers()) < 54 {
+		t.Errorf("got %d holders for 22.5 cores' work", len(w.Shard(0).Followers()))
+	}
+	reads = 50_000
+	w = busyWorld(t, 0.9, &reads)
+	w.run(calmEpochs)
+	reads = 100
+	if w.run(2 * calmEpochs); len(w.Shard(0).Mirrors) > 0 {
+		t.Errorf("busy machines keep %d mirrors for 100 reads a second", len(w.Shard(0).Mirrors))
+	}
+}
+
+func TestAnOverrunShardIsRelievedOnceBetweenSeals(t *testing.T) {
+	reads := 1.0
+	w := busyWorld(t, 0, &reads)
+	if w.run(1); len(w.planner.Relieve(w.Freeze(), w.tracker)) > 0 {
+		t.Error("a calm shard got mirrors")
+	}
+	reads = 50_000
+	w.report()
+	reliefs := w.planner.Relieve(w.Freeze(), w.tracker)
+	addsMirror := func(c ledger.Change) bool { return c.Kind == ledger.AddMirror }
+	if len(w.planner.Relieve(w.Freeze(), w.tracker)) > 0 || slices.ContainsFunc(w.planner.Plan(w.Freeze(), w.tracker), addsMirror) {
+		t.Error("more mirrors were proposed while the first were on their way")
+	}
+	epoch := w.Epoch
+	if w.Apply(&ledger.Entry{Reliefs: reliefs}); len(w.Shard(0).Mirrors) != ledger.MaxMirrors || w.Epoch != epoch {
+		t.Errorf("got %d mirrors in epoch %d, want %d in epoch %d", len(w.Shard(0).Mirrors), w.Epoch, ledger.MaxMirrors, epoch)
+	}
+	if effects := w.Apply(&ledger.Entry{Reliefs: []ledger.Relief{{Mirrors: []wire.Peer{200}}}}); len(effects.Granted) > 0 {
+		t.Error("a shard with mirrors was relieved again")
 	}
 }
 

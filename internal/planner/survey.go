@@ -43,6 +43,7 @@ type trend struct {
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
 	servedEpochs          uint64  // in a row in which all its mirrors served
+	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
 	splitEpochs uint64 // for which a split has been reserved

@@ -7,23 +7,30 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// Receive takes a batch from a member, or one replayed from the WAL.
-func (r *Replica) Receive(s *Step) {
-	if s.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, s.from)) {
-		return
+// Receive takes a batch from a peer, or one replayed from the WAL, and reports
+// whether it was new.
+func (r *Replica) Receive(s *Step) bool {
+	if s.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, s.from) && !r.passedOn(s)) {
+		return false
 	}
 	if r.linked && len(r.loose) == 0 && r.extends(s, r.Head()) {
 		r.link(s)
-		return
+		return true
 	}
 	same := func(t *Step) bool { return t.Position == s.Position }
 	if slices.ContainsFunc(r.chain, same) || slices.ContainsFunc(r.loose, same) {
-		return
+		return false
 	}
 	r.loose = append(r.loose, s)
 	if r.base != nil {
 		r.relink()
 	}
+	return true
+}
+
+// passedOn reports whether s came from one mirror to another. Neither attests.
+func (r *Replica) passedOn(s *Step) bool {
+	return slices.Contains(r.state.Mirrors, r.self) && slices.Contains(r.state.Mirrors, s.from)
 }
 
 // Missing reports whether the replica holds batches beyond a gap.
@@ -56,7 +63,7 @@ func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
 // extends reports whether s is the current primary's next batch after head.
 func (r *Replica) extends(s, head *Step) bool {
 	return s.follows(head) && s.Batch.Generation == r.state.Generation &&
-		(s.from == 0 || s.from == r.state.Primary) && !r.splitting(head)
+		(s.from == 0 || s.from == r.state.Primary || r.passedOn(s)) && !r.splitting(head)
 }
 
 // splitting reports whether head ended the current generation with a split.

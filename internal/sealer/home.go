@@ -183,7 +183,12 @@ func (s *Sealer) sendAssignment(to wire.Peer, shards []uint32) {
 	slices.Sort(shards)
 	a := &wire.Assignment{Epoch: s.ledger.Epoch, MapVersion: s.ledger.MapVersion}
 	for _, shard := range slices.Compact(shards) {
-		a.Shards = append(a.Shards, s.ledger.Shard(shard).ShardState)
+		state := s.ledger.Shard(shard)
+		if a.Shards = append(a.Shards, state.ShardState); len(state.Mirrors) > 0 {
+			for _, p := range state.Holders() {
+				a.Peers = append(a.Peers, s.ledger.Node(p).PeerInfo)
+			}
+		}
 	}
 	s.env.Send(to, a)
 }

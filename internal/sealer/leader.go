@@ -53,6 +53,7 @@ type leadership struct {
 	grievances map[uint32]*grievance
 	handbacks  map[uint32]handback
 	draft      draftPlan
+	overrun    bool // a shard without mirrors has been reported so
 }
 
 // gather takes what a home relayed. It may come just before this sealer knows
@@ -78,6 +79,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.Voice(), &m.Report.Attestations[i])
 			}
+			s.hearHeat(m.Report.Heat)
 			for _, c := range m.Report.Complaints {
 				s.hearComplaint(node, c)
 			}
@@ -103,6 +105,7 @@ func (s *Sealer) lead() {
 	if len(pending.Registrations)+len(pending.Grants) > 0 {
 		s.group.Propose(codec.Append(nil, &pending))
 	}
+	s.relieve()
 	s.pace()
 }
 

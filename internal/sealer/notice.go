@@ -231,7 +231,7 @@ func (s *Sealer) assignSince(sealed *ledger.State, n *ledger.Node) {
 		return
 	}
 	var granted []uint32
-	for _, shard := range n.Holds {
+	for _, shard := range s.ledger.Node(n.ID).Holds {
 		if s.ledger.Shards[shard] != sealed.Shards[shard] {
 			granted = append(granted, shard)
 		}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardroot/shardroot/internal/codec"
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/machine"
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // This file chooses the changes that go with a seal.
@@ -19,6 +21,13 @@ type Planner interface {
 	// may come too late for the seal or not fit when it is applied, so it should
 	// plan from state and not from what it asked for before.
 	Plan(state *ledger.State, health *health.Tracker) []ledger.Change
+}
+
+// A Reliever is a Planner that can also act between seals.
+type Reliever interface {
+	// Relieve returns the first mirrors of the shards that are overrun. Its calls
+	// overlap neither each other nor Plan's.
+	Relieve(state *ledger.State, health *health.Tracker) []ledger.Relief
 }
 
 const (
@@ -58,6 +67,31 @@ func (s *Sealer) planAhead() {
 	var changes []ledger.Change
 	s.background(machine.Urgent, func() { changes = s.Planner.Plan(state, s.health) }, func() {
 		s.draft.running, s.draft.changes = false, changes
+	})
+}
+
+func (s *Sealer) hearHeat(heat []wire.Heat) {
+	for _, h := range heat {
+		if shard := s.ledger.Shard(h.Shard); h.Overrun && shard != nil && len(shard.Mirrors) == 0 {
+			s.overrun = true
+		}
+	}
+}
+
+// relieve proposes mirrors for the shards that are overrun, so that they are copied
+// while the next seal is awaited.
+func (s *Sealer) relieve() {
+	reliever, ok := s.Planner.(Reliever)
+	if !ok || !s.overrun || s.draft.running {
+		return
+	}
+	s.overrun, s.draft.running = false, true
+	state := s.ledger.Freeze()
+	var entry ledger.Entry
+	s.background(machine.Urgent, func() { entry.Reliefs = reliever.Relieve(state, s.health) }, func() {
+		if s.draft.running = false; len(entry.Reliefs) > 0 {
+			s.group.Propose(codec.Append(nil, &entry))
+		}
 	})
 }
 

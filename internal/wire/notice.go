@@ -73,12 +73,13 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.List(c, &n.Revoked)
 }
 
-// An Assignment tells a node of grants made between two seals. A node that is
-// not at Epoch ignores it, and learns of them from a later Notice.
+// An Assignment tells a node of primaries and mirrors granted between two seals. A node
+// that is not at Epoch ignores it, and learns of them from a later Notice.
 type Assignment struct {
 	Epoch      uint64 // the newest epoch sealed when the grants were made
 	Shards     []ShardState
 	MapVersion uint64
+	Peers      []PeerInfo // the holders of those of Shards that have mirrors
 }
 
 // Walk implements codec.Walker.
@@ -86,4 +87,5 @@ func (a *Assignment) Walk(c *codec.C) {
 	codec.Uint(c, &a.Epoch)
 	codec.List(c, &a.Shards)
 	codec.Uint(c, &a.MapVersion)
+	codec.List(c, &a.Peers)
 }

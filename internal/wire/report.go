@@ -143,6 +143,8 @@ type Heat struct {
 	Shard, ReadsPerSecond uint32
 	// Overrun says that work queues for the node's cores, and that most of it is these reads.
 	Overrun bool
+	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
+	BusyPercent uint8
 }
 
 // Walk implements codec.Walker.
@@ -150,6 +152,7 @@ func (h *Heat) Walk(c *codec.C) {
 	codec.Uint(c, &h.Shard)
 	codec.Uint(c, &h.ReadsPerSecond)
 	c.Bool(&h.Overrun)
+	codec.Uint(c, &h.BusyPercent)
 }
 
 // Load is a replica's size, and its traffic since the last report of it.

@@ -1,0 +1,141 @@
+package client
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// This file chooses which of a shard's holders a read goes to.
+
+const (
+	// A shard that this client reads hotReads times in hotWindow is hot, and
+	// its keys are divided among its holders.
+	hotReads  = 100
+	hotWindow = 100 * time.Millisecond
+
+	// rosterLife is how long a roster is used before it is drawn up again.
+	rosterLife = 50 * time.Millisecond
+	// Members are left to the shard's writes once each has sparingMirrors that are ready.
+	sparingMirrors = 4
+
+	// shortQueue is how many reads may wait for a hot shard's holder in any case.
+	shortQueue = 96
+	// reach is how many holders, from a key's own on, may be given its reads. A holder
+	// is quick only while it is asked about few pages.
+	reach = 4
+)
+
+// A roster says which holders of a route share its reads. It never changes.
+type roster struct {
+	of      *route
+	until   int64
+	serving []*node // in the map's order, so that all clients give each the same keys
+	copying []*node
+}
+
+// rosterAt returns the roster of a route that has holders.
+func (r *route) rosterAt(at int64) *roster {
+	if old := r.roster.Load(); old != nil && old.of == r && at < old.until {
+		return old
+	}
+	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
+	for i, n := range r.holders {
+		switch {
+		case n.shunned():
+		case n.copying():
+			fresh.copying = append(fresh.copying, n)
+		default:
+			if fresh.serving = append(fresh.serving, n); i < r.members {
+				members++
+			}
+		}
+	}
+	if mirrors := fresh.serving[members:]; len(mirrors) >= sparingMirrors*r.members {
+		fresh.serving = mirrors
+	}
+	if len(fresh.serving) == 0 {
+		fresh.serving = r.holders
+	}
+	r.roster.Store(fresh)
+	return fresh
+}
+
+// countRead counts a read, and reports whether the shard is hot.
+func (h *history) countRead(at int64) bool {
+	if at > h.windowEnd.Load() {
+		h.windowEnd.Store(at + int64(hotWindow))
+		h.reads.Store(0)
+	}
+	if h.reads.Add(1) == hotReads {
+		h.hotUntil.Store(at + int64(time.Second))
+	}
+	hot := at < h.hotUntil.Load()
+	if !hot && h.spread.Load() != nil {
+		h.spread.Store(nil)
+	}
+	return hot
+}
+
+// readOrder returns holders in the order to ask them about key. The primary comes
+// first, because it keeps the openings warm, unless the shard is hot or has mirrors.
+func (r *route) readOrder(key []byte) []*node {
+	at := int64(now())
+	hot := r.countRead(at)
+	if len(r.holders) == 0 || !hot && !r.mirrored {
+		order := slices.Clone(r.holders)
+		shuffle(order[min(1, len(order)):])
+		return order
+	}
+	roster := r.rosterAt(at)
+	serving, home := roster.serving, rand.N(len(roster.serving))
+	if hot {
+		home = r.spreadOf().place(key, len(serving))
+	}
+	order := make([]*node, 0, 1+reach+r.members)
+	if len(roster.copying) > 0 {
+		if n := roster.copying[rand.N(len(roster.copying))]; n.copying() && n.mayAsk(at) {
+			order = append(order, n)
+		}
+	}
+	first, second := serving[home], serving[(home+1)%len(serving)]
+	// Fixed shares would hold every holder to the pace of the slowest.
+	if first.latestReads.length.Load() > 2*second.latestReads.length.Load()+shortQueue {
+		first, second = second, first
+	}
+	// Members come early, since mirrors lack the epochs from before they came. An
+	// ask passes over the nodes that a list repeats.
+	order = append(append(order, first, second), r.holders[:r.members]...)
+	for i := 2; i < min(reach, len(serving)); i++ {
+		order = append(order, serving[(home+i)%len(serving)])
+	}
+	return order
+}
+
+// relief returns a holder to take over a read of key that waits for from, or nil.
+// The backlog that grew before the mirrors were ready thus reaches each as it has room.
+func (r *route) relief(key []byte, from *node) *node {
+	if !r.mirrored || len(r.holders) == 0 {
+		return nil
+	}
+	serving := r.rosterAt(int64(now())).serving
+	home := r.spreadOf().home(key, len(serving))
+	for i := range min(reach, len(serving)) {
+		if n := serving[(home+i)%len(serving)]; n.latestReads.length.Load() < shortQueue {
+			if n == from {
+				return nil
+			}
+			return n
+		}
+	}
+	return nil
+}
+
+func (h *history) spreadOf() *spread {
+	s := h.spread.Load()
+	if s == nil {
+		s = new(spread)
+		h.spread.Store(s)
+	}
+	return s
+}

@@ -1,0 +1,98 @@
+package client
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+const testMembers, testKeys = 3, 256
+
+// hotRoute returns the route of a shard whose one-byte keys are read evenly. Its
+// mirrors from the given one on are copying, and not to be probed.
+func hotRoute(mirrors, ready int) *route {
+	r := &route{mirrored: true, members: testMembers, history: new(history)}
+	for i := range testMembers + mirrors {
+		n := new(node)
+		if r.holders = append(r.holders, n); i >= testMembers+ready {
+			n.copyingUntil.Store(math.MaxInt64)
+		}
+	}
+	var sample [][]byte
+	for i := range sampleKeys {
+		sample = append(sample, []byte{byte(i * testKeys / sampleKeys)})
+	}
+	r.hotUntil.Store(math.MaxInt64)
+	r.spreadOf().inUse.Store(&sample)
+	return r
+}
+
+func firstAsked(r *route, key int) int {
+	return slices.Index(r.holders, r.readOrder([]byte{byte(key)})[0])
+}
+
+func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
+	for _, c := range []struct{ ready, firstHolder, holders int }{
+		{1, 0, 4},
+		{5, 0, 8},
+		{16, testMembers, 16},
+		{32, testMembers, 32},
+	} {
+		r := hotRoute(32, c.ready)
+		for key := range testKeys {
+			if got, want := firstAsked(r, key), c.firstHolder+key*c.holders/testKeys; got != want {
+				t.Fatalf("%d mirrors ready: key %d went to holder %d, want %d", c.ready, key, got, want)
+			}
+		}
+		if order := r.readOrder([]byte{99}); !slices.Equal(order[2:][:testMembers], r.holders[:testMembers]) {
+			t.Errorf("%d mirrors ready: the members are not asked after two holders", c.ready)
+		}
+	}
+}
+
+func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(processStart) + time.Hour)
+		r := hotRoute(1, 0)
+		mirror := r.holders[testMembers]
+		mirror.copyingUntil.Store(1)
+		asked := func() (reads int) {
+			time.Sleep(copyingShun + 1)
+			for key := range testKeys {
+				if firstAsked(r, key) == testMembers {
+					reads++
+				}
+			}
+			return reads
+		}
+		if first, second := asked(), asked(); first != 1 || second != 1 {
+			t.Errorf("it got %d and %d reads while it copied, want one each time", first, second)
+		}
+		mirror.answered()
+		if got, want := asked(), testKeys/len(r.holders); got != want {
+			t.Errorf("it got %d reads once it had answered, want %d", got, want)
+		}
+	})
+}
+
+func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
+	r, key := hotRoute(32, 32), []byte{0}
+	mirrors, overrun := r.holders[testMembers:], r.holders[0]
+	if r.relief(key, mirrors[0]) != nil {
+		t.Error("a read moved from its own holder's short queue")
+	}
+	for i := range reach {
+		if got := r.relief(key, overrun); got != mirrors[i] {
+			t.Errorf("with %d queues full, a read moved to mirror %d", i, slices.Index(mirrors, got))
+		}
+		mirrors[i].latestReads.length.Store(shortQueue)
+	}
+	if r.relief(key, overrun) != nil {
+		t.Error("a read moved though no holder near its key had room")
+	}
+	if mirrors[0].latestReads.length.Store(4 * shortQueue); r.readOrder(key)[0] != mirrors[1] {
+		t.Error("a new read did not pass over a queue four times its neighbour's")
+	}
+}
