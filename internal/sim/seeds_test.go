@@ -75,6 +75,11 @@ func runSeed(t *testing.T, seed uint64) *cluster {
 		p.CoreCount = 1 + c.Rand.IntN(3)
 		p.JobTime = pick(c, []time.Duration{time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond})
 	}
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if c.writeGap > 0 && seed%2 == 0 && c.Chance(1) {
+			feignOverrun(m, pick(c, c.current).Shard)
+		}
+	}
 	c.startWriting(c.interval / 3)
 	c.startReading(c.interval / 2)
 	var kinds []fault

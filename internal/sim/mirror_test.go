@@ -1,0 +1,98 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/health"
+	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/wire"
+)
+
+// feignOverrun has a report say that a shard overruns its sender. The simulated
+// readers are too few for that.
+func feignOverrun(m wire.Message, shard uint32) {
+	if r, ok := m.(*wire.Report); ok {
+		r.Heat = []wire.Heat{{Shard: shard, ReadsPerSecond: 100_000, Overrun: true}}
+	}
+}
+
+// Relieve gives mirrors at random, at whatever point of an epoch it is asked.
+func (r restless) Relieve(s *ledger.State, _ *health.Tracker) []ledger.Relief {
+	c := r.cluster
+	return []ledger.Relief{{Shard: pick(c, shardsOf(s)).Shard, Mirrors: []wire.Peer{pick(c, c.nodes).ID, pick(c, c.nodes).ID, pick(c, c.nodes).ID}}}
+}
+
+const testMirrors = 10
+
+// mirrored returns a cluster under writes whose only shard has just been given
+// every other node as a mirror, within the epoch in which it was overrun.
+func mirrored(t *testing.T) *cluster {
+	l := oneShard
+	l.nodes, l.planner, l.scaling = 3+testMirrors, newPlanner, wire.Scaling{MaxShards: 1}
+	c := scenario(t, l)
+	c.startWriting(c.interval / 8)
+	c.seals(5)
+	c.Run(c.interval / 4)
+	epoch := c.epoch()
+	c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
+	c.await("mirrors", func() bool { return len(c.holdersOfOneReplica()) == len(c.nodes) })
+	if c.epoch() != epoch {
+		t.Fatalf("the mirrors came in epoch %d, want %d", c.epoch(), epoch)
+	}
+	c.seals(2)
+	return c
+}
+
+func (c *cluster) overrunReport() wire.Message {
+	r := &wire.Report{Boot: c.shard().PrimaryBoot, Epoch: c.epoch()}
+	feignOverrun(r, 0)
+	return r
+}
+
+func (c *cluster) holdersOfOneReplica() []*process {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(p *process) bool { return p.node().Status().Replicas != 1 })
+}
+
+// servesNewest requires that each mirror proves the newest epoch, having been
+// repaired no more often than given.
+func (c *cluster) servesNewest(mirrors []wire.Peer, repairs uint64) {
+	c.t.Helper()
+	c.Run(c.interval / 4)
+	epoch := c.epoch()
+	for _, id := range mirrors {
+		p := c.process(id)
+		if err := c.ask(p, c.recount(epoch, c.epochs[epoch].shards[0])); err != nil || p.node().Status().Repairs > repairs {
+			c.t.Errorf("%v at epoch %d: got %v after %d repairs, want a proof after %d at most", id, epoch, err, p.node().Status().Repairs, repairs)
+		}
+	}
+}
+
+func TestMirrorsCopyOnceAndPassBatchesOn(t *testing.T) {
+	c := mirrored(t)
+	mirrors, fed, before := c.shard().Mirrors, map[wire.Peer]bool{}, c.shard().Cut.Seq
+	c.onSend = func(from, to wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Replicate); ok && len(r.Batches) > 0 && from == c.shard().Primary && slices.Contains(mirrors, to) {
+			fed[to] = true
+		}
+	}
+	c.seals(4)
+	if len(mirrors) != testMirrors || len(fed) != 2 || c.shard().Cut.Seq == before {
+		t.Errorf("the primary sent batches to %v of the mirrors %v, want two of %d", fed, mirrors, testMirrors)
+	}
+	c.servesNewest(mirrors, 1)
+	c.finish()
+}
+
+func TestMirrorsOutliveTheOneThatFeedsThem(t *testing.T) {
+	c := mirrored(t)
+	mirrors := c.shard().Mirrors
+	c.isolate(mirrors[0])
+	c.seals(6)
+	if !slices.Contains(c.shard().Mirrors, mirrors[0]) {
+		t.Fatal("the silent mirror was dismissed, so the test shows nothing")
+	}
+	// Batches that were sent before its silence was noticed cost one more repair.
+	c.servesNewest(mirrors[1:], 2)
+	c.finish()
+}
