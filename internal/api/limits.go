@@ -16,7 +16,7 @@ const (
 	// Reads, and bodies of writes that the node has not taken yet, may each hold
 	// maxHeldBytes, or one part in heldShare of the process's budget if that is less.
 	maxHeldBytes = 128 << 20
-	heldShare    = 8
+	heldShare    = 16
 
 	// smallBytes is the size up to which a reply is bounded by maxReads alone.
 	smallBytes = 16 << 10

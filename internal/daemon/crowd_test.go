@@ -42,7 +42,7 @@ func TestPacerKeepsItsRateAndRefusesTheRest(t *testing.T) {
 
 func TestSealersMessageOvertakesACrowdWhichKeepsItsOrder(t *testing.T) {
 	const crowd = 10 * crowdTurn
-	l, heard, overtookAt := newLoop(), 0, -1
+	l, heard, overtookAt := newLoop(maxDefaultMemoryBytes), 0, -1
 	for i := range crowd {
 		l.deliverLast(t.Context(), func() {
 			if heard != i {

@@ -70,7 +70,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	if p.Self.ID.IsSealer() {
 		open, config.Host = p.openSealer, p.gate.host
 	}
-	p.env = newEnv(ctx, p.Cores, config)
+	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate = p.gate
 	p.env.Learn(p.Settings.Sealers)
 	go p.env.Serve(ports.peers)

@@ -36,12 +36,12 @@ type env struct {
 	hosted atomic.Pointer[machine.Machine]
 }
 
-func newEnv(ctx context.Context, cores int, config transport.Config) *env {
+func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 	var seed [32]byte
 	cryptorand.Read(seed[:])
-	e := &env{loop: newLoop(), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
+	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
 	config.Handler = e
-	e.jobs, e.Transport = newJobs(cores, e.Post), transport.New(ctx, config)
+	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
 	e.self = config.Credential.Identity().Peer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)

@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// maxInboxBytes bounds the messages that wait for the loop. Past it the
-	// transport stops reading, and the senders' queues fill.
+	// The messages that wait for the loop take maxInboxBytes, or one part in inboxShare of
+	// the budget if that is less. Then the transport stops reading, and the senders' queues fill.
 	maxInboxBytes = 64 << 20
+	inboxShare    = 32
 	// eventOverheadBytes is about what the smallest message takes once decoded.
 	eventOverheadBytes = 256
 	// crowdTurn is how many of a crowd's messages are taken before the loop looks
@@ -24,6 +25,7 @@ const (
 // A loop runs a Machine's methods and posted functions one at a time.
 type loop struct {
 	inbox, crowdInbox *semaphore.Weighted
+	inboxBytes        int64
 	wake              chan struct{}
 
 	mu     sync.Mutex
@@ -31,8 +33,9 @@ type loop struct {
 	crowd  []func() // messages that everything else overtakes
 }
 
-func newLoop() *loop {
-	return &loop{inbox: semaphore.NewWeighted(maxInboxBytes), crowdInbox: semaphore.NewWeighted(maxInboxBytes), wake: make(chan struct{}, 1)}
+func newLoop(budgetBytes int64) *loop {
+	bytes := min(maxInboxBytes, budgetBytes/inboxShare)
+	return &loop{inbox: semaphore.NewWeighted(bytes), crowdInbox: semaphore.NewWeighted(bytes), inboxBytes: bytes, wake: make(chan struct{}, 1)}
 }
 
 // Post implements machine.Env.
@@ -64,7 +67,7 @@ func (l *loop) deliverLast(ctx context.Context, receive func(), sizeBytes int) {
 }
 
 func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, queue *[]func(), receive func(), sizeBytes int) {
-	weight := int64(min(sizeBytes+eventOverheadBytes, maxInboxBytes))
+	weight := min(int64(sizeBytes+eventOverheadBytes), l.inboxBytes)
 	if inbox.Acquire(ctx, weight) == nil {
 		l.add(queue, func() {
 			receive()

@@ -16,8 +16,6 @@ import (
 )
 
 const (
-	// MinMemoryBytes is the smallest budget in which a process works.
-	MinMemoryBytes = 128 << 20
 	// maxDefaultMemoryBytes is where larger caches stop paying for themselves.
 	maxDefaultMemoryBytes = 8 << 30
 	// assumedMemoryBytes is taken for the machine's where there is no /proc.
@@ -25,10 +23,6 @@ const (
 	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
 	// little of it has pointers, and fresh memory is not.
 	gcPercent = 100
-	// The runtime's limit is soft and leaves out the program's own pages, so it is set below
-	// the budget: by programBytes and one part in overshootShare, or by an eighth if that is less.
-	programBytes   = 48 << 20
-	overshootShare = 16
 	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
 	minHugePageBytes = 1 << 30
 	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
@@ -50,10 +44,12 @@ func (r Resources) orShare(p *registry.Process, processes int) Resources {
 	if p.Self.ID.IsSealer() {
 		cores = max(cores, minSealerCores)
 	}
-	return Resources{
-		MemoryBytes: cmp.Or(r.MemoryBytes, min(max(machineMemoryBytes()/2/int64(processes), MinMemoryBytes), maxDefaultMemoryBytes)),
-		Cores:       cmp.Or(r.Cores, min(cores, machineCores)),
+	r.MemoryBytes = cmp.Or(r.MemoryBytes, min(max(machineMemoryBytes()/2/int64(processes), MinMemoryBytes), maxDefaultMemoryBytes))
+	r.Cores = cmp.Or(r.Cores, min(cores, machineCores))
+	if !p.Self.ID.IsSealer() {
+		r.Cores = min(r.Cores, int(r.MemoryBytes/coreBytes))
 	}
+	return r
 }
 
 // machineMemoryBytes returns the machine's memory, or its container's if that is less.
@@ -72,10 +68,6 @@ func machineMemoryBytes() int64 {
 	return total
 }
 
-// liveBytes is the part of the budget for caches and queues. The rest is room
-// for garbage, without which the collector would run all the time.
-func (r Resources) liveBytes() int64 { return r.MemoryBytes / 4 * 3 }
-
 // apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
 //
 // Bulk jobs run on at most Cores threads and the runtime has more, so a read
@@ -92,7 +84,7 @@ func (r Resources) apply(sealer bool) {
 	}
 	runtime.GOMAXPROCS(r.Cores + spare)
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(r.MemoryBytes - min(r.MemoryBytes/8, programBytes+r.MemoryBytes/overshootShare) - offHeapBytes)
+		debug.SetMemoryLimit(r.runtimeBytes() - offHeapBytes)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

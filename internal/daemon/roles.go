@@ -33,10 +33,14 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	n, err := node.New(p.env, vfs.Default, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown,
 	})
-	if err != nil {
+	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
+		return nil, nil, withAdvice(outgrown)
+	} else if err != nil {
 		return nil, nil, err
 	}
+	go p.governMemory(ctx, n)
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	return n, webui.Wrap(api.New(api.Config{
@@ -69,7 +73,8 @@ func nodeMetrics(s node.Status) []api.Metric {
 		{Name: "replicas", Help: "Replicas that the node holds.", Value: float64(s.Replicas)},
 		{Name: "replicas_unready", Help: "Replicas that are recovering or being repaired.", Value: float64(s.Unready)},
 		{Name: "primaries", Help: "Shards that the node leads.", Value: float64(s.Primaries)},
-		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs.", Value: oneIf(s.Stuck)},
+		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs, or the shards have outgrown the memory budget.", Value: oneIf(s.Stuck)},
+		{Name: "memory_short", Help: "1 while writes are refused for lack of memory.", Value: oneIf(s.ShortOfMemory)},
 		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
 		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},
 		{Name: "write_limit", Help: "The writes a second that an overloaded node takes; 0 while it takes all.", Value: s.WriteLimit},

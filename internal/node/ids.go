@@ -65,7 +65,7 @@ func (n *Node) onWantIDs(from wire.Peer, m *wire.WantIDs) {
 }
 
 func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
-	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m) {
+	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m, &n.ids) {
 		s.idTries, s.idsAt = 0, 0
 	}
 }

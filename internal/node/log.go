@@ -144,9 +144,12 @@ func (n *Node) logCuts() {
 	n.log.cuts = nil
 }
 
-// stuck reports whether the node's disk keeps it from making progress.
+// full reports whether the node has no room to grow.
+func (n *Node) full() bool { return n.log.full || n.upkeep.diskFull || n.outgrown != nil }
+
+// stuck reports whether the node's disk or memory keeps it from making progress.
 func (n *Node) stuck() bool {
-	return n.log.full || n.upkeep.diskFull || n.log.running && n.env.Now()-n.log.startedAt > stuckAppend
+	return n.full() || n.log.running && n.env.Now()-n.log.startedAt > stuckAppend
 }
 
 func (n *Node) startAppend() {

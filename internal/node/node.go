@@ -24,6 +24,7 @@ import (
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/reads"
 	"github.com/shardroot/shardroot/internal/repair"
+	"github.com/shardroot/shardroot/internal/replica"
 	"github.com/shardroot/shardroot/internal/setup"
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -34,7 +35,11 @@ type Config struct {
 	Self        wire.Peer
 	Settings    wire.Settings
 	Keys        *setup.Folder
-	MemoryBytes int64
+	MemoryBytes int64 // for caches and queues
+	// MaxShardBytes, unless zero, bounds what the shards hold beside those. Outgrown is
+	// told when they pass it, and with nil when they fit again.
+	MaxShardBytes int64
+	Outgrown      func(*OutgrownError)
 	// LastResort, unless nil, is asked in a job for a shard that no peer supplied.
 	// It calls run with any source that it has, and reports whether that succeeded.
 	LastResort func(shard uint32, run func(repair.Call) error) bool
@@ -43,16 +48,6 @@ type Config struct {
 	// Busy, unless nil, returns the share of the cores that has lately been taken, by anyone.
 	Busy func() float64
 }
-
-// The parts of Config.MemoryBytes, in percent. The rest is room for page
-// directories, key slices in use and garbage.
-const (
-	storeMemoryPercent = 55
-	termsMemoryPercent = 15
-	readsMemoryPercent = 10
-	batchMemoryPercent = 10
-	relayMemoryPercent = 5 // only while shards are copied
-)
 
 // A Node is a [machine.Machine].
 type Node struct {
@@ -69,6 +64,10 @@ type Node struct {
 	provers sync.Map // shard number to *commitment.Prover, once recovered (R10)
 	status  atomic.Pointer[Status]
 	revoked pki.Revocations
+
+	short    atomic.Bool // the last Squeeze took more than the caches could give
+	outgrown *OutgrownError
+	ids      replica.IDPool
 
 	shards  map[uint32]*shard
 	ordered []*shard // by number
@@ -141,15 +140,11 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		n.shard(number).stored = true
 	}
 	n.reorder()
+	if err := n.checkStoredFit(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	return n, nil
 }
-
-// OffHeapBytes returns how much of Config.MemoryBytes the Go runtime does not see.
-func OffHeapBytes(memoryBytes int64) int64 {
-	return store.OffHeapBytes(memoryBytes * storeMemoryPercent / 100)
-}
-
-func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 
 // Close releases the node's files. The loop and its jobs must have stopped.
 // Nothing is saved, because stopping and crashing share one way back.

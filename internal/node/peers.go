@@ -125,7 +125,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	}
 	for _, raw := range m.Batches {
 		// A node without room drops batches, and is repaired later.
-		if n.upkeep.diskFull || n.log.full || !n.makeRoom() {
+		if n.full() || !n.makeRoom() {
 			break
 		}
 		step, err := replica.Parse(raw, from)

@@ -46,7 +46,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computeDelay()
-	status.WriteLimit = n.throttle.Limit()
+	status.WriteLimit, status.ShortOfMemory = n.throttle.Limit(), n.short.Load() || n.outgrown != nil
 	n.status.Store(&status)
 }
 

@@ -22,7 +22,8 @@ type Counts struct {
 type Status struct {
 	Counts
 	Informed      bool // it has heard of a seal since it started
-	Stuck         bool // its disk is full or does not finish fsyncs
+	Stuck         bool // it has no room to grow, or its disk does not finish fsyncs
+	ShortOfMemory bool
 	Epoch         uint64
 	Replicas      int
 	Primaries     int

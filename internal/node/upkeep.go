@@ -50,6 +50,8 @@ func (n *Node) tickUpkeep() {
 func (n *Node) ageShards() {
 	n.dropShards()
 	n.relay.Age()
+	n.ids.Forget(n.oldestID(n.epoch))
+	n.reviewFit()
 	if n.upkeep.pruning {
 		return
 	}

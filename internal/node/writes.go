@@ -84,7 +84,7 @@ func (n *Node) countHeld() {
 }
 
 // Submit offers writes to the shards that this node leads. It does not block,
-// and keeps the writes. It calls decided at most once for each, perhaps on the
+// and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
 func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 	valid := make([]uint32, 0, len(writes))
@@ -98,10 +98,28 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 	r := &request{decided}
 	n.env.Post(func() {
 		busy := n.busyReason()
+		taken := valid[:0]
 		for _, i := range valid {
-			n.admit(&writes[i], replica.Ticket{Request: r, Index: i}, busy)
+			if n.admit(&writes[i], replica.Ticket{Request: r, Index: i}, busy) {
+				taken = append(taken, i)
+			}
+		}
+		if 0 < len(taken) && len(taken) < len(writes)*3/4 {
+			detach(writes, taken)
 		}
 	})
+}
+
+// detach copies the writes at the ascending indexes out of their request's body, and
+// empties the rest. Otherwise one write that is taken would keep all that are refused.
+func detach(writes []wire.Write, indexes []uint32) {
+	for i := range writes {
+		if w := &writes[i]; len(indexes) > 0 && indexes[0] == uint32(i) {
+			w.Key, w.Value, indexes = bytes.Clone(w.Key), bytes.Clone(w.Value), indexes[1:]
+		} else {
+			w.Key, w.Value = nil, nil
+		}
+	}
 }
 
 func (n *Node) readmit() {
@@ -116,12 +134,12 @@ func (n *Node) readmit() {
 	}
 }
 
-func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
+func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken bool) {
 	s := n.route(w.Key)
 	if reason := n.refusal(s, w, busy); reason != wire.NoReason {
 		n.counts.Refused++
 		t.Request.(*request).decided(int(t.Index), wire.Result{Outcome: wire.Refused, Reason: reason})
-		return
+		return false
 	}
 	s.Admit(w, t)
 	s.writes++
@@ -132,6 +150,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) {
 		s.due = true
 		n.touch(s)
 	}
+	return true
 }
 
 // refusal returns why a write is not taken, if it is not.
@@ -171,7 +190,7 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.upkeep.diskFull || n.log.full:
 		return wire.DiskFull
-	case n.stuck(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
+	case n.stuck(), n.short.Load(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
 		return wire.Overloaded
 	}
 	return wire.NoReason

@@ -2,8 +2,10 @@ package replica
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/codec"
@@ -90,6 +92,13 @@ func (cut *cutIDs) encode() []byte {
 	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
 }
 
+func (cut *cutIDs) sort() {
+	if !cut.sorted {
+		slices.SortFunc(cut.entries, func(a, b idEntry) int { return compareID(a, b.id) })
+		cut.sorted = true
+	}
+}
+
 // lookup returns the answer for a write that must not be applied now: one that
 // was sealed, or that may have been before the table begins.
 func (t *IDs) lookup(f wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
@@ -98,10 +107,7 @@ func (t *IDs) lookup(f wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 		if cut.epoch <= idEpoch {
 			break
 		}
-		if !cut.sorted {
-			slices.SortFunc(cut.entries, func(a, b idEntry) int { return compareID(a, b.id) })
-			cut.sorted = true
-		}
+		cut.sort()
 		if i, ok := slices.BinarySearchFunc(cut.entries, id, compareID); ok {
 			return cut.entries[i].result(cut.epoch), true
 		}
@@ -149,9 +155,36 @@ func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
 	return reply
 }
 
+// An IDPool has one copy of each cut that a node's replicas took from peers. Every
+// half of a split needs its parent's cuts, and there may be hundreds of halves.
+type IDPool struct {
+	byEpoch map[uint64]map[wire.Hash]*cutIDs
+}
+
+// share returns the pool's copy of cut.
+func (p *IDPool) share(cut *cutIDs) *cutIDs {
+	if p.byEpoch == nil {
+		p.byEpoch = map[uint64]map[wire.Hash]*cutIDs{}
+	}
+	if p.byEpoch[cut.epoch] == nil {
+		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
+	}
+	cut.sort() // A peer may or may not have.
+	cuts, name := p.byEpoch[cut.epoch], wire.Hash(sha256.Sum256(cut.encode()))
+	if cuts[name] == nil {
+		cuts[name] = cut
+	}
+	return cuts[name]
+}
+
+// Forget drops the cuts sealed before the given epoch.
+func (p *IDPool) Forget(before uint64) {
+	maps.DeleteFunc(p.byEpoch, func(epoch uint64, _ map[wire.Hash]*cutIDs) bool { return epoch < before })
+}
+
 // TakeIDs extends the table into the past, and reports whether m let it. The
 // disk does not get these ids, so a restart asks for them again.
-func (r *Replica) TakeIDs(m *wire.IDs) bool {
+func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
 	t := &r.ids
 	if m.Through != t.from || m.After >= t.from {
 		return false
@@ -163,7 +196,7 @@ func (r *Replica) TakeIDs(m *wire.IDs) bool {
 		if codec.Decode(raw, cut) != nil || cut.epoch <= epoch || cut.epoch > m.Through {
 			return false
 		}
-		cuts, epoch = append(cuts, cut), cut.epoch
+		cuts, epoch = append(cuts, pool.share(cut)), cut.epoch
 	}
 	for _, cut := range t.cuts {
 		if cut.epoch > t.from {

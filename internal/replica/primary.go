@@ -15,6 +15,9 @@ const (
 	maxChain = 64
 	// batchHeaderBytes is room for what a batch holds besides its writes.
 	batchHeaderBytes = 96
+	// An empty queue or index with room for more than keptWrites is let go, or every
+	// shard that was ever busy would keep that room.
+	keptWrites = 128
 )
 
 // A Ticket is how the Host knows a write that awaits its answer.
@@ -80,7 +83,7 @@ func (r *Replica) Close() *Step {
 		return nil
 	}
 	if r.pending == nil {
-		r.pending = make(map[wire.Fingerprint]place)
+		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
 	}
 	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
 	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
@@ -102,7 +105,10 @@ func (r *Replica) Close() *Step {
 	}
 	rest := copy(r.intake, r.intake[taken:])
 	clear(r.intake[rest:])
-	r.intake = r.intake[:rest]
+	if r.intake = r.intake[:rest]; rest == 0 && cap(r.intake) > keptWrites {
+		r.intake = nil
+	}
+	r.mostPending = max(r.mostPending, len(r.pending))
 	if len(s.Batch.Writes) == 0 {
 		return nil
 	}
@@ -146,5 +152,8 @@ func (r *Replica) answer(s *Step, f func(waiter)) {
 	for _, w := range waiters {
 		delete(r.pending, s.Batch.Writes[w.index].Fingerprint())
 		f(w)
+	}
+	if len(r.pending) == 0 && r.mostPending > keptWrites {
+		r.pending, r.mostPending = nil, 0
 	}
 }

@@ -54,6 +54,7 @@ type Replica struct {
 	intake      []queued
 	intakeBytes int
 	pending     map[wire.Fingerprint]place // the writes in the chain that this boot closed
+	mostPending int                        // the most that pending has held
 }
 
 // New returns a replica that holds nothing and knows nothing of the sealers.

@@ -210,18 +210,58 @@ func TestR7AMemberFillsAnothersTable(t *testing.T) {
 	if got := source.ShareIDs(&wire.WantIDs{Through: source.epoch + 1}); got != nil {
 		t.Errorf("the source vouched for an epoch that it has not heard of: %+v", got.WantIDs)
 	}
-	if repaired.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch - 1})) {
+	if repaired.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch - 1}), new(IDPool)) {
 		t.Error("the table took ids that leave a gap")
 	}
 	for _, want := range []uint64{1, 0} {
 		reply := source.ShareIDs(&wire.WantIDs{Through: repaired.IDsFrom()})
-		if !repaired.TakeIDs(reply) || repaired.IDsFrom() != want || repaired.TakeIDs(reply) {
+		if !repaired.TakeIDs(reply, new(IDPool)) || repaired.IDsFrom() != want || repaired.TakeIDs(reply, new(IDPool)) {
 			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of %+v", repaired.IDsFrom(), want, reply.WantIDs)
 		}
 	}
 	for id := range byte(3) {
 		repaired.batch(id)
 		repaired.want(uint32(id), wire.Result{Outcome: wire.Sealed, Epoch: uint64(id) + 1})
+	}
+}
+
+func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
+	source, pool := newBench(t, 1), new(IDPool)
+	for id := range byte(100) {
+		source.put(uint32(id), id, string([]byte{id}))
+	}
+	source.advance(source.batch(100).Position)
+	source.hear()
+	take := func() *cutIDs {
+		half := newBench(t, 2)
+		half.SetBase(source.Base(), NoIDs(source.epoch))
+		if !half.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch}), pool) {
+			t.Fatal("the ids were not taken")
+		}
+		return half.ids.cuts[0]
+	}
+	first := take()
+	source.ids.cuts[0].sort()
+	if take() != first {
+		t.Error("two replicas hold a copy each of one cut")
+	}
+	source.ids.cuts[0].entries[0].outcome = wire.Superseded
+	if take() == first {
+		t.Error("different cuts of one epoch were taken for the same")
+	}
+	if pool.Forget(source.epoch + 1); len(pool.byEpoch) > 0 {
+		t.Errorf("the pool keeps %d old epochs", len(pool.byEpoch))
+	}
+}
+
+func TestABurstOfWritesLeavesNoLargeQueues(t *testing.T) {
+	b := newBench(t, 1)
+	for id := range byte(keptWrites + 1) {
+		b.put(uint32(id), id, string([]byte{id}))
+	}
+	b.advance(b.batch(keptWrites + 1).Position)
+	if b.hear(); len(b.results) <= keptWrites || b.pending != nil || cap(b.intake) > 0 {
+		t.Errorf("after %d answers it keeps room for %d writes, and its index: %v", len(b.results), cap(b.intake), b.pending != nil)
 	}
 }
 

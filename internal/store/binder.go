@@ -9,7 +9,9 @@ import (
 
 // A shelf holds the sheets of all shards, within a budget.
 type shelf struct {
-	limitBytes int64
+	// limitBytes is fullBytes, less what Squeeze has taken.
+	fullBytes  int64
+	limitBytes atomic.Int64
 	sheets     meter
 	// history is what makes older versions cheap to read: the sheets' pasts, and
 	// the steps that histories keep.
@@ -67,7 +69,7 @@ func (s *shelf) bytes() int64 { return s.sheets.Load() + s.history.Load() }
 // shortOfHistory reports whether history must shrink. It gives way before any
 // sheet is evicted, since a write whose page is missing costs ten times as much.
 func (s *shelf) shortOfHistory() bool {
-	return s.history.Load() > s.historyLimitBytes || s.bytes() > s.limitBytes/16*15
+	return s.history.Load() > s.historyLimitBytes || s.bytes() > s.limitBytes.Load()/16*15
 }
 
 func (s *shelf) binder(shard uint32) *binder {
@@ -89,14 +91,15 @@ func (s *shelf) binder(shard uint32) *binder {
 // evict brings the shelf back within its budget, by the clock rule: a sheet that
 // was used since the hand passed gets another round. No binder's mu may be held.
 func (s *shelf) evict() {
-	if s.bytes() <= s.limitBytes || !s.evicting.TryLock() {
+	limitBytes := s.limitBytes.Load()
+	if s.bytes() <= limitBytes || !s.evicting.TryLock() {
 		return
 	}
 	defer s.evicting.Unlock()
 	s.mu.RLock()
 	binders := s.binders
 	s.mu.RUnlock()
-	goal := s.limitBytes - min(evictBytes, s.limitBytes/16)
+	goal := limitBytes - min(evictBytes, limitBytes/16)
 	for turn := 0; turn < 2*len(binders) && s.bytes() > goal; turn++ {
 		s.hand = (s.hand + 1) % len(binders)
 		binders[s.hand].remove(func(_ uint32, p *sheet) bool {

@@ -118,3 +118,28 @@ func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
 		}
 	}
 }
+
+func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
+	options := testOptions(8, 16, 16)
+	options.MemoryBytes = 96 << 10
+	s := openStore(t, vfs.NewMem(), options)
+	versions, wants := churn(t, s, 60)
+	read := func() int64 {
+		if got, err := contents(s, versions[len(versions)-1]); err != nil || !maps.Equal(got, wants[len(wants)-1]) {
+			t.Fatalf("the last version is wrong (%v)", err)
+		}
+		return s.Stats().PageCacheBytes
+	}
+	const some = 8 << 10
+	full := read()
+	if unmet, got := s.Squeeze(some), read(); unmet != 0 || got > full-some {
+		t.Errorf("asked for %d of %d bytes, it lacks %d and keeps %d", some, full, unmet, got)
+	}
+	unmet, least := s.Squeeze(full), read()
+	if unmet < s.shelf.fullBytes/3 || least == 0 {
+		t.Errorf("asked for all, it lacks %d and keeps %d, want it to keep its third", unmet, least)
+	}
+	if s.Squeeze(-full); read() <= least {
+		t.Error("it did not grow back")
+	}
+}

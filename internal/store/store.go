@@ -132,11 +132,12 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		params: options.Params, pageRecords: options.PageRecords,
 		db: db,
 		shelf: shelf{
-			limitBytes:        memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
+			fullBytes:         memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
 			historyLimitBytes: memoryBytes * historyPercent / 100,
 			byShard:           map[uint32]*binder{},
 		},
 	}
+	s.shelf.limitBytes.Store(s.shelf.fullBytes)
 	if err := s.readSalvaging(s.start); err != nil {
 		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))
 	}
@@ -199,6 +200,27 @@ func (s *Store) Shards() []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
 		return len(s.shards[shard].steps) == 0
 	})
+}
+
+// Pages returns how many pages a shard's last committed version has, or zero if
+// that cannot be read. It reads no records.
+func (s *Store) Pages(shard uint32) int {
+	head, _ := s.head(shard)
+	v, err := s.At(shard, head.seq)
+	if err != nil {
+		return 0
+	}
+	return v.SlotsUsed()
+}
+
+// Squeeze has the page cache give up bytes, or if that is negative lets it grow by as
+// many, within its share. It keeps a third of that, and returns what it could not give.
+func (s *Store) Squeeze(bytes int64) (unmetBytes int64) {
+	heldBytes := s.shelf.bytes()
+	limitBytes := min(max(heldBytes-bytes, s.shelf.fullBytes/3), s.shelf.fullBytes)
+	s.shelf.limitBytes.Store(limitBytes)
+	s.shelf.evict()
+	return max(0, bytes-max(0, heldBytes-limitBytes))
 }
 
 // Stats describes a store's use of its machine.

@@ -1,0 +1,98 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/node"
+)
+
+// This file divides a process's memory budget, and holds a node to it.
+
+const (
+	// MinMemoryBytes is the smallest budget in which a process works.
+	MinMemoryBytes = 128 << 20
+	// programBytes is what the Go runtime does not count: the program's own pages, about
+	// 22 MiB, and its threads. Its limit is also soft, and is passed by up to one part in
+	// overshootShare.
+	programBytes   = 28 << 20
+	overshootShare = 16
+	// One part in garbageShare of that limit, or minGarbageBytes, is kept for garbage.
+	// With less, the collector runs all the time and then gives up the limit.
+	garbageShare    = 8
+	minGarbageBytes = 16 << 20
+	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
+	coreBytes = 64 << 20
+	// shortRetry is how often a node that is short of memory collects to see if it still is.
+	shortRetry = 500 * time.Millisecond
+)
+
+// runtimeBytes is the part of the budget that the program may allocate.
+func (r Resources) runtimeBytes() int64 {
+	return r.MemoryBytes - programBytes - r.MemoryBytes/overshootShare
+}
+
+// liveBytes is the part of the budget for caches and queues. The rest is room for garbage.
+func (r Resources) liveBytes() int64 { return r.MemoryBytes/4*3 - programBytes }
+
+// shardBytes is the part of the budget that a node's shards may take from its caches.
+func (r Resources) shardBytes() int64 { return r.liveBytes() / 2 }
+
+// withAdvice adds to err the least budget that holds the node's shards and some more pages.
+func withAdvice(err *node.OutgrownError) error {
+	const stepBytes = 16 << 20
+	least := Resources{MemoryBytes: MinMemoryBytes}
+	for least.shardBytes() < err.ShardBytes+err.ShardBytes/32 {
+		least.MemoryBytes += stepBytes
+	}
+	return fmt.Errorf("%w: they need --memory %dMiB at least", err, least.MemoryBytes>>20)
+}
+
+func (p *process) logOutgrown(err *node.OutgrownError) {
+	if err != nil {
+		p.Log.Error("taking no more writes or shards", "err", withAdvice(err))
+	} else {
+		p.Log.Info("the shards fit the memory budget again")
+	}
+}
+
+// governMemory tells a node after each collection how far it is over its memory,
+// until ctx ends.
+func (p *process) governMemory(ctx context.Context, n *node.Node) {
+	limitBytes := debug.SetMemoryLimit(-1)
+	limitBytes -= max(limitBytes/garbageShare, minGarbageBytes)
+	for {
+		var retry <-chan time.Time
+		if n.Squeeze(heldBytes() - limitBytes) {
+			retry = time.After(shortRetry) // It takes no writes, so it may make no garbage.
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-nextCollection():
+		case <-retry:
+			runtime.GC()
+		}
+	}
+}
+
+// nextCollection returns a channel that is closed after the next collection.
+func nextCollection() <-chan struct{} {
+	done := make(chan struct{})
+	runtime.AddCleanup(new(*byte), func(done chan struct{}) { close(done) }, done)
+	return done
+}
+
+// heldBytes returns what the runtime would hold if it had no garbage and no free pages.
+func heldBytes() int64 {
+	s := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(s)
+	return int64(s[0].Value.Uint64() + s[1].Value.Uint64() - s[2].Value.Uint64() - s[3].Value.Uint64() - s[4].Value.Uint64())
+}

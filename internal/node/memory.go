@@ -1,0 +1,103 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/commitment"
+	"github.com/shardroot/shardroot/internal/store"
+)
+
+// This file keeps a node within its memory. Caches and queues have fixed parts of
+// it. What grows with the load is measured, and taken from the page cache and then
+// from new writes. What grows with the shards cannot be given up, and has a limit.
+
+// The parts of Config.MemoryBytes, in percent.
+const (
+	storeMemoryPercent = 55
+	termsMemoryPercent = 15
+	readsMemoryPercent = 10
+	batchMemoryPercent = 10
+	relayMemoryPercent = 5 // only while shards are copied
+)
+
+// What a replica holds however small the caches are, once it has led and been read.
+const (
+	replicaBytes = 12 << 10
+	// pageBytes is for a page's fence, its digest, its place in the cache and its terms.
+	pageBytes  = 320
+	pointBytes = 64
+)
+
+// OffHeapBytes returns how much of Config.MemoryBytes the Go runtime does not see.
+func OffHeapBytes(memoryBytes int64) int64 {
+	return store.OffHeapBytes(memoryBytes * storeMemoryPercent / 100)
+}
+
+func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
+
+// Squeeze tells the node that its process holds overBytes too much, or if that is
+// negative how much more it may. It reports whether the node is short, which means
+// that it takes no writes until a later call. Any goroutine may call it.
+func (n *Node) Squeeze(overBytes int64) (short bool) {
+	short = n.store.Squeeze(overBytes) > 0
+	n.short.Store(short)
+	return short
+}
+
+// An OutgrownError says that a node's shards do not fit its memory.
+type OutgrownError struct {
+	Replicas, Pages int
+	// ShardBytes is the least Config.MaxShardBytes that holds them.
+	ShardBytes int64
+}
+
+func (e *OutgrownError) Error() string {
+	return fmt.Sprintf("%d replicas with %d pages do not fit the memory budget", e.Replicas, e.Pages)
+}
+
+// weigh returns an error if the node's shards need more than limitBytes.
+func (n *Node) weigh(limitBytes int64, pagesOf func(*shard) int) *OutgrownError {
+	if limitBytes == 0 {
+		return nil
+	}
+	params := n.config.Keys.Manifest().Params
+	need := OutgrownError{Replicas: len(n.ordered)}
+	for _, s := range n.ordered {
+		pages := pagesOf(s)
+		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
+		need.Pages += pages
+		need.ShardBytes += int64(replicaBytes + pages*pageBytes + keyed*(2+params.Levels())*pointBytes)
+	}
+	if need.ShardBytes <= limitBytes {
+		return nil
+	}
+	return &need
+}
+
+// checkStoredFit refuses a store that would not fit, before any of it is loaded. It
+// allows an eighth more, so that a node that stopped growing can start again and serve.
+func (n *Node) checkStoredFit() error {
+	limitBytes, slots := n.config.MaxShardBytes/8*9, n.config.Keys.Manifest().Params.Slots()
+	if n.weigh(limitBytes, func(*shard) int { return slots }) == nil {
+		return nil // No page list need be read.
+	}
+	if err := n.weigh(limitBytes, func(s *shard) int { return n.store.Pages(s.Shard()) }); err != nil {
+		return err
+	}
+	return nil
+}
+
+// reviewFit stops a node from growing past its memory. As with a full disk, it then
+// takes no batches and no new shards, and goes on serving proofs.
+func (n *Node) reviewFit() {
+	err := n.weigh(n.config.MaxShardBytes, func(s *shard) int {
+		if s.Base() == nil {
+			return 1
+		}
+		return s.Base().Version.SlotsUsed()
+	})
+	if (err != nil) != (n.outgrown != nil) {
+		n.config.Outgrown(err)
+	}
+	n.outgrown = err
+}
