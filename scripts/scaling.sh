@@ -2,13 +2,16 @@
 # Measures how shards follow the keys and the load, on a cluster on this machine.
 # It needs curl, jq and taskset. docs/scaling-out.md has the results.
 #
-#   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it until some is refused
+#   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it through RATES
 #   scripts/scaling.sh append               append beside the registry load; STALL=6 pauses the sealers for 6 s
 #   scripts/scaling.sh mirrors [bench flags] turn one shard hot and then another, on one-core nodes
 #   scripts/scaling.sh grow                 go from 8 nodes to 16 and back under the registry load
+#
+# SERVER_CPUS and LOAD_CPUS, as lists for taskset, keep the cluster and the load apart, except for mirrors.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-: "${PORT:=7400}" "${DEV_FLAGS:=}"
+cpus=$(taskset -cp $$ | awk '{print $NF}')
+: "${PORT:=7400}" "${DEV_FLAGS:=}" "${SERVER_CPUS:=$cpus}" "${LOAD_CPUS:=$cpus}"
 
 work=$(mktemp -d)
 servers=()
@@ -23,7 +26,7 @@ export PATH="$work:$PATH" SHARDROOT_CONFIG="$work/cluster/client.json"
 
 start() {
 	# shellcheck disable=SC2086 # DEV_FLAGS holds several words.
-	shardroot dev --dir "$work/cluster" --port "$PORT" --memory 2GiB "$@" $DEV_FLAGS >"$work/dev.out" &
+	taskset -c "$SERVER_CPUS" shardroot dev --dir "$work/cluster" --port "$PORT" --memory 2GiB "$@" $DEV_FLAGS >"$work/dev.out" &
 	servers+=($!)
 	until grep -qs '^ready' "$work/dev.out"; do
 		kill -0 $!
@@ -31,7 +34,11 @@ start() {
 	done
 }
 say() { echo "$SECONDS s: $* (load average $(cut -d' ' -f1 /proc/loadavg))"; }
-preload() { shardroot bench --duration 0 "$@" >/dev/null; }
+bench() { taskset -c "$LOAD_CPUS" shardroot bench "$@"; }
+preload() {
+	bench --json --duration 0 "$@" >"$work/run"
+	say "loaded in $(jq .preload_s "$work/run") s"
+}
 
 pids() { jq --arg role "$1" '.[] | select(.name | startswith($role)) | .pid' "$work/cluster/processes.json"; }
 stats() { shardroot status --json | jq -r '.nodes[].url + "/v1/stats"' | xargs curl -s; }
@@ -49,12 +56,13 @@ keys)
 	start --nodes 12
 	preload "${load[@]}"
 	spread
-	for _ in 1 2 3; do sleep 6 && spread; done
+	sleep 18
+	spread
 	round=0
 	for rate in ${RATES:-20000 40000 60000 80000 120000 160000}; do
-		shardroot bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 12s >"$work/run" || { cat "$work/run" && exit 1; }
-		jq -c --arg offered "$rate" '{$offered, sealed_per_s, ack_p99_ms, read_p99_ms, refused, wrong_answers, sealed_per_cpu_s}' "$work/run"
-		jq -e '.refused == 0' "$work/run" >/dev/null || break
+		bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration "${DURATION:-12s}" >"$work/run" || { cat "$work/run" && exit 1; }
+		jq -c --arg offered "$rate" '{$offered, sealed_per_s, sealed_per_cpu_s, ack_p99_ms, read_p99_ms,
+			old_read_p99_ms, range_p99_ms, max_root_gap_ms, refused, wrong_answers}' "$work/run"
 	done
 	spread
 	;;
@@ -62,12 +70,12 @@ append)
 	start --nodes 12 --shards 256 --slots 1024
 	preload --records 500000 --seed 1
 	say "appending"
-	shardroot bench --records 500000 --seed 1 --round 1 --rate 4000 --batched --duration 44s >"$work/others" &
+	bench --records 500000 --seed 1 --round 1 --rate 4000 --batched --duration 44s >"$work/others" &
 	others=$!
 	if [[ ${STALL:-} ]]; then
 		(sleep 15 && pids sealer | xargs kill -STOP && sleep "$STALL" && pids sealer | xargs kill -CONT) &
 	fi
-	shardroot bench --load append --keys ascending --prefix log/ --records 1000 --rate "${RATE:-50000}" --read-rate 100 --duration 40s --interval 4s
+	bench --load append --keys ascending --prefix log/ --records 1000 --rate "${RATE:-50000}" --read-rate 100 --duration 40s --interval 4s
 	wait $others
 	say "meanwhile, on the other shards:"
 	cat "$work/others"
@@ -99,13 +107,13 @@ grow)
 	load=(--records "${RECORDS:-2000000}" --seed 1)
 	start --nodes 8 --shards 512 --slots 512 --page-records 16
 	preload "${load[@]}"
-	shardroot bench "${load[@]}" --round 1 --batched --rate "${RATE:-10000}" --duration "${DURATION:-160s}" --interval 10s &
+	bench "${load[@]}" --round 1 --batched --rate "${RATE:-10000}" --duration "${DURATION:-160s}" --interval 10s &
 	bench=$!
 	sleep 20
 	spread
 	for n in {9..16}; do
 		invitation=$(shardroot invite 127.0.0.1 --port $((PORT + 100 + 3 * n)) --domain "joined-$n")
-		shardroot join --memory 2GiB --cores 2 "$work/joined-$n" "$invitation" >/dev/null 2>&1 &
+		taskset -c "$SERVER_CPUS" shardroot join --memory 2GiB --cores 2 "$work/joined-$n" "$invitation" >/dev/null 2>&1 &
 		servers+=($!)
 	done
 	sleep 55
@@ -116,7 +124,7 @@ grow)
 	wait $bench
 	;;
 *)
-	sed -n '2,8s/^# \?//p' "$0" >&2
+	sed -n '2,10s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac

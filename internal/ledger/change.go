@@ -8,7 +8,7 @@ import (
 
 // Limits on the followers of one shard.
 const (
-	MaxLearners = 2
+	MaxLearners = 3
 	MaxMirrors  = 128
 )
 
@@ -18,7 +18,16 @@ func (l *Ledger) change(h *Change, before *State) {
 	if was == nil || was.Generation != h.Generation {
 		return
 	}
-	next := *l.Shard(h.Shard)
+	l.changeHalf(*l.Shard(h.Shard), h, was)
+	// Whoever holds a cut that splits holds both halves. Were only the lower one handed
+	// over, a shard that keeps splitting would keep its primary.
+	if upper := l.Shard(was.SplitTo); was.SplitTo != 0 && upper != nil && (h.Kind == Prefer || h.Kind == HandBack) {
+		l.changeHalf(*upper, h, was)
+	}
+}
+
+// changeHalf applies h to next, which is what the Seal has left of was.
+func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	var ok bool
 	switch h.Kind {
 	case ReserveSplit, CancelSplit:

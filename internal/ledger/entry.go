@@ -188,7 +188,9 @@ const (
 	Release
 )
 
-// A Change alters who holds a shard. Several may name one shard in one Seal.
+// A Change alters who holds a shard. Several may name one shard in one Seal. If that
+// Seal splits the shard, Prefer and HandBack apply to both halves, and the others
+// to the lower.
 type Change struct {
 	Kind  ChangeKind
 	Shard uint32

@@ -286,6 +286,25 @@ func TestHandBackNeedsTheNewestCut(t *testing.T) {
 	}
 }
 
+func TestTheLeadOfBothHalvesChangesWithASplit(t *testing.T) {
+	for _, holdsSplit := range []bool{false, true} {
+		l := started(t)
+		seal(t, l, nil, Change{Kind: ReserveSplit}, Change{Kind: AddLearner, Node: 4})
+		cut := nextCut(l)
+		cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
+		back, want := Change{Kind: HandBack, Holders: []Voice{voice(2)}, HoldsSeq: cut.BaseSeq}, wire.Peer(1)
+		if holdsSplit {
+			back.HoldsSeq, want = cut.Head.Seq, 2
+		}
+		seal(t, l, []Cut{cut}, Change{Kind: Prefer, Node: 2}, back)
+		for _, s := range []*Shard{l.Shard(0), l.Shard(2)} {
+			if s.Primary != want || s.Generation != 2 || !slices.Equal(s.Holders(), []wire.Peer{2, 1, 3, 4}) {
+				t.Errorf("got %+v, want %v primary in generation 2, with node 2 preferred", s, want)
+			}
+		}
+	}
+}
+
 func FuzzEntry(f *testing.F) {
 	cut := nextCut(started(f))
 	cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}

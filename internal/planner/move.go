@@ -21,11 +21,11 @@ const (
 	calmCount    = 4
 	maxCopyBytes = 128 << 20
 	// While a shard has all its members, its move gets only calmShare of that room.
-	// It gets more, up to maxShare, if a member will have over twice the mean after
-	// foresight more of its writes.
+	// It gets more, up to maxShare, if a member is heading for over twice the mean.
 	calmShare = 0.25
 	maxShare  = 2
-	foresight = 15 * time.Second
+	// A shard that changes fast gets fastShare, which lets a log's past keep up with its end.
+	fastShare = 4
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
 	// has not caught up in learnerPatience.
 	learnerSilence  = 8
@@ -36,41 +36,61 @@ const (
 func (r *round) finishMoves() {
 	for _, s := range r.shards {
 		if len(s.Learners) == 0 {
-			s.moveEpochs, s.outgoing = 0, 0
+			s.moveEpochs = 0
 			continue
 		}
 		s.moveEpochs++
-		to := r.host(s.Learners[0])
-		from := r.outgoing(s, to)
-		if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || s.moveEpochs > r.epochsIn(learnerPatience) {
-			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
-			continue
+		var seated []wire.Peer
+		for _, learner := range s.Learners {
+			if r.finishMove(s, r.host(learner)) {
+				seated = append(seated, learner)
+			}
 		}
-		voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
-		if r.account(s, from, to); !holds {
-			r.accountCopy(s, to)
-		}
-		if from.ID == s.Primary {
-			r.unseat(s, from)
-		} else if holds {
-			r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.Voice{voice}, HoldsSeq: s.Cut.Seq})
-		}
+		r.unseat(s, seated...)
 	}
+}
+
+// finishMove reports whether the plan gives a learner its seat.
+func (r *round) finishMove(s *shard, to *host) bool {
+	var meant wire.Peer
+	if i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return s.successors[p] == to.ID }); i >= 0 {
+		meant = s.Members[i]
+		delete(s.successors, meant)
+	}
+	from := r.outgoing(s, to, meant)
+	if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || s.moveEpochs > r.epochsIn(learnerPatience) {
+		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
+		return false
+	}
+	if from.ID != meant {
+		r.befriend(s, from, to)
+	}
+	voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
+	if r.account(s, from, to); !holds {
+		r.accountCopy(s, to)
+	}
+	if !holds || from.ID == s.Primary {
+		return false
+	}
+	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.Voice{voice}, HoldsSeq: s.Cut.Seq})
+	return true
 }
 
 // outgoing returns the member whose seat a learner should take, or nil if R12 and
 // maxPeers let it take none. That is the one it was meant for, unless another has
 // to go or a new leader does not know.
-func (r *round) outgoing(s *shard, to *host) (from *host) {
+func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 	rank := func(h *host) int {
 		switch {
+		case s.successors[h.ID] != 0:
+			return -1
 		case !h.up && h.unwanted() && h.ID != s.Primary:
 			return 4
 		case h.unwanted():
 			return 3
-		case h.ID == s.outgoing:
+		case h.ID == meant:
 			return 2
-		case s.outgoing == 0 && s.healthy && !r.withinMaxPeers(s, h, to):
+		case meant == 0 && s.healthy && !r.withinMaxPeers(s, h, to):
 			return -1
 		case r.fitsSite(s, h, to):
 			return 1
@@ -88,16 +108,13 @@ func (r *round) outgoing(s *shard, to *host) (from *host) {
 
 // account counts a move as if it had ended.
 func (r *round) account(s *shard, from, to *host) {
-	if s.outgoing != from.ID {
-		for _, p := range s.Members {
-			if h := r.host(p); h != from {
-				r.peersOf(h)[to.ID], r.peersOf(to)[p] = true, true
-			}
-		}
+	if s.successors == nil {
+		s.successors = map[wire.Peer]wire.Peer{}
 	}
-	s.outgoing = from.ID
+	s.successors[from.ID] = to.ID
 	r.reweigh(from, -s.weight)
 	r.reweigh(to, s.weight)
+	from.coming, to.coming = from.coming-s.coming, to.coming+s.coming
 	from.replicas--
 	to.replicas++
 }
@@ -130,12 +147,14 @@ func (r *round) reweigh(h *host, by float64) {
 	r.lightest = slices.Insert(r.lightest, i, h)
 }
 
-// unseat prefers another member to from, to which the sealers then hand the shard.
-func (r *round) unseat(s *shard, from *host) {
-	if first := r.host(s.Members[0]); first != from && first.up || r.prefers == maxPrefers {
+// unseat prefers another member to a primary that is to be replaced, and the
+// sealers then hand the shard over. seated are learners that the plan makes members.
+func (r *round) unseat(s *shard, seated ...wire.Peer) {
+	if first := r.host(s.Members[0]); s.successors[s.Primary] == 0 || first.ID != s.Primary && first.up || r.prefers == maxPrefers {
 		return
 	}
-	if next := r.leastLeading(s, func(h *host) bool { return h != from && h.up }); next != nil {
+	stays := func(h *host) bool { return s.successors[h.ID] == 0 && h.up }
+	if next := r.leastLeading(slices.Concat(s.Members[1:], seated), stays); next != nil {
 		r.prefer(s, next)
 	}
 }
@@ -144,33 +163,47 @@ func (r *round) unseat(s *shard, from *host) {
 func (r *round) busy(h *host, s *shard) bool {
 	share := calmShare
 	for _, p := range s.Members {
-		excess := max(1, (r.host(p).weight+r.host(p).coming)/r.meanWeight-1)
+		excess := max(1, r.host(p).forecast()/r.meanForecast-1)
 		share = max(share, min(calmShare*excess*excess, maxShare))
 	}
 	if !s.healthy {
 		share = max(share, 1)
+	}
+	if r.changesFast(s) {
+		share = fastShare
 	}
 	return h.copying >= share
 }
 
 // movable reports whether a move of s can begin now.
 func (r *round) movable(s *shard) bool {
-	return !s.changing && len(s.Learners) == 0 && s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
+	return !s.changing && len(s.Learners) == 0 && r.hasRoom(s)
+}
+
+// hasRoom reports whether the plan and the members can take another move of s.
+// A learner that came with a split's seal would get only the lower half.
+func (r *round) hasRoom(s *shard) bool {
+	return s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
 		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.busy(r.host(p), s) })
 }
 
-// move begins to move a replica, and reports whether it could. A busy host is
+// move begins to move one of a shard's replicas, if it can.
+func (r *round) move(s *shard, from, to *host) {
+	if r.addLearner(s, from, to) {
+		r.unseat(s)
+	}
+}
+
+// addLearner gives from a successor, and reports whether it could. A busy host is
 // waited for, since the next best would only have to pass the shard on.
-func (r *round) move(s *shard, from, to *host) bool {
+func (r *round) addLearner(s *shard, from, to *host) bool {
 	if to == nil || r.busy(to, s) {
 		return false
 	}
+	r.befriend(s, from, to)
 	r.account(s, from, to)
 	r.accountCopy(s, to)
 	r.propose(s, ledger.Change{Kind: ledger.AddLearner, Node: to.ID})
-	if from.ID == s.Primary {
-		r.unseat(s, from)
-	}
 	return true
 }
 

@@ -71,6 +71,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r.rescue()
 	r.planSplits()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
+		r.spreadGrowth()
 		r.spreadSites()
 		r.spreadReplicas()
 		r.spreadPrimaries()

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/wire"
@@ -26,10 +27,12 @@ const (
 	crowdCost = 1
 )
 
-// fitsDomain reports whether R12 lets to take from's seat.
+// fitsDomain reports whether R12 lets to take from's seat, whichever of the shard's
+// other moves end first.
 func (r *round) fitsDomain(s *shard, from, to *host) bool {
+	near := func(p wire.Peer) bool { return to.Domain != "" && r.host(p).Domain == to.Domain }
 	return !slices.ContainsFunc(s.Members, func(p wire.Peer) bool {
-		return p == to.ID || p != from.ID && to.Domain != "" && r.host(p).Domain == to.Domain
+		return p == to.ID || s.seat(p) == to.ID || p != from.ID && (near(p) || near(s.seat(p)))
 	})
 }
 
@@ -37,14 +40,27 @@ func (r *round) fitsDomain(s *shard, from, to *host) bool {
 func (r *round) fitsSite(s *shard, from, to *host) bool {
 	others := 0
 	for _, p := range s.Members {
-		if p != from.ID && r.host(p).Site == to.Site {
+		if p != from.ID && r.host(s.seat(p)).Site == to.Site {
 			others++
 		}
 	}
 	return others < r.perSite
 }
 
+// partners yields the hosts that have or will have the seats beside from's. Any
+// of their moves may end first, or be called off.
+func (r *round) partners(s *shard, from *host) iter.Seq[*host] {
+	return func(yield func(*host) bool) {
+		for _, p := range s.Members {
+			if p != from.ID && (!yield(r.host(p)) || s.seat(p) != p && !yield(r.host(s.seat(p)))) {
+				return
+			}
+		}
+	}
+}
+
 // peersOf returns the nodes that h is or will soon be a member of a shard with.
+// A learner has no peers until it is known whom it replaces.
 func (r *round) peersOf(h *host) map[wire.Peer]bool {
 	if h.peers != nil {
 		return h.peers
@@ -52,32 +68,32 @@ func (r *round) peersOf(h *host) map[wire.Peer]bool {
 	h.peers = map[wire.Peer]bool{}
 	for _, number := range h.Holds {
 		s := &r.numbered[number]
-		// A learner has no peers until it is known whom it replaces.
-		learners := s.Learners
-		if s.outgoing == 0 {
-			learners = nil
-		}
-		if s.outgoing == h.ID || !slices.Contains(s.Members, h.ID) && !slices.Contains(learners, h.ID) {
+		i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return p == h.ID || s.seat(p) == h.ID })
+		if i < 0 {
 			continue
 		}
-		for _, peers := range [...][]wire.Peer{s.Members, learners} {
-			for _, p := range peers {
-				if p != h.ID && p != s.outgoing && !r.host(p).unwanted() {
-					h.peers[p] = true
-				}
+		for partner := range r.partners(s, r.host(s.Members[i])) {
+			if !partner.unwanted() {
+				h.peers[partner.ID] = true
 			}
 		}
 	}
 	return h.peers
 }
 
+// befriend counts the pairs of peers that a move makes.
+func (r *round) befriend(s *shard, from, to *host) {
+	for h := range r.partners(s, from) {
+		r.peersOf(h)[to.ID], r.peersOf(to)[h.ID] = true, true
+	}
+}
+
 // newPeers returns how many pairs of peers a move makes, and how many of them
 // take a node past usualPeers. A heavy node is let past, as it is about to shed
 // shards, and their peers with them.
 func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
-	for _, p := range s.Members {
-		h := r.host(p)
-		if h == from || h.unwanted() || r.peersOf(h)[to.ID] {
+	for h := range r.partners(s, from) {
+		if h.unwanted() || r.peersOf(h)[to.ID] {
 			continue
 		}
 		if pairs++; len(r.peersOf(to))+pairs > usualPeers || len(h.peers) >= usualPeers && h.weight <= r.meanWeight*(1+tolerance) {
@@ -90,10 +106,12 @@ func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
 // withinMaxPeers reports whether a move takes no node past maxPeers.
 func (r *round) withinMaxPeers(s *shard, from, to *host) bool {
 	pairs, _ := r.newPeers(s, from, to)
-	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers && !slices.ContainsFunc(s.Members, func(p wire.Peer) bool {
-		peers := r.peersOf(r.host(p))
-		return p != from.ID && !peers[to.ID] && len(peers) >= maxPeers
-	})
+	for h := range r.partners(s, from) {
+		if peers := r.peersOf(h); pairs > 0 && !peers[to.ID] && len(peers) >= maxPeers {
+			return false
+		}
+	}
+	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers
 }
 
 // recipient returns the best usable host to take from's seat, among those that
@@ -106,7 +124,7 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 			return false
 		}
 		pairs, crowding := r.newPeers(s, from, to)
-		cost := to.weight + r.meanWeight*(peerCost*float64(pairs)+crowdCost*float64(crowding))
+		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding))
 		// Ties go by number, so the order of a map decides nothing.
 		if best == nil || cost < bestCost || cost == bestCost && to.ID < best.ID {
 			best, bestCost = to, cost
@@ -122,11 +140,9 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 			r.searchesLeft--
 		}
 	}
-	for _, p := range s.Members {
-		if p != from.ID {
-			for peer := range r.peersOf(r.host(p)) {
-				consider(r.host(peer))
-			}
+	for h := range r.partners(s, from) {
+		for peer := range r.peersOf(h) {
+			consider(r.host(peer))
 		}
 	}
 	return best

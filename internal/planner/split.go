@@ -43,7 +43,8 @@ func (r *round) planSplits() {
 			continue
 		}
 		s.splitEpochs = 0
-		if !s.fresh || s.changing || len(s.Learners) > 0 || r.state.Epoch < s.splitAfter {
+		// A young shard cannot wait for its moves to end. Both halves keep its learners.
+		if !s.fresh || (s.changing || len(s.Learners) > 0) && !r.young(s) || r.state.Epoch < s.splitAfter {
 			continue
 		}
 		if need := r.needToSplit(s); need >= 1 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/ledger"
 	"github.com/shardroot/shardroot/internal/placement"
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 // This file evens out the nodes. None of its moves is urgent, so it touches only
@@ -73,13 +74,21 @@ func (r *round) relieve(from *host) {
 			continue
 		}
 		r.move(s, from, r.recipient(s, from, func(to *host) bool {
-			if !r.relieves(s, from, to) || to.Site != from.Site && !r.fitsSite(s, from, to) {
-				return false
-			}
-			_, crowding := r.newPeers(s, from, to)
-			return (crowding == 0 || from.weight > r.meanWeight*(1+2*tolerance)) && r.withinMaxPeers(s, from, to)
+			// What growth is about to even out needs no copy.
+			return r.relieves(s, from, to) && narrows(s.weight+s.coming, from.forecast(), to.forecast(), r.meanForecast) &&
+				r.suits(s, from, to, from.weight > r.meanWeight*(1+2*tolerance))
 		}))
 	}
+}
+
+// suits reports whether a move leaves the sites no less even, and makes few enough
+// peers. One that is pressing may take nodes past usualPeers.
+func (r *round) suits(s *shard, from, to *host, pressing bool) bool {
+	if to.Site != from.Site && !r.fitsSite(s, from, to) {
+		return false
+	}
+	_, crowding := r.newPeers(s, from, to)
+	return (crowding == 0 || pressing) && r.withinMaxPeers(s, from, to)
 }
 
 // relieves reports whether a move is worth its copy, and takes neither node so
@@ -101,7 +110,7 @@ func (r *round) spreadPrimaries() {
 		if !r.settled(s) {
 			continue
 		}
-		to := r.leastLeading(s, func(h *host) bool { return h.usable })
+		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable })
 		if to != nil && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas) {
 			r.prefer(s, to)
 		}
@@ -110,8 +119,8 @@ func (r *round) spreadPrimaries() {
 
 // leastLeading returns the backup that should be preferred, of those that accept
 // allows, or nil.
-func (r *round) leastLeading(s *shard, accept func(*host) bool) (best *host) {
-	for _, p := range s.Members[1:] {
+func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best *host) {
+	for _, p := range backups {
 		h := r.host(p)
 		if accept(h) && (best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
 			best = h

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 	slotBytes   = 512
 	// trendEpochs is about how many epochs a shard's load is averaged over.
 	trendEpochs = 4
+	// growthEpochs is the same for its growth, which must be seen early.
+	growthEpochs = 2
+	// foresight is for how long a shard is expected to go on growing as it does.
+	foresight = 30 * time.Second
 	// A read costs about readCost writes.
 	readCost = 0.5
 	// loadShare is what a mean node's load weighs, when its data weighs 1.
@@ -40,17 +45,34 @@ type trend struct {
 	narrow                bool    // likewise
 	writes                float64 // a second, at its last report
 	load                  float64 // writes a second, averaged, with reads at their cost
+	growth                float64 // of its size, a second, averaged
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
 	servedEpochs          uint64  // in a row in which all its mirrors served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
+	splitTo     uint32 // the number that was reserved for it at the last round
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the epoch before which none is tried again
 
-	moveEpochs uint64    // for which it has had a learner
-	outgoing   wire.Peer // the member that the learner is to replace
+	moveEpochs uint64                  // for which it has had learners
+	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
+}
+
+// seat returns who will have a member's seat once the moves under way have ended.
+func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[member], member) }
+
+// divide makes t the trend of the lower half of a split, and returns the upper's.
+func (t *trend) divide() (upper trend) {
+	t.reports = 0
+	upper = trend{growth: t.growth, successors: maps.Clone(t.successors)}
+	if t.narrow {
+		t.load, t.growth = 0, 0 // Appends go on in the upper half.
+	} else {
+		t.load, t.growth, upper.growth = t.load/2, t.growth/2, t.growth/2
+	}
+	return upper
 }
 
 // A shard is a shard in use, during one round.
@@ -62,6 +84,7 @@ type shard struct {
 	reads    float64 // a second, in the last epoch
 	heat     health.Heat
 	weight   float64 // what a replica adds to a host's
+	coming   float64 // what it will add beyond that, within foresight
 	changing bool    // the plan has a change for it
 }
 
@@ -78,11 +101,13 @@ type host struct {
 	weight, leads float64
 	replicas      int
 	mirroring     bool
-	coming        float64            // the weight that its writes may add within foresight
+	coming        float64            // the weight that those shards will gain within foresight
 	hotReads      float64            // that it serves a second for shards that are much read
 	copying       float64            // the share of its room for copies that is taken
 	peers         map[wire.Peer]bool // made on first use
 }
+
+func (h *host) forecast() float64 { return h.weight + h.coming }
 
 // unwanted reports whether the host's replicas must go elsewhere.
 func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
@@ -102,6 +127,7 @@ type round struct {
 	perSite      int // the most members of a shard that one site should have
 	records      uint64
 	meanWeight   float64 // of a host
+	meanForecast float64
 	searchesLeft int
 	prefers      int
 
@@ -174,6 +200,7 @@ func (r *round) surveyHosts() (wanted int) {
 
 func (r *round) surveyShards() {
 	r.numbered = make([]shard, len(r.state.Shards))
+	r.followChanges()
 	heat := r.health.Heat()
 	for _, status := range r.health.Shards(r.state) {
 		s := &r.numbered[status.Shard]
@@ -189,19 +216,38 @@ func (r *round) surveyShards() {
 	}
 }
 
+// followChanges carries the trends over the splits and moves that have ended.
+func (r *round) followChanges() {
+	for number, s := range r.state.Shards {
+		if t := &r.trends[number]; s != nil {
+			if t.splitTo != 0 && r.state.Shard(t.splitTo) != nil {
+				r.trends[t.splitTo] = t.divide()
+			}
+			t.splitTo = s.SplitTo
+		}
+	}
+	for number, s := range r.state.Shards {
+		maps.DeleteFunc(r.trends[number].successors, func(member, learner wire.Peer) bool {
+			return !slices.Contains(s.Members, member) || !slices.Contains(s.Learners, learner)
+		})
+	}
+}
+
 func (r *round) perSecond(count uint64) float64 { return float64(count) / r.interval.Seconds() }
 
 // observe adds a report to a shard's trend.
 func (r *round) observe(s *shard, load wire.Load) {
 	writes := r.perSecond(load.Writes)
 	// A shard that has just split reports the traffic of both halves.
-	if justSplit := s.splitEpochs > 0 && s.SplitTo == 0; justSplit {
-		if writes, s.load, s.reports = 0, s.load/2, 0; s.narrow {
-			s.load = 0 // Appends go on in the upper half.
-		}
+	if justSplit := s.splitEpochs > 0 && s.reports == 0; justSplit {
+		writes = 0
 	}
+	before := r.size(s)
 	s.grew, s.writes = s.reports > 0 && load.Records > s.records, writes
 	s.slots, s.records, s.bytes = uint64(load.SlotsUsed), load.Records, load.Bytes
+	if s.reports > 0 {
+		s.growth += (max(0, r.size(s)-before)/r.interval.Seconds() - s.growth) / growthEpochs
+	}
 	s.reports, s.narrow = s.reports+1, load.Narrow
 	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
 	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
@@ -226,10 +272,11 @@ func (r *round) weigh(hosts int) {
 	for _, s := range r.shards {
 		s.weight = r.size(s)/size + loadShare*min(1, s.load/load)
 		r.meanWeight += s.weight * float64(len(s.Members)) / float64(hosts)
+		s.coming = s.growth * foresight.Seconds() / size
+		r.meanForecast += (s.weight + s.coming) * float64(len(s.Members)) / float64(hosts)
 		r.host(s.Members[0]).leads += s.weight
-		coming := s.writes * foresight.Seconds() * float64(recordBytes+s.bytes/max(1, s.records)) / size
 		for _, p := range s.Members {
-			r.host(p).coming += coming
+			r.host(p).coming += s.coming
 			r.host(p).weight += s.weight
 			r.host(p).replicas++
 		}

@@ -39,9 +39,11 @@ type world struct {
 	tracker  *health.Tracker
 	loads    []wire.Load                 // by shard; the traffic is for one epoch
 	heat     func(wire.Peer) []wire.Heat // may be nil
+	log      bool                        // a split leaves the records behind, and the writes go on above
 	down     map[wire.Peer]bool
 	copying  map[wire.Peer][]uint32
 	counts   map[ledger.ChangeKind]int
+	copied   uint64          // records, by learners
 	plans    []ledger.Change // all so far
 	late     time.Duration   // into the epoch
 }
@@ -155,6 +157,9 @@ func (w *world) run(epochs int, before ...func()) {
 		}
 		w.plans, w.copying = append(w.plans, plan...), map[wire.Peer][]uint32{}
 		for _, c := range plan {
+			if c.Kind == ledger.AddLearner {
+				w.copied += w.loads[c.Shard].Records
+			}
 			if w.counts[c.Kind]++; c.Kind == ledger.AddLearner || c.Kind == ledger.AddMirror {
 				w.copying[c.Node] = append(w.copying[c.Node], c.Shard)
 			}
@@ -193,6 +198,10 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 		Split: &ledger.Split{Child: s.SplitTo, At: binary.BigEndian.AppendUint64(nil, lo+(hi-lo)/2), Sums: sums},
 	})
 	load := &w.loads[s.Shard]
+	if w.log && load.Narrow {
+		w.loads[s.SplitTo] = wire.Load{Records: 1, Narrow: true}
+		return
+	}
 	load.Records, load.Writes, load.Reads = load.Records/2, load.Writes/2, load.Reads/2
 	w.loads[s.SplitTo] = *load
 }
