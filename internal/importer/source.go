@@ -50,17 +50,11 @@ type Source interface{ Next() (Record, error) }
 
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
 func Open(r io.Reader, format Format) (Source, error) {
-	in := &lines{r: bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), 1<<16)}
-	first, err := in.next()
-	switch {
-	case errors.Is(err, io.EOF):
+	in, first, err := firstLine(r)
+	if errors.Is(err, io.EOF) {
 		return &jsonSource{in: in}, nil
-	case err != nil:
+	} else if err != nil {
 		return nil, err
-	case bytes.IndexByte(first, 0) >= 0:
-		return nil, fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", in.number)
-	case bytes.IndexByte(bytes.TrimSpace(first), '\r') >= 0:
-		return nil, errors.New("lines end with a carriage return alone; save the file with LF or CRLF line ends")
 	}
 	start := bytes.TrimSpace(first)[0]
 	if format == JSONL || format == Auto && start == '{' {
@@ -70,7 +64,22 @@ func Open(r io.Reader, format Format) (Source, error) {
 	if format == Auto && start == '[' {
 		return nil, fmt.Errorf("line %d starts a JSON array; JSON Lines has one object a line (jq -c '.[]' converts)", in.number)
 	}
-	return openTable(in, string(first), format)
+	return openTableSource(in, string(first), format)
+}
+
+// firstLine starts to read text, and returns its first line that is not blank.
+func firstLine(r io.Reader) (in *lines, first []byte, err error) {
+	in = &lines{r: bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), 1<<16)}
+	switch first, err = in.next(); {
+	case err != nil:
+	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
+		err = errors.New("the file is a workbook or a zip archive; save the sheet as CSV in UTF-8")
+	case bytes.IndexByte(first, 0) >= 0:
+		err = fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", in.number)
+	case bytes.IndexByte(bytes.TrimSpace(first), '\r') >= 0:
+		err = errors.New("lines end with a carriage return alone; save the file with LF or CRLF line ends")
+	}
+	return in, first, err
 }
 
 // lines reads the lines that are not blank, without their LF or CRLF.

@@ -1,19 +1,16 @@
 package registry
 
 import (
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-
+	"github.com/shardroot/shardroot/internal/importer"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -105,29 +102,36 @@ func SpreadSealers(machines []Machine, count int) error {
 //	host,nodes,sealers,site,domain,port
 //	10.0.0.1,3,1,east,rack-1,7400
 func ParseMachines(r io.Reader, defaults Machine) ([]Machine, error) {
-	rows, err := csv.NewReader(unicode.UTF8BOM.NewDecoder().Reader(r)).ReadAll()
+	table, err := importer.OpenTable(r, "host")
 	if err != nil {
 		return nil, err
 	}
-	if len(rows) < 2 {
-		return nil, errors.New("want a header such as host,nodes,sealers,site and then a line for each machine")
-	}
-	machines := slices.Repeat([]Machine{defaults}, len(rows)-1)
-	for i, row := range rows[1:] {
-		for column, cell := range row {
-			if err := machines[i].set(rows[0][column], strings.TrimSpace(cell)); err != nil {
-				return nil, fmt.Errorf("machine %d: %w", i+1, err)
+	var machines []Machine
+	for {
+		cells, line, err := table.Next(len(table.Header))
+		switch {
+		case errors.Is(err, io.EOF) && len(machines) == 0:
+			return nil, errors.New("want a line for each machine under the header")
+		case errors.Is(err, io.EOF):
+			return machines, nil
+		case err != nil:
+			return nil, err
+		}
+		m := defaults
+		for i, cell := range cells {
+			if err := m.set(table.Header[i], strings.TrimSpace(cell)); err != nil {
+				return nil, fmt.Errorf("line %d: %w", line, err)
 			}
 		}
+		machines = append(machines, m)
 	}
-	return machines, nil
 }
 
 func (m *Machine) set(column, cell string) (err error) {
-	column = strings.ToLower(strings.TrimSpace(column))
 	text := map[string]*string{"host": &m.Host, "site": &m.Site, "domain": &m.Domain}[column]
 	number := map[string]*int{"nodes": &m.Nodes, "sealers": &m.Sealers, "port": &m.Port}[column]
 	switch {
+	case column == "" && cell == "":
 	case text == nil && number == nil:
 		return fmt.Errorf("the header's %q is not host, nodes, sealers, site, domain or port", column)
 	case cell == "":

@@ -77,6 +77,21 @@ func TestSealersAreSpreadOverSites(t *testing.T) {
 	}
 }
 
+func TestMachinesAsSpreadsheetsSaveThem(t *testing.T) {
+	want := []Machine{{Host: "a", Nodes: 3}, {Host: "b", Nodes: 1}}
+	for name, text := range map[string]string{
+		"semicolons":       "\ufeffHost;Nodes\r\na;3\r\nb;\r\n",
+		"tabs":             "host\tnodes\na\t3\nb\t\n",
+		"empty rows":       "host,nodes\na,3\n,\n  \nb,\n,\n",
+		"an empty column":  "host,nodes,\na,3,\nb,,\n",
+		"a line for Excel": "sep=,\nhost,nodes\na,3\nb,\n",
+	} {
+		if got, err := ParseMachines(strings.NewReader(text), Machine{Nodes: 1}); err != nil || !slices.Equal(got, want) {
+			t.Errorf("%s: got %v (%v), want %v", name, got, err, want)
+		}
+	}
+}
+
 func FuzzMachines(f *testing.F) {
 	for _, seed := range []string{"host,sealers\na,1\nb,\nc,\n", "\ufeffHost,Nodes,Site\r\na,-1,x\r\n", "host,port\na,65535\n", "colour\nred\n"} {
 		f.Add(seed)
