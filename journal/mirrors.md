@@ -24,7 +24,7 @@ goroutines, and reports four times a second. Mirrors were granted 1 to 4 s after
 
 Whole pages cost no less CPU than repair's three rounds (4.1 against 4.0 us a record, both ends). The gain is that
 16 requests are under way, and the members send the shard once. Three mirrors on free cores copy it in 1.3 s. Since
-more mirrors cost the members no further copy, an overrun shard gets many at once: first ten times its holders, now 24.
+more mirrors cost the members no further copy, an overrun shard gets many at once: first ten times its holders, then 24, now 48.
 
 ## What failed
 
@@ -82,7 +82,49 @@ rate. We did not run the old code on these 71, so the comparison with it is acro
 | 1, 2 | 9 and 12; 9 and 11 | 9 and 18 | 12 and 10; 12 and 12 |
 | 1, 2, 3 | 9 and 10; 8 and 8; 9 and 9 | 10 and 19 | 10 and 11; 11 and 11 |
 
-**Still missed.** Single reads are a second late. A mirror's core is nearly full for about 5 s of the copy, which begins
-3 to 4 s after the heat does, so the rest must come from a cheaper copy. After a restart, the second spot was far too
-slow both times. In the run that we watched, the mirrors had their pages by 13 s and then sat idle until 18 s, while
-one member's core was full throughout. We have not found what they waited for.
+Single reads were a second late. After a restart, the second spot was far too slow both times: in the run that we
+watched, the mirrors had their pages by 13 s and then sat idle until 18 s, while one member's core was full.
+
+## A shorter start
+
+We gave each mirror a log line with the stages of its start, and built a stand-in: 30 nodes, three to a core, with the
+hot shard's members on one core, under 150,000 batched reads a second. The host was shared, and the same code gave `pages` from 3 to 6 s,
+mostly by what the kernel took to supply fresh memory. The stages are in seconds, for middling mirrors of 27.
+
+| Version | Heat to grant | List, key, check | Pages | Finish, flush | Catch up | Full rate from second |
+|---|--:|--:|--:|--:|--:|---|
+| Before, two spots | 1.3 and 2.3 | 0.3 to 1.6 | 4.3 to 5.9 | 0.8 to 1.3 | 0.5 | 12, 9 |
+| After, eleven spots | 0.5 | 0.3 to 2.0 | 3.0 to 6.4 | 0.2 to 0.8 | 0.2 to 0.9 | 6 four times, 7 five times, 9, 11 |
+
+1. **The grant does not wait for a seal.** No cut is tested against a list of mirrors, so the ledger can take one at any
+   time, as it takes a new primary. An early seal would have done it with no new entry, but nodes time their batches by
+   the seals, and every shard's writes would have missed one.
+2. **One pass over the pages.** Values were hashed twice and pages twice, the second time after reading them back.
+   A mirror's whole copy now takes about 1.0 s of a free core, of which Pebble has a third.
+3. **The key slice goes down a tree.** Every mirror asked the same holder for 1.8 MB, before it asked for any page.
+4. **Members read an old cut once.** When the cut was no longer a member's newest, every mirror's first request read its
+   page list from the disk. That was a sixth of the primary's time in one profile.
+
+We weighed mirrors that keep only keys and hashes and fetch values as they are asked for, which would cut the bytes to a
+quarter. But a mirror can become a member, and the store would need a second kind of row. Ingesting tables would save
+only the memtable, a tenth of the copy. Huge pages for the heap made no difference in two pairs of runs.
+
+## Staying mirrored
+
+On 75 one-core machines with other load, 50,000 single reads a second collapsed at 28, 53 and 83 s: the mirrors were
+trimmed, overrun and granted again. And from 40 s on, 13% of the hot shard's writes were refused.
+
+**Trimming follows the machines.** A read's own process spent under half of what it cost there; the rest went to the
+network's tunnel and to the host. So holders report how busy their cores are, whoever uses them. The planner takes all
+of that to be the reads' doing, which errs toward too many mirrors, and comes down in steps. With 64 mirrors those
+machines were still 55 to 75% busy, so a shard may now have 128.
+
+**The primary fed every mirror.** At 1,000 writes a second that was 16 MB/s beside its share of the reads, and more at
+the start, when each mirror both asked for the unsealed batches and was sent them. It fits the idle mirrors and the one
+full core after a restart, though the stand-in never showed that stall. Now one mirror in eight passes batches on. The
+backups could have shared the work, but they would have carried a third each, and a seal needs one of them. Mirrors
+also no longer exchange pulses with all the others.
+
+**The client divides the keys among the holders that are ready.** Fixed shares sent the reads of a mirror that was
+copying back to the members, so a second round of mirrors brought the overrun back, and it took two special cases to
+keep the first ready mirrors from drowning. Shares now shift as mirrors arrive, which costs each a few cold pages.

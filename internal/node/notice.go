@@ -90,6 +90,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.meetPeers()
 		n.welcome(newcomers)
 		n.startMirrors()
+		n.ration(n.heat.rationed) // The mirrors' handshakes would wait behind the readers.
 	}
 	n.reads.Assign(m)
 }
