@@ -94,7 +94,7 @@ mostly by what the kernel took to supply fresh memory. The stages are in seconds
 | Version | Heat to grant | List, key, check | Pages | Finish, flush | Catch up | Full rate from second |
 |---|--:|--:|--:|--:|--:|---|
 | Before, two spots | 1.3 and 2.3 | 0.3 to 1.6 | 4.3 to 5.9 | 0.8 to 1.3 | 0.5 | 12, 9 |
-| After, eleven spots | 0.5 | 0.3 to 2.0 | 3.0 to 6.4 | 0.2 to 0.8 | 0.2 to 0.9 | 6 four times, 7 five times, 9, 11 |
+| After, eleven spots | 0.5 | 0.3 to 2.0 | 3.0 to 6.4 | 0.2 to 0.8 | 0.2 to 0.9 | 6 four times, 7 four times, 8, 9, 11 |
 
 1. **The grant does not wait for a seal.** No cut is tested against a list of mirrors, so the ledger can take one at any
    time, as it takes a new primary. An early seal would have done it with no new entry, but nodes time their batches by

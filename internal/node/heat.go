@@ -31,9 +31,9 @@ type heat struct {
 
 	quietUntil time.Duration // when an overrun may next be logged
 
-	rationed  *shard
-	computing bool          // the rationed shard had batches to compute
-	copier    atomic.Uint32 // a node that has been given whole pages since
+	rationed   *shard
+	computedAt time.Duration // the last pulse at which no rationed shard had batches to compute
+	copier     atomic.Uint32 // a node that has been given whole pages since
 
 	watched    *shard // the last that was rationed
 	mirrors    int    // that it had then
@@ -79,7 +79,8 @@ func (n *Node) reportHeat() {
 			}
 			// Mirrors relieve a node only of a shard that makes most of its work. A
 			// short ration may hold its reads below the node's writes.
-			if most := 2*counts[s.Shard()] > total+h.writes; crowded && most || queued && s == h.rationed {
+			most := 2*counts[s.Shard()] > total+h.writes && rate >= hotReadsPerSecond
+			if crowded && most || queued && s == h.rationed {
 				overrun = s
 			}
 			r.Heat = append(r.Heat, wire.Heat{
@@ -109,12 +110,20 @@ func (h *heat) expectsCopy(s *shard, mirrors int) bool {
 func (n *Node) ration(s *shard) {
 	h := &n.heat
 	h.rationed = s
-	copier, waited := wire.Peer(h.copier.Swap(0)), h.computing
-	if h.computing = s != nil && s.Head() != nil && s.Head().Version == nil; s == nil {
+	copier, now := wire.Peer(h.copier.Swap(0)), n.env.Now()
+	if s == nil || s.Head() == nil || s.Head().Version != nil {
+		h.computedAt = now
+	}
+	if s == nil {
 		n.reads.EndRation()
 		return
 	}
+	// No seal waits for a mirror, and its readers take the epoch before meanwhile.
+	patience := pulseInterval * 3 / 2
+	if n.mirrors(s) {
+		patience = max(patience, n.config.Settings.EpochInterval/2)
+	}
 	mirrors := s.State().Mirrors
 	expected := !n.mirrors(s) && h.expectsCopy(s, len(mirrors))
-	n.reads.SetRation(s.Shard(), n.env.Cores(), waited && h.computing || expected || slices.Contains(mirrors, copier))
+	n.reads.SetRation(s.Shard(), n.env.Cores(), now-h.computedAt > patience || expected || slices.Contains(mirrors, copier))
 }
