@@ -43,11 +43,13 @@ preload() {
 pids() { jq --arg role "$1" '.[] | select(.name | startswith($role)) | .pid' "$work/cluster/processes.json"; }
 stats() { shardroot status --json | jq -r '.nodes[].url + "/v1/stats"' | xargs curl -s; }
 
-# spread prints the records on each node.
+# spread prints the records on each node. Learners' and mirrors' copies count for
+# their nodes, but do not raise the mean, which is that of three replicas.
 spread() {
 	say "$(shardroot status --json | jq -r '"\(.shards) shards, \(.spare_shards) spare"');" \
-		"$(stats | jq -sr 'map([.replicas[]?.records] | add // 0) |
-			"the fullest node has \(max * length / add * 100 | round / 100) times the mean: \(.)"')"
+		"$(stats | jq -sr '([.[].replicas[]?] | group_by(.shard) | map(map(.records) | max) | 3 * add) as $all |
+			map([.replicas[]?.records] | add // 0) |
+			"the fullest node has \(max * length / $all * 100 | round / 100) times the mean: \(.)"')"
 }
 
 case ${1:-} in
@@ -59,10 +61,11 @@ keys)
 	sleep 18
 	spread
 	round=0
-	for rate in ${RATES:-20000 40000 60000 80000 120000 160000}; do
-		bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration "${DURATION:-12s}" >"$work/run" || { cat "$work/run" && exit 1; }
-		jq -c --arg offered "$rate" '{$offered, sealed_per_s, sealed_per_cpu_s, ack_p99_ms, read_p99_ms,
-			old_read_p99_ms, range_p99_ms, max_root_gap_ms, refused, wrong_answers}' "$work/run"
+	for rate in ${RATES:-50000 60000 70000 80000 140000}; do
+		bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 16s --interval 4s >"$work/run" || { cat "$work/run" && exit 1; }
+		# The run's own rate includes the backlog that is sealed after its end.
+		jq -sc --argjson offered "$rate" '(.[1:4] | map(.sealed_per_s) | add / length | round) as $sealed_per_s | last | {$offered, $sealed_per_s,
+			sealed_per_cpu_s, ack_p99_ms, read_p99_ms, old_read_p99_ms, range_p99_ms, max_root_gap_ms, refused, wrong_answers}' "$work/run"
 	done
 	spread
 	;;
