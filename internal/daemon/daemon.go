@@ -69,6 +69,8 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
 		open, config.Host = p.openSealer, p.gate.host
+	} else {
+		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}
 	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate = p.gate

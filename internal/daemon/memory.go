@@ -27,6 +27,8 @@ const (
 	minGarbageBytes = 16 << 20
 	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
 	coreBytes = 64 << 20
+	// What a node has queued for one peer takes at most one part in queueShare of its budget.
+	queueShare = 16
 	// shortRetry is how often a node that is short of memory collects to see if it still is.
 	shortRetry = 500 * time.Millisecond
 )
@@ -68,7 +70,7 @@ func (p *process) governMemory(ctx context.Context, n *node.Node) {
 	for {
 		var retry <-chan time.Time
 		if n.Squeeze(heldBytes() - limitBytes) {
-			retry = time.After(shortRetry) // It takes no writes, so it may make no garbage.
+			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
 		}
 		select {
 		case <-ctx.Done():

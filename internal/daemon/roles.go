@@ -74,7 +74,7 @@ func nodeMetrics(s node.Status) []api.Metric {
 		{Name: "replicas_unready", Help: "Replicas that are recovering or being repaired.", Value: float64(s.Unready)},
 		{Name: "primaries", Help: "Shards that the node leads.", Value: float64(s.Primaries)},
 		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs, or the shards have outgrown the memory budget.", Value: oneIf(s.Stuck)},
-		{Name: "memory_short", Help: "1 while writes are refused for lack of memory.", Value: oneIf(s.ShortOfMemory)},
+		{Name: "memory_short", Help: "1 while the node takes fewer writes, or none, for lack of memory.", Value: oneIf(s.ShortOfMemory)},
 		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
 		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},
 		{Name: "write_limit", Help: "The writes a second that an overloaded node takes; 0 while it takes all.", Value: s.WriteLimit},

@@ -37,7 +37,7 @@ func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * perce
 
 // Squeeze tells the node that its process holds overBytes too much, or if that is
 // negative how much more it may. It reports whether the node is short, which means
-// that it takes no writes until a later call. Any goroutine may call it.
+// that it takes few writes until a later call. Any goroutine may call it.
 func (n *Node) Squeeze(overBytes int64) (short bool) {
 	short = n.store.Squeeze(overBytes) > 0
 	n.short.Store(short)

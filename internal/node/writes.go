@@ -22,6 +22,9 @@ const (
 	// maxUnsealedBytes keeps all that one commit can take under 4 GiB, at which
 	// a Pebble batch panics.
 	maxUnsealedBytes = 512 << 20
+	// A node that is short of memory takes one part in shortShare of that. If it took
+	// nothing, it might stay short for as long as it remembers request ids.
+	shortShare = 16
 	// followerRoom is how many times its own limit a node holds for other primaries.
 	followerRoom = 4
 	// A shard refuses writes once a batch has waited this long for its seal.
@@ -190,7 +193,7 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.upkeep.diskFull || n.log.full:
 		return wire.DiskFull
-	case n.stuck(), n.short.Load(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
+	case n.stuck(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
 		return wire.Overloaded
 	}
 	return wire.NoReason
@@ -203,6 +206,9 @@ func (n *Node) unsealedLimit() int64 {
 
 func (n *Node) ownLimit(s *shard) int64 {
 	limit := n.unsealedLimit()
+	if n.short.Load() {
+		return limit / shortShare
+	}
 	if s.focus.narrow {
 		return max(limit, min(narrowRoom*limit, n.memory(batchMemoryPercent)/2))
 	}

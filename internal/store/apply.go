@@ -153,7 +153,7 @@ func (b *batch) complete(d *draft) error {
 	if d.present {
 		return nil
 	}
-	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from, entries.dropLeaves)
+	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from, nil, entries.dropLeaves)
 	if err == nil {
 		d.sheet = newSheet(d.digest, e, b.from.Seq())
 	}

@@ -143,3 +143,18 @@ func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 		t.Error("it did not grow back")
 	}
 }
+
+func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
+	const appended = 10 * manyLaterRows
+	s, value := openStore(t, vfs.NewMem(), testOptions(32, 16, 16)), make([]byte, 100)
+	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 10, value))
+	seal(t, s, old, puts(10, 10+appended, value))
+	h := newHasher()
+	defer h.release()
+	check(t, s.readPages(h, old, 0, 1, false, func(sc *scanner, _ int, e entries) bool {
+		if got, most := sc.readBytes, appended*len(value)/4; got > most || e.totals().records != 10 {
+			t.Errorf("read %d bytes for %d records, want at most %d for 10", got, e.totals().records, most)
+		}
+		return true
+	}))
+}

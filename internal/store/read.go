@@ -36,7 +36,7 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i, entries.dropLeaves)
+	e, err := s.entriesOf(b, h, v, i, s.readerTurns, entries.dropLeaves)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +64,7 @@ func (s *Store) Excerpt(v *Version, key []byte) (x Excerpt, err error) {
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i, func(e entries) {
+	e, err := s.entriesOf(b, h, v, i, s.readerTurns, func(e entries) {
 		_, _, from := e.locate(key)
 		from.dropLeaf()
 	})
@@ -97,13 +97,18 @@ func (v *Version) find(key []byte) (int, error) {
 
 // entriesOf returns page i of v in h.spare, checked against its slot, and leaves
 // its tree in h.forest. Of a page from memory, distrust drops the leaves of the
-// cells that the caller will rely on, so that they are checked too.
-func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, distrust func(entries)) (entries, error) {
+// cells that the caller will rely on, so that they are checked too. Reading the
+// disk takes one of turns, unless that is nil.
+func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, turns chan struct{}, distrust func(entries)) (entries, error) {
 	slot, ok := v.dir.slots[i], false
 	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok {
 		if distrust(h.spare); h.matches(&s.params, v, i, h.spare) {
 			return h.spare, nil
 		}
+	}
+	if turns != nil {
+		turns <- struct{}{}
+		defer func() { <-turns }()
 	}
 	s.pageReads.Add(1)
 	err := s.readPages(h, v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {
@@ -133,16 +138,22 @@ func (s *Store) readPages(h *hasher, v *Version, from, to int, checkValues bool,
 		sc.checkValues = checkValues
 		for i := from; i < to; i++ {
 			slot, lo, hi := v.dir.slots[i], v.dir.fence(i), v.dir.fence(i+1)
+			withUnsaved := func(e entries) entries {
+				for _, d := range deltas {
+					if changes := within(d.changes, lo, hi); len(changes) > 0 {
+						e = entries(nil).addChanged(e, changes, stamp(d.seq))
+					}
+				}
+				return e
+			}
+			if to == from+1 && !checkValues {
+				sc.whole = func(e entries) bool { return h.matches(&s.params, v, i, withUnsaved(slices.Clone(e))) }
+			}
 			e, err := sc.next(hi)
 			if err != nil {
 				return err
 			}
-			for _, d := range deltas {
-				if changes := within(d.changes, lo, hi); len(changes) > 0 {
-					e = entries(nil).addChanged(e, changes, stamp(d.seq))
-				}
-			}
-			if !h.matches(&s.params, v, i, e) {
+			if e = withUnsaved(e); !h.matches(&s.params, v, i, e) {
 				return fmt.Errorf("%w: the page in slot %d does not match its digest", ErrDamaged, slot)
 			}
 			if !yield(sc, i, e) {

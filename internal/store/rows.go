@@ -142,6 +142,9 @@ type scanner struct {
 
 	name, end []byte
 	entries   entries
+	// whole, unless nil, is asked after manyLaterRows on end whether the page has all its
+	// records. Otherwise the last page before appends began would cost a scan of them all.
+	whole func(entries) bool
 }
 
 var scanners = sync.Pool{New: func() any { return new(scanner) }}
@@ -157,9 +160,12 @@ func (s *Store) scan(lo, hi []byte, seq uint64, f func(*scanner) error) error {
 	})
 }
 
+const manyLaterRows = 512
+
 // next returns the records up to hi. They are valid until the next call.
 func (sc *scanner) next(hi []byte) (entries, error) {
 	sc.end, sc.entries = appendUpper(sc.end[:0], hi), sc.entries[:0]
+	later := 0 // rows on end that are of later batches
 	for it := sc.it; it.Valid() && bytes.Compare(it.Key(), sc.end) < 0; it.Next() {
 		name, seq, err := splitRowKey(it.Key())
 		if err != nil {
@@ -167,7 +173,13 @@ func (sc *scanner) next(hi []byte) (entries, error) {
 		}
 		row := it.Value()
 		sc.readBytes += len(name) + len(row)
-		if seq > sc.seq || bytes.Equal(name, sc.name) {
+		if seq > sc.seq {
+			if later++; later == manyLaterRows && sc.whole != nil && sc.whole(sc.entries) {
+				break
+			}
+			continue
+		}
+		if later = 0; bytes.Equal(name, sc.name) {
 			continue
 		}
 		sc.name = append(sc.name[:0], name...)

@@ -76,7 +76,7 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
 	}
 	for i := first; i < v.dir.len(); i++ {
-		e, err := s.entriesOf(b, h, v, i, entries.dropLeaves)
+		e, err := s.entriesOf(b, h, v, i, nil, entries.dropLeaves)
 		if err != nil {
 			return nil, nil, err
 		}

@@ -60,6 +60,9 @@ const (
 	maxEngineBytes = 1536 << 20
 	placesPercent  = 7
 	historyPercent = 15
+	// Readers have a turn on the disk for each readerTurnBytes of it.
+	readerTurnBytes = 8 << 20
+	minReaderTurns  = 4
 )
 
 // Options configure a Store.
@@ -88,6 +91,8 @@ type Store struct {
 	shelf       shelf
 	pageReads   atomic.Uint64
 	valueSeeks  atomic.Uint64
+	// readerTurns bounds the readers that scan the disk, since each keeps memtables and blocks.
+	readerTurns chan struct{}
 
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
@@ -130,7 +135,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords,
-		db: db,
+		db: db, readerTurns: make(chan struct{}, max(minReaderTurns, memoryBytes/readerTurnBytes)),
 		shelf: shelf{
 			fullBytes:         memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
 			historyLimitBytes: memoryBytes * historyPercent / 100,

@@ -108,7 +108,7 @@ func (t *Transport) callerTo(to wire.Peer) *caller {
 	if p.addr == "" {
 		return nil
 	}
-	p.caller = &caller{conn: newConn(t.ctx, to, false), slots: make(chan struct{}, maxCalls), waiting: map[uint64]chan<- wire.Message{}}
+	p.caller = &caller{conn: t.newConn(to, false), slots: make(chan struct{}, maxCalls), waiting: map[uint64]chan<- wire.Message{}}
 	go t.runCaller(p.caller, p.addr)
 	return p.caller
 }

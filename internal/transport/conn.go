@@ -58,10 +58,11 @@ func (l *lane) fill(dst []byte) []byte {
 // A conn is one connection to a peer, from before it is dialled until it ends.
 // It has one goroutine that reads, and another only while there is something to write.
 type conn struct {
-	peer    wire.Peer
-	inbound bool
-	ctx     context.Context // ends with the connection, and has the reason as its cause
-	close   context.CancelCauseFunc
+	peer         wire.Peer
+	inbound      bool
+	orderedBytes int             // the most that the ordered lane holds
+	ctx          context.Context // ends with the connection, and has the reason as its cause
+	close        context.CancelCauseFunc
 
 	mu               sync.Mutex
 	socket           *tls.Conn // nil until connected
@@ -71,9 +72,9 @@ type conn struct {
 	lastUsed         time.Time
 }
 
-func newConn(ctx context.Context, peer wire.Peer, inbound bool) *conn {
-	c := &conn{peer: peer, inbound: inbound, lastUsed: time.Now()}
-	c.ctx, c.close = context.WithCancelCause(ctx)
+func (t *Transport) newConn(peer wire.Peer, inbound bool) *conn {
+	c := &conn{peer: peer, inbound: inbound, orderedBytes: t.config.QueueBytes, lastUsed: time.Now()}
+	c.ctx, c.close = context.WithCancelCause(t.ctx)
 	return c
 }
 
@@ -105,7 +106,7 @@ func (c *conn) wasIdle() bool {
 func (c *conn) send(payload []byte, overtake bool) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l, limit := &c.ordered, maxOrderedBytes
+	l, limit := &c.ordered, c.orderedBytes
 	if overtake && len(payload) <= pieceBytes {
 		l, limit = &c.express, maxExpressBytes
 	}

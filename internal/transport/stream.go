@@ -30,7 +30,7 @@ func (t *Transport) streamTo(to wire.Peer) *conn {
 	if p.addr == "" {
 		return nil
 	}
-	p.stream = newConn(t.ctx, to, false)
+	p.stream = t.newConn(to, false)
 	go t.dialStream(p.stream, p.addr, redialDelay(p.failures))
 	return p.stream
 }

@@ -8,6 +8,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -61,6 +62,8 @@ type Config struct {
 	// Admit, if set, says why the holder of a key may not speak as a peer. It is
 	// asked for every message, so a refusal ends open connections too.
 	Admit func(p wire.Peer, key wire.Hash) error
+	// QueueBytes, unless zero, lowers how much may wait to be sent to one peer.
+	QueueBytes int
 	// Host, if set, answers visits.
 	Host Host
 }
@@ -103,6 +106,7 @@ func New(ctx context.Context, config Config) *Transport {
 	if config.Admit == nil {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
+	config.QueueBytes = min(cmp.Or(config.QueueBytes, maxOrderedBytes), maxOrderedBytes)
 	files := openfiles.Node()
 	if config.Credential.Identity().Peer().IsSealer() {
 		files = openfiles.Sealer()
@@ -190,9 +194,9 @@ func (t *Transport) serveInbound(socket *tls.Conn) {
 	case protocol == visitProtocol:
 		t.serveVisit(socket)
 	case protocol == streamProtocol:
-		t.acceptStream(newConn(t.ctx, from, true), socket)
+		t.acceptStream(t.newConn(from, true), socket)
 	default:
-		t.serveCalls(newConn(t.ctx, from, true), socket)
+		t.serveCalls(t.newConn(from, true), socket)
 	}
 }
 
