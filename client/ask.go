@@ -94,6 +94,8 @@ type ask[T any] struct {
 	sealed bool
 	// blameless says that a slow or bad answer may be the question's fault.
 	blameless bool
+	// ofShard says that only a ready replica can answer.
+	ofShard bool
 }
 
 type reply[T any] struct {
@@ -313,7 +315,9 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 		}
 		return false
 	}
-	r.from.answered()
+	if s.ofShard {
+		r.from.answered()
+	}
 	for _, loser := range s.waiting {
 		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(min(loser.sentAt, now()-maxHedgeDelay)) {
 			loser.to.shun()
@@ -341,10 +345,10 @@ func (s *asking[T]) fail(n *node, err error) {
 	case !refused:
 		n.shun()
 		s.transient = true
-	case code == httpwire.NotHeld:
+	case code == httpwire.NotHeld && !n.copying():
 		s.client.refreshRoutes(false, n)
 		s.transient = true
-	case code == httpwire.Recovering:
+	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
 		n.copyingUntil.Store(int64(now() + copyingShun))
 		n.probed.Store(false)
 		s.transient = true

@@ -140,7 +140,7 @@ func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query
 		fetch: func(ctx context.Context, n *node) (*T, error) {
 			return fetchBinary[T, P](ctx, r.client, n, path, *q, nil)
 		},
-		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil,
+		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil, ofShard: true,
 	}
 }
 
@@ -219,8 +219,7 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 	// A read that may have to wait for its epoch would hold up a whole batch.
 	if a.sealed {
 		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
-			t := c.router.current.Load()
-			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, deliver: deliver, mirrored: t != nil && !q.Epoch.Set && t.find(key).mirrored})
+			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, deliver: deliver})
 		}
 		if r.only == nil && !r.epoch.Set {
 			a.relief = func(from *node) *node { return c.router.current.Load().find(key).relief(key, from) }

@@ -24,9 +24,10 @@ const (
 	// leaves connections for the roots that answers need.
 	maxUnbatchedRequests = maxConnsPerNode * 3 / 8
 
-	// A mirrored shard has many readers, and what they have sent cannot be moved to
-	// a new mirror. So its holders get minWindow requests at a time, and more only
-	// while replies take less than twice the quickest plus windowSlack.
+	// A shard that turns hot has many readers. If each opened all its connections at
+	// once, the holders would have no time left to be copied, and what has been sent
+	// cannot be moved to a mirror. So a node gets minWindow requests for the latest epoch
+	// at a time, and more only while replies take less than twice the quickest plus windowSlack.
 	minWindow   = 3
 	windowSlack = 50 * time.Millisecond
 	// The quickest latency rises by quickestCreep with each reply, since paths change.
@@ -46,10 +47,10 @@ type readQueue struct {
 
 // window returns how many requests may be on their way when read is sent.
 func (q *readQueue) window(read *keyRead, most int) int {
-	if read.mirrored {
-		return min(minWindow+q.widened, most)
+	if read.query.Epoch.Set {
+		return most
 	}
-	return most
+	return min(minWindow+q.widened, most)
 }
 
 // observe adjusts the window to the latency of a request.
@@ -79,11 +80,10 @@ func (q *readQueue) unlock() {
 }
 
 type keyRead struct {
-	ctx      context.Context // The queue skips reads that nobody waits for any more.
-	query    *httpwire.Query
-	deliver  func(reply[httpwire.Answer])
-	mirrored bool
-	ticket   *ticket
+	ctx     context.Context // The queue skips reads that nobody waits for any more.
+	query   *httpwire.Query
+	deliver func(reply[httpwire.Answer])
+	ticket  *ticket
 }
 
 func (r *keyRead) wanted() bool { return r.ticket.open() && r.ctx.Err() == nil }

@@ -18,7 +18,7 @@ func TestAbandonedReadsAreNotSent(t *testing.T) {
 	for _, unbatched := range []bool{false, true} {
 		c, n := &Client{options: Options{UnbatchedReads: unbatched}}, new(node)
 		requests, keys := c.readLimits()
-		n.latestReads.senders = requests
+		n.latestReads.senders, n.latestReads.widened = requests, requests
 		for _, ctx := range []context.Context{gone, t.Context(), gone, t.Context()} {
 			c.enqueueRead(n, keyRead{ctx: ctx, query: new(httpwire.Query)})
 		}
@@ -38,7 +38,7 @@ func TestAbandonedReadsAreNotSent(t *testing.T) {
 func TestAReadThatTimedOutLeavesItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, n := &Client{life: t.Context(), options: Options{ReadTimeout: time.Second}}, new(node)
-		n.latestReads.senders = maxReadRequests
+		n.latestReads.senders = minWindow
 		ended := make(chan error, 1)
 		queuedAsk(c, n).launch(t.Context(), c, nil, func(err error) { ended <- err })
 		if err := <-ended; !errors.Is(err, context.DeadlineExceeded) {
@@ -53,7 +53,7 @@ func TestAReadThatTimedOutLeavesItsQueue(t *testing.T) {
 func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, overrun, mirror := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
-		overrun.latestReads.senders, mirror.latestReads.senders = maxReadRequests, maxReadRequests
+		overrun.latestReads.senders, mirror.latestReads.senders = minWindow, minWindow
 		a, ended := queuedAsk(c, overrun), make(chan error, 1)
 		a.relief = func(*node) *node { return mirror }
 		a.launch(t.Context(), c, func(*httpwire.Answer) bool { return true }, func(err error) { ended <- err })
@@ -81,9 +81,9 @@ func queuedAsk(c *Client, n *node) ask[httpwire.Answer] {
 	}
 }
 
-func TestTheWindowOfAMirroredShardFollowsLatency(t *testing.T) {
+func TestTheWindowOfLatestReadsFollowsLatency(t *testing.T) {
 	const most, far = 20, 80 * time.Millisecond
-	q := &readQueue{reads: []keyRead{{mirrored: true}}, senders: most}
+	q := &readQueue{reads: []keyRead{{query: new(httpwire.Query)}}, senders: most}
 	for _, step := range []struct {
 		replies int
 		took    time.Duration
@@ -92,8 +92,8 @@ func TestTheWindowOfAMirroredShardFollowsLatency(t *testing.T) {
 		for range step.replies {
 			q.observe(step.took, most)
 		}
-		if got := q.window(&q.reads[0], most); got != step.want || q.window(new(keyRead), most) != most {
-			t.Errorf("after %d replies in %v: got a window of %d, want %d, and %d for other shards", step.replies, step.took, got, step.want, most)
+		if got := q.window(&q.reads[0], most); got != step.want || q.window(&keyRead{query: &httpwire.Query{Epoch: httpwire.Some(1)}}, most) != most {
+			t.Errorf("after %d replies in %v: got a window of %d, want %d, and %d for named epochs", step.replies, step.took, got, step.want, most)
 		}
 	}
 }

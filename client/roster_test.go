@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"math"
 	"slices"
 	"testing"
@@ -26,6 +27,7 @@ func hotRoute(mirrors, ready int) *route {
 	}
 	r.hotUntil.Store(math.MaxInt64)
 	r.spreadOf().inUse.Store(&sample)
+	r.spreadOf().last = sample // The next is then a full one, which no test reads enough for.
 	return r
 }
 
@@ -75,6 +77,23 @@ func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 			t.Errorf("it got %d reads once it had answered, want %d", got, want)
 		}
 	})
+}
+
+// A new mirror knows the shard map long before it has the shard.
+func TestOnlyAnAnswerAboutAShardEndsAMirrorsCopying(t *testing.T) {
+	for _, ofShard := range []bool{false, true} {
+		c, n := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node)
+		n.copyingUntil.Store(1)
+		n.probed.Store(true)
+		err := ask[int]{
+			pace: newPace(firstLatency, maxHedgeDelay), only: n, ofShard: ofShard,
+			fetch:  func(context.Context, *node) (*int, error) { return new(int), nil },
+			accept: func(context.Context, *node, *int) error { return nil },
+		}.run(t.Context(), c)
+		if err != nil || n.copying() == ofShard {
+			t.Errorf("about a shard: %v: got %v, and copying: %v", ofShard, err, n.copying())
+		}
+	}
 }
 
 func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {

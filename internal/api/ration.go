@@ -17,9 +17,9 @@ const (
 	// outside its turn. A turn rests once restAfter is owed, since a timer on a busy
 	// machine is late by more than one request owes.
 	restAfter  = 5 * time.Millisecond
-	restFactor = 7
-	minRest    = 1500 * time.Microsecond
-	maxRest    = 40 * time.Millisecond
+	restFactor = 15
+	minRest    = 4 * time.Millisecond
+	maxRest    = 80 * time.Millisecond
 )
 
 // A turn is the right to read keys now. The zero turn is that of a read with no ration.

@@ -98,37 +98,47 @@ func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) 
 
 // Piece is a setup.Fetch. During a back-off it fails at once.
 func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
-	holders := f.holders(shard)
-	self := max(0, slices.Index(holders, f.self))
-	if self > 0 {
-		parent := (self - 1) / fanOut
-		holders[0], holders[parent] = holders[parent], holders[0]
-	}
-	err = f.ask(holders[:self], holders[min(self+1, len(holders)):], &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
+	before, after := f.around(shard)
+	err = f.ask(before, after, &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
 		piece = data
 		return nil
 	})
 	return piece, err
 }
 
-// holders returns the nodes that follow one of this node's shards, in rank.
-func (f *Fetcher) holders(shard uint32) (holders []wire.Peer) {
+// around returns the other followers of one of this node's shards: those to ask
+// before the sealers, and those to ask after. A mirror asks members last, since they are overrun.
+func (f *Fetcher) around(shard uint32) (before, after []wire.Peer) {
+	state := f.followed(shard)
+	if state == nil {
+		return nil, nil
+	}
+	peers, last := state.Followers(), []wire.Peer(nil)
+	if slices.Contains(state.Mirrors, f.self) {
+		peers, last = slices.Clone(state.Mirrors), state.Members
+	}
+	slices.SortFunc(peers, func(a, b wire.Peer) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
+	self := slices.Index(peers, f.self)
+	parent := max(0, self-1) / fanOut
+	peers[0], peers[parent] = peers[parent], peers[0]
+	return peers[:self], append(peers[self+1:], last...)
+}
+
+// followed returns the state of a shard that this node follows, or nil.
+func (f *Fetcher) followed(shard uint32) *wire.ShardState {
 	f.mu.Lock()
-	shards, granted := f.notice.Shards, f.granted
-	f.mu.Unlock()
-	take := func(s *wire.ShardState) {
-		if s.Shard == shard && s.Follows(f.self) {
-			holders = s.Followers()
+	defer f.mu.Unlock()
+	for i := range f.granted {
+		if s := &f.granted[i]; s.Shard == shard && s.Follows(f.self) {
+			return s
 		}
 	}
-	for i := range shards {
-		take(&shards[i].ShardState)
+	for i := range f.notice.Shards {
+		if s := &f.notice.Shards[i].ShardState; s.Shard == shard && s.Follows(f.self) {
+			return s
+		}
 	}
-	for i := range granted {
-		take(&granted[i])
-	}
-	slices.SortFunc(holders, func(a, b wire.Peer) int { return cmp.Compare(rank(a, shard), rank(b, shard)) })
-	return holders
+	return nil
 }
 
 // rank orders nodes differently for each shard, and alike in every process. A
@@ -144,7 +154,7 @@ func (f *Fetcher) supplies(to wire.Peer, shard uint32) bool {
 	if to.IsSealer() || f.self.IsSealer() {
 		return !to.IsSealer()
 	}
-	return len(f.holders(shard)) > 0 && rank(f.self, shard) < rank(to, shard)
+	return f.followed(shard) != nil && rank(f.self, shard) < rank(to, shard)
 }
 
 // retry calls try until it succeeds or ctx ends.

@@ -18,9 +18,9 @@ const hotReadsPerSecond = 250
 // overrunLogGap is the least time between two lines about an overrun.
 const overrunLogGap = 10 * time.Second
 
-// copyLead is for how long reads give way after a shard has gained mirrors. These
-// must connect and fetch the list of pages before they ask for any page.
-const copyLead = 3 * time.Second
+// copyPause is for how long an overrun member's reads give way after a sign of a copy:
+// the grant of mirrors, or a request from one.
+const copyPause = 1500 * time.Millisecond
 
 // heat is the node's traffic at the last pulse.
 type heat struct {
@@ -33,10 +33,7 @@ type heat struct {
 
 	rationed   *shard
 	computedAt time.Duration // the last pulse at which no rationed shard had batches to compute
-	copier     atomic.Uint32 // a node that has been given whole pages since
-
-	watched    *shard // the last that was rationed
-	mirrors    int    // that it had then
+	copier     atomic.Uint32 // a node that has asked for a part of a shard since
 	yieldUntil time.Duration
 }
 
@@ -80,7 +77,7 @@ func (n *Node) reportHeat() {
 			// Mirrors relieve a node only of a shard that makes most of its work. A
 			// short ration may hold its reads below the node's writes.
 			most := 2*counts[s.Shard()] > total+h.writes && rate >= hotReadsPerSecond
-			if crowded && most || queued && s == h.rationed {
+			if crowded && most || s == h.rationed && (queued || now < h.yieldUntil) {
 				overrun = s
 			}
 			r.Heat = append(r.Heat, wire.Heat{
@@ -96,13 +93,11 @@ func (n *Node) reportHeat() {
 	n.ration(overrun)
 }
 
-// expectsCopy notes how many mirrors s has, and reports whether it has just gained some.
-func (h *heat) expectsCopy(s *shard, mirrors int) bool {
-	if s == h.watched && mirrors > h.mirrors {
-		h.yieldUntil = h.at + copyLead
-	}
-	h.watched, h.mirrors = s, mirrors
-	return h.at < h.yieldUntil
+// expectCopy has the reads of a shard that was overrun give way to its first mirrors.
+// Their handshakes would otherwise wait behind the readers.
+func (n *Node) expectCopy(s *shard) {
+	n.heat.yieldUntil = n.env.Now() + copyPause
+	n.ration(s)
 }
 
 // ration has the reads of s take turns, and leave most of the time to a copy for a
@@ -123,7 +118,8 @@ func (n *Node) ration(s *shard) {
 	if n.mirrors(s) {
 		patience = max(patience, n.config.Settings.EpochInterval/2)
 	}
-	mirrors := s.State().Mirrors
-	expected := !n.mirrors(s) && h.expectsCopy(s, len(mirrors))
-	n.reads.SetRation(s.Shard(), n.env.Cores(), now-h.computedAt > patience || expected || slices.Contains(mirrors, copier))
+	if slices.Contains(s.State().Mirrors, copier) {
+		h.yieldUntil = now + copyPause
+	}
+	n.reads.SetRation(s.Shard(), n.env.Cores(), now-h.computedAt > patience || now < h.yieldUntil)
 }

@@ -81,6 +81,9 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		s := n.shards[state.Shard]
 		if listed := s != nil && s.listed; listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shard(state.Shard)
+			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
+				n.expectCopy(s)
+			}
 			newcomers = appendNewcomers(newcomers, s, state)
 			n.setState(s, state)
 		}
@@ -90,7 +93,6 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.meetPeers()
 		n.welcome(newcomers)
 		n.startMirrors()
-		n.ration(n.heat.rationed) // The mirrors' handshakes would wait behind the readers.
 	}
 	n.reads.Assign(m)
 }

@@ -21,7 +21,8 @@ func (n *Node) sources(s *shard) []wire.Peer {
 	for _, id := range slices.Concat(state.Followers(), state.Leaving) {
 		switch p := n.peers.byID[id]; {
 		case id == n.config.Self || p != nil && n.silent(p):
-		case !n.able(id, s.Shard()):
+		// A new mirror has had no pulse yet, and takes the members to be well.
+		case !n.able(id, s.Shard()) && (p == nil || p.pulse.Boot != 0 || !slices.Contains(state.Members, id)):
 			rest = append(rest, id)
 		case id == state.Primary:
 			primary = append(primary, id)
@@ -113,9 +114,7 @@ func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error
 	if r.From != 0 {
 		return n.relay.Fetch(*r)()
 	}
-	if r.Part == wire.WholePart {
-		n.heat.copier.Store(uint32(from))
-	}
+	n.heat.copier.Store(uint32(from))
 	reply, err := repair.Serve(n.store, r)
 	if errors.Is(err, store.ErrDamaged) {
 		n.reportDamage(r.Shard, err)
