@@ -18,9 +18,9 @@ const hotReadsPerSecond = 250
 // overrunLogGap is the least time between two lines about an overrun.
 const overrunLogGap = 10 * time.Second
 
-// copyPause is for how long an overrun member's reads give way after a sign of a copy:
-// the grant of mirrors, or a request from one.
-const copyPause = 1500 * time.Millisecond
+// maxCopyPause is the longest that an overrun member's reads give way after a sign of a
+// copy: the grant of mirrors, or a request from one. Replies may queue for seconds.
+const maxCopyPause = 6 * time.Second
 
 // heat is the node's traffic at the last pulse.
 type heat struct {
@@ -96,7 +96,7 @@ func (n *Node) reportHeat() {
 // expectCopy has the reads of a shard that was overrun give way to its first mirrors.
 // Their handshakes would otherwise wait behind the readers.
 func (n *Node) expectCopy(s *shard) {
-	n.heat.yieldUntil = n.env.Now() + copyPause
+	n.heat.yieldUntil = n.env.Now() + maxCopyPause
 	n.ration(s)
 }
 
@@ -119,7 +119,16 @@ func (n *Node) ration(s *shard) {
 		patience = max(patience, n.config.Settings.EpochInterval/2)
 	}
 	if slices.Contains(s.State().Mirrors, copier) {
-		h.yieldUntil = now + copyPause
+		h.yieldUntil = now + maxCopyPause
+	}
+	if !slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool { return n.copies(id, s) }) {
+		h.yieldUntil = 0
 	}
 	n.reads.SetRation(s.Shard(), n.env.Cores(), now-h.computedAt > patience || now < h.yieldUntil)
+}
+
+// copies reports whether a mirror is connected, and has not said that it holds s.
+func (n *Node) copies(mirror wire.Peer, s *shard) bool {
+	p := n.peers.byID[mirror]
+	return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
 }

@@ -76,13 +76,14 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	}
 	n.env.Learn(m.Peers)
 	var newcomers []newcomer
+	var overrun *shard
 	for i := range m.Shards {
 		state := &m.Shards[i]
 		s := n.shards[state.Shard]
 		if listed := s != nil && s.listed; listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shard(state.Shard)
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
-				n.expectCopy(s)
+				overrun = s
 			}
 			newcomers = appendNewcomers(newcomers, s, state)
 			n.setState(s, state)
@@ -93,6 +94,9 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.meetPeers()
 		n.welcome(newcomers)
 		n.startMirrors()
+	}
+	if overrun != nil {
+		n.expectCopy(overrun)
 	}
 	n.reads.Assign(m)
 }
