@@ -1,6 +1,7 @@
 package client
 
 import (
+	"hash/maphash"
 	"sync/atomic"
 	"time"
 )
@@ -42,6 +43,52 @@ func (f *floor) raise(epoch uint64, far bool) {
 func (f *floor) inherit(from *floor) {
 	f.far.Store(from.far.Load())
 	f.epoch.Store(from.epoch.Load())
+}
+
+// A shardFloor is the floor of each key of a shard. A mirrored shard's holders get an
+// epoch at different moments, and with one floor for all its keys, an answer from the
+// first would make the reads at all the others wait.
+type shardFloor struct {
+	all floor
+	// byKey is nil unless the shard is mirrored, and newest is the greatest that it has held.
+	byKey  atomic.Pointer[keyFloors]
+	newest atomic.Uint64
+}
+
+// keyFloors are indexed by a hash. Keys that share one only wait more often.
+type keyFloors [1 << 15]atomic.Uint64
+
+var keyFloorSeed = maphash.MakeSeed()
+
+func (k *keyFloors) of(key []byte) *atomic.Uint64 {
+	return &k[maphash.Bytes(keyFloorSeed, key)%uint64(len(k))]
+}
+
+func (f *shardFloor) raise(key []byte, epoch uint64, far bool) {
+	if byKey := f.byKey.Load(); byKey != nil && !far {
+		raise(&f.newest, epoch)
+		raise(byKey.of(key), epoch)
+	} else {
+		f.all.raise(epoch, far)
+	}
+}
+
+// tellKeysApart starts or ends the keeping of a floor for each key. It must not overlap raise.
+func (f *shardFloor) tellKeysApart(apart bool) {
+	if !apart {
+		f.byKey.Store(nil)
+	} else if f.byKey.Load() == nil {
+		raise(&f.all.epoch, f.newest.Load())
+		f.byKey.Store(new(keyFloors))
+	}
+}
+
+// floorIn returns the floor of key, or with nil the greatest of any key.
+func (c *Client) floorIn(f *shardFloor, key []byte) uint64 {
+	if byKey := f.byKey.Load(); byKey != nil && key != nil {
+		return max(byKey.of(key).Load(), c.floorOf(&f.all))
+	}
+	return max(f.newest.Load(), c.floorOf(&f.all))
 }
 
 // floorOf returns f's epoch. A root that was sealed after an acknowledgement came

@@ -68,9 +68,9 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 	ahead := readAhead{read: r}
 	for {
 		for _, shard := range s.Shards {
-			r.witness(shard.Lo, s.Epoch)
+			r.witness(shard.Lo, s.Epoch, true)
 		}
-		r.witness(q.Start, s.Epoch)
+		r.witness(q.Start, s.Epoch, true)
 		var more bool
 		if q, more = q.After(&s.Range); !yield(s) || !more {
 			return nil
@@ -91,7 +91,7 @@ func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, e
 	highest := c.floorOf(&c.router.highest)
 	if t := c.router.current.Load(); t != nil && !r.epoch.Set && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
 		first := t.find(q.Start)
-		r.raiseFloor(c.floorOf(&first.floor))
+		r.raiseFloor(c.floorIn(&first.floor, nil))
 		s, err := r.segment(ctx, q)
 		if err != nil || s.Epoch >= highest {
 			return s, err

@@ -192,7 +192,7 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 	}
 	c := r.client
 	if t := c.router.current.Load(); t != nil {
-		r.raiseFloor(c.floorOf(&t.find(key).floor))
+		r.raiseFloor(c.floorIn(&t.find(key).floor, key))
 	}
 	answer := &Answer{Key: key}
 	q := r.query()
@@ -232,14 +232,14 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.witness(answer.Key, answer.Epoch)
+	r.witness(answer.Key, answer.Epoch, false)
 	return answer, nil
 }
 
-// witness keeps later reads of key's shard from going back before epoch. An
-// epoch that only the caller vouches for does not count.
-func (r *read) witness(key []byte, epoch uint64) {
+// witness keeps later reads of key, or of its whole shard, from going back before
+// epoch. An epoch that only the caller vouches for does not count.
+func (r *read) witness(key []byte, epoch uint64, whole bool) {
 	if r.root == nil {
-		r.client.router.witness(key, epoch)
+		r.client.router.witness(key, epoch, whole)
 	}
 }

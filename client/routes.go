@@ -80,7 +80,7 @@ func (r *route) expectCopying(was *route) {
 
 // A history is what this client has done with a shard.
 type history struct {
-	floor floor // the newest epoch in which it has read or written the shard
+	floor shardFloor // the newest epochs in which it has read or written the shard
 
 	windowEnd, reads, hotUntil atomic.Int64
 	spread                     atomic.Pointer[spread] // nil unless it is hot
@@ -126,13 +126,15 @@ type router struct {
 	reloadedAt  atomic.Int64
 }
 
-// witness records that this client has read key's shard at epoch.
-func (r *router) witness(key []byte, epoch uint64) {
+// witness records that this client has read key at epoch, or with whole any of its shard's keys.
+func (r *router) witness(key []byte, epoch uint64, whole bool) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
 	r.highest.raise(epoch, false)
-	if t := r.current.Load(); t != nil {
-		t.find(key).floor.raise(epoch, false)
+	if t := r.current.Load(); t != nil && whole {
+		t.find(key).floor.all.raise(epoch, false)
+	} else if t != nil {
+		t.find(key).floor.raise(key, epoch, false)
 	}
 }
 
@@ -144,7 +146,7 @@ func (r *router) witnessWrites(writes []*pending, near uint64) {
 	for _, p := range writes {
 		if epoch := p.last.epoch; p.decided() {
 			r.highest.raise(epoch, epoch > near)
-			p.routeIn(t).floor.raise(epoch, epoch > near)
+			p.routeIn(t).floor.raise(p.Key, epoch, epoch > near)
 		}
 	}
 }
@@ -172,11 +174,13 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 			route.expectCopying(was)
 			if route.succeed(was, epoch); bytes.Equal(was.lo, route.lo) && bytes.Equal(was.hi, route.hi) {
 				route.history = was.history
-				continue
 			}
 		}
-		route.history = new(history)
-		route.floor.inherit(&r.highest)
+		if route.history == nil {
+			route.history = new(history)
+			route.floor.all.inherit(&r.highest)
+		}
+		route.floor.tellKeysApart(route.mirrored)
 	}
 	r.current.Store(t)
 	return nil
