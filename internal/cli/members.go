@@ -112,7 +112,9 @@ func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) erro
 		var shown string
 		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member) {
 			if holds := describeHoldings(m); holds != shown {
-				shown = holds
+				if shown = holds; m.Follows == 0 && m.Leaving > 0 {
+					holds += "; those must leave the proof window, which takes five minutes by default"
+				}
 				a.warn("%v still has %s", node, holds)
 			}
 		})
@@ -144,7 +146,7 @@ func removeCommand(a *app) *cobra.Command {
 			if _, err := a.amend(cmd, wire.Amendment{Remove: node, Force: force}); err != nil {
 				return err
 			}
-			return a.print(map[string]any{"name": node.String(), "state": "removed"}, "%v is removed; stop it and delete its folder", node)
+			return a.print(map[string]any{"name": node.String(), "state": "removed"}, "%v is removed, and stops by itself; delete its folder", node)
 		},
 	})
 	cmd.Flags().BoolVar(&force, "force", false, "remove a node that still holds shards, if each has two other healthy replicas")

@@ -47,7 +47,8 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 			continue
 		}
 		if operator.Expelled(ctx, p.gate.current(), p.credential) {
-			p.env.Fail(fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+			p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+			os.Exit(exitExpelled)
 		}
 		pause = min(2*pause, maxStandingInterval)
 	}

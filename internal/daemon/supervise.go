@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os/exec"
@@ -22,6 +23,9 @@ const (
 	// process has outlived the longer.
 	minRestartDelay = 250 * time.Millisecond
 	maxRestartDelay = 10 * time.Second
+
+	// exitExpelled ends a process that no restart can bring back. It is every command's code for a refusal.
+	exitExpelled = 4
 )
 
 // CommandLines returns the arguments that run each of a machine's processes
@@ -61,7 +65,8 @@ func Terminate(pid int) error {
 	return err
 }
 
-// Supervise keeps the commands running until ctx ends, and then stops them.
+// Supervise keeps the commands running until ctx ends, and then stops them. It
+// outlives those that were expelled, or its own supervisor would start them again.
 func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, log *slog.Logger) {
 	var running sync.WaitGroup
 	for _, commandLine := range commandLines {
@@ -69,6 +74,9 @@ func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, l
 			for delay := minRestartDelay; ctx.Err() == nil; delay = min(2*delay, maxRestartDelay) {
 				started := time.Now()
 				err := Child(ctx, commandLine, output).Run()
+				if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() == exitExpelled {
+					return
+				}
 				if time.Since(started) > maxRestartDelay {
 					delay = minRestartDelay
 				}
@@ -80,4 +88,5 @@ func Supervise(ctx context.Context, commandLines [][]string, output io.Writer, l
 		})
 	}
 	running.Wait()
+	<-ctx.Done()
 }

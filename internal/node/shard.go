@@ -36,6 +36,7 @@ type shard struct {
 	focus    focus
 	splitAt  []byte
 	splitDue bool
+	choosing bool // a job is choosing splitAt
 	warm     bool // it is read enough to keep opening terms ready
 
 	start *stages // of a mirror that does not serve yet

@@ -72,9 +72,10 @@ func (n *Node) splitKey(v *store.Version, f focus) []byte {
 // chooseSplit picks the key at which a shard will split, and fetches the new
 // half's slice of the opening key.
 func (n *Node) chooseSplit(s *shard) {
-	if !s.ready() {
+	if !s.ready() || s.choosing {
 		return
 	}
+	s.choosing = true
 	version, state, focus := s.Base().Version, *s.State(), s.focus
 	for _, step := range s.After(0) {
 		if step.Version != nil {
@@ -87,7 +88,7 @@ func (n *Node) chooseSplit(s *shard) {
 			at = n.splitKey(version, focus)
 		}
 	}, func() {
-		if s.State().Generation == state.Generation {
+		if s.choosing = false; s.State().Generation == state.Generation {
 			s.splitAt = at
 			n.touch(s)
 		}

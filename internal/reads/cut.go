@@ -188,7 +188,7 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
 		return s.elsewhere(key, src.former, httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
-	case errors.Is(err, commitment.ErrBusy):
+	case errors.Is(err, commitment.ErrBusy), errors.Is(err, store.ErrBusy):
 		code = httpwire.Overloaded
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
 		code = httpwire.NotHeld

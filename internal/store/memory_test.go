@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"testing"
@@ -157,4 +158,20 @@ func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
 		}
 		return true
 	}))
+}
+
+func TestAFullQueueRefusesOnlyProofsThatNeedTheDisk(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), testOptions(8, 16))
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 3, []byte("x")))
+	for range cap(s.readers.places) {
+		s.readers.places <- struct{}{}
+	}
+	s.shelf.binder(0).empty()
+	if _, err := s.Excerpt(v, numbered(1)); !errors.Is(err, ErrBusy) {
+		t.Errorf("a proof from the disk: got %v, want %v", err, ErrBusy)
+	}
+	_, err := s.PageAt(v, 0)
+	check(t, err)
+	_, err = s.Excerpt(v, numbered(1))
+	check(t, err)
 }

@@ -36,7 +36,11 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i, s.readerTurns, entries.dropLeaves)
+	var queue *readerQueue
+	if keep != nil { // Only proofs need the tree. Repairs and splits are few, and must not be refused.
+		queue = &s.readers
+	}
+	e, err := s.entriesOf(b, h, v, i, queue, entries.dropLeaves)
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +68,7 @@ func (s *Store) Excerpt(v *Version, key []byte) (x Excerpt, err error) {
 	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
 	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i, s.readerTurns, func(e entries) {
+	e, err := s.entriesOf(b, h, v, i, &s.readers, func(e entries) {
 		_, _, from := e.locate(key)
 		from.dropLeaf()
 	})
@@ -98,17 +102,19 @@ func (v *Version) find(key []byte) (int, error) {
 // entriesOf returns page i of v in h.spare, checked against its slot, and leaves
 // its tree in h.forest. Of a page from memory, distrust drops the leaves of the
 // cells that the caller will rely on, so that they are checked too. Reading the
-// disk takes one of turns, unless that is nil.
-func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, turns chan struct{}, distrust func(entries)) (entries, error) {
+// disk takes a turn in queue, unless that is nil.
+func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, queue *readerQueue, distrust func(entries)) (entries, error) {
 	slot, ok := v.dir.slots[i], false
 	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok {
 		if distrust(h.spare); h.matches(&s.params, v, i, h.spare) {
 			return h.spare, nil
 		}
 	}
-	if turns != nil {
-		turns <- struct{}{}
-		defer func() { <-turns }()
+	if queue != nil {
+		if !queue.enter() {
+			return nil, v.errorf("%w", ErrBusy)
+		}
+		defer queue.leave()
 	}
 	s.pageReads.Add(1)
 	err := s.readPages(h, v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {

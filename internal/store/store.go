@@ -43,6 +43,8 @@ var (
 	// ErrNotKept means that the version was never committed here, or has been
 	// pruned. Ask another replica.
 	ErrNotKept = errors.New("that version of the shard is not kept")
+	// ErrBusy means that too many proofs are waiting for the disk. Ask another replica.
+	ErrBusy = errors.New("too many reads are waiting for the disk")
 	// ErrDamaged means that stored data is unreadable or wrong. Repair the
 	// shard from a peer.
 	ErrDamaged = engine.ErrDamaged
@@ -60,9 +62,6 @@ const (
 	maxEngineBytes = 1536 << 20
 	placesPercent  = 7
 	historyPercent = 15
-	// Readers have a turn on the disk for each readerTurnBytes of it.
-	readerTurnBytes = 8 << 20
-	minReaderTurns  = 4
 )
 
 // Options configure a Store.
@@ -91,8 +90,7 @@ type Store struct {
 	shelf       shelf
 	pageReads   atomic.Uint64
 	valueSeeks  atomic.Uint64
-	// readerTurns bounds the readers that scan the disk, since each keeps memtables and blocks.
-	readerTurns chan struct{}
+	readers     readerQueue
 
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
@@ -135,7 +133,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords,
-		db: db, readerTurns: make(chan struct{}, max(minReaderTurns, memoryBytes/readerTurnBytes)),
+		db: db, readers: newReaderQueue(memoryBytes),
 		shelf: shelf{
 			fullBytes:         memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
 			historyLimitBytes: memoryBytes * historyPercent / 100,
