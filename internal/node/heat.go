@@ -29,6 +29,9 @@ type heat struct {
 	epoch  map[uint32]uint64  // reads by shard since the last report of health
 	rates  map[uint32]float64 // reads a second of the shards that were hot
 
+	// The writes that came in batches, in this epoch and the last. They come in bursts.
+	followed, followedBefore uint64
+
 	quietUntil time.Duration // when an overrun may next be logged
 
 	rationed   *shard
@@ -40,6 +43,7 @@ type heat struct {
 // takeEpoch returns the reads of each shard since the last call.
 func (h *heat) takeEpoch() (reads map[uint32]uint64) {
 	reads, h.epoch = h.epoch, nil
+	h.followed, h.followedBefore = 0, h.followed
 	return reads
 }
 
@@ -69,6 +73,7 @@ func (n *Node) reportHeat() {
 		if n.config.Busy != nil {
 			busy = min(1, n.config.Busy())
 		}
+		writes := h.writes + uint64(float64(max(h.followed, h.followedBefore))*seconds/n.config.Settings.EpochInterval.Seconds())
 		for _, s := range n.ordered {
 			rate, before := rates[s.Shard()], h.rates[s.Shard()]
 			if rate == 0 || before == 0 {
@@ -76,7 +81,7 @@ func (n *Node) reportHeat() {
 			}
 			// Mirrors relieve a node only of a shard that makes most of its work. A
 			// short ration may hold its reads below the node's writes.
-			most := 2*counts[s.Shard()] > total+h.writes && rate >= hotReadsPerSecond
+			most := 2*counts[s.Shard()] > total+writes && rate >= hotReadsPerSecond
 			if crowded && most || s == h.rationed && (queued || now < h.yieldUntil) {
 				overrun = s
 			}
