@@ -129,7 +129,7 @@ epochs with an exact copy.
 | Commands, exit codes, limits, receipts, `import`, `export` | By hand, as in the first check |
 | The HTTP API, now on a server of our own | By hand: `HEAD`, HTTP/1.0, a preflight, chunked bodies, `Expect`, 50 pipelined requests, a 100 kB address |
 | Operators, publishers, witnesses, restores, the browser client | Only `scripts/test.sh` |
-| The memory budget | Sampled in one run. **Not kept** at the least budget: see below |
+| The memory budget | Sampled in one run. **Not kept** at the least budget then: see below |
 
 Not checked: the figures for speed and size, and macOS.
 
@@ -197,7 +197,16 @@ has gathered, and only that shard is repaired again. Replicas that wait for a re
 
 The passing run of seed 9105 shows less than these do, since a seed does not fix the timing. It was still slow at its end:
 one node took 109 s, and in a profile spent 45% of its time collecting garbage and 3% repairing. Nodes held up to a million
-records in 128 MiB, under a third of what the manual asks for. In the first run one such node peaked at 324 MiB. That is not fixed.
+records in 128 MiB, under a third of what the manual asks for. In the first run one such node peaked at 324 MiB. [memory.md](memory.md) has the causes and the fixes.
 
 One false alarm: the model client first reported records that it had not written. They were the recorder's, which draws
 keys inside a shard, and shards had split inside the model's prefixes. It now passes over keys that it never sent.
+
+## What the checks had left open
+
+| Doubt | Found | Done |
+|---|---|---|
+| A sealer's shares of open files added up to 117% of its limit | With 512 files, a flood of every port at once ended it. A node's shares did not fit either | One table divides the limit for each role, and leaves an eighth. The same flood holds 457 files. Nodes keep their two thirds of a sealer's |
+| The weights of a node's checks for faults have 4,096 draws, and once had 2^24 | The manual gave no figure, and a comment guessed "once in 1,000". The draws give 4,032 values, none zero and none more than twice, so a miss has a chance of 1 in 2,048 at most | The weights stay: no client relies on them, and one bad point never passes. The manual states the bound, and a test counts it |
+| The systemd unit had never run | `systemd --user` refuses to start on a machine that was not booted with systemd, as the test machine was not | **Still not run.** The manual says so |
+| The manual, followed on seven loopback addresses | Waiting for six machines one by one took 52 s. `serve` started a replaced sealer again for ever. `drain` did not say what it waited for in its last five minutes. The list of machines refused semicolons, and took an empty row for a machine | All mended. `import` already read a spreadsheet's CSV; it now also takes Excel's `sep=` line, and names a title row or a workbook as the cause |

@@ -1,0 +1,53 @@
+# Holding a node to its memory budget
+
+A node with `--memory 128MiB` had peaked at 324 MiB. Four such nodes under a preload of ascending keys with 600-byte
+values, one of them wiped, reached 318 MiB. Heap profiles were taken at each new peak of the resident size.
+
+## What was not counted
+
+| Held | MiB | Why | Now |
+|---|--:|---|---|
+| Request ids | 162 | Every half of a split needs its parent's ids. A split shares them, but after a repair each half fetched a copy | A node keeps one copy of each cut, found by its hash |
+| Memtables and blocks | 117 | Dozens of readers scanned at once, and each kept the memtables of its time. A read of the last page as it was before some appends went through all of those | That scan ends once the page matches its digest. Readers take turns, and a full queue refuses |
+| Bodies of requests | 27 | One write that was taken kept a body whose other writes were refused | The few are copied out |
+| The index of unsealed writes | 24 | A Go map never shrinks, and with appends every shard is once the busy one | A large one is let go when it is empty |
+| The program's own pages | 21 | The margin below the budget was 16 MiB | 28 MiB and a sixteenth |
+| Curve scratch | 12 on two cores | It grows with the cores | One core for each 64 MiB |
+
+The inbox (64 MiB) and each peer's queue (32 MiB) were fixed sizes, and now shrink with the budget. The search for a
+split key was started again each epoch while the last still ran; 150 were seen at once.
+
+## Counting, or measuring
+
+| Option | |
+|---|---|
+| Charge every allocation to a share | Rejected. The table above came from three rounds of profiles, and a fourth would find more |
+| Exit when the heap passes the limit | Rejected. Nodes of one size would all exit together, and reads would stop too |
+| **Measure after each collection** | The excess comes out of the page cache, then out of new writes |
+| **Count only what cannot be given up** | Replicas and pages. Past their limit a node acts as on a full disk, and names the budget that it needs |
+
+That count is for a replica that has led and been read. For 3,306 replicas of 12 pages it gives about 76 MiB, where a
+profile after a short run showed about 40.
+
+A wrong turn: at first a node that was short took no writes at all. Under `chaos` three nodes then stayed short for over a
+minute while nearly idle, since caches other than the pages' give nothing back. Now it takes a sixteenth of its usual limit.
+
+## Results
+
+Release builds, with the cluster and its clients on three cores. Each figure is one run.
+
+| Nodes of 128 MiB | Before | After |
+|---|--:|--:|
+| The preload above, for two minutes: peak, MiB | 318 | 123 |
+| The same: records sealed | 642,000 | 443,000 |
+| `chaos --seed 9105` beside 3,000 appends a second, peak in MiB | 324 (on more cores, for nine minutes) | **135** (four minutes) |
+| The same: longest time to be whole, s | 109 | 50 |
+
+So the budget costs such a node a third of its writes, and is still passed by 5% at times: in that profile one node's commits waited
+behind a repair, while the batches that it follows filled their room. On nodes of 682 MiB and one core with eight replicas, 4,000 writes a second
+gave 5,065 and 5,058 sealed for each CPU-second before, and 5,005 and 5,344 after. None passed 430 MiB.
+
+## Left
+
+An old page that has a record beyond the appended keys is still read by scanning them. Pebble's block properties could
+skip every block of later batches.
