@@ -84,8 +84,8 @@ type ask[T any] struct {
 	// not block. It has deliver called at most once, from another goroutine.
 	fetch func(ctx context.Context, n *node) (*T, error)
 	start func(ctx context.Context, n *node, deliver func(reply[T])) *ticket
-	// relief, unless nil, returns a better node for a question that is still in
-	// from's queue, or nil.
+	// relief, unless nil, returns the node for which a question that is still in
+	// from's queue should wait, which may be from. If it returns nil, the question may be hedged.
 	relief func(from *node) *node
 	// accept checks an answer. Calls do not overlap.
 	accept func(ctx context.Context, n *node, answer *T) error
@@ -239,8 +239,9 @@ func (s *asking[T]) withdraw() {
 	}
 }
 
-// move takes the question from a long queue to a node that has room, and reports
-// whether it did. Unlike a hedge, that adds no load.
+// move takes the question from a long queue to a node that has room, or leaves it
+// if none has, and reports whether it did either. Hedging a hot shard's backlog would
+// flood the nodes that are to relieve it.
 func (s *asking[T]) move(ctx context.Context) bool {
 	if s.relief == nil || len(s.waiting) == 0 {
 		return false
@@ -251,7 +252,7 @@ func (s *asking[T]) move(ctx context.Context) bool {
 	}
 	n := s.relief(last.to)
 	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.claim() {
-		return false
+		return n != nil
 	}
 	s.transient = true // The node that it leaves has not failed, and is worth another round.
 	*last = attempt{n, now(), s.start(ctx, n, s.deliver)}
@@ -268,8 +269,7 @@ func (s *asking[T]) waitingFor(n *node) int {
 func (s *asking[T]) onlyBusy() bool {
 	last := s.waiting[len(s.waiting)-1]
 	silent := now() - time.Duration(last.to.heardAt.Load())
-	// A hot shard's queue grows so long only when its other holders are overrun too.
-	// Hedging such a backlog would flood the nodes that are to relieve them.
+	// A queue grows so long only under overload, to which hedges would add.
 	return silent < minHedgeDelay && now()-last.sentAt < busyPatience ||
 		silent < overrunSilence && last.to.latestReads.length.Load() > longQueue
 }

@@ -69,6 +69,20 @@ func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
 	})
 }
 
+func TestAHotShardsBacklogIsNotHedgedHoweverSilentItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, overrun, other := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		overrun.latestReads.senders, other.latestReads.senders = minWindow, minWindow
+		a, ended := queuedAsk(c, overrun), make(chan error, 1)
+		a.nodes = func(int) []*node { return []*node{overrun, other} }
+		a.relief = func(from *node) *node { return from }
+		a.launch(t.Context(), c, nil, func(err error) { ended <- err })
+		if err := <-ended; !errors.Is(err, context.DeadlineExceeded) || len(other.latestReads.reads) > 0 {
+			t.Errorf("got %v after %d hedges, want the deadline's error and none", err, len(other.latestReads.reads))
+		}
+	})
+}
+
 // queuedAsk returns an ask that goes to n's queue and accepts any answer.
 func queuedAsk(c *Client, n *node) ask[httpwire.Answer] {
 	return ask[httpwire.Answer]{

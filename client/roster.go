@@ -55,7 +55,7 @@ func (r *route) rosterAt(at int64) *roster {
 		fresh.serving = mirrors
 	}
 	if len(fresh.serving) == 0 {
-		fresh.serving = r.holders
+		fresh.serving = r.holders[:max(1, r.members)]
 	}
 	r.roster.Store(fresh)
 	return fresh
@@ -112,13 +112,15 @@ func (r *route) readOrder(key []byte) []*node {
 	return order
 }
 
-// relief returns a holder to take over a read of key that waits for from, or nil.
-// The backlog that grew before the mirrors were ready thus reaches each as it has room.
+// relief returns the holder for which a read of key should wait, if it is now in
+// from's queue, or nil if the shard is not hot or that queue is short. The backlog
+// that grew before the mirrors were ready thus reaches each as it has room.
 func (r *route) relief(key []byte, from *node) *node {
-	if !r.mirrored || len(r.holders) == 0 {
+	at := int64(now())
+	if len(r.holders) == 0 || !r.mirrored && at >= r.hotUntil.Load() {
 		return nil
 	}
-	serving := r.rosterAt(int64(now())).serving
+	serving := r.rosterAt(at).serving
 	home := r.spreadOf().home(key, len(serving))
 	for i := range min(reach, len(serving)) {
 		if n := serving[(home+i)%len(serving)]; n.latestReads.length.Load() < shortQueue {
@@ -128,7 +130,7 @@ func (r *route) relief(key []byte, from *node) *node {
 			return n
 		}
 	}
-	return nil
+	return from
 }
 
 func (h *history) spreadOf() *spread {

@@ -96,6 +96,18 @@ func TestOnlyAnAnswerAboutAShardEndsAMirrorsCopying(t *testing.T) {
 	}
 }
 
+func TestCopyingMirrorsGetNoReadsWhenTheMembersAreShunned(t *testing.T) {
+	r := hotRoute(32, 0)
+	for _, n := range r.holders[:testMembers] {
+		n.shunnedUntil.Store(math.MaxInt64)
+	}
+	for key := range testKeys {
+		if got := firstAsked(r, key); got >= testMembers {
+			t.Fatalf("key %d went to holder %d", key, got)
+		}
+	}
+}
+
 func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 	r, key := hotRoute(32, 32), []byte{0}
 	mirrors, overrun := r.holders[testMembers:], r.holders[0]
@@ -108,8 +120,8 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 		}
 		mirrors[i].latestReads.length.Store(shortQueue)
 	}
-	if r.relief(key, overrun) != nil {
-		t.Error("a read moved though no holder near its key had room")
+	if r.relief(key, overrun) != overrun {
+		t.Error("a read did not stay though no holder near its key had room")
 	}
 	if mirrors[0].latestReads.length.Store(4 * shortQueue); r.readOrder(key)[0] != mirrors[1] {
 		t.Error("a new read did not pass over a queue four times its neighbour's")

@@ -15,11 +15,12 @@ const (
 	// While a ration is short, each request owes a rest of restFactor times its own
 	// time, between minRest and maxRest. Most of a single read's cost is the kernel's,
 	// outside its turn. A turn rests once restAfter is owed, since a timer on a busy
-	// machine is late by more than one request owes.
+	// machine is late by more than one request owes. Longer rests would make the node
+	// look silent to its clients.
 	restAfter  = 5 * time.Millisecond
 	restFactor = 15
 	minRest    = 4 * time.Millisecond
-	maxRest    = 80 * time.Millisecond
+	maxRest    = 16 * time.Millisecond
 )
 
 // A turn is the right to read keys now. The zero turn is that of a read with no ration.

@@ -30,11 +30,14 @@ func TestTurns(t *testing.T) {
 		r.Short.Store(true)
 		second.give()
 		third := take(0)
-		time.Sleep(restAfter)
+		time.Sleep(time.Millisecond)
 		third.give()
-		take(minRest + restFactor*restAfter)
-		if got := r.Waits.Load(); got != 2 {
-			t.Errorf("got %d waits, want 2", got)
+		fourth := take(minRest + restFactor*time.Millisecond)
+		time.Sleep(time.Second)
+		fourth.give()
+		take(maxRest)
+		if got := r.Waits.Load(); got != 3 {
+			t.Errorf("got %d waits, want 3", got)
 		}
 	})
 }
