@@ -53,6 +53,8 @@ func (r *route) rosterAt(at int64) *roster {
 	}
 	if mirrors := fresh.serving[members:]; len(mirrors) >= sparingMirrors*r.members {
 		fresh.serving = mirrors
+	} else if len(mirrors) == 0 && len(fresh.copying) > 0 && r.mirrored && members == r.members && members > 1 {
+		fresh.serving = fresh.serving[1:] // The primary has the writes and the new mirrors to see to.
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.holders[:max(1, r.members)]

@@ -37,6 +37,7 @@ func firstAsked(r *route, key int) int {
 
 func TestKeysAreDividedAmongTheHoldersThatAreReady(t *testing.T) {
 	for _, c := range []struct{ ready, firstHolder, holders int }{
+		{0, 1, 2},
 		{1, 0, 4},
 		{5, 0, 8},
 		{16, testMembers, 16},

@@ -128,3 +128,17 @@ also no longer exchange pulses with all the others.
 **The client divides the keys among the holders that are ready.** Fixed shares sent the reads of a mirror that was
 copying back to the members, so a second round of mirrors brought the overrun back, and it took two special cases to
 keep the first ready mirrors from drowning. Shares now shift as mirrors arrive, which costs each a few cold pages.
+
+## What the mirrors waited for
+
+On 71 one-core machines with 16 clients, the shorter start served batched reads from the 6th and 7th second. Single
+reads still took until the 10th to 13th. We first suspected the 90 MB that each mirror takes in and passes on. But the
+mirrors were idle for three quarters of `pages`, and a bare exchange of as many bytes among them took 1.5 s. Every
+mirror needs every chunk, so all wait for the slowest member, and a member's process got under a third of its core.
+
+| Found | Changed |
+|---|---|
+| Members spent five times as much on reads as on the copy. Each client had up to 96 requests there, and the rest ended while replies still queued. | Every node starts with a window of three. Members rest until the mirrors say that they are ready. |
+| A mirror that answered a request for the shard map counted as ready, and was flooded. | Only an answer about a shard counts. |
+| Single reads then took until the 7th to 15th second. We guessed that resting members looked silent and drew hedges. | A hot shard's queued reads move, and are never hedged. The stand-in showed no such hedges, so this may have gained nothing. |
+| The backups had sent their thirds after 2 s. The primary's core was full throughout, much of it with write requests. | The backups send the whole copy, and clients keep reads from the primary meanwhile. |

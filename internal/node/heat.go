@@ -67,6 +67,9 @@ func (n *Node) reportHeat() {
 	r := &n.session.report
 	r.Heat = nil
 	var overrun *shard
+	if now < h.yieldUntil {
+		overrun = h.rationed // Even if it has answered no read in this pulse.
+	}
 	if len(rates) > 0 {
 		crowded := n.config.Crowded != nil && n.config.Crowded()
 		queued, busy := n.reads.Queued(), 0.0
@@ -82,7 +85,7 @@ func (n *Node) reportHeat() {
 			// Mirrors relieve a node only of a shard that makes most of its work. A
 			// short ration may hold its reads below the node's writes.
 			most := 2*counts[s.Shard()] > total+writes && rate >= hotReadsPerSecond
-			if crowded && most || s == h.rationed && (queued || now < h.yieldUntil) {
+			if crowded && most || queued && s == h.rationed {
 				overrun = s
 			}
 			r.Heat = append(r.Heat, wire.Heat{

@@ -42,7 +42,12 @@ func (n *Node) supply(a *attempt, source wire.Peer) repair.Supply {
 	case !a.empty:
 		return nil
 	case len(mirrors) > 1 && slices.Contains(mirrors, n.config.Self):
-		return n.relay.Supply(n.config.Self, a.state.Members, mirrors)
+		// Every mirror waits for the slowest holder, and the primary has the writes to take.
+		holders := slices.Clone(a.state.Members)
+		if i := slices.Index(holders, a.state.Primary); i >= 0 {
+			holders = append(slices.Delete(holders, i, i+1), a.state.Primary)
+		}
+		return n.relay.Supply(n.config.Self, holders, mirrors)
 	}
 	return n.relay.Supply(n.config.Self, []wire.Peer{source}, nil)
 }

@@ -87,8 +87,9 @@ func (r *Relay) forget(drop func(*relayed) bool) {
 }
 
 // Supply returns the Supply of one repair by the node self, from at least one
-// holder. sharers are the nodes that probably copy the same cut now, in the same
-// order on each. If there are none, self asks the holders directly.
+// holder. The last holder is asked only for what the others have failed to give.
+// sharers are the nodes that probably copy the same cut now, in the same order on
+// each. If there are none, self asks the holders directly.
 func (r *Relay) Supply(self wire.Peer, holders, sharers []wire.Peer) Supply {
 	return &supply{relay: r, self: self, holders: holders, sharers: sharers, silent: map[wire.Peer]bool{}}
 }
@@ -101,6 +102,14 @@ type supply struct {
 }
 
 func (s *supply) Window() int { return min(maxWindow, s.relay.room) }
+
+func (s *supply) holder(chunk uint32, failures int) wire.Peer {
+	last := len(s.holders) - 1
+	if failures%len(s.holders) == last {
+		return s.holders[last]
+	}
+	return s.holders[(int(chunk)+failures)%last]
+}
 
 // sharer returns the node that passes a chunk on, or zero.
 func (s *supply) sharer(chunk uint32, failures int) wire.Peer {
@@ -130,7 +139,7 @@ func (s *supply) Order(chunks []uint32) []uint32 {
 }
 
 func (s *supply) Ask(request wire.RepairRequest, failures int) Pending {
-	holder, sharer := s.holders[(int(request.Skip)+failures)%len(s.holders)], s.sharer(request.Skip, failures)
+	holder, sharer := s.holder(request.Skip, failures), s.sharer(request.Skip, failures)
 	if sharer == 0 {
 		return s.relay.begin(holder, &request)
 	}

@@ -58,6 +58,10 @@ func TestHoldersSendOneCopyToAllSharers(t *testing.T) {
 	s := newSwarm(t)
 	sealed := s.source.seal(0, puts(0, 0, 900, "value"))
 	chunks := (sealed.SlotsUsed() + chunkPages - 1) / chunkPages
+	s.tamper[holders[2]] = func(wire.Message) error {
+		t.Error("the last holder was asked, though the others answer")
+		return nil
+	}
 	for _, p := range sharers {
 		if named := s.copyTo(p, sealed); named > 0 || s.chunks != chunks || chunks < 2 {
 			t.Errorf("%v: the holders sent %d chunks and %d values, want the shard's %d chunks", p, s.chunks, named, chunks)
@@ -86,7 +90,7 @@ func TestACopySurvivesBadPeers(t *testing.T) {
 		"wrong value": on(func(m whole) { m.Data[len(m.Data)-1]++ }),
 		"cut short":   on(func(m whole) { m.Data = m.Data[:len(m.Data)/2] }),
 	} {
-		for _, bad := range [][]wire.Peer{holders[:1], sharers[:1], holders} {
+		for _, bad := range [][]wire.Peer{holders[:1], holders[:2], sharers[:1], holders} {
 			s := newSwarm(t)
 			sealed := s.source.seal(0, puts(0, 0, 900, "value"))
 			for _, p := range bad {
