@@ -61,7 +61,7 @@ keys)
 	sleep 18
 	spread
 	round=0
-	for rate in ${RATES:-50000 60000 70000 80000 140000}; do
+	for rate in ${RATES:-30000 40000 50000 60000 80000 100000}; do
 		bench --json "${load[@]}" --batched --round $((++round)) --rate "$rate" --duration 16s --interval 4s >"$work/run" || { cat "$work/run" && exit 1; }
 		# The run's own rate includes the backlog that is sealed after its end.
 		jq -sc --argjson offered "$rate" '(.[1:4] | map(.sealed_per_s) | add / length | round) as $sealed_per_s | last | {$offered, $sealed_per_s,
