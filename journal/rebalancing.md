@@ -83,4 +83,50 @@ model's small shards the fullest node has 2.08 times the mean records, and with 
 records in mostly empty shards is evened by disk, and not by records. With 4,096 bytes the growth case fails too; we
 did not look into why.
 
+## Moving shards before they grow
+
+**The problem.** The fullest node had 2.2 to 3.2 times the mean when a load of 5 million ascending keys ended. We had
+twice answered that by giving copies more room. A count of each node's records in every epoch showed that room was not
+the cause: nothing moved at all for the first 13 epochs. A shard had to be settled to move, with two reports since its
+last split, and under a load every shard split every other epoch. It then changed one member at a time, three or four
+epochs for each.
+
+**Growth is forecast.** A shard's growth is the averaged change in its size. Writes would not do, since updates add
+nothing. The halves of a split inherit it, equally or, for appends, all to the upper one, because waiting for their own
+reports is what had kept them in place. A young or newly split shard on a node that is heading past 1.5 times the mean
+moves all its seats at once, and may split meanwhile. A hand-back sealed with a split used to reach only the lower half,
+and now reaches both.
+
+**The end of a log stays put.** All runs are of 5 million ascending keys on 12 nodes and nine cores, and the mean is
+that of three replicas, so learners do not raise it.
+
+| Design | Fullest node / mean at the load's end | Server CPU-seconds until then |
+|---|--:|--:|
+| Settled shards only, a seat at a time | 3.23 | 201, and 279 once under 2 |
+| The end moves on to other nodes, three seats at once | 1.64 | 239 |
+| The same, each seat as soon as it is free | 2.15 | 253 |
+| The same, and split-off pieces leave nodes that are heavy already | 2.08, 1.43 | 253, 203 |
+| The end stays, and every piece leaves at once | 1.47, 1.43, 1.63 | 288, 240, 272 |
+
+We expected moving the end to be far cheaper, as most records would never be copied. But refused writes come again
+late, so the end of a flooded log is not small: it held 400,000 to 850,000 records, and took up to six epochs to copy.
+It then landed on nodes that had their share already, and the result depended on where the load stopped. An end that
+stays has its nodes to itself, and its writer never sees a new primary. We did not try giving an empty upper half to
+other nodes at its birth: the half is rarely empty, and it would need a new rule in the ledger and its request ids.
+
+**Peers are counted until they have gone.** With three learners, counting only the final members let a new leader
+leave a node with 27 peers. A member and its successor now both count, and the model checks the bound in every epoch.
+The same model showed that the old planner could stop for good after a flood on 200 nodes, with the fullest node at
+58 times the mean and at its limit of peers. Moving whole groups early, the same case ends at 1.56.
+
+| Model: one shard is flooded for 20 epochs, 12 nodes | Before | After |
+|---|--:|--:|
+| Evenly: fullest node / mean at the end | 3.44 | 1.25 |
+| Evenly: share of the replicas' records copied by then | 0.43 | 0.27 |
+| By appends: fullest node / mean at the end | 2.80 | 1.20 |
+
+**What is left.** A log's three nodes always hold its last six epochs or so, so among many nodes they are far over the
+mean until the load stops: 3.3 times it in the model with 100 nodes. And a member that has left keeps its records for
+the proof window, so disks even out five minutes after the seats do.
+
 Mirrors are in [mirrors.md](mirrors.md).

@@ -61,6 +61,13 @@ idles the shard from 72% of an epoch until the seal. Both bound one appender, wh
 An appender that falls behind on starved cores still does not recover while its load lasts. One early load of
 ascending keys also stopped at 3.1 million records with its error unrecorded, and did not recur in three later loads.
 
+The upper half of a hot shard starts cold, and its readers pay for that. Its slots are numbered anew under another slice
+of the opening key, so none of the parent's terms or digests fit it. The primary does compute its upper terms, to attest
+the split, but in a prover that it then closes (`prepareOnce`), and `Anticipate` readies only the lower half. The cure
+that we see has three parts, and is not built: hand that prover to the new replica, and make one on warm backups too;
+give the new shard a hot cache from its first read; and between the split batch and its seal, open the upper half's
+pages that were popular in the parent.
+
 ## Why an appender stayed behind
 
 We logged each epoch of the shard's primary: its intake, its refusals and the time of each job. At 100,000 appends
