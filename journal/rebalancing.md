@@ -114,6 +114,17 @@ It then landed on nodes that had their share already, and the result depended on
 stays has its nodes to itself, and its writer never sees a new primary. We did not try giving an empty upper half to
 other nodes at its birth: the half is rarely empty, and it would need a new rule in the ledger and its request ids.
 
+The loads did not get slower, and two got quicker, since more nodes take the writes sooner. One run each:
+
+| Keys | Before: seconds, fullest node / mean | After |
+|---|--:|--:|
+| Ascending | 44, 3.23 | 46, 1.47 |
+| A long prefix | 70, 1.19 | 42, 1.19 |
+| Package names | 52, 1.40 | 38, 1.28 |
+
+On these nine cores the last two had been slow enough for the old moves. On 32 they had ended at 1.93 and 2.89, and we
+have not repeated that. Now they pass under 2 after 1.4 and 2 million records, where the names took 4.4 million.
+
 **Peers are counted until they have gone.** With three learners, counting only the final members let a new leader
 leave a node with 27 peers. A member and its successor now both count, and the model checks the bound in every epoch.
 The same model showed that the old planner could stop for good after a flood on 200 nodes, with the fullest node at
@@ -127,6 +138,9 @@ The same model showed that the old planner could stop for good after a flood on 
 
 **What is left.** A log's three nodes always hold its last six epochs or so, so among many nodes they are far over the
 mean until the load stops: 3.3 times it in the model with 100 nodes. And a member that has left keeps its records for
-the proof window, so disks even out five minutes after the seats do.
+the proof window, so disks even out five minutes after the seats do. Under the registry load on ascending keys, the
+appends and their copies crowd the cores, and a backup then reports a shard with 300 to 1,700 reads a second as
+overrun, probably because it counts only the writes that it leads. The shard got nine mirrors, and read p99 went from
+about 25 ms to 650.
 
 Mirrors are in [mirrors.md](mirrors.md).
