@@ -123,7 +123,8 @@ The loads did not get slower, and two got quicker, since more nodes take the wri
 | Package names | 52, 1.40 | 38, 1.28 |
 
 On these nine cores the last two had been slow enough for the old moves. On 32 they had ended at 1.93 and 2.89, and we
-have not repeated that. Now they pass under 2 after 1.4 and 2 million records, where the names took 4.4 million.
+have not repeated that.
+In traces of an early version of this design both were under 2 by 2 million records, where the names had taken 4.4.
 
 **Peers are counted until they have gone.** With three learners, counting only the final members let a new leader
 leave a node with 27 peers. A member and its successor now both count, and the model checks the bound in every epoch.
