@@ -55,7 +55,8 @@ type shardFloor struct {
 	newest atomic.Uint64
 }
 
-// keyFloors are indexed by a hash. Keys that share one only wait more often.
+// keyFloors are indexed by a hash. Keys that share one only wait more often. All shards
+// share them, since a node may claim that every shard is mirrored.
 type keyFloors [1 << 15]atomic.Uint64
 
 var keyFloorSeed = maphash.MakeSeed()
@@ -73,13 +74,12 @@ func (f *shardFloor) raise(key []byte, epoch uint64, far bool) {
 	}
 }
 
-// tellKeysApart starts or ends the keeping of a floor for each key. It must not overlap raise.
-func (f *shardFloor) tellKeysApart(apart bool) {
-	if !apart {
-		f.byKey.Store(nil)
-	} else if f.byKey.Load() == nil {
+// tellKeysApart keeps a floor for each key in byKey, or with nil one for them all.
+// It must not overlap raise.
+func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
+	if f.byKey.Load() != byKey {
 		raise(&f.all.epoch, f.newest.Load())
-		f.byKey.Store(new(keyFloors))
+		f.byKey.Store(byKey)
 	}
 }
 

@@ -2,7 +2,10 @@ package client
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
@@ -10,7 +13,7 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 		c Client
 		f shardFloor
 	)
-	key := []byte("read")
+	key, byKey := []byte("read"), new(keyFloors)
 	expect := func(when string, own, whole uint64, others int) {
 		t.Helper()
 		held := 0
@@ -25,16 +28,32 @@ func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {
 		}
 	}
 	f.raise(key, 5, false)
-	f.tellKeysApart(true)
+	f.tellKeysApart(byKey)
 	expect("after a read without mirrors", 5, 5, 1000)
 	f.raise(key, 6, false)
-	f.tellKeysApart(true)
+	f.tellKeysApart(byKey)
 	expect("after a read with mirrors", 6, 6, 0)
-	f.tellKeysApart(false)
+	f.tellKeysApart(nil)
 	expect("once the mirrors have gone", 6, 6, 1000)
-	f.tellKeysApart(true)
+	f.tellKeysApart(byKey)
 	expect("once they are back", 6, 6, 1000)
 	f.raise(key, 7, false)
 	f.all.raise(8, false)
 	expect("after a range", 8, 8, 1000)
+}
+
+func TestAMapOfManyMirroredShardsTakesLittleMemory(t *testing.T) {
+	const shards, mostBytesEach = 1000, 8 << 10
+	var m wire.Map
+	for i := range shards {
+		m.Routes = append(m.Routes, wire.Route{Shard: uint32(i), Lo: fmt.Appendf(nil, "%04d", i), Hi: fmt.Appendf(nil, "%04d", i+1), Mirrors: []wire.Peer{1}})
+	}
+	m.Routes[0].Lo, m.Routes[shards-1].Hi = nil, nil
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	err := new(router).install(nil, &m, new(directory), 0)
+	runtime.ReadMemStats(&after)
+	if got := (after.TotalAlloc - before.TotalAlloc) / shards; err != nil || got > mostBytesEach {
+		t.Errorf("got %v and %d bytes for each shard, want at most %d", err, got, mostBytesEach)
+	}
 }

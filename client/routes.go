@@ -119,7 +119,8 @@ type router struct {
 	highest floor
 	// swap is held for writing to replace the table, and for reading to raise a
 	// floor, so that no floor is raised on a shard that has just been split.
-	swap sync.RWMutex
+	swap  sync.RWMutex
+	byKey *keyFloors // nil until a shard is mirrored
 
 	refreshing  atomic.Bool
 	refreshedAt atomic.Int64
@@ -180,10 +181,21 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 			route.history = new(history)
 			route.floor.all.inherit(&r.highest)
 		}
-		route.floor.tellKeysApart(route.mirrored)
+		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}
 	r.current.Store(t)
 	return nil
+}
+
+// keyFloorsOf returns nil unless a route is mirrored. The caller holds swap for writing.
+func (r *router) keyFloorsOf(route *route) *keyFloors {
+	if !route.mirrored {
+		return nil
+	}
+	if r.byKey == nil {
+		r.byKey = new(keyFloors)
+	}
+	return r.byKey
 }
 
 func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
