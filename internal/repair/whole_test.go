@@ -2,9 +2,12 @@ package repair
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/store"
 	"github.com/shardroot/shardroot/internal/wire"
@@ -135,4 +138,42 @@ func TestACopyReplacesWhatAnAbandonedOneLeft(t *testing.T) {
 	sealed := s.source.seal(0, puts(0, 0, 900, "new"), puts(0, 3, 6, ""))
 	must(t, n.repairWith(sealed, s.relays[4].Supply(4, holders[1:], nil), onlyLists))
 	n.restart().holds(sealed, s.source.contents(sealed))
+}
+
+// An interrupted is a Supply that calls before as each reply is taken.
+type interrupted struct {
+	Supply
+	before func()
+}
+
+func (s interrupted) Ask(request wire.RepairRequest, failures int) Pending {
+	reply := s.Supply.Ask(request, failures)
+	return func() (wire.Message, error) {
+		s.before()
+		return reply()
+	}
+}
+
+func TestACopyNoticesWhatASalvageTookFromIt(t *testing.T) {
+	s, n := newSwarm(t), newNode(t, nil)
+	sealed, replies := s.source.seal(0, puts(0, 0, 900, "value")), 0
+	supply := s.relays[4].Supply(4, holders[:1], nil)
+	err := n.repairWith(sealed, interrupted{supply, func() {
+		if replies++; replies != 2 {
+			return
+		}
+		must(t, n.Flush())
+		names, err := n.fs.List("store/live")
+		must(t, err)
+		table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+		f, err := n.fs.OpenReadWrite("store/live/"+table, vfs.WriteCategoryUnspecified)
+		must(t, err)
+		_, err = f.WriteAt(make([]byte, 4096), 100)
+		must(t, errors.Join(err, f.Close()))
+	}}, s.source.peer(nil))
+	if !errors.Is(err, store.ErrDamaged) {
+		t.Errorf("a copy that lost a block of its first chunk gave %v, want %v", err, store.ErrDamaged)
+	}
+	must(t, n.repairWith(sealed, supply, s.source.peer(nil)))
+	n.holds(sealed, s.source.contents(sealed))
 }

@@ -26,7 +26,8 @@ type Rebuild struct {
 	to    *Version
 	head  step
 	// alone says that no other shard here had any of its keys when it began.
-	alone bool
+	alone    bool
+	salvages uint64 // of the database, before it began
 	// whole has the totals of the pages that PutPages has stored, by their indexes.
 	whole   map[uint32]totals
 	changes []change // room to work in
@@ -58,7 +59,7 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	defer s.mu.Unlock()
 	lo, hi := to.Range()
 	s.historyOf(to.shard).rebuilding = &span{lo, hi, to.Seq(), math.MaxUint64}
-	return &Rebuild{store: s, to: to, head: head, alone: s.aloneLocked(to), whole: map[uint32]totals{}}, nil
+	return &Rebuild{store: s, to: to, head: head, alone: s.aloneLocked(to), salvages: s.db.Salvages(), whole: map[uint32]totals{}}, nil
 }
 
 // aloneLocked reports whether no other shard has rows in v's range, or is about to.
@@ -250,13 +251,17 @@ func (r *Rebuild) put(changes []change) error {
 }
 
 // check returns the version's totals once its rows are known to be right. It reads
-// them back, as Load would, unless PutPages wrote them all and nobody else any.
+// them back, as Load would, unless PutPages wrote them all, nobody else wrote any,
+// and no damage has been met since.
 func (r *Rebuild) check() (found totals, err error) {
 	s := r.store
+	if err := s.Salvage(); err != nil {
+		return totals{}, r.to.errorf("%w", err)
+	}
 	s.mu.Lock()
 	alone := r.alone && s.aloneLocked(r.to)
 	s.mu.Unlock()
-	if !alone || len(r.whole) < r.to.dir.len() {
+	if !alone || s.db.Salvages() != r.salvages || len(r.whole) < r.to.dir.len() {
 		return s.verify(r.to)
 	}
 	for _, t := range r.whole {

@@ -61,6 +61,8 @@ type DB struct {
 	lock    *pebble.Lock
 	damaged atomic.Bool // Pebble has met damage that only Salvage removes
 
+	salvages atomic.Uint64
+
 	mu      sync.RWMutex // held exclusively only to replace or close current
 	current *instance    // nil once closed
 }

@@ -53,6 +53,7 @@ func (db *DB) Salvage() error {
 	if err := db.current.close(); err != nil {
 		db.options.Log.Warn("the damaged store did not close cleanly", "error", err)
 	}
+	db.salvages.Add(1)
 	rebuildErr := db.rebuild()
 	// If that failed, the damaged database is better than none.
 	var err error
@@ -63,6 +64,9 @@ func (db *DB) Salvage() error {
 	}
 	return rebuildErr
 }
+
+// Salvages counts the calls of Salvage that may have lost rows.
+func (db *DB) Salvages() uint64 { return db.salvages.Load() }
 
 // openLive opens the database, after completing or undoing a salvage that was
 // cut short.
