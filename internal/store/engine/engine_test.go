@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -23,6 +24,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/durable"
+	"github.com/shardroot/shardroot/internal/openfiles"
 )
 
 func must(tb testing.TB, err error) {
@@ -424,4 +426,24 @@ func FuzzManifestWitness(f *testing.F) {
 			return nil
 		}))
 	})
+}
+
+func TestOpenTablesKeepToTheirShareOfALowLimit(t *testing.T) {
+	var usual syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: usual.Max}))
+	db, share := open(t, vfs.NewMem(), nil), openfiles.Node().EngineTables
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	for i := range 3 * share {
+		must(t, errors.Join(set(db, rowKey(10*i), []byte("v")), db.Flush()))
+	}
+	_, err := rows(db)
+	must(t, err)
+	// Pebble closes what it evicts on another goroutine.
+	for end := time.Now().Add(time.Minute); db.Metrics().FileCache.TableCount > int64(share) && time.Now().Before(end); {
+		runtime.Gosched()
+	}
+	if m := db.Metrics(); m.FileCache.TableCount > int64(share) || m.Total().TablesCount <= int64(share) {
+		t.Errorf("%d of %d tables are open, want at most %d, and not all", m.FileCache.TableCount, m.Total().TablesCount, share)
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,6 +45,8 @@ const (
 	// waits for up to maxBacklogPauses, so that reads do not slow without bound.
 	maxBacklogLevels = 3 * flushesTogether
 	maxBacklogPauses = 10
+	// The cache of open tables has a part for each core, if each gets about minPartTables.
+	minPartTables = 16
 	// retryPause spaces the attempts of background work that keeps failing.
 	retryPause = 100 * time.Millisecond
 )
@@ -87,6 +90,11 @@ func (db *DB) open(dir string) (*instance, error) {
 	if err := durable.MakeDir(in.guard, dir); err != nil {
 		return nil, err
 	}
+	// Given only MaxOpenFiles, Pebble keeps 64 tables open however low that is.
+	tables := openfiles.Node().EngineTables
+	parts := min(runtime.GOMAXPROCS(0), 1+tables/minPartTables)
+	files := pebble.NewFileCache(parts, tables/parts*parts)
+	defer files.Unref()
 	comparer := *pebble.DefaultComparer
 	comparer.Split = db.options.Prefix
 	options := &pebble.Options{
@@ -96,7 +104,7 @@ func (db *DB) open(dir string) (*instance, error) {
 		Logger:             logger{db.options.Log, in.guard},
 		FormatMajorVersion: pebbleFormat,
 		BytesPerSync:       8 << 20,
-		MaxOpenFiles:       openfiles.Node().EngineTables,
+		FileCache:          files,
 		DisableWAL:         true,
 		MemTableSize:       uint64(in.memtableBytes),
 		// Pebble must never stall a writer: if compactions are stuck on damage
