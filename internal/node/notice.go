@@ -77,6 +77,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	n.env.Learn(m.Peers)
 	var newcomers []newcomer
 	var overrun *shard
+	changed := false
 	for i := range m.Shards {
 		state := &m.Shards[i]
 		s := n.shards[state.Shard]
@@ -86,10 +87,10 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 				overrun = s
 			}
 			newcomers = appendNewcomers(newcomers, s, state)
-			n.setState(s, state)
+			changed = n.setState(s, state) || changed
 		}
 	}
-	if len(newcomers) > 0 {
+	if changed || len(newcomers) > 0 {
 		n.reorder()
 		n.meetPeers()
 		n.welcome(newcomers)
@@ -108,9 +109,9 @@ func supersedes(next, old *wire.ShardState) bool {
 }
 
 // setState gives a shard committed state, and reports whether its range or its
-// holders changed.
+// holders changed. A shard that has come back may have missed such changes.
 func (n *Node) setState(s *shard, state *wire.ShardState) bool {
-	old := *s.State()
+	old, followed := *s.State(), s.Follows()
 	s.listed = true
 	s.SetState(state, n.epoch)
 	n.touch(s)
@@ -123,7 +124,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 			n.rounds.Surprise()
 		}
 	}
-	return !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
+	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||
 		!slices.Equal(old.Learners, state.Learners) || !slices.Equal(old.Mirrors, state.Mirrors)
 }
 

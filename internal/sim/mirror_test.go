@@ -3,9 +3,11 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/health"
 	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
@@ -94,5 +96,33 @@ func TestMirrorsOutliveTheOneThatFeedsThem(t *testing.T) {
 	}
 	// Batches that were sent before its silence was noticed cost one more repair.
 	c.servesNewest(mirrors[1:], 2)
+	c.finish()
+}
+
+func TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches(t *testing.T) {
+	l, wanted := oneShard, true
+	l.nodes, l.planner = 4, func(*cluster) sealer.Planner {
+		return plannerFunc(func(s *ledger.State, _ *health.Tracker) []ledger.Change {
+			change := ledger.Change{Kind: ledger.Dismiss, Generation: s.Shard(0).Generation, Node: 4}
+			if wanted || len(s.Shard(0).Mirrors) == 0 {
+				change.Kind, wanted = ledger.AddMirror, true
+			}
+			return []ledger.Change{change}
+		})
+	}
+	c := scenario(t, l)
+	c.startWriting(c.interval / 8)
+	c.seals(5)
+	mirror := c.nodes[3]
+	mirror.JobTime = 8 * c.interval // A shard that a job is using is not dropped.
+	c.seals(1)
+	wanted = false
+	c.await("the dismissal", func() bool { return mirror.node().Status().Replicas == 0 })
+	c.await("the return", func() bool { return mirror.node().Status().Replicas == 1 })
+	mirror.JobTime = time.Millisecond
+	c.seals(20)
+	repairs := mirror.node().Status().Repairs
+	c.seals(6)
+	c.servesNewest([]wire.Peer{mirror.ID}, repairs)
 	c.finish()
 }
