@@ -7,7 +7,8 @@ import (
 	"github.com/shardroot/shardroot/internal/wire"
 )
 
-// An entry has the second version if, and only if, it has Reliefs.
+// An entry has the second version if, and only if, it has Reliefs. The rules of Apply are
+// part of the format: a log that is replayed under others gives other roots.
 const entryVersion, reliefVersion = 1, 2
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its

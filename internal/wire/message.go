@@ -15,8 +15,12 @@ import (
 	"github.com/shardroot/shardroot/internal/codec"
 )
 
-// Version is the format version of every message.
-const Version = 1
+const (
+	// Version is the format version of batches and of the other records of a WAL.
+	Version = 1
+	// messageVersion is that of every message. None is stored, so it can rise alone.
+	messageVersion = 2
+)
 
 // MaxMessageBytes bounds one encoded message.
 const MaxMessageBytes = 64 << 20
@@ -51,7 +55,7 @@ type Envelope struct{ Message Message }
 
 // Walk implements codec.Walker.
 func (e *Envelope) Walk(c *codec.C) {
-	c.Version(Version)
+	c.Version(messageVersion)
 	kind := kindOf[reflect.TypeOf(e.Message)]
 	codec.Uint(c, &kind)
 	if c.Decoding() {
