@@ -67,10 +67,7 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 	r.epoch = httpwire.Some(s.Epoch)
 	ahead := readAhead{read: r}
 	for {
-		for _, shard := range s.Shards {
-			r.witness(shard.Lo, s.Epoch, true)
-		}
-		r.witness(q.Start, s.Epoch, true)
+		r.witnessSegment(s)
 		var more bool
 		if q, more = q.After(&s.Range); !yield(s) || !more {
 			return nil
@@ -80,6 +77,22 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 				return err
 			}
 		}
+	}
+}
+
+// witnessSegment raises the floor of every shard of the map that s touches. The map
+// may have splits that s's epoch lacks. One that comes meanwhile inherits the first raise.
+func (r *read) witnessSegment(s *Segment) {
+	r.witness(s.Question.Start, s.Epoch, true)
+	t, end := r.client.router.current.Load(), s.Next
+	if t == nil {
+		return
+	}
+	if s.Complete {
+		end = s.Question.End
+	}
+	for i := t.index(s.Question.Start) + 1; i < len(t.routes) && page.Below(t.routes[i].lo, end); i++ {
+		r.witness(t.routes[i].lo, s.Epoch, true)
 	}
 }
 

@@ -188,6 +188,19 @@ func TestReadsNeverGoBack(t *testing.T) {
 	wantError(t, c, "date", client.ErrStale)
 }
 
+func TestReadsNeverGoBackBehindARangeFromBeforeASplit(t *testing.T) {
+	f := newFake(t, fruit)
+	c := f.client(client.Options{})
+	wantValue(t, c, "apple", "red")
+	f.put(map[string]string{"date": "brown"})
+	f.place([]wire.Peer{1, 2, 3}, "c", "g", "p")
+	must(c.Layout(t.Context()))
+	// The map has the split, and the epoch that answers does not.
+	must(scan(t, c, verify.Question{}, func() {}))
+	f.setAll(faults{lag: 1})
+	wantError(t, c, "date", client.ErrStale)
+}
+
 func TestReadsRecoverFromAFalseAcknowledgement(t *testing.T) {
 	f := newFake(t, nil)
 	f.nodes[0].set(script(func([]wire.Write, func() []wire.Result) []wire.Result {
