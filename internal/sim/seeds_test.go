@@ -67,8 +67,10 @@ func (r restless) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Cha
 
 // runSeed runs clients amid random faults, and then requires progress. Each seed
 // uses only some kinds of fault, so that those few meet each other often.
-func runSeed(t *testing.T, seed uint64) *cluster {
-	c := newCluster(t, seed, randomLayout(seed))
+func runSeed(t *testing.T, seed uint64) *cluster { return runLayout(t, seed, randomLayout(seed)) }
+
+func runLayout(t *testing.T, seed uint64, l layout) *cluster {
+	c := newCluster(t, seed, l)
 	c.Tell("%+v", c.layout)
 	c.MaxDelay = pick(c, []time.Duration{time.Millisecond, 10 * time.Millisecond, 60 * time.Millisecond})
 	for _, p := range c.all() {
