@@ -53,10 +53,7 @@ func (p *process) listen() (ports, error) {
 }
 
 func (p *process) serveHTTP(l ports, site http.Handler) {
-	files := openfiles.Node()
-	if p.Self.ID.IsSealer() {
-		files = openfiles.Sealer()
-	}
+	files := openfiles.Of(p.Self.ID.IsSealer())
 	serve := func(listener net.Listener, handler http.Handler, maxConnections int) {
 		p.env.Fail(api.NewHTTPServer(handler, p.Log, maxConnections).Serve(listener))
 	}

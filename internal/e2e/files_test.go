@@ -3,6 +3,7 @@ package e2e
 import (
 	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"runtime"
@@ -11,9 +12,45 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/devcluster"
 	"github.com/shardroot/shardroot/internal/pki"
 	"github.com/shardroot/shardroot/internal/registry"
 )
+
+// limitFiles restarts a process with a limit on its open files.
+func (c *Cluster) limitFiles(t *testing.T, p *devcluster.Process, files int) {
+	p.Kill()
+	p.Command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh"}, p.Command...)
+	c.Restart(t, p)
+}
+
+func TestEachOfANodesHTTPPortsTakesAQuarterOfItsFiles(t *testing.T) {
+	t.Parallel()
+	const files = 256
+	c := Start(t)
+	node := c.Nodes[0]
+	c.limitFiles(t, node, files)
+	for _, url := range []string{node.URL, node.WriteURL} {
+		scheme, addr, _ := strings.Cut(url, "://")
+		served := 0
+		for range files / 2 {
+			conn, err := net.Dial("tcp", addr)
+			Check(t, err)
+			defer conn.Close()
+			if scheme == "https" {
+				conn = tls.Client(conn, pki.KnownServer(nil, node.Folder.Self.Key))
+			}
+			_, _ = io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n") // The node may have hung up.
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				served++
+			}
+		}
+		// The harness may have a few connections of its own.
+		if want := files / 4; served > want || served < want-4 || !node.Running() {
+			t.Errorf("%s served %d connections at once, want %d; running: %v", url, served, want, node.Running())
+		}
+	}
+}
 
 func TestASealerThatIsFloodedOnEveryPortKeepsFilesForItsDisk(t *testing.T) {
 	if runtime.GOOS != "linux" {
@@ -23,9 +60,7 @@ func TestASealerThatIsFloodedOnEveryPortKeepsFilesForItsDisk(t *testing.T) {
 	const files = 512
 	c := Start(t)
 	sealer := c.Sealers[0]
-	sealer.Kill()
-	sealer.Command = append([]string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, files), "sh"}, sealer.Command...)
-	c.Restart(t, sealer)
+	c.limitFiles(t, sealer, files)
 
 	identity := readFile(t, c.Nodes[0].Folder.Path(registry.IdentityFile))
 	cert, err := tls.X509KeyPair(identity, identity)

@@ -23,8 +23,13 @@ type Shares struct {
 // Node returns the shares of a process that is a node.
 func Node() Shares { return nodeShares(limit()) }
 
-// Sealer returns the shares of a process that is a sealer.
-func Sealer() Shares { return sealerShares(limit()) }
+// Of returns the shares of a process that is a sealer, or else a node.
+func Of(sealer bool) Shares {
+	if sealer {
+		return sealerShares(limit())
+	}
+	return Node()
+}
 
 func nodeShares(files int) Shares {
 	return Shares{

@@ -30,12 +30,7 @@ const testMirrors = 10
 // mirrored returns a cluster under writes whose only shard has just been given
 // every other node as a mirror, within the epoch in which it was overrun.
 func mirrored(t *testing.T) *cluster {
-	l := oneShard
-	l.nodes, l.planner, l.scaling = 3+testMirrors, newPlanner, wire.Scaling{MaxShards: 1}
-	c := scenario(t, l)
-	c.startWriting(c.interval / 8)
-	c.seals(5)
-	c.Run(c.interval / 4)
+	c := unmirrored(t)
 	epoch := c.epoch()
 	c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
 	c.await("mirrors", func() bool { return len(c.holdersOfOneReplica()) == len(c.nodes) })
@@ -43,6 +38,16 @@ func mirrored(t *testing.T) *cluster {
 		t.Fatalf("the mirrors came in epoch %d, want %d", c.epoch(), epoch)
 	}
 	c.seals(2)
+	return c
+}
+
+func unmirrored(t *testing.T) *cluster {
+	l := oneShard
+	l.nodes, l.planner, l.scaling = 3+testMirrors, newPlanner, wire.Scaling{MaxShards: 1}
+	c := scenario(t, l)
+	c.startWriting(c.interval / 8)
+	c.seals(5)
+	c.Run(c.interval / 4)
 	return c
 }
 
@@ -125,4 +130,33 @@ func TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches(t *testing.T) {
 	c.seals(6)
 	c.servesNewest([]wire.Peer{mirror.ID}, repairs)
 	c.finish()
+}
+
+func TestMembersRestTheirReadersUntilTheMirrorsHaveCopied(t *testing.T) {
+	for name, step := range map[string]struct {
+		jobTime, rests, resumes time.Duration // of one mirror; from the grant
+	}{
+		"quick mirrors":           {time.Millisecond, 0, 2 * time.Second},
+		"a mirror that is frozen": {time.Hour, 5 * time.Second, 8 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := unmirrored(t)
+			c.nodes[len(c.nodes)-1].JobTime = step.jobTime
+			expect := func(when time.Duration, want bool) {
+				for _, id := range c.shard().Members {
+					r := c.process(id).node().Reads().RationOf(keyName(0))
+					if got := r != nil && r.Short.Load(); got != want {
+						t.Errorf("after %v, the readers of %v rest: %v, want %v", when, id, got, want)
+					}
+				}
+			}
+			expect(-time.Second, false)
+			c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
+			c.await("the grant", func() bool { return c.nodes[0].node().Reads().RationOf(keyName(0)) != nil })
+			c.Run(step.rests + c.MaxDelay)
+			expect(step.rests, true)
+			c.Run(step.resumes - step.rests)
+			expect(step.resumes, false)
+		})
+	}
 }

@@ -9,9 +9,8 @@ import (
 
 // A shelf holds the sheets of all shards, within a budget.
 type shelf struct {
-	// limitBytes is fullBytes, less what Squeeze has taken.
 	fullBytes  int64
-	limitBytes atomic.Int64
+	limitBytes atomic.Int64 // fullBytes, less what Squeeze has taken
 	sheets     meter
 	// history is what makes older versions cheap to read: the sheets' pasts, and
 	// the steps that histories keep.

@@ -107,10 +107,7 @@ func New(ctx context.Context, config Config) *Transport {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
 	config.QueueBytes = min(cmp.Or(config.QueueBytes, maxOrderedBytes), maxOrderedBytes)
-	files := openfiles.Node()
-	if config.Credential.Identity().Peer().IsSealer() {
-		files = openfiles.Sealer()
-	}
+	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
 		handshakes: semaphore.NewWeighted(int64(files.Handshakes)),
