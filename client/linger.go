@@ -16,6 +16,11 @@ const (
 	// by spareOdds steps with each that leaves less. It settles where one in a hundred does.
 	spareStep = 100 * time.Microsecond
 	spareOdds = 99
+
+	// A node that has refused a write as overloaded gets a request every fullLinger,
+	// for fullMemory. Many small requests can take the core that it needs to recover.
+	fullLinger = 200 * time.Millisecond
+	fullMemory = 4 * time.Second
 )
 
 // A linger decides how long writes wait for company.
@@ -32,4 +37,12 @@ func (l *linger) observe(took time.Duration) {
 
 func (l *linger) among(nodes int) time.Duration {
 	return min(max(time.Duration(nodes)*lingerPerNode, minLinger), max(freeLinger, l.spare))
+}
+
+// lingers reports whether the queue's writes are to wait longer, if usual is the wait for any node.
+func (q *writeQueue) lingers(usual, at time.Duration) bool {
+	if at < q.fullUntil {
+		usual = max(usual, fullLinger)
+	}
+	return at-q.sentAt < usual && len(q.writes) < maxFlightWrites
 }

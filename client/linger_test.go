@@ -4,6 +4,10 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardroot/shardroot/internal/wire"
 )
 
 func TestLingerTakesOnlyTheTimeThatIsSpare(t *testing.T) {
@@ -24,5 +28,25 @@ func TestLingerTakesOnlyTheTimeThatIsSpare(t *testing.T) {
 		if got := l.among(16); got != minLinger {
 			t.Errorf("among few nodes: got %v, want %v", got, minLinger)
 		}
+	}
+}
+
+func TestANodeThatRefusesAsOverloadedGetsFewerRequestsForAWhile(t *testing.T) {
+	const url = "https://a:2"
+	c, q := new(Client), new(writeQueue)
+	c.options.WritePatience = time.Hour
+	routes := &wire.Map{Version: 1, Routes: []wire.Route{{Primary: 1}}, Peers: []wire.PeerInfo{{ID: 1, WriteURL: url}}}
+	if err := c.router.install(nil, routes, new(directory), 0); err != nil {
+		t.Fatal(err)
+	}
+	w := &writer{client: c, room: semaphore.NewWeighted(1), queues: map[string]*writeQueue{url: q}, running: true}
+	waits := func(at time.Duration) bool {
+		q.sentAt = at - 2*minLinger
+		return q.lingers(minLinger, at)
+	}
+	before := waits(now())
+	w.settle([]*pending{{from: new(submission), last: verdict{outcome: Refused, reason: reasonOf(wire.Overloaded)}}})
+	if during, after := waits(q.fullUntil-1), waits(now()+fullMemory); before || q.fullUntil == 0 || !during || after {
+		t.Errorf("writes waited longer before, during and after the overload: %v, %v, %v; want only during it", before, during, after)
 	}
 }

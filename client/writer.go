@@ -49,6 +49,8 @@ type writeQueue struct {
 	writes []*pending
 	routes *table // by which they all came here; nil if by several
 	sentAt time.Duration
+	// fullUntil is for how long the node is taken to be overloaded.
+	fullUntil time.Duration
 }
 
 // submit admits writes piece by piece, as there is room.
@@ -166,6 +168,9 @@ func (w *writer) settle(writes []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.retries.add(r, now())
+	if q := w.queues[r.url]; q != nil && r.full {
+		q.fullUntil = now() + fullMemory
+	}
 	w.wake()
 }
 
@@ -214,7 +219,7 @@ func (w *writer) launch() bool {
 	linger := w.linger.among(len(w.queues))
 	for url, q := range w.queues {
 		switch {
-		case at-q.sentAt < linger && len(q.writes) < maxFlightWrites:
+		case q.lingers(linger, at):
 		case len(q.writes) > 0:
 			for rest := q.writes; len(rest) > 0; {
 				n := 0

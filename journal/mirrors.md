@@ -142,3 +142,20 @@ mirror needs every chunk, so all wait for the slowest member, and a member's pro
 | A mirror that answered a request for the shard map counted as ready, and was flooded. | Only an answer about a shard counts. |
 | Single reads then took until the 7th to 15th second. We guessed that resting members looked silent and drew hedges. | A hot shard's queued reads move, and are never hedged. The stand-in showed no such hedges, so this may have gained nothing. |
 | The backups had sent their thirds after 2 s. The primary's core was full throughout, much of it with write requests. | The backups send the whole copy, and clients keep reads from the primary meanwhile. |
+
+These are all the runs on those machines, as the second from which the first and the second spot had the full rate. One
+more had only 9 of its 16 clients, and is left out.
+
+| Version | Single | Batched |
+|---|---|---|
+| The shorter start | 10 and 13; 11 and 13 | 6 and 7 |
+| With the first two rows | 10 and 15; 8 and 10; 7 and 10 | |
+| With all four | 10 and 9; 8 and 7; after a restart of all nodes, 7 and 8 | 7 and 6 |
+
+In the last eight spots, half of the mirrors served within 5.8 s of their grant, and nine in ten within 7.7 s. The
+stall after a restart did not come back, and we do not know which change ended it.
+
+**Writes that stayed throttled.** In three of those eight spots, the hot shard sealed only 500 to 800 of its 1,000 writes
+a second, long after the mirrors served. In an earlier profile the primary's core was full, yet its batches got 0.04 s
+of it in 8 s. They run at a low priority, and the throttle judges by how long they take, so it refuses writes. But 16
+clients go on sending 40 requests a second each, whatever is refused. A client now sends a node that is overloaded five.
