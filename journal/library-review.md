@@ -142,3 +142,47 @@ rounds, 15,000, 30,000 and 40,000 writes a second gave no wrong answer. `bench` 
 
 Afterwards, two minutes of `chaos` built with the race detector (19 faults, 29 splits, 78 moves) gave no race and no
 violation. The seven fuzz tests of the new or changed parsers ran for 25 s each on four cores, and found nothing.
+
+## The third review, after the work on mirrors, moves and memory
+
+This one read every change to the product since the second, and then `store`, its engine, `repair`, `http1` and the
+provers and checks of `commitment` again. It found no path to a wrong answer. Of these bugs only the first touches
+durability, and it costs one replica, not a write. All are fixed.
+
+| The code assumed | In fact | Fix, and its test |
+|---|---|---|
+| A copy that wrote every page itself need not read them back | A salvage in between can drop what it wrote. The copy was committed, its pages were served from memory, and it could take a member's seat until the scrub found the hole. | It reads back if damage was met meanwhile. `TestACopyNoticesWhatASalvageTookFromIt` |
+| A node's peers change only when a shard's holders do | A dismissed mirror forgets its peers, but keeps the shard while a job uses it. Granted again with the same holders, it took no batches, and was repaired in every epoch. | Coming back counts as a change. `TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches` |
+| Few shards have mirrors, so each can have 256 KiB of a client for its keys' floors | The map comes from a node, which can say so of 65,536 shards: 16 GiB. | All shards share one table. `TestAMapOfManyMirroredShardsTakesLittleMemory` |
+| Pebble keeps to `MaxOpenFiles` | It keeps 64 tables open however low that is, which under a limit of 256 files is all that the other shares leave. | The store gives it a file cache of the right size. `TestOpenTablesKeepToTheirShareOfALowLimit` |
+| Messages could gain fields under version 1 | An older process would have understood everything but assignments and heat, so a mixed cluster would have seemed well until a failover. One constant also served the WAL, so raising it would have refused every disk. | Messages have a version of their own, now 2. The fixtures still open |
+
+**Left as it is.**
+
+- The ledger's rules changed without a new version: three learners, 128 mirrors, and a hand-back for both halves of a
+  split. A log written under the old rules could replay to other roots. No such log was released, and the fixture's
+  replays alike. From the first release on, such a change needs a new version of the entry.
+- The shares of open files leave out the connections that a node dials. With 128 mirrors that is 128 more, and 256
+  inbound, so a hot shard's holders want a limit of 2,048 or more.
+- Each request of a mirror that is not ready renews its members' rest. One that fails for ever keeps them at 250
+  requests a second for each core, for that shard.
+
+**Sound.** A forged batch that one mirror passes to another cannot join the sealed chain, and is never served. Plans made
+from absurd reports, sizes that wrap round to zero among them, panic nowhere (`FuzzLyingReports`, 2,193 runs of 40
+epochs). A scan that stops early has matched the page's digest. Only a revoked certificate stops a process for good; an
+expired one fails the handshake. The race detector found nothing in the tests of 12 changed packages, and the six fuzz
+tests of changed parsers nothing in 20 s each on six cores. `duplicates` found only blocks of constants and of error
+checks in the changes, and `deadcode` nothing.
+
+**Tests that were changed or removed.** No limit, timing or seed of a fault test was loosened.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestConnectionsLeaveFilesForTheDisk` | Is given its limit, where it lowered the process's | Weaker alone: nothing tied a node's ports to the real limit. `TestEachOfANodesHTTPPortsTakesAQuarterOfItsFiles` now does, in a real process |
+| `TestReadsGiveWayBrieflyWhenTheirShardGainsMirrors` | Removed with the function that it tested | Its successor had no test. `TestMembersRestTheirReadersUntilTheMirrorsHaveCopied` fails if the rest ends late or never |
+| `TestSeeds` | Even seeds also feign overruns | The same faults and checks, and more load. Those seeds draw other runs than before |
+| Two tests of the order of hot reads | Replaced by `roster_test.go` | As strict, of a new rule: a copying mirror's keys go to all ready holders, not to members |
+| Four tests of the read queue | Fill the new, smaller window; the window's test exempts named epochs, not unmirrored shards | As strict |
+| `TestTurns` | Follows the new constants, and checks the longest rest too | Stricter |
+| `TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem` | 480 nodes for 240, as there are twice the mirrors | As strict |
+| `TestSealerShortOfFilesTurnsAwayNodesButNotSealers`, and the callers of changed signatures | Mechanical | As strict |

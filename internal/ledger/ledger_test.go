@@ -313,6 +313,7 @@ func FuzzEntry(f *testing.F) {
 		f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{cut}, Changes: []Change{change}}}))
 	}
 	f.Add(codec.Append(nil, &Entry{Amendment: wire.Amendment{Nodes: []wire.PeerInfo{{ID: 9}}, Pin: []uint64{1}}}))
+	f.Add(codec.Append(nil, &Entry{Reliefs: []Relief{{Mirrors: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Mirrors: []wire.Peer{4}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e Entry
 		if codec.Decode(data, &e) == nil {

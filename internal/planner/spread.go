@@ -57,11 +57,11 @@ func (r *round) spreadReplicas() {
 		if r.full() || r.searchesLeft <= 0 || from.weight-r.lightest[0].weight <= tolerance*r.meanWeight {
 			return
 		}
-		r.relieve(from)
+		r.lighten(from)
 	}
 }
 
-func (r *round) relieve(from *host) {
+func (r *round) lighten(from *host) {
 	// Moving the smallest shards would be all work and no relief.
 	least := min(from.weight/float64(from.replicas), r.meanWeight*float64(len(r.lightest))/float64(placement.Replicas*len(r.shards))) / 2
 	stop := r.searchesLeft - maxDonorSearches
@@ -70,12 +70,12 @@ func (r *round) relieve(from *host) {
 		if r.searchesLeft <= stop {
 			return
 		}
-		if s.weight < least || !r.relieves(s, from, r.lightest[0]) || !slices.Contains(s.Members, from.ID) || !r.settled(s) || !r.movable(s) {
+		if s.weight < least || !r.lightens(s, from, r.lightest[0]) || !slices.Contains(s.Members, from.ID) || !r.settled(s) || !r.movable(s) {
 			continue
 		}
 		r.move(s, from, r.recipient(s, from, func(to *host) bool {
 			// What growth is about to even out needs no copy.
-			return r.relieves(s, from, to) && narrows(s.weight+s.coming, from.forecast(), to.forecast(), r.meanForecast) &&
+			return r.lightens(s, from, to) && narrows(s.weight+s.coming, from.forecast(), to.forecast(), r.meanForecast) &&
 				r.suits(s, from, to, from.weight > r.meanWeight*(1+2*tolerance))
 		}))
 	}
@@ -91,9 +91,9 @@ func (r *round) suits(s *shard, from, to *host, pressing bool) bool {
 	return (crowding == 0 || pressing) && r.withinMaxPeers(s, from, to)
 }
 
-// relieves reports whether a move is worth its copy, and takes neither node so
+// lightens reports whether a move is worth its copy, and takes neither node so
 // far across the mean that it would need another.
-func (r *round) relieves(s *shard, from, to *host) bool {
+func (r *round) lightens(s *shard, from, to *host) bool {
 	return narrows(s.weight, from.weight, to.weight, r.meanWeight) &&
 		from.weight-s.weight/2 >= r.meanWeight*(1-tolerance/2) && to.weight+s.weight/2 <= r.meanWeight*(1+tolerance/2)
 }
