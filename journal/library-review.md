@@ -167,7 +167,12 @@ durability, and it costs one replica, not a write. All are fixed.
 - Each request of a mirror that is not ready renews its members' rest. One that fails for ever keeps them at 250
   requests a second for each core, for that shard.
 
-**Sound.** A forged batch that one mirror passes to another cannot join the sealed chain, and is never served. Plans made
+**The ledger's new rules are sound.** A hand-back that is sealed with a split needs the grantee's attestation of that
+very batch, which covers both halves, and no batch may follow a split in its generation. Each of three swaps is tested
+against R12 by itself. Two in one seal can leave the new cut with the primary and a leaving member alone, as one
+could before; the leaving member keeps it until two members have it. A swap never reaches the upper half.
+
+**Also sound.** A forged batch that one mirror passes to another cannot join the sealed chain, and is never served. Plans made
 from absurd reports, sizes that wrap round to zero among them, panic nowhere (`FuzzLyingReports`, 2,193 runs of 40
 epochs). A scan that stops early has matched the page's digest. Only a revoked certificate stops a process for good; an
 expired one fails the handshake. The race detector found nothing in the tests of 12 changed packages, and the six fuzz
