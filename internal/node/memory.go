@@ -96,8 +96,17 @@ func (n *Node) reviewFit() {
 		}
 		return s.Base().Version.SlotsUsed()
 	})
-	if (err != nil) != (n.outgrown != nil) {
+	if isNews(n.outgrown, err) {
+		n.outgrown = err
 		n.config.Outgrown(err)
 	}
-	n.outgrown = err
+}
+
+// isNews reports whether now differs enough from what was last told. The writes that
+// were under way still land, so the first figure may be far too low.
+func isNews(told, now *OutgrownError) bool {
+	if told == nil || now == nil {
+		return told != now
+	}
+	return now.ShardBytes > told.ShardBytes+told.ShardBytes/64
 }

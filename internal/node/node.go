@@ -37,7 +37,7 @@ type Config struct {
 	Keys        *setup.Folder
 	MemoryBytes int64 // for caches and queues
 	// MaxShardBytes, unless zero, bounds what the shards hold beside those. Outgrown is
-	// told when they pass it, and with nil when they fit again.
+	// told when they pass it or grow further, and with nil when they fit again.
 	MaxShardBytes int64
 	Outgrown      func(*OutgrownError)
 	// LastResort, unless nil, is asked in a job for a shard that no peer supplied.
