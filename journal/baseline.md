@@ -81,3 +81,17 @@ about 35, with the same clusters as above. No answer was wrong.
 | Registry, 14 s | 20,000 | 17,982 sealed/s | 1,437 | 3,016 | 148 | 2,172 |
 | Hot shard, 8 s | 15,000 | 15,000 proofs/s | | 2,573 | 6.4 | 2,006 |
 | Hot shard, 8 s | 30,000 | 24,035 proofs/s, the rest refused | | 2,598 | never | 4,026 |
+
+## Later comparisons
+
+Each is three alternating runs of `scripts/measure.sh compare` at 12,000 writes a second, as sealed writes for each CPU-second.
+
+| Cores | Older side | | Newer side | | Ratio of medians |
+|---|---|---|---|---|--:|
+| 32, no IFMA | `baseline` | 696, 615, 608 | `5d1f2d1` | 966, 1,117, 1,206 | 1.8 |
+| 24 | `baseline` | 1,057, 1,312, 1,307 | `2c2cb62` | 2,530, 2,497, 2,398 | 1.9 |
+| 14 | `baseline` | 1,279, 1,350, 1,161 | `8627fbd` | 2,015, 2,198, 2,132 | 1.7 |
+| 14 | `355b710` | 2,533, 2,385, 2,339 | `8627fbd` | 2,359, 2,529, 2,528 | 1.06 |
+
+The third row made us fear a regression. The fourth shows none in CPU: the same build does better beside a neighbour that idles more cheaply,
+or the machine was quieter. Its read p99 was about 1.4 ms longer, at 11.4 to 12.8 against 10.0 to 10.6.

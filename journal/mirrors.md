@@ -159,3 +159,6 @@ stall after a restart did not come back, and we do not know which change ended i
 a second, long after the mirrors served. In an earlier profile the primary's core was full, yet its batches got 0.04 s
 of it in 8 s. They run at a low priority, and the throttle judges by how long they take, so it refuses writes. But 16
 clients go on sending 40 requests a second each, whatever is refused. A client now sends a node that is overloaded five.
+
+With that change, a run on new machines took until the 11th and the 10th second, and refused no write. The first run on new machines has been the
+slowest each time, and we take fresh memory to be the cause: a mirror grows by some 400 MB, and the host steals a fifth of its core meanwhile.

@@ -194,5 +194,57 @@ profile them under load, so this is not shown. Nor does it explain why the gener
 holds 3,000 connections, and gets a reply on most of them just after every seal.
 
 The same load for each machine as 200,000 on 1,000 does keep the limits when it is small: 23 machines with three nodes each
-had a read p99 of 13 ms. What lies between that and 3,000 nodes is the open question. An earlier build on 176 such
+had a read p99 of 13 ms. What lies between that and 3,000 nodes was the open question. An earlier build on 176 such
 machines had 115 ms at 36,000 sealed writes a second. In three sites 80 ms apart, it lost one of them with no root gap over 2.2 s.
+
+## 1,000 machines
+
+We could pay for one run of about twenty minutes, half of it the start. So it was one script, rehearsed on 82 machines with
+the same shards, load and faults for each machine. [performance-cluster.md](../docs/performance-cluster.md#1000-machines) has the result.
+
+### Where the read tail came from
+
+We had suspected the crowded servers. To tell servers from clients, four idle machines only read while two sent the registry load:
+
+| Client | Read p99, ms | Reads over 25 ms |
+|---|--:|--:|
+| Only reads | 6.8 to 7.6 | 0.01 to 0.04% |
+| Reads, and 9,200 writes a second to about 200 nodes | 10 and 18 | 0.1 and 0.5% |
+
+A seal answers all the requests of an epoch at once, and a client's reads wait behind those answers, in its network and on its
+cores. With 3,000 nodes that was up to 15,000 answers. We made three changes together, before the runs in that table.
+
+- Writes wait 1 ms for company for each node written to, and not 0.25 ms. That is about 2,000 answers at a seal.
+- Polls for roots and the map go to nodes with an open connection, if a short search finds one. The search covers at most
+  an eighth of the nodes, so that no one node becomes a client's only source.
+- `bench --own-range` gives each load machine a part of the keys, as a publisher has a prefix. This changes the load and not the
+  product: a client that writes evenly to thousands of nodes, and reads too, will see a longer tail.
+
+One streaming request for each node would leave one answer for each node and epoch. It needs a new exchange in the HTTP API, and we did not build it.
+
+### The hot shard beside it
+
+| Rehearsal | Hot reads over 25 ms | Cause | Change |
+|---|--:|---|---|
+| First | 34% | Mirrors were trimmed, overrun and granted again every 25 s. | [Trimming follows the machines](mirrors.md#staying-mirrored). |
+| Second | 3 to 4% | See below. | A floor for each key. |
+| Third | 1.5 to 2% | Nearly every machine was a mirror, with 750 reads a second. | None. On 1,000 machines it was 0.56%. |
+
+For the second we first blamed the ration, since mirrors logged overruns. Execution traces of 18 machines showed slow requests
+mostly waiting for a core, but also waiting for an epoch. The client kept one floor for the whole shard, so an answer from the mirror
+whose notice came first made it demand that epoch of all the others, for the 100 ms by which notices differ. The floor is now for each
+key. Users do not know where shards end, so they could not rely on more than that.
+
+### What the full run taught
+
+The rehearsals predicted the start, the preload, the sealed rate, the roots and the hot reads. They missed two things.
+
+**Late reads were 3.4%, where we expected about 1%.** To save cores we gave the load machines three and not four, on the reasoning
+that each had only 5,650 writes a second. They also ran three nodes each, and eight of the 55 larger machines were given mirrors. The two that recorded
+histories were the worst, at 6 and 26%, and the best had 0.4%. That, and the hot reads' 0.56% from the same kind of servers, points at the
+load machines again, but is not proof: each also has its own most-read keys, on machines of their own speed. We should have rehearsed
+that exact size, and run one client that only read.
+
+**The hot shard's writes collapsed at the power loss and stayed down.** A one-core primary that is full refuses writes, and clients
+kept sending it as many requests. The [mend](mirrors.md#what-the-mirrors-waited-for) came minutes after the run's build. Even before the faults,
+7.5% of that shard's writes took over 3 s. On 71 machines such a primary was 74% busy and its backups 26 to 29%, mostly by the cost of each request.
