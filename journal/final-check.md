@@ -1,6 +1,7 @@
 # The final checks
 
-There were two. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
+There were three. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
+[The third](#the-third-check) followed the work on mirrors, moves and memory, and found one in the Go client.
 
 ## The first check
 
@@ -210,3 +211,87 @@ keys inside a shard, and shards had split inside the model's prefixes. It now pa
 | The weights of a node's checks for faults have 4,096 draws, and once had 2^24 | The manual gave no figure, and a comment guessed "once in 1,000". The draws give 4,032 values, none zero and none more than twice, so a miss has a chance of 1 in 2,048 at most | The weights stay: no client relies on them, and one bad point never passes. The manual states the bound, and a test counts it |
 | The systemd unit had never run | `systemd --user` refuses to start on a machine that was not booted with systemd, as the test machine was not | **Still not run.** The manual says so |
 | The manual, followed on seven loopback addresses | Waiting for six machines one by one took 52 s. `serve` started a replaced sealer again for ever. `drain` did not say what it waited for in its last five minutes. The list of machines refused semicolons, and took an empty row for a machine | All mended. `import` already read a spreadsheet's CSV; it now also takes Excel's `sep=` line, and names a title row or a workbook as the cause |
+
+## The third check
+
+After `355b710` came mirrors that are granted between seals and fed through a tree, floors by key in the client, moves
+of all three seats at once, and the memory budget. The promises were listed again, and checked on one machine in two
+passes: from `b2a3d3f` while the code still changed, and at `8627fbd`. No run lost a write or served a false proof. A
+read could go back by an epoch, and a node named too little memory. Both are fixed.
+
+### A second checker
+
+`chaos` picks its victims at random and its load is even, so it seldom meets a feeder or a moving shard. A throwaway
+**model client**, which shares nothing with `internal/history`, aimed its faults by the shard map. Each key had one
+writer, whose conditions held only if nothing was applied twice. With one acknowledgement left out of its model, it failed.
+
+| Promise | What it required |
+|---|---|
+| Durable and sealed | Every record and range equals the model at its epoch. After killing everything with the nodes cut off from each other, also in the middle of a move, two nodes prove each of 60 acknowledged keys |
+| Exact roots | One root for each epoch. Sums were left to `chaos` and `audit --full` |
+| Only good proofs; recover, then serve | Each node's own replicas, mirrors included, were asked up to 25 times a second, also while it started |
+| A refused write never appears | A last range over all keys, and over each holder's copy |
+| No read goes back | Its own floor for each hot key and client, raised by reads, ranges and acknowledgements |
+| The window outlasts moves (R12, R16) | After each fault some node proves 25 keys at old epochs, back to ten epochs after the last wipe |
+| A fault costs only time | After each fault the cluster is whole, and each mirror of a hot shard proves a new epoch |
+
+Feeders were killed, paused, wiped, and cut off from all or only from their mirrors. Mirrors were cut off from the
+sealers, or left with a deposed primary. Primaries and leading sealers died as new mirrors copied. All three members
+of a shard were drained at once, amid kills, wipes and partitions.
+
+| Load | Pass | Faults | Sealed writes | Checked proofs; from mirrors | Splits | Mirrors granted | Shards that left all members | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 14 nodes; small hot shards that split | 1 | 24 | 39,306 | 318,228; 214,681 | 16 | 465 | 12 | 0 |
+| | 2 | 35 | 43,423 | 349,166; 242,903 | 13 | 431 | 9 | 0 |
+| 14 nodes; one shard of 75,000 records, overrun by reads | 1 | 12 | 98,422 | 92,047; 62,868 | 0 | 41 | 1 | 0 |
+| | 2 | 16 | 101,631 | 111,846; 72,700 | 0 | 49 | 2 | 0 |
+| 8 nodes; 1,500 ascending keys a second | 1 | 23 | 411,769 | 51,394; 0 | 110 | 0 | 129 | 0 |
+| | 2 | 34 | 411,553 | 60,235; 0 | 110 | 0 | 246 | 0 |
+| 5 nodes of 128 MiB; 5 MB of appends a second | 1 | 18 | 225,811 | 89,256; 0 | 50 | 0 | 0 | 0 |
+| | 2 | 20 | 218,012 | 87,522; 0 | 51 | 0 | 0 | 0 |
+
+In the last two runs about 14,000 writes were refused as `overloaded`, and no node's last life passed 110 MiB. In them
+4,395 and 12,972 writes stayed `unknown` through three immediate retries, nearly all with `id_too_old`, and their keys
+were not judged. R7 allows that. The likely cause, which was not confirmed, is that wipes and restarts of everything
+came seconds apart, and ids that a peer supplied are not kept on disk.
+
+### The simulation was too narrow
+
+Its seeds have five nodes at most, so no feed had more than two mirrors and no shard could change all three seats.
+`TestWideSeeds` has 7 to 16 nodes and a planner that does both without rest. In
+`TestMirrorsServeNothingThatTheirFeederForges` a feeder changes every batch, and its mirrors refuse and are repaired.
+
+| | First pass | At `8627fbd` |
+|---|---|---|
+| `TestSeeds` | 800,001 to 800,600 | 900,001 to 903,000 |
+| `TestWideSeeds` | 810,001 to 810,800 | 900,001 to 900,750 |
+
+All passed. At `8627fbd`, from a fresh clone, so did `demo` and `scripts/test.sh`, and `scripts/sabotage.sh` caught all
+four removals. [faults.md](../docs/faults.md#the-30-minute-run) has the long run of `chaos`, and the failover
+times. With a silent node, shards were writable after 4.3 to 4.6 s at worst on six cores, where `2c2cb62` had 3.9 to 4.0 s
+on eight. That commit's longest root gap was 2.8 s and this one's 2.1 s, but three tries each show no trend.
+
+### A read went back behind a range
+
+Reading the client found this; no run did. A range raised the floor of the shard at the start of each range in its
+proof. If the client's map already had a split that the answering epoch lacked, the upper half kept its old floor, and
+for 500 ms a read there could come from the epoch before. A range now raises every shard of the map that it touches.
+`TestReadsNeverGoBackBehindARangeFromBeforeASplit` fails without that.
+
+### An outgrown node named too little memory
+
+An import of 300,000 records into four nodes of 128 MiB, with two records a page, took them past their limit of about
+44,000 pages. They stopped taking writes and advised 144 MiB. But the writes under way still landed, and took them to
+108,000 pages. After a crash all four then refused to start with less than 272 MiB. A node now repeats its advice as
+its need grows. **The overshoot remains**, and the manual states it: such a node needs an operator after a crash. With
+more memory every acknowledged record was there, no refused one was, and `audit --full` passed.
+
+By hand, with a limit of 256 open files and 300 idle clients on each HTTP port, nodes held 171 files at most and sealers
+41, and none ended. A removed node exited with 4 after 7 s, and again when it was started.
+
+### Not checked
+
+- Real machines, and so real power cuts; the simulation stands in for them.
+- Over 11 mirrors of one shard in real processes, though a shard may have 128. A feeder that lies, outside the simulation.
+- The figures for speed and size, macOS and the systemd unit.
+- Backups, publishers, witnesses, the ceremony and the browser client, beyond `scripts/test.sh`.
