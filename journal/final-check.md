@@ -295,3 +295,16 @@ By hand, with a limit of 256 open files and 300 idle clients on each HTTP port, 
 - Over 11 mirrors of one shard in real processes, though a shard may have 128. A feeder that lies, outside the simulation.
 - The figures for speed and size, macOS and the systemd unit.
 - Backups, publishers, witnesses, the ceremony and the browser client, beyond `scripts/test.sh`.
+
+## Real machines at `8627fbd`
+
+One run on 14 machines, checked independently of the work on the code.
+[performance-cluster.md](../docs/performance-cluster.md#faults-under-load) has its row. Beside the histories:
+
+- An unsynced test file lost data in each of the 42 power losses, so they were real. A history with one result altered was caught.
+- `bench` verified 2.4 million proofs, and had no wrong answer. A full audit passed on 1.8 million records.
+- In the two partitions, 18 and 38 shards had no quorum. None changed its commitment, and all the others advanced (promise 3).
+- A sixth of the hot shard's reads failed, a third of those in the total outages. The rest were probably the load machine's, which verified every proof at full CPU.
+- 32 reads were refused after the wipes, where we could tell for older epochs, which a wiped node cannot prove. We did not confirm that cause.
+
+Not injected there: old, damaged or full disks, failed fsyncs, clones and clock skew.
