@@ -162,3 +162,15 @@ clients go on sending 40 requests a second each, whatever is refused. A client n
 
 With that change, a run on new machines took until the 11th and the 10th second, and refused no write. The first run on new machines has been the
 slowest each time, and we take fresh memory to be the cause: a mirror grows by some 400 MB, and the host steals a fifth of its core meanwhile.
+
+## The same build on another day
+
+We had meant to shorten the copy further, and first ran the unchanged build again, on 71 new machines. We fixed the plan beforehand:
+single, batched, single, batched, 110 s apart. All eight spots had the full rate from the 4th or 5th second, the first run included.
+Each got 68 new mirrors, whose `pages` took 1.8 to 3.7 s in a sample of 22. These are the first run's thousands of proofs in each second:
+
+    1 0 1 4 231 359 150 150 ...    and after the move    1 0 0 4 243 348 150 150 ...
+
+So fresh memory costs about a second, and does not explain the 11th. The sealers had machines of their own this time, and the load
+machines five cores each. We take the hosts to be the main difference, since [other figures](speed.md#8-the-hosts) moved as much with no change
+at all. We left the code alone. The target has a margin of two on a good day and none on a bad one.
