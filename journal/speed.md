@@ -128,4 +128,36 @@ at 410,000 the p99 of ten-second stretches rose from about 12 ms to between 20 a
 is the first large compactions, but did not confirm it. In a node's profile at that rate, shortly before the store's last
 changes, a third went to serving reads, a quarter to moving commitments and their terms, and a sixth to applying batches.
 
-With 3,000 small nodes a write costs ten times as much, and reads are slow for a reason not yet found ([scale.md](scale.md)).
+With 3,000 small nodes a write costs about six times as much ([scale.md](scale.md)).
+
+## 8. The hosts
+
+The last measurements of `8627fbd` looked like a regression: 4,695 writes for each CPU-second on one machine, and on 128 cores 2.2% refused
+where `5d1f2d1` had refused none. We ran the earlier commit `355b710` on those same 16 machines, and it refused 1.6% within 90 s. In alternating
+runs on one machine the new commit was 6% better. Then we ran `8627fbd` again the next morning, unchanged:
+
+| | Evening | Next morning |
+|---|--:|--:|
+| One machine, sealed for each CPU-second | 4,695 | 9,202, 9,254, 8,713; within the hour 6,939, 6,640, 5,518 |
+| 128 cores, the same | 5,300 | 8,300 |
+| 128 cores, reads over 25 ms | 2.6% | 0.17% |
+| Hot shard, read p99, ms | 11.6, 10.4 | 2.2 |
+| Mirrors carry 150,000 single reads, from second | 11, 10 | 5, 5 |
+
+Stolen time explains only the worst runs. It was 0.5 s of all cores in a whole run at 9,200, 1.5 to 2 s at 6,800, and 39 s at 5,518. The rest is
+probably other tenants on the same cores' second threads and caches, which a guest cannot see. So a CPU-second is not a fixed amount
+of work here, and only figures taken in turns can be compared. The manual lists every run of the last commit, not the best.
+
+Section 7's order of breaking was the hosts' too. That morning 534,000 a second held for 20 s, and at 656,000 reads and writes broke together.
+
+**We had flattered ourselves against etcd.** Our comparison used etcd 3.4.16, measured at another time than our own runs, and found it 1.35 times ahead
+in batches. We had taken 3.7.4 to be 10 to 15% faster, from runs on a crowded machine. Taking turns with ours, 3.7.4 is 2.3 to 2.8 times ahead. We did
+not separate the version from the hour. Twice the best alternative is thus far from reached against a store that proves nothing.
+
+**A failover run measured the disks.** We killed a machine after all the rate steps, at about 230 million records, and 2.7% of the writes failed. The logs
+showed compactions taking the last free byte of the 24 GB disks for half a second at a time, and one sealer on such a disk exiting and coming back.
+No answer was wrong. On a fresh preload the same fault refused nothing. The node's reserve stops batches but not compactions, and we left
+that: it is compactions that give room back. The manual now says how much room to leave.
+
+**Restarting 30,000 stand-ins** took 39 s, where we had seen 12 to 22. Three more restarts took 25 to 38 s, and three of `355b710` 24 to 39, so this
+is no regression. The first root came later in two of the three, after 19 and 23 s against 11 to 13. We do not know why, nor why the earlier runs were quicker.
