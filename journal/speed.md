@@ -161,3 +161,8 @@ that: it is compactions that give room back. The manual now says how much room t
 
 **Restarting 30,000 stand-ins** took 39 s, where we had seen 12 to 22. Three more restarts took 25 to 38 s, and three of `355b710` 24 to 39, so this
 is no regression. The first root came later in two of the three, after 19 and 23 s against 11 to 13. We do not know why, nor why the earlier runs were quicker.
+
+**The 30-minute run** had a read p99 of 25.4 and 25.9 ms and about 4,200 writes for each CPU-second, where `84f739b` had 14.3 ms and 5,621. The rise
+began as the nodes reached their budget, so we suspected the new shrinking of the page cache. Two clusters of `8627fbd` and two of `355b710`, which lacks it,
+then ran side by side for four minutes with budgets of 1,792 MiB. They gave 3,830 and 3,734 against 3,742 and 3,770, and reads of 39 and 40 ms against 36 and 39.
+So it is not that. We did not run `84f739b` beside them. A first try with 7 million records told nothing: on three cores, the unpaced preload gave up under both commits.
