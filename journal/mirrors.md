@@ -165,7 +165,7 @@ slowest each time, and we take fresh memory to be the cause: a mirror grows by s
 
 ## The same build on another day
 
-We had meant to shorten the copy further, and first ran the unchanged build again, on 71 new machines. We fixed the plan beforehand:
+Before changing anything more, we ran the unchanged build again, on 71 new machines. We fixed the plan beforehand:
 single, batched, single, batched, 110 s apart. All eight spots had the full rate from the 4th or 5th second, the first run included.
 Each got 68 new mirrors, whose `pages` took 1.8 to 3.7 s in a sample of 22. These are the first run's thousands of proofs in each second:
 

@@ -148,7 +148,8 @@ Stolen time explains only the worst runs. It was 0.5 s of all cores in a whole r
 probably other tenants on the same cores' second threads and caches, which a guest cannot see. So a CPU-second is not a fixed amount
 of work here, and only figures taken in turns can be compared. The manual lists every run of the last commit, not the best.
 
-Section 7's order of breaking was the hosts' too. That morning 534,000 a second held for 20 s, and at 656,000 reads and writes broke together.
+Section 7's order of breaking may have been the hosts' too. That morning 534,000 a second held for 20 s, and at 656,000 reads and writes broke together.
+The last step was meant to offer 900,000, but one load machine missed its start.
 
 **We had flattered ourselves against etcd.** Our comparison used etcd 3.4.16, measured at another time than our own runs, and found it 1.35 times ahead
 in batches. We had taken 3.7.4 to be 10 to 15% faster, from runs on a crowded machine. Taking turns with ours, 3.7.4 is 2.3 to 2.8 times ahead. We did
