@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/shardroot/shardroot/internal/pki"
+	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/httpwire"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 // Whatever a node writes over its answer, a read fails or tells the truth.

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestAMirroredShardsKeysHaveFloorsOfTheirOwn(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file decides when a write is sent again.

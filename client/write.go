@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/shardroot/shardroot/internal/httpwire"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // Limits on a record.

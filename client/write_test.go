@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/httpwire"
-	"github.com/shardroot/shardroot/internal/pki"
-	"github.com/shardroot/shardroot/internal/pki/pkitest"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 )
 
 // A step is how a primary treats one attempt.

@@ -16,7 +16,7 @@ their deltas by comparing two immutable vectors that share unchanged parts. So n
 in step with the store, and recovery, repair, a split and an old epoch are all the same operation as a write.
 
 This is one core of an AMD EPYC with AVX-512 IFMA, at radices 32,24,16 and 16,16,16, with 250 slots in use and
-six dirty in a batch (`go test -bench . -cpu 1 ./internal/commitment ./internal/setup`). The machine was shared,
+six dirty in a batch (`go test -bench . -cpu 1 ./internal/crypto/commitment ./internal/crypto/setup`). The machine was shared,
 with more runnable threads than cores during the series. So the table has the median of a series of six to nine
 runs, and the best that any run gave.
 

@@ -7,7 +7,7 @@ a scalar and a point: one on each backup and eight on the primary. The design st
 one in gnark-crypto, so plain library calls would spend the budget twice over. The library's
 multi-scalar call does not help, because a shard dirties only a few slots in a batch.
 
-What we do have is many small independent sums at once. `internal/curve` is built around that.
+What we do have is many small independent sums at once. `internal/crypto/curve` is built around that.
 
 All figures below are from one core of a shared 32-vCPU AMD EPYC (Zen 5), and are the best of 10 to 25
 short runs. Other work on the machine moved single runs by up to a factor of two, so compare figures
@@ -81,7 +81,7 @@ beside an empty Go loop it took 121-165 us.
 
 ## Results
 
-`go test -bench . -cpu 1 ./internal/curve`, with and without `-tags purego`, and `research/vectoradd`
+`go test -bench . -cpu 1 ./internal/crypto/curve`, with and without `-tags purego`, and `research/vectoradd`
 for the library. The first three columns ran together on a crowded machine. The last is the best seen
 for the assembly while the machine was quieter.
 

@@ -86,7 +86,7 @@ stay up, was never committed, so the two cannot be compared line by line. No pro
 the manual says that it exits. The test requires three exits for lack of room, an acknowledgement from every shard
 meanwhile, then a majority that needs that sealer, and a clean history.
 
-**The sealers' tests in `internal/sim`: as strict.** No limit or assertion changed. `servesHistory` no longer isolates
+**The sealers' tests in `internal/testing/sim`: as strict.** No limit or assertion changed. `servesHistory` no longer isolates
 its sealer, but a call outside a job reaches nobody, which comes to the same. Messages are now reordered more, and
 writes torn. A power cut used to lose every unsynced write and now does so one time in three, which could have hidden
 a missing fsync, so three were removed in turn, before the port and after it.
@@ -155,7 +155,7 @@ Each had four or five cores for the cluster and all its clients, on a busy machi
 Beside those, the runs of `bench` that reached their end had 5.9 million writes sealed, and the model client 1.4 million,
 with no wrong answer. The simulation passed seeds 700,001 to 701,500 at `568c61f`, 720,001 to 720,800 at `fe85edc`, and
 730,001 to 732,000 at `56081b3`. From a fresh clone of that last commit, `demo` and `scripts/test.sh` passed as the README
-has them, with the saved data directory and proofs of `internal/fixtures`, which have not changed since `1c4a247`.
+has them, with the saved data directory and proofs of `internal/testing/fixtures`, which have not changed since `1c4a247`.
 
 ### On real machines
 
@@ -222,7 +222,7 @@ read could go back by an epoch, and a node named too little memory. Both are fix
 ### A second checker
 
 `chaos` picks its victims at random and its load is even, so it seldom meets a feeder or a moving shard. A throwaway
-**model client**, which shares nothing with `internal/history`, aimed its faults by the shard map. Each key had one
+**model client**, which shares nothing with `internal/testing/history`, aimed its faults by the shard map. Each key had one
 writer, whose conditions held only if nothing was applied twice. With one acknowledgement left out of its model, it failed.
 
 | Promise | What it required |

@@ -154,7 +154,7 @@ of reports faces attackers, and keeps its 128 bits.
 
 ### Results
 
-`go test -run xxx -bench . -cpu 1 ./internal/commitment`, in microseconds, for shards of 250 slots. The column
+`go test -run xxx -bench . -cpu 1 ./internal/crypto/commitment`, in microseconds, for shards of 250 slots. The column
 without IFMA includes the new scalar kernel (curve-kernel.md).
 
 | | With IFMA, before | After | Without, before | After |

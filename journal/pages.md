@@ -69,7 +69,7 @@ With library calls a check took 1.2 to 1.6 ms, over the 1 ms limit. The Miller l
    Each lane squares its own accumulator, which the library shares, and still the loop fell from 590-710 us to
    230-260 us. I had estimated 160. In alternating runs on an overloaded machine, a check fell from 2.0-2.3 ms to 0.9-1.0 ms.
 2. **The verifier's own sums lost.** It began with a small wNAF routine of its own, to depend on nothing but the
-   library. Once it used `internal/curve` for pairings, I compared the two (least of 20, overloaded machine):
+   library. Once it used `internal/crypto/curve` for pairings, I compared the two (least of 20, overloaded machine):
 
    | | Own routine | `curve.Sums` |
    |---|--:|--:|

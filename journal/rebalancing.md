@@ -26,7 +26,7 @@ outward, copying each shard several times. In the model the worst node had 28 to
 must later go back. So the wait grows twelvefold, and an operator who knows better removes the nodes.
 
 The model is a real ledger and health tracker with nodes that copy a shard in one epoch
-(`go test ./internal/planner -v`). With 16 copies a node at a time:
+(`go test ./internal/sealer/planner -v`). With 16 copies a node at a time:
 
 | Case | Epochs | Moves | Fullest node / mean | Most peers |
 |---|--:|--:|--:|--:|

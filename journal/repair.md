@@ -49,7 +49,7 @@ blames its disk.
 
 Rebuilding a wiped shard of 100,000 records with 200-byte values takes 6.3 us a record
 for both ends together, on one core with disks in memory and no network
-(`go test ./internal/repair -run xx -bench Wipe -cpu 1`). That is about 19 core-seconds
+(`go test ./internal/node/repair -run xx -bench Wipe -cpu 1`). That is about 19 core-seconds
 for 3 million records, before compaction, TLS and the commitment check. These rounds go one
 request at a time. A replica that has nothing now first asks for whole pages, 16 requests at once
 ([mirrors.md](mirrors.md)); pages too large for a reply still come in rounds.

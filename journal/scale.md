@@ -47,7 +47,7 @@ Three more changes came from reading the code:
 ## Sealers against stand-ins
 
 `research/standins` runs five real sealers against stand-ins with a node's certificate, transport and link to its
-home (`internal/home`). They attest every one of 8,192 shards three times an epoch, with terms that pass the check.
+home (`internal/node/home`). They attest every one of 8,192 shards three times an epoch, with terms that pass the check.
 
 Steady sealing was never the trouble. Crowds were:
 

@@ -9,7 +9,7 @@ epochs were then replaced.
 
 The figures here are CPU time of the whole process, from
 
-    CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/store -run xx -bench RegistryLoad -benchtime 1x
+    CGO_ENABLED=0 GOMAXPROCS=4 go test ./internal/node/store -run xx -bench RegistryLoad -benchtime 1x
 
 (4 million records in 1,536 shards, then 100 epochs of 24 writes a shard, a window
 of 30 epochs, 2 GiB of memory). The machine was a 32-core AMD EPYC guest that other
@@ -35,7 +35,7 @@ The rule had a hole, which the model test found within 1,000 runs. If the upper 
 of a split is repaired while its parent still lags on the same node, the parent may
 write a row for a key that was deleted again in the batches that the repair skipped.
 The row is true, but its deletion is absent, so it showed through and the child
-looked damaged. Such rows now come with a shield (`internal/store/shield.go`).
+looked damaged. Such rows now come with a shield (`internal/node/store/shield.go`).
 
 **Pruning scans; it keeps no lists.** We first planned to list the superseded rows with
 each commit and delete them later. On paper that failed twice: a pin on an old row
@@ -88,7 +88,7 @@ values**, and a registry of large values should revisit this.
 No gain: columnar blocks (36 us against 30), one-level indexes (19.1 against 19.2),
 and asking for huge pages (21.0 against 19.8, in overlapping runs). Blocks of 32 KB
 saved 2 us a write but made a read four times dearer. A second vector kernel for page
-hashes was a quarter faster than the one in `internal/page`, and not worth having two.
+hashes was a quarter faster than the one in `internal/crypto/page`, and not worth having two.
 
 In a profile of a 19 us run, with 12 records a page: compaction 4.5, page hashing 3.8, the
 rest of Apply 4.1, commit 2.7, garbage collection 1.9, flushes 0.9. With 63 records a
@@ -109,7 +109,7 @@ so 2,500 a second need one or two cores.
 
 Pebble ends the process on a bad checksum, retries a failed flush in a tight loop while
 writers block, and takes a damaged manifest for a torn write: it falls back to an
-earlier state and deletes the newer tables. `internal/store/engine` puts a guard under
+earlier state and deletes the newer tables. `internal/node/store/engine` puts a guard under
 it and turns each of these into an error. A small witness file records how much of the
 manifest was synced.
 

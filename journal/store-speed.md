@@ -8,7 +8,7 @@ compaction 12%. The aim was to halve each, with no change to digests, proofs or 
 
 CPU time of the whole process in us, two runs each, old and new side by side on a shared 32-core AMD EPYC:
 
-    CGO_ENABLED=0 GOMAXPROCS=3 go test ./internal/store -run xx -bench RegistryLoad -benchtime 1x -epochs 100 -window 60 \
+    CGO_ENABLED=0 GOMAXPROCS=3 go test ./internal/node/store -run xx -bench RegistryLoad -benchtime 1x -epochs 100 -window 60 \
         -shards 1536 -records 3750000 -page-records 16 -writes 14      # 11 records a page
         -shards 300 -records 3700000 -page-records 90 -writes 100      # 59 records a page
 

@@ -22,7 +22,7 @@ A node's pulses share a connection with its batches, and a late pulse starts a f
 - **Only messages that say they are heartbeats overtake**, between the 64 KiB pieces of a long message. Chosen.
   `TCP_NOTSENT_LOWAT` keeps the backlog in our queue, where it can be overtaken, and out of the kernel's.
 
-`go test ./internal/transport -bench BehindBulk` sends a short message just after 24 MiB of batches:
+`go test ./internal/net/transport -bench BehindBulk` sends a short message just after 24 MiB of batches:
 
 | The short message | Waited |
 |---|--:|
@@ -38,7 +38,7 @@ An idle connection has one goroutine and no buffer of ours: the writer starts wh
 and borrows its buffer. Replies use the connection that the node dialled. A ping goes out only after 2.2 s of
 silence, so a node and a sealer that speak once an epoch send none. Five seconds of silence ends a connection.
 
-`GOMAXPROCS=8 go test ./internal/transport -bench ManyNodes -benchtime 20x` runs 8,000 nodes against one sealer
+`GOMAXPROCS=8 go test ./internal/net/transport -bench ManyNodes -benchtime 20x` runs 8,000 nodes against one sealer
 in one process. Each figure counts both ends, and gives the range of three runs:
 
 | For one node | |
@@ -60,7 +60,7 @@ Go preempts a busy goroutine after 10 ms, and looks at the network as rarely whe
 work on every core would break the 25 ms limit on reads by itself. The obvious cure, keeping one core free,
 costs half of a two-core machine and cannot be had on one core.
 
-`BenchmarkRequestDuringBulkWork` in `internal/daemon`, pinned to two cores, two runs each:
+`BenchmarkRequestDuringBulkWork` in `internal/app/daemon`, pinned to two cores, two runs each:
 
 | Go threads | Bulk jobs at once | Request p99 | Bulk work, MB/s hashed |
 |--:|--:|--:|--:|
@@ -77,7 +77,7 @@ that a read starts promptly, and not how much CPU many reads would get.
 Firewall rules and network namespaces need privileges. A filter inside the transport would put fault code in the
 product's hot path, and would skip the timeouts that most need testing. An address override for each pair needs
 a listener for each pair. So a process can be told to dial one proxy for every peer, and to say first whom it
-is and whom it wants. TLS still runs end to end. `internal/netfault` holds bytes back in either direction and
+is and whom it wants. TLS still runs end to end. `internal/testing/netfault` holds bytes back in either direction and
 closes nothing. Unlike a real partition it completes the TCP handshake, and a one-way cut soon silences both
 directions, because the end that hears nothing hangs up.
 

@@ -19,7 +19,7 @@ for platform in "$@"; do
 	name=shardroot-$version-${platform/\//-}
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
-		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
+		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/app/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
 	cp -R "$root/LICENSE" "$root/docs" "$stage/$name/"
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"

@@ -27,7 +27,7 @@ sabotage() {
 		shift 3
 	done
 	echo "{\"Replace\":{$overlay}}" >"$work/overlay.json"
-	go test -vet=off -overlay "$work/overlay.json" -c -o "$work/sim.test" ./internal/sim
+	go test -vet=off -overlay "$work/overlay.json" -c -o "$work/sim.test" ./internal/testing/sim
 	"$work/sim.test" -test.skip Replays "${flags[@]}" >"$work/out" || true
 	if grep -Eq "$rule" "$work/out"; then
 		echo "== without $name: caught by $(grep -Ec "$rule" "$work/out") tests, $(grep -EB1 "$rule" "$work/out" | grep -c TestSeeds/) of them seeds"
@@ -39,20 +39,20 @@ sabotage() {
 }
 
 sabotage "the fsync" ': (R1|promise 1):' \
-	internal/wal/wal.go 'err := l.file.SyncData(); err != nil' 'err := error(nil); err != nil'
+	internal/node/wal/wal.go 'err := l.file.SyncData(); err != nil' 'err := error(nil); err != nil'
 
 sabotage "the generation fence" ': R[68]:' \
-	internal/ledger/seal.go 'cut.Generation != s.Generation ||' '' \
+	internal/sealer/ledger/seal.go 'cut.Generation != s.Generation ||' '' \
 	internal/sealer/pool.go 'c.Generation >= shard.Generation &&' '' \
 	internal/sealer/pool.go 'c.Generation == shard.Generation &&' ''
 
 sabotage "the second attestation" ': (R2|promise 1):' \
-	internal/ledger/seal.go '!l.twoMembers(s, cut.Primary, cut.Backup) ||' '' \
+	internal/sealer/ledger/seal.go '!l.twoMembers(s, cut.Primary, cut.Backup) ||' '' \
 	internal/sealer/pool.go 'd.by.Node != c.by.Node &&' ''
 
 sabotage "the recovery check" ': R10:' \
-	internal/replica/replica.go '&& r.base.Data == r.state.Data' '' \
-	internal/replica/seal.go 'r.base.Data != r.state.Data' 'false' \
-	internal/replica/seal.go 'last.Data != r.state.Data' 'false'
+	internal/node/replica/replica.go '&& r.base.Data == r.state.Data' '' \
+	internal/node/replica/seal.go 'r.base.Data != r.state.Data' 'false' \
+	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
 
 exit $status

@@ -6,9 +6,9 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -3,8 +3,8 @@ package verify
 import (
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
-	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // CheckUnchanged returns nil only if the two shard proofs show that a shard has

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // oneChange returns two worlds that differ in one page of shard 7, and its proof.

@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
 const (

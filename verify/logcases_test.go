@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/rootlog"
-	"github.com/shardroot/shardroot/internal/rootlog/rootlogtest"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -43,7 +43,7 @@ func TestVectorsInWebAssembly(t *testing.T) {
 
 func TestImportsNoNetworkOrStorage(t *testing.T) {
 	for dependency := range strings.FieldsSeq(goCommand(t, "linux", "amd64", "list", "-deps", ".")) {
-		if dependency == "net" || dependency == "os/exec" || strings.Contains(dependency, "pebble") || strings.HasSuffix(dependency, "internal/wire") {
+		if dependency == "net" || dependency == "os/exec" || strings.Contains(dependency, "pebble") || strings.HasSuffix(dependency, "internal/format/wire") {
 			t.Errorf("package verify depends on %s", dependency)
 		}
 	}

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 )
 
 // A Question asks for the records in [Start, End).

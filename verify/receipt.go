@@ -3,8 +3,8 @@ package verify
 import (
 	"crypto/sha256"
 
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
 const receiptMagic = "shardroot receipt 1\n"

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/shardroot/shardroot/internal/proof"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/curve"
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 )
 
 // A Verifier checks proofs for one registry. It is safe for concurrent use.

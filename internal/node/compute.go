@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/replica"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // computeRetry is the wait after a failure that was not the replica's own.

@@ -1,9 +1,9 @@
 package node
 
 import (
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/replica"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // curveWork is a list of commitments to compute in two batched calls.

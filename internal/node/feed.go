@@ -3,8 +3,8 @@ package node
 import (
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/replica"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // This file decides who sends a follower its batches. A primary that sent them to

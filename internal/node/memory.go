@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file keeps a node within its memory. Caches and queues have fixed parts of

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/replica"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // Timing and limits among nodes.

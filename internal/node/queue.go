@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file decides which shards are computed when.

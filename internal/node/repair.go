@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/repair"
-	"github.com/shardroot/shardroot/internal/replica"
-	"github.com/shardroot/shardroot/internal/store"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // sources lists the nodes to repair a shard from, best first: those known to

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 const (

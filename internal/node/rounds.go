@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/pace"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
 

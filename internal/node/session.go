@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/home"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/home"
 )
 
 // ErrReplaced ends a process when a later one has registered as the same node.

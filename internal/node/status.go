@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/store"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // Counts are totals since the process started.

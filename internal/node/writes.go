@@ -7,8 +7,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/replica"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // Limits on taking writes.

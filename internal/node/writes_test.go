@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestRouteFindsTheShardWhateverItsBoundsShare(t *testing.T) {

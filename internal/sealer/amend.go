@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/pki"
-	"github.com/shardroot/shardroot/internal/rootlog"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/archive"
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/rootlog"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file turns complaints into grants (R8).

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 func successorKey(seat wire.Peer) ed25519.PrivateKey {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/health"
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file is the sealer as a home: it hears nodes and relays to the leader.

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardroot/shardroot/internal/archive"
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/rootlog"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/archive"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file answers requests, off the loop.

@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/health"
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/machine"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file chooses the changes that go with a seal.

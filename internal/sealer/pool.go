@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/ledger"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // maxClaims bounds one member's waiting attestations for one shard.

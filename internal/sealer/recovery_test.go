@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/consensus"
-	"github.com/shardroot/shardroot/internal/durable"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/sim"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/sealer/consensus"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds TestRandomFaults runs")

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/health"
-	"github.com/shardroot/shardroot/internal/ledger"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -1,4 +1,4 @@
-// A node's status page. Its markup and style are in internal/webui/static.
+// A node's status page. Its markup and style are in internal/app/webui/static.
 
 import { Client } from "../src/index.js";
 import { Cluster, getJSON, NODE_URL } from "./cluster.js";

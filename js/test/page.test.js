@@ -10,7 +10,7 @@ import { PACKAGE, REPOSITORY } from "./support/files.js";
 
 test("the committed scripts are those that the source builds", () => {
   for (const [folder, name] of [["dist", "shardroot.js"], ["build", "app.js"]]) {
-    const committed = readFileSync(join(REPOSITORY, "internal", "webui", "static", name));
+    const committed = readFileSync(join(REPOSITORY, "internal", "app", "webui", "static", name));
     assert.ok(committed.equals(readFileSync(join(PACKAGE, folder, name))), `${name} is stale: run "npm run page" in js/`);
   }
 });

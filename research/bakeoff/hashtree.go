@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"math/bits"
 
-	"github.com/shardroot/shardroot/internal/page"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 )
 
 const stepBytes = 1 + sha256.Size // a bit's number, and the hash of the side not taken

@@ -16,7 +16,7 @@ import (
 	"runtime"
 	"strings"
 
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 const (

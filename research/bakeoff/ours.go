@@ -3,12 +3,12 @@ package main
 import (
 	"crypto/ed25519"
 
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/curve"
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/scheme"
-	"github.com/shardroot/shardroot/internal/setup"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 
-	"github.com/shardroot/shardroot/internal/codec"
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/proof"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
 // A vector commits to one scalar in each slot, with openings that are points.

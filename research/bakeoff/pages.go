@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/page"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // Every key lies in [shardLo, shardHi), which is one 8,192nd of the key space.

@@ -6,9 +6,9 @@ import (
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
 
-	"github.com/shardroot/shardroot/internal/commitment"
-	"github.com/shardroot/shardroot/internal/curve"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // The PST tree has 8,192 shards, and ours is one of them.

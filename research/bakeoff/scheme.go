@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // A Record is a key and its value. In a claim, a nil Value says the key is absent.

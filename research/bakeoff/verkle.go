@@ -5,7 +5,7 @@ import (
 
 	"github.com/ethereum/go-verkle"
 
-	"github.com/shardroot/shardroot/internal/codec"
+	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
 // verkleTree is go-verkle as it comes. As in Ethereum, keys are hashed, which

@@ -23,7 +23,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/bench"
+	"github.com/shardroot/shardroot/internal/tools/bench"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardroot/shardroot/internal/bench"
+	"github.com/shardroot/shardroot/internal/tools/bench"
 )
 
 // send runs each lane as a closed loop until it ends or done closes, and returns

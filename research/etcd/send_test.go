@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/bench"
+	"github.com/shardroot/shardroot/internal/tools/bench"
 )
 
 func TestABatchNamesEachKeyOnceAndKeepsTheLastWrite(t *testing.T) {

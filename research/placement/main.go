@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardroot/shardroot/internal/placement"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 const (

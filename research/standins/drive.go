@@ -17,8 +17,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/daemon"
-	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
 const (

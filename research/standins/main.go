@@ -18,7 +18,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/registry"
+	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/home"
-	"github.com/shardroot/shardroot/internal/keyshare"
-	"github.com/shardroot/shardroot/internal/pki"
-	"github.com/shardroot/shardroot/internal/registry"
-	"github.com/shardroot/shardroot/internal/transport"
-	"github.com/shardroot/shardroot/internal/wire"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/keyshare"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/node/home"
 	"github.com/shardroot/shardroot/verify"
 )
 

@@ -8,7 +8,7 @@
 package terms
 
 import (
-	"github.com/shardroot/shardroot/internal/curve"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
 // A Policy says when terms are made.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/curve"
-	"github.com/shardroot/shardroot/internal/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 var policies = []Policy{Eager, Lazy, Derived}

@@ -1,4 +1,4 @@
-// Package vectoradd is the rival of internal/curve's assembly: affine additions
+// Package vectoradd is the rival of internal/crypto/curve's assembly: affine additions
 // that share an inversion, built only from gnark-crypto's fp.Vector calls.
 // journal/curve-kernel.md has the comparison.
 package vectoradd

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/tools/audit"
+)
+
+func init() { register(groupRecords, auditCommand) }
+
+func auditCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "audit",
+		Short: "Add up all shard commitments and compare with the root",
+		Long: "Check that the shards' ranges cover every key once, and that their commitments add up to\n" +
+			"the root. With --full, also fetch every record, check that each shard's pages tile its\n" +
+			"range, and recompute its commitment. A mismatch exits with 5.",
+		Args: cobra.NoArgs,
+	}
+	when := addWhenFlags(cmd, true)
+	var options audit.Options
+	cmd.Flags().BoolVar(&options.Full, "full", false, "recompute the commitments from the records")
+	cmd.Flags().BoolVar(&options.KeysOnly, "keys-only", false, "with --full, fetch each value's hash in place of the value")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if options.KeysOnly && !options.Full {
+			return usageErrorf("--keys-only needs --full")
+		}
+		at, err := when.options()
+		if err != nil {
+			return err
+		}
+		c, err := a.connect(client.Options{})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		progress := a.progress("Shards recomputed")
+		options.Progress = progress.set
+		report, err := audit.Run(cmd.Context(), c, options, at...)
+		progress.clear()
+		if err != nil && !errors.Is(err, client.ErrBadProof) {
+			return clientError(err)
+		}
+		return cmp.Or(a.showAudit(report, options.Full, err == nil), clientError(err))
+	}
+	return cmd
+}
+
+func (a *app) showAudit(report audit.Report, full, ok bool) error {
+	object := struct {
+		OK     bool `json:"ok"`
+		Shards int  `json:"shards"`
+		*basis
+		Full    bool `json:"full"`
+		Pages   *int `json:"pages,omitempty"`
+		Records *int `json:"records,omitempty"`
+	}{OK: ok, Shards: report.Shards, Full: full}
+	if report.Shards > 0 {
+		object.basis = new(basisOfRead(report.Basis))
+	}
+	if !ok {
+		return a.print(object, "the audit FAILED")
+	}
+	what := "the commitments of " + count(report.Shards, "shard")
+	if full {
+		object.Pages, object.Records = &report.Pages, &report.Records
+		what = fmt.Sprintf("%s in %s of %s", count(report.Records, "record"), count(report.Pages, "page"), count(report.Shards, "shard"))
+	}
+	return a.print(object, "ok: %s add up to the root of epoch %d, %v", what, report.Epoch, report.Root)
+}

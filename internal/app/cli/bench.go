@@ -1,0 +1,255 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/tools/bench"
+)
+
+func init() { register(groupOperate, benchCommand) }
+
+const (
+	// verifiesPerCore is how many proofs a second each core verifies by default.
+	verifiesPerCore = 50
+	// hotShardRecords fills a full-size shard.
+	hotShardRecords = 366_000
+	// minRandomKeyBytes keeps random keys distinct.
+	minRandomKeyBytes = 12
+	// benchGCPercent trades the load generator's memory for steadier timing.
+	benchGCPercent = 200
+	// benchBallastBytes are never touched. They keep collections seconds apart while the heap is small.
+	benchBallastBytes = 256 << 20
+	// warmHeapReads is the most reads of a run that will not fill that heap.
+	warmHeapReads = 100_000
+)
+
+type benchFlags struct {
+	spec               bench.Spec
+	options            bench.Options
+	load, trace        string
+	keys, prefix, part string
+	startAt            int64
+	keyBytes           int
+	rate               float64
+	zipf               bool
+}
+
+func benchCommand(a *app) *cobra.Command {
+	var b benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Time the cluster under a load, and check every answer",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&b.load, "load", "registry", "registry, hot-shard or append")
+	f.StringVar(&b.trace, "trace", "", "replay this `file` instead; - is standard input")
+	f.IntVar(&b.spec.Records, "records", 100_000, "records to preload (hot-shard: 366000)")
+	f.Float64Var(&b.rate, "rate", 2000, "writes a second (hot-shard: reads a second)")
+	f.Float64Var(&b.spec.WriteRate, "write-rate", 1000, "hot-shard: writes a second")
+	f.Float64Var(&b.spec.ReadRate, "read-rate", 0, "registry and append: reads a second (default a quarter of --rate)")
+	f.DurationVar(&b.spec.Duration, "duration", 30*time.Second, "length of the timed run; 0 only preloads")
+	f.Uint64Var(&b.spec.Seed, "seed", 0, "chooses the keys and values (default random)")
+	f.IntVar(&b.spec.ValueBytes, "value-bytes", 200, "mean size of a value")
+	f.IntVar(&b.keyBytes, "key-bytes", 32, "size of a random key")
+	f.StringVar(&b.keys, "keys", "random", "random, ascending, or a file of names, one a line, to which versions are added")
+	f.StringVar(&b.prefix, "prefix", "", "start every random or ascending key with this")
+	f.BoolVar(&b.zipf, "zipf", false, "hot-shard: draw records by Zipf's law")
+	f.BoolVar(&b.options.BatchedReads, "batched", false, "let waiting reads share an HTTP request")
+	f.DurationVar(&b.options.WritePatience, "patience", client.DefaultWritePatience, "send a refused write again for this long")
+	f.Float64Var(&b.options.VerifyShare, "verify", 0, "share of proofs to verify (default all, or 0.01 where this machine cannot keep up)")
+	f.StringVar(&b.part, "part", "1/1", "send part `i/n` of the load; give all n machines the same other flags")
+	f.BoolVar(&b.spec.OwnRange, "own-range", false, "keep each part's random keys in a range of its own, as a prefix does a publisher's")
+	f.Float64Var(&b.spec.PreloadRate, "preload-rate", 0, "preload at most this many records a second (default no limit)")
+	f.Int64Var(&b.startAt, "start-at", 0, "start the timed run at this Unix `time`")
+	f.IntVar(&b.spec.Round, "round", 0, "1, 2, ...: skip the preload, which an earlier command with this --seed and --duration 0 made")
+	f.DurationVar(&b.options.Interval, "interval", 0, "also report this often")
+	cmd.MarkFlagsMutuallyExclusive("load", "trace")
+	return cmd
+}
+
+func (b *benchFlags) run(cmd *cobra.Command, a *app) error {
+	load, err := b.build(cmd, a)
+	if err != nil {
+		return err
+	}
+	if !cmd.Flags().Changed("verify") {
+		b.options.VerifyShare = 1
+		if float64(load.ReadCount) > max(1, load.Duration.Seconds())*float64(verifiesPerCore*runtime.GOMAXPROCS(0)) {
+			b.options.VerifyShare = 0.01
+		}
+	}
+	path, err := a.configPath()
+	if err != nil {
+		return err
+	}
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	return b.report(cmd.Context(), a, config, load)
+}
+
+// build checks the flags and makes the load.
+func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
+	s, given := &b.spec, cmd.Flags().Changed
+	if _, err := fmt.Sscanf(b.part, "%d/%d", &s.Part, &s.Parts); err != nil || s.Part < 1 || s.Part > s.Parts {
+		return bench.Load{}, usageErrorf("--part is %q; want i/n, such as 2/8", b.part)
+	}
+	s.Part--
+	s.Lanes = max(1, runtime.GOMAXPROCS(0)/4)
+	if b.load == "hot-shard" {
+		s.ReadRate = b.rate
+		if !given("records") {
+			s.Records = hotShardRecords
+		}
+	} else if s.WriteRate = b.rate; !given("read-rate") {
+		s.ReadRate = b.rate / 4
+	}
+	switch {
+	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0:
+		return bench.Load{}, usageErrorf("--records and --rate must be positive, and no figure negative")
+	case s.ValueBytes < 0 || s.ValueBytes*3/2 > client.MaxValueBytes:
+		return bench.Load{}, usageErrorf("--value-bytes must be 0 to %d", client.MaxValueBytes*2/3)
+	case b.trace == "" && !given("seed") && (s.Parts > 1 || s.Round > 0):
+		return bench.Load{}, usageErrorf("--part and --round need a --seed")
+	case s.OwnRange && (b.load == "hot-shard" || b.keys != "random" || b.prefix != "" || b.trace != ""):
+		return bench.Load{}, usageErrorf("--own-range needs random keys over all shards, so no --prefix, --keys, --trace or hot shard")
+	case !given("seed"):
+		s.Seed = rand.Uint64()
+	}
+	if b.trace != "" {
+		return b.readTrace(a)
+	}
+	if err := b.chooseKeys(); err != nil {
+		return bench.Load{}, err
+	}
+	switch b.load {
+	case "registry":
+		return s.Registry(), nil
+	case "hot-shard":
+		return s.HotShard(b.zipf), nil
+	case "append":
+		return s.Append(), nil
+	}
+	return bench.Load{}, usageErrorf("--load is %q; want registry, hot-shard or append", b.load)
+}
+
+func (b *benchFlags) readTrace(a *app) (bench.Load, error) {
+	in := a.stdin
+	if b.trace != "-" {
+		f, err := os.Open(b.trace)
+		if err != nil {
+			return bench.Load{}, err
+		}
+		defer func() { _ = f.Close() }()
+		in = f
+	}
+	return bench.ReadTrace(in, b.spec.Part, b.spec.Parts, b.spec.Lanes)
+}
+
+func (b *benchFlags) chooseKeys() error {
+	prefix := []byte(b.prefix)
+	if b.load == "hot-shard" && b.prefix == "" {
+		// Keys that share four random bytes fall in one shard.
+		prefix = bench.RandomKeys(nil, 4)(b.spec.Seed, 0)
+	}
+	switch b.keys {
+	case "random":
+		size := max(b.keyBytes, len(prefix)+minRandomKeyBytes)
+		if size > client.MaxKeyBytes {
+			return usageErrorf("keys would have %d bytes; the most is %d", size, client.MaxKeyBytes)
+		}
+		b.spec.Keys, b.spec.Prefix = bench.RandomKeys(prefix, size), prefix
+	case "ascending":
+		b.spec.Keys, b.spec.Prefix = bench.AscendingKeys(prefix), prefix
+	default:
+		data, err := os.ReadFile(b.keys)
+		if err != nil {
+			return fmt.Errorf("--keys: %w", err)
+		}
+		names := strings.Fields(string(data))
+		if len(names) == 0 {
+			return fmt.Errorf("--keys: %s has no names", b.keys)
+		}
+		b.spec.Keys = bench.NamedKeys(names)
+	}
+	return nil
+}
+
+func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, load bench.Load) error {
+	debug.SetGCPercent(benchGCPercent)
+	defer runtime.KeepAlive(make([]byte, benchBallastBytes))
+	if load.ReadCount > warmHeapReads {
+		warmHeap(benchBallastBytes * benchGCPercent / 100)
+	}
+	progress := a.progress("preloading")
+	b.options.SkipPreload, b.options.Untouched = b.spec.Round > 0, b.spec.Round == 1
+	b.options.SkipSurvey = b.spec.Part > 0 || load.Duration == 0 && b.spec.Parts > 1
+	b.options.Progress = progress.set
+	b.options.Interim = func(f bench.Figures) {
+		progress.clear()
+		_ = a.print(f, "%5.0f s  %8.0f sealed/s  ack p99 %s  %8.0f reads/s  read p99 %s  %d refused",
+			f.Seconds, f.SealedPerS, millis(f.AckP99MS), f.ReadsPerS, millis(f.ReadP99MS), f.Refused)
+	}
+	if b.startAt != 0 {
+		b.options.StartAt = time.Unix(b.startAt, 0)
+	}
+	r, err := bench.Run(ctx, config, load, b.options)
+	progress.clear()
+	if err != nil {
+		return err
+	}
+	var servers string
+	if !b.options.SkipSurvey {
+		servers = fmt.Sprintf("servers  %.1f CPU-seconds, %.0f sealed for each; the median shard uses %d slots\n",
+			r.ServerCPUSeconds, r.SealedPerCPU, r.MedianSlotsUsed)
+	}
+	var failures strings.Builder
+	for _, cause := range slices.Sorted(maps.Keys(r.Failures)) {
+		fmt.Fprintf(&failures, "\n  %d times %q", r.Failures[cause], cause)
+	}
+	err = a.print(r, "writes   %.0f sealed/s, %.0f superseded/s; acknowledged in %s (p50), %s (p99)\n"+
+		"reads    %.0f/s; %s (p50), %s (p99); p99 for older epochs %s, for ranges %s\n"+
+		"roots    at most %s apart\n%s"+
+		"checks   %d refused, %d wrong answers, %d proofs verified%s",
+		r.SealedPerS, r.SupersededPerS, millis(r.AckP50MS), millis(r.AckP99MS),
+		r.ReadsPerS, millis(r.ReadP50MS), millis(r.ReadP99MS), millis(r.OldReadP99MS), millis(r.RangeP99MS),
+		millis(r.MaxRootGapMS), servers,
+		r.Refused, r.WrongAnswers, r.ProofsVerified, &failures)
+	if r.WrongAnswers > 0 {
+		return errors.Join(err, fmt.Errorf("%d answers were wrong", r.WrongAnswers))
+	}
+	return err
+}
+
+// warmHeap touches memory and frees it. A virtual machine may take seconds to
+// supply a fresh gigabyte, which must not count as the servers' latency.
+func warmHeap(bytes int) {
+	memory := make([]byte, bytes)
+	for i := 0; i < bytes; i += os.Getpagesize() {
+		memory[i] = 1
+	}
+	runtime.GC()
+}
+
+func millis(ms float64) string {
+	if ms == bench.Never {
+		return "never"
+	}
+	return fmt.Sprintf("%.1f ms", ms)
+}

@@ -1,0 +1,209 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
+	"github.com/shardroot/shardroot/internal/tools/backup"
+	"github.com/shardroot/shardroot/verify"
+)
+
+func init() {
+	register(groupOperate, exportCommand)
+	register(groupOperate, verifyExportCommand)
+}
+
+func addShareFlag(cmd *cobra.Command) *backup.Share {
+	s := new(backup.Share)
+	cmd.Flags().Func("share", "take only share `I/N` of the shards, such as 2/8, so that N machines divide them", func(text string) error {
+		if _, err := fmt.Sscanf(text+"\n", "%d/%d\n", &s.Index, &s.Count); err != nil || s.Index < 1 || s.Index > s.Count {
+			return errors.New("a share is I/N, with I from 1 to N")
+		}
+		return nil
+	})
+	return s
+}
+
+func exportCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "export FOLDER",
+		Short: "Write one epoch's records to a folder, each shard with its proof",
+		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
+			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
+			"Run it again to fetch only the parts that are missing or damaged.",
+		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
+		Args:    cobra.ExactArgs(1),
+	}
+	when, share := addWhenFlags(cmd, false), addShareFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		c, err := a.connect(client.Options{})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		e, err := a.openOrBeginExport(c, args[0], when, *share)
+		if err != nil {
+			return clientError(err)
+		}
+		lock, err := lockfile.Lock(e.Dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		release := a.pinForExport(cmd, e.Signed.Epoch)
+		progress := a.progress("Shards exported")
+		report, err := e.Fetch(cmd.Context(), c, *share, progress.set)
+		progress.clear()
+		if err != nil {
+			return err
+		}
+		// An export that is not finished leaves its pin to lapse, so that it can be resumed.
+		if len(report.Faults) == 0 {
+			release()
+		}
+		return a.showExport(e, *share, report)
+	}
+	return withOperator(cmd)
+}
+
+// pinForExport keeps the epoch provable if it can. Anyone may export without a
+// pin, and an epoch that is lost shows as parts that are lacking.
+func (a *app) pinForExport(cmd *cobra.Command, epoch uint64) (release func()) {
+	op, err := a.operator(cmd)
+	if err == nil {
+		release, err = op.Hold(context.WithoutCancel(cmd.Context()), epoch)
+	}
+	if err != nil {
+		a.warn("epoch %d is not pinned, so the export must end while it is in the proof window: %v", epoch, err)
+		return func() {}
+	}
+	return release
+}
+
+func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, share backup.Share) (*backup.Export, error) {
+	at, err := when.options()
+	if err != nil {
+		return nil, err
+	}
+	switch e, err := backup.Open(c.Verifier(), dir); {
+	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
+		return nil, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
+	case err == nil:
+		a.warn("%s already holds an export of epoch %d; going on with that one", dir, e.Signed.Epoch)
+		return e, nil
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	case at == nil && share.Count > 1:
+		return nil, usageErrorf("--share needs --epoch, so that every machine exports the same one")
+	}
+	config, err := a.clientConfig()
+	if err != nil {
+		return nil, err
+	}
+	return backup.Begin(when.cmd.Context(), c, config, dir, at...)
+}
+
+func verifyExportCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify-export FOLDER | PART",
+		Short: "Check an export, or one part of it, offline",
+		Long: "Check that an export holds exactly the records under its signed root, or that one part holds\n" +
+			"exactly its shard's. This needs no network, and nothing of the config but the registry key.\n" +
+			"A damaged part exits with 5, and a missing one with 1.",
+		Args: cobra.ExactArgs(1),
+	}
+	share := addShareFlag(cmd)
+	rootText := cmd.Flags().String("root", "", "also require the root to be this one, in `hex`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		v, witnesses, err := a.offline()
+		if err != nil {
+			return err
+		}
+		expect := func(signed *verify.SignedRoot) error {
+			if !cmd.Flags().Changed("root") {
+				return clientError(witnesses.Check(v.Key(), signed))
+			}
+			root, err := parseRootFlag(*rootText)
+			if err == nil && root != signed.Root {
+				err = withCode(exitBadProof, fmt.Errorf("%s is of another root: %v, of epoch %d", args[0], signed.Root, signed.Epoch))
+			}
+			return err
+		}
+		if info, err := os.Stat(args[0]); err != nil {
+			return err
+		} else if !info.IsDir() {
+			return a.verifyPart(v, args[0], expect)
+		}
+		e, err := backup.Open(v, args[0])
+		if err != nil {
+			return clientError(err)
+		}
+		if err := expect(e.Signed); err != nil {
+			return err
+		}
+		progress := a.progress("Parts checked")
+		report, err := e.Check(cmd.Context(), *share, progress.set)
+		progress.clear()
+		if err != nil {
+			return err
+		}
+		return a.showExport(e, *share, report)
+	}
+	return cmd
+}
+
+func (a *app) verifyPart(v *verify.Verifier, path string, expect func(*verify.SignedRoot) error) error {
+	p, err := backup.CheckPart(v, path)
+	if err != nil {
+		return clientError(err)
+	}
+	if err := expect(p.Signed); err != nil {
+		return err
+	}
+	at := basisOf(p.Signed.Root, p.Signed)
+	return a.print(struct {
+		OK      bool   `json:"ok"`
+		Shard   uint32 `json:"shard"`
+		Records int    `json:"records"`
+		basis
+	}{true, p.Number, p.Records, at}, "ok: %s, all that shard %d had %v", count(p.Records, "record"), p.Number, at)
+}
+
+// showExport names each part that is not good, and returns the exit code's error.
+func (a *app) showExport(e *backup.Export, share backup.Share, report backup.Report) error {
+	lacking, causes := []uint32{}, []error{}
+	for _, f := range report.Faults {
+		lacking, causes = append(lacking, f.Shard), append(causes, f.Err)
+		a.warn("shard %d: %v", f.Shard, f.Err)
+	}
+	verdict, failure := "ok", error(nil)
+	if len(lacking) > 0 {
+		verdict, failure = "INCOMPLETE", fmt.Errorf("the export lacks %s", count(len(lacking), "part"))
+		if coded, ok := errors.AsType[*exitError](clientError(errors.Join(causes...))); ok {
+			failure = withCode(coded.code, failure)
+		}
+	} else if share.Count > 1 {
+		verdict = fmt.Sprintf("share %d/%d is ok", share.Index, share.Count)
+	}
+	at := basisOf(e.Signed.Root, e.Signed)
+	return cmp.Or(a.print(struct {
+		OK      bool     `json:"ok"`
+		Shards  int      `json:"shards"`
+		Parts   int      `json:"parts"`
+		Lacking []uint32 `json:"lacking"`
+		Records int      `json:"records"`
+		Bytes   int64    `json:"bytes"`
+		basis
+	}{failure == nil, len(e.Shards), report.Parts, lacking, report.Records, report.Bytes, at},
+		"%s: %s in %d of %s (%s) are proven %v", verdict, count(report.Records, "record"),
+		report.Parts, count(len(e.Shards), "part"), humanize.Bytes(uint64(report.Bytes)), at), failure)
+}

@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/tools/importer"
+)
+
+// importPatience rides out a slow failover, which a long import is likely to meet.
+const importPatience = 20 * time.Second
+
+func init() { register(groupRecords, importCommand) }
+
+func importCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Load records from JSON Lines, CSV or TSV",
+		Long: "Load records from JSON Lines, or from CSV or TSV with a header. The columns are key and\n" +
+			"value, or key_hex and value_hex for raw bytes. FILE may be - for standard input.\n\n" +
+			"An import is not atomic. It goes on past a bad line, and names each line that did not\n" +
+			"seal. Of lines with one key, the last wins. Running it again is safe.",
+		Example: "  shardroot import packages.csv\n  zcat dump.jsonl.gz | shardroot import -",
+		Args:    cobra.ExactArgs(1),
+	}
+	format := cmd.Flags().String("format", string(importer.Auto), "auto, jsonl, csv (fields may be quoted) or tsv (quotes are data)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if !slices.Contains([]importer.Format{importer.Auto, importer.JSONL, importer.CSV, importer.TSV}, importer.Format(*format)) {
+			return usageErrorf("--format is auto, jsonl, csv or tsv, not %q", *format)
+		}
+		return a.importFile(cmd.Context(), args[0], importer.Format(*format))
+	}
+	return cmd
+}
+
+func (a *app) importFile(ctx context.Context, path string, format importer.Format) error {
+	c, err := a.connect(client.Options{WritePatience: importPatience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	file, err := a.openInput(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	source, err := importer.Open(file, format)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	log := &importLog{app: a, progress: a.progress("Records sealed")}
+	summary, err := importer.Run(ctx, c, source, importer.Events{
+		BadLine: log.badLine, Unsealed: log.unsealed,
+		Progress: func(s importer.Summary) { log.progress.set(s.Sealed, 0) },
+	})
+	log.progress.clear()
+	if err != nil {
+		err = clientError(fmt.Errorf("%s: stopped before the end: %w", path, err))
+	}
+	return cmp.Or(a.print(summary, "%s", describeImport(summary)), err, log.err, importError(summary))
+}
+
+// An importLog names the lines that did not seal: on standard error, and with
+// --json also as objects.
+type importLog struct {
+	app      *app
+	progress *progress
+	err      error
+}
+
+func (l *importLog) badLine(bad *importer.LineError) {
+	l.report(struct {
+		Line  int    `json:"line"`
+		Error string `json:"error"`
+	}{bad.Line, bad.Err.Error()}, inline([]byte(bad.Error())))
+}
+
+func (l *importLog) unsealed(record importer.Record, result client.Result) {
+	outcome := outcomeOf(result)
+	l.report(struct {
+		Line int `json:"line"`
+		recordJSON
+		outcomeJSON
+	}{record.Line, keyJSON(record.Key), outcome}, fmt.Sprintf("line %d: %s: %v", record.Line, inline(record.Key), outcome))
+}
+
+func (l *importLog) report(object any, text string) {
+	l.progress.clear()
+	_, err := fmt.Fprintln(l.app.stderr, text)
+	if err == nil && l.app.json {
+		err = l.app.print(object, "")
+	}
+	l.err = cmp.Or(l.err, err)
+}
+
+func describeImport(s importer.Summary) string {
+	text := count(s.Sealed, "record") + " sealed"
+	if s.Sealed > 0 {
+		text += fmt.Sprintf(" by epoch %d", s.Epoch)
+	}
+	for _, other := range []struct {
+		n    int
+		what string
+	}{
+		{s.Replaced, "replaced by a later line"}, {s.Superseded, "superseded by another writer"},
+		{s.Refused, "refused"}, {s.Unknown, "unknown"}, {s.BadLines, "unreadable"},
+	} {
+		if other.n > 0 {
+			text += fmt.Sprintf("; %d %s", other.n, other.what)
+		}
+	}
+	return text
+}
+
+// importError gives the exit code of the worst that happened to any line.
+func importError(s importer.Summary) error {
+	err := errors.New("not every line was imported")
+	switch {
+	case s.BadLines > 0:
+		return err
+	case s.Unknown > 0:
+		return withCode(exitUnknown, err)
+	case s.Refused > 0:
+		return withCode(exitRefused, err)
+	case s.Superseded > 0:
+		return withCode(exitSuperseded, err)
+	}
+	return nil
+}

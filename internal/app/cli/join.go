@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/internal/app/operator"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
+)
+
+func init() {
+	register(groupOperate, inviteCommand)
+	register(groupOperate, joinCommand)
+}
+
+const (
+	defaultInvitationLife = time.Hour
+	maxInvitationLife     = 30 * 24 * time.Hour
+)
+
+func inviteCommand(a *app) *cobra.Command {
+	var (
+		machine  registry.Machine
+		replaces string
+		validFor time.Duration
+	)
+	cmd := withOperator(&cobra.Command{
+		Use:   "invite HOST",
+		Short: "Print an invitation with which one machine joins as a node, or replaces a sealer",
+		Long: "Print an invitation for the machine that the others and the clients will reach as HOST. It works\n" +
+			"once, for whoever has it first, so pass it on as you would a password.",
+		Example: "  ssh 10.0.0.7 shardroot join /var/lib/shardroot $(shardroot invite 10.0.0.7)",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			var seat wire.Peer
+			if replaces != "" {
+				if seat, err = wire.ParsePeer(replaces); err != nil || !seat.IsSealer() {
+					return usageErrorf("--replace takes a sealer's name, such as sealer-2, not %q", replaces)
+				}
+			}
+			if validFor <= 0 || validFor > maxInvitationLife {
+				return usageErrorf("--valid must be positive and at most %v", maxInvitationLife)
+			}
+			machine.Host = args[0]
+			place, err := machine.Place(seat)
+			if err != nil {
+				return withCode(exitUsage, err)
+			}
+			op, err := a.operator(cmd)
+			if err != nil {
+				return err
+			}
+			expires := time.Now().Add(validFor).UTC()
+			invitation, err := op.Invite(cmd.Context(), place, validFor)
+			if err != nil {
+				return operatorError(err)
+			}
+			return a.print(map[string]any{"invitation": invitation.String(), "url": place.URL, "expires": expires}, "%v", invitation)
+		},
+	})
+	flags := cmd.Flags()
+	flags.IntVar(&machine.Port, "port", registry.DefaultPort, "the first of its ports; a node takes 3 and a sealer 2")
+	flags.StringVar(&machine.Domain, "domain", "", "its failure `domain` (default HOST)")
+	flags.StringVar(&machine.Site, "site", "", "its `site`")
+	flags.StringVar(&replaces, "replace", "", "take the place of this `sealer`, in place of becoming a node")
+	flags.DurationVar(&validFor, "valid", defaultInvitationLife, "how long it can be used")
+	return cmd
+}
+
+func joinCommand(a *app) *cobra.Command {
+	var (
+		serve   serveFlags
+		noServe bool
+	)
+	cmd := &cobra.Command{
+		Use:   "join FOLDER INVITATION",
+		Short: "Join a running registry with an invitation, and serve",
+		Long: "Make this machine's keys, have them admitted, write the new process's folder within FOLDER, and go\n" +
+			"on as 'shardroot serve FOLDER'. The same command can be run again, also after it was interrupted.",
+		Args: cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			invitation, err := operator.ParseInvitation(args[1])
+			if err != nil {
+				return withCode(exitUsage, err)
+			}
+			p, err := operator.Join(cmd.Context(), invitation, args[0])
+			if err != nil {
+				return operatorError(err)
+			}
+			served, hint := lockfile.Holder(args[0]) != 0, ""
+			if served {
+				hint = "; restart the 'shardroot serve' of " + args[0] + " to run it"
+			}
+			err = a.print(map[string]any{"name": p.Self.ID.String(), "url": p.Self.URL, "dir": p.Dir}, "joined as %v, in %s%s", p.Self.ID, p.Dir, hint)
+			if err != nil || noServe || served {
+				return err
+			}
+			return a.serve(cmd.Context(), args[0], serve)
+		},
+	}
+	serve.add(cmd.Flags())
+	cmd.Flags().BoolVar(&noServe, "no-serve", false, "stop once the folder is written")
+	return cmd
+}

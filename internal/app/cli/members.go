@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func init() {
+	register(groupOperate, membersCommand)
+	register(groupOperate, drainCommand)
+	register(groupOperate, removeCommand)
+}
+
+func (a *app) roster(cmd *cobra.Command) (*wire.Roster, error) {
+	op, err := a.operator(cmd)
+	if err != nil {
+		return nil, err
+	}
+	roster, err := op.Roster(cmd.Context(), 0)
+	return roster, operatorError(err)
+}
+
+func describeHoldings(m wire.Member) string {
+	text := fmt.Sprintf("%d shards", m.Follows)
+	if m.Leaving > 0 {
+		text += fmt.Sprintf(", and %d kept for their old epochs", m.Leaving)
+	}
+	return text
+}
+
+func membersCommand(a *app) *cobra.Command {
+	return withOperator(&cobra.Command{
+		Use:   "members",
+		Short: "List the sealers and nodes, and what each node holds",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			roster, err := a.roster(cmd)
+			if err != nil {
+				return err
+			}
+			members := make([]wire.Member, len(roster.Sealers))
+			for i, p := range roster.Sealers {
+				members[i].PeerInfo = p
+			}
+			for _, m := range append(members, roster.Nodes...) {
+				object := map[string]any{"name": m.ID.String(), "url": m.URL, "domain": m.Domain, "site": m.Site}
+				holds := ""
+				if !m.ID.IsSealer() {
+					object["draining"], object["shards"], object["shards_leaving"] = m.Draining, m.Follows, m.Leaving
+					holds = "  " + describeHoldings(m)
+				}
+				if m.Draining {
+					holds += "; draining"
+				}
+				if err := a.print(object, "%-10v %-28s %-14s%s", m.ID, inline([]byte(m.URL)), inline([]byte(m.Domain)), holds); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	})
+}
+
+func drainCommand(a *app) *cobra.Command {
+	var undo, noWait bool
+	cmd := withOperator(&cobra.Command{
+		Use:   "drain NODE...",
+		Short: "Move every shard off some nodes, and wait until they are empty",
+		Long: "Move every shard off some nodes, which keep serving meanwhile, and wait until they are empty. That\n" +
+			"takes at least the proof window, because a node proves a shard's old epochs until they leave it.\n" +
+			"Ctrl-C ends only the wait.",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			nodes := make([]wire.Peer, len(args))
+			for i, name := range args {
+				if nodes[i], err = parseNode(name); err != nil {
+					return err
+				}
+			}
+			return operatorError(a.drain(cmd, nodes, undo, !noWait))
+		},
+	})
+	cmd.Flags().BoolVar(&undo, "undo", false, "let the nodes hold shards again")
+	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the draining has begun")
+	return cmd
+}
+
+func (a *app) drain(cmd *cobra.Command, nodes []wire.Peer, undo, wait bool) error {
+	op, err := a.operator(cmd)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		change, state := wire.Amendment{Drain: node}, "draining"
+		if undo {
+			change, state = wire.Amendment{Undrain: node}, "active"
+		}
+		if _, err := op.Amend(cmd.Context(), change); err != nil {
+			return err
+		}
+		if err := a.print(map[string]any{"name": node.String(), "state": state}, "%v is %s", node, state); err != nil {
+			return err
+		}
+	}
+	if undo || !wait {
+		return nil
+	}
+	for _, node := range nodes {
+		var shown string
+		err := op.AwaitEmpty(cmd.Context(), node, func(m wire.Member) {
+			if holds := describeHoldings(m); holds != shown {
+				if shown = holds; m.Follows == 0 && m.Leaving > 0 {
+					holds += "; those must leave the proof window, which takes five minutes by default"
+				}
+				a.warn("%v still has %s", node, holds)
+			}
+		})
+		if cmd.Context().Err() != nil {
+			return fmt.Errorf("stopped waiting; %v goes on draining", node)
+		} else if err != nil {
+			return err
+		}
+		err = a.print(map[string]any{"name": node.String(), "state": "empty"}, "%v is empty; 'shardroot remove %v' takes it out for good", node, node)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func removeCommand(a *app) *cobra.Command {
+	var force bool
+	cmd := withOperator(&cobra.Command{
+		Use:   "remove NODE",
+		Short: "Take an empty node out of the registry for good",
+		Long:  "Take an empty node out of the registry for good. Every other process then refuses its key.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			node, err := parseNode(args[0])
+			if err != nil {
+				return err
+			}
+			if _, err := a.amend(cmd, wire.Amendment{Remove: node, Force: force}); err != nil {
+				return err
+			}
+			return a.print(map[string]any{"name": node.String(), "state": "removed"}, "%v is removed, and stops by itself; delete its folder", node)
+		},
+	})
+	cmd.Flags().BoolVar(&force, "force", false, "remove a node that still holds shards, if each has two other healthy replicas")
+	return cmd
+}

@@ -1,0 +1,80 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/internal/app/operator"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file holds what the commands that need an operator's credential share.
+
+const operatorFlag = "operator"
+
+// withOperator gives cmd the flag that app.operator reads.
+func withOperator(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String(operatorFlag, "", "an operator's credential `file` (default "+registry.OperatorFile+" beside the config)")
+	return cmd
+}
+
+// readSecret reads the file that a flag names, or else the one called name beside the config.
+func (a *app) readSecret(cmd *cobra.Command, flag, name string) ([]byte, error) {
+	if path := cmd.Flag(flag).Value.String(); path != "" {
+		return os.ReadFile(path)
+	}
+	config, err := a.configPath()
+	if err != nil {
+		return nil, err
+	}
+	data, err := os.ReadFile(filepath.Join(filepath.Dir(config), name))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("there is no %s beside %s: name it with --%s", name, config, flag)
+	}
+	return data, err
+}
+
+// operator connects to the sealers for a command that withOperator prepared.
+func (a *app) operator(cmd *cobra.Command) (*operator.Operator, error) {
+	config, err := a.clientConfig()
+	if err != nil {
+		return nil, err
+	}
+	credential, err := a.readSecret(cmd, operatorFlag, registry.OperatorFile)
+	if err != nil {
+		return nil, err
+	}
+	return operator.Open(cmd.Context(), config, credential)
+}
+
+// amend commits one change, and returns the newest epoch at that moment.
+func (a *app) amend(cmd *cobra.Command, change wire.Amendment) (uint64, error) {
+	op, err := a.operator(cmd)
+	if err != nil {
+		return 0, err
+	}
+	epoch, err := op.Amend(cmd.Context(), change)
+	return epoch, operatorError(err)
+}
+
+// operatorError gives a sealer's refusal its exit code.
+func operatorError(err error) error {
+	if _, refused := errors.AsType[*wire.Failure](err); refused {
+		return withCode(exitRefused, err)
+	}
+	return err
+}
+
+func parseNode(name string) (wire.Peer, error) {
+	p, err := wire.ParsePeer(name)
+	if err != nil || p.IsSealer() {
+		return 0, usageErrorf("%q is not a node's name, such as node-7", name)
+	}
+	return p, nil
+}

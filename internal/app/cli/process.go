@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
+)
+
+func init() {
+	register(groupOperate, serveCommand)
+	register(groupOperate, func(a *app) *cobra.Command { return processCommand(a, pki.Node) })
+	register(groupOperate, func(a *app) *cobra.Command { return processCommand(a, pki.Sealer) })
+}
+
+func processCommand(a *app, role pki.Role) *cobra.Command {
+	var (
+		dir     string
+		options daemon.Options
+		level   slog.Level
+	)
+	cmd := &cobra.Command{
+		Use:   string(role) + " --dir FOLDER",
+		Short: "Run one " + string(role),
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if dir == "" {
+				return usageErrorf("--dir must name the folder that init wrote for this %s", role)
+			}
+			folder, err := registry.ReadProcess(dir)
+			if err != nil {
+				return err
+			}
+			if folder.Role() != role {
+				return usageErrorf("%s is the folder of %v, not of a %s", dir, folder.Self.ID, role)
+			}
+			options.Log = a.logger(level)
+			return daemon.Run(cmd.Context(), folder, options)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&dir, "dir", "", fmt.Sprintf("the `folder` that init wrote for this %s", role))
+	addResourceFlags(flags, &options.Resources)
+	flags.StringVar(&options.Bind, "bind", "", "the `address` to listen on (default: all, or loopback if its own address is)")
+	flags.StringVar(&options.PeerProxy, "peer-proxy", "", "dial this `address` in place of every peer, for fault tests")
+	flags.IntVar(&options.ProfilePort, "pprof-port", 0, "serve Go profiles on this loopback `port`")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
+	if role == pki.Sealer {
+		flags.BoolVar(&options.TrustDisk, "trust-disk", false,
+			"start without enough other sealers to vouch for this disk; if it is an old copy, sealed writes can be lost")
+	}
+	return cmd
+}
+
+type serveFlags struct {
+	resources   daemon.Resources
+	bind        string
+	profilePort int
+}
+
+func (f *serveFlags) add(flags *pflag.FlagSet) {
+	addResourceFlags(flags, &f.resources)
+	flags.StringVar(&f.bind, "bind", "", "the `address` to listen on (default: all, or loopback if the machine's own address is)")
+	flags.IntVar(&f.profilePort, "pprof-port", 0, profilePortsUsage)
+}
+
+func serveCommand(a *app) *cobra.Command {
+	var f serveFlags
+	cmd := &cobra.Command{
+		Use:   "serve FOLDER",
+		Short: "Run all the nodes and sealers of one machine, and restart any that ends",
+		Args:  cobra.ExactArgs(1),
+		RunE:  func(cmd *cobra.Command, args []string) error { return a.serve(cmd.Context(), args[0], f) },
+	}
+	f.add(cmd.Flags())
+	return cmd
+}
+
+func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	folders, err := registry.ReadMachine(dir)
+	if err != nil {
+		return err
+	}
+	lock, err := lockfile.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
+	for i := range commandLines {
+		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
+	}
+	daemon.Supervise(ctx, commandLines, a.stderr, a.logger(slog.LevelInfo))
+	return nil
+}
+
+const profilePortsUsage = "serve Go profiles on loopback, one `port` for each process from this one up, nodes first"
+
+// logger returns a structured log on standard error, in JSON with --json.
+func (a *app) logger(level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if a.json {
+		return slog.New(slog.NewJSONHandler(a.stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(a.stderr, options))
+}

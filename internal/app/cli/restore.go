@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/tools/backup"
+)
+
+func init() { register(groupOperate, restoreCommand) }
+
+func restoreCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore FOLDER --from OLD_CONFIG",
+		Short: "Load an export into a new registry",
+		Long: "Load the export in FOLDER into the new, empty registry that --config names, and prove that it\n" +
+			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
+			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n\n" +
+			"To bring back one lost shard of a running registry, see docs/backups.md instead.",
+		Example: "  shardroot --config new/client.json restore backups/monday --from old/reader.json",
+		Args:    cobra.ExactArgs(1),
+	}
+	from := cmd.Flags().String("from", "", "a config `file` of the exported registry, whose key checks the export")
+	fill := cmd.Flags().String("fill-from", "", "take the shards that FOLDER lacks from the earlier export in this `folder`")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *from == "" {
+			return usageErrorf("--from must name a config of the registry that was exported, such as its reader.json")
+		}
+		return clientError(a.restore(cmd.Context(), args[0], *from, *fill))
+	}
+	return cmd
+}
+
+func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Span, err error) {
+	config, err := client.LoadConfig(oldConfig)
+	if err != nil {
+		return nil, nil, err
+	}
+	v, err := config.Verifier()
+	if err != nil {
+		return nil, nil, err
+	}
+	if e, err = backup.Open(v, dir); err != nil {
+		return nil, nil, err
+	}
+	var older *backup.Export
+	if fillDir != "" {
+		if older, err = backup.Open(v, fillDir); err != nil {
+			return nil, nil, err
+		}
+	}
+	for _, checked := range []*backup.Export{e, cmp.Or(older, e)} {
+		if err := config.Witnesses.Check(v.Key(), checked.Signed); err != nil {
+			return nil, nil, fmt.Errorf("%s: %w", checked.Dir, err)
+		}
+	}
+	spans, err = backup.Plan(e, older)
+	return e, spans, err
+}
+
+func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error {
+	e, spans, err := planRestore(dir, oldConfig, fillDir)
+	if err != nil {
+		return err
+	}
+	filled := 0
+	for _, s := range spans {
+		if s.From != e {
+			filled++
+			a.warn("the keys from %s up to %s go back to epoch %d", a.showKey(s.Lo), a.showBound(s.Hi), s.From.Signed.Epoch)
+		}
+	}
+	c, err := a.connect(client.Options{WritePatience: importPatience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	checked, written, compared := a.progress("Parts checked"), a.progress("Records sealed"), a.progress("Parts compared")
+	done, err := backup.Restore(ctx, c, spans, backup.RestoreEvents{Checked: checked.set, Written: written.set, Compared: compared.set})
+	for _, p := range []*progress{checked, written, compared} {
+		p.clear()
+	}
+	if err != nil {
+		return err
+	}
+	return a.print(map[string]any{
+		"records": done.Records, "written": done.Written, "epoch": done.Epoch, "from_epoch": e.Signed.Epoch, "shards_filled": filled,
+	}, "restored %s from epoch %d, %d of them in this run; the new registry holds them all by its epoch %d.\n"+
+		"Give readers its reader.json: their old registry key checks none of its roots.",
+		count(done.Records, "record"), e.Signed.Epoch, done.Written, done.Epoch)
+}

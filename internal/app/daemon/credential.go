@@ -1,0 +1,76 @@
+package daemon
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/app/operator"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+const (
+	// watchInterval is how often the identity file is read for a new certificate.
+	watchInterval = 5 * time.Second
+	// A process that is out of service asks why after watchInterval, and then ever
+	// less often, up to maxStandingInterval.
+	maxStandingInterval = 5 * time.Minute
+)
+
+// loadCredential reads the identity file, and goes on watching it.
+func (p *process) loadCredential(ctx context.Context) error {
+	path := p.Path(registry.IdentityFile)
+	loaded, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if p.credential, err = pki.NewCredential([]byte(p.Authority), loaded); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if p.credential.Identity().Peer() != p.Self.ID || pki.Fingerprint(p.credential.Certificate()) != p.Self.Key {
+		return fmt.Errorf("%s is not the certificate and key of %v", path, p.Self.ID)
+	}
+	go p.watchCredential(ctx, path, loaded)
+	return nil
+}
+
+// watchStanding ends a process that was removed or replaced, which would
+// otherwise wait for ever for peers that refuse it.
+func (p *process) watchStanding(ctx context.Context, inService func() bool) {
+	for pause := watchInterval; wait.For(ctx, pause); {
+		if inService() {
+			pause = watchInterval
+			continue
+		}
+		if operator.Expelled(ctx, p.gate.current(), p.credential) {
+			p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+			os.Exit(exitExpelled)
+		}
+		pause = min(2*pause, maxStandingInterval)
+	}
+}
+
+// watchCredential takes up a new identity file, and asks the sealers for one when it is due.
+func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
+	for wait.For(ctx, watchInterval) {
+		if time.Now().After(pki.RenewalDue(p.credential.Certificate())) {
+			if err := operator.Renew(ctx, p.gate.current(), nil); err != nil {
+				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)
+			}
+		}
+		found, err := os.ReadFile(path)
+		if err != nil || bytes.Equal(found, loaded) {
+			continue
+		}
+		loaded = found
+		if err := p.credential.Renew(found); err != nil {
+			p.Log.Error("keeping the old certificate", "err", err)
+		} else {
+			p.Log.Info("using a new certificate", "expires", p.credential.Certificate().NotAfter)
+		}
+	}
+}

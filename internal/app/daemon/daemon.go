@@ -1,0 +1,94 @@
+// Package daemon runs a node or a sealer as a real process: it gives a Machine
+// its sockets, clock and cores, and serves its HTTP ports.
+//
+// A process is crash-only. It stops by exiting, and starts in the same way
+// whether it was asked to stop, was killed, or lost power.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
+)
+
+// A process started by hand assumes that it is one of aloneShare on its machine.
+const aloneShare = 2
+
+// Options are the choices of whoever starts a process.
+type Options struct {
+	Resources
+	Log *slog.Logger
+	// Bind is the address to listen on. By default it is every interface, unless
+	// the process's own address is a loopback one.
+	Bind string
+	// PeerProxy is transport.Config.Proxy.
+	PeerProxy string
+	// ProfilePort, unless zero, serves pprof on loopback.
+	ProfilePort int
+	// TrustDisk lets a sealer start without its peers' word (R14).
+	TrustDisk bool
+}
+
+// A process is what Run has set up by the time that a role's own code starts.
+type process struct {
+	*registry.Process
+	Options
+	env        *env
+	gate       *gate
+	credential *pki.Credential
+}
+
+// Run runs a node or a sealer until ctx ends. The program must exit after it,
+// since jobs may still be using the disk.
+func Run(ctx context.Context, folder *registry.Process, options Options) error {
+	lock, err := lockfile.Lock(folder.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	p := &process{Process: folder, Options: options}
+	p.Log = p.Log.With("process", p.Self.ID.String())
+	p.Resources = p.orShare(folder, aloneShare)
+	p.apply(p.Self.ID.IsSealer())
+	p.gate = newGate(folder, p.Log)
+	if err := p.loadCredential(ctx); err != nil {
+		return err
+	}
+	ports, err := p.listen()
+	if err != nil {
+		return err
+	}
+
+	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit}
+	open := p.openNode
+	if p.Self.ID.IsSealer() {
+		open, config.Host = p.openSealer, p.gate.host
+	} else {
+		config.QueueBytes = int(p.MemoryBytes / queueShare)
+	}
+	p.env = newEnv(ctx, p.Resources, config)
+	p.env.gate = p.gate
+	p.env.Learn(p.Settings.Sealers)
+	go p.env.Serve(ports.peers)
+	var site lateHandler
+	p.serveHTTP(ports, &site)
+	m, handler, err := open(ctx)
+	if err != nil {
+		if errors.Is(err, context.Canceled) {
+			return nil
+		}
+		return fmt.Errorf("start %v: %w", p.Self.ID, err)
+	}
+	p.env.hosted.Store(&m)
+	site.Store(&handler)
+	p.Log.Info("started", "url", p.Self.URL, "cores", p.Cores, "memory_mib", p.MemoryBytes>>20)
+	p.env.run(ctx, m, p.env.Now)
+	p.Log.Info("stopped")
+	return nil
+}

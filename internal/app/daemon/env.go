@@ -1,0 +1,119 @@
+package daemon
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/keyshare"
+	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+var errStarting = &wire.Failure{Code: wire.Unavailable, Detail: "the process is starting"}
+
+// An env is the machine.Env of a real process, and its transport.Handler.
+type env struct {
+	*loop
+	*jobs
+	*transport.Transport
+
+	ctx     context.Context
+	started time.Time
+	random  *rand.ChaCha8
+	log     *slog.Logger
+	self    wire.Peer
+	key     *keyshare.Holder
+	gate    *gate
+	// A sealer paces its large replies to nodes.
+	keyPacer, mapPacer *pacer
+	// hosted is nil while the process fetches the manifest and opens its disk.
+	hosted atomic.Pointer[machine.Machine]
+}
+
+func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
+	var seed [32]byte
+	cryptorand.Read(seed[:])
+	e := &env{loop: newLoop(r.MemoryBytes), ctx: ctx, started: time.Now(), random: rand.NewChaCha8(seed), log: config.Log}
+	config.Handler = e
+	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
+	e.self = config.Credential.Identity().Peer()
+	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
+	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
+	return e
+}
+
+func (e *env) Now() time.Duration  { return time.Since(e.started) }
+func (e *env) Wall() time.Time     { return time.Now() }
+func (e *env) Rand() *rand.ChaCha8 { return e.random }
+func (e *env) Log() *slog.Logger   { return e.log }
+
+func (e *env) Learn(peers []wire.PeerInfo) {
+	peers = e.gate.learn(peers)
+	e.Transport.Learn(peers)
+	e.key.Learn(peers)
+}
+
+// Fail exits at once. Nothing is flushed or closed, since that could pass off
+// a failed write as a good one (R13).
+func (e *env) Fail(err error) {
+	e.log.Error("stopping", "err", err)
+	os.Exit(1)
+}
+
+func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
+	m := e.hosted.Load()
+	if m == nil {
+		return
+	}
+	if from.IsSealer() {
+		switch message := message.(type) {
+		case *wire.Notice:
+			e.key.Notice(message)
+		case *wire.Assignment:
+			e.key.Assignment(message)
+		}
+	}
+	if receive := func() { (*m).Receive(from, message) }; e.inCrowd(from) {
+		e.deliverLast(e.ctx, receive, sizeBytes)
+	} else {
+		e.deliver(e.ctx, receive, sizeBytes)
+	}
+}
+
+// inCrowd reports whether p is one of the many nodes that this sealer faces.
+func (e *env) inCrowd(p wire.Peer) bool { return e.self.IsSealer() && !p.IsSealer() }
+
+func (e *env) PeerDown(p wire.Peer) {
+	if m := e.hosted.Load(); m != nil {
+		e.Post(func() { (*m).PeerDown(p) })
+	}
+}
+
+func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	var (
+		answer func(wire.Peer, wire.Message) (wire.Message, error)
+		pacer  *pacer
+	)
+	switch request.(type) {
+	case *wire.SliceRequest, *wire.ManifestRequest:
+		answer, pacer = e.key.Answer, e.keyPacer
+	default:
+		m := e.hosted.Load()
+		if m == nil {
+			return nil, errStarting
+		}
+		if answer = (*m).Answer; listsEveryShard(request) {
+			pacer = e.mapPacer
+		}
+	}
+	if pacer == nil || !e.inCrowd(from) {
+		return answer(from, request)
+	}
+	return pacer.answer(e.ctx, func() (wire.Message, error) { return answer(from, request) })
+}

@@ -1,0 +1,100 @@
+package daemon
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/admin"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// A gate decides who may speak on the peer port. A certificate is not enough:
+// its key must be the one by which the ledger knows that peer.
+type gate struct {
+	log *slog.Logger
+
+	// These are set once the process has opened its disk.
+	revoked atomic.Pointer[pki.Revocations]
+	desk    atomic.Pointer[admin.Desk] // only a sealer's
+
+	mu     sync.RWMutex
+	folder registry.Process // with the newest sealers
+	keys   map[wire.Peer]wire.Hash
+}
+
+func newGate(folder *registry.Process, log *slog.Logger) *gate {
+	return &gate{log: log, folder: *folder, keys: map[wire.Peer]wire.Hash{}}
+}
+
+// learn records the keys of peers, and returns them with the newest of each
+// sealer. A new sealer goes into the process's folder, since after enough
+// changes none of the first would be there to name the others.
+func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	seats, changed := wire.NewerSeats(g.folder.Settings.Sealers, peers)
+	if g.folder.Settings.Sealers = seats; changed {
+		if err := g.folder.Save(); err != nil {
+			g.log.Error("cannot record a new sealer", "err", err)
+		}
+	}
+	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
+	for _, p := range peers {
+		if !p.ID.IsSealer() {
+			newest = append(newest, p)
+		}
+	}
+	for _, p := range newest {
+		g.keys[p.ID] = p.Key
+	}
+	return newest
+}
+
+// current returns the process's folder as it is now.
+func (g *gate) current() *registry.Process {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return new(g.folder)
+}
+
+func (g *gate) ledger() *ledger.State {
+	if desk := g.desk.Load(); desk != nil {
+		return desk.Sealer.State()
+	}
+	return nil
+}
+
+// admit is transport.Config.Admit. A node that is not known here gets in, since
+// it may be newer than what this process has heard: it can fetch only what is
+// public, and a sealer with an old disk must see its signed root (R14).
+func (g *gate) admit(p wire.Peer, key wire.Hash) error {
+	g.mu.RLock()
+	want, known := g.keys[p]
+	g.mu.RUnlock()
+	if state := g.ledger(); state != nil && state.Node(p) != nil {
+		want, known = state.Node(p).Key, true
+	}
+	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) {
+		return fmt.Errorf("%v was removed or replaced", p)
+	}
+	if (known || p.IsSealer()) && key != want {
+		return fmt.Errorf("%v is not known by the key that was shown", p)
+	}
+	return nil
+}
+
+// host is transport.Config.Host.
+func (g *gate) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
+	desk := g.desk.Load()
+	if desk == nil {
+		return nil, errStarting
+	}
+	return desk.Answer(ctx, visitor, request)
+}

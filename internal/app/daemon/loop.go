@@ -1,0 +1,131 @@
+package daemon
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+const (
+	// The messages that wait for the loop take maxInboxBytes, or one part in inboxShare of
+	// the budget if that is less. Then the transport stops reading, and the senders' queues fill.
+	maxInboxBytes = 64 << 20
+	inboxShare    = 32
+	// eventOverheadBytes is about what the smallest message takes once decoded.
+	eventOverheadBytes = 256
+	// crowdTurn is how many of a crowd's messages are taken before the loop looks
+	// for anything else. They take about a millisecond.
+	crowdTurn = 256
+)
+
+// A loop runs a Machine's methods and posted functions one at a time.
+type loop struct {
+	inbox, crowdInbox *semaphore.Weighted
+	inboxBytes        int64
+	wake              chan struct{}
+
+	mu     sync.Mutex
+	posted []func()
+	crowd  []func() // messages that everything else overtakes
+}
+
+func newLoop(budgetBytes int64) *loop {
+	bytes := min(maxInboxBytes, budgetBytes/inboxShare)
+	return &loop{inbox: semaphore.NewWeighted(bytes), crowdInbox: semaphore.NewWeighted(bytes), inboxBytes: bytes, wake: make(chan struct{}, 1)}
+}
+
+// Post implements machine.Env.
+func (l *loop) Post(f func()) { l.add(&l.posted, f) }
+
+func (l *loop) add(queue *[]func(), f func()) {
+	l.mu.Lock()
+	*queue = append(*queue, f)
+	l.mu.Unlock()
+	l.rouse()
+}
+
+func (l *loop) rouse() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// deliver waits for room in the inbox, and posts the receipt of a message.
+func (l *loop) deliver(ctx context.Context, receive func(), sizeBytes int) {
+	l.admit(ctx, l.inbox, &l.posted, receive, sizeBytes)
+}
+
+// deliverLast is deliver for a message from a crowd. However many of those wait,
+// they delay other messages, finished jobs and ticks by one crowdTurn.
+func (l *loop) deliverLast(ctx context.Context, receive func(), sizeBytes int) {
+	l.admit(ctx, l.crowdInbox, &l.crowd, receive, sizeBytes)
+}
+
+func (l *loop) admit(ctx context.Context, inbox *semaphore.Weighted, queue *[]func(), receive func(), sizeBytes int) {
+	weight := min(int64(sizeBytes+eventOverheadBytes), l.inboxBytes)
+	if inbox.Acquire(ctx, weight) == nil {
+		l.add(queue, func() {
+			receive()
+			inbox.Release(weight)
+		})
+	}
+}
+
+// take returns what is to run now, and keeps spare for what is posted next.
+func (l *loop) take(spare []func()) (running []func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	turn := l.crowd[:min(len(l.crowd), crowdTurn)]
+	running, l.posted = l.posted, spare[:0]
+	running = append(running, turn...)
+	clear(turn)
+	if l.crowd = l.crowd[len(turn):]; len(l.crowd) > 0 {
+		l.rouse()
+	}
+	return running
+}
+
+// run drives m until ctx ends. A tick comes after whatever was waiting when it
+// fell due, a crowd aside, so that a late loop does not take its own backlog for a
+// peer's silence.
+func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Duration) {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	sleeper, _ := m.(machine.Sleeper)
+	var (
+		running          []func()
+		earliest, setFor time.Duration
+	)
+	for {
+		tick := false
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+			tick = true
+		case <-l.wake:
+		}
+		running = l.take(running)
+		for i, f := range running {
+			running[i] = nil
+			f()
+		}
+		if tick {
+			earliest = now() + machine.TickInterval
+			m.Tick()
+		}
+		due := earliest
+		if sleeper != nil {
+			due = max(due, sleeper.TickDue())
+		}
+		if tick || due != setFor {
+			setFor = due
+			timer.Reset(due - now())
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package daemon
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
+)
+
+// maxProfilers is how many connections the port for profiles takes.
+const maxProfilers = 8
+
+// ports are a process's listeners. Those that it does not have are nil.
+type ports struct{ peers, public, publishers, profile net.Listener }
+
+// listen takes every port before the disk is touched, so that a busy one fails at once.
+func (p *process) listen() (ports, error) {
+	var l ports
+	addrs := map[*net.Listener]string{
+		&l.peers:      p.Self.Addr,
+		&l.public:     strings.TrimPrefix(p.Self.URL, "http://"),
+		&l.publishers: strings.TrimPrefix(p.Self.WriteURL, "https://"),
+	}
+	for listener, addr := range addrs {
+		if addr == "" {
+			continue
+		}
+		host, port, err := net.SplitHostPort(addr)
+		if err != nil {
+			return l, err
+		}
+		if p.Bind != "" || host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			host = p.Bind
+		}
+		if *listener, err = net.Listen("tcp", net.JoinHostPort(host, port)); err != nil {
+			return l, fmt.Errorf("%v: %w", p.Self.ID, err)
+		}
+	}
+	var err error
+	if p.ProfilePort != 0 {
+		l.profile, err = net.Listen("tcp", net.JoinHostPort("127.0.0.1", strconv.Itoa(p.ProfilePort)))
+	}
+	return l, err
+}
+
+func (p *process) serveHTTP(l ports, site http.Handler) {
+	files := openfiles.Of(p.Self.ID.IsSealer())
+	serve := func(listener net.Listener, handler http.Handler, maxConnections int) {
+		p.env.Fail(api.NewHTTPServer(handler, p.Log, maxConnections).Serve(listener))
+	}
+	go func() { p.env.Fail(api.NewPublicServer(site, p.Log, files.PublicPort).Serve(l.public)) }()
+	if l.publishers != nil {
+		// A request waits seconds for its seal, so without HTTP/2 a busy publisher
+		// would need a hundred connections to each node.
+		config := p.credential.ServerConfig(tls.VerifyClientCertIfGiven)
+		config.NextProtos = []string{"h2", "http/1.1"}
+		go serve(tls.NewListener(l.publishers, config), site, files.PublisherPort)
+	}
+	if l.profile != nil {
+		mux := http.NewServeMux()
+		mux.HandleFunc("/debug/pprof/", pprof.Index)
+		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+		go serve(l.profile, mux, maxProfilers)
+	}
+}
+
+// A lateHandler refuses requests until it is given the handler for them, so
+// that a client tries another node while this one opens its disk.
+type lateHandler struct{ atomic.Pointer[http.Handler] }
+
+func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if handler := h.Load(); handler != nil {
+		(*handler).ServeHTTP(w, r)
+	} else if r.URL.Path != httpwire.PathLive {
+		w.Header().Set("Content-Type", httpwire.TypeJSON)
+		w.WriteHeader(httpwire.Recovering.HTTPStatus())
+		_ = json.NewEncoder(w).Encode(httpwire.Errorf(httpwire.Recovering, "%v", errStarting)) // Only a client that has gone fails it.
+	}
+}
+
+// metrics returns the figures that every process has.
+func (p *process) metrics() []api.Metric {
+	stats := &p.env.Stats
+	return []api.Metric{
+		{Name: "memory_budget_bytes", Help: "The process's memory budget.", Value: float64(p.MemoryBytes)},
+		{Name: "peer_connections", Help: "Open connections to nodes and sealers.", Value: float64(stats.Connections.Load())},
+		{Name: "peer_sent_bytes_total", Help: "Bytes of messages queued for nodes and sealers.", Counter: true, Value: float64(stats.SentBytes.Load())},
+		{Name: "peer_received_bytes_total", Help: "Bytes of messages from nodes and sealers.", Counter: true, Value: float64(stats.ReceivedBytes.Load())},
+		{Name: "peer_dropped_messages_total", Help: "Messages that found no room in a queue, or no address.", Counter: true, Value: float64(stats.Dropped.Load())},
+	}
+}

@@ -1,0 +1,92 @@
+package daemon
+
+import (
+	"cmp"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/sys/priority"
+)
+
+const (
+	// maxDefaultMemoryBytes is where larger caches stop paying for themselves.
+	maxDefaultMemoryBytes = 8 << 30
+	// assumedMemoryBytes is taken for the machine's where there is no /proc.
+	assumedMemoryBytes = 8 << 30
+	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
+	// little of it has pointers, and fresh memory is not.
+	gcPercent = 100
+	// minHugePageBytes is the budget from which rounding up to huge pages is worth it.
+	minHugePageBytes = 1 << 30
+	// minSealerCores keeps sealing quick on a crowded machine, since every node waits for it.
+	minSealerCores = 4
+)
+
+// Resources are what one process may use. A zero field takes its default.
+type Resources struct {
+	MemoryBytes int64
+	Cores       int
+}
+
+// orShare fills r's zero fields with p's part of this machine, when it runs so
+// many processes in all. Half of the memory is left to the file cache. Cores
+// are given out twice over, since processes are seldom busy at the same moment.
+func (r Resources) orShare(p *registry.Process, processes int) Resources {
+	machineCores := runtime.GOMAXPROCS(0)
+	cores := (2*machineCores + processes - 1) / processes
+	if p.Self.ID.IsSealer() {
+		cores = max(cores, minSealerCores)
+	}
+	r.MemoryBytes = cmp.Or(r.MemoryBytes, min(max(machineMemoryBytes()/2/int64(processes), MinMemoryBytes), maxDefaultMemoryBytes))
+	r.Cores = cmp.Or(r.Cores, min(cores, machineCores))
+	if !p.Self.ID.IsSealer() {
+		r.Cores = min(r.Cores, int(r.MemoryBytes/coreBytes))
+	}
+	return r
+}
+
+// machineMemoryBytes returns the machine's memory, or its container's if that is less.
+func machineMemoryBytes() int64 {
+	total := int64(assumedMemoryBytes)
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
+			total = int64(*info.MemTotalBytes)
+		}
+	}
+	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
+		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+			total = min(total, limit)
+		}
+	}
+	return total
+}
+
+// apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
+//
+// Bulk jobs run on at most Cores threads and the runtime has more, so a read
+// never waits out a bulk job's time slice in Go's scheduler: the kernel runs
+// the thread that has just woken. A node's compactions take threads too.
+func (r Resources) apply(sealer bool) {
+	priority.Enable()
+	if r.MemoryBytes >= minHugePageBytes {
+		adviseHugePages(r.MemoryBytes)
+	}
+	spare, offHeapBytes := 1+r.Cores/4, int64(0)
+	if !sealer {
+		spare, offHeapBytes = 2*spare, node.OffHeapBytes(r.liveBytes())
+	}
+	runtime.GOMAXPROCS(r.Cores + spare)
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(r.runtimeBytes() - offHeapBytes)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+}

@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+// This file is what a machine asks of the sealers for itself.
+
+func byKey(credential *pki.Credential) func(wire.PeerInfo) *tls.Config {
+	return func(p wire.PeerInfo) *tls.Config { return pki.KnownServer(credential, p.Key) }
+}
+
+// Expelled reports whether a sealer says that p was removed or replaced. The
+// peer ports would only hang up on it.
+func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credential) bool {
+	_, err := visit[*wire.Done](ctx, p.Settings.Sealers, byKey(credential), &wire.StandingRequest{})
+	failure, answered := errors.AsType[*wire.Failure](err)
+	return answered && failure.Code == wire.Denied
+}
+
+// Join uses an invitation, and writes the new process's folder within a
+// machine's folder. The private keys are made here and never leave. Called again
+// with the same arguments, it finishes an interrupted join or returns the result.
+func Join(ctx context.Context, invitation *Invitation, machineDir string) (*registry.Process, error) {
+	applicant, err := registry.Apply(machineDir, invitation.Digest())
+	if err != nil {
+		return nil, err
+	} else if applicant.Joined != nil {
+		return applicant.Joined, nil
+	}
+	request := &wire.JoinRequest{Secret: invitation.Secret, Signer: [32]byte(applicant.Signer)}
+	if request.Request, err = applicant.Key.Request(); err != nil {
+		return nil, err
+	}
+	welcome, err := visit[*wire.Welcome](ctx, invitation.Sealers, byKey(nil), request)
+	if err != nil {
+		return nil, err
+	}
+	return applicant.Admit(welcome)
+}
+
+// Renew gives a node or sealer a new certificate for its key, which a running
+// process picks up by itself. The sealers sign it, unless an authority is given.
+func Renew(ctx context.Context, p *registry.Process, authority *pki.Authority) error {
+	old, err := os.ReadFile(p.Path(registry.IdentityFile))
+	if err != nil {
+		return err
+	}
+	key, err := pki.ParseKey(old)
+	if err != nil {
+		return err
+	}
+	pair := pki.KeyPair{Key: key.PEM()}
+	if authority != nil {
+		host, _, splitErr := net.SplitHostPort(p.Self.Addr)
+		pair.Certificate, err = authority.Certify(pki.PeerIdentity(p.Self.ID), key.Public(), pki.DefaultLifetime, host)
+		err = errors.Join(splitErr, err)
+	} else {
+		pair.Certificate, err = askRenewal(ctx, p, old)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := pki.NewCredential([]byte(p.Authority), pair.PEM()); err != nil {
+		return fmt.Errorf("the new certificate is not good for this registry: %w", err)
+	}
+	return p.WriteIdentity(pair)
+}
+
+func askRenewal(ctx context.Context, p *registry.Process, identity []byte) ([]byte, error) {
+	credential, err := pki.NewCredential([]byte(p.Authority), identity)
+	if err != nil {
+		return nil, fmt.Errorf("only the authority can renew this certificate: %w", err)
+	}
+	renewal, err := visit[*wire.Renewal](ctx, p.Settings.Sealers, byKey(credential), &wire.RenewRequest{})
+	if err != nil {
+		return nil, err
+	}
+	return renewal.Certificate, nil
+}

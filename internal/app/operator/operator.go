@@ -1,0 +1,169 @@
+// Package operator is the client of the sealers' package admin. It does what an
+// operator may do to a running registry, and what a machine does to join one.
+//
+// Each change is committed when its call returns, and nodes hear of it with the
+// next epoch. Every call can be repeated safely. A refusal is a *wire.Failure.
+package operator
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+const (
+	// patience is how long the sealers are tried in turn, with a pause between
+	// rounds that grows by roundPause each time.
+	patience   = 30 * time.Second
+	roundPause = 250 * time.Millisecond
+
+	// A Hold's lease lasts leaseEpochs, which is 10 minutes of 2 s epochs and half
+	// a minute of the shortest. It is renewed every leaseRenewal.
+	leaseEpochs  = 300
+	leaseRenewal = 5 * time.Second
+	// releaseTimeout is short, since a lease that is not ended runs out by itself.
+	releaseTimeout = 5 * time.Second
+
+	drainPoll = 500 * time.Millisecond
+)
+
+// An Operator acts with one operator's credential. It is safe for concurrent use.
+type Operator struct {
+	tls *tls.Config
+
+	mu      sync.Mutex
+	sealers []wire.PeerInfo
+}
+
+// Open finds the sealers of the registry that config names. The credential is
+// the content of a file such as operator.pem.
+func Open(ctx context.Context, config client.Config, credential []byte) (*Operator, error) {
+	holder, err := pki.NewCredential([]byte(config.CA), credential)
+	if err != nil {
+		return nil, fmt.Errorf("the operator's credential is not good for this registry: %w", err)
+	}
+	if id := holder.Identity(); id.Role != pki.Operator {
+		return nil, fmt.Errorf("the credential is that of %v, not of an operator", id)
+	}
+	c, err := client.New(config, client.Options{})
+	if err != nil {
+		return nil, err
+	}
+	defer c.Close()
+	layout, err := c.Layout(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("find the sealers: %w", err)
+	}
+	o := &Operator{tls: holder.ClientConfig(func(id pki.Identity) bool { return id.Role == pki.Sealer })}
+	for _, p := range layout.Sealers {
+		o.sealers = append(o.sealers, wire.PeerInfo{Addr: p.PeerAddress})
+	}
+	return o, nil
+}
+
+// visit asks each sealer in turn, round after round, until one decides.
+func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config func(wire.PeerInfo) *tls.Config, request wire.Message) (reply T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	last := errors.New("none is known")
+	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
+		var unknown error // what a sealer said that may only be behind
+		for _, sealer := range sealers {
+			reply, err = wire.As[T](transport.Visit(ctx, sealer.Addr, config(sealer), request))
+			failure, answered := errors.AsType[*wire.Failure](err)
+			switch {
+			case answered && failure.Code == wire.NotHeld:
+				unknown = err
+			case err == nil || answered && failure.Code != wire.Unavailable:
+				return reply, err
+			case ctx.Err() == nil:
+				last = fmt.Errorf("%s: %s", sealer.Addr, err.Error()) // Not wrapped: it is no refusal.
+			}
+		}
+		if unknown != nil {
+			return reply, unknown
+		}
+		wait.For(ctx, pause)
+	}
+	return reply, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last)
+}
+
+func ask[T wire.Message](ctx context.Context, o *Operator, request wire.Message) (T, error) {
+	o.mu.Lock()
+	sealers := o.sealers
+	o.mu.Unlock()
+	return visit[T](ctx, sealers, func(wire.PeerInfo) *tls.Config { return o.tls }, request)
+}
+
+// Amend commits a change, and returns the newest epoch at that moment.
+func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, err error) {
+	done, err := ask[*wire.Done](ctx, o, &a)
+	if err != nil {
+		return 0, err
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.sealers = slices.Clone(done.Sealers)
+	return done.Epoch, nil
+}
+
+// Roster returns the sealers, the pins and one node, or with a zero node all of them.
+func (o *Operator) Roster(ctx context.Context, node wire.Peer) (*wire.Roster, error) {
+	return ask[*wire.Roster](ctx, o, &wire.RosterRequest{Node: node})
+}
+
+// Hold keeps an epoch provable until release is called or ctx ends. If this
+// process dies first, the sealers let the epoch go by themselves.
+func (o *Operator) Hold(ctx context.Context, epoch uint64) (release func(), err error) {
+	holder := rand.Uint64() | 1
+	lease := func(ctx context.Context, epochs uint32) error {
+		_, err := o.Amend(ctx, wire.Amendment{Lease: &wire.Lease{Holder: holder, Epoch: epoch, Epochs: epochs}})
+		return err
+	}
+	if err := lease(ctx, leaseEpochs); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for wait.For(ctx, leaseRenewal) {
+			_ = lease(ctx, leaseEpochs) // If every renewal fails, reads of the epoch will say that it is gone.
+		}
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+		defer cancel()
+		_ = lease(ctx, 0)
+	})
+	return func() {
+		stop()
+		renewing.Wait()
+	}, nil
+}
+
+// AwaitEmpty waits until a draining node holds nothing, and reports what it
+// still holds meanwhile.
+func (o *Operator) AwaitEmpty(ctx context.Context, node wire.Peer, progress func(wire.Member)) error {
+	for ; ctx.Err() == nil; wait.For(ctx, drainPoll) {
+		roster, err := o.Roster(ctx, node)
+		switch {
+		case err != nil:
+			return err
+		case len(roster.Nodes) != 1 || !roster.Nodes[0].Draining:
+			return fmt.Errorf("%v is no longer draining", node)
+		case roster.Nodes[0].Follows+roster.Nodes[0].Leaving == 0:
+			return nil
+		}
+		progress(roster.Nodes[0])
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,212 @@
+package registry
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Create makes a registry in dir, which must be empty or missing. That is the
+// only way in which one comes to exist (R13). It reports its progress through
+// the opening key, unless progress is nil. After an error it leaves dir empty.
+func Create(ctx context.Context, dir string, spec Spec, progress func(done, total int)) (*verify.RegistryKey, error) {
+	plan, err := spec.plan()
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	if entries, err := os.ReadDir(dir); err != nil {
+		return nil, err
+	} else if len(entries) > 0 {
+		return nil, fmt.Errorf("%s is not empty, and a registry is never written over", dir)
+	}
+	f := &founding{dir: dir, spec: spec, plan: plan}
+	if err := f.write(ctx, progress); err != nil {
+		return nil, errors.Join(err, empty(dir))
+	}
+	return f.key, nil
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+// A founding is a registry being written.
+type founding struct {
+	dir  string
+	spec Spec
+	*plan
+
+	nodes, sealers []*Process
+	manifest       *setup.Manifest
+	key            *verify.RegistryKey
+}
+
+func (f *founding) write(ctx context.Context, progress func(done, total int)) error {
+	for i, peers := range f.peers {
+		machineDir := f.spec.MachineDir(f.dir, i)
+		for _, info := range peers {
+			p := &Process{Self: info, Dir: filepath.Join(machineDir, info.ID.String())}
+			if info.ID.IsSealer() {
+				f.sealers = append(f.sealers, p)
+			} else {
+				f.nodes = append(f.nodes, p)
+			}
+		}
+	}
+	if err := f.writeOpeningKey(ctx, progress); err != nil {
+		return err
+	}
+	if err := f.commitEmptyPages(ctx); err != nil {
+		return err
+	}
+	for _, step := range []func() error{f.shareOpeningKey, f.writeSigners, f.writeCredentials, f.writeSealerDisks} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	// Everything is durable before the file that marks the registry as whole.
+	if err := syncTree(f.dir); err != nil {
+		return err
+	}
+	f.spec.Version = formatVersion
+	path := filepath.Join(f.dir, specFile)
+	return errors.Join(writeJSON(path, f.spec), syncPath(path), syncPath(f.dir))
+}
+
+// writeOpeningKey puts the whole key in the first sealer's folder.
+func (f *founding) writeOpeningKey(ctx context.Context, progress func(done, total int)) (err error) {
+	dir := f.sealers[0].Path(KeyDir)
+	if f.spec.Key == nil {
+		params := scheme.Params{Shape: f.shape}
+		rand.Read(params.ID[:])
+		f.manifest, err = setup.Generate(ctx, vfs.Default, dir, params, progress)
+		return err
+	}
+	f.manifest = f.spec.Key.Manifest
+	// Copying slice by slice checks each against the manifest.
+	source := setup.NewFolder(vfs.Default, f.spec.Key.Dir, f.manifest, nil)
+	copied := setup.NewFolder(vfs.Default, dir, f.manifest, source.Piece)
+	err = setup.EachShard(ctx, f.shape.Shards(), progress, func(shard uint32) error {
+		_, err := copied.Slice(shard)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("copy the opening key: %w", err)
+	}
+	return setup.WriteManifest(vfs.Default, dir, f.manifest)
+}
+
+// shareOpeningKey gives the other sealers the manifest, with which they fetch
+// the rest. Those on the first sealer's machine use its copy.
+func (f *founding) shareOpeningKey() error {
+	first := f.sealers[0]
+	for _, p := range f.sealers[1:] {
+		err := os.MkdirAll(p.Dir, 0o700)
+		switch {
+		case err != nil:
+		case filepath.Dir(p.Dir) == filepath.Dir(first.Dir):
+			err = os.Symlink(filepath.Join("..", filepath.Base(first.Dir), KeyDir), p.Path(KeyDir))
+		default:
+			err = setup.WriteManifest(vfs.Default, p.Path(KeyDir), f.manifest)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeSigners makes the sealers' signing keys, which complete the registry key.
+func (f *founding) writeSigners() (err error) {
+	public := make([]ed25519.PublicKey, len(f.sealers))
+	for i, p := range f.sealers {
+		if public[i], err = p.NewSigner(); err != nil {
+			return err
+		}
+	}
+	if f.key, err = verify.NewRegistryKey(f.manifest.Params, f.manifest.VerifyingKey, public); err != nil {
+		return err
+	}
+	f.genesis.RegistryKey = f.key.Bytes()
+	return nil
+}
+
+func (f *founding) writeSealerDisks() error {
+	for _, p := range f.sealers {
+		if err := sealer.Create(vfs.Default, p.Path(DataDir), &f.genesis); err != nil {
+			return fmt.Errorf("create %v: %w", p.Self.ID, err)
+		}
+	}
+	return nil
+}
+
+// commitEmptyPages gives each founding shard its commitment: one empty page in slot 0.
+func (f *founding) commitEmptyPages(ctx context.Context) error {
+	const shardsPerCheck = 128
+	keys := setup.NewFolder(vfs.Default, f.sealers[0].Path(KeyDir), f.manifest, nil)
+	groups := slices.Collect(slices.Chunk(f.genesis.Shards, shardsPerCheck))
+	f.genesis.Terms = make([][]commitment.Point, len(f.genesis.Shards))
+	return setup.EachShard(ctx, len(groups), nil, func(group uint32) error {
+		shards, budget := groups[group], commitment.NewBudget(math.MaxInt32)
+		jobs := make([]commitment.Job, len(shards))
+		for i, s := range shards {
+			slice, err := keys.Slice(s.Shard)
+			if err != nil {
+				return err
+			}
+			digest := page.Digest(f.manifest.Params, s.Shard, 0, &page.Page{Lo: s.Lo, Hi: s.Hi})
+			jobs[i] = commitment.Job{Prover: commitment.NewProver(slice, budget), Values: commitment.Vector{}.With([]commitment.Change{{Value: digest}})}
+		}
+		reports, err := commitment.Prepare(jobs)
+		for i, report := range reports {
+			shards[i].Data, f.genesis.Terms[shards[i].Shard] = report.Data, report.Terms
+		}
+		return err
+	})
+}
+
+func syncTree(dir string) error {
+	// Syncs that run together share the file system's commits.
+	const syncsAtOnce = 64
+	var syncs errgroup.Group
+	syncs.SetLimit(syncsAtOnce)
+	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil {
+			syncs.Go(func() error { return syncPath(path) })
+		}
+		return err
+	})
+	return errors.Join(err, syncs.Wait())
+}
+
+func syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

@@ -1,0 +1,146 @@
+package registry
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/tools/importer"
+)
+
+// DefaultPort is the first port of a machine unless another is chosen.
+const DefaultPort = 7400
+
+// A node listens on three ports in a row: public reads, publishers and peers.
+// A sealer has the first and the last of these.
+const (
+	nodePorts   = 3
+	sealerPorts = 2
+)
+
+// A Machine is one host and the processes that it runs.
+type Machine struct {
+	Host    string `json:"host"` // its name or address, as peers and clients reach it
+	Port    int    `json:"port"` // the first of its ports
+	Nodes   int    `json:"nodes"`
+	Sealers int    `json:"sealers"`
+	Site    string `json:"site,omitempty"`
+	Domain  string `json:"domain,omitempty"` // the failure domain, if not the machine itself
+}
+
+// Ports returns how many ports the machine uses, from Port up.
+func (m Machine) Ports() int { return m.Nodes*nodePorts + m.Sealers*sealerPorts }
+
+var validHostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
+
+func (m Machine) validate() error {
+	switch {
+	case net.ParseIP(m.Host) == nil && !validHostName.MatchString(m.Host):
+		return fmt.Errorf("%q is not a host name or an IP address", m.Host)
+	case m.Nodes < 0 || m.Sealers < 0 || m.Nodes+m.Sealers == 0:
+		return fmt.Errorf("%s would run %d nodes and %d sealers", m.Host, m.Nodes, m.Sealers)
+	case m.Port < 1 || max(m.Port, m.Nodes, m.Sealers) > math.MaxUint16 || m.Port+m.Ports()-1 > math.MaxUint16:
+		return fmt.Errorf("%s has no room for %d nodes and %d sealers from port %d", m.Host, m.Nodes, m.Sealers, m.Port)
+	}
+	return nil
+}
+
+// peers returns the machine's processes, given how many of each kind earlier machines have.
+func (m Machine) peers(nodesBefore, sealersBefore int, domainPerProcess bool) []wire.PeerInfo {
+	port := m.Port - 1
+	nextAddr := func() string {
+		port++
+		return net.JoinHostPort(m.Host, strconv.Itoa(port))
+	}
+	peers := make([]wire.PeerInfo, m.Nodes+m.Sealers)
+	for i := range peers {
+		p := wire.PeerInfo{URL: "http://" + nextAddr(), Domain: m.Domain, Site: m.Site}
+		if i < m.Nodes {
+			p.ID, p.WriteURL = wire.Node(nodesBefore+i+1), "https://"+nextAddr()
+		} else {
+			p.ID = wire.Sealer(sealersBefore + i - m.Nodes + 1)
+		}
+		p.Addr = nextAddr()
+		if domainPerProcess {
+			p.Domain = p.ID.String()
+		} else if p.Domain == "" {
+			p.Domain = m.Host
+		}
+		peers[i] = p
+	}
+	return peers
+}
+
+// SpreadSealers gives one sealer each to count machines, taking sites in turn.
+func SpreadSealers(machines []Machine, count int) error {
+	if count > len(machines) {
+		return fmt.Errorf("%d sealers need as many machines, and there are %d", count, len(machines))
+	}
+	inSite := map[string]int{}
+	for range count {
+		var best *Machine
+		for i := range machines {
+			if m := &machines[i]; m.Sealers == 0 && (best == nil || inSite[m.Site] < inSite[best.Site]) {
+				best = m
+			}
+		}
+		best.Sealers = 1
+		inSite[best.Site]++
+	}
+	return nil
+}
+
+// ParseMachines reads a list of machines as CSV. The header names some of the
+// columns below, host among them, and a missing or empty cell takes the default.
+//
+//	host,nodes,sealers,site,domain,port
+//	10.0.0.1,3,1,east,rack-1,7400
+func ParseMachines(r io.Reader, defaults Machine) ([]Machine, error) {
+	table, err := importer.OpenTable(r, "host")
+	if err != nil {
+		return nil, err
+	}
+	var machines []Machine
+	for {
+		cells, line, err := table.Next(len(table.Header))
+		switch {
+		case errors.Is(err, io.EOF) && len(machines) == 0:
+			return nil, errors.New("want a line for each machine under the header")
+		case errors.Is(err, io.EOF):
+			return machines, nil
+		case err != nil:
+			return nil, err
+		}
+		m := defaults
+		for i, cell := range cells {
+			if err := m.set(table.Header[i], strings.TrimSpace(cell)); err != nil {
+				return nil, fmt.Errorf("line %d: %w", line, err)
+			}
+		}
+		machines = append(machines, m)
+	}
+}
+
+func (m *Machine) set(column, cell string) (err error) {
+	text := map[string]*string{"host": &m.Host, "site": &m.Site, "domain": &m.Domain}[column]
+	number := map[string]*int{"nodes": &m.Nodes, "sealers": &m.Sealers, "port": &m.Port}[column]
+	switch {
+	case column == "" && cell == "":
+	case text == nil && number == nil:
+		return fmt.Errorf("the header's %q is not host, nodes, sealers, site, domain or port", column)
+	case cell == "":
+	case text != nil:
+		*text = cell
+	default:
+		if *number, err = strconv.Atoi(cell); err != nil {
+			return fmt.Errorf("%s is %q, which is not a number", column, cell)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,182 @@
+package registry
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+// The files of a process's folder. Those outside DataDir change only with a new
+// certificate or sealer, and are enough to start again with that one empty.
+const (
+	processFile = "process.json"
+	// IdentityFile holds the process's certificate and private key.
+	IdentityFile = "identity.pem"
+	// SignerFile holds the key with which a sealer signs roots.
+	SignerFile = "signer.key"
+	// DeputyFile holds the key with which a sealer certifies nodes and sealers.
+	DeputyFile = "deputy.pem"
+	// KeyDir holds a sealer's copy of the opening key. A node keeps its own
+	// slices under this name in its DataDir.
+	KeyDir = "key"
+	// DataDir holds everything that the process stores.
+	DataDir = "data"
+	// RestoreDir is where an operator puts parts of an export, for a node whose
+	// shards have lost every replica.
+	RestoreDir = "restore"
+)
+
+// formatVersion is the version of process.json and registry.json.
+const formatVersion = 1
+
+// A Process is the content of a process.json: what a node or sealer is told
+// before it has heard from any other.
+type Process struct {
+	Version      int           `json:"version"`
+	Self         wire.PeerInfo `json:"self"`
+	Settings     wire.Settings `json:"settings"`
+	Authority    string        `json:"authority"`     // its certificate, in PEM
+	ManifestHash []byte        `json:"manifest_hash"` // names the opening key
+	// Invitation is the digest of the one with which it joined, if it did.
+	Invitation wire.Hash `json:"invitation,omitzero"`
+
+	// Dir is the folder that it was read from.
+	Dir string `json:"-"`
+}
+
+// ReadProcess reads the folder of a node or a sealer.
+func ReadProcess(dir string) (*Process, error) {
+	p := &Process{Dir: dir}
+	if err := readJSON(p.Path(processFile), p, &p.Version); err != nil {
+		return nil, fmt.Errorf("%s is not the folder of a node or sealer: %w", dir, err)
+	}
+	if err := checkSettings(&p.Settings); err != nil {
+		return nil, fmt.Errorf("%s is damaged: %w", p.Path(processFile), err)
+	}
+	return p, nil
+}
+
+// ReadMachine reads the folders of all the processes of one machine, nodes first.
+func ReadMachine(dir string) ([]*Process, error) {
+	processes, err := readProcesses(dir)
+	if err == nil && len(processes) == 0 {
+		err = fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
+	}
+	return processes, err
+}
+
+// readProcesses passes over hidden folders, which are those of unfinished joins.
+func readProcesses(dir string) ([]*Process, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	var processes []*Process
+	for _, entry := range entries {
+		folder := filepath.Join(dir, entry.Name())
+		if _, err := os.Stat(filepath.Join(folder, processFile)); err != nil || strings.HasPrefix(entry.Name(), ".") {
+			continue
+		}
+		p, err := ReadProcess(folder)
+		if err != nil {
+			return nil, err
+		}
+		processes = append(processes, p)
+	}
+	slices.SortFunc(processes, func(a, b *Process) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
+	return processes, nil
+}
+
+// Path returns the path of a file in the process's folder.
+func (p *Process) Path(name string) string { return filepath.Join(p.Dir, name) }
+
+// Role returns pki.Node or pki.Sealer, which is also the command that runs p.
+func (p *Process) Role() pki.Role { return pki.PeerIdentity(p.Self.ID).Role }
+
+// Write creates the process's folder, with its certificate and private key.
+func (p *Process) Write(identity pki.KeyPair) error {
+	p.Version = formatVersion
+	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
+		return err
+	}
+	if err := os.WriteFile(p.Path(IdentityFile), identity.PEM(), 0o600); err != nil {
+		return err
+	}
+	return writeJSON(p.Path(processFile), p)
+}
+
+// WriteIdentity replaces the certificate and key of a process that may be running.
+func (p *Process) WriteIdentity(identity pki.KeyPair) error {
+	return replaceFile(p.Path(IdentityFile), identity.PEM())
+}
+
+// Save replaces the process.json of a folder that exists.
+func (p *Process) Save() error {
+	data, err := encodeJSON(p)
+	if err != nil {
+		return err
+	}
+	return replaceFile(p.Path(processFile), data)
+}
+
+// replaceFile writes a private file. A reader, or a crash, finds it whole, old or new.
+func replaceFile(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, keepOwner(f, path), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(f.Name(), path), syncPath(filepath.Dir(path)))
+}
+
+// keepOwner gives f the owner of the file that it will replace, so that a
+// command run as root does not lock a process out of its own file.
+func keepOwner(f *os.File, path string) error {
+	if old, err := os.Stat(path); err == nil {
+		if owner, ok := old.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {
+			return f.Chown(int(owner.Uid), int(owner.Gid))
+		}
+	}
+	return nil
+}
+
+// readJSON fills v from a file, and checks the version that is one of v's fields.
+func readJSON(path string, v any, version *int) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if *version != formatVersion {
+		return fmt.Errorf("%s has format version %d, want %d", path, *version, formatVersion)
+	}
+	return nil
+}
+
+func encodeJSON(v any) ([]byte, error) {
+	data, err := json.MarshalIndent(v, "", "  ")
+	return append(data, '\n'), err
+}
+
+func writeJSON(path string, v any) error {
+	data, err := encodeJSON(v)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o644)
+}

@@ -1,0 +1,222 @@
+package commitment
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+)
+
+// A Checker checks reports, opening terms and top openings against a verifying
+// key, many with one multi-pairing. It is safe for concurrent use, and worth
+// keeping, because it caches.
+type Checker struct {
+	params     scheme.Params
+	top, lower []level
+	l          int64
+	stencil    *curve.Stencil
+	pairing    func() *curve.Pairing // with [1]_2, [b]_2, then each [a_i]_2
+
+	mu    sync.Mutex
+	deeds map[uint32]deedPoint
+}
+
+// A deedPoint is a shard's g_s, with the last deed that it was multiplied by.
+type deedPoint struct {
+	base, point Point
+	deed        Scalar
+}
+
+// NewChecker returns a Checker for a shape and a key that have been validated.
+func NewChecker(params scheme.Params, vk scheme.VerifyingKey) *Checker {
+	return &Checker{
+		params:  params,
+		top:     newLevels(params.Top),
+		lower:   newLevels(params.Lower),
+		l:       params.L(),
+		stencil: newStencil(params.Shape),
+		deeds:   map[uint32]deedPoint{},
+		pairing: sync.OnceValue(func() *curve.Pairing {
+			_, _, _, one := bn254.Generators()
+			return curve.NewPairing(append([]scheme.G2{one, vk.B}, vk.A...))
+		}),
+	}
+}
+
+func (c *Checker) slots() int { return c.lower[0].under * c.lower[0].radix }
+
+// An equation claims that e(one, [1]_2) * e(b, [b]_2) = prod e(a[i], [a_i]_2).
+type equation struct {
+	one, b Point
+	a      [1 + scheme.MaxLevels]Point
+}
+
+func (c *Checker) holds(e *equation) bool {
+	points := []Point{e.one, e.b}
+	for _, a := range e.a[:1+c.params.Levels()] {
+		points = append(points, *a.Neg(&a))
+	}
+	return onCurve(points...) && c.pairing().IsOne(points)
+}
+
+// A weighted is a list of points to be added with small weights.
+type weighted struct {
+	points  []Point
+	weights []int64
+}
+
+func (w *weighted) put(p Point, weight int64) {
+	w.points, w.weights = append(w.points, p), append(w.weights, weight)
+}
+
+func (w *weighted) reset() { w.points, w.weights = w.points[:0], w.weights[:0] }
+
+// A byDigit holds weighted points that belong to nodes, sorted by the node's
+// level and last digit. One pass over them then gives both sums that an
+// equation needs: for each level, and with each point times its digit.
+type byDigit [scheme.MaxLevels][scheme.MaxRadix]weighted
+
+// sum sets e.a[i+1] to the sum of level i's points, and returns the sum of all
+// points times their digits. It also runs what b holds.
+func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
+	sums := make([]Point, len(d)*scheme.MaxRadix)
+	for i := range d {
+		for digit, w := range &d[i] {
+			if len(w.points) > 0 {
+				b.weigh(&sums[i*scheme.MaxRadix+digit], w.points, w.weights)
+			}
+		}
+	}
+	b.run()
+	var all weighted
+	for i := range d {
+		start := len(all.points)
+		for digit, p := range sums[i*scheme.MaxRadix:][:scheme.MaxRadix] {
+			if !p.IsInfinity() {
+				all.put(p, int64(digit))
+			}
+		}
+		if len(all.points) > start {
+			b.total(&e.a[1+i], all.points[start:])
+		}
+	}
+	b.weigh(&timesDigits, all.points, all.weights)
+	b.run()
+	return timesDigits
+}
+
+// faultWeight returns a weight for a check that looks for faults, not for an
+// attacker. It is never zero, so one bad point never passes. No value comes more
+// than once in 2,048 draws, so no errors cancel more often than that. Whether good
+// points pass does not depend on the weights, so a simulation stays repeatable.
+func faultWeight() int64 { return shortWeight(rand.Uint32()) }
+
+// shortWeight makes three signed digits of twelve random bits, so that the
+// weight costs three additions.
+func shortWeight(random uint32) (weight int64) {
+	const digits, places = 3, 8
+	for i := range digits {
+		weight += (1 - 2*int64(random&1)) << (i*places + int(random>>1%places))
+		random >>= 4
+	}
+	return weight
+}
+
+// A SealedTop is what the sealers say of one shard at one epoch.
+type SealedTop struct {
+	Shard   uint32
+	Lo, Hi  []byte
+	Data    Point
+	Opening Opening
+}
+
+// ErrBadTop means that a shard's range, data or top opening does not fit the
+// root. None of those checked with it may be served.
+var ErrBadTop = errors.New("a top opening does not fit the root")
+
+// CheckTops returns nil only if each shard's top levels open root to its deed
+// and data (R15). That guards a node against faults of the sealers. It does not
+// prove the data to someone who distrusts them (condition 9).
+func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
+	shards := c.params.Shards()
+	for _, t := range tops {
+		if int64(t.Shard) >= int64(shards) || len(t.Opening.A) != len(c.top) {
+			return ErrBadTop
+		}
+	}
+	var (
+		a          byDigit
+		own, b     weighted
+		total, one Scalar
+	)
+	for i, deed := range c.deedPoints(tops) {
+		t, r := &tops[i], faultWeight()
+		for j, l := range c.top {
+			a[j][int(t.Shard)/l.under%l.radix].put(t.Opening.A[j], r)
+		}
+		own.put(deed, -r)
+		own.put(t.Data, -r)
+		b.put(t.Opening.B, -r)
+		total.Add(&total, one.SetInt64(r))
+	}
+	var (
+		e            equation
+		work         batch
+		roots, minus Point
+	)
+	work.move(&roots, []Point{root}, []Scalar{total})
+	work.weigh(&minus, own.points, own.weights)
+	work.weigh(&e.one, b.points, b.weights)
+	timesDigits := a.sum(&work, &e)
+	work.weigh(&e.b, []Point{roots, minus, timesDigits}, []int64{c.l, c.l, 1})
+	work.run()
+	if !c.holds(&e) {
+		return ErrBadTop
+	}
+	return nil
+}
+
+// deedPoints returns d_s*g_s for each shard.
+func (c *Checker) deedPoints(tops []SealedTop) []Point {
+	known := make([]deedPoint, len(tops))
+	c.mu.Lock()
+	for i, t := range tops {
+		known[i] = c.deeds[t.Shard]
+	}
+	c.mu.Unlock()
+
+	var unmapped []*deedPoint
+	var fields [][2]fp.Element
+	for i := range known {
+		if k := &known[i]; k.base.IsInfinity() || !onCurve(k.base, k.point) {
+			*k = deedPoint{}
+			unmapped, fields = append(unmapped, k), append(fields, c.params.DeedField(tops[i].Shard))
+		}
+	}
+	bases := make([]Point, len(fields))
+	curve.MapToG1(bases, fields)
+	for i, k := range unmapped {
+		k.base = bases[i]
+	}
+	var b batch
+	for i, t := range tops {
+		if k, deed := &known[i], c.params.Deed(t.Lo, t.Hi); k.deed != deed {
+			k.deed, k.point = deed, Point{}
+			b.move(&k.point, []Point{k.base}, []Scalar{deed})
+		}
+	}
+	b.run()
+
+	points := make([]Point, len(tops))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, t := range tops {
+		c.deeds[t.Shard], points[i] = known[i], known[i].point
+	}
+	return points
+}

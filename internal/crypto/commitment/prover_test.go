@@ -1,0 +1,369 @@
+package commitment_test
+
+import (
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+)
+
+const testShard = 1
+
+// The top radix is the largest, so that L is more than the lower levels need.
+var testShape = scheme.Shape{Top: []int{6}, Lower: []int{4, 4, 4}}
+
+// A state is a shard after one batch.
+type state struct {
+	seq    uint64
+	values Vector
+	commitment.Report
+}
+
+// checkLikeFresh compares an opening with that of a Prover that has seen nothing else.
+func checkLikeFresh(t rapid.TB, p *commitment.Prover, slice *commitment.Slice, s state, slot uint32) {
+	t.Helper()
+	got, err := p.Open(s.seq, s.values, s.Data, slot)
+	want, wantErr := commitment.NewProver(slice, commitment.NewBudget(0)).Open(s.seq, s.values, s.Data, slot)
+	if err != nil || wantErr != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("seq %d, slot %d: got %v, %v; want %v, %v", s.seq, slot, got, err, want, wantErr)
+	}
+}
+
+func TestDeltasEqualRecomputation(t *testing.T) {
+	setup := committest.New(t, testShape)
+	slice := setup.Slice(t, testShard)
+	rapid.Check(t, func(t *rapid.T) {
+		budget := commitment.NewBudget(rapid.SampledFrom([]int64{0, 1 << 30}).Draw(t, "budget"))
+		primary, backup := commitment.NewProver(slice, budget), commitment.NewProver(slice, budget)
+		sealed, head := []state{{}}, state{}
+		for _, action := range rapid.SliceOfN(rapid.SampledFrom([]byte("wwwsssrrdf")), 8, 20).Draw(t, "actions") {
+			last, old := sealed[len(sealed)-1], rapid.SampledFrom(sealed).Draw(t, "old")
+			switch action {
+			case 'w':
+				next := state{seq: head.seq + 1, values: head.values.With(changesIn(setup.Params.Slots()).Draw(t, "changes"))}
+				reports, err := commitment.Prepare([]commitment.Job{
+					{Prover: primary, Seq: next.seq, Values: next.values},
+					{Prover: commitment.NewProver(slice, commitment.NewBudget(0)), Values: next.values},
+				})
+				moved, moveErr := commitment.MoveData([]commitment.Move{{Slice: slice, Data: head.Data, From: head.values, To: next.values}})
+				if err != nil || moveErr != nil {
+					t.Fatal(err, moveErr)
+				}
+				if !reflect.DeepEqual(reports[0], reports[1]) || moved[0] != reports[1].Data {
+					t.Fatalf("seq %d: deltas give %v and %v, want %v", next.seq, reports[0], moved[0], reports[1])
+				}
+				next.Report = reports[0]
+				head = next
+			case 's':
+				primary.Sealed(head.seq)
+				sealed = append(sealed, head)
+			case 'd':
+				primary.DropAfter(last.seq)
+				head = last
+			case 'f':
+				primary.Forget(old.seq)
+			case 'r':
+				if slots := slices.Sorted(maps.Keys(maps.Collect(old.values.All()))); len(slots) > 0 {
+					slot := rapid.SampledFrom(slots).Draw(t, "slot")
+					checkLikeFresh(t, primary, slice, old, slot)
+					checkLikeFresh(t, backup, slice, old, slot)
+				}
+			}
+		}
+		if got, want := head.Data, recompute(setup.Params, testShard, head.values); got != want {
+			t.Fatalf("data = %v, want %v", got, want)
+		}
+		primary.Close()
+		backup.Close()
+		if got := budget.UsedBytes(); got != 0 {
+			t.Fatalf("%d bytes stay charged after Close", got)
+		}
+	})
+}
+
+// history prepares and seals n states, each of which changes two of the used slots.
+func history(t *testing.T, p *commitment.Prover, n, used int) []state {
+	t.Helper()
+	random := newRandom(5)
+	values := filled(random, used)
+	var states []state
+	prepare(t, p, 0, values)
+	if err := p.ReadAll(); err != nil {
+		t.Fatal(err)
+	}
+	for seq := range uint64(n) {
+		values = dirtied(random, values, 2, used)
+		states = append(states, state{seq, values, prepare(t, p, seq, values)})
+		p.Sealed(seq)
+	}
+	return states
+}
+
+func checkHeld(t *testing.T, p *commitment.Prover, wantLive, wantThin []uint64) {
+	t.Helper()
+	if live, thin := p.Held(); !slices.Equal(live, wantLive) || !slices.Equal(thin, wantThin) {
+		t.Fatalf("live %v and thin %v, want %v and %v", live, thin, wantLive, wantThin)
+	}
+}
+
+func TestVersionsAreThinnedAndDropped(t *testing.T) {
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	s := history(t, p, 5, 50)[1]
+	checkHeld(t, p, []uint64{3, 4}, []uint64{0, 1, 2})
+
+	for seq := uint64(5); seq <= 8; seq++ {
+		prepare(t, p, seq, s.values)
+	}
+	p.Sealed(7)
+	checkHeld(t, p, []uint64{4, 7, 8}, []uint64{0, 1, 2, 3})
+	p.DropAfter(7)
+	p.Forget(3)
+	checkHeld(t, p, []uint64{4, 7}, []uint64{3})
+	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 0)
+	checkHeld(t, p, []uint64{4, 7}, []uint64{1, 3})
+}
+
+func TestTheLastMuchReadOldVersionKeepsItsLeaves(t *testing.T) {
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	states := history(t, p, 5, 50)
+	for _, c := range []struct {
+		seq, reads uint32
+		want       []int
+	}{{1, 6, []int{0, 0, 0, 0, 0}}, {1, 12, []int{0, 3, 0, 0, 0}}, {2, 16, []int{0, 0, 3, 0, 0}}} {
+		s := states[c.seq]
+		for slot := range c.reads {
+			checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
+		}
+		if got := p.MadeLeaves(); !slices.Equal(got, c.want) {
+			t.Errorf("after %d reads of seq %d, the versions keep %v leaves, want %v", c.reads, c.seq, got, c.want)
+		}
+	}
+	s := states[2]
+	for _, slot := range []uint32{15, 20} {
+		wrong := s.values.With([]commitment.Change{{Slot: slot, Value: number(1)}})
+		if _, err := p.Open(s.seq, wrong, s.Data, slot); !errors.Is(err, commitment.ErrMismatch) {
+			t.Errorf("slot %d: got %v, want ErrMismatch", slot, err)
+		}
+		checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
+	}
+}
+
+func TestProversStayWithinTheBudget(t *testing.T) {
+	const limit, oneState = 100 << 10, 16 << 10
+	setup, budget := committest.New(t, testShape), commitment.NewBudget(limit)
+	p := commitment.NewProver(setup.Slice(t, testShard), budget)
+	states := history(t, p, 100, 64)
+	if got := budget.UsedBytes(); got > limit+oneState || got < limit/2 {
+		t.Errorf("%d bytes are in use, want about %d", got, limit)
+	}
+	s := states[0]
+	checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, 7)
+	prepare(t, p, 100, s.values)
+	if _, thin := p.Held(); thin[0] != s.seq {
+		t.Errorf("the thin versions are %v, and lack the one being read", thin)
+	}
+}
+
+func TestValuesThatAreNotTheSealedOnesAreRefused(t *testing.T) {
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	states := history(t, p, 4, 20)
+	for _, prover := range []*commitment.Prover{p, setup.Prover(t, testShard)} {
+		for _, s := range states {
+			for _, slot := range []uint32{5, 40, 64} {
+				wrong := s.values.With([]commitment.Change{{Slot: slot, Value: number(1)}})
+				if _, err := prover.Open(s.seq, wrong, s.Data, slot); err == nil || (slot < 64 && !errors.Is(err, commitment.ErrMismatch)) {
+					t.Errorf("seq %d, slot %d: got %v, want ErrMismatch", s.seq, slot, err)
+				}
+			}
+			if _, err := prover.Open(s.seq, s.values, s.Data, 30); err == nil {
+				t.Errorf("seq %d: an unused slot was opened", s.seq)
+			}
+		}
+	}
+	checkHeld(t, p, []uint64{2, 3}, []uint64{0, 1})
+}
+
+func TestFlippedBitInAnyCachedTermIsNeverServed(t *testing.T) {
+	const used = 5
+	setup := committest.New(t, scheme.Shape{Top: []int{5}, Lower: []int{2, 3}})
+	random := newRandom(6)
+	// Each run reads an old and a new state, changes every slot, and reads again.
+	run := func(flip int, writeFirst bool) (results []any, cached int) {
+		p := setup.Prover(t, testShard)
+		states := history(t, p, 3, used)
+		open := func(s state, slots uint32) {
+			for slot := range slots {
+				o, err := p.Open(s.seq, s.values, s.Data, slot)
+				if err != nil {
+					t.Fatalf("point %d: %v", flip, err)
+				}
+				results = append(results, slices.Clone(o.A), o.B)
+			}
+		}
+		open(states[2], 1)
+		points := p.CachedPoints()
+		if flip >= 0 {
+			bit := random.Uint64() % 512
+			coordinate := &points[flip].X
+			if bit >= 256 {
+				coordinate = &points[flip].Y
+			}
+			coordinate[bit%256/64] ^= 1 << (bit % 64)
+		}
+		if !writeFirst {
+			open(states[0], used)
+			open(states[2], used)
+		}
+		next := state{seq: 3, values: filled(newRandom(7), used)}
+		next.Report = prepare(t, p, next.seq, next.values)
+		open(next, used)
+		return append(results, next.Report), len(points)
+	}
+	for _, writeFirst := range []bool{false, true} {
+		want, cached := run(-1, writeFirst)
+		for flip := range cached {
+			if got, _ := run(flip, writeFirst); !reflect.DeepEqual(got, want) {
+				t.Errorf("a flipped bit in point %d of %d was served", flip, cached)
+			}
+		}
+	}
+}
+
+func TestBatchCheckCatchesAWrongTermThatIsOnTheCurve(t *testing.T) {
+	setup := committest.New(t, testShape)
+	for _, damageU := range []bool{true, false} {
+		provers := []*commitment.Prover{setup.Prover(t, 0), setup.Prover(t, testShard), setup.Prover(t, 2)}
+		var jobs []commitment.Job
+		for _, p := range provers {
+			values := history(t, p, 1, 20)[0].values.With([]commitment.Change{{Slot: 9, Value: number(3)}})
+			jobs = append(jobs, commitment.Job{Prover: p, Seq: 1, Values: values})
+		}
+		u, p := provers[1].SlotTerm(9)
+		if damageU {
+			u.Double(u)
+		} else {
+			p.Double(p)
+		}
+		reports, err := commitment.Prepare(jobs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		checkOpen(t, setup, provers[1], testShard, 1, jobs[1].Values, reports[1], 8)
+	}
+}
+
+func TestAnotherShardsKeysAreRefused(t *testing.T) {
+	setup := committest.New(t, testShape)
+	keys, err := setup.Folder.ShardKeys(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	slice := commitment.NewSlice(setup.Checker, testShard, func(_ int, part commitment.Part) ([]Point, error) {
+		if part == commitment.Keys {
+			return keys.Keys, nil
+		}
+		own, err := setup.Folder.ShardKeys(testShard)
+		return own.Bases, err
+	})
+	_, err = commitment.Prepare([]commitment.Job{{Prover: commitment.NewProver(slice, commitment.NewBudget(0)), Values: filled(newRandom(8), 3)}})
+	if !errors.Is(err, commitment.ErrDamaged) {
+		t.Errorf("got %v, want ErrDamaged", err)
+	}
+}
+
+func TestReadersAndTheWriterShareAProver(t *testing.T) {
+	const used = 30
+	setup := committest.New(t, testShape)
+	slice, model := setup.Slice(t, testShard), setup.Prover(t, testShard)
+	states, p := history(t, model, 8, used), commitment.NewProver(slice, commitment.NewBudget(40<<10))
+	var readers sync.WaitGroup
+	for _, s := range states {
+		prepare(t, p, s.seq, s.values)
+		p.Sealed(s.seq)
+		for reader := range 3 {
+			readers.Go(func() {
+				for slot := range uint32(used) {
+					s := states[int(s.seq)*reader/2]
+					got, err := p.Open(s.seq, s.values, s.Data, slot)
+					want, _ := model.Open(s.seq, s.values, s.Data, slot)
+					if err != nil || !reflect.DeepEqual(got, want) {
+						t.Errorf("seq %d, slot %d: got %v, %v; want %v", s.seq, slot, got, err, want)
+					}
+				}
+			})
+		}
+	}
+	readers.Wait()
+}
+
+func TestLeavesAreMadeForTheFamiliesThatAreRead(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(9)
+	p, values := setup.Prover(t, testShard), filled(random, 50)
+	seq := uint64(0)
+	for _, c := range []struct {
+		reads      []uint32
+		wantLeaves int
+	}{{nil, 0}, {[]uint32{1, 2, 49}, 0}, {[]uint32{3, 20}, 2}, {[]uint32{21}, 3}, {nil, 3}} {
+		seq, values = seq+1, dirtied(random, values, 9, 50)
+		report := prepare(t, p, seq, values)
+		if got := p.Leaves(); got != c.wantLeaves {
+			t.Errorf("seq %d has %d leaves, want %d", seq, got, c.wantLeaves)
+		}
+		for _, slot := range c.reads {
+			checkOpen(t, setup, p, testShard, seq, values, report, slot)
+		}
+	}
+}
+
+func TestAReadersLeafIsCheckedBeforeItIsKept(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(11)
+	for _, damageU := range []bool{true, false} {
+		p, values := setup.Prover(t, testShard), filled(random, 20)
+		checkOpen(t, setup, p, testShard, 1, values, prepare(t, p, 1, values), 8)
+		if u, term := p.SlotTerm(9); damageU {
+			u.Double(u)
+		} else {
+			term.Double(term)
+		}
+		values = values.With([]commitment.Change{{Slot: 0, Value: number(3)}})
+		checkOpen(t, setup, p, testShard, 2, values, prepare(t, p, 2, values), 10)
+	}
+}
+
+func TestABackupThatKeptTermsForReadsCanReport(t *testing.T) {
+	setup, random := committest.New(t, testShape), newRandom(10)
+	p, values := setup.Prover(t, testShard), filled(random, 50)
+	reports, err := commitment.Prepare([]commitment.Job{{Prover: p, Seq: 1, Values: values, ForReads: true}})
+	if err != nil || reports[0].Terms != nil || reports[0].Data != recompute(setup.Params, testShard, values) {
+		t.Fatalf("got %v, %v; want the data alone", reports, err)
+	}
+	if !p.Ready(true) || p.Ready(false) {
+		t.Errorf("ready for reads: %v, and to report: %v; want true and false", p.Ready(true), p.Ready(false))
+	}
+	values = dirtied(random, values, 3, 50)
+	if got, want := prepare(t, p, 2, values), prepare(t, setup.Prover(t, testShard), 2, values); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// A much-read version opens a slot's neighbours too. The last family here is not full.
+func TestNeighboursOpenLikeSingleSlots(t *testing.T) {
+	const used = 62
+	slice := committest.New(t, testShape).Slice(t, testShard)
+	p := commitment.NewProver(slice, commitment.NewBudget(1<<30))
+	s := history(t, p, 1, used)[0]
+	for slot := range uint32(used) {
+		checkLikeFresh(t, p, slice, s, slot)
+	}
+}

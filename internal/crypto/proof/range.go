@@ -1,0 +1,169 @@
+package proof
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// Limits on one segment of a range proof. A longer range takes more segments.
+const (
+	MaxSegmentPages = 256
+	MaxSegmentCells = 16384
+	// fullBytes is the size at which AppendRange takes no further cell. It leaves
+	// room under MaxBytes for the largest cell and for every page's overhead.
+	fullBytes = 3 << 20
+)
+
+// A Question asks for the records in [Start, End). An empty End means no bound.
+type Question struct {
+	Start, End []byte
+	Limit      int  // the most records wanted; 0 means all
+	KeysOnly   bool // send each value's hash in its place
+}
+
+// AppendRange appends to dst one segment of the answer to q.
+//
+// The first of pages holds q.Start, and each other starts where the one before it
+// ends. The segment stops where pages, q or a limit on segments does, so there
+// may be too few pages or too many. Value returns a record's value, and is not
+// called if q.KeysOnly.
+func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record) ([]byte, error)) ([]byte, error) {
+	var runs []Run
+	var cells, records, size int
+	at, done := q.Start, false
+	for p := 0; p < min(len(pages), MaxSegmentPages) && !done; p++ {
+		o := &pages[p]
+		if !page.Within(at, o.Page.Lo, o.Page.Hi) {
+			return nil, errors.New("the pages of a range do not touch")
+		}
+		first := o.Page.Find(at)
+		var shown []Cell
+		for i := first; i < o.Page.Cells() && !done; i++ {
+			cell := Cell{Cell: o.Page.Cell(i)}
+			if len(cell.Key) > 0 && page.Within(cell.Key, at, q.End) {
+				records++
+				if cell.HasValue = !q.KeysOnly; cell.HasValue {
+					var err error
+					if cell.Value, err = value(cell.Record); err != nil {
+						return nil, err
+					}
+				}
+			}
+			shown = append(shown, cell)
+			at, cells, size = cell.Hi, cells+1, size+len(cell.Key)+len(cell.Value)
+			done = len(at) == 0 || !page.Below(at, q.End) || (q.Limit > 0 && records == q.Limit) ||
+				cells == MaxSegmentCells || size >= fullBytes
+		}
+		runs = append(runs, o.run(first, shown))
+	}
+	if len(runs) == 0 {
+		return nil, errors.New("a range proof needs a page")
+	}
+	return AppendRuns(dst, runs), nil
+}
+
+// AppendRuns appends the segment that consists of runs to dst.
+func AppendRuns(dst []byte, runs []Run) []byte {
+	return codec.Append(dst, walkSegment(&runs, scheme.Shape{}))
+}
+
+// ParseRange parses one segment. It has at least one run, each run has at least
+// one cell, and a run's keys ascend.
+func ParseRange(data []byte, shape scheme.Shape) ([]Run, error) {
+	var runs []Run
+	if err := decode(data, walkSegment(&runs, shape)); err != nil {
+		return nil, err
+	}
+	return runs, nil
+}
+
+func walkSegment(runs *[]Run, shape scheme.Shape) codec.Func {
+	return func(c *codec.C) {
+		c.Version(formatRange)
+		var before *Run
+		room := MaxSegmentCells
+		walkCount(c, runs, MaxSegmentPages)
+		for i := range *runs {
+			r := &(*runs)[i]
+			r.walkHead(c, shape, before)
+			walkCount(c, &r.Cells, room)
+			r.walkCells(c)
+			r.walkPath(c)
+			before, room = r, room-len(r.Cells)
+		}
+	}
+}
+
+// walkCount walks the length of a list, from 1 to limit, and makes the list when decoding.
+func walkCount[T any](c *codec.C, list *[]T, limit int) {
+	n := uint16(len(*list))
+	codec.Uint(c, &n)
+	if n == 0 || int(n) > limit {
+		c.Fail("a segment with too few or too many pages or cells")
+	} else if c.Decoding() {
+		*list = make([]T, n)
+	}
+}
+
+// walkHead walks r's position, opening and deed, leaving out what the run before
+// it, if there is one, has already given.
+func (r *Run) walkHead(c *codec.C, shape scheme.Shape, before *Run) {
+	r.walkPosition(c, shape)
+	var known []Point
+	if before != nil {
+		known = before.Opening.A
+	}
+	same := uint8(equalPrefix(r.Opening.A, known))
+	codec.Uint(c, &same)
+	if int(same) > len(known) {
+		c.Fail("an opening repeats points that were never sent")
+		return
+	}
+	r.Opening.walk(c, shape.Levels(), known[:same])
+	if equalPrefix(r.Opening.A, known) != int(same) {
+		c.Fail("an opening sends a point twice")
+	}
+	if before == nil || before.Shard != r.Shard {
+		walkNear(c, &r.DeedLo, nil)
+		walkNear(c, &r.DeedHi, r.DeedLo)
+	} else if c.Decoding() {
+		r.DeedLo, r.DeedHi = before.DeedLo, before.DeedHi
+	}
+}
+
+func equalPrefix(a, b []Point) (n int) {
+	for n < min(len(a), len(b)) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// walkCells walks the two outer fences and the records between them. The inner
+// fences follow from the keys.
+func (r *Run) walkCells(c *codec.C) {
+	if len(r.Cells) == 0 {
+		return
+	}
+	walkNear(c, &r.Cells[0].Lo, r.DeedLo)
+	base := r.Cells[0].Lo
+	for i := range r.Cells {
+		cell := &r.Cells[i]
+		walkNear(c, &cell.Key, base)
+		if c.Decoding() && i > 0 {
+			if bytes.Compare(base, cell.Key) >= 0 {
+				c.Fail("keys out of order")
+				return
+			}
+			cell.Lo = page.Fence(base, cell.Key)
+			r.Cells[i-1].Hi = cell.Lo
+		}
+		c.Bool(&cell.HasValue)
+		walkValue(c, cell)
+		base = cell.Key
+	}
+	walkNear(c, &r.Cells[len(r.Cells)-1].Hi, base)
+}

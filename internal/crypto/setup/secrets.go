@@ -1,0 +1,100 @@
+package setup
+
+import (
+	"fmt"
+	"math/big"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+)
+
+// Secrets are b, then a_0 to a_k. Whoever learns them can forge any proof, so
+// they are never written anywhere (condition 11).
+type Secrets []commitment.Scalar
+
+// NewSecrets draws independent, nonzero secrets from the operating system.
+func NewSecrets(shape scheme.Shape) (Secrets, error) {
+	s := make(Secrets, 2+shape.Levels())
+	for i := range s {
+		for s[i].IsZero() {
+			if _, err := s[i].SetRandom(); err != nil {
+				return nil, fmt.Errorf("draw a secret: %w", err)
+			}
+		}
+	}
+	return s, nil
+}
+
+// Erase overwrites the secrets. Copies made in computing with them last until
+// the process ends.
+func (s Secrets) Erase() { clear(s) }
+
+// VerifyingKey returns the secrets' public half.
+func (s Secrets) VerifyingKey() scheme.VerifyingKey {
+	points := make([]scheme.G2, len(s))
+	for i := range s {
+		points[i].ScalarMultiplicationBase(s[i].BigInt(new(big.Int)))
+	}
+	return scheme.VerifyingKey{B: points[0], A: points[1:]}
+}
+
+// factor returns a_i - digit*b. For i = 0 and digit 0 that makes a tag.
+func (s Secrets) factor(i, digit int) *commitment.Scalar {
+	f := new(commitment.Scalar).SetInt64(int64(digit))
+	return f.Sub(&s[1+i], f.Mul(f, &s[0]))
+}
+
+// Bases returns h for each of a shard's slots, and then its g_s.
+func Bases(params scheme.Params, shard uint32) []Point {
+	fields := make([][2]fp.Element, params.Slots(), params.Slots()+1)
+	for slot := range fields {
+		fields[slot] = params.SlotField(shard, uint32(slot))
+	}
+	fields = append(fields, params.DeedField(shard))
+	bases := make([]Point, len(fields))
+	curve.MapToG1(bases, fields)
+	return bases
+}
+
+// ShardKeys computes one shard number's part of the opening key.
+func (s Secrets) ShardKeys(params scheme.Params, shard uint32) *ShardKeys {
+	slots, width := params.Slots(), 1+params.Levels()
+	bases := Bases(params, shard)
+	k := &ShardKeys{Deed: []Point{bases[slots]}, Bases: bases[:slots], Keys: make([]Point, slots*width)}
+	out := make([]Point, len(bases))
+
+	// The tag and the top levels have one factor for the whole shard.
+	for i, digit := range append([]int{0}, params.TopDigits(shard)...) {
+		if i == 0 {
+			curve.ScaleAll(out[:slots], k.Bases, s.factor(0, 0))
+		} else {
+			curve.ScaleAll(out, bases, s.factor(i, digit))
+			k.Deed = append(k.Deed, out[slots])
+		}
+		for slot := range slots {
+			k.Keys[slot*width+i] = out[slot]
+		}
+	}
+	under := slots
+	in, at := make([]Point, 0, slots), make([]int, 0, slots)
+	for j, radix := range params.Lower {
+		i := 1 + len(params.Top) + j
+		under /= radix
+		for digit := range radix {
+			in, at = in[:0], at[:0]
+			for first := digit * under; first < slots; first += radix * under {
+				for slot := first; slot < first+under; slot++ {
+					in, at = append(in, k.Bases[slot]), append(at, slot)
+				}
+			}
+			curve.ScaleAll(out[:len(in)], in, s.factor(i, digit))
+			for n, slot := range at {
+				k.Keys[slot*width+i] = out[n]
+			}
+		}
+	}
+	return k
+}

@@ -1,3 +1,0 @@
-module github.com/shardroot/shardroot/internal/curve/_asm
-
-go 1.26.8

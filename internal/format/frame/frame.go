@@ -1,0 +1,60 @@
+// Package frame wraps the records of a node's log and of a sealer's files in
+// checksums.
+//
+// A frame is its payload's length, the CRC-32C of that length, the CRC-32C of
+// the payload, each as four little-endian bytes, and then the payload.
+package frame
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// Overhead is how many bytes a frame adds to its payload.
+const Overhead = 12
+
+// ErrBroken means that the bytes are not a whole frame as it was written.
+var ErrBroken = errors.New("checksum mismatch")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Append appends a frame that holds the encoding of w.
+func Append(dst []byte, w codec.Walker) []byte {
+	start := len(dst)
+	dst = codec.Append(append(dst, make([]byte, Overhead)...), w)
+	head, payload := dst[start:], dst[start+Overhead:]
+	binary.LittleEndian.PutUint32(head, uint32(len(payload)))
+	binary.LittleEndian.PutUint32(head[4:], crc32.Checksum(head[:4], castagnoli))
+	binary.LittleEndian.PutUint32(head[8:], crc32.Checksum(payload, castagnoli))
+	return dst
+}
+
+// Cut returns the payload of the first frame of data, and what follows it. With
+// ErrBroken, rest is set only if the frame's length could be trusted.
+func Cut(data []byte) (payload, rest []byte, err error) {
+	if len(data) < Overhead || crc32.Checksum(data[:4], castagnoli) != binary.LittleEndian.Uint32(data[4:]) {
+		return nil, nil, ErrBroken
+	}
+	end := Overhead + uint64(binary.LittleEndian.Uint32(data))
+	if end > uint64(len(data)) {
+		return nil, nil, ErrBroken
+	}
+	payload = data[Overhead:end:end]
+	if crc32.Checksum(payload, castagnoli) != binary.LittleEndian.Uint32(data[8:]) {
+		return nil, data[end:], ErrBroken
+	}
+	return payload, data[end:], nil
+}
+
+// Next is Cut that decodes the payload into w. An error other than ErrBroken
+// means an intact frame in a format that this program cannot read.
+func Next(data []byte, w codec.Walker) (rest []byte, err error) {
+	payload, rest, err := Cut(data)
+	if err != nil {
+		return rest, err
+	}
+	return rest, codec.Decode(payload, w)
+}

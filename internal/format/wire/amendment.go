@@ -1,0 +1,88 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// An Amendment is a change to the sealers' state that no node's report causes.
+// Its parts apply in order, up to the first that is refused.
+type Amendment struct {
+	// ID, unless zero, names it to the sealer that waits for the outcome.
+	ID        uint64
+	UnixMilli int64 // that sealer's clock
+
+	Nodes      []PeerInfo // new nodes, and new addresses of old ones
+	Pin, Unpin []uint64   // epochs
+	Lease      *Lease
+	Revoke     []Hash // fingerprints of keys or of names
+	// Drain, Undrain and Remove each name a node, or are zero.
+	Drain, Undrain, Remove Peer
+	// Force lets Remove take a node that still holds shards.
+	Force   bool
+	Invite  *Invite
+	Join    *Join
+	Consent *Signature // a sealer's, to the handover under way
+}
+
+// Walk implements codec.Walker.
+func (a *Amendment) Walk(c *codec.C) {
+	codec.Uint(c, &a.ID)
+	codec.Int(c, &a.UnixMilli)
+	codec.List(c, &a.Nodes)
+	codec.Each(c, &a.Pin, codec.Uint[uint64])
+	codec.Each(c, &a.Unpin, codec.Uint[uint64])
+	codec.Optional(c, &a.Lease)
+	codec.List(c, &a.Revoke)
+	for _, p := range []*Peer{&a.Drain, &a.Undrain, &a.Remove} {
+		codec.Uint(c, p)
+	}
+	c.Bool(&a.Force)
+	codec.Optional(c, &a.Invite)
+	codec.Optional(c, &a.Join)
+	codec.Optional(c, &a.Consent)
+}
+
+// A Lease keeps Epoch provable for Epochs more, in place of any earlier Lease
+// of the same Holder. Zero Epochs end it.
+type Lease struct {
+	Holder uint64 // random, and not zero
+	Epoch  uint64
+	Epochs uint32
+}
+
+// Walk implements codec.Walker.
+func (l *Lease) Walk(c *codec.C) {
+	codec.Uint(c, &l.Holder)
+	codec.Uint(c, &l.Epoch)
+	codec.Uint(c, &l.Epochs)
+}
+
+// An Invite lets whoever knows a secret become one node, or replace one sealer.
+type Invite struct {
+	Digest   Hash     // of the secret
+	Place    PeerInfo // its ID is the sealer to replace, or zero for a new node
+	ValidFor time.Duration
+}
+
+// Walk implements codec.Walker.
+func (i *Invite) Walk(c *codec.C) {
+	i.Digest.Walk(c)
+	i.Place.Walk(c)
+	codec.Int(c, &i.ValidFor)
+}
+
+// A Join uses an Invite up. Repeated with the same keys, it changes nothing more.
+type Join struct {
+	Digest Hash
+	Key    Hash     // becomes PeerInfo.Key
+	Signer [32]byte // the Ed25519 key with which a sealer will sign roots
+}
+
+// Walk implements codec.Walker.
+func (j *Join) Walk(c *codec.C) {
+	j.Digest.Walk(c)
+	j.Key.Walk(c)
+	c.Fixed(j.Signer[:])
+}

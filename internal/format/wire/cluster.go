@@ -1,0 +1,277 @@
+package wire
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// A Peer names a node or a sealer. Zero is nobody.
+type Peer uint32
+
+const sealerBit Peer = 1 << 31
+
+// Node returns the name of node n, counted from 1.
+func Node(n int) Peer { return Peer(n) }
+
+// Sealer returns the name of sealer n, counted from 1.
+func Sealer(n int) Peer { return Peer(n) | sealerBit }
+
+// IsSealer reports whether p is a sealer.
+func (p Peer) IsSealer() bool { return p&sealerBit != 0 }
+
+// Number returns p's number among its kind.
+func (p Peer) Number() int { return int(p &^ sealerBit) }
+
+func (p Peer) String() string {
+	if p.IsSealer() {
+		return fmt.Sprintf("sealer-%d", p.Number())
+	}
+	return fmt.Sprintf("node-%d", p.Number())
+}
+
+// ParsePeer reads what String wrote.
+func ParsePeer(name string) (Peer, error) {
+	_, digits, _ := strings.Cut(name, "-")
+	if n, err := strconv.ParseUint(digits, 10, 31); err == nil && n > 0 {
+		for _, p := range []Peer{Node(int(n)), Sealer(int(n))} {
+			if p.String() == name {
+				return p, nil
+			}
+		}
+	}
+	return 0, fmt.Errorf("%q is not a name such as node-7 or sealer-2", name)
+}
+
+// A Boot is the random, nonzero name of one run of one process.
+type Boot uint64
+
+// A Hash is a SHA-256 digest.
+type Hash [32]byte
+
+// Walk implements codec.Walker.
+func (h *Hash) Walk(c *codec.C) { c.Fixed(h[:]) }
+
+// MarshalText writes h in hex.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText reads what MarshalText wrote.
+func (h *Hash) UnmarshalText(text []byte) error {
+	if len(text) != hex.EncodedLen(len(h)) {
+		return errors.New("a hash is 64 hex digits")
+	}
+	_, err := hex.Decode(h[:], text)
+	return err
+}
+
+// PeerInfo says where a process is, and how it is known.
+type PeerInfo struct {
+	ID       Peer
+	Addr     string // host:port for nodes and sealers
+	URL      string // public reads, plain HTTP
+	WriteURL string // publishers, HTTPS; nodes only
+	Domain   string // failure domain (R12)
+	Site     string // optional group of domains
+	Key      Hash   // the fingerprint of its certificate's key; no other key speaks for it
+	Tenure   uint32 // for a sealer, how many machines had its seat before
+}
+
+// Removed reports whether p stands for a node that is gone for good.
+func (p *PeerInfo) Removed() bool { return p.Addr == "" && p.URL == "" && p.Key != Hash{} }
+
+// Addresses returns each host:port on which the process listens.
+func (p *PeerInfo) Addresses() []string {
+	all := []string{p.Addr, strings.TrimPrefix(p.URL, "http://"), strings.TrimPrefix(p.WriteURL, "https://")}
+	return slices.DeleteFunc(all, func(addr string) bool { return addr == "" })
+}
+
+// NewerSeats returns the sealers in seats, each replaced by any of a later
+// Tenure in heard, and whether there was one. It does not write to seats.
+func NewerSeats(seats, heard []PeerInfo) (newest []PeerInfo, changed bool) {
+	for _, p := range heard {
+		if p.Tenure == 0 {
+			continue
+		}
+		if i := slices.IndexFunc(seats, func(seat PeerInfo) bool { return seat.ID == p.ID && seat.Tenure < p.Tenure }); i >= 0 {
+			seats, changed = slices.Clone(seats), true
+			seats[i] = p
+		}
+	}
+	return seats, changed
+}
+
+// Walk implements codec.Walker.
+func (p *PeerInfo) Walk(c *codec.C) {
+	codec.Uint(c, &p.ID)
+	for _, s := range []*string{&p.Addr, &p.URL, &p.WriteURL, &p.Domain, &p.Site} {
+		c.String(s)
+	}
+	p.Key.Walk(c)
+	codec.Uint(c, &p.Tenure)
+}
+
+// A Position names a shard's state by the last batch applied to it. The zero
+// Position is a founding shard before its first batch.
+type Position struct {
+	Seq  uint64
+	Hash Hash // the batch's chain hash
+}
+
+// Walk implements codec.Walker.
+func (p *Position) Walk(c *codec.C) {
+	codec.Uint(c, &p.Seq)
+	c.Fixed(p.Hash[:])
+}
+
+// A Mark says that the cut at Seq was sealed in Epoch.
+type Mark struct{ Seq, Epoch uint64 }
+
+// Walk implements codec.Walker.
+func (m *Mark) Walk(c *codec.C) {
+	codec.Uint(c, &m.Seq)
+	codec.Uint(c, &m.Epoch)
+}
+
+// MaxEarlier is how many cuts before the newest a ShardState lists.
+const MaxEarlier = 4
+
+// ShardState is the sealers' committed record of one shard.
+type ShardState struct {
+	Shard  uint32
+	Lo, Hi []byte // the deed; an empty Hi has no bound
+
+	// Generation rises with every grant and every change of primary, member or range.
+	// A generation starts from the cut sealed when it was made (R8).
+	Generation  uint64
+	Primary     Peer // zero until the first grant
+	PrimaryBoot Boot
+
+	Members  []Peer // they attest; Members[0] is the preferred primary
+	Learners []Peer // they follow, and may replace a member once they hold the cut
+	Mirrors  []Peer // they follow and serve reads
+	// Leaving are former holders. They keep their data and serve the epochs
+	// they have, until R12 is met and those epochs have left the window.
+	Leaving []Peer
+
+	// SplitTo, unless zero, is a spare shard number reserved for this shard's
+	// upper half. The primary then closes a batch with a Split. When that is
+	// sealed, both halves get the parent's holders, the same primary and a new
+	// generation, and the child's cut is ChildPosition of the parent's.
+	SplitTo uint32
+
+	// Cut is the newest sealed state. A founding shard starts at the zero
+	// Position with the commitment of one empty page in slot 0.
+	Cut      Position
+	Data     bn254.G1Affine // D_s at Cut
+	CutEpoch uint64         // the epoch that sealed Cut
+	Earlier  []Mark         // the cuts just before it, oldest first
+}
+
+// Walk implements codec.Walker.
+func (s *ShardState) Walk(c *codec.C) {
+	codec.Uint(c, &s.Shard)
+	c.Bytes(&s.Lo)
+	c.Bytes(&s.Hi)
+	codec.Uint(c, &s.Generation)
+	codec.Uint(c, &s.Primary)
+	codec.Uint(c, &s.PrimaryBoot)
+	for _, peers := range []*[]Peer{&s.Members, &s.Learners, &s.Mirrors, &s.Leaving} {
+		codec.Each(c, peers, codec.Uint[Peer])
+	}
+	codec.Uint(c, &s.SplitTo)
+	s.Cut.Walk(c)
+	c.Point(&s.Data)
+	codec.Uint(c, &s.CutEpoch)
+	codec.List(c, &s.Earlier)
+}
+
+// Covers reports whether key lies in the shard's range.
+func (s *ShardState) Covers(key []byte) bool {
+	return page.Within(key, s.Lo, s.Hi)
+}
+
+// Follows reports whether p must keep up with the shard's batches.
+func (s *ShardState) Follows(p Peer) bool {
+	return slices.Contains(s.Members, p) || slices.Contains(s.Learners, p) || slices.Contains(s.Mirrors, p)
+}
+
+// Followers returns every node that must keep up with the shard's batches.
+func (s *ShardState) Followers() []Peer { return slices.Concat(s.Members, s.Learners, s.Mirrors) }
+
+// Scaling says when shards split, move and get mirrors. A zero stands for the
+// planner's default.
+type Scaling struct {
+	// MaxShards stops splits before the opening key runs out of shard numbers.
+	MaxShards int `json:"max_shards,omitempty"`
+	// SplitWrites is the writes a second at which a shard splits.
+	SplitWrites int `json:"split_writes,omitempty"`
+	// MirrorReads is the reads a second, for each core of a shard's holders, beyond
+	// which it gets mirrors.
+	MirrorReads int `json:"mirror_reads,omitempty"`
+	// ReplaceAfter is how long a node is down before its replicas are made anew.
+	ReplaceAfter time.Duration `json:"replace_after_ns,omitempty"`
+}
+
+// Spare returns how many more splits there can be, when unused of a key's
+// shard numbers are neither in use nor reserved.
+func (s *Scaling) Spare(numbers, unused int) int {
+	if s.MaxShards == 0 {
+		return unused
+	}
+	return max(0, min(unused, s.MaxShards-(numbers-unused)))
+}
+
+// Walk implements codec.Walker.
+func (s *Scaling) Walk(c *codec.C) {
+	for _, v := range []*int{&s.MaxShards, &s.SplitWrites, &s.MirrorReads} {
+		codec.Int(c, v)
+	}
+	codec.Int(c, &s.ReplaceAfter)
+}
+
+// Settings are what every process has from its start. Only a change of sealer alters them.
+type Settings struct {
+	RegistryKey   []byte // a verify.RegistryKey
+	PageRecords   int    // a page splits when it would hold more
+	EpochInterval time.Duration
+	WindowEpochs  uint64
+	Scaling       Scaling
+	Sealers       []PeerInfo // in the order of their keys in RegistryKey
+}
+
+// Walk implements codec.Walker.
+func (s *Settings) Walk(c *codec.C) {
+	c.Bytes(&s.RegistryKey)
+	codec.Int(c, &s.PageRecords)
+	codec.Int(c, &s.EpochInterval)
+	codec.Uint(c, &s.WindowEpochs)
+	s.Scaling.Walk(c)
+	codec.List(c, &s.Sealers)
+}
+
+// Genesis is a registry at epoch 0. Only the founding sealers need more of it
+// than its Settings.
+type Genesis struct {
+	Settings
+	Nodes  []PeerInfo
+	Shards []ShardState // numbered from 0 in key order, with range, Members and Data
+	// Terms has each shard's Commitment.Terms for that Data.
+	Terms [][]bn254.G1Affine
+}
+
+// Walk implements codec.Walker.
+func (g *Genesis) Walk(c *codec.C) {
+	g.Settings.Walk(c)
+	codec.List(c, &g.Nodes)
+	codec.List(c, &g.Shards)
+	codec.Each(c, &g.Terms, func(c *codec.C, terms *[]bn254.G1Affine) { codec.Each(c, terms, (*codec.C).Point) })
+}

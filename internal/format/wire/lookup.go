@@ -1,0 +1,208 @@
+package wire
+
+import (
+	"fmt"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds the requests that a sealer answers, and their replies.
+
+func init() {
+	register(30, &Failure{}, &EpochRequest{}, &EpochReply{}, &RootRequest{}, &RootReply{},
+		&MapRequest{}, &Map{}, &StatusRequest{}, &Status{}, &SliceRequest{}, &SliceReply{}, &ManifestRequest{})
+}
+
+// A FailureCode says why a request was not answered.
+type FailureCode uint8
+
+// The failure codes.
+const (
+	Unavailable FailureCode = iota // ask another peer, or again later
+	TooNew                         // the epoch is not sealed, as far as this peer knows
+	TooOld                         // the epoch has left the window
+	NotHeld                        // this peer does not have it
+	Denied                         // the sender may not ask this
+	Invalid                        // the request makes no sense
+	Busy                           // too many are asking; wait, and ask no other sealer meanwhile
+)
+
+// A Failure is the reply to a request that was not answered. The caller gets
+// it as an error.
+type Failure struct {
+	Code   FailureCode
+	Detail string
+}
+
+// Failf returns a *Failure with a formatted detail.
+func Failf(code FailureCode, format string, args ...any) error {
+	return &Failure{Code: code, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (f *Failure) Error() string { return f.Detail }
+
+// Walk implements codec.Walker.
+func (f *Failure) Walk(c *codec.C) {
+	codec.Uint(c, &f.Code)
+	c.String(&f.Detail)
+}
+
+// An EpochRequest asks for shards as they were at an epoch that is in the
+// window or pinned: those in Shards, and the one that held Key if it is set.
+// With All it asks for every shard instead, in key order and without openings.
+type EpochRequest struct {
+	Epoch  uint64
+	Shards []uint32
+	Key    []byte
+	All    bool
+}
+
+// Walk implements codec.Walker.
+func (r *EpochRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	codec.Each(c, &r.Shards, codec.Uint[uint32])
+	c.Bytes(&r.Key)
+	c.Bool(&r.All)
+}
+
+// An EpochReply leaves out shard numbers that were unused at the epoch.
+type EpochReply struct {
+	SignedRoot []byte
+	Shards     []SealedShard
+}
+
+// Walk implements codec.Walker.
+func (r *EpochReply) Walk(c *codec.C) {
+	c.Bytes(&r.SignedRoot)
+	codec.List(c, &r.Shards)
+}
+
+// A RootRequest asks for the signed root of any epoch ever sealed (NoEpoch for
+// the newest), and for a consistency proof between two sizes of the root log
+// unless OldSize is zero.
+type RootRequest struct{ Epoch, OldSize, NewSize uint64 }
+
+// Walk implements codec.Walker.
+func (r *RootRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.OldSize)
+	codec.Uint(c, &r.NewSize)
+}
+
+// A RootReply answers a RootRequest.
+type RootReply struct {
+	SignedRoot  []byte
+	Consistency []tlog.Hash
+}
+
+// Walk implements codec.Walker.
+func (r *RootReply) Walk(c *codec.C) {
+	c.Bytes(&r.SignedRoot)
+	codec.Hashes(c, &r.Consistency)
+}
+
+// A MapRequest asks for what changed in the shard map after version Since; 0
+// asks for all of it.
+type MapRequest struct{ Since uint64 }
+
+// Walk implements codec.Walker.
+func (r *MapRequest) Walk(c *codec.C) { codec.Uint(c, &r.Since) }
+
+// A Route says who holds a shard.
+type Route struct {
+	Shard   uint32
+	Lo, Hi  []byte
+	Primary Peer
+	Members []Peer
+	Mirrors []Peer
+}
+
+// Walk implements codec.Walker.
+func (r *Route) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	c.Bytes(&r.Lo)
+	c.Bytes(&r.Hi)
+	codec.Uint(c, &r.Primary)
+	codec.Each(c, &r.Members, codec.Uint[Peer])
+	codec.Each(c, &r.Mirrors, codec.Uint[Peer])
+}
+
+// A Map holds the routes and peers that changed after the version asked for.
+type Map struct {
+	Version uint64
+	Routes  []Route
+	Peers   []PeerInfo // nodes, removed ones too, and sealers
+}
+
+// Walk implements codec.Walker.
+func (m *Map) Walk(c *codec.C) {
+	codec.Uint(c, &m.Version)
+	codec.List(c, &m.Routes)
+	codec.List(c, &m.Peers)
+}
+
+// A StatusRequest asks for the cluster's health, which the leading sealer
+// knows from the nodes' reports. Any sealer answers it.
+type StatusRequest struct{}
+
+// Walk implements codec.Walker.
+func (*StatusRequest) Walk(*codec.C) {}
+
+// ShardStatus is one shard's health and last known load, summed over its holders.
+type ShardStatus struct {
+	Load
+	Healthy uint8 // members that are up and hold the sealed cut
+	Led     bool  // its primary is one of them
+}
+
+// Walk implements codec.Walker.
+func (s *ShardStatus) Walk(c *codec.C) {
+	s.Load.Walk(c)
+	codec.Uint(c, &s.Healthy)
+	c.Bool(&s.Led)
+}
+
+// Status answers a StatusRequest.
+type Status struct {
+	Epoch       uint64
+	Leader      Peer
+	Down        []Peer // nodes and sealers that are silent
+	Shards      []ShardStatus
+	SpareShards uint32
+}
+
+// Walk implements codec.Walker.
+func (s *Status) Walk(c *codec.C) {
+	codec.Uint(c, &s.Epoch)
+	codec.Uint(c, &s.Leader)
+	codec.Each(c, &s.Down, codec.Uint[Peer])
+	codec.List(c, &s.Shards)
+	codec.Uint(c, &s.SpareShards)
+}
+
+// A SliceRequest asks any peer for a piece of a shard's slice of the opening key.
+type SliceRequest struct {
+	Shard  uint32
+	Offset uint64
+}
+
+// Walk implements codec.Walker.
+func (r *SliceRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Offset)
+}
+
+// A SliceReply holds the bytes from the offset asked for.
+type SliceReply struct{ Data []byte }
+
+// Walk implements codec.Walker.
+func (r *SliceReply) Walk(c *codec.C) { c.Bytes(&r.Data) }
+
+// A ManifestRequest asks any peer for the opening key's manifest, which comes
+// in one SliceReply. Brief asks for it without the deed keys.
+type ManifestRequest struct{ Brief bool }
+
+// Walk implements codec.Walker.
+func (r *ManifestRequest) Walk(c *codec.C) { c.Bool(&r.Brief) }

@@ -1,0 +1,91 @@
+package wire
+
+import (
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds the stream messages from a sealer to a node. Each shows
+// committed state only.
+
+func init() { register(20, &BootIs{}, &Notice{}, &Assignment{}) }
+
+// BootIs tells a node which of its boots is current. A boot that was current
+// and learns of a higher Count has been replaced, and stops.
+type BootIs struct {
+	Boot  Boot
+	Count uint64 // how many boots of this node were ever registered
+}
+
+// Walk implements codec.Walker.
+func (b *BootIs) Walk(c *codec.C) {
+	codec.Uint(c, &b.Boot)
+	codec.Uint(c, &b.Count)
+}
+
+// A SealedShard is a shard at one epoch, with its opening of the top levels.
+type SealedShard struct {
+	ShardState
+	TopA []bn254.G1Affine
+	TopB bn254.G1Affine
+}
+
+// Walk implements codec.Walker.
+func (s *SealedShard) Walk(c *codec.C) {
+	s.ShardState.Walk(c)
+	codec.Each(c, &s.TopA, (*codec.C).Point)
+	c.Point(&s.TopB)
+}
+
+// A Notice tells a node of a sealed epoch. It is complete, so a node may miss
+// any number of them.
+//
+// A Notice goes to a boot only for epochs sealed after that boot was
+// registered. That makes its cuts the ones "confirmed since this boot" of R11:
+// none is older than anything that an earlier boot knew.
+type Notice struct {
+	Boot       Boot
+	Epoch      uint64
+	SignedRoot []byte
+	// Shards are all that list the node as a member, learner, mirror or leaving,
+	// in ascending order, as they were when the epoch was sealed or with later grants.
+	Shards     []SealedShard
+	Peers      []PeerInfo // the other nodes that Shards name, and the current sealers
+	Pins       []uint64   // epochs to keep provable beyond the window
+	MapVersion uint64     // rises when a range, holder, primary or address changes
+	// Revoked is the list of revocations from index RevokedFrom on, which is at
+	// most what this boot last gave as Report.Revocations.
+	RevokedFrom uint64
+	Revoked     []Hash
+}
+
+// Walk implements codec.Walker.
+func (n *Notice) Walk(c *codec.C) {
+	codec.Uint(c, &n.Boot)
+	codec.Uint(c, &n.Epoch)
+	c.Bytes(&n.SignedRoot)
+	codec.List(c, &n.Shards)
+	codec.List(c, &n.Peers)
+	codec.Each(c, &n.Pins, codec.Uint[uint64])
+	codec.Uint(c, &n.MapVersion)
+	codec.Uint(c, &n.RevokedFrom)
+	codec.List(c, &n.Revoked)
+}
+
+// An Assignment tells a node of primaries and mirrors granted between two seals. A node
+// that is not at Epoch ignores it, and learns of them from a later Notice.
+type Assignment struct {
+	Epoch      uint64 // the newest epoch sealed when the grants were made
+	Shards     []ShardState
+	MapVersion uint64
+	Peers      []PeerInfo // the holders of those of Shards that have mirrors
+}
+
+// Walk implements codec.Walker.
+func (a *Assignment) Walk(c *codec.C) {
+	codec.Uint(c, &a.Epoch)
+	codec.List(c, &a.Shards)
+	codec.Uint(c, &a.MapVersion)
+	codec.List(c, &a.Peers)
+}

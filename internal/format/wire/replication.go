@@ -1,0 +1,121 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+func init() { register(1, &Replicate{}, &WantIDs{}, &IDs{}) }
+
+// A Batch is one step of a shard's history. Its chain hash is the SHA-256 of
+// its encoding, which is also what the WAL holds.
+type Batch struct {
+	Shard      uint32
+	Generation uint64
+	Seq        uint64
+	Previous   Hash
+	Writes     []Write
+	// A batch with SplitTo has no writes, and is the last of its generation. It
+	// gives the keys from SplitAt up to that shard.
+	SplitTo uint32
+	SplitAt []byte
+}
+
+// Walk implements codec.Walker.
+func (b *Batch) Walk(c *codec.C) {
+	c.Version(Version)
+	codec.Uint(c, &b.Shard)
+	codec.Uint(c, &b.Generation)
+	codec.Uint(c, &b.Seq)
+	c.Fixed(b.Previous[:])
+	codec.List(c, &b.Writes)
+	codec.Uint(c, &b.SplitTo)
+	c.Bytes(&b.SplitAt)
+}
+
+// ChildPosition returns the first position of the shard that a split made,
+// given the position of the batch that split its parent.
+func ChildPosition(parent Position, child uint32) Position {
+	return Position{Seq: parent.Seq, Hash: sha256.Sum256(binary.BigEndian.AppendUint32(parent.Hash[:], child))}
+}
+
+// A Resend asks a primary for its batches after Seq.
+type Resend struct {
+	Shard uint32
+	Seq   uint64
+}
+
+// Walk implements codec.Walker.
+func (r *Resend) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Seq)
+}
+
+// A Pulse tells the nodes that share a shard with its sender how it is doing.
+type Pulse struct {
+	Boot    Boot
+	Count   uint64   // rises within a boot, so that a late pulse is ignored
+	Epoch   uint64   // the newest it knows to be sealed
+	Stuck   bool     // its disk is full or does not finish fsyncs
+	Deaf    bool     // it hears no healthy pulse from the receiver
+	Unready []uint32 // the shared shards that it is recovering or repairing, ascending
+}
+
+// Walk implements codec.Walker.
+func (p *Pulse) Walk(c *codec.C) {
+	codec.Uint(c, &p.Boot)
+	codec.Uint(c, &p.Count)
+	codec.Uint(c, &p.Epoch)
+	c.Bool(&p.Stuck)
+	c.Bool(&p.Deaf)
+	codec.Each(c, &p.Unready, codec.Uint[uint32])
+}
+
+// Replicate is the main stream message between nodes. It carries what the
+// sender has for the receiver, over all the shards they share.
+type Replicate struct {
+	Epoch   uint64 // the newest that the sender knew to be sealed
+	Pulse   *Pulse
+	Batches [][]byte // encoded Batches
+	Resends []Resend
+}
+
+// Walk implements codec.Walker.
+func (r *Replicate) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	codec.Optional(c, &r.Pulse)
+	codec.Each(c, &r.Batches, (*codec.C).Bytes)
+	codec.List(c, &r.Resends)
+}
+
+// IsHeartbeat implements Heartbeat. Batches stay in order.
+func (r *Replicate) IsHeartbeat() bool { return len(r.Batches) == 0 }
+
+// WantIDs asks another member for the request ids that a shard sealed in the
+// epochs after After, up to and including Through (R7).
+type WantIDs struct {
+	Shard          uint32
+	After, Through uint64
+}
+
+// Walk implements codec.Walker.
+func (w *WantIDs) Walk(c *codec.C) {
+	codec.Uint(c, &w.Shard)
+	codec.Uint(c, &w.After)
+	codec.Uint(c, &w.Through)
+}
+
+// IDs answers a WantIDs with every cut in the epochs that it names, which may be
+// only the newest of those asked for.
+type IDs struct {
+	WantIDs
+	Cuts [][]byte // as the store keeps them, oldest first
+}
+
+// Walk implements codec.Walker.
+func (m *IDs) Walk(c *codec.C) {
+	m.WantIDs.Walk(c)
+	codec.Each(c, &m.Cuts, (*codec.C).Bytes)
+}

@@ -1,0 +1,176 @@
+package wire
+
+import (
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds the stream messages from a node to its home sealer.
+
+func init() { register(10, &Hello{}, &Report{}) }
+
+// Hello asks that Boot become the node's one current boot. The sealers commit
+// that only while their record of the node's boot is Replaces, so a delayed
+// Hello displaces nobody. Any other Hello is answered with a BootIs.
+type Hello struct{ Boot, Replaces Boot }
+
+// Walk implements codec.Walker.
+func (h *Hello) Walk(c *codec.C) {
+	codec.Uint(c, &h.Boot)
+	codec.Uint(c, &h.Replaces)
+}
+
+// A Report is everything that a registered node tells the sealers. One goes
+// out at least once an epoch. The sealer that receives it becomes the node's
+// home: it sends the newest Notice at once if that is newer than Epoch, and
+// each later one for as long as reports keep coming. A report from a boot that
+// is not current counts for nothing, and is answered with a BootIs.
+type Report struct {
+	Boot  Boot
+	Epoch uint64 // the newest Notice that this boot has; NoEpoch before the first
+	// Witness is the newest signed root on the node's disk. It comes with the
+	// reports to a new home, until that home has sent a Notice (R14).
+	Witness []byte
+	// Revocations is how many of them this boot knows.
+	Revocations uint64
+
+	Attestations []Attestation
+	Complaints   []Complaint
+	Heat         []Heat
+
+	// The rest comes once an epoch, soon after each Notice, with HasHealth set.
+	HasHealth bool
+	Stuck     bool // its disk is full or does not finish fsyncs
+	Cores     uint32
+	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
+	Loads     []Load   // the shards that it leads or that were read
+}
+
+// NoEpoch stands in Report.Epoch for a boot that has had no Notice.
+const NoEpoch = ^uint64(0)
+
+// Walk implements codec.Walker.
+func (r *Report) Walk(c *codec.C) {
+	codec.Uint(c, &r.Boot)
+	codec.Uint(c, &r.Epoch)
+	c.Bytes(&r.Witness)
+	codec.Uint(c, &r.Revocations)
+	codec.List(c, &r.Attestations)
+	codec.List(c, &r.Complaints)
+	codec.List(c, &r.Heat)
+	c.Bool(&r.HasHealth)
+	c.Bool(&r.Stuck)
+	codec.Uint(c, &r.Cores)
+	codec.Each(c, &r.Unready, codec.Uint[uint32])
+	codec.List(c, &r.Loads)
+}
+
+// A Commitment is what a replica computed for one state of a shard.
+type Commitment struct {
+	Data bn254.G1Affine
+	// Terms come from the primary only: the tag sum, then one P for each top level.
+	Terms []bn254.G1Affine
+}
+
+// Walk implements codec.Walker.
+func (m *Commitment) Walk(c *codec.C) {
+	c.Point(&m.Data)
+	codec.Each(c, &m.Terms, (*codec.C).Point)
+}
+
+// An Attestation says that a member has a state on its disk and computed its
+// commitment (R1). A member attests the batches of a generation as it finishes
+// them, and again with the new Base after a seal that leaves some unsealed.
+// Sealing takes the highest one that the primary and another member agree on.
+type Attestation struct {
+	Shard      uint32
+	Generation uint64
+	Base       Position // the sealed cut that it descends from
+	Head       Position
+	Commitment
+	Split *Split
+}
+
+// Walk implements codec.Walker.
+func (a *Attestation) Walk(c *codec.C) {
+	codec.Uint(c, &a.Shard)
+	codec.Uint(c, &a.Generation)
+	a.Base.Walk(c)
+	a.Head.Walk(c)
+	a.Commitment.Walk(c)
+	codec.Optional(c, &a.Split)
+}
+
+// A Split is the upper half of a shard whose last batch split it.
+type Split struct {
+	Child uint32
+	At    []byte
+	Commitment
+}
+
+// Walk implements codec.Walker.
+func (s *Split) Walk(c *codec.C) {
+	codec.Uint(c, &s.Child)
+	c.Bytes(&s.At)
+	s.Commitment.Walk(c)
+}
+
+// A Complaint says that a member sees no progress from the primary of
+// Generation, or that there is none. It is repeated several times a second
+// while that lasts, and lapses after a second or two. When two current members
+// complain, the sealers grant the next generation to one whose Holds is the
+// sealed cut (R8). They favour Members[0], and wait a few seconds for it when
+// the shard has never had a primary.
+type Complaint struct {
+	Shard      uint32
+	Generation uint64
+	Able       bool     // the member is ready to lead
+	Holds      Position // with Able, the sealed cut that it has recovered
+}
+
+// Walk implements codec.Walker.
+func (m *Complaint) Walk(c *codec.C) {
+	codec.Uint(c, &m.Shard)
+	codec.Uint(c, &m.Generation)
+	c.Bool(&m.Able)
+	m.Holds.Walk(c)
+}
+
+// Heat says that a replica is much read at this moment. It is repeated several
+// times a second while that lasts.
+type Heat struct {
+	Shard, ReadsPerSecond uint32
+	// Overrun says that work queues for the node's cores, and that most of it is these reads.
+	Overrun bool
+	// BusyPercent is how much of those cores is taken, by anyone; zero if not known.
+	BusyPercent uint8
+}
+
+// Walk implements codec.Walker.
+func (h *Heat) Walk(c *codec.C) {
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.ReadsPerSecond)
+	c.Bool(&h.Overrun)
+	codec.Uint(c, &h.BusyPercent)
+}
+
+// Load is a replica's size, and its traffic since the last report of it.
+type Load struct {
+	Shard          uint32
+	SlotsUsed      uint32
+	Records, Bytes uint64
+	Writes, Reads  uint64
+	// Narrow says that most writes go to one page, so that no split divides them.
+	Narrow bool
+}
+
+// Walk implements codec.Walker.
+func (l *Load) Walk(c *codec.C) {
+	codec.Uint(c, &l.Shard)
+	codec.Uint(c, &l.SlotsUsed)
+	for _, v := range []*uint64{&l.Records, &l.Bytes, &l.Writes, &l.Reads} {
+		codec.Uint(c, v)
+	}
+	c.Bool(&l.Narrow)
+}

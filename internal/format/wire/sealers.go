@@ -1,0 +1,185 @@
+package wire
+
+import (
+	"cmp"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds the messages among sealers.
+
+func init() {
+	register(80, &Consensus{}, &Relay{}, &RootSignature{}, &RootsRequest{}, &RootsReply{}, &TableRequest{}, &TableReply{})
+}
+
+// A SealerBoot names one run of a sealer (R14). Count orders the runs, so that
+// only the newest of each sealer need be remembered.
+type SealerBoot struct {
+	Count uint64
+	ID    Boot
+}
+
+// After reports whether b replaces other.
+func (b SealerBoot) After(other SealerBoot) bool {
+	return cmp.Or(cmp.Compare(b.Count, other.Count), cmp.Compare(b.ID, other.ID)) > 0
+}
+
+// Walk implements codec.Walker.
+func (b *SealerBoot) Walk(c *codec.C) {
+	codec.Uint(c, &b.Count)
+	codec.Uint(c, &b.ID)
+}
+
+// A LogPosition names an entry of the sealers' log.
+type LogPosition struct{ Term, Index uint64 }
+
+// Compare orders the ends of two logs as raft's elections do.
+func (p LogPosition) Compare(q LogPosition) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// Before reports whether a log that ends at p falls short of q.
+func (p LogPosition) Before(q LogPosition) bool { return p.Compare(q) < 0 }
+
+// Walk implements codec.Walker.
+func (p *LogPosition) Walk(c *codec.C) {
+	codec.Uint(c, &p.Term)
+	codec.Uint(c, &p.Index)
+}
+
+// A ConsensusKind says what a Consensus message is for.
+type ConsensusKind uint8
+
+// The kinds of Consensus message.
+const (
+	BootsOnly  ConsensusKind = iota // the receiver's last message lacked a boot
+	Poll                            // asks that the sender's boot be recorded
+	PollAnswer                      // Boots are durable; Term and Last are set
+	Resigned                        // the sender has stopped leading
+	RaftLog                         // Raft holds entries or a snapshot
+	RaftSignal                      // Raft holds any other raft message
+)
+
+// Consensus is the stream message that keeps the sealers' log.
+type Consensus struct {
+	Kind  ConsensusKind
+	Boots []SealerBoot // of every sealer, as far as the sender knows
+	Raft  []byte
+	Term  uint64
+	Last  LogPosition
+}
+
+// IsHeartbeat reports whether m may overtake the bulk that waits before it.
+func (m *Consensus) IsHeartbeat() bool { return m.Kind != RaftLog }
+
+// Walk implements codec.Walker.
+func (m *Consensus) Walk(c *codec.C) {
+	codec.Uint(c, &m.Kind)
+	codec.List(c, &m.Boots)
+	c.Bytes(&m.Raft)
+	codec.Uint(c, &m.Term)
+	m.Last.Walk(c)
+}
+
+// Relayed is one message that a node sent to its home sealer.
+type Relayed struct {
+	Node   Peer
+	Hello  *Hello
+	Report *Report
+}
+
+// Walk implements codec.Walker.
+func (r *Relayed) Walk(c *codec.C) {
+	codec.Uint(c, &r.Node)
+	codec.Optional(c, &r.Hello)
+	codec.Optional(c, &r.Report)
+}
+
+// A Relay carries nodes' messages from their home to the leading sealer.
+type Relay struct {
+	Messages []Relayed
+	// Witness is a signed root that a node showed and that the sender lacks. A
+	// Relay with one goes to every sealer.
+	Witness   []byte
+	Amendment *Amendment
+	// Seats are the sealers as the sender knows them, for one that is starting.
+	Seats []PeerInfo
+}
+
+// Walk implements codec.Walker.
+func (r *Relay) Walk(c *codec.C) {
+	codec.List(c, &r.Messages)
+	c.Bytes(&r.Witness)
+	codec.Optional(c, &r.Amendment)
+	codec.List(c, &r.Seats)
+}
+
+// A Signature is one sealer's Ed25519 signature of an epoch's checkpoint.
+type Signature struct {
+	Sealer uint8 // its index in the registry key
+	Bytes  [64]byte
+}
+
+// Walk implements codec.Walker.
+func (s *Signature) Walk(c *codec.C) {
+	codec.Uint(c, &s.Sealer)
+	c.Fixed(s.Bytes[:])
+}
+
+// A RootSignature passes on the sender's signature of a committed epoch.
+type RootSignature struct {
+	Epoch     uint64
+	Signature Signature
+	Ask       bool // the sender lacks the receiver's
+}
+
+// IsHeartbeat lets a signature overtake the bulk that waits before it.
+func (*RootSignature) IsHeartbeat() bool { return true }
+
+// Walk implements codec.Walker.
+func (r *RootSignature) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	r.Signature.Walk(c)
+	c.Bool(&r.Ask)
+}
+
+// A RootsRequest asks for a run of the root log.
+type RootsRequest struct{ From, Count uint64 }
+
+// Walk implements codec.Walker.
+func (r *RootsRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.From)
+	codec.Uint(c, &r.Count)
+}
+
+// A LoggedRoot is one epoch of the root log, with the signatures known for it.
+type LoggedRoot struct {
+	Root       Hash
+	UnixMilli  int64
+	Signatures []Signature
+}
+
+// Walk implements codec.Walker.
+func (r *LoggedRoot) Walk(c *codec.C) {
+	c.Fixed(r.Root[:])
+	codec.Int(c, &r.UnixMilli)
+	codec.List(c, &r.Signatures)
+}
+
+// A RootsReply holds the epochs asked for, up to the first that its sender lacks.
+type RootsReply struct{ Roots []LoggedRoot }
+
+// Walk implements codec.Walker.
+func (r *RootsReply) Walk(c *codec.C) { codec.List(c, &r.Roots) }
+
+// A TableRequest asks for the stored shard table of a past epoch.
+type TableRequest struct{ Epoch uint64 }
+
+// Walk implements codec.Walker.
+func (r *TableRequest) Walk(c *codec.C) { codec.Uint(c, &r.Epoch) }
+
+// A TableReply holds a shard table's file, with its checksum.
+type TableReply struct{ File []byte }
+
+// Walk implements codec.Walker.
+func (r *TableReply) Walk(c *codec.C) { c.Bytes(&r.File) }

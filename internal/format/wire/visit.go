@@ -1,0 +1,130 @@
+package wire
+
+import "github.com/shardroot/shardroot/internal/format/codec"
+
+// This file holds what a sealer is asked by visitors: operators, machines that
+// join, and processes whose certificate is to be renewed. An operator's change
+// is an Amendment, and its reply is Done.
+
+func init() {
+	register(120, &Amendment{}, &Done{}, &RosterRequest{}, &Roster{}, &JoinRequest{}, &Welcome{}, &RenewRequest{}, &Renewal{},
+		&StandingRequest{})
+}
+
+// Done says that an Amendment is committed.
+type Done struct {
+	Epoch   uint64 // the newest; nodes hear of the change with the next
+	Sealers []PeerInfo
+}
+
+// Walk implements codec.Walker.
+func (d *Done) Walk(c *codec.C) {
+	codec.Uint(c, &d.Epoch)
+	codec.List(c, &d.Sealers)
+}
+
+// A RosterRequest asks an operator's question about one node, or all if Node is zero.
+type RosterRequest struct{ Node Peer }
+
+// Walk implements codec.Walker.
+func (r *RosterRequest) Walk(c *codec.C) { codec.Uint(c, &r.Node) }
+
+// A Member is a node that has not been removed.
+type Member struct {
+	PeerInfo
+	Draining bool
+	// Follows counts the shards that it keeps up with, and Leaving those that it
+	// keeps only for their old epochs.
+	Follows, Leaving uint32
+}
+
+// Walk implements codec.Walker.
+func (m *Member) Walk(c *codec.C) {
+	m.PeerInfo.Walk(c)
+	c.Bool(&m.Draining)
+	codec.Uint(c, &m.Follows)
+	codec.Uint(c, &m.Leaving)
+}
+
+// A Pin keeps Epoch provable until the epoch Until is sealed.
+type Pin struct {
+	Holder uint64 // of its Lease; zero for an operator's pin
+	Epoch  uint64
+	Until  uint64 // NoEpoch for an operator's pin
+}
+
+// Walk implements codec.Walker.
+func (p *Pin) Walk(c *codec.C) {
+	codec.Uint(c, &p.Holder)
+	codec.Uint(c, &p.Epoch)
+	codec.Uint(c, &p.Until)
+}
+
+// A Roster answers a RosterRequest, with every change committed before it.
+type Roster struct {
+	Epoch   uint64
+	Nodes   []Member
+	Sealers []PeerInfo
+	Pins    []Pin
+	Revoked []Hash // only when all nodes were asked for
+}
+
+// Walk implements codec.Walker.
+func (r *Roster) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	codec.List(c, &r.Nodes)
+	codec.List(c, &r.Sealers)
+	codec.List(c, &r.Pins)
+	codec.List(c, &r.Revoked)
+}
+
+// A JoinRequest is the one request that needs no certificate.
+type JoinRequest struct {
+	Secret  [32]byte // of an Invite
+	Request []byte   // a PKCS #10 request, which shows that the sender holds its key
+	Signer  [32]byte // as in Join
+}
+
+// Walk implements codec.Walker.
+func (r *JoinRequest) Walk(c *codec.C) {
+	c.Fixed(r.Secret[:])
+	c.Bytes(&r.Request)
+	c.Fixed(r.Signer[:])
+}
+
+// A Welcome answers a JoinRequest with all that a process's folder needs.
+type Welcome struct {
+	Self                   PeerInfo
+	Settings               Settings
+	ManifestHash           []byte
+	Authority, Certificate []byte // in PEM
+	Issuer                 []byte // for a sealer, the key that certifies nodes and sealers
+}
+
+// Walk implements codec.Walker.
+func (w *Welcome) Walk(c *codec.C) {
+	w.Self.Walk(c)
+	w.Settings.Walk(c)
+	for _, b := range []*[]byte{&w.ManifestHash, &w.Authority, &w.Certificate, &w.Issuer} {
+		c.Bytes(b)
+	}
+}
+
+// A RenewRequest asks for a new certificate for the key of the node or sealer that sends it.
+type RenewRequest struct{}
+
+// Walk implements codec.Walker.
+func (*RenewRequest) Walk(*codec.C) {}
+
+// A StandingRequest asks whether the sender's certificate is still good. It is
+// answered with Done, or is Denied.
+type StandingRequest struct{}
+
+// Walk implements codec.Walker.
+func (*StandingRequest) Walk(*codec.C) {}
+
+// A Renewal answers a RenewRequest.
+type Renewal struct{ Certificate []byte }
+
+// Walk implements codec.Walker.
+func (r *Renewal) Walk(c *codec.C) { c.Bytes(&r.Certificate) }

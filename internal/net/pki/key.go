@@ -1,0 +1,88 @@
+package pki
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	keyBlock         = "PRIVATE KEY"
+	certificateBlock = "CERTIFICATE"
+)
+
+// A Key is a certificate's private key.
+type Key struct {
+	signer *ecdsa.PrivateKey
+	der    []byte
+}
+
+// NewKey makes a key.
+func NewKey() (*Key, error) {
+	signer, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, fmt.Errorf("pki: %w", err)
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(signer)
+	return &Key{signer, der}, err
+}
+
+// ParseKey reads the key in PEM data, such as a KeyPair.PEM.
+func ParseKey(data []byte) (*Key, error) {
+	der := firstBlock(data, keyBlock)
+	key, _ := x509.ParsePKCS8PrivateKey(der) // A failure leaves no key of the wanted type.
+	signer, ok := key.(*ecdsa.PrivateKey)
+	if !ok {
+		return nil, errors.New("pki: there is no ECDSA private key in PEM")
+	}
+	return &Key{signer, der}, nil
+}
+
+// ParseCertificate reads the first certificate in PEM data. It checks no signature.
+func ParseCertificate(data []byte) (*x509.Certificate, error) {
+	cert, err := x509.ParseCertificate(firstBlock(data, certificateBlock))
+	if err != nil {
+		return nil, fmt.Errorf("pki: there is no certificate in PEM: %w", err)
+	}
+	return cert, nil
+}
+
+func firstBlock(data []byte, kind string) []byte {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == kind {
+			return block.Bytes
+		}
+	}
+	return nil
+}
+
+// PEM encodes k.
+func (k *Key) PEM() []byte { return pem.EncodeToMemory(&pem.Block{Type: keyBlock, Bytes: k.der}) }
+
+// Public returns the half that is certified.
+func (k *Key) Public() crypto.PublicKey { return k.signer.Public() }
+
+// Request returns a PKCS #10 request, which shows that its maker holds k.
+func (k *Key) Request() ([]byte, error) {
+	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, k.signer)
+}
+
+// CheckRequest returns the key that signed a Request, and its Fingerprint.
+func CheckRequest(der []byte) (crypto.PublicKey, wire.Hash, error) {
+	request, err := x509.ParseCertificateRequest(der)
+	if err != nil {
+		return nil, wire.Hash{}, fmt.Errorf("pki: %w", err)
+	}
+	if key, ok := request.PublicKey.(*ecdsa.PublicKey); !ok || key.Curve != elliptic.P256() || request.CheckSignature() != nil {
+		return nil, wire.Hash{}, errors.New("pki: the request is not signed by its own P-256 key")
+	}
+	return request.PublicKey, sha256.Sum256(request.RawSubjectPublicKeyInfo), nil
+}

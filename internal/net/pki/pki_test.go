@@ -1,0 +1,139 @@
+package pki_test
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"net/url"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
+)
+
+var (
+	node = pki.PeerIdentity(wire.Node(3))
+	acme = pki.Identity{Role: pki.Publisher, Name: "acme", Prefixes: [][]byte{[]byte("acme/"), {0, 0xff}}, WritesPerSecond: 50}
+)
+
+// handshake returns whom the server saw, and the client's error.
+func handshake(server, client *pki.Credential) (pki.Identity, error) {
+	near, far := net.Pipe()
+	failed := make(chan error)
+	go func() {
+		err := tls.Client(near, client.ClientConfig(func(pki.Identity) bool { return true })).Handshake()
+		near.Close()
+		failed <- err
+	}()
+	conn := tls.Server(far, server.ServerConfig(tls.VerifyClientCertIfGiven))
+	_ = conn.Handshake()
+	far.Close()
+	state := conn.ConnectionState()
+	id, _ := pki.Remote(&state)
+	return id, <-failed
+}
+
+func TestServerLearnsAPublishersLimits(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	got, err := handshake(authority.Credential(t, node), authority.Credential(t, acme))
+	if err != nil || !reflect.DeepEqual(got, acme) {
+		t.Errorf("got %+v, %v, want %+v", got, err, acme)
+	}
+}
+
+func TestMayWrite(t *testing.T) {
+	for _, c := range []struct {
+		id   pki.Identity
+		key  string
+		want bool
+	}{
+		{acme, "acme/x", true},
+		{acme, "\x00\xff", true},
+		{acme, "acme", false},
+		{pki.Identity{Role: pki.Publisher, Name: "all"}, "x", true},
+		{node, "x", false},
+		{pki.Identity{Role: pki.Operator, Name: "op"}, "x", false},
+	} {
+		if got := c.id.MayWrite([]byte(c.key)); got != c.want {
+			t.Errorf("%v.MayWrite(%q) = %v, want %v", c.id, c.key, got, c.want)
+		}
+	}
+}
+
+func TestRenew(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	server, client := authority.Credential(t, node), authority.Credential(t, pki.Identity{Role: pki.Publisher, Name: "acme"})
+	expired, err := authority.Issue(acme, -time.Hour)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, bad := range map[string][]byte{
+		"expired":           expired.PEM(),
+		"another holder":    authority.KeyPair(t, node).PEM(),
+		"another authority": pkitest.NewAuthority(t).KeyPair(t, acme).PEM(),
+		"half written":      authority.KeyPair(t, acme).Certificate,
+	} {
+		if client.Renew(bad) == nil {
+			t.Errorf("%s: the certificate was taken", name)
+		}
+	}
+	if got, err := handshake(server, client); err != nil || got.Name != "acme" || got.WritesPerSecond != 0 {
+		t.Errorf("after bad renewals the server saw %+v, %v, want the first certificate", got, err)
+	}
+	if err := client.Renew(authority.KeyPair(t, acme).PEM()); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := handshake(server, client); err != nil || !reflect.DeepEqual(got, acme) {
+		t.Errorf("after renewal the server saw %+v, %v, want %+v", got, err, acme)
+	}
+}
+
+func FuzzIdentity(f *testing.F) {
+	for _, seed := range []string{"node/1", "sealer/2147483647", "node/2147483649", "node/01", "publisher/a?prefix=61&rate=5", "publisher/a?prefix=zz", "publisher/a?until=3"} {
+		f.Add("shardroot://v1/" + seed)
+	}
+	authority := pkitest.NewAuthority(f)
+	f.Fuzz(func(t *testing.T, text string) {
+		uri, err := url.Parse(text)
+		if err != nil {
+			return
+		}
+		id, err := pki.IdentityOf(&x509.Certificate{URIs: []*url.URL{uri}})
+		if err != nil {
+			return
+		}
+		if id.Peer() != 0 && pki.PeerIdentity(id.Peer()).String() != id.String() {
+			t.Fatalf("%q names %v", text, id.Peer())
+		}
+		pem := authority.KeyPair(t, id).PEM()
+		if pair, err := tls.X509KeyPair(pem, pem); err != nil || pair.Leaf.URIs[0].String() != uri.String() {
+			t.Fatalf("%q was accepted, but is not what would be issued for %+v (%v)", text, id, err)
+		}
+	})
+}
+
+// A request comes from anyone. One that passes names the key that signed it.
+func FuzzRequest(f *testing.F) {
+	key, err := pki.NewKey()
+	if err != nil {
+		f.Fatal(err)
+	}
+	request, err := key.Request()
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Add(request)
+	f.Fuzz(func(t *testing.T, der []byte) {
+		public, fingerprint, err := pki.CheckRequest(der)
+		if err != nil {
+			return
+		}
+		if encoded, err := x509.MarshalPKIXPublicKey(public); err != nil || sha256.Sum256(encoded) != fingerprint {
+			t.Errorf("the fingerprint %x is not that of a certificate for the key (%v)", fingerprint, err)
+		}
+	})
+}

@@ -1,0 +1,187 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// pingAfter is a little over an epoch, so that a sealer and a node which
+	// exchange one message an epoch send no pings.
+	pingAfter = 2200 * time.Millisecond
+	// deadAfter of silence ends a connection. It also keeps TCP's own retry
+	// interval from growing past 1.6 s, which bounds the wait after a partition.
+	deadAfter = 5 * time.Second
+	// idleAfter with nothing but pings, the end that dialled hangs up.
+	idleAfter = 30 * time.Second
+
+	// A lane takes no more messages once it holds this much.
+	maxOrderedBytes = 32 << 20
+	maxExpressBytes = 4 << 20
+)
+
+var errIdle = errors.New("the connection was idle")
+
+// A writeBuffer has room for one frame or piece from each lane.
+type writeBuffer [2 * (headerBytes + pieceBytes)]byte
+
+// writeBuffers are borrowed only while writing, so an idle connection has none.
+var writeBuffers = sync.Pool{New: func() any { return new(writeBuffer) }}
+
+// A lane is a queue of messages to send.
+type lane struct {
+	payloads [][]byte
+	bytes    int
+	offset   int // how much of payloads[0] has gone
+}
+
+// fill moves frames to dst until it has grown by about one piece.
+func (l *lane) fill(dst []byte) []byte {
+	for start := len(dst); len(l.payloads) > 0; {
+		head := l.payloads[0]
+		if len(dst) > start && len(dst)-start+len(head)-l.offset > pieceBytes {
+			break
+		}
+		if dst, l.offset = appendFrame(dst, head, l.offset); l.offset == len(head) {
+			l.payloads[0] = nil
+			l.payloads, l.bytes, l.offset = l.payloads[1:], l.bytes-len(head), 0
+		}
+	}
+	return dst
+}
+
+// A conn is one connection to a peer, from before it is dialled until it ends.
+// It has one goroutine that reads, and another only while there is something to write.
+type conn struct {
+	peer         wire.Peer
+	inbound      bool
+	orderedBytes int             // the most that the ordered lane holds
+	ctx          context.Context // ends with the connection, and has the reason as its cause
+	close        context.CancelCauseFunc
+
+	mu               sync.Mutex
+	socket           *tls.Conn // nil until connected
+	ordered, express lane
+	writing          bool
+	pinger           *time.Timer
+	lastUsed         time.Time
+}
+
+func (t *Transport) newConn(peer wire.Peer, inbound bool) *conn {
+	c := &conn{peer: peer, inbound: inbound, orderedBytes: t.config.QueueBytes, lastUsed: time.Now()}
+	c.ctx, c.close = context.WithCancelCause(t.ctx)
+	return c
+}
+
+// use puts off closing the connection as idle, and reports whether it is open.
+func (c *conn) use() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lastUsed = time.Now()
+	return c.ctx.Err() == nil
+}
+
+// connected reports whether the handshake has finished.
+func (c *conn) connected() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.socket != nil
+}
+
+// wasIdle reports whether the connection had long been unused, so that its end
+// is no news. The margin allows for the other end's clock starting earlier.
+func (c *conn) wasIdle() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return time.Since(c.lastUsed) > idleAfter-deadAfter
+}
+
+// send queues a message without blocking, and reports whether there was room.
+// A short one that may overtake goes ahead of those that may not.
+func (c *conn) send(payload []byte, overtake bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l, limit := &c.ordered, c.orderedBytes
+	if overtake && len(payload) <= pieceBytes {
+		l, limit = &c.express, maxExpressBytes
+	}
+	if l.bytes >= limit || len(payload) > maxPayloadBytes {
+		return false
+	}
+	l.payloads, l.bytes = append(l.payloads, payload), l.bytes+len(payload)
+	c.startWriter()
+	return true
+}
+
+// startWriter is called with mu held.
+func (c *conn) startWriter() {
+	if c.socket != nil && !c.writing && c.ctx.Err() == nil {
+		c.writing = true
+		go c.write()
+	}
+}
+
+// write sends everything that is queued, as few and large writes as it can.
+func (c *conn) write() {
+	buffer := writeBuffers.Get().(*writeBuffer)
+	defer writeBuffers.Put(buffer)
+	for {
+		c.mu.Lock()
+		frames := c.ordered.fill(c.express.fill(buffer[:0]))
+		if len(frames) == 0 {
+			c.writing = false
+			c.pinger.Reset(pingAfter)
+			c.mu.Unlock()
+			return
+		}
+		c.mu.Unlock()
+		_, err := c.socket.Write(frames)
+		if err != nil {
+			c.close(err)
+			return
+		}
+	}
+}
+
+func (c *conn) ping() {
+	c.mu.Lock()
+	if !c.inbound && time.Since(c.lastUsed) > idleAfter {
+		c.close(errIdle)
+	}
+	c.mu.Unlock()
+	c.send(nil, true)
+}
+
+// run sends and receives on socket until the connection ends. It reports
+// whether the peer sent anything, which shows that it accepted our certificate.
+func (c *conn) run(socket *tls.Conn, receive func(payload []byte) error) (heard bool) {
+	// Closing beneath TLS cannot block on a peer that has stopped reading.
+	context.AfterFunc(c.ctx, func() { socket.NetConn().Close() })
+	c.mu.Lock()
+	c.socket, c.pinger = socket, time.AfterFunc(pingAfter, c.ping)
+	c.mu.Unlock()
+	defer c.pinger.Stop()
+	c.send(nil, true)
+
+	frames := frameReader{r: socket}
+	for {
+		var payload []byte
+		err := socket.SetReadDeadline(time.Now().Add(deadAfter))
+		if err == nil {
+			payload, err = frames.next()
+		}
+		if err == nil && payload != nil && c.use() {
+			err = receive(payload)
+		}
+		if err != nil {
+			c.close(err)
+			return heard
+		}
+		heard = true
+	}
+}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+const (
+	// connectTimeout allows two SYNs. Starting again is quicker after a
+	// partition than TCP's own doubling would be.
+	connectTimeout = 2 * time.Second
+	// The wait before a stream is dialled again grows by one step with each
+	// failure, up to a limit.
+	redialStep     = 50 * time.Millisecond
+	maxRedialSteps = 8
+	// maxUnsentBytes bounds what waits in the kernel, where no heartbeat can overtake it.
+	maxUnsentBytes = 256 << 10
+)
+
+// redialDelay is spread out, so that nodes which lost one sealer do not return in step.
+func redialDelay(failures int) time.Duration {
+	limit := redialStep * time.Duration(min(failures, maxRedialSteps))
+	return limit/2 + rand.N(limit/2+1)
+}
+
+// dial connects to a peer at addr, and checks that it is that peer.
+func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error) {
+	if t.config.Proxy != "" {
+		addr = t.config.Proxy
+	}
+	dialer := net.Dialer{Timeout: connectTimeout}
+	raw, err := dialer.DialContext(t.ctx, "tcp", addr)
+	if err != nil {
+		return nil, err
+	}
+	config := t.config.Credential.ClientConfig(func(id pki.Identity) bool { return id.Peer() == to })
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{protocol}, true
+	if t.config.Credential.Identity().Peer().IsSealer() {
+		config.ServerName = sealerHint
+	}
+	limitUnsent(raw)
+	socket := tls.Client(raw, config)
+	if t.config.Proxy != "" {
+		err = binary.Write(raw, binary.BigEndian, routePreface{routeVersion, Route{t.config.Credential.Identity().Peer(), to}})
+	}
+	if err == nil {
+		err = t.handshake(socket)
+	}
+	if err == nil {
+		err = t.config.Admit(to, keyOf(socket))
+	}
+	if err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return socket, nil
+}
+
+// limitUnsent ignores errors, since a kernel without the option only makes heartbeats later.
+func limitUnsent(c net.Conn) {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			})
+		}
+	}
+}
+
+// A Route tells a proxy whom a connection is from and for. TLS follows it and
+// runs end to end, so the proxy can delay or cut traffic but not read or forge it.
+type Route struct{ From, To wire.Peer }
+
+const routeVersion = 1
+
+type routePreface struct {
+	Version uint8
+	Route   Route
+}
+
+// ReadRoute reads the first bytes of a connection to a proxy.
+func ReadRoute(r io.Reader) (Route, error) {
+	var preface routePreface
+	if err := binary.Read(r, binary.BigEndian, &preface); err != nil {
+		return Route{}, fmt.Errorf("transport: read a route: %w", err)
+	}
+	if preface.Version != routeVersion {
+		return Route{}, fmt.Errorf("transport: route version %d, want %d", preface.Version, routeVersion)
+	}
+	return preface.Route, nil
+}

@@ -1,0 +1,266 @@
+// Package transport carries messages among nodes and sealers over mutual TLS.
+//
+// The sender of every message is the peer that its certificate names. Two
+// peers share one connection for stream messages, in both directions. Calls
+// have a connection of their own, so that a large reply delays no stream.
+// Connections are made when first needed and dropped when idle.
+package transport
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
+)
+
+// The ALPN names of the two kinds of connection, with the frame format's version.
+const (
+	streamProtocol = "shardroot-stream/1"
+	callProtocol   = "shardroot-call/1"
+)
+
+const (
+	// handshakeTimeout leaves a sealer time for thousands of nodes that connect at once.
+	handshakeTimeout = 8 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+	warningInterval  = time.Second
+)
+
+// A Handler is told what arrives. Its methods are called concurrently.
+type Handler interface {
+	// Receive takes a stream message that was sizeBytes long. While it blocks,
+	// nothing more is read from that peer.
+	Receive(from wire.Peer, m wire.Message, sizeBytes int)
+	// PeerDown says that the stream to a peer broke, or could not be made.
+	PeerDown(p wire.Peer)
+	// Answer serves a call. A *wire.Failure reaches the caller as it is, and any
+	// other error as wire.Unavailable.
+	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
+}
+
+// Config is what a Transport needs.
+type Config struct {
+	Credential *pki.Credential
+	Handler    Handler
+	Log        *slog.Logger
+	// Proxy, if set, is dialled in place of every peer and is sent a Route.
+	Proxy string
+	// Admit, if set, says why the holder of a key may not speak as a peer. It is
+	// asked for every message, so a refusal ends open connections too.
+	Admit func(p wire.Peer, key wire.Hash) error
+	// QueueBytes, unless zero, lowers how much may wait to be sent to one peer.
+	QueueBytes int
+	// Host, if set, answers visits.
+	Host Host
+}
+
+// Stats counts a Transport's traffic.
+type Stats struct {
+	Connections              atomic.Int64  // open now
+	SentBytes, ReceivedBytes atomic.Uint64 // of messages, queued and delivered
+	Dropped                  atomic.Uint64 // stream messages that found no room or no address
+}
+
+// A Transport is one process's end of all its connections. It is safe for concurrent use.
+type Transport struct {
+	Stats Stats
+
+	config   Config
+	ctx      context.Context
+	warnings rate.Sometimes
+	// An inbound connection holds a place in one of these, unless it is a sealer's,
+	// so that a process with more callers than files can still write its log.
+	handshakes, nodes, visits *semaphore.Weighted
+	// encoding has a turn for each reply being encoded, so that hundreds of large
+	// ones leave cores for the process's loop.
+	encoding chan struct{}
+
+	mu    sync.Mutex
+	peers map[wire.Peer]*peer
+}
+
+// A peer is what is known of another process. Transport.mu guards it.
+type peer struct {
+	addr     string
+	stream   *conn   // where Send puts messages
+	caller   *caller // where Call puts requests
+	failures int     // dials in a row that failed
+}
+
+// New returns a Transport whose connections all end with ctx.
+func New(ctx context.Context, config Config) *Transport {
+	if config.Admit == nil {
+		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
+	}
+	config.QueueBytes = min(cmp.Or(config.QueueBytes, maxOrderedBytes), maxOrderedBytes)
+	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
+	return &Transport{
+		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
+		handshakes: semaphore.NewWeighted(int64(files.Handshakes)),
+		nodes:      semaphore.NewWeighted(int64(files.Nodes)),
+		visits:     semaphore.NewWeighted(int64(files.Visits)),
+		encoding:   halfTheCores(), peers: map[wire.Peer]*peer{},
+	}
+}
+
+// peer is called with mu held.
+func (t *Transport) peer(id wire.Peer) *peer {
+	p := t.peers[id]
+	if p == nil {
+		p = new(peer)
+		t.peers[id] = p
+	}
+	return p
+}
+
+// Learn records where peers are.
+func (t *Transport) Learn(peers []wire.PeerInfo) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, info := range peers {
+		t.peer(info.ID).addr = info.Addr
+	}
+}
+
+// Serve accepts peers' connections until the Transport's context ends, and closes l.
+func (t *Transport) Serve(l net.Listener) {
+	context.AfterFunc(t.ctx, func() { l.Close() })
+	config := t.config.Credential.ServerConfig(tls.RequireAndVerifyClientCert)
+	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
+	if t.config.Host != nil {
+		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
+	}
+	gate := newGate(t.config.Credential.Identity().Peer())
+	config.GetConfigForClient = gate.enter
+	for {
+		raw, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			t.warn("cannot accept a connection", "err", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		if t.handshakes.Acquire(t.ctx, 1) != nil {
+			raw.Close()
+			return
+		}
+		go func() {
+			limitUnsent(raw)
+			t.serveInbound(tls.Server(&gated{Conn: raw, gate: gate}, config))
+		}()
+	}
+}
+
+// serveInbound serves a connection that has a place among the handshakes. It
+// keeps that place until it has another or is closed.
+func (t *Transport) serveInbound(socket *tls.Conn) {
+	from, protocol, err := t.admit(socket)
+	if err == nil && !from.IsSealer() {
+		places := t.nodes
+		if protocol == visitProtocol {
+			places = t.visits
+		}
+		if places.TryAcquire(1) {
+			defer places.Release(1)
+		} else {
+			err = errors.New("it would be one too many for the limit on open files")
+		}
+	}
+	if err != nil {
+		t.warn("refused a connection", "remote", socket.RemoteAddr().String(), "err", err)
+		socket.NetConn().Close()
+	}
+	t.handshakes.Release(1)
+	switch {
+	case err != nil:
+	case protocol == visitProtocol:
+		t.serveVisit(socket)
+	case protocol == streamProtocol:
+		t.acceptStream(t.newConn(from, true), socket)
+	default:
+		t.serveCalls(t.newConn(from, true), socket)
+	}
+}
+
+// admit finishes an inbound handshake, and lets only nodes, sealers and visits in.
+func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, err error) {
+	if err := t.handshake(socket); err != nil {
+		return 0, "", err
+	}
+	state := socket.ConnectionState()
+	if state.NegotiatedProtocol == visitProtocol {
+		return 0, visitProtocol, nil
+	}
+	id, err := pki.Remote(&state)
+	switch {
+	case err != nil:
+	case id.Peer() == 0:
+		err = fmt.Errorf("%v is neither a node nor a sealer", id)
+	case state.NegotiatedProtocol == "":
+		err = fmt.Errorf("%v named no protocol", id)
+	default:
+		err = t.config.Admit(id.Peer(), keyOf(socket))
+	}
+	return id.Peer(), state.NegotiatedProtocol, err
+}
+
+func keyOf(socket *tls.Conn) wire.Hash {
+	return pki.Fingerprint(socket.ConnectionState().PeerCertificates[0])
+}
+
+func (t *Transport) handshake(socket *tls.Conn) error {
+	ctx, cancel := context.WithTimeout(t.ctx, handshakeTimeout)
+	defer cancel()
+	return socket.HandshakeContext(ctx)
+}
+
+// run counts a connection's traffic while it lasts.
+func (t *Transport) run(c *conn, socket *tls.Conn, receive func(payload []byte) error) (heard bool) {
+	t.Stats.Connections.Add(1)
+	defer t.Stats.Connections.Add(-1)
+	key := keyOf(socket)
+	return c.run(socket, func(payload []byte) error {
+		if err := t.config.Admit(c.peer, key); err != nil {
+			t.warn("refused a message", "err", err)
+			return err
+		}
+		t.Stats.ReceivedBytes.Add(uint64(len(payload)))
+		err := receive(payload)
+		if err != nil {
+			t.warn("a peer sent a bad message", "peer", c.peer.String(), "err", err)
+		}
+		return err
+	})
+}
+
+// warn logs at a bounded rate, since anyone can cause most warnings.
+func (t *Transport) warn(message string, args ...any) {
+	t.warnings.Do(func() { t.config.Log.Warn(message, args...) })
+}
+
+var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encode returns prefix and then m in a slice of their own size, so that a
+// queue's length in bytes is also its memory.
+func (t *Transport) encode(prefix []byte, m wire.Message) []byte {
+	buffer := encodeBuffers.Get().(*[]byte)
+	defer encodeBuffers.Put(buffer)
+	*buffer = wire.Append(append((*buffer)[:0], prefix...), m)
+	t.Stats.SentBytes.Add(uint64(len(*buffer)))
+	return bytes.Clone(*buffer)
+}

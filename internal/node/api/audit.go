@@ -1,0 +1,101 @@
+package api
+
+import (
+	"net/http"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file serves what an auditor adds up: shard commitments, and pages.
+
+func (s *Server) commitments(x *exchange) error {
+	epoch, err := s.epoch(x, nil)
+	if err != nil {
+		return err
+	}
+	shards, err := s.cfg.Reads.Commitments(epoch)
+	if err != nil {
+		return err
+	}
+	if x.q.Binary {
+		reply := httpwire.Commitments{Shards: shards}
+		if reply.Head, err = s.head(x, epoch); err != nil {
+			return err
+		}
+		return x.sendBinary(&reply)
+	}
+	var reply httpwire.CommitmentsJSON
+	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
+		return err
+	}
+	for _, c := range shards {
+		data := c.Data.Bytes()
+		reply.Shards = append(reply.Shards, httpwire.ShardCommitmentJSON{Shard: c.Shard, Lo: c.Lo, Hi: c.Hi, Data: data[:]})
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
+var errNoShard = httpwire.Errorf(httpwire.BadInput, "give shard")
+
+func (s *Server) shard(x *exchange) error { return s.proveShard(x, s.cfg.Reads.Shard) }
+
+func (s *Server) changes(x *exchange) error {
+	return s.proveShard(x, func(dst []byte, epoch uint64, shard uint32) ([]byte, error) {
+		return s.cfg.Reads.Changes(dst, x.q.Since, epoch, shard)
+	})
+}
+
+func (s *Server) proveShard(x *exchange, prove func(dst []byte, epoch uint64, shard uint32) ([]byte, error)) error {
+	if !x.q.Shard.Set {
+		return errNoShard
+	}
+	epoch, err := s.epoch(x, nil)
+	if err != nil {
+		return err
+	}
+	if x.proof, err = prove(x.proof, epoch, uint32(x.q.Shard.N)); err != nil {
+		return err
+	}
+	if x.q.Binary {
+		return s.sendAnswer(x, epoch)
+	}
+	reply := httpwire.ShardJSON{Proof: x.proof}
+	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
+func (s *Server) pages(x *exchange) error {
+	q := &x.q
+	if !q.Shard.Set {
+		return errNoShard
+	}
+	epoch, err := s.epoch(x, q.Start)
+	if err != nil {
+		return err
+	}
+	pages, next, err := s.cfg.Reads.Pages(epoch, uint32(q.Shard.N), q.Start, q.KeysOnly)
+	if err != nil {
+		return err
+	}
+	if q.Binary {
+		reply := httpwire.Pages{Pages: pages, Next: next}
+		if reply.Head, err = s.head(x, epoch); err != nil {
+			return err
+		}
+		return x.sendBinary(&reply)
+	}
+	reply := httpwire.PagesJSON{NextHex: next}
+	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
+		return err
+	}
+	for _, p := range pages {
+		records := make([]httpwire.RecordJSON, len(p.Records))
+		for i, r := range p.Records {
+			records[i] = recordJSON(r.Key, r.Value, q.KeysOnly)
+		}
+		reply.Pages = append(reply.Pages, httpwire.PageJSON{Slot: p.Slot, Lo: p.Lo, Hi: p.Hi, Records: records})
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}

@@ -1,0 +1,194 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// An exchange is one request and its reply. Exchanges are reused with their
+// buffers, so that a hot read allocates little.
+type exchange struct {
+	w      http.ResponseWriter
+	r      *http.Request
+	q      httpwire.Query
+	limits *limits
+	holds  []held
+	// immutable says that the reply can never change, so caches may keep it.
+	immutable bool
+
+	answer      httpwire.Answer
+	proof, body []byte
+}
+
+type held struct {
+	from   *allowance
+	amount int64
+}
+
+var exchanges = sync.Pool{New: func() any { return new(exchange) }}
+
+const (
+	// maxPooledBytes keeps a rare large reply from staying in memory.
+	maxPooledBytes = 128 << 10
+	// The memory for a request's body starts at firstBodyBytes and grows by bodyGrowth times.
+	firstBodyBytes, bodyGrowth = 64 << 10, 8
+	// jsonGrowth is how many times its proof's size a reply can take while it is
+	// encoded: escapes make a value six times as long, in a buffer that doubles.
+	jsonGrowth = 16
+	// A client has pieceTimeout to take each pieceBytes of a larger reply.
+	pieceBytes, pieceTimeout = 256 << 10, 10 * time.Second
+)
+
+// Header values are shared among replies, and never changed.
+var (
+	anyOrigin    = []string{"*"}
+	typeBinary   = []string{httpwire.TypeBinary}
+	typeJSON     = []string{httpwire.TypeJSON}
+	noSniff      = []string{"nosniff"}
+	cacheForEver = []string{"public, max-age=31536000, immutable"}
+	cacheNever   = []string{"no-store"}
+)
+
+func (s *Server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
+	x := exchanges.Get().(*exchange)
+	x.w, x.r, x.limits = w, r, &s.limits
+	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
+	return x
+}
+
+func (x *exchange) release() {
+	for _, h := range x.holds {
+		h.from.give(h.amount)
+	}
+	if cap(x.proof)+cap(x.body) <= maxPooledBytes {
+		*x = exchange{holds: x.holds[:0], proof: x.proof[:0], body: x.body[:0]}
+		exchanges.Put(x)
+	}
+}
+
+// hold takes from an allowance until the exchange ends.
+func (x *exchange) hold(a *allowance, amount int64) error {
+	err := a.take(amount)
+	if err == nil {
+		x.holds = append(x.holds, held{a, amount})
+	}
+	return err
+}
+
+// giveBack ends the exchange's holds on one allowance early.
+func (x *exchange) giveBack(a *allowance) {
+	for i := range x.holds {
+		if h := &x.holds[i]; h.from == a {
+			a.give(h.amount)
+			h.amount = 0
+		}
+	}
+}
+
+// publishing reports whether the request is a write.
+func (x *exchange) publishing() bool {
+	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete || x.r.URL.Path == httpwire.PathWrites
+}
+
+// readBody returns the request's body in new memory, which it holds from an
+// allowance. That grows as the bytes arrive, so a client that stalls holds little.
+func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
+	tooLarge := func() error { return httpwire.Errorf(httpwire.TooLarge, "the body may have at most %d bytes", most) }
+	size := x.r.ContentLength
+	if size > most {
+		return nil, tooLarge()
+	} else if size < 0 {
+		size = most + 1
+	}
+	body := []byte{}
+	for int64(len(body)) < size {
+		if len(body) == cap(body) {
+			room := min(size, max(firstBodyBytes, bodyGrowth*int64(len(body))))
+			if err := x.hold(from, room-int64(len(body))); err != nil {
+				return nil, err
+			}
+			body = append(make([]byte, 0, room), body...)
+		}
+		n, err := x.r.Body.Read(body[len(body):cap(body)])
+		// The server reports a body shorter than its Content-Length as another error.
+		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return nil, httpwire.Errorf(httpwire.BadInput, "reading the body: %v", err)
+		}
+	}
+	if int64(len(body)) > most {
+		return nil, tooLarge()
+	}
+	return body, nil
+}
+
+// discardBody reads what a publisher is still sending, within the usual limit.
+// Otherwise the connection is reset under it, and it may never see the reply.
+func (x *exchange) discardBody() {
+	if x.r.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, x.r.Body, httpwire.MaxBodyBytes)
+	}
+}
+
+func decodeBody(body []byte, into codec.Walker) error {
+	if err := codec.Decode(body, into); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "the body: %v", err)
+	}
+	return nil
+}
+
+func (x *exchange) sendBinary(reply codec.Walker) error {
+	x.body = codec.Append(x.body[:0], reply)
+	return x.send(http.StatusOK, typeBinary, x.body)
+}
+
+func (x *exchange) sendJSON(status int, reply any) error {
+	if len(x.proof) > smallBytes && status == http.StatusOK {
+		if err := x.hold(x.limits.readBytes, jsonGrowth*int64(len(x.proof))); err != nil {
+			return err
+		}
+	}
+	body, err := json.Marshal(reply)
+	if x.giveBack(x.limits.readBytes); err != nil {
+		return err
+	}
+	x.w.Header()["X-Content-Type-Options"] = noSniff
+	return x.send(status, typeJSON, append(body, '\n'))
+}
+
+// send writes a whole reply. A slow client keeps it in memory, so a large one
+// counts against an allowance.
+func (x *exchange) send(status int, contentType []string, body []byte) error {
+	if len(body) > smallBytes {
+		if err := x.hold(x.limits.readBytes, int64(len(body))); err != nil {
+			return err
+		}
+	}
+	h := x.w.Header()
+	h["Content-Type"] = contentType
+	h["Content-Length"] = []string{strconv.Itoa(len(body))}
+	h["Cache-Control"] = cacheNever
+	if x.immutable && status == http.StatusOK {
+		h["Cache-Control"] = cacheForEver
+	}
+	x.w.WriteHeader(status)
+	for piece := range slices.Chunk(body, pieceBytes) {
+		if len(body) > pieceBytes {
+			_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(pieceTimeout))
+		}
+		if _, err := x.w.Write(piece); err != nil {
+			break // A client that has gone needs no further reply.
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package api
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+const (
+	namespace  = "shardroot"
+	maxScrapes = 4 // at once
+)
+
+// A Metric is one figure of a process at the time of a scrape.
+type Metric struct {
+	Name    string // without the prefix "shardroot_"
+	Help    string
+	Counter bool // it only rises; otherwise it is a gauge
+	Value   float64
+}
+
+// sampled is a Prometheus collector over a function, which may be nil.
+type sampled func() []Metric
+
+// Describe sends nothing, which makes the collector an unchecked one.
+func (sampled) Describe(chan<- *prometheus.Desc) {}
+
+func (sample sampled) Collect(out chan<- prometheus.Metric) {
+	if sample == nil {
+		return
+	}
+	for _, m := range sample() {
+		kind := prometheus.GaugeValue
+		if m.Counter {
+			kind = prometheus.CounterValue
+		}
+		out <- prometheus.MustNewConstMetric(prometheus.NewDesc(namespace+"_"+m.Name, m.Help, nil, nil), kind, m.Value)
+	}
+}
+
+func metricsHandler(sample sampled, more ...prometheus.Collector) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(sample, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(more...)
+	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+// meters count what the API does.
+type meters struct {
+	handler          http.Handler
+	durations        *prometheus.HistogramVec
+	refusals, writes *prometheus.CounterVec
+}
+
+func newMeters(sample sampled) *meters {
+	m := &meters{
+		durations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Namespace: namespace, Name: "http_request_seconds", Help: "Time to answer a request, including any wait for a seal.",
+			Buckets: []float64{0.0005, 0.002, 0.01, 0.025, 0.1, 0.5, 2, 3, 10},
+		}, []string{"path"}),
+		refusals: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Namespace: namespace, Name: "http_refusals_total", Help: "Requests refused or redirected.",
+		}, []string{"error"}),
+		writes: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Namespace: namespace, Name: "http_writes_total", Help: "Writes answered.",
+		}, []string{"outcome", "reason"}),
+	}
+	m.handler = metricsHandler(sample, m.durations, m.refusals, m.writes)
+	return m
+}
+
+// countWrites counts runs of equal results, since a batch's are mostly alike.
+func (m *meters) countWrites(decided []httpwire.Decided) {
+	for len(decided) > 0 {
+		first, n := decided[0], 1
+		for n < len(decided) && decided[n].Result == first.Result {
+			n++
+		}
+		m.writes.WithLabelValues(first.Outcome.String(), first.Reason.String()).Add(float64(n))
+		decided = decided[n:]
+	}
+}
+
+// metrics returns the read path's figures, and the node's own.
+func (s *Server) metrics() []Metric {
+	newest, counts := s.cfg.Reads.Newest(), s.cfg.Reads.Counts()
+	var serving, records float64
+	for _, r := range s.cfg.Reads.Replicas() {
+		if records += float64(r.Records); r.Ready {
+			serving++
+		}
+	}
+	all := []Metric{
+		{Name: "served_epoch", Help: "The newest epoch that this node serves.", Value: float64(newest.Epoch)},
+		{Name: "served_replicas", Help: "Replicas that serve the newest epoch.", Value: serving},
+		{Name: "served_records", Help: "Records in those replicas.", Value: records},
+		{Name: "read_cache_bytes", Help: "Memory in cached pages, openings and epochs.", Value: float64(counts.CacheBytes)},
+		{Name: "proofs_total", Help: "Key proofs and range segments made.", Counter: true, Value: float64(counts.Proofs)},
+		{Name: "read_page_misses_total", Help: "Pages loaded and hashed for readers.", Counter: true, Value: float64(counts.PageMisses)},
+		{Name: "read_opening_misses_total", Help: "Openings computed for readers.", Counter: true, Value: float64(counts.OpeningMisses)},
+		{Name: "read_sealer_requests_total", Help: "Requests to sealers for readers.", Counter: true, Value: float64(counts.SealerRequests)},
+	}
+	if !newest.Time.IsZero() {
+		all = append(all, Metric{Name: "root_age_seconds", Help: "Age of the newest root that this node serves.", Value: time.Since(newest.Time).Seconds()})
+	}
+	if s.cfg.Metrics != nil {
+		all = append(all, s.cfg.Metrics()...)
+	}
+	return all
+}

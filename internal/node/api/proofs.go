@@ -1,0 +1,279 @@
+package api
+
+import (
+	"net/http"
+
+	"golang.org/x/mod/sumdb/tlog"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file serves proofs of keys and ranges, and the roots that they rest on.
+
+var errNoKey = httpwire.Errorf(httpwire.BadInput, "give key or key_hex, with 1 to %d bytes", wire.MaxKeyBytes)
+
+// epoch returns the one epoch from which the request is answered. key, if there
+// is one, decides whom a node that is behind recommends in its place.
+func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
+	x.immutable = x.q.Epoch.Set
+	return s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
+}
+
+// head returns the start of an answer at epoch, with as much of the root log as
+// the client says that it lacks.
+func (s *Server) head(x *exchange, epoch uint64) (httpwire.Head, error) {
+	h := httpwire.Head{Epoch: epoch}
+	if !x.q.Epoch.Set {
+		h.MapVersion = s.cfg.Reads.Newest().MapVersion
+	}
+	behind := x.q.Have.Set && x.q.Have.N < epoch
+	if !behind && !x.q.Signed {
+		return h, nil
+	}
+	root, err := s.cfg.Reads.Root(epoch)
+	if err != nil {
+		return h, err
+	}
+	h.SignedRoot = root.Signed
+	if behind {
+		h.Consistency, err = s.cfg.Reads.Consistency(x.q.Have.N+1, root.LogSize)
+	}
+	return h, err
+}
+
+func (s *Server) headJSON(x *exchange, epoch uint64) (httpwire.RootJSON, error) {
+	h, err := s.head(x, epoch)
+	if err != nil {
+		return httpwire.RootJSON{}, err
+	}
+	root, err := s.cfg.Reads.Root(epoch)
+	if err != nil {
+		return httpwire.RootJSON{}, err
+	}
+	return httpwire.RootJSON{
+		Epoch: epoch, Root: root.Root[:], Time: root.Time.UTC(),
+		MapVersion: h.MapVersion, SignedRoot: h.SignedRoot, Consistency: hexes(h.Consistency),
+	}, nil
+}
+
+func hexes(hashes []tlog.Hash) []httpwire.Hex {
+	out := make([]httpwire.Hex, len(hashes))
+	for i := range hashes {
+		out[i] = hashes[i][:]
+	}
+	return out
+}
+
+// sendAnswer sends x.proof in binary.
+func (s *Server) sendAnswer(x *exchange, epoch uint64) (err error) {
+	if x.answer.Head, err = s.head(x, epoch); err != nil {
+		return err
+	}
+	x.answer.Proof = x.proof
+	return x.sendBinary(&x.answer)
+}
+
+func (s *Server) root(x *exchange) error {
+	epoch, err := s.epoch(x, nil)
+	if err != nil {
+		return err
+	}
+	x.q.Signed = true
+	if x.q.Binary {
+		return s.sendAnswer(x, epoch)
+	}
+	reply, err := s.headJSON(x, epoch)
+	if err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
+func (s *Server) consistency(x *exchange) error {
+	q := &x.q
+	if q.OldSize == 0 || q.OldSize > q.NewSize {
+		return httpwire.Errorf(httpwire.BadInput, "give old_size and new_size, with 1 <= old_size <= new_size")
+	}
+	q.Epoch = httpwire.Some(q.NewSize - 1)
+	if _, err := s.epoch(x, nil); err != nil {
+		return err
+	}
+	hashes, err := s.cfg.Reads.Consistency(q.OldSize, q.NewSize)
+	if err != nil {
+		return err
+	}
+	if q.Binary {
+		return x.sendBinary(&httpwire.Consistency{Proof: hashes})
+	}
+	return x.sendJSON(http.StatusOK, httpwire.ConsistencyJSON{OldSize: q.OldSize, NewSize: q.NewSize, Consistency: hexes(hashes)})
+}
+
+func (s *Server) registryKey(x *exchange) error {
+	key := s.cfg.Reads.RegistryKey().Bytes()
+	if x.q.Binary {
+		return x.send(http.StatusOK, typeBinary, key)
+	}
+	return x.sendJSON(http.StatusOK, httpwire.RegistryKeyJSON{RegistryKey: key})
+}
+
+func (s *Server) key(x *exchange) error {
+	key := x.q.Key
+	if len(key) == 0 {
+		return errNoKey
+	}
+	epoch, err := s.epoch(x, key)
+	if err != nil {
+		return err
+	}
+	turn := takeTurn(s.cfg.Reads.RationOf(key))
+	defer turn.give()
+	found, err := s.cfg.Reads.Key(x.proof, epoch, key)
+	if turn.give(); err != nil {
+		return err
+	}
+	x.proof = found.Proof
+	if x.q.Binary {
+		return s.sendAnswer(x, epoch)
+	}
+	reply := httpwire.KeyJSON{Present: found.Present, Proof: found.Proof}
+	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
+		return err
+	}
+	reply.Key, reply.KeyHex = httpwire.TextOrHex(key)
+	if found.Present {
+		reply.Value, reply.ValueHex = httpwire.TextOrHex(found.Value)
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
+const (
+	maxQuestionsBytes = 16 + httpwire.MaxBatchKeys*(wire.MaxKeyBytes+16)
+	// fullAnswersBytes is the size at which a batch's reply takes no more proofs.
+	fullAnswersBytes = 4 << 20
+)
+
+func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
+	body, err := x.readBody(maxQuestionsBytes, s.limits.readBytes)
+	if err != nil {
+		return nil, err
+	}
+	var batch httpwire.Questions
+	if err := decodeBody(body, &batch); err != nil {
+		return nil, err
+	}
+	if len(batch.Items) == 0 {
+		return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
+	}
+	return batch.Items, nil
+}
+
+// keys answers a batch. If this node holds none of its keys, it is redirected
+// as its first key would be.
+func (s *Server) keys(x *exchange) error {
+	questions, err := s.readQuestions(x)
+	if err != nil {
+		return err
+	}
+	epoch, err := s.epoch(x, questions[0].Key)
+	if err != nil {
+		return err
+	}
+	x.immutable = false // The URL does not name the keys.
+	reply := httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
+	var firstErr error
+	turn := takeTurn(s.cfg.Reads.RationOf(questions[0].Key))
+	defer turn.give()
+	for i, question := range questions {
+		if reply.Items[i].Proof, err = s.answer(x, question, epoch); err != nil {
+			reply.Items[i].Code = asRefusal(err).Code
+			if i == 0 {
+				firstErr = err
+			}
+		}
+	}
+	turn.give()
+	if len(x.proof) == 0 && !x.q.Local && len(asRefusal(firstErr).Nodes) > 0 {
+		return firstErr
+	}
+	if reply.Head, err = s.head(x, epoch); err != nil {
+		return err
+	}
+	return x.sendBinary(&reply)
+}
+
+var errAnswersFull = httpwire.Errorf(httpwire.TooLarge, "the reply is full")
+
+// answer appends one question's proof to x.proof, and returns that part of it.
+func (s *Server) answer(x *exchange, question httpwire.Question, epoch uint64) ([]byte, error) {
+	start := len(x.proof)
+	switch {
+	case len(question.Key) == 0 || len(question.Key) > wire.MaxKeyBytes:
+		return nil, errNoKey
+	case start >= fullAnswersBytes:
+		return nil, errAnswersFull
+	case question.Epoch.Set:
+		epoch = question.Epoch.N
+	}
+	found, err := s.cfg.Reads.Key(x.proof, epoch, question.Key)
+	if err != nil {
+		return nil, err
+	}
+	if added := len(found.Proof) - start; added > smallBytes {
+		if err := x.hold(s.limits.readBytes, int64(added)); err != nil {
+			return nil, err
+		}
+	}
+	x.proof = found.Proof
+	return x.proof[start:], nil
+}
+
+func (s *Server) segment(x *exchange) error {
+	q := &x.q
+	if !page.Below(q.Start, q.End) {
+		return httpwire.Errorf(httpwire.BadInput, "the range is empty: start must sort before end")
+	}
+	if q.Limit == 0 {
+		q.Limit = httpwire.DefaultRangeRecords
+	}
+	epoch, err := s.epoch(x, q.Start)
+	if err != nil {
+		return err
+	}
+	question := proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly}
+	if x.proof, err = s.cfg.Reads.Range(x.proof, epoch, question); err != nil {
+		return err
+	}
+	if q.Binary {
+		return s.sendAnswer(x, epoch)
+	}
+	// The records are read back from the proof, so that the two cannot differ.
+	shown, err := s.verifier().UncheckedSegment(verify.Question(question), x.proof)
+	if err != nil {
+		return err
+	}
+	reply := httpwire.RangeJSON{Records: []httpwire.RecordJSON{}, Complete: shown.Complete, NextHex: shown.Next, Proof: x.proof}
+	for _, r := range shown.Records {
+		if q.KeysOnly {
+			r.Value = r.ValueHash[:]
+		}
+		reply.Records = append(reply.Records, recordJSON(r.Key, r.Value, q.KeysOnly))
+	}
+	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}
+
+// recordJSON returns a record, of which value is the hash if keysOnly.
+func recordJSON(key, value []byte, keysOnly bool) (r httpwire.RecordJSON) {
+	if r.Key, r.KeyHex = httpwire.TextOrHex(key); keysOnly {
+		r.ValueHash = value
+	} else {
+		r.Value, r.ValueHex = httpwire.TextOrHex(value)
+	}
+	return r
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"crypto/x509"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+// burstSeconds is how much of its rate a publisher may save up.
+const burstSeconds = 2
+
+// publishers is the one place that decides who may write what, and how fast.
+type publishers struct {
+	revoked func(*x509.Certificate) bool
+	rates   sync.Map // from rateKey to *rate.Limiter; only the authority can add keys
+}
+
+type rateKey struct {
+	name            string
+	writesPerSecond uint32
+}
+
+// A publisher is the sender of one request.
+type publisher struct {
+	id   pki.Identity
+	rate *rate.Limiter // nil if it has no limit
+	now  time.Time
+}
+
+// admit returns the publisher that sent r. A connection outlives its handshake,
+// so expiry and revocation are checked for every request.
+func (ps *publishers) admit(r *http.Request) (*publisher, error) {
+	id, err := pki.Remote(r.TLS)
+	if err != nil || id.Role != pki.Publisher {
+		return nil, httpwire.Errorf(httpwire.Forbidden, "writes need a publisher's client certificate, on a node's write_url")
+	}
+	p := &publisher{id: id, now: time.Now()}
+	switch cert := r.TLS.PeerCertificates[0]; {
+	case r.Header.Get("Origin") != "":
+		// A browser that holds the certificate would show it for any site's script.
+		return nil, httpwire.Errorf(httpwire.Forbidden, "web pages may not write")
+	case p.now.After(cert.NotAfter):
+		return nil, httpwire.Errorf(httpwire.Forbidden, "the certificate of %s has expired", id)
+	case ps.revoked != nil && ps.revoked(cert):
+		return nil, httpwire.Errorf(httpwire.Forbidden, "the certificate of %s was revoked", id)
+	}
+	if n := id.WritesPerSecond; n > 0 {
+		limiter, _ := ps.rates.LoadOrStore(rateKey{id.Name, n}, rate.NewLimiter(rate.Limit(n), burstSeconds*int(n)))
+		p.rate = limiter.(*rate.Limiter)
+	}
+	return p, nil
+}
+
+// objection returns why w may not go to the node, or wire.NoReason.
+func (p *publisher) objection(w *wire.Write) wire.Reason {
+	switch {
+	case w.Validate() != nil:
+		return wire.BadInput
+	case !p.id.MayWrite(w.Key):
+		return wire.Forbidden
+	case p.rate != nil && !p.rate.AllowN(p.now, 1):
+		return wire.RateLimited
+	}
+	return wire.NoReason
+}

@@ -1,0 +1,174 @@
+// Package api serves a node's HTTP API: public reads, publishers' writes, and
+// what monitoring needs. Package httpwire defines the requests and replies.
+//
+// One Server answers on both of a node's ports. Only the TLS port can show a
+// client certificate, so only that one takes writes.
+package api
+
+import (
+	"crypto/x509"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A Writer takes writes for the shards that this node leads.
+type Writer interface {
+	// Submit must not block. It calls decided once for each write, from any
+	// goroutine, and may keep the writes.
+	Submit(writes []wire.Write, decided func(i int, r wire.Result))
+}
+
+// Config is what a Server needs of its node.
+type Config struct {
+	Self   wire.Peer
+	Reads  *reads.Service
+	Writer Writer
+	// MemoryBytes is the whole process's budget. Zero means that it has none.
+	MemoryBytes int64
+
+	// The rest may be nil.
+	Metrics func() []Metric              // the node's own figures for /metrics
+	Revoked func(*x509.Certificate) bool // asked on every write request
+}
+
+// A Server is the http.Handler of a node.
+type Server struct {
+	cfg        Config
+	routes     map[string]*route
+	limits     limits
+	publishers publishers
+	liveness   *liveness
+	meters     *meters
+	verifier   func() *verify.Verifier
+	refreshing atomic.Bool
+}
+
+// A handler writes a reply, or returns the error that is to be the reply.
+type handler func(x *exchange) error
+
+// A route holds the handlers of one path.
+type route struct {
+	get, post, change handler // change serves PUT and DELETE
+	bulky             bool    // its replies take much work or memory to build
+	meter             prometheus.Observer
+}
+
+// New returns a node's Server.
+func New(cfg Config) *Server {
+	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness()}
+	s.publishers.revoked = cfg.Revoked
+	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
+	s.meters = newMeters(s.metrics)
+	s.routes = map[string]*route{
+		httpwire.PathKey:         {get: s.key, change: s.writeOne},
+		httpwire.PathKeys:        {post: s.keys},
+		httpwire.PathRange:       {get: s.segment, bulky: true},
+		httpwire.PathRoot:        {get: s.root},
+		httpwire.PathConsistency: {get: s.consistency},
+		httpwire.PathRegistryKey: {get: s.registryKey},
+		httpwire.PathMap:         {get: s.shardMap, bulky: true},
+		httpwire.PathCommitments: {get: s.commitments, bulky: true},
+		httpwire.PathShard:       {get: s.shard},
+		httpwire.PathChanges:     {get: s.changes, bulky: true},
+		httpwire.PathPages:       {get: s.pages, bulky: true},
+		httpwire.PathStatus:      {get: s.status, bulky: true},
+		httpwire.PathStats:       {get: s.stats},
+		httpwire.PathWrites:      {post: s.writeBatch},
+		httpwire.PathReady:       {get: s.ready},
+	}
+	for path, r := range s.routes {
+		r.meter = s.meters.durations.WithLabelValues(path)
+	}
+	return s
+}
+
+// ServeHTTP implements http.Handler.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	route := s.routes[r.URL.Path]
+	if route == nil {
+		s.serveOther(w, r)
+		return
+	}
+	start := time.Now()
+	s.keepFresh()
+	x := s.newExchange(w, r)
+	defer x.release()
+	if err := s.serve(route, x); err != nil {
+		s.refuse(x, err)
+	}
+	route.meter.Observe(time.Since(start).Seconds())
+}
+
+func (s *Server) serve(route *route, x *exchange) error {
+	var h handler
+	switch x.r.Method {
+	case http.MethodGet, http.MethodHead:
+		h = route.get
+	case http.MethodPost:
+		h = route.post
+	case http.MethodPut, http.MethodDelete:
+		h = route.change
+	case http.MethodOptions:
+		h = preflight
+	}
+	if h == nil {
+		return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", x.r.URL.Path, x.r.Method)
+	}
+	if err := x.q.Parse(x.r.URL.RawQuery); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	}
+	if err := x.hold(s.limits.requests(x.publishing()), 1); err != nil {
+		return err
+	}
+	if route.bulky {
+		if err := x.hold(s.limits.bulkyReads, 1); err != nil {
+			return err
+		}
+	}
+	return h(x)
+}
+
+// serveOther answers the paths that take no part in the limits.
+func (s *Server) serveOther(w http.ResponseWriter, r *http.Request) {
+	switch r.URL.Path {
+	case httpwire.PathLive:
+		live(w, r)
+	case httpwire.PathMetrics:
+		s.meters.handler.ServeHTTP(w, r)
+	default:
+		x := s.newExchange(w, r)
+		defer x.release()
+		s.refuse(x, httpwire.Errorf(httpwire.NotFound, "there is no such path"))
+	}
+}
+
+// preflight lets pages from any origin read. It never offers PUT or DELETE, and
+// no reply allows credentials.
+func preflight(x *exchange) error {
+	h := x.w.Header()
+	h.Set("Access-Control-Allow-Methods", "GET, POST")
+	h.Set("Access-Control-Allow-Headers", "Content-Type")
+	h.Set("Access-Control-Max-Age", "86400")
+	x.w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+// keepFresh finds out, off the reader's path, whether a node that has heard of
+// no epoch for a while is the only one.
+func (s *Server) keepFresh() {
+	if s.cfg.Reads.NeedsRefresh() && s.refreshing.CompareAndSwap(false, true) {
+		go func() {
+			defer s.refreshing.Store(false)
+			s.cfg.Reads.Refresh()
+		}()
+	}
+}

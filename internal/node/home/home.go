@@ -1,0 +1,245 @@
+// Package home is a node's side of its talk with the sealers: which one is its
+// home, whether its boot is registered, and when to speak. It does no I/O.
+package home
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// A home that has not answered is told again after firstRepeat, and then after
+	// twice as long each time, since it may only be busy with everybody else.
+	firstRepeat = 200 * time.Millisecond
+	// noticeGrace is how late a notice may be before the node tries another home.
+	// Each time that one is, the node allows twice as much, up to maxGrace, and
+	// each notice in time takes back a part in graceDecay.
+	noticeGrace = 500 * time.Millisecond
+	maxGrace    = 4 * time.Second
+	graceDecay  = 4
+	// The next home is given minPatience, and each after it twice as long. When seals
+	// are late for everyone, each move is a handshake that makes them later.
+	minPatience = time.Second
+	maxPatience = 4 * time.Second
+	// A node that is away from its own sealer calls on it every so many epochs,
+	// and goes back when it answers. Otherwise the quickest would gather them all.
+	callEpochs = 4
+	// reportGap spaces reports, so that each carries many attestations.
+	reportGap = 15 * time.Millisecond
+	// Complaints that have stood unchanged for some time are repeated after a part
+	// in complaintDecay of it, up to maxComplaintGap. The leader counts one for longer.
+	complaintDecay  = 4
+	maxComplaintGap = time.Second
+)
+
+// ErrReplaced ends a process when a later one has registered as the same node.
+var ErrReplaced = errors.New("another process has started as this node; each node's identity may run once")
+
+// A Link is one boot's standing with the sealers. Only Sealers is safe for
+// concurrent use. Times are those of machine.Env.Now.
+type Link struct {
+	self     wire.Peer
+	boot     wire.Boot
+	interval time.Duration
+
+	sealers  atomic.Pointer[[]wire.Peer] // the home first
+	moveAt   time.Duration               // when to give up on the home
+	greeted  bool                        // the home has sent a notice
+	patience time.Duration               // given to this home; zero if it was not moved to since the last notice
+
+	grace time.Duration
+
+	own    wire.Peer     // the home that spreads the nodes evenly
+	callAt time.Duration // when to call on it, if it is not the home
+
+	current    wire.BootIs // the newest word on this node's boots
+	registered bool
+
+	sentAt time.Duration
+	repeat time.Duration
+	urgent bool
+
+	// complaints are the last that were sent. They went first and last at these times.
+	complaints                   []wire.Complaint
+	complainedFrom, complainedAt time.Duration
+}
+
+// New returns the Link of a boot that has said nothing yet.
+func New(self wire.Peer, boot wire.Boot, settings wire.Settings) *Link {
+	l := &Link{self: self, boot: boot, interval: settings.EpochInterval, grace: noticeGrace}
+	l.learn(settings.Sealers)
+	return l
+}
+
+// Sealers returns the sealers in the order to ask them, the home first.
+func (l *Link) Sealers() []wire.Peer { return *l.sealers.Load() }
+
+// Home returns the sealer to report to.
+func (l *Link) Home() wire.Peer { return l.Sealers()[0] }
+
+// learn takes the sealers from a list of peers. Nodes spread over them by number,
+// and those of one home differ in their second choice.
+func (l *Link) learn(peers []wire.PeerInfo) {
+	var sealers []wire.Peer
+	for _, p := range peers {
+		if p.ID.IsSealer() {
+			sealers = append(sealers, p.ID)
+		}
+	}
+	if len(sealers) == 0 {
+		return
+	}
+	slices.Sort(sealers)
+	first := l.self.Number() % len(sealers)
+	order := rotated(sealers, first)
+	if others := order[1:]; len(others) > 0 {
+		copy(others, rotated(others, l.self.Number()/len(sealers)%len(others)))
+	}
+	l.own = order[0]
+	home := l.own
+	if l.sealers.Load() != nil {
+		home = l.Home()
+	}
+	l.settle(order, home)
+}
+
+func rotated(peers []wire.Peer, first int) []wire.Peer {
+	return slices.Concat(peers[first:], peers[:first])
+}
+
+// settle makes home the first of order, if it is there.
+func (l *Link) settle(order []wire.Peer, home wire.Peer) {
+	order = rotated(order, max(0, slices.Index(order, home)))
+	l.sealers.Store(&order)
+}
+
+func (l *Link) move(now time.Duration) {
+	order := l.Sealers()
+	l.settle(order, order[1%len(order)])
+	l.patience = min(max(2*l.patience, minPatience), maxPatience)
+	l.greeted, l.urgent, l.moveAt = false, true, now+l.patience
+}
+
+// Tick reports whether the home has changed, in which case the node must
+// attest again what is not yet sealed.
+func (l *Link) Tick(now time.Duration) (moved bool) {
+	if l.moveAt == 0 {
+		// Every node may be starting, and leaving a home that is working through
+		// their handshakes would add another.
+		l.moveAt, l.urgent = now+max(l.interval+noticeGrace, minPatience), true
+	} else if moved = now >= l.moveAt; moved {
+		if l.greeted {
+			l.grace = min(2*l.grace, maxGrace)
+		}
+		l.move(now)
+	}
+	return moved
+}
+
+// PeerDown takes word of a broken connection, and reports as Tick does.
+func (l *Link) PeerDown(p wire.Peer, now time.Duration) (moved bool) {
+	if moved = p == l.Home() && l.greeted; moved {
+		l.move(now)
+	} else if p == l.Home() {
+		// It is down, or is turning nodes away. Dialling again would only add to its work.
+		l.moveAt, l.repeat = min(l.moveAt, now+max(l.patience, minPatience)/2), maxPatience
+	}
+	return moved
+}
+
+// BootIs takes a sealer's word on the node's boots. The error is ErrReplaced.
+func (l *Link) BootIs(m *wire.BootIs, now time.Duration) error {
+	if m.Count <= l.current.Count {
+		return nil
+	}
+	l.current, l.urgent = *m, true
+	switch {
+	case m.Boot == l.boot:
+		// A home that can commit is working, but the first seal may be far off if all start together.
+		l.registered, l.moveAt = true, now+l.interval+maxGrace
+	case l.registered:
+		return ErrReplaced
+	}
+	return nil
+}
+
+// Notice takes a notice that is for this boot and newer than the last. If it comes
+// from a home that was left for being late, the node goes back there.
+func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
+	if !l.greeted {
+		l.settle(l.Sealers(), from)
+	} else {
+		l.grace = max(l.grace-l.grace/graceDecay, noticeGrace)
+	}
+	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
+	l.learn(m.Peers)
+	l.Current(from)
+}
+
+// Current says that a sealer has sent a notice of the node's newest epoch,
+// whether or not it was the first to.
+func (l *Link) Current(from wire.Peer) {
+	if from == l.own && l.greeted {
+		l.settle(l.Sealers(), from)
+	}
+}
+
+// Due returns when Tick or Next will have something to do, given the report
+// that has gathered.
+func (l *Link) Due(gathered *wire.Report) time.Duration { return min(l.moveAt, l.speakAt(gathered)) }
+
+func (l *Link) speakAt(r *wire.Report) time.Duration {
+	switch {
+	case l.urgent:
+		return 0
+	case l.registered && (len(r.Attestations) > 0 || len(r.Heat) > 0 || r.HasHealth):
+		return l.sentAt + reportGap
+	case l.registered && len(r.Complaints) > 0:
+		if !slices.Equal(r.Complaints, l.complaints) {
+			return l.sentAt + reportGap
+		}
+		return max(l.sentAt+reportGap, l.complainedAt+min((l.complainedAt-l.complainedFrom)/complaintDecay, maxComplaintGap))
+	case !l.registered || !l.greeted:
+		return l.sentAt + l.repeat
+	}
+	// The home is reminded well before a notice counts as late.
+	return l.sentAt + l.interval + noticeGrace/2
+}
+
+// Next returns a message to send now, or nil: a Hello, a call, or what has
+// gathered, which it empties. The caller fills in a Report's other fields.
+// witness is the newest signed root that the node has.
+func (l *Link) Next(gathered *wire.Report, witness []byte, now time.Duration) (wire.Peer, wire.Message) {
+	if away := l.greeted && l.Home() != l.own; !away {
+		l.callAt = now + callEpochs*l.interval
+	} else if now >= l.callAt && now < l.speakAt(gathered) {
+		l.callAt = now + callEpochs*l.interval
+		return l.own, &wire.Report{Boot: l.boot, Witness: witness}
+	}
+	if now < l.speakAt(gathered) {
+		return 0, nil
+	}
+	if l.repeat = min(2*l.repeat, minPatience); l.urgent || l.repeat == 0 {
+		l.repeat = firstRepeat
+	}
+	l.sentAt, l.urgent = now, false
+	if !l.registered {
+		return l.Home(), &wire.Hello{Boot: l.boot, Replaces: l.current.Boot}
+	}
+	r := *gathered
+	*gathered, r.Boot = wire.Report{}, l.boot
+	if !l.greeted {
+		r.Witness = witness
+	}
+	if len(r.Complaints) > 0 {
+		if !slices.Equal(r.Complaints, l.complaints) || now-l.complainedAt > 2*maxComplaintGap {
+			l.complaints, l.complainedFrom = r.Complaints, now
+		}
+		l.complainedAt = now
+	}
+	return l.Home(), &r
+}

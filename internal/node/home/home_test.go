@@ -1,0 +1,127 @@
+package home
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	boot     = 7
+	interval = 2 * time.Second
+)
+
+// settled returns a node's Link just after its first notice, at time zero.
+func settled(node int) *Link {
+	settings := wire.Settings{EpochInterval: interval}
+	for i := range 5 {
+		settings.Sealers = append(settings.Sealers, wire.PeerInfo{ID: wire.Sealer(i + 1)})
+	}
+	l := New(wire.Node(node), boot, settings)
+	l.Notice(l.Home(), &wire.Notice{Peers: settings.Sealers}, 0)
+	return l
+}
+
+func TestNodesOfADeadHomeSpreadOverTheRest(t *testing.T) {
+	guests := map[wire.Peer]int{}
+	for node := 1; node <= 100; node++ {
+		l := settled(node)
+		l.PeerDown(wire.Sealer(1), 0)
+		guests[l.Home()]++
+	}
+	for i := 2; i <= 5; i++ {
+		if got := guests[wire.Sealer(i)]; got != 25 {
+			t.Errorf("sealer %d has %d of 100 nodes, want 25", i, got)
+		}
+	}
+}
+
+func TestNodeReturnsToAHomeThatWasOnlyLate(t *testing.T) {
+	l := settled(1)
+	first, late, witness := l.Home(), interval+noticeGrace, []byte("root")
+	if !l.Tick(late) || l.Home() == first {
+		t.Fatalf("the home is still %v after a late notice", first)
+	}
+	if _, m := l.Next(&wire.Report{}, witness, late); m.(*wire.Report).Witness == nil {
+		t.Error("a new home was not shown the newest root (R14)")
+	}
+	l.Notice(first, &wire.Notice{}, late)
+	if _, m := l.Next(&wire.Report{}, witness, late+interval); l.Home() != first || m != nil {
+		t.Errorf("after its notice the home is %v and is told %v, want %v and nothing", l.Home(), m, first)
+	}
+}
+
+func TestFalseAlarmMakesANodeMorePatient(t *testing.T) {
+	l := settled(1)
+	first, late := l.Home(), interval+noticeGrace
+	l.Tick(late)
+	l.Notice(first, &wire.Notice{}, late)
+	if l.Tick(2 * late) {
+		t.Error("the node left its home again for a notice that was as late as the last")
+	}
+}
+
+func TestSilentSealersAreAllTriedAndNotFlooded(t *testing.T) {
+	const silence = 20 * time.Second
+	l, told := settled(1), map[wire.Peer]int{}
+	messages := 0
+	for now := time.Duration(0); now < silence; now = max(now+time.Millisecond, l.Due(&wire.Report{})) {
+		l.Tick(now)
+		if to, m := l.Next(&wire.Report{}, nil, now); m != nil {
+			told[to]++
+			messages++
+		}
+	}
+	if len(told) != 5 || messages > 2*int(silence.Seconds()) {
+		t.Errorf("in %v the sealers were told %v, want all five and at most two messages a second", silence, told)
+	}
+}
+
+func TestNodeGoesBackOnlyOnceItsOwnSealerAnswers(t *testing.T) {
+	l := settled(1)
+	own, calls := l.Home(), 0
+	l.PeerDown(own, 0)
+	for now := time.Duration(0); now < 2*callEpochs*interval; now += interval / 4 {
+		if to, _ := l.Next(&wire.Report{}, nil, now); to == own {
+			calls++
+		}
+		l.Notice(l.Home(), &wire.Notice{}, now)
+	}
+	if calls != 1 || l.Home() == own {
+		t.Fatalf("the node called %d times and its home is %v, want one call and another home than %v", calls, l.Home(), own)
+	}
+	if l.Current(own); l.Home() != own {
+		t.Errorf("after an answer the home is %v, want %v", l.Home(), own)
+	}
+}
+
+func TestStandingComplaintSlowsDownAndAChangedOneDoesNot(t *testing.T) {
+	const review, stands = 250 * time.Millisecond, 20 * time.Second
+	l := settled(1)
+	complain := func(now time.Duration, able bool) bool {
+		l.Notice(l.Home(), &wire.Notice{}, now)
+		_, m := l.Next(&wire.Report{Complaints: []wire.Complaint{{Shard: 1, Able: able}}}, nil, now)
+		return m != nil
+	}
+	var sent []time.Duration
+	for now := review; now <= stands; now += review {
+		if complain(now, false) {
+			sent = append(sent, now)
+		}
+	}
+	last := len(sent) - 1
+	if first, final := sent[1]-sent[0], sent[last]-sent[last-1]; first != review || final != maxComplaintGap {
+		t.Errorf("the gaps went from %v to %v, want from %v to %v", first, final, review, maxComplaintGap)
+	}
+	if !complain(stands+reportGap, true) {
+		t.Error("a member that became able to lead was held back")
+	}
+}
+
+func TestLaterBootEndsThisOne(t *testing.T) {
+	if err := settled(1).BootIs(&wire.BootIs{Boot: boot + 1, Count: 2}, 0); !errors.Is(err, ErrReplaced) {
+		t.Errorf("got %v, want %v", err, ErrReplaced)
+	}
+}

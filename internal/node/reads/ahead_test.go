@@ -1,0 +1,65 @@
+package reads_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+func anticipate(n *readstest.Node, state *store.Version, data commitment.Point) {
+	for _, job := range n.Reads.Anticipate(state, data, 2) {
+		job()
+	}
+}
+
+func TestAnticipate(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n := c.Nodes[0]
+	key := func(i int) string { return fmt.Sprintf("a%02d", i) }
+	setAll := func(value string) (writes []wire.Write) {
+		for i := range 40 {
+			writes = append(writes, put(key(i), value))
+		}
+		return writes
+	}
+	// readAll keeps the shard hot, and returns how many pages its readers had to hash.
+	readAll := func(epoch uint64, want string) uint64 {
+		before := n.Reads.Counts().PageMisses
+		for i := range 160 {
+			wantRead(t, c, n, epoch, key(i%40), want)
+		}
+		return n.Reads.Counts().PageMisses - before
+	}
+	if readAll(c.Seal(setAll("first")...), "first"); !n.Reads.Hot(0) {
+		t.Error("the shard is not hot")
+	}
+
+	c.Prepared = anticipate
+	epoch := c.Seal(setAll("second")...)
+	if hashed := readAll(epoch, "second"); hashed != 0 {
+		t.Errorf("readers hashed %d pages of an anticipated epoch", hashed)
+	}
+	readAll(epoch-1, "first")
+
+	// A guess at a batch that is never sealed changes no answer.
+	head := n.Heads[0]
+	guess, _, err := n.Store.Apply(head, head.Seq()+1, setAll("abandoned"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	superseded, before := n.Reads.Anticipate(guess, commitment.Point{}, 1), n.Reads.Counts().PageMisses
+	n.Reads.Anticipate(guess, commitment.Point{}, 1)
+	if superseded[0](); n.Reads.Counts().PageMisses != before {
+		t.Error("a job went on after a newer guess")
+	}
+	anticipate(n, guess, commitment.Point{})
+	readAll(epoch, "second")
+	c.Prepared = nil
+	if readAll(c.Seal(setAll("third")...), "third") == 0 {
+		t.Error("readers hashed no page of an epoch that was not anticipated")
+	}
+}

@@ -1,0 +1,132 @@
+package reads
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file serves what an auditor adds up.
+
+// maxListings bounds the requests for commitments that wait for each other.
+const maxListings = 16
+
+// A listing is the last epoch's worth of commitments that anyone asked for.
+type listing struct {
+	waiting atomic.Int64
+	mu      sync.Mutex // one request at a time reaches the sealers
+	epoch   uint64
+	shards  []httpwire.ShardCommitment
+}
+
+// Commitments returns every shard of an epoch in key order, as a sealer gives
+// them. The caller must not change them.
+func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) {
+	if err := s.provable(s.view.Load(), epoch); err != nil {
+		return nil, err
+	}
+	l := &s.listed
+	defer l.waiting.Add(-1)
+	if l.waiting.Add(1) > maxListings {
+		return nil, httpwire.Errorf(httpwire.Overloaded, "too many requests for commitments are in progress")
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.shards != nil && l.epoch == epoch {
+		return l.shards, nil
+	}
+	reply, err := ask[*wire.EpochReply](s, &wire.EpochRequest{Epoch: epoch, All: true})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := parseRoot(reply.SignedRoot, epoch); err != nil {
+		return nil, httpwire.Errorf(httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
+	}
+	l.epoch, l.shards = epoch, make([]httpwire.ShardCommitment, len(reply.Shards))
+	for i := range reply.Shards {
+		sp := spanOf(&reply.Shards[i].ShardState)
+		l.shards[i] = httpwire.ShardCommitment{Shard: sp.shard, Lo: sp.lo, Hi: sp.hi, Data: reply.Shards[i].Data}
+	}
+	return l.shards, nil
+}
+
+// maxPagesBytes is the size at which a reply takes no more records.
+const maxPagesBytes = 1 << 20
+
+// Pages returns some of a shard's pages at an epoch, with their records from
+// start on, and the start of the rest if there is more.
+func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
+	src, start, err := s.shardSource(epoch, shard, start)
+	if err != nil {
+		return nil, nil, err
+	}
+	if pages, next, err = s.listPages(src, start, keysOnly); err != nil {
+		return nil, nil, s.failed(src, start, err)
+	}
+	return pages, next, nil
+}
+
+// shardSource returns a shard's source at epoch, and key or else its first key.
+func (s *Service) shardSource(epoch uint64, shard uint32, key []byte) (src source, from []byte, err error) {
+	if len(key) == 0 {
+		if key, err = s.firstKey(shard); err != nil {
+			return src, nil, err
+		}
+	}
+	if src, err = s.source(epoch, key); err == nil && src.shard != shard {
+		err = httpwire.Errorf(httpwire.NotFound, "at epoch %d those keys are shard %d's, not shard %d's", epoch, src.shard, shard)
+	}
+	return src, key, err
+}
+
+// firstKey returns where a shard's range starts, which no split changes.
+func (s *Service) firstKey(shard uint32) ([]byte, error) {
+	v := s.view.Load()
+	if i, ok := v.index[shard]; ok {
+		return v.latest().layout[i].lo, nil
+	}
+	m, err := s.shardMap()
+	if err != nil {
+		return nil, err
+	}
+	for _, r := range m.routes {
+		if r.value.Shard == shard {
+			return r.value.Lo, nil
+		}
+	}
+	return nil, httpwire.Errorf(httpwire.NotFound, "there is no shard %d", shard)
+}
+
+func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
+	// No opening is sent, but making one checks the state against the seal (R15).
+	if _, err := s.open(src, from, nil); err != nil {
+		return nil, nil, err
+	}
+	const overheadBytes = 48 // of a page or a record in memory
+	for size := 0; size < maxPagesBytes; {
+		o, err := s.loadPage(src, from)
+		if err != nil {
+			return nil, nil, err
+		}
+		records := within(o.Page, from, nil)
+		values, added, err := s.values(src, records, keysOnly, maxPagesBytes-size)
+		if err != nil {
+			return nil, nil, err
+		}
+		listed := httpwire.Page{Slot: o.Slot, Lo: o.Page.Lo, Hi: o.Page.Hi, Records: make([]httpwire.Record, len(values))}
+		for i, value := range values {
+			listed.Records[i] = httpwire.Record{Key: records[i].Key, Value: value}
+		}
+		if pages = append(pages, listed); len(values) < len(records) {
+			return pages, records[len(values)].Key, nil
+		}
+		size += added + len(listed.Lo) + len(listed.Hi) + overheadBytes*(1+len(values))
+		if from = listed.Hi; len(from) == 0 || !page.Below(from, src.hi) {
+			return pages, nil, nil
+		}
+	}
+	return pages, from, nil
+}

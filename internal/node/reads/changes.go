@@ -1,0 +1,40 @@
+package reads
+
+import (
+	"bytes"
+
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// Changes appends to dst the proof of which slots of a shard differ between two
+// epochs. There is none if the shard split between them.
+func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte, error) {
+	newer, key, err := s.shardSource(epoch, shard, nil)
+	if err != nil {
+		return nil, err
+	}
+	older, _, err := s.shardSource(since, shard, key)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(older.hi, newer.hi) {
+		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d split after epoch %d", shard, since)
+	}
+	// No lower opening is sent, but making one checks each state against its seal (R15).
+	for _, src := range []source{older, newer} {
+		if _, err := s.open(src, key, nil); err != nil {
+			return nil, s.failed(src, key, err)
+		}
+	}
+	changes := proof.Changes{Older: proof.AppendShard(nil, older.top.A, older.top.B), Newer: proof.AppendShard(nil, newer.top.A, newer.top.B)}
+	before := older.state.Values()
+	for slot, value := range before.Diff(newer.state.Values()) {
+		if len(changes.Moves) == proof.MaxMoves {
+			return nil, httpwire.Errorf(httpwire.NotFound, "more than %d pages of shard %d changed", proof.MaxMoves, shard)
+		}
+		old := before.Get(slot)
+		changes.Moves = append(changes.Moves, proof.Move{Slot: slot, By: *value.Sub(&value, &old)})
+	}
+	return changes.Append(dst), nil
+}

@@ -1,0 +1,201 @@
+package reads
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file finds the state that answers for a key at an epoch.
+
+// A cut is one shard as sealed in one epoch, with a top opening that has been
+// checked against that epoch's root.
+type cut struct {
+	span
+	epoch, seq uint64
+	data       commitment.Point
+	top        commitment.Opening
+	holding    *holding    // nil once the node has nothing more to do with the shard
+	former     []wire.Peer // its holders at the epoch, if a sealer named them
+	// version is what the node believes the state at seq to be. It is nil until found.
+	version atomic.Pointer[store.Version]
+}
+
+func (c *cut) fill(sp span, epoch uint64, sealed *wire.SealedShard, h *holding) {
+	c.span, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h
+	c.top = commitment.Opening{A: sealed.TopA, B: sealed.TopB}
+}
+
+func (c *cut) attach(version *store.Version) {
+	if version == nil || version.Shard() != c.shard || version.Seq() != c.seq {
+		return
+	}
+	c.version.Store(version)
+	if c.holding != nil {
+		raise(&c.holding.lastHeld, c.epoch+1)
+	}
+}
+
+type cutName struct {
+	epoch uint64
+	shard uint32
+}
+
+// A source is all that makes proofs for one shard at one epoch.
+type source struct {
+	*cut
+	state  *store.Version
+	prover *commitment.Prover
+}
+
+// source returns the source of key's shard at epoch, and never at another.
+func (s *Service) source(epoch uint64, key []byte) (source, error) {
+	v := s.view.Load()
+	if err := s.provable(v, epoch); err != nil {
+		return source{}, err
+	}
+	state, i := v.state(epoch), -1
+	if state != nil {
+		i = state.layout.find(key)
+	}
+	switch {
+	case i >= 0 && state.cuts != nil:
+		return s.sourceOf(&state.cuts[i], key)
+	case i >= 0 && len(state.packed) > 0:
+		shard := state.layout[i].shard
+		return s.oldSource(cutName{epoch, shard}, key, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
+	}
+	// The node missed that epoch or has forgotten it, but its disk may have the cut.
+	if h := v.holding(key); h != nil {
+		return s.oldSource(cutName{epoch, h.shard}, key, func() (*cut, error) { return s.fetchCut(v, epoch, key) })
+	}
+	return source{}, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
+}
+
+// oldSource is sourceOf for a cut that costs something to make.
+func (s *Service) oldSource(name cutName, key []byte, makeCut func() (*cut, error)) (source, error) {
+	if c, ok := s.oldCuts.get(name); ok && c.covers(key) {
+		return s.sourceOf(c, key)
+	}
+	c, err := makeCut()
+	if err != nil {
+		return source{}, err
+	}
+	src, err := s.sourceOf(c, key)
+	const cutBytes, slotBytes = 1024, 128
+	size := int64(cutBytes)
+	if err == nil {
+		size += slotBytes * int64(src.state.SlotsUsed())
+	}
+	s.oldCuts.put(name, c, size)
+	return src, err
+}
+
+// fetchCut asks a sealer for the shard that held key at epoch.
+func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
+	request := &wire.EpochRequest{Epoch: epoch, Key: key}
+	if len(key) == 0 {
+		request.Shards = []uint32{v.holding(key).shard} // The first shard keeps its number.
+	}
+	reply, err := ask[*wire.EpochReply](s, request)
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
+		return nil, s.elsewhere(key, nil, refusal.Code, "%s", refusal.Message)
+	} else if err != nil {
+		return nil, err
+	}
+	root, err := parseRoot(reply.SignedRoot, epoch)
+	if err == nil && (len(reply.Shards) != 1 || !reply.Shards[0].Covers(key)) {
+		err = errors.New("it lacks the key's shard")
+	}
+	if err == nil {
+		err = s.checkTops(root, reply.Shards)
+	}
+	if err != nil {
+		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
+	}
+	s.keepRoot(root)
+	sealed := &reply.Shards[0]
+	c := &cut{former: slices.Concat(sealed.Members, sealed.Mirrors)}
+	c.fill(spanOf(&sealed.ShardState), epoch, sealed, v.holdingOf(sealed.Shard))
+	return c, nil
+}
+
+func (s *Service) sourceOf(c *cut, key []byte) (source, error) {
+	src := source{cut: c, prover: s.cfg.Replica(c.shard)}
+	if src.prover == nil {
+		if c.holding == nil || !c.holding.holders.Load().follower {
+			return src, s.elsewhere(key, c.former, httpwire.NotHeld, "this node does not serve shard %d", c.shard)
+		}
+		return src, s.elsewhere(key, c.former, httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
+	}
+	var err error
+	if src.state, err = s.versionOf(c); err != nil {
+		return src, s.failed(src, key, err)
+	}
+	return src, nil
+}
+
+func (s *Service) versionOf(c *cut) (*store.Version, error) {
+	if version := c.version.Load(); version != nil {
+		return version, nil
+	}
+	version, err := s.cfg.Store.At(c.shard, c.seq)
+	if err == nil {
+		c.attach(version)
+	}
+	return version, err
+}
+
+// newestCut returns the latest epoch's cut of a shard, or nil.
+func (v *view) newestCut(shard uint32) *cut {
+	if i, ok := v.index[shard]; ok && v.latest().cuts != nil {
+		return &v.latest().cuts[i]
+	}
+	return nil
+}
+
+// newestVersion returns the state from which h serves the latest epoch, or nil.
+func (s *Service) newestVersion(v *view, h *holding) *store.Version {
+	c := v.newestCut(h.shard)
+	if c == nil || s.cfg.Replica(h.shard) == nil {
+		return nil
+	}
+	version, _ := s.versionOf(c)
+	return version
+}
+
+// keepsUp allows a backup to be a moment late with the latest cut.
+func (s *Service) keepsUp(v *view, h *holding) bool {
+	return s.newestVersion(v, h) != nil || (s.cfg.Replica(h.shard) != nil && h.lastHeld.Load() >= max(1, v.epoch))
+}
+
+// failed returns the refusal for an error met in src. Only damage to the newest
+// cut is reported, because repair mends no other: otherwise anyone could keep a
+// replica in repair by asking for one old epoch.
+func (s *Service) failed(src source, key []byte, err error) error {
+	v := s.view.Load()
+	if gone := s.provable(v, src.epoch); gone != nil {
+		return gone // Pruning overtook the reader.
+	}
+	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.
+	code := httpwire.Unavailable
+	switch {
+	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
+		return s.elsewhere(key, src.former, httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+	case errors.Is(err, commitment.ErrBusy), errors.Is(err, store.ErrBusy):
+		code = httpwire.Overloaded
+	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
+		code = httpwire.NotHeld
+		if newest := v.newestCut(src.shard); newest != nil && newest.seq == src.seq {
+			code = httpwire.Recovering
+			s.cfg.Damaged(src.shard, fmt.Errorf("reading epoch %d: %w", src.epoch, err))
+		}
+	}
+	return s.elsewhere(key, src.former, code, "shard %d at epoch %d: %v", src.shard, src.epoch, err)
+}

@@ -1,0 +1,251 @@
+package reads
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file knows who holds what. A Notice covers only the node's own shards,
+// so the whole map is fetched from a sealer, and only once somebody needs it.
+
+const (
+	// mapRetryInterval is the least time between two fetches of the map.
+	mapRetryInterval = 100 * time.Millisecond
+	// A sealer that was too busy is left alone for one to two times mapBusyInterval.
+	mapBusyInterval = 2 * time.Second
+	// A node without the map passes on changes of up to maxPassedOn routes and
+	// peers in all. Each request counts as passOnCost more.
+	maxPassedOn = 4096
+	passOnCost  = 64
+	// statusLifetime is how long one Status answers everybody.
+	statusLifetime = 250 * time.Millisecond
+	// maxSuggestions bounds the nodes that one refusal names.
+	maxSuggestions = 12
+)
+
+// A dated value was learned at a version of the map, and changed no later.
+type dated[T any] struct {
+	value   T
+	version uint64
+}
+
+// A shardMap is an immutable copy of the whole map.
+type shardMap struct {
+	version uint64
+	routes  []dated[wire.Route] // in key order
+	peers   map[wire.Peer]dated[wire.PeerInfo]
+}
+
+// with returns m after changes.
+func (m *shardMap) with(changes *wire.Map) *shardMap {
+	next := &shardMap{version: changes.Version, peers: make(map[wire.Peer]dated[wire.PeerInfo], len(m.peers))}
+	maps.Copy(next.peers, m.peers)
+	for _, p := range changes.Peers {
+		next.peers[p.ID] = dated[wire.PeerInfo]{p, changes.Version}
+	}
+	changed := make(map[uint32]bool, len(changes.Routes))
+	for _, r := range changes.Routes {
+		changed[r.Shard] = true
+		next.routes = append(next.routes, dated[wire.Route]{r, changes.Version})
+	}
+	for _, r := range m.routes {
+		if !changed[r.value.Shard] {
+			next.routes = append(next.routes, r)
+		}
+	}
+	slices.SortFunc(next.routes, func(a, b dated[wire.Route]) int { return bytes.Compare(a.value.Lo, b.value.Lo) })
+	return next
+}
+
+func (m *shardMap) route(key []byte) wire.Route {
+	i := sort.Search(len(m.routes), func(i int) bool { return page.Below(key, m.routes[i].value.Hi) })
+	if i == len(m.routes) {
+		return wire.Route{}
+	}
+	return m.routes[i].value
+}
+
+type directory struct {
+	current atomic.Pointer[shardMap]
+
+	fetching sync.Mutex
+	retryAt  time.Time
+	err      error // of the last fetch
+	passedOn int
+
+	statusMu      sync.Mutex
+	status        *wire.Status
+	statusErr     error
+	statusExpires time.Time
+}
+
+func (s *Service) mapVersion(v *view) uint64 { return max(v.mapVersion, s.assigned.Load()) }
+
+// shardMap returns the newest map that can be had. With the sealers out of
+// reach that is an old one, and only one caller at a time waits for them.
+func (s *Service) shardMap() (*shardMap, error) {
+	d := &s.directory
+	v, m := s.view.Load(), d.current.Load()
+	fresh := func() bool { return m != nil && m.version >= s.mapVersion(v) && !s.behind(v) }
+	if fresh() {
+		return m, nil
+	}
+	if m == nil {
+		d.fetching.Lock()
+	} else if !d.fetching.TryLock() {
+		return m, nil
+	}
+	defer d.fetching.Unlock()
+	if m = d.current.Load(); !fresh() && !s.cfg.Now().Before(d.retryAt) {
+		old := cmp.Or(m, &shardMap{})
+		var changes *wire.Map
+		if changes, d.err = ask[*wire.Map](s, &wire.MapRequest{Since: old.version}); d.err == nil && (m == nil || changes.Version > m.version) {
+			m = old.with(changes)
+			d.current.Store(m)
+		}
+		d.retryAt = s.cfg.Now().Add(mapRetryInterval)
+		if refusal, ok := errors.AsType[*httpwire.Error](d.err); ok && refusal.Code == httpwire.Overloaded {
+			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
+		}
+	}
+	if m == nil {
+		return nil, d.err
+	}
+	return m, nil
+}
+
+// Map returns the routes and peers that changed after version since, and
+// perhaps more; since 0 asks for all. The caller must not change them.
+func (s *Service) Map(since uint64) (*wire.Map, error) {
+	if since > 0 && s.directory.current.Load() == nil {
+		if changes := s.mapChanges(since); changes != nil {
+			return changes, nil
+		}
+	}
+	m, err := s.shardMap()
+	if err != nil {
+		return nil, err
+	}
+	out := &wire.Map{Version: m.version}
+	for _, r := range m.routes {
+		if since == 0 || r.version > since {
+			out.Routes = append(out.Routes, r.value)
+		}
+	}
+	for _, p := range m.peers {
+		if since == 0 || p.version > since {
+			out.Peers = append(out.Peers, p.value)
+		}
+	}
+	slices.SortFunc(out.Peers, func(a, b wire.PeerInfo) int { return cmp.Compare(a.ID, b.ID) })
+	return out, nil
+}
+
+// mapChanges answers a client that polls for changes without fetching the whole
+// map, which every node of a large cluster would soon have done. It returns nil
+// once that would be the cheaper way.
+func (s *Service) mapChanges(since uint64) *wire.Map {
+	if v := s.view.Load(); !v.empty() && since >= s.mapVersion(v) && !s.behind(v) {
+		return &wire.Map{Version: s.mapVersion(v)}
+	}
+	d := &s.directory
+	d.fetching.Lock()
+	defer d.fetching.Unlock()
+	if d.passedOn >= maxPassedOn {
+		return nil
+	}
+	d.passedOn += passOnCost
+	changes, err := ask[*wire.Map](s, &wire.MapRequest{Since: since})
+	if err != nil {
+		d.passedOn = maxPassedOn
+		return nil
+	}
+	d.passedOn += len(changes.Routes) + len(changes.Peers)
+	return changes
+}
+
+// Status returns the cluster's health. The caller must not change it.
+func (s *Service) Status() (*wire.Status, error) {
+	d := &s.directory
+	d.statusMu.Lock()
+	defer d.statusMu.Unlock()
+	if !s.cfg.Now().Before(d.statusExpires) {
+		d.status, d.statusErr = ask[*wire.Status](s, &wire.StatusRequest{})
+		d.statusExpires = s.cfg.Now().Add(statusLifetime)
+	}
+	return d.status, d.statusErr
+}
+
+// Primary returns the node that leads key's shard, as far as this one knows.
+func (s *Service) Primary(key []byte) (httpwire.Node, bool) {
+	route, _ := s.route(key)
+	if route.Primary == s.cfg.Self {
+		return httpwire.NodeOf(wire.PeerInfo{ID: route.Primary}), true
+	}
+	return s.address(route.Primary)
+}
+
+func (s *Service) address(p wire.Peer) (httpwire.Node, bool) {
+	if p == 0 {
+		return httpwire.Node{}, false
+	}
+	if info, ok := s.view.Load().peers[p]; ok {
+		return httpwire.NodeOf(info), true
+	}
+	m, err := s.shardMap()
+	if err != nil {
+		return httpwire.Node{}, false
+	}
+	info, ok := m.peers[p]
+	return httpwire.NodeOf(info.value), ok
+}
+
+// route returns who holds key's shard, as far as this node knows. Leaving
+// holders are known only for the node's own shards.
+func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
+	v := s.view.Load()
+	if h := v.holding(key); h != nil && !s.behind(v) {
+		holders := h.holders.Load()
+		return holders.Route, holders.leaving
+	}
+	if m, err := s.shardMap(); err == nil {
+		route = m.route(key)
+	}
+	return route, nil
+}
+
+// elsewhere returns a refusal that names other nodes to ask about key: those
+// that hold it now, then former holders. The primary comes first, because only
+// it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
+// its readers are spread.
+func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
+	route, leaving := s.route(key)
+	peers := slices.Concat(route.Members, route.Mirrors)
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Mirrors) == 0 {
+		peers[0], peers[i] = peers[i], peers[0]
+	}
+	peers = slices.Concat(peers, former, leaving)
+	refusal := httpwire.Errorf(code, format, args...)
+	for i, p := range peers {
+		if p == s.cfg.Self || slices.Contains(peers[:i], p) || len(refusal.Nodes) == maxSuggestions {
+			continue
+		}
+		if node, ok := s.address(p); ok {
+			refusal.Nodes = append(refusal.Nodes, node)
+		}
+	}
+	return refusal
+}

@@ -1,0 +1,124 @@
+package reads
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// Publish makes a Notice's epoch the latest. versions[i] is the state at the
+// cut of n.Shards[i], or nil if the node lacks it; Offer or the store may supply
+// it later. Calls must not overlap, and one for an epoch that is not newer does
+// nothing.
+//
+// If the top openings fail their check (R15), Publish reports that and publishes
+// the epoch without them. Readers then get them from a sealer.
+func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
+	old := s.view.Load()
+	if !old.empty() && n.Epoch <= old.epoch {
+		return nil
+	}
+	root, err := s.learnRoot(n.SignedRoot, n.Epoch)
+	if err != nil {
+		return fmt.Errorf("reads: the notice of epoch %d: %w", n.Epoch, err)
+	}
+	v := &view{
+		epoch: n.Epoch, mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
+		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)),
+	}
+	for _, p := range n.Peers {
+		v.peers[p.ID] = p
+	}
+	state := &epochState{root: root}
+	state.layout, v.index = layoutOf(n.Shards, old)
+	state.cuts, v.holdings = make([]cut, len(n.Shards)), make([]*holding, len(n.Shards))
+	for i := range n.Shards {
+		sealed := &n.Shards[i]
+		h := old.holdingOf(sealed.Shard)
+		if h == nil {
+			h = &holding{shard: sealed.Shard}
+		}
+		h.learn(&sealed.ShardState, s.cfg.Self)
+		at := v.index[sealed.Shard]
+		v.holdings[at] = h
+		state.cuts[at].fill(state.layout[at], n.Epoch, sealed, h)
+		state.cuts[at].attach(versions[i])
+	}
+	if err = s.checkTops(root, n.Shards); err != nil {
+		state.cuts = nil
+		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, err)
+	}
+	s.remember(v, old.epochs, state)
+	s.hot.rebalance(old, v, s.cfg.MemoryBytes/16*(16-oldCutsShare)-v.windowBytes)
+
+	v.published = s.cfg.Now()
+	s.view.Store(v)
+	s.Heard(n.Epoch)
+	close(old.replaced)
+	return err
+}
+
+// layoutOf returns the layout of shards and each one's place in it. They are the
+// last view's if nothing has changed.
+func layoutOf(shards []wire.SealedShard, last *view) (layout, map[uint32]int) {
+	changed := func(s wire.SealedShard) bool {
+		i, ok := last.index[s.Shard]
+		return !ok || !bytes.Equal(last.latest().layout[i].lo, s.Lo) || !bytes.Equal(last.latest().layout[i].hi, s.Hi)
+	}
+	if !last.empty() && len(shards) == len(last.index) && !slices.ContainsFunc(shards, changed) {
+		return last.latest().layout, last.index
+	}
+	l := make(layout, len(shards))
+	for i := range shards {
+		l[i] = spanOf(&shards[i].ShardState)
+	}
+	slices.SortFunc(l, func(a, b span) int { return bytes.Compare(a.lo, b.lo) })
+	index := make(map[uint32]int, len(l))
+	for i := range l {
+		index[l[i].shard] = i
+	}
+	return l, index
+}
+
+func (s *Service) checkTops(root *Root, shards []wire.SealedShard) error {
+	if len(shards) == 0 {
+		return nil
+	}
+	var point commitment.Point
+	if _, err := point.SetBytes(root.Root[:]); err != nil {
+		return err
+	}
+	tops := make([]commitment.SealedTop, len(shards))
+	for i := range shards {
+		sh := &shards[i]
+		tops[i] = commitment.SealedTop{Shard: sh.Shard, Lo: sh.Lo, Hi: sh.Hi, Data: sh.Data, Opening: commitment.Opening{A: sh.TopA, B: sh.TopB}}
+	}
+	return s.checker.CheckTops(point, tops)
+}
+
+// Offer supplies a sealed state that the node lacked at Publish. It serves each
+// recent epoch whose cut has its seq.
+func (s *Service) Offer(version *store.Version) {
+	v := s.view.Load()
+	lo, _ := version.Range()
+	for _, state := range v.epochs[max(0, len(v.epochs)-recentEpochs):] {
+		if i := state.layout.find(lo); i >= 0 && state.cuts != nil {
+			state.cuts[i].attach(version)
+		}
+	}
+}
+
+// Assign takes note of grants made between two seals, so that writes are sent
+// to the new primary at once.
+func (s *Service) Assign(a *wire.Assignment) {
+	for i := range a.Shards {
+		if h := s.view.Load().holdingOf(a.Shards[i].Shard); h != nil {
+			h.learn(&a.Shards[i], s.cfg.Self)
+		}
+	}
+	raise(&s.assigned, a.MapVersion)
+}

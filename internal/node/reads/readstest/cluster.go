@@ -1,0 +1,283 @@
+// Package readstest runs real read paths, stores and provers under a stand-in
+// for replication and the sealers, for tests.
+package readstest
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Options describe a Cluster. The zero value is four nodes, with three replicas
+// of each of four shards that start at "", "g", "n" and "t". Shard s lives on
+// the nodes from index s on, so the node at index 0 lacks shard 1.
+type Options struct {
+	Shape       scheme.Shape
+	Starts      []string // of the shards' ranges
+	Nodes       int
+	PageRecords int
+	Window      uint64
+	MemoryBytes int64 // of each read path and of each store
+}
+
+// A Cluster is a registry in one process. Its methods must not overlap, but
+// reads may run beside them.
+type Cluster struct {
+	Nodes    []*Node
+	Key      *verify.RegistryKey
+	Verifier *verify.Verifier
+	Settings wire.Settings
+	// SealersDown makes every request to a sealer fail.
+	SealersDown atomic.Bool
+	// SealersBusy makes them refuse it as one too many.
+	SealersBusy atomic.Bool
+	// Tamper, if set, changes each Notice on its way.
+	Tamper func(*wire.Notice)
+	// Prepared, if set, is shown each primary's new state just before it is sealed.
+	Prepared func(n *Node, state *store.Version, data commitment.Point)
+
+	tb      testing.TB
+	options Options
+	setup   *committest.Setup
+	signer  ed25519.PrivateKey
+	elapsed atomic.Int64
+	top     *commitment.Top
+
+	mu         sync.Mutex // for the rest, which requests to a sealer read
+	shards     []wire.ShardState
+	peers      []wire.PeerInfo
+	mapVersion uint64
+	pins       []uint64
+	log        rootlogtest.Memory
+	epochs     []sealedEpoch
+}
+
+// A Node is one node's read path, and what it stands on.
+type Node struct {
+	ID    wire.Peer
+	Reads *reads.Service
+	Store *store.Store
+	// Heads holds the newest version of each shard.
+	Heads map[uint32]*store.Version
+	// Deaf makes the node miss notices.
+	Deaf bool
+	// Recovering withholds every prover (R10).
+	Recovering atomic.Bool
+	// Damaged counts the reports of damage.
+	Damaged atomic.Int64
+
+	provers []atomic.Pointer[commitment.Prover]
+}
+
+// New returns a Cluster that has sealed epoch 0.
+func New(tb testing.TB, o Options) *Cluster {
+	tb.Helper()
+	if o.Shape.Top == nil {
+		o.Shape = committest.Small()
+	}
+	if o.Starts == nil {
+		o.Starts = []string{"", "g", "n", "t"}
+	}
+	o.Nodes, o.PageRecords = cmp.Or(o.Nodes, 4), cmp.Or(o.PageRecords, 8)
+	o.Window, o.MemoryBytes = cmp.Or(o.Window, 150), cmp.Or(o.MemoryBytes, 16<<20)
+	c := &Cluster{tb: tb, options: o, setup: committest.New(tb, o.Shape), mapVersion: 1}
+	c.top, c.signer = c.setup.Top(), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	var err error
+	c.Key, err = verify.NewRegistryKey(c.setup.Params, c.setup.VerifyingKey, []ed25519.PublicKey{c.signer.Public().(ed25519.PublicKey)})
+	c.must(err)
+	c.Verifier = verify.NewVerifier(c.Key)
+	c.Settings = wire.Settings{RegistryKey: c.Key.Bytes(), PageRecords: o.PageRecords, EpochInterval: 2 * time.Second, WindowEpochs: o.Window}
+	for i := range o.Nodes {
+		n := &Node{ID: wire.Node(i + 1), Heads: map[uint32]*store.Version{}, provers: make([]atomic.Pointer[commitment.Prover], o.Shape.Shards())}
+		n.Store, err = store.Open(vfs.NewMem(), "store", store.Options{Params: c.setup.Params, PageRecords: o.PageRecords, MemoryBytes: o.MemoryBytes})
+		c.must(err)
+		tb.Cleanup(func() { n.Store.Close() })
+		c.Restart(n)
+		c.Nodes, c.peers = append(c.Nodes, n), append(c.peers, wire.PeerInfo{ID: n.ID, URL: "http://" + n.ID.String() + ".invalid"})
+	}
+	for i, start := range o.Starts {
+		state := wire.ShardState{Shard: uint32(i), Lo: []byte(start), Generation: 1}
+		if i+1 < len(o.Starts) {
+			state.Hi = []byte(o.Starts[i+1])
+		}
+		for k := range min(3, o.Nodes) {
+			n := c.Nodes[(i+k)%o.Nodes]
+			state.Members = append(state.Members, n.ID)
+			n.Heads[state.Shard] = n.Store.Empty(state.Shard, state.Lo, state.Hi)
+		}
+		state.Primary = state.Members[0]
+		c.shards = append(c.shards, state)
+	}
+	c.seal(slices.Clone(c.shards))
+	return c
+}
+
+func (c *Cluster) must(err error) {
+	if err != nil {
+		c.tb.Helper()
+		c.tb.Fatal(err)
+	}
+}
+
+// Restart gives n a new read path and new provers, over the same store.
+func (c *Cluster) Restart(n *Node) {
+	var err error
+	n.Reads, err = reads.New(reads.Config{
+		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Ask: c.answer,
+		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()) },
+		Damaged: func(uint32, error) { n.Damaged.Add(1) },
+		Replica: func(shard uint32) *commitment.Prover {
+			if n.Recovering.Load() {
+				return nil
+			}
+			return n.provers[shard].Load()
+		},
+	})
+	c.must(err)
+	for shard := range n.Heads {
+		n.provers[shard].Store(c.setup.Prover(c.tb, shard))
+	}
+}
+
+// Wait moves the nodes' clock on.
+func (c *Cluster) Wait(d time.Duration) { c.elapsed.Add(int64(d)) }
+
+// SetURLs says where a node is, from the next epoch on.
+func (c *Cluster) SetURLs(n *Node, url, writeURL string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.peers[n.ID-1].URL, c.peers[n.ID-1].WriteURL = url, writeURL
+	c.mapVersion++
+}
+
+// Pin keeps an epoch provable.
+func (c *Cluster) Pin(epoch uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pins = append(c.pins, epoch)
+}
+
+// Put returns the write of a record.
+func Put(key, value string) wire.Write { return wire.Write{Key: []byte(key), Value: []byte(value)} }
+
+// Seal applies writes on every replica, and returns the epoch that sealed them.
+func (c *Cluster) Seal(writes ...wire.Write) uint64 {
+	batches := make([][]wire.Write, len(c.shards))
+	for _, w := range writes {
+		i := slices.IndexFunc(c.shards, func(s wire.ShardState) bool { return s.Covers(w.Key) })
+		batches[i] = append(batches[i], w)
+	}
+	var changed []wire.ShardState
+	for i, state := range c.shards {
+		if len(batches[i]) == 0 {
+			continue
+		}
+		state.Cut.Seq++
+		for _, n := range c.holders(&state) {
+			next, _, err := n.Store.Apply(n.Heads[state.Shard], state.Cut.Seq, batches[i])
+			c.must(err)
+			n.Heads[state.Shard] = next
+		}
+		changed = append(changed, state)
+	}
+	return c.seal(changed)
+}
+
+// Split seals an epoch in which a new shard takes over a shard's keys from at on.
+func (c *Cluster) Split(shard uint32, at string) uint64 {
+	left := c.shards[shard]
+	left.Cut.Seq++
+	right := left
+	right.Shard, right.Lo, left.Hi = uint32(len(c.shards)), []byte(at), []byte(at)
+	for _, n := range c.holders(&left) {
+		var err error
+		n.Heads[shard], n.Heads[right.Shard], err = n.Store.Split(n.Heads[shard], left.Cut.Seq, right.Lo, right.Shard)
+		c.must(err)
+	}
+	c.mu.Lock()
+	c.shards = append(c.shards, right)
+	c.mapVersion++
+	c.mu.Unlock()
+	return c.seal([]wire.ShardState{left, right})
+}
+
+func (c *Cluster) holders(state *wire.ShardState) (nodes []*Node) {
+	for _, id := range state.Members {
+		nodes = append(nodes, c.Nodes[id-1])
+	}
+	return nodes
+}
+
+// seal seals the heads of the changed shards, commits them and tells the nodes.
+func (c *Cluster) seal(changed []wire.ShardState) uint64 {
+	epoch := uint64(len(c.epochs))
+	var jobs []commitment.Job
+	steps := map[*Node][]store.Step{}
+	for _, state := range changed {
+		for i, n := range c.holders(&state) {
+			head := n.Heads[state.Shard]
+			if n.provers[state.Shard].Load() == nil {
+				n.provers[state.Shard].Store(c.setup.Prover(c.tb, state.Shard))
+			}
+			if i == 0 {
+				jobs = append(jobs, commitment.Job{Prover: n.provers[state.Shard].Load(), Seq: head.Seq(), Values: head.Values()})
+			}
+			steps[n] = append(steps[n], store.Step{To: head, Epoch: epoch})
+		}
+	}
+	reports, err := commitment.Prepare(jobs)
+	c.must(err)
+	if c.Prepared != nil {
+		for i := range changed {
+			n := c.holders(&changed[i])[0]
+			c.Prepared(n, n.Heads[changed[i].Shard], reports[i].Data)
+		}
+	}
+	c.record(changed, reports)
+	for _, n := range c.Nodes {
+		c.must(n.Store.Commit(steps[n]))
+		for _, step := range steps[n] {
+			n.provers[step.To.Shard()].Load().Sealed(step.To.Seq())
+		}
+		if !n.Deaf {
+			if err := n.Reads.Publish(c.Notice(n)); c.Tamper == nil {
+				c.must(err)
+			}
+		}
+	}
+	return epoch
+}
+
+// Notice returns what tells n of the newest epoch, and n's versions for it.
+func (c *Cluster) Notice(n *Node) (*wire.Notice, []*store.Version) {
+	epoch := len(c.epochs) - 1
+	notice := &wire.Notice{Epoch: uint64(epoch), SignedRoot: c.epochs[epoch].signed, Peers: slices.Clone(c.peers), Pins: c.pins, MapVersion: c.mapVersion}
+	var versions []*store.Version
+	for _, shard := range c.epochs[epoch].shards {
+		if shard.Follows(n.ID) {
+			notice.Shards, versions = append(notice.Shards, shard), append(versions, n.Heads[shard.Shard])
+		}
+	}
+	if c.Tamper != nil {
+		c.Tamper(notice)
+	}
+	return notice, versions
+}
+
+func byKey(a, b wire.SealedShard) int { return bytes.Compare(a.Lo, b.Lo) }

@@ -1,0 +1,113 @@
+package readstest
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file stands in for the sealers.
+
+type sealedEpoch struct {
+	root   verify.Root
+	signed []byte
+	shards []wire.SealedShard
+}
+
+// record adds the next epoch, in which the changed shards have the given reports.
+func (c *Cluster) record(changed []wire.ShardState, reports []commitment.Report) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var changes []commitment.TopChange
+	for i, state := range changed {
+		state.Data = reports[i].Data
+		c.shards[state.Shard] = state
+		changes = append(changes, commitment.TopChange{Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Report: reports[i]})
+	}
+	c.top = c.top.Update(changes)
+	numbers := make([]uint32, len(c.shards))
+	for i := range numbers {
+		numbers[i] = uint32(i)
+	}
+	point := c.top.Root()
+	e := sealedEpoch{root: point.Bytes()}
+	for i, opening := range c.top.Open(numbers) {
+		e.shards = append(e.shards, wire.SealedShard{ShardState: c.shards[i], TopA: opening.A, TopB: opening.B})
+	}
+
+	header := verify.Header{Epoch: uint64(len(c.epochs)), Root: e.root, Time: time.Now().Truncate(time.Millisecond)}
+	c.must(c.log.Add(header))
+	checkpoint, err := rootlog.Head(header.Epoch+1, c.log)
+	c.must(err)
+	signature, err := rootlog.Sign(c.Key, c.signer, checkpoint)
+	c.must(err)
+	signed, err := rootlog.Assemble(c.Key, header, checkpoint, []verify.Signature{signature}, c.log)
+	c.must(err)
+	e.signed = signed.Bytes()
+	c.epochs = append(c.epochs, e)
+}
+
+// Root returns the root of a sealed epoch.
+func (c *Cluster) Root(epoch uint64) verify.Root {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.epochs[epoch].root
+}
+
+func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
+	if c.SealersDown.Load() {
+		return nil, errors.New("no sealer can be reached")
+	}
+	if c.SealersBusy.Load() {
+		return nil, wire.Failf(wire.Busy, "too many are asking")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	newest := uint64(len(c.epochs) - 1)
+	switch r := request.(type) {
+	case *wire.EpochRequest:
+		if r.Epoch > newest {
+			return nil, &wire.Failure{Code: wire.TooNew, Detail: "not sealed"}
+		}
+		reply := &wire.EpochReply{SignedRoot: c.epochs[r.Epoch].signed}
+		for _, s := range slices.SortedFunc(slices.Values(c.epochs[r.Epoch].shards), byKey) {
+			if r.All || slices.Contains(r.Shards, s.Shard) || (len(r.Key) > 0 && s.Covers(r.Key)) {
+				reply.Shards = append(reply.Shards, s)
+			}
+		}
+		return reply, nil
+	case *wire.RootRequest:
+		return c.answerRoot(r, newest)
+	case *wire.MapRequest:
+		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
+		for _, s := range c.shards {
+			m.Routes = append(m.Routes, wire.Route{Shard: s.Shard, Lo: s.Lo, Hi: s.Hi, Primary: s.Primary, Members: s.Members})
+		}
+		return m, nil
+	case *wire.StatusRequest:
+		status := &wire.Status{Epoch: newest, Leader: wire.Sealer(1)}
+		for _, s := range c.shards {
+			status.Shards = append(status.Shards, wire.ShardStatus{Load: wire.Load{Shard: s.Shard}, Healthy: uint8(len(s.Members)), Led: true})
+		}
+		return status, nil
+	}
+	return nil, &wire.Failure{Code: wire.Invalid, Detail: "unknown request"}
+}
+
+func (c *Cluster) answerRoot(r *wire.RootRequest, newest uint64) (wire.Message, error) {
+	if r.Epoch != wire.NoEpoch && r.Epoch > newest {
+		return nil, &wire.Failure{Code: wire.TooNew, Detail: "not sealed"}
+	}
+	reply := &wire.RootReply{SignedRoot: c.epochs[min(r.Epoch, newest)].signed}
+	if r.OldSize == 0 {
+		return reply, nil
+	}
+	var err error
+	reply.Consistency, err = rootlog.ProveConsistency(r.OldSize, r.NewSize, c.log)
+	return reply, err
+}

@@ -1,0 +1,186 @@
+// Package reads is a node's read path: it turns sealed epochs into proofs.
+//
+// The node's loop feeds a Service with each Notice, and any number of readers
+// use it at once. It starts no goroutine. Every refusal is an *httpwire.Error,
+// which names other nodes if they may do better.
+//
+// A proof for epoch E rests on three checks (R15). The shard's top opening is
+// checked against E's root. The prover checks the replica's slot values against
+// the data sealed for E. And a page is checked against its slot's value.
+package reads
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Config is what a Service needs of its node. The functions are called from
+// any goroutine.
+type Config struct {
+	Self     wire.Peer
+	Settings wire.Settings
+	Store    *store.Store
+	// MemoryBytes bounds the caches and the record of the window.
+	MemoryBytes int64
+
+	// Ask sends a request to a sealer.
+	Ask func(wire.Message) (wire.Message, error)
+	// Replica returns a shard's prover, or nil unless the replica has recovered
+	// (R10). Every read calls it, so it should take no lock.
+	Replica func(shard uint32) *commitment.Prover
+	// Damaged is told that the shard's newest sealed state failed a check.
+	Damaged func(shard uint32, err error)
+	// Now returns the time, of which only differences matter.
+	Now func() time.Time
+}
+
+// tailEpochs is how far back consistency proofs need no sealer.
+const tailEpochs = 2048
+
+// A Service answers reads.
+type Service struct {
+	cfg       Config
+	params    scheme.Params
+	checker   *commitment.Checker
+	lagEpochs uint64
+
+	view      atomic.Pointer[view]
+	key       atomic.Pointer[verify.RegistryKey]
+	heard     atomic.Uint64          // the newest epoch known to be sealed
+	assigned  atomic.Uint64          // the newest map version of an Assignment
+	ration    atomic.Pointer[Ration] // nil unless one shard's reads overrun the node
+	refreshed atomic.Pointer[time.Time]
+
+	tail      *rootlog.Tail
+	directory directory
+	hot       hotBudget
+	oldCuts   *cache[cutName, *cut]
+	oldRoots  *cache[uint64, *Root]
+	listed    listing
+
+	asking                                            atomic.Int64
+	proofs, pageMisses, openingMisses, sealerRequests atomic.Uint64
+}
+
+// The most that the window and old cuts take of Config.MemoryBytes, in
+// sixteenths. Hot shards get what old cuts may not and the window does not.
+const (
+	windowShare   = 8
+	oldCutsShare  = 2
+	oldRootsBytes = 1 << 20
+)
+
+// New returns a Service that refuses every read until the first Publish.
+func New(cfg Config) (*Service, error) {
+	key, err := verify.ParseRegistryKey(cfg.Settings.RegistryKey)
+	if err != nil {
+		return nil, fmt.Errorf("reads: %w", err)
+	}
+	s := &Service{
+		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
+		lagEpochs: lagEpochs(cfg.Settings.EpochInterval),
+		tail:      rootlog.NewTail(tailEpochs),
+		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
+		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
+	}
+	s.key.Store(key)
+	s.view.Store(&view{published: cfg.Now(), replaced: make(chan struct{})})
+	return s, nil
+}
+
+// Newest describes the last epoch published. It is zero before the first.
+type Newest struct {
+	Epoch, MapVersion uint64
+	Time              time.Time // when it was sealed
+}
+
+// Newest returns the last epoch published.
+func (s *Service) Newest() Newest {
+	v := s.view.Load()
+	if v.empty() {
+		return Newest{}
+	}
+	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time}
+}
+
+// RegistryKey returns the registry key with every change of sealers so far.
+func (s *Service) RegistryKey() *verify.RegistryKey { return s.key.Load() }
+
+// Counts are totals since the Service was made.
+type Counts struct {
+	Proofs, PageMisses, OpeningMisses, SealerRequests uint64
+	CacheBytes                                        int64 // now
+}
+
+// Counts returns the Service's totals.
+func (s *Service) Counts() Counts {
+	return Counts{
+		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
+		OpeningMisses: s.openingMisses.Load(), SealerRequests: s.sealerRequests.Load(),
+		CacheBytes: s.hot.used.Load() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+	}
+}
+
+// TakeReadCounts returns, for each shard that was read, how many reads it has
+// had since the last call. Calls must not overlap.
+func (s *Service) TakeReadCounts() map[uint32]uint64 {
+	counts := map[uint32]uint64{}
+	for _, h := range s.view.Load().holdings {
+		if total := h.reads.Load(); total > h.reported {
+			counts[h.shard], h.reported = total-h.reported, total
+		}
+	}
+	return counts
+}
+
+// Replicas describes the node's replicas at the newest epoch, in key order.
+func (s *Service) Replicas() []httpwire.ReplicaStats {
+	v := s.view.Load()
+	var all []httpwire.ReplicaStats
+	for _, h := range v.holdings {
+		holders := h.holders.Load()
+		if !holders.follower {
+			continue
+		}
+		stats := httpwire.ReplicaStats{Shard: h.shard, Primary: holders.Primary == s.cfg.Self}
+		if version := s.newestVersion(v, h); version != nil {
+			stats.Ready, stats.SlotsUsed = true, uint32(version.SlotsUsed())
+			stats.Records, stats.Bytes = uint64(version.Records()), uint64(version.Bytes())
+		}
+		all = append(all, stats)
+	}
+	return all
+}
+
+// maxAsking bounds the requests to sealers that readers have in progress.
+const maxAsking = 48
+
+// ask returns a sealer's reply, or the refusal that its failure means to a reader.
+func ask[T wire.Message](s *Service, request wire.Message) (T, error) {
+	var none T
+	defer s.asking.Add(-1)
+	if s.asking.Add(1) > maxAsking {
+		return none, httpwire.Errorf(httpwire.Overloaded, "too many reads are waiting for a sealer")
+	}
+	s.sealerRequests.Add(1)
+	reply, err := wire.As[T](s.cfg.Ask(request))
+	if err == nil {
+		return reply, nil
+	}
+	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.TooOld {
+		return none, httpwire.Errorf(httpwire.OutsideWindow, "%v", err)
+	} else if ok && failure.Code == wire.Busy {
+		return none, httpwire.Errorf(httpwire.Overloaded, "%v", err)
+	}
+	return none, httpwire.Errorf(httpwire.Unavailable, "asking a sealer: %v", err)
+}

@@ -1,0 +1,123 @@
+package reads
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A view is what readers see between two calls of Publish. It is immutable.
+type view struct {
+	epoch      uint64
+	published  time.Time
+	replaced   chan struct{} // closed when the next epoch's view is in place
+	mapVersion uint64
+	pins       []uint64
+	peers      map[wire.Peer]wire.PeerInfo
+
+	holdings []*holding     // one for each span of the latest layout
+	index    map[uint32]int // from a shard to its place in holdings
+
+	epochs      []*epochState // ascending, perhaps with gaps; empty before the first Publish
+	windowBytes int64
+}
+
+func (v *view) empty() bool { return len(v.epochs) == 0 }
+
+func (v *view) latest() *epochState { return v.epochs[len(v.epochs)-1] }
+
+// state returns what the node remembers of an epoch, or nil.
+func (v *view) state(epoch uint64) *epochState {
+	if !v.empty() && epoch == v.epoch {
+		return v.latest()
+	}
+	i, ok := slices.BinarySearchFunc(v.epochs, epoch, func(e *epochState, epoch uint64) int { return cmp.Compare(e.root.Epoch, epoch) })
+	if !ok {
+		return nil
+	}
+	return v.epochs[i]
+}
+
+// holding returns the node's shard that now covers key, or nil.
+func (v *view) holding(key []byte) *holding {
+	if v.empty() {
+		return nil
+	}
+	if i := v.latest().layout.find(key); i >= 0 {
+		return v.holdings[i]
+	}
+	return nil
+}
+
+// holdingOf returns the node's shard with the given number, or nil.
+func (v *view) holdingOf(shard uint32) *holding {
+	if i, ok := v.index[shard]; ok {
+		return v.holdings[i]
+	}
+	return nil
+}
+
+// A span is a shard and its deed.
+type span struct {
+	shard  uint32
+	lo, hi []byte
+}
+
+func spanOf(state *wire.ShardState) span {
+	return span{shard: state.Shard, lo: bytes.Clone(state.Lo), hi: bytes.Clone(state.Hi)}
+}
+
+func (s *span) covers(key []byte) bool { return page.Within(key, s.lo, s.hi) }
+
+// A layout lists the node's shards in key order. Epochs share one until a shard
+// splits or moves.
+type layout []span
+
+// find returns the index of the span that covers key, or -1.
+func (l layout) find(key []byte) int {
+	i := sort.Search(len(l), func(i int) bool { return page.Below(key, l[i].hi) })
+	if i == len(l) || bytes.Compare(key, l[i].lo) < 0 {
+		return -1
+	}
+	return i
+}
+
+// A holding is what outlasts an epoch of a shard that lists this node.
+type holding struct {
+	shard   uint32
+	holders atomic.Pointer[holders]
+	// lastHeld is one more than the newest epoch whose cut the replica has held.
+	lastHeld atomic.Uint64
+
+	reads    atomic.Uint64 // ever
+	reported uint64        // reads at the last TakeReadCounts
+	heat     heat
+}
+
+type holders struct {
+	wire.Route       // without the range
+	generation       uint64
+	leaving          []wire.Peer
+	member, follower bool // this node is
+}
+
+// learn keeps the holders of the newest generation that it is shown.
+func (h *holding) learn(state *wire.ShardState, self wire.Peer) {
+	next := &holders{
+		Route:      wire.Route{Shard: state.Shard, Primary: state.Primary, Members: state.Members, Mirrors: state.Mirrors},
+		generation: state.Generation, leaving: state.Leaving,
+		member: slices.Contains(state.Members, self), follower: state.Follows(self),
+	}
+	for {
+		old := h.holders.Load()
+		if (old != nil && old.generation > next.generation) || h.holders.CompareAndSwap(old, next) {
+			return
+		}
+	}
+}

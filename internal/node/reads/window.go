@@ -1,0 +1,106 @@
+package reads
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file remembers the window (R16) in little memory. Only the last few
+// epochs hold Versions. An older one is packed into bytes, and one that no
+// longer fits the budget, or precedes this boot, is left to the sealers.
+
+// recentEpochs is how many epochs stay unpacked.
+const recentEpochs = 3
+
+// An epochState is one epoch as the node's Notice showed it. It has cuts while
+// it is recent and packed afterwards, or neither if its openings were bad.
+type epochState struct {
+	root   *Root
+	layout layout
+	cuts   []cut  // one for each span
+	packed []byte // for each span: seq, then data, B and the A's, compressed
+}
+
+const pointBytes = bn254.SizeOfG1AffineCompressed
+
+func (s *Service) packedCutBytes() int { return 8 + pointBytes*(2+len(s.params.Top)) }
+
+func (s *Service) pack(state *epochState) *epochState {
+	packed := make([]byte, 0, len(state.cuts)*s.packedCutBytes())
+	add := func(p *commitment.Point) {
+		b := p.Bytes()
+		packed = append(packed, b[:]...)
+	}
+	for i := range state.cuts {
+		c := &state.cuts[i]
+		packed = binary.BigEndian.AppendUint64(packed, c.seq)
+		add(&c.data)
+		add(&c.top.B)
+		for j := range c.top.A {
+			add(&c.top.A[j])
+		}
+	}
+	return &epochState{root: state.root, layout: state.layout, packed: packed}
+}
+
+func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {
+	packed := state.packed[i*s.packedCutBytes():][:s.packedCutBytes()]
+	points := make([]commitment.Point, 2+len(s.params.Top))
+	encoded := make([]curve.Compressed, len(points))
+	for j := range encoded {
+		copy(encoded[j][:], packed[8+j*pointBytes:])
+	}
+	if !curve.Decompress(points, encoded) {
+		return nil, fmt.Errorf("the record of epoch %d is damaged", state.root.Epoch)
+	}
+	return &cut{
+		span: state.layout[i], epoch: state.root.Epoch, holding: h, seq: binary.BigEndian.Uint64(packed),
+		data: points[0], top: commitment.Opening{B: points[1], A: points[2:]},
+	}, nil
+}
+
+// remember gives v the newest epoch, and as many earlier ones as the window and
+// the budget allow.
+func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
+	const rootOverheadBytes, spanOverheadBytes = 256, 96
+	v.epochs = append(make([]*epochState, 0, len(earlier)+1), newest)
+	for _, state := range slices.Backward(earlier) {
+		if len(v.epochs) >= recentEpochs {
+			if state.cuts != nil {
+				state = s.pack(state)
+			}
+			size := len(state.packed) + len(state.root.Signed) + rootOverheadBytes
+			if after := v.epochs[len(v.epochs)-1].layout; len(state.layout) > 0 && (len(after) == 0 || &after[0] != &state.layout[0]) {
+				size += len(state.layout) * spanOverheadBytes
+			}
+			if v.windowBytes+int64(size) > s.cfg.MemoryBytes/16*windowShare {
+				break
+			}
+			v.windowBytes += int64(size)
+		}
+		if v.epoch-state.root.Epoch >= s.cfg.Settings.WindowEpochs {
+			break
+		}
+		v.epochs = append(v.epochs, state)
+	}
+	slices.Reverse(v.epochs)
+}
+
+// provable returns nil if epoch is one of the window's, or pinned.
+func (s *Service) provable(v *view, epoch uint64) error {
+	window := s.cfg.Settings.WindowEpochs
+	switch {
+	case v.empty() || epoch > v.epoch:
+		return futureEpoch(epoch)
+	case v.epoch-epoch >= window && !slices.Contains(v.pins, epoch):
+		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has left the window, which starts at %d", epoch, v.epoch+1-window)
+	}
+	return nil
+}

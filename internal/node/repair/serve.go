@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// replyBytes is the size at which a reply takes nothing more.
+const replyBytes = 1 << 20
+
+// itemBytes is about what a page or a record takes beside its key.
+const itemBytes = 36
+
+func recordBytes(r page.Record) int { return len(r.Key) + itemBytes }
+
+// Serve answers a peer's request from any version that s keeps. It returns a
+// *wire.Failure if the request is at fault or the version is not here, and
+// store.ErrDamaged if this replica needs a repair itself.
+func Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	reply, err := serve(s, request)
+	if errors.Is(err, store.ErrNotKept) {
+		err = &wire.Failure{Code: wire.NotHeld, Detail: err.Error()}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
+}
+
+func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
+	v, err := s.Hold(request.Shard, request.Seq)
+	if err != nil {
+		return nil, err
+	}
+	switch request.Part {
+	case wire.PagesPart:
+		return servePages(v, int(request.Skip)), nil
+	case wire.RecordsPart:
+		return serveRecords(s, v, request.Pages, int(request.Skip))
+	case wire.ValuesPart:
+		return serveValues(s, v, request.Records)
+	case wire.WholePart:
+		return serveWhole(s, v, request.Skip)
+	}
+	return nil, invalid("no such part of a shard")
+}
+
+func invalid(detail string) error { return &wire.Failure{Code: wire.Invalid, Detail: detail} }
+
+func servePages(v *store.Version, skip int) wire.Message {
+	reply, size := new(wire.RepairPages), 0
+	for i := skip; i < v.SlotsUsed(); i++ {
+		if reply.More = size >= replyBytes; reply.More {
+			break
+		}
+		p := v.PageInfo(i)
+		reply.Pages, size = append(reply.Pages, p), size+len(p.Lo)+itemBytes
+	}
+	return reply
+}
+
+func serveRecords(s *store.Store, v *store.Version, pages []uint32, skip int) (wire.Message, error) {
+	reply, size := new(wire.RepairRecords), 0
+	for _, i := range pages[:min(len(pages), maxPagesAsked)] {
+		if int(i) >= v.SlotsUsed() {
+			return nil, invalid("no such page")
+		}
+		p, err := s.PageAt(v, int(i))
+		if err != nil {
+			return nil, err
+		}
+		if skip > len(p.Records) {
+			return nil, invalid("no such record")
+		}
+		records, n := p.Records[skip:], 0
+		for ; n < len(records) && size < replyBytes; n++ {
+			size += recordBytes(records[n])
+		}
+		reply.Pages, reply.More, skip = append(reply.Pages, records[:n]), n < len(records), 0
+		if size >= replyBytes {
+			break
+		}
+	}
+	return reply, nil
+}
+
+func serveValues(s *store.Store, v *store.Version, records []page.Record) (wire.Message, error) {
+	records = records[:min(len(records), maxValuesAsked)]
+	reply, size := new(wire.RepairValues), 0
+	err := s.EachValue(v, records, func(value []byte) bool {
+		reply.Values, size = append(reply.Values, bytes.Clone(value)), size+len(value)
+		return size < replyBytes
+	})
+	// A peer must not be able to make this replica think itself damaged.
+	if n := len(reply.Values); errors.Is(err, store.ErrDamaged) && n < len(records) && lacks(s, v, records[n]) {
+		return nil, invalid("no such record")
+	}
+	return reply, err
+}
+
+// lacks reports whether v certainly has no such record.
+func lacks(s *store.Store, v *store.Version, r page.Record) bool {
+	_, p, err := s.Page(v, r.Key)
+	if err != nil {
+		return !errors.Is(err, store.ErrDamaged)
+	}
+	cell := p.Cell(p.Find(r.Key))
+	return len(r.Key) == 0 || !bytes.Equal(cell.Key, r.Key) || cell.ValueHash != r.ValueHash
+}

@@ -1,0 +1,149 @@
+package repair
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file copies whole pages, values included, to a replica that has nothing
+// of a shard. What it leaves out, the three rounds of Run fetch afterwards.
+
+const (
+	// chunkPages is how many pages one request asks for. It is the same for every
+	// replica, so that a Relay can give one reply to many.
+	chunkPages = 32
+	// ChunkBytes bounds the keys and values of one reply.
+	ChunkBytes = 5 << 18
+	// maxChunkTries is how often a chunk is asked for.
+	maxChunkTries = 4
+)
+
+// A Pending is a reply that may not have come yet. Calling it waits.
+type Pending = func() (wire.Message, error)
+
+// A Supply gives chunks of whole pages.
+type Supply interface {
+	// Expect is told early that chunks like first will be asked for, and how many there are.
+	Expect(first wire.RepairRequest, chunks int)
+	// Order returns chunks, which ascend, in the order to ask for them.
+	Order(chunks []uint32) []uint32
+	// Ask begins the request for a chunk, which has failed so many times before.
+	Ask(request wire.RepairRequest, failures int) Pending
+	// Window returns how many requests may be under way.
+	Window() int
+}
+
+// wholePages is the content of a wire.RepairWhole.
+type wholePages [][]store.Pair
+
+func (w *wholePages) Walk(c *codec.C) {
+	codec.Each(c, (*[][]store.Pair)(w), func(c *codec.C, records *[]store.Pair) {
+		codec.Each(c, records, func(c *codec.C, r *store.Pair) {
+			c.Bytes(&r.Key)
+			c.Bytes(&r.Value)
+		})
+	})
+}
+
+// serveWhole returns the first pages of a chunk, as many as fit.
+func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, error) {
+	first := int(chunk) * chunkPages
+	if first >= v.SlotsUsed() {
+		return nil, invalid("no such page")
+	}
+	var pages wholePages
+	var records []store.Pair
+	kept, size := make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4)), 0
+	keep := func(lent []byte) []byte {
+		kept = append(kept, lent...)
+		return kept[len(kept)-len(lent):]
+	}
+	err := s.Dump(v, first, func(key, value []byte) {
+		if size += len(key) + len(value) + lengthsBytes; size <= ChunkBytes {
+			records = append(records, store.Pair{Key: keep(key), Value: keep(value)})
+		}
+	}, func() bool {
+		if size <= ChunkBytes {
+			pages, records = append(pages, records), make([]store.Pair, 0, len(records))
+		}
+		return size <= ChunkBytes && len(pages) < chunkPages
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &wire.RepairWhole{Data: codec.Append(make([]byte, 0, min(size, ChunkBytes)+lengthsBytes*chunkPages), &pages)}, nil
+}
+
+// lengthsBytes is the most that the lengths of a key and a value take.
+const lengthsBytes = 6
+
+func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
+	return wire.RepairRequest{Shard: r.target.Shard, Seq: r.target.Seq, Part: wire.WholePart, Skip: chunk}
+}
+
+// copyWhole fetches the given pages from supply, and returns those that it did not get.
+func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
+	type request struct {
+		chunk    uint32
+		failures int
+		reply    Pending
+	}
+	ask := func(chunk uint32, failures int) request {
+		return request{chunk, failures, supply.Ask(r.chunkRequest(chunk), failures)}
+	}
+	wanted := map[uint32][]uint32{}
+	var chunks []uint32
+	for _, i := range pages {
+		chunks, wanted[i/chunkPages] = append(chunks, i/chunkPages), append(wanted[i/chunkPages], i)
+	}
+	var underWay []request
+	for chunks = supply.Order(slices.Compact(chunks)); len(chunks)+len(underWay) > 0; {
+		for ; len(chunks) > 0 && len(underWay) < supply.Window(); chunks = chunks[1:] {
+			underWay = append(underWay, ask(chunks[0], 0))
+		}
+		next := underWay[0]
+		underWay = slices.Delete(underWay, 0, 1)
+		want := wanted[next.chunk]
+		got, err := r.storeWhole(want, next.reply)
+		switch {
+		case err == nil:
+			left = append(left, want[got:]...)
+		case next.failures+1 < maxChunkTries:
+			underWay = append(underWay, ask(next.chunk, next.failures+1))
+		default:
+			// The peers may all be gone. The rounds that follow need only one.
+			for _, q := range underWay {
+				chunks = append(chunks, q.chunk)
+			}
+			for _, chunk := range append(chunks, next.chunk) {
+				left = append(left, wanted[chunk]...)
+			}
+			chunks, underWay = nil, nil
+		}
+	}
+	slices.Sort(left)
+	return left
+}
+
+// storeWhole checks and stores the first few of pages, which lie in the chunk
+// that reply answers for, and returns how many.
+func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
+	m, err := wire.As[*wire.RepairWhole](reply())
+	if err != nil {
+		return 0, err
+	}
+	var got wholePages
+	if err := codec.Decode(m.Data, &got); err != nil {
+		return 0, err
+	}
+	var pairs [][]store.Pair
+	for _, i := range pages {
+		if int(i%chunkPages) < len(got) {
+			pairs = append(pairs, got[i%chunkPages])
+		}
+	}
+	return len(pairs), r.rebuild.PutPages(pages[:len(pairs)], pairs)
+}

@@ -1,0 +1,208 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// IDs is a shard's table of recently sealed request ids (R7).
+//
+// It is kept by cut, not as one map. An id names an epoch before its write, so
+// a first attempt is looked for in one or two small cuts, and a backup never
+// builds an index at all.
+type IDs struct {
+	// It holds every write sealed in an epoch after from. The disk holds those
+	// after storedFrom, which is later if a parent or a peer gave it some.
+	from, storedFrom uint64
+	cuts             []*cutIDs // ascending by epoch
+}
+
+// NoIDs returns a table that knows nothing of epochs up to the given one.
+func NoIDs(epoch uint64) IDs { return IDs{from: epoch, storedFrom: epoch} }
+
+// LoadIDs rebuilds a table from a shard's stored position and the notes of its
+// cuts from the epoch since on.
+func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
+	t := NoIDs(max(meta.IDsFrom, max(since, 1)-1))
+	for _, note := range notes {
+		if len(note) == 0 {
+			continue
+		}
+		cut := new(cutIDs)
+		if err := codec.Decode(note, cut); err != nil {
+			return IDs{}, fmt.Errorf("table of ids: %w", err)
+		}
+		t.cuts = append(t.cuts, cut)
+	}
+	slices.SortStableFunc(t.cuts, func(a, b *cutIDs) int { return cmp.Compare(a.epoch, b.epoch) })
+	return t, nil
+}
+
+type cutIDs struct {
+	epoch   uint64
+	entries []idEntry
+	sorted  bool
+}
+
+type idEntry struct {
+	id      [16]byte
+	outcome wire.Outcome // Refused stands for a failed condition
+}
+
+func packID(f wire.Fingerprint) (id [16]byte) {
+	binary.LittleEndian.PutUint64(id[:], f[0])
+	binary.LittleEndian.PutUint64(id[8:], f[1])
+	return id
+}
+
+func compareID(e idEntry, id [16]byte) int {
+	if c := cmp.Compare(binary.LittleEndian.Uint64(e.id[:]), binary.LittleEndian.Uint64(id[:])); c != 0 {
+		return c
+	}
+	return cmp.Compare(binary.LittleEndian.Uint64(e.id[8:]), binary.LittleEndian.Uint64(id[8:]))
+}
+
+func (e idEntry) result(epoch uint64) wire.Result {
+	r := wire.Result{Outcome: e.outcome, Epoch: epoch}
+	if e.outcome == wire.Refused {
+		r.Reason = wire.ConditionFailed
+	}
+	return r
+}
+
+// Walk implements codec.Walker.
+func (cut *cutIDs) Walk(c *codec.C) {
+	c.Version(metaVersion)
+	codec.Uint(c, &cut.epoch)
+	codec.Each(c, &cut.entries, func(c *codec.C, e *idEntry) {
+		c.Fixed(e.id[:])
+		codec.Uint(c, &e.outcome)
+	})
+}
+
+func (cut *cutIDs) encode() []byte {
+	const headerBytes, entryBytes = 16, 17
+	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
+}
+
+func (cut *cutIDs) sort() {
+	if !cut.sorted {
+		slices.SortFunc(cut.entries, func(a, b idEntry) int { return compareID(a, b.id) })
+		cut.sorted = true
+	}
+}
+
+// lookup returns the answer for a write that must not be applied now: one that
+// was sealed, or that may have been before the table begins.
+func (t *IDs) lookup(f wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
+	id := packID(f)
+	for _, cut := range slices.Backward(t.cuts) {
+		if cut.epoch <= idEpoch {
+			break
+		}
+		cut.sort()
+		if i, ok := slices.BinarySearchFunc(cut.entries, id, compareID); ok {
+			return cut.entries[i].result(cut.epoch), true
+		}
+	}
+	return wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}, idEpoch < t.from
+}
+
+// ForgetIDs drops the ids sealed before the given epoch.
+func (r *Replica) ForgetIDs(before uint64) {
+	t := &r.ids
+	for len(t.cuts) > 0 && t.cuts[0].epoch < before {
+		t.from = max(t.from, t.cuts[0].epoch)
+		t.cuts[0], t.cuts = nil, t.cuts[1:]
+	}
+}
+
+// IDsFrom returns the epoch after which the table has every sealed write.
+func (r *Replica) IDsFrom() uint64 { return r.ids.from }
+
+// A reply takes no further cut once it has sharedIDs, and never one of over maxSharedIDs.
+const sharedIDs, maxSharedIDs = 4096, 1 << 19
+
+// ShareIDs returns the newest part of what another member wants, or nil if the
+// replica has none of it.
+func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
+	if !r.Holds() || r.epoch < want.Through {
+		return nil
+	}
+	reply, count := &wire.IDs{WantIDs: *want}, 0
+	reply.After = max(want.After, r.ids.from)
+	for _, cut := range slices.Backward(r.ids.cuts) {
+		if cut.epoch > want.Through || cut.epoch <= reply.After {
+			continue
+		}
+		if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
+			reply.After = cut.epoch
+			break
+		}
+		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+len(cut.entries)
+	}
+	if reply.After >= reply.Through {
+		return nil
+	}
+	slices.Reverse(reply.Cuts)
+	return reply
+}
+
+// An IDPool has one copy of each cut that a node's replicas took from peers. Every
+// half of a split needs its parent's cuts, and there may be hundreds of halves.
+type IDPool struct {
+	byEpoch map[uint64]map[wire.Hash]*cutIDs
+}
+
+// share returns the pool's copy of cut.
+func (p *IDPool) share(cut *cutIDs) *cutIDs {
+	if p.byEpoch == nil {
+		p.byEpoch = map[uint64]map[wire.Hash]*cutIDs{}
+	}
+	if p.byEpoch[cut.epoch] == nil {
+		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
+	}
+	cut.sort() // A peer may or may not have.
+	cuts, name := p.byEpoch[cut.epoch], wire.Hash(sha256.Sum256(cut.encode()))
+	if cuts[name] == nil {
+		cuts[name] = cut
+	}
+	return cuts[name]
+}
+
+// Forget drops the cuts sealed before the given epoch.
+func (p *IDPool) Forget(before uint64) {
+	maps.DeleteFunc(p.byEpoch, func(epoch uint64, _ map[wire.Hash]*cutIDs) bool { return epoch < before })
+}
+
+// TakeIDs extends the table into the past, and reports whether m let it. The
+// disk does not get these ids, so a restart asks for them again.
+func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
+	t := &r.ids
+	if m.Through != t.from || m.After >= t.from {
+		return false
+	}
+	var cuts []*cutIDs
+	epoch := m.After
+	for _, raw := range m.Cuts {
+		cut := new(cutIDs)
+		if codec.Decode(raw, cut) != nil || cut.epoch <= epoch || cut.epoch > m.Through {
+			return false
+		}
+		cuts, epoch = append(cuts, pool.share(cut)), cut.epoch
+	}
+	for _, cut := range t.cuts {
+		if cut.epoch > t.from {
+			cuts = append(cuts, cut)
+		}
+	}
+	t.from, t.cuts = m.After, cuts
+	return true
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"crypto/sha256"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// Limits on a primary.
+const (
+	// MaxBatchBytes is the size at which a batch takes no further write.
+	MaxBatchBytes = 4 << 20
+	// maxChain bounds the unsealed batches of a shard.
+	maxChain = 64
+	// batchHeaderBytes is room for what a batch holds besides its writes.
+	batchHeaderBytes = 96
+	// An empty queue or index with room for more than keptWrites is let go, or every
+	// shard that was ever busy would keep that room.
+	keptWrites = 128
+)
+
+// A Ticket is how the Host knows a write that awaits its answer.
+type Ticket struct {
+	Request any
+	Index   uint32
+}
+
+type queued struct {
+	write  *wire.Write
+	ticket Ticket
+}
+
+// A waiter awaits the outcome of the write at index in a batch.
+type waiter struct {
+	index  int
+	ticket Ticket
+}
+
+type place struct {
+	step  *Step
+	index int
+}
+
+// Admit queues a valid write for the next batch.
+func (r *Replica) Admit(w *wire.Write, t Ticket) {
+	r.intake = append(r.intake, queued{w, t})
+	r.intakeBytes += w.Size()
+}
+
+// IntakeBytes returns the size of the writes that wait for a batch.
+func (r *Replica) IntakeBytes() int { return r.intakeBytes }
+
+// Backlog returns how many writes wait for a batch, or for theirs to be computed.
+func (r *Replica) Backlog() int {
+	writes := len(r.intake)
+	for _, s := range r.chain {
+		if !s.computed() {
+			writes += len(s.Batch.Writes)
+		}
+	}
+	return writes
+}
+
+// Evict hands every write that waits for a batch back to the Host.
+func (r *Replica) Evict() {
+	intake := r.intake
+	r.intake, r.intakeBytes = nil, 0
+	for _, q := range intake {
+		r.host.Readmit(q.ticket, q.write)
+	}
+}
+
+func (r *Replica) mayExtend() bool {
+	return r.Leads() && r.Holds() && len(r.chain) < maxChain && !r.splitting(r.Head())
+}
+
+// Close orders the queued writes into a batch, and returns it, or nil if there
+// is none yet. It waits until the batch before is computed, so batches grow,
+// and cost less for each write, when the node is busy.
+func (r *Replica) Close() *Step {
+	if len(r.intake) == 0 || !r.mayExtend() || !r.Head().computed() {
+		return nil
+	}
+	if r.pending == nil {
+		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
+	}
+	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
+	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
+	size, taken := 0, 0
+	for ; taken < len(r.intake) && size < MaxBatchBytes; taken++ {
+		w, t := r.intake[taken].write, r.intake[taken].ticket
+		r.intakeBytes -= w.Size()
+		id := w.Fingerprint()
+		if at, ok := r.pending[id]; ok {
+			at.step.waiters = append(at.step.waiters, waiter{at.index, t})
+		} else if result, ok := r.ids.lookup(id, w.ID.Epoch); ok {
+			r.host.Decide(t, result)
+		} else {
+			r.pending[id] = place{s, len(s.Batch.Writes)}
+			s.waiters = append(s.waiters, waiter{len(s.Batch.Writes), t})
+			s.Batch.Writes = append(s.Batch.Writes, *w)
+			size += w.Size()
+		}
+	}
+	rest := copy(r.intake, r.intake[taken:])
+	clear(r.intake[rest:])
+	if r.intake = r.intake[:rest]; rest == 0 && cap(r.intake) > keptWrites {
+		r.intake = nil
+	}
+	r.mostPending = max(r.mostPending, len(r.pending))
+	if len(s.Batch.Writes) == 0 {
+		return nil
+	}
+	return r.extend(s, size)
+}
+
+// CloseSplit ends the generation with a batch that gives the keys from at
+// upward to the shard that the sealers reserved. It returns nil if it cannot.
+func (r *Replica) CloseSplit(at []byte) *Step {
+	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
+		return nil
+	}
+	return r.extend(&Step{Batch: wire.Batch{SplitTo: r.state.SplitTo, SplitAt: at}}, len(at))
+}
+
+func (r *Replica) extend(s *Step, size int) *Step {
+	head, b := r.Head(), &s.Batch
+	b.Shard, b.Generation, b.Seq, b.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
+	s.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), b)
+	s.Position = wire.Position{Seq: b.Seq, Hash: sha256.Sum256(s.Raw)}
+	r.led = b.Generation
+	r.link(s)
+	return s
+}
+
+// release lets go of the writes waiting on a step that left the chain. Unless
+// the step is known to be dead, it may have been sealed, or may yet be.
+func (r *Replica) release(s *Step, dead bool) {
+	r.answer(s, func(w waiter) {
+		if dead {
+			r.host.Readmit(w.ticket, &s.Batch.Writes[w.index])
+		} else {
+			r.host.Decide(w.ticket, wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary})
+		}
+	})
+}
+
+func (r *Replica) answer(s *Step, f func(waiter)) {
+	waiters := s.waiters
+	s.waiters = nil
+	for _, w := range waiters {
+		delete(r.pending, s.Batch.Writes[w.index].Fingerprint())
+		f(w)
+	}
+	if len(r.pending) == 0 && r.mostPending > keptWrites {
+		r.pending, r.mostPending = nil, 0
+	}
+}

@@ -1,0 +1,218 @@
+// Package replica is the state machine of one shard on one node.
+//
+// A Replica holds a base, which is a sealed state that it computed itself, and
+// a chain of later batches. It does no I/O and no heavy work: its node asks it
+// what there is to log, compute, attest and commit, and reports back.
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A Host is the node that a Replica lives on.
+type Host interface {
+	// Now returns the node's clock.
+	Now() time.Duration
+	// Log queues a step for the WAL, in order, and sets Durable once it is synced.
+	Log(r *Replica, s *Step)
+	// Decide answers a write.
+	Decide(t Ticket, result wire.Result)
+	// Readmit takes back a write that is in no batch that can be sealed.
+	Readmit(t Ticket, w *wire.Write)
+}
+
+// A Replica is one node's copy of one shard.
+type Replica struct {
+	host Host
+	self wire.Peer
+	boot wire.Boot
+
+	state wire.ShardState
+	known bool   // the sealers have confirmed state since this boot
+	epoch uint64 // the epoch of state
+	marks []Mark // sealed cuts after base, ascending
+
+	base   *Step   // nil until it is loaded or repaired
+	chain  []*Step // base's descendants, in order
+	loose  []*Step // batches that do not join the chain yet
+	linked bool    // the sealed cut is base or in the chain
+	ids    IDs
+	// replay is the newest step that an earlier boot retired. A replica that
+	// cannot reach the sealed cut still goes that far before it is repaired, or
+	// the epochs since its last flush would no longer be provable here (R16).
+	replay wire.Position
+	// unlisted says that the sealers no longer tell this node of the shard.
+	unlisted bool
+
+	// A primary that has lost its chain must not make another in that
+	// generation, or one seq would name two batches.
+	led, abdicated uint64
+
+	intake      []queued
+	intakeBytes int
+	pending     map[wire.Fingerprint]place // the writes in the chain that this boot closed
+	mostPending int                        // the most that pending has held
+}
+
+// New returns a replica that holds nothing and knows nothing of the sealers.
+func New(host Host, self wire.Peer, boot wire.Boot, shard uint32) *Replica {
+	return &Replica{host: host, self: self, boot: boot, state: wire.ShardState{Shard: shard}}
+}
+
+// Shard returns the shard's number.
+func (r *Replica) Shard() uint32 { return r.state.Shard }
+
+// State returns the sealers' record of the shard. It must not be changed.
+func (r *Replica) State() *wire.ShardState { return &r.state }
+
+// Base returns the newest sealed step that the replica has computed, or nil.
+func (r *Replica) Base() *Step { return r.base }
+
+// Head returns the newest step of the chain, or the base.
+func (r *Replica) Head() *Step {
+	if len(r.chain) == 0 {
+		return r.base
+	}
+	return r.chain[len(r.chain)-1]
+}
+
+// Linked reports whether the replica has every batch up to the sealed cut.
+func (r *Replica) Linked() bool { return r.linked }
+
+// Advances reports whether the replica has a way forward without repair: it is
+// linked, or it still has sealed batches from its WAL to replay.
+func (r *Replica) Advances() bool { return r.linked || len(r.chain) > 0 }
+
+// Holds reports whether the replica has itself reproduced the commitment that
+// the sealers last confirmed (R10).
+func (r *Replica) Holds() bool {
+	return r.linked && r.base.Position == r.state.Cut && r.base.Data == r.state.Data
+}
+
+// Follows reports whether the replica must keep up with the shard.
+func (r *Replica) Follows() bool { return r.known && r.state.Follows(r.self) }
+
+// Member reports whether the replica's attestations count.
+func (r *Replica) Member() bool { return r.known && slices.Contains(r.state.Members, r.self) }
+
+// Leads reports whether this boot is the shard's primary (R8).
+func (r *Replica) Leads() bool {
+	return r.known && r.state.Primary == r.self && r.state.PrimaryBoot == r.boot && !r.Abdicated()
+}
+
+// Abdicated reports whether the replica gave up leading the current generation.
+func (r *Replica) Abdicated() bool { return r.abdicated != 0 && r.abdicated == r.state.Generation }
+
+// SetState takes committed state from the sealers, no older than the last.
+func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
+	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation
+	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
+	r.Reattest()
+	if !unchanged {
+		r.addMarks()
+		r.relink()
+	}
+}
+
+// Unlist notes that the shard has left this node. The replica still replays what
+// it knows to be sealed, since that may split off a half that has not left.
+func (r *Replica) Unlist() {
+	if r.unlisted {
+		return
+	}
+	if r.linked {
+		r.replay = r.state.Cut
+	}
+	r.known, r.unlisted = false, true
+	r.relink()
+}
+
+// SetBase starts the replica from a sealed state that was loaded, repaired or
+// split off, with the table of ids that goes with it.
+func (r *Replica) SetBase(base *Step, ids IDs) {
+	r.base, r.ids = base, ids
+	r.relink()
+}
+
+// Reset gives up the base and everything computed from it, because it is
+// damaged or about to be repaired. The batches stay (R9).
+func (r *Replica) Reset() {
+	if r.led != 0 && r.led == r.state.Generation {
+		r.abdicated = r.led
+	}
+	for _, s := range r.chain {
+		r.release(s, false)
+		s.Computed, s.attested = Computed{}, false
+	}
+	r.base, r.linked = nil, false
+	r.loose, r.chain = append(r.chain, r.loose...), nil
+}
+
+// Steps calls f for each batch held beyond the base.
+func (r *Replica) Steps(f func(*Step)) {
+	for _, s := range r.chain {
+		f(s)
+	}
+	for _, s := range r.loose {
+		f(s)
+	}
+}
+
+// Uncomputed returns the steps that are yet to be applied, and the one before them.
+func (r *Replica) Uncomputed() (from *Step, steps []*Step) {
+	from = r.base
+	for i, s := range r.chain {
+		if !s.computed() {
+			return from, slices.Clone(r.chain[i:])
+		}
+		from = s
+	}
+	return nil, nil
+}
+
+// Attest appends an attestation for each unsealed step that is durable and
+// computed (R1), and not yet attested since the last word from the sealers.
+func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
+	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
+		return to
+	}
+	for _, s := range r.chain {
+		if !s.Durable || !s.computed() {
+			break
+		}
+		if s.attested {
+			continue
+		}
+		s.attested = true
+		a := wire.Attestation{
+			Shard: r.Shard(), Generation: s.Batch.Generation,
+			Base: r.state.Cut, Head: s.Position, Commitment: s.Commitment,
+		}
+		if s.Child != nil {
+			a.Split = &wire.Split{Child: s.Batch.SplitTo, At: s.Batch.SplitAt, Commitment: s.Child.Commitment}
+		}
+		to = append(to, a)
+	}
+	return to
+}
+
+// Reattest makes Attest repeat itself, for sealers that may not have heard.
+func (r *Replica) Reattest() {
+	for _, s := range r.chain {
+		s.attested = false
+	}
+}
+
+// Waited returns for how many epochs, and how long, the oldest batch that
+// could be sealed has not been.
+func (r *Replica) Waited() (epochs uint64, elapsed time.Duration) {
+	for _, s := range r.chain {
+		if r.linked && s.Seq > r.state.Cut.Seq {
+			return r.epoch - s.linkedEpoch, r.host.Now() - s.linkedAt
+		}
+	}
+	return 0, 0
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// ErrDiverged means that the replica's state does not give the sealed
+// commitment. It must be Reset and repaired.
+var ErrDiverged = errors.New("the state does not reproduce the sealed commitment")
+
+// A Mark says that the batches after After, up to Seq, were sealed in Epoch.
+type Mark struct {
+	wire.Mark
+	After uint64 // unknownSeq if the cut before is not known
+}
+
+const unknownSeq = ^uint64(0)
+
+// Walk implements codec.Walker.
+func (m *Mark) Walk(c *codec.C) {
+	m.Mark.Walk(c)
+	codec.Uint(c, &m.After)
+}
+
+// Meta is the position that is stored atomically with a shard's records (R9).
+type Meta struct {
+	wire.Position
+	Epoch   uint64 // by which Position was sealed
+	IDsFrom uint64
+}
+
+const metaVersion = 1
+
+// Walk implements codec.Walker.
+func (m *Meta) Walk(c *codec.C) {
+	c.Version(metaVersion)
+	m.Position.Walk(c)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.IDsFrom)
+}
+
+// addMarks notes the cuts that the state lists.
+func (r *Replica) addMarks() {
+	after := unknownSeq
+	if len(r.state.Earlier) == 0 {
+		after = 0
+	}
+	for _, m := range r.state.Earlier {
+		r.addMark(Mark{m, after})
+		after = m.Seq
+	}
+	r.addMark(Mark{wire.Mark{Seq: r.state.Cut.Seq, Epoch: r.state.CutEpoch}, after})
+}
+
+// maxMarks bounds what a replica that is far behind remembers of cuts.
+const maxMarks = 1024
+
+// addMark notes a sealed cut.
+func (r *Replica) addMark(m Mark) {
+	if r.base != nil && m.Seq <= r.base.Seq {
+		return
+	}
+	i, found := slices.BinarySearchFunc(r.marks, m.Seq, func(m Mark, seq uint64) int { return cmp.Compare(m.Seq, seq) })
+	switch {
+	case !found:
+		r.marks = slices.Insert(r.marks, i, m)
+		r.marks = r.marks[max(0, len(r.marks)-maxMarks):]
+	case m.After != unknownSeq:
+		r.marks[i] = m
+	}
+}
+
+// Replay notes, from the WAL, that an earlier boot retired a step under a mark.
+func (r *Replica) Replay(m Mark, retired wire.Position) {
+	r.addMark(m)
+	if retired.Seq > r.replay.Seq {
+		r.replay = retired
+	}
+}
+
+// A Retirement is a sealed step on its way to the store.
+type Retirement struct {
+	Mark  Mark
+	To    wire.Position
+	Steps []store.Step // to commit together: the shard's, and after a split its child's
+	Bytes int
+	// After a split, the upper half starts from Child and ChildIDs.
+	Child    *Step
+	ChildIDs IDs
+}
+
+// Retire moves the base over the next sealed cut, if it is computed, and
+// answers the writes in it. It returns nil when there is none.
+func (r *Replica) Retire() (*Retirement, error) {
+	if !r.Advances() {
+		return nil, nil
+	}
+	for len(r.marks) > 0 && r.marks[0].Seq <= r.base.Seq {
+		r.marks = r.marks[1:]
+	}
+	if r.known && r.base.Position == r.state.Cut {
+		if r.base.Data != r.state.Data {
+			return nil, ErrDiverged
+		}
+		return nil, nil
+	}
+
+	// A replica that missed several notices cannot tell which of these batches
+	// were cuts. It commits each alone, so that any that was stays provable, and
+	// it no longer vouches for their ids.
+	mark := r.marks[0]
+	exact := mark.After == r.base.Seq && mark.Seq <= r.Head().Seq
+	steps := r.chain[:1]
+	if exact {
+		steps = r.chain[:mark.Seq-r.base.Seq]
+	}
+	last := steps[len(steps)-1]
+	if !last.computed() {
+		return nil, nil
+	}
+	if last.Position == r.state.Cut && last.Data != r.state.Data {
+		return nil, ErrDiverged
+	}
+
+	out := &Retirement{Mark: mark, To: last.Position}
+	var note []byte
+	if exact {
+		cut := r.decide(steps, mark.Epoch)
+		r.ids.cuts = append(r.ids.cuts, cut)
+		note = cut.encode()
+	} else {
+		r.release(last, false)
+		r.ids = NoIDs(mark.Epoch)
+	}
+	for _, s := range steps {
+		out.Bytes += len(s.Raw)
+	}
+	r.base = &Step{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
+	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
+	if last.Child != nil {
+		out.Child = &Step{Position: wire.ChildPosition(last.Position, last.Batch.SplitTo), Computed: *last.Child}
+		out.ChildIDs = IDs{from: r.ids.from, storedFrom: mark.Epoch, cuts: slices.Clone(r.ids.cuts)}
+		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
+	}
+	r.chain = slices.Delete(r.chain, 0, len(steps))
+	return out, nil
+}
+
+func storeStep(s *Step, ids *IDs, epoch uint64, note []byte) store.Step {
+	meta := Meta{Position: s.Position, Epoch: epoch, IDsFrom: ids.storedFrom}
+	return store.Step{To: s.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
+}
+
+// decide works out the outcome of each write in one cut, and answers those
+// that are waited for. Of the applied writes to a key, only the last is Sealed.
+func (r *Replica) decide(steps []*Step, epoch uint64) *cutIDs {
+	n := 0
+	for _, s := range steps {
+		n += len(s.Batch.Writes)
+	}
+	cut := &cutIDs{epoch: epoch, entries: make([]idEntry, n)}
+	written := make(map[string]struct{}, n)
+	for _, s := range slices.Backward(steps) {
+		n -= len(s.Batch.Writes)
+		entries := cut.entries[n:]
+		for i := len(s.Batch.Writes) - 1; i >= 0; i-- {
+			w := &s.Batch.Writes[i]
+			entries[i] = idEntry{packID(w.Fingerprint()), wire.Refused}
+			if s.Applied[i] {
+				before := len(written)
+				written[unsafe.String(&w.Key[0], len(w.Key))] = struct{}{}
+				entries[i].outcome = wire.Superseded
+				if len(written) > before {
+					entries[i].outcome = wire.Sealed
+				}
+			}
+		}
+		r.answer(s, func(w waiter) { r.host.Decide(w.ticket, entries[w.index].result(epoch)) })
+	}
+	return cut
+}

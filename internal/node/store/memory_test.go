@@ -1,0 +1,177 @@
+package store
+
+import (
+	"crypto/sha256"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// churn seals batches of inserts, overwrites and a few deletions on a shard that
+// is read, and returns each version with what it should hold.
+func churn(t *testing.T, s *Store, batches int) (versions []*Version, wants []map[string]string) {
+	rng, want := rand.New(rand.NewPCG(1, 1)), map[string]string{}
+	v := s.Empty(0, nil, nil)
+	for range batches {
+		_, err := s.PageAt(v, 0)
+		check(t, err)
+		var writes []wire.Write
+		for range 20 {
+			w := wire.Write{Key: numbered(rng.IntN(600)), Delete: rng.IntN(20) == 0}
+			if !w.Delete {
+				w.Value = binaryValue(rng, 1+rng.IntN(900))
+			}
+			applyToMap(want, w)
+			writes = append(writes, w)
+		}
+		v = seal(t, s, v, writes)
+		versions, wants = append(versions, v), append(wants, maps.Clone(want))
+	}
+	return versions, wants
+}
+
+// Memory only guesses, and the disk puts a wrong guess right, so no other test
+// would notice if every guess were wrong.
+func TestOlderVersionsAreReadWithoutSeeking(t *testing.T) {
+	s := openStore(t, lockstep{vfs.NewMem()}, testOptions(32, 8, 8))
+	versions, wants := churn(t, s, 60)
+	for round := range 2 { // The values are in the memtable, and then in tables.
+		before := s.Stats()
+		for i, sealed := range versions {
+			if s.keptChain(0, sealed.Seq()) == nil {
+				t.Fatalf("step %d is not in memory", sealed.Seq())
+			}
+			v, err := s.At(0, sealed.Seq())
+			check(t, err)
+			got := map[string]string{}
+			for k := range v.SlotsUsed() {
+				p, err := s.PageAt(v, k)
+				check(t, err)
+				check(t, checkExcerpts(s, v, v.dir.slots[k], p))
+				for _, r := range p.Records {
+					value, err := s.Value(v, r)
+					check(t, err)
+					got[string(r.Key)] = string(value)
+				}
+			}
+			if !maps.Equal(got, wants[i]) || !v.Values().Equal(sealed.Values()) {
+				t.Fatalf("version %d is wrong", v.Seq())
+			}
+		}
+		if after := s.Stats(); after.PageReads != before.PageReads || after.ValueSeeks != before.ValueSeeks {
+			t.Errorf("round %d: the counts went from %+v to %+v, want no page read and no seek", round, before, after)
+		}
+		check(t, s.Flush())
+	}
+}
+
+func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
+	for _, memoryBytes := range []int64{64 << 10, 16 << 20} {
+		options := testOptions(8, 16, 16)
+		options.MemoryBytes = memoryBytes
+		s := openStore(t, vfs.NewMem(), options)
+		versions, wants := churn(t, s, 60)
+		head := versions[len(versions)-1]
+		if got, err := contents(s, head); err != nil || !maps.Equal(got, wants[len(wants)-1]) {
+			t.Errorf("with %d bytes, the last version is wrong (%v)", memoryBytes, err)
+		}
+		if got := s.Stats().PageCacheBytes; got == 0 || got > memoryBytes {
+			t.Errorf("sheets and history take %d bytes of %d", got, memoryBytes)
+		}
+		before := s.shelf.history.Load()
+		check(t, s.Prune(0, head.Seq(), nil))
+		if got := s.shelf.history.Load(); got > before/2 {
+			t.Errorf("history takes %d bytes after the window has passed, and took %d", got, before)
+		}
+		check(t, s.Drop(0))
+		if sheets, history := s.shelf.sheets.Load(), s.shelf.history.Load(); sheets != 0 || history != 0 {
+			t.Errorf("a dropped shard has %d bytes of sheets and %d of history", sheets, history)
+		}
+	}
+}
+
+func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
+	want := sha256.Sum256([]byte("x"))
+	for name, read := range map[string]func(*Store, *Version) (page.Record, error){
+		"Excerpt": func(s *Store, v *Version) (page.Record, error) {
+			x, err := s.Excerpt(v, numbered(1))
+			return x.Cell.Record, err
+		},
+		"Page": func(s *Store, v *Version) (page.Record, error) {
+			_, p, err := s.Page(v, numbered(0))
+			if err != nil {
+				return page.Record{}, err
+			}
+			return p.Records[1], nil
+		},
+	} {
+		s := openStore(t, vfs.NewMem(), testOptions(8, 16))
+		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 3, []byte("x")))
+		s.shelf.binder(0).sheets[0].entries.rest().hash()[0] ^= 1
+		if got, err := read(s, v); err != nil || got.ValueHash != want {
+			t.Errorf("%s gave the hash %x (%v), want %x", name, got.ValueHash, err, want)
+		}
+	}
+}
+
+func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
+	options := testOptions(8, 16, 16)
+	options.MemoryBytes = 96 << 10
+	s := openStore(t, vfs.NewMem(), options)
+	versions, wants := churn(t, s, 60)
+	read := func() int64 {
+		if got, err := contents(s, versions[len(versions)-1]); err != nil || !maps.Equal(got, wants[len(wants)-1]) {
+			t.Fatalf("the last version is wrong (%v)", err)
+		}
+		return s.Stats().PageCacheBytes
+	}
+	const some = 8 << 10
+	full := read()
+	if unmet, got := s.Squeeze(some), read(); unmet != 0 || got > full-some {
+		t.Errorf("asked for %d of %d bytes, it lacks %d and keeps %d", some, full, unmet, got)
+	}
+	unmet, least := s.Squeeze(full), read()
+	if unmet < s.shelf.fullBytes/3 || least == 0 {
+		t.Errorf("asked for all, it lacks %d and keeps %d, want it to keep its third", unmet, least)
+	}
+	if s.Squeeze(-full); read() <= least {
+		t.Error("it did not grow back")
+	}
+}
+
+func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
+	const appended = 10 * manyLaterRows
+	s, value := openStore(t, vfs.NewMem(), testOptions(32, 16, 16)), make([]byte, 100)
+	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 10, value))
+	seal(t, s, old, puts(10, 10+appended, value))
+	h := newHasher()
+	defer h.release()
+	check(t, s.readPages(h, old, 0, 1, false, func(sc *scanner, _ int, e entries) bool {
+		if got, most := sc.readBytes, appended*len(value)/4; got > most || e.totals().records != 10 {
+			t.Errorf("read %d bytes for %d records, want at most %d for 10", got, e.totals().records, most)
+		}
+		return true
+	}))
+}
+
+func TestAFullQueueRefusesOnlyProofsThatNeedTheDisk(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), testOptions(8, 16))
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 3, []byte("x")))
+	for range cap(s.readers.places) {
+		s.readers.places <- struct{}{}
+	}
+	s.shelf.binder(0).empty()
+	if _, err := s.Excerpt(v, numbered(1)); !errors.Is(err, ErrBusy) {
+		t.Errorf("a proof from the disk: got %v, want %v", err, ErrBusy)
+	}
+	_, err := s.PageAt(v, 0)
+	check(t, err)
+	_, err = s.Excerpt(v, numbered(1))
+	check(t, err)
+}

@@ -1,0 +1,422 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// contents reads all of v, and checks it against the plain definition of a page.
+func contents(s *Store, v *Version) (map[string]string, error) {
+	got, slots, size := map[string]string{}, 0, 0
+	lo, hi := v.Range()
+	for key := lo; ; slots++ {
+		slot, p, err := s.Page(v, key)
+		if err != nil {
+			return nil, err
+		}
+		if !bytes.Equal(p.Lo, key) || !wellFormed(p) || page.Digest(s.params, v.shard, slot, p) != v.Values().Get(slot) {
+			return nil, fmt.Errorf("the page at %q is wrong: %v", key, p)
+		}
+		if err := checkExcerpts(s, v, slot, p); err != nil {
+			return nil, err
+		}
+		for _, r := range p.Records {
+			value, err := s.Value(v, r)
+			if err != nil {
+				return nil, err
+			}
+			// Value may have found another record's row, which would hide a lost one.
+			reader := s.newValueReader(v)
+			stored, err := reader.seek(&r)
+			if err != nil {
+				return nil, s.explain(v, reader.baseSeq, err)
+			} else if !bytes.Equal(value, stored) {
+				return nil, fmt.Errorf("the key %q has the values %q and %q", r.Key, value, stored)
+			}
+			got[string(r.Key)], size = string(value), size+len(r.Key)+len(value)
+		}
+		if key = p.Hi; bytes.Equal(key, hi) {
+			break
+		}
+	}
+	for range v.Values().All() {
+		slots--
+	}
+	if slots != -1 || v.Records() != int64(len(got)) || v.Bytes() != int64(size) {
+		return nil, fmt.Errorf("%d slots have no page, or %d records of %d bytes are counted as %v", -1-slots, len(got), size, v.totals)
+	}
+	return got, nil
+}
+
+// checkExcerpts asks for each cell of p by its first key or by its record's.
+func checkExcerpts(s *Store, v *Version, slot uint32, p *page.Page) error {
+	tree := p.Tree()
+	for i := range p.Cells() {
+		want := p.Cell(i)
+		key := want.Lo
+		if (i+int(v.Seq()))%2 == 0 && len(p.Records) > 0 {
+			key = want.Key
+		}
+		got, err := s.Excerpt(v, key)
+		if err != nil {
+			return err
+		}
+		if got.Slot != slot || got.Index != i || got.Cell.Hash() != want.Hash() || !slices.Equal(got.Tree, tree) {
+			return fmt.Errorf("the excerpt for %q is %v, want cell %d, %v", key, got, i, want)
+		}
+	}
+	return nil
+}
+
+// A cut is a sealed state of a shard, as a plain map and as the leader made it.
+type cut struct {
+	epoch   uint64
+	records map[string]string
+	version *Version
+	// from is the state that the batches, or the split, were applied to.
+	from    *cut
+	batches [][]wire.Write
+	splitAt []byte
+	child   *cut
+}
+
+// A replica is what the follower should have of one shard.
+type replica struct {
+	head *Version
+	kept []*cut // oldest first
+}
+
+// The model has two stores. The leader only ever applies, in memory, and is
+// checked against maps. The follower has a tiny cache, lags, commits, repairs,
+// prunes, drops and crashes, and must agree with the leader slot by slot.
+type model struct {
+	options          Options
+	leader, follower *Store
+	fs               *vfs.MemFS
+
+	epoch, oldest uint64
+	pins          []uint64
+	cuts          [][]*cut // by shard
+	replicas      map[uint32]replica
+	// durable lists what the follower had after each change since the last flush.
+	durable []map[uint32]replica
+}
+
+func ok(t *rapid.T, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+var (
+	// Keys are drawn from few bytes, so that they collide, are prefixes of each
+	// other, and meet the escaping of row keys.
+	genKey   = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 1, 3)
+	genValue = rapid.SampledFrom([]string{"", "x", "y", "a longer value"})
+)
+
+func (m *model) anyShard(t *rapid.T) uint32 {
+	return uint32(rapid.IntRange(0, len(m.cuts)-1).Draw(t, "shard"))
+}
+
+func (m *model) newest(shard uint32) *cut { return m.cuts[shard][len(m.cuts[shard])-1] }
+
+func drawWrites(t *rapid.T, v *Version) (writes []wire.Write) {
+	lo, hi := v.Range()
+	deleting := rapid.SampledFrom([]int{0, 3, 10}).Draw(t, "deleting")
+	for range rapid.SampledFrom([]int{0, 2, 8, 60}).Draw(t, "writes") {
+		w := wire.Write{Key: genKey.Draw(t, "key"), Delete: rapid.IntRange(0, 9).Draw(t, "kind") < deleting}
+		if !w.Delete {
+			w.Value = []byte(genValue.Draw(t, "value"))
+		}
+		if rapid.IntRange(0, 4).Draw(t, "conditional") == 4 {
+			w.Condition = rapid.SampledFrom([]wire.Condition{wire.IfAbsent, wire.IfValueHash}).Draw(t, "condition")
+			w.ValueHash = sha256.Sum256([]byte(genValue.Draw(t, "expected")))
+		}
+		if page.Within(w.Key, lo, hi) {
+			writes = append(writes, w)
+		}
+	}
+	return writes
+}
+
+func applyToMap(records map[string]string, w wire.Write) bool {
+	old, present := records[string(w.Key)]
+	switch {
+	case w.Condition == wire.IfAbsent && present,
+		w.Condition == wire.IfValueHash && (!present || sha256.Sum256([]byte(old)) != w.ValueHash):
+		return false
+	case w.Delete:
+		delete(records, string(w.Key))
+	default:
+		records[string(w.Key)] = string(w.Value)
+	}
+	return true
+}
+
+func (m *model) write(t *rapid.T) {
+	shard := m.anyShard(t)
+	from := m.newest(shard)
+	m.epoch++
+	c := &cut{epoch: m.epoch, records: maps.Clone(from.records), version: from.version, from: from}
+	for range rapid.IntRange(1, 3).Draw(t, "batches") {
+		writes := drawWrites(t, c.version)
+		v, applied, err := m.leader.Apply(c.version, c.version.Seq()+1, writes)
+		ok(t, err)
+		for i, w := range writes {
+			if want := applyToMap(c.records, w); applied[i] != want {
+				t.Fatalf("write %d applied: got %t, want %t", i, applied[i], want)
+			}
+		}
+		c.version, c.batches = v, append(c.batches, writes)
+	}
+	m.cuts[shard] = append(m.cuts[shard], c)
+	agree(t, m.leader, c.version, c)
+	if rapid.IntRange(0, 3).Draw(t, "lag") < 3 {
+		m.follow(t, shard)
+	}
+}
+
+func (m *model) split(t *rapid.T) {
+	shard := m.anyShard(t)
+	from := m.newest(shard)
+	lo, hi := from.version.Range()
+	at := genKey.Draw(t, "at")
+	if rapid.Bool().Draw(t, "evenly") {
+		at = m.leader.SplitKey(from.version)
+	} else if bytes.Compare(at, lo) <= 0 || !page.Below(at, hi) {
+		at = nil
+	}
+	if at == nil || len(m.cuts) == 4 {
+		t.Skip()
+	}
+	left, right, err := m.leader.Split(from.version, from.version.Seq()+1, at, uint32(len(m.cuts)))
+	ok(t, err)
+	m.epoch++
+	half := func(v *Version) *cut {
+		c := &cut{epoch: m.epoch, records: maps.Clone(from.records), version: v}
+		maps.DeleteFunc(c.records, func(key, _ string) bool { return (key < string(at)) != (v == left) })
+		agree(t, m.leader, v, c)
+		return c
+	}
+	c := half(left)
+	c.from, c.splitAt, c.child = from, at, half(right)
+	m.cuts[shard] = append(m.cuts[shard], c)
+	m.cuts = append(m.cuts, []*cut{c.child})
+}
+
+func agree(t *rapid.T, s *Store, v *Version, want *cut) {
+	got, err := contents(s, v)
+	ok(t, err)
+	if !maps.Equal(got, want.records) || !v.Values().Equal(want.version.Values()) {
+		t.Fatalf("shard %d at batch %d: got %q in %v, want %q in %v", v.shard, v.Seq(), got, v.dir, want.records, want.version.dir)
+	}
+}
+
+func (m *model) changed() { m.durable = append(m.durable, maps.Clone(m.replicas)) }
+
+func (m *model) advance(v *Version, c *cut) {
+	kept := slices.DeleteFunc(slices.Clone(m.replicas[v.shard].kept), func(old *cut) bool { return old == c })
+	m.replicas[v.shard] = replica{v, append(kept, c)}
+}
+
+func metaOf(c *cut) []byte { return fmt.Append(nil, c.epoch) }
+
+// follow applies the cuts that the follower lacks, and commits them in one call.
+func (m *model) follow(t *rapid.T, shard uint32) {
+	r, held := m.replicas[shard]
+	if !held {
+		return
+	}
+	var steps []Step
+	step := func(v *Version, c *cut) {
+		steps = append(steps, Step{To: v, Epoch: c.epoch, Meta: metaOf(c)})
+		m.advance(v, c)
+	}
+	v, err := r.head, error(nil)
+	for _, c := range m.cuts[shard][slices.Index(m.cuts[shard], r.kept[len(r.kept)-1])+1:] {
+		if rapid.IntRange(0, 4).Draw(t, "abandon") == 4 {
+			_, _, err = m.follower.Apply(v, v.Seq()+1, drawWrites(t, v))
+			ok(t, err)
+		}
+		for _, writes := range c.batches {
+			v, _, err = m.follower.Apply(v, v.Seq()+1, writes)
+			ok(t, err)
+		}
+		if c.child != nil {
+			var right *Version
+			v, right, err = m.follower.Split(v, v.Seq()+1, c.splitAt, c.child.version.shard)
+			ok(t, err)
+			if _, held := m.replicas[right.shard]; !held && rapid.IntRange(0, 3).Draw(t, "disown") < 3 {
+				step(right, c.child)
+			}
+		}
+		if c == m.newest(shard) || c.child != nil || rapid.Bool().Draw(t, "step") {
+			step(v, c)
+		}
+	}
+	ok(t, m.follower.Commit(steps))
+	m.changed()
+}
+
+func (m *model) repair(t *rapid.T) {
+	c := m.newest(m.anyShard(t))
+	lo, hi := c.version.Range()
+	v, err := m.follower.Describe(c.version.shard, c.version.Seq(), lo, hi, c.version.pageList())
+	ok(t, err)
+	r, err := m.follower.Rebuild(v)
+	ok(t, err)
+	pages, err := r.Differing()
+	ok(t, err)
+	for _, i := range pages {
+		if rapid.IntRange(0, 30).Draw(t, "give up") == 30 {
+			return
+		}
+		p, err := m.leader.PageAt(c.version, int(i))
+		ok(t, err)
+		missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
+		ok(t, err)
+		for k := range missing {
+			ok(t, r.PutValues(missing[k:], [][]byte{[]byte(c.records[string(missing[k].Key)])}))
+		}
+	}
+	v, err = r.Finish(c.epoch, metaOf(c))
+	ok(t, err)
+	m.advance(v, c)
+	m.changed()
+}
+
+func (m *model) prune(t *rapid.T) {
+	m.oldest = rapid.Uint64Range(m.oldest, m.epoch).Draw(t, "oldest")
+	if len(m.pins) > 0 && rapid.IntRange(0, 3).Draw(t, "unpin") == 3 {
+		m.pins = m.pins[1:]
+	}
+	if rapid.IntRange(0, 2).Draw(t, "pin") == 2 {
+		m.pins = append(m.pins, m.epoch)
+	}
+	ok(t, m.follower.Prune(m.anyShard(t), m.oldest, m.pins))
+}
+
+func (m *model) drop(t *rapid.T) {
+	if rapid.IntRange(0, 2).Draw(t, "really") < 2 {
+		t.Skip()
+	}
+	shard := m.anyShard(t)
+	ok(t, m.follower.Drop(shard))
+	delete(m.replicas, shard)
+	m.changed()
+}
+
+func (m *model) flush(t *rapid.T) {
+	ok(t, m.follower.Flush())
+	m.durable = m.durable[len(m.durable)-1:]
+}
+
+// crash checks that the follower comes back as it was at one moment since its
+// last flush.
+func (m *model) crash(t *rapid.T) {
+	rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rng})
+	ok(t, m.follower.Close())
+	var err error
+	m.follower, err = Open(m.fs, "store", m.options)
+	ok(t, err)
+	heads, metas := map[uint32]*Version{}, map[uint32][]byte{}
+	for _, shard := range m.follower.Shards() {
+		heads[shard], metas[shard], err = m.follower.Load(shard)
+		ok(t, err)
+	}
+	matching := slices.DeleteFunc(m.durable, func(state map[uint32]replica) bool {
+		return !maps.EqualFunc(metas, state, func(meta []byte, r replica) bool { return bytes.Equal(meta, metaOf(r.kept[len(r.kept)-1])) })
+	})
+	if len(matching) == 0 {
+		t.Fatalf("the store came back at the epochs %v, where it was not since its last flush", metas)
+	}
+	m.replicas, m.durable = map[uint32]replica{}, nil
+	for shard, v := range heads {
+		// A shard that was dropped and repaired to the same cut may come back either way.
+		kept := slices.DeleteFunc(slices.Clone(matching[0][shard].kept), func(c *cut) bool {
+			return slices.ContainsFunc(matching, func(state map[uint32]replica) bool { return !slices.Contains(state[shard].kept, c) })
+		})
+		m.replicas[shard] = replica{v, kept}
+	}
+	m.changed()
+}
+
+// loseManifest checks that a salvage of sound tables loses nothing.
+func (m *model) loseManifest(t *rapid.T) {
+	m.flush(t)
+	ok(t, m.follower.Close())
+	names, err := m.fs.List("store/live")
+	ok(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST") {
+			ok(t, m.fs.Remove("store/live/"+name))
+		}
+	}
+	m.follower, err = Open(m.fs, "store", m.options)
+	ok(t, err)
+}
+
+// verify reads every version that the follower must have, and any other that it
+// still offers.
+func (m *model) verify(t *rapid.T) {
+	for shard, r := range m.replicas {
+		for i, c := range r.kept {
+			inForce := func(epoch uint64) bool { return i == len(r.kept)-1 || c.epoch <= epoch && epoch < r.kept[i+1].epoch }
+			v, err := m.follower.At(shard, c.version.Seq())
+			if errors.Is(err, ErrNotKept) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
+				continue
+			}
+			ok(t, err)
+			agree(t, m.follower, v, c)
+		}
+		next, err := m.follower.Scrub(r.head, nil, 1<<20)
+		if next != nil || err != nil {
+			t.Fatalf("Scrub stopped at %q (%v)", next, err)
+		}
+	}
+}
+
+func TestAgainstAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &model{fs: vfs.NewCrashableMem(), replicas: map[uint32]replica{}}
+		m.options = testOptions(rapid.SampledFrom([]int{4, 1, 8}).Draw(t, "page records"), rapid.SampledFrom([]int{32, 4}).Draw(t, "slots"))
+		var err error
+		m.leader, err = Open(vfs.NewMem(), "store", m.options)
+		ok(t, err)
+		defer m.leader.Close()
+		m.options.MemoryBytes = rapid.SampledFrom([]int64{1, 64 << 10, 1 << 20}).Draw(t, "memory")
+		m.follower, err = Open(m.fs, "store", m.options)
+		ok(t, err)
+		defer func() { ok(t, m.follower.Close()) }()
+
+		first := &cut{records: map[string]string{}, version: m.leader.Empty(0, nil, nil)}
+		m.cuts = [][]*cut{{first}}
+		m.changed()
+		m.advance(m.follower.Empty(0, nil, nil), first)
+		ok(t, m.follower.Commit([]Step{{To: m.replicas[0].head, Meta: metaOf(first)}}))
+		m.changed()
+		m.flush(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
+			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
+			"repair": m.repair, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
+			"flush": m.flush, "crash": m.crash, "lose manifest": m.loseManifest, "": m.verify,
+		})
+	})
+}

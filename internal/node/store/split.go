@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// SplitKey returns a key that divides v's records about evenly, or nil if there
+// is none or it cannot be read.
+func (s *Store) SplitKey(v *Version) []byte {
+	if v.dir.len() > 1 {
+		return slices.Clone(v.dir.fence(s.middlePage(v)))
+	}
+	p, err := s.PageAt(v, 0)
+	if err != nil || len(p.Records) < 2 {
+		return nil
+	}
+	middle := len(p.Records) / 2
+	return slices.Clone(page.Fence(p.Records[middle-1].Key, p.Records[middle].Key))
+}
+
+// middlePage returns the first page of the upper half of v's records. Pages are
+// counted only if they have grown, since they are otherwise about even.
+func (s *Store) middlePage(v *Version) int {
+	if v.records <= int64(v.dir.len()*s.pageRecords) {
+		return v.dir.len() / 2
+	}
+	i := v.dir.len()
+	for above := int64(0); i > 1 && 2*above < v.records; i-- {
+		count, err := s.count(v, i-1)
+		if err != nil {
+			return v.dir.len() / 2 // The split itself will report it.
+		}
+		above += int64(count)
+	}
+	return i
+}
+
+// count returns how many records page i of v has.
+func (s *Store) count(v *Version, i int) (int, error) {
+	b, d := s.shelf.binder(v.shard), newDraft(v, i)
+	b.mu.Lock()
+	d.find(b)
+	b.mu.Unlock()
+	if d.present {
+		return int(d.count), nil
+	}
+	p, err := s.PageAt(v, i)
+	if err != nil {
+		return 0, err
+	}
+	return len(p.Records), nil
+}
+
+// Split returns the two shards that v becomes when batch seq gives the keys from
+// at onward to the shard child. The left keeps its slots, and the right numbers
+// its own from 0 in key order. Both are committed in one call.
+func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, right *Version, err error) {
+	lo, hi := v.Range()
+	if seq <= v.Seq() || child == v.shard || int(child) >= s.params.Shards() ||
+		len(at) > wire.MaxKeyBytes || bytes.Compare(at, lo) <= 0 || !page.Below(at, hi) {
+		return nil, nil, v.errorf("batch %d cannot give the keys from %x to shard %d", seq, at, child)
+	}
+	first := v.dir.find(at)
+	kept, d := v.pageList()[:first], &delta{seq: seq, below: v.top, split: true}
+	var given []wire.PageInfo
+	var moved totals
+	b, h := s.shelf.binder(v.shard), newHasher()
+	defer h.release()
+	file := func(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
+		digest := h.digest(&s.params, shard, slot, lo, hi, e)
+		s.shelf.binder(shard).put(slot, newSheet(digest, e, seq))
+		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
+	}
+	for i := first; i < v.dir.len(); i++ {
+		e, err := s.entriesOf(b, h, v, i, nil, entries.dropLeaves)
+		if err != nil {
+			return nil, nil, err
+		}
+		p := v.PageInfo(i)
+		if bytes.Compare(p.Lo, at) < 0 {
+			c := cursor{from: e}
+			c.seek(at)
+			c.previous.dropLeaf()
+			c.from.dropLeaf()
+			kept = append(kept, file(v.shard, p.Slot, p.Lo, at, e[:len(e)-len(c.from)]))
+			e, p.Lo = c.from, at
+		}
+		given = append(given, file(child, uint32(i-first), p.Lo, v.dir.fence(i+1), e))
+		moved.add(e.totals())
+	}
+	left, right = fromList(v.shard, seq, at, kept), fromList(child, seq, hi, given)
+	left.totals = totals{v.records - moved.records, v.bytes - moved.bytes, v.garbageBytes}
+	right.totals = moved
+	left.top = newLayer(d)
+	right.top = left.top
+	return left, right, nil
+}
+
+func (t *totals) add(u totals) {
+	t.records += u.records
+	t.bytes += u.bytes
+}

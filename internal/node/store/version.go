@@ -1,0 +1,149 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A Version is the state of one shard after one batch. It never changes, and
+// can be read at once, before and after it is committed, until it is pruned.
+type Version struct {
+	shard  uint32
+	dir    *directory
+	values commitment.Vector
+	totals
+	top *layer
+}
+
+type totals struct {
+	records, bytes int64
+	// garbageBytes counts all the rows that have ever been superseded. Unlike
+	// the rest of a Version, it differs between replicas.
+	garbageBytes int64
+}
+
+// Shard returns the shard's number.
+func (v *Version) Shard() uint32 { return v.shard }
+
+// Seq returns the number of the last batch applied.
+func (v *Version) Seq() uint64 { return v.top.seq }
+
+// Range returns the keys that the shard owns. An empty hi means no bound.
+func (v *Version) Range() (lo, hi []byte) { return v.dir.fence(0), v.dir.fence(v.dir.len()) }
+
+// Values returns the digest in each slot.
+func (v *Version) Values() commitment.Vector { return v.values }
+
+// Records returns how many records the shard has.
+func (v *Version) Records() int64 { return v.records }
+
+// Bytes returns the total length of the shard's keys and values.
+func (v *Version) Bytes() int64 { return v.bytes }
+
+// SlotsUsed returns how many pages the shard has.
+func (v *Version) SlotsUsed() int { return v.dir.len() }
+
+// Slot returns the slot of the page that holds key, which lies in v's range.
+func (v *Version) Slot(key []byte) uint32 { return v.dir.slots[v.dir.find(key)] }
+
+// PageOf returns the place in key order of the page that holds key, which lies in v's range.
+func (v *Version) PageOf(key []byte) int { return v.dir.find(key) }
+
+// PageInfo describes the shard's i'th page in key order.
+func (v *Version) PageInfo(i int) wire.PageInfo {
+	slot := v.dir.slots[i]
+	return wire.PageInfo{Slot: slot, Lo: v.dir.fence(i), Digest: v.values.Get(slot)}
+}
+
+func (v *Version) pageList() []wire.PageInfo {
+	list := make([]wire.PageInfo, v.dir.len())
+	for i := range list {
+		list[i] = v.PageInfo(i)
+	}
+	return list
+}
+
+// Empty returns a shard's first version: one empty page, in slot 0.
+func (s *Store) Empty(shard uint32, lo, hi []byte) *Version {
+	digest := page.Digest(s.params, shard, 0, &page.Page{Lo: lo, Hi: hi})
+	return fromList(shard, 0, hi, []wire.PageInfo{{Lo: lo, Digest: digest}})
+}
+
+// fromList returns the version with the given pages, whose rows are on disk.
+func fromList(shard uint32, seq uint64, hi []byte, list []wire.PageInfo) *Version {
+	dir := &directory{slots: make([]uint32, 0, len(list)), ends: make([]uint32, 0, len(list)+1)}
+	for _, p := range list {
+		dir.add(p.Slot, p.Lo)
+	}
+	dir.addFence(hi)
+	return &Version{shard: shard, dir: dir, values: withPages(commitment.Vector{}, list), top: &layer{seq: seq}}
+}
+
+func withPages(values commitment.Vector, pages []wire.PageInfo) commitment.Vector {
+	changes := make([]commitment.Change, len(pages))
+	for i, p := range pages {
+		changes[i] = commitment.Change{Slot: p.Slot, Value: p.Digest}
+	}
+	return values.With(changes)
+}
+
+// A layer is one batch's link in a chain of versions.
+type layer struct {
+	seq uint64
+	// pending is nil once the batch's rows are on disk, which frees them and
+	// all the layers below.
+	pending atomic.Pointer[delta]
+}
+
+// A delta is what one batch changed.
+type delta struct {
+	seq     uint64
+	below   *layer
+	changes []change        // in key order
+	pages   []wire.PageInfo // the slots changed; later entries win
+	split   bool            // the range changed, and pages is not kept
+}
+
+func newLayer(d *delta) *layer {
+	l := &layer{seq: d.seq}
+	l.pending.Store(d)
+	return l
+}
+
+// unsaved returns, oldest first, the batches of v that are not on disk, and the
+// seq of the version on disk that they build on.
+func (v *Version) unsaved() (baseSeq uint64, deltas []*delta) {
+	l := v.top
+	for d := l.pending.Load(); d != nil; d = l.pending.Load() {
+		deltas, l = append(deltas, d), d.below
+	}
+	slices.Reverse(deltas)
+	return l.seq, deltas
+}
+
+// A change gives a key a new record, or none.
+type change struct {
+	page.Record
+	value   []byte
+	deleted bool
+}
+
+// from returns the changes to key and all later keys.
+func from(changes []change, key []byte) []change {
+	return changes[sort.Search(len(changes), func(i int) bool { return bytes.Compare(changes[i].Key, key) >= 0 }):]
+}
+
+// within returns the changes to keys in [lo, hi).
+func within(changes []change, lo, hi []byte) []change {
+	changes = from(changes, lo)
+	if len(hi) == 0 {
+		return changes
+	}
+	return changes[:len(changes)-len(from(changes, hi))]
+}

@@ -1,0 +1,239 @@
+// Package wal is a node's write-ahead log: numbered segment files of
+// checksummed records.
+//
+// A segment is an 8-byte magic with the format version, then a frame for each
+// record (see package frame). Each Append starts with an empty frame, which is
+// not replayed.
+//
+// Reading skips whatever fails a checksum or cannot be read. That is safe because
+// the log is not the authority on what was sealed: a replica that misses a sealed
+// batch learns so from the sealers, and repairs itself. A segment of another
+// version is not damage, and Open refuses it.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// The magic's last byte is the version. No checksum covers it, so versions
+	// have an odd number of one bits (1, 2, 4, 7), which a flipped bit undoes.
+	magic      = "srwal\x00\x00\x01"
+	nameFormat = "%016x.wal"
+	// writeBytes is how much is gathered for one write call.
+	writeBytes = 1 << 20
+	// maxCachedBytes of the log stay in the kernel's file cache. Only a restart reads
+	// it, and freeing a whole segment's cache at once can stall a virtual machine.
+	maxCachedBytes = 4 << 20
+)
+
+// ErrFull means that the disk had no room. Nothing of that Append may be
+// relied on, and it may be repeated later. After any other error the process
+// must stop (R13).
+var ErrFull = errors.New("wal: the disk is full")
+
+// A Log is used by one goroutine at a time.
+type Log struct {
+	fs          vfs.FS
+	dir         string
+	segments    []uint64 // those on disk, ascending
+	file        vfs.File // the last segment, unless the next Append must start one
+	buf         []byte
+	cachedBytes int // written since the file cache was last told to let go
+}
+
+// Open reads the log in dir, creating it if need be, and passes each intact
+// record to replay, which may keep it. Everything replayed is durable.
+func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
+	if err := durable.MakeDir(fs, dir); err != nil {
+		return nil, fmt.Errorf("wal: %w", err)
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, fmt.Errorf("wal: %w", err)
+	}
+	l := &Log{fs: fs, dir: dir}
+	for _, name := range names {
+		var n uint64
+		if _, err := fmt.Sscanf(name, nameFormat, &n); err == nil && name == fmt.Sprintf(nameFormat, n) {
+			l.segments = append(l.segments, n)
+		}
+	}
+	slices.Sort(l.segments)
+	for _, n := range l.segments {
+		if err := l.read(n, replay); err != nil {
+			return nil, fmt.Errorf("wal: segment %d: %w", n, err)
+		}
+	}
+	return l, durable.SyncDir(fs, dir)
+}
+
+func (l *Log) path(segment uint64) string {
+	return l.fs.PathJoin(l.dir, fmt.Sprintf(nameFormat, segment))
+}
+
+// read replays a segment, and makes it durable, since its records are about to
+// be attested. A process that was killed may have left its last Append in the
+// page cache only. If that Append's fsync failed, the cache takes its pages for
+// clean and no later fsync writes them, so they are written again.
+func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
+	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	var data bytes.Buffer
+	if _, err := io.Copy(&data, f); err != nil && !durable.IsUnreadable(err) {
+		return err
+	}
+	if err := checkVersion(data.Bytes()); err != nil {
+		return err
+	}
+	last := scan(data.Bytes(), replay)
+	// A file system may scribble on what it is given to write.
+	if _, err := f.WriteAt(bytes.Clone(data.Bytes()[last:]), int64(last)); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
+// checkVersion refuses a segment whose start is sound but for its version.
+func checkVersion(segment []byte) error {
+	const at = len(magic) - 1
+	rest, ok := bytes.CutPrefix(segment, []byte(magic[:at]))
+	if !ok || len(rest) == 0 || rest[0] == magic[at] || bits.OnesCount8(rest[0])%2 == 0 {
+		return nil
+	}
+	if _, _, err := frame.Cut(rest[1:]); errors.Is(err, frame.ErrBroken) {
+		return nil
+	}
+	return fmt.Errorf("run the release that wrote it: %w %d, want %d", codec.ErrVersion, rest[0], magic[at])
+}
+
+// scan passes on the intact records of a segment, and returns the offset of the
+// last Append. It stops at a damaged length: searching for the next frame could
+// take a user's value for a record.
+func scan(segment []byte, replay func([]byte)) (lastAppend int) {
+	data, ok := bytes.CutPrefix(segment, []byte(magic))
+	for ok && len(data) > 0 {
+		offset := len(segment) - len(data)
+		payload, rest, err := frame.Cut(data)
+		switch data = rest; {
+		case err != nil:
+		case len(payload) > 0:
+			replay(payload)
+		case offset > len(magic): // The first Append also wrote the magic.
+			lastAppend = offset
+		}
+	}
+	return lastAppend
+}
+
+// A Record is written as its kind byte followed by its body.
+type Record struct {
+	Kind byte
+	Body []byte
+}
+
+func (r *Record) write(c *codec.C) {
+	c.Fixed([]byte{r.Kind})
+	c.Fixed(r.Body)
+}
+
+// Append writes records and returns once they are durable.
+func (l *Log) Append(records []Record) error {
+	kept := len(l.segments)
+	if err := l.write(records); err != nil {
+		// The segment may end in part of a record, so nothing more goes in it.
+		_ = l.Close()
+		if !durable.IsFull(err) {
+			return fmt.Errorf("wal: %w", err)
+		}
+		// Otherwise each retry would leave a file, and take whatever room was freed.
+		if len(l.segments) > kept && l.fs.Remove(l.path(l.segments[kept])) == nil {
+			l.segments = l.segments[:kept]
+		}
+		return ErrFull
+	}
+	if err := l.file.SyncData(); err != nil {
+		return fmt.Errorf("wal: fsync: %w", err)
+	}
+	if l.cachedBytes >= maxCachedBytes {
+		uncache(l.file)
+		l.cachedBytes = 0
+	}
+	return nil
+}
+
+func (l *Log) write(records []Record) error {
+	l.buf = l.buf[:0]
+	if l.file == nil {
+		n := l.next()
+		f, err := l.fs.Create(l.path(n), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		l.file, l.segments, l.buf = f, append(l.segments, n), append(l.buf, magic...)
+		if err := durable.SyncDir(l.fs, l.dir); err != nil {
+			// The cause is not wrapped: a failed fsync is never taken for a full disk.
+			return errors.New("fsync " + l.dir + ": " + err.Error())
+		}
+	}
+	l.buf = frame.Append(l.buf, codec.Func(func(*codec.C) {}))
+	for i := range records {
+		l.buf = frame.Append(l.buf, codec.Func(records[i].write))
+		if len(l.buf) >= writeBytes || i == len(records)-1 {
+			if _, err := l.file.Write(l.buf); err != nil {
+				return err
+			}
+			l.cachedBytes += len(l.buf)
+			l.buf = l.buf[:0]
+		}
+	}
+	return nil
+}
+
+func (l *Log) next() uint64 {
+	if len(l.segments) == 0 {
+		return 1
+	}
+	return l.segments[len(l.segments)-1] + 1
+}
+
+// Rotate makes the next Append start a segment, and returns that segment's number.
+func (l *Log) Rotate() (uint64, error) { return l.next(), l.Close() }
+
+// Detach forgets the segments before the given one, and returns a function
+// that deletes them. That function may run beside later Appends.
+func (l *Log) Detach(before uint64) func() error {
+	n, _ := slices.BinarySearch(l.segments, before)
+	old := l.segments[:n:n]
+	l.segments = l.segments[n:]
+	return func() error {
+		var errs []error
+		for _, segment := range old {
+			errs = append(errs, l.fs.Remove(l.path(segment)))
+		}
+		return errors.Join(errs...)
+	}
+}
+
+// Close closes the segment being written.
+func (l *Log) Close() error {
+	f := l.file
+	if l.file = nil; f == nil {
+		return nil
+	}
+	return f.Close()
+}

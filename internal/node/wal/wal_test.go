@@ -1,0 +1,203 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+func open(t *testing.T, fs vfs.FS) (*Log, []string) {
+	t.Helper()
+	var got []string
+	l, err := Open(fs, "wal", func(r []byte) { got = append(got, string(r[1:])) })
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l, got
+}
+
+func add(t *testing.T, l *Log, bodies ...string) {
+	t.Helper()
+	var records []Record
+	for _, b := range bodies {
+		records = append(records, Record{1, []byte(b)})
+	}
+	if err := l.Append(records); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAppendedRecordsSurviveAPowerCut(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	var want []string
+	for i := range 3 {
+		l, got := open(t, fs)
+		if !slices.Equal(got, want) {
+			t.Fatalf("start %d replayed %q, want %q", i, got, want)
+		}
+		add(t, l, fmt.Sprint("a", i), "")
+		want = append(want, fmt.Sprint("a", i), "")
+		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+func TestDetachRemovesOnlyEarlierSegments(t *testing.T) {
+	fs := vfs.NewMem()
+	l, _ := open(t, fs)
+	add(t, l, "old")
+	segment, err := l.Rotate()
+	if err != nil {
+		t.Fatal(err)
+	}
+	add(t, l, "new")
+	if err := l.Detach(segment)(); err != nil {
+		t.Fatal(err)
+	}
+	if _, got := open(t, fs); !slices.Equal(got, []string{"new"}) {
+		t.Errorf("replayed %q, want only the new record", got)
+	}
+}
+
+func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
+	want := []string{"first", "second", "third"}
+	fs := vfs.NewMem()
+	l, _ := open(t, fs)
+	add(t, l, want...)
+	data, err := fs.UnsafeGetFileDataBuffer(l.path(1))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i := range data {
+		flipped := slices.Clone(data)
+		flipped[i] ^= 4
+		// The checksum of the empty frame that starts an Append covers no record.
+		harmless := i >= len(magic)+frame.Overhead-4 && i < len(magic)+frame.Overhead
+		for k, damaged := range [][]byte{flipped, data[:i]} {
+			n := 0
+			scan(damaged, func(r []byte) {
+				if n++; !slices.Contains(want, string(r[1:])) {
+					t.Errorf("damage at byte %d gave the record %q", i, r)
+				}
+			})
+			if (n == len(want)) != (harmless && k == 0) {
+				t.Errorf("damage at byte %d left %d of %d records", i, n, len(want))
+			}
+		}
+	}
+}
+
+func TestOnlyAFailedWriteCountsAsAFullDisk(t *testing.T) {
+	for kind, wantFull := range map[errorfs.OpKind]bool{errorfs.OpFileWrite: true, errorfs.OpFileSyncData: false} {
+		failing := false
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if failing && op.Kind == kind {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		l, _ := open(t, fs)
+		failing = true
+		if err := l.Append([]Record{{1, []byte("x")}}); err == nil || errors.Is(err, ErrFull) != wantFull {
+			t.Errorf("operation %v: got %v, want a full disk: %v", kind, err, wantFull)
+		}
+	}
+}
+
+func TestRetriesOnAFullDiskLeaveNothingBehind(t *testing.T) {
+	for _, cause := range []error{syscall.ENOSPC, syscall.EDQUOT} {
+		var failure error
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileWrite {
+				return failure
+			}
+			return nil
+		}))
+		l, _ := open(t, fs)
+		add(t, l, "before")
+		failure = cause
+		for range 5 {
+			if err := l.Append([]Record{{1, []byte("refused")}}); !errors.Is(err, ErrFull) {
+				t.Fatalf("%v: got %v, want ErrFull", cause, err)
+			}
+		}
+		if names, err := fs.List("wal"); len(names) != 1 {
+			t.Errorf("%v: the log has the files %v, %v; want only the first", cause, names, err)
+		}
+		failure = nil
+		add(t, l, "after")
+		if _, got := open(t, fs); !slices.Equal(got, []string{"before", "after"}) {
+			t.Errorf("%v: replayed %q", cause, got)
+		}
+	}
+}
+
+func TestABadSectorIsDamageButOtherErrorsAreNot(t *testing.T) {
+	mem := vfs.NewMem()
+	l, _ := open(t, mem)
+	add(t, l, "unreadable")
+	l, _ = open(t, mem)
+	add(t, l, "readable")
+	failing := func(cause error) vfs.FS {
+		return errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileRead && op.Path == l.path(1) {
+				return cause
+			}
+			return nil
+		}))
+	}
+	if _, got := open(t, failing(syscall.EIO)); !slices.Equal(got, []string{"readable"}) {
+		t.Errorf("replayed %q, want the second segment", got)
+	}
+	if _, err := Open(failing(syscall.ENOMEM), "wal", func([]byte) {}); err == nil {
+		t.Error("a segment was skipped for an error that may pass")
+	}
+}
+
+func TestAnotherVersionIsRefusedButDamageIsSkipped(t *testing.T) {
+	const at = len(magic) - 1
+	if bits.OnesCount8(magic[at])%2 == 0 {
+		t.Error("other releases would take this version for damage")
+	}
+	opens := func(version byte, rest []byte) error {
+		fs := vfs.NewMem()
+		l, _ := open(t, fs)
+		if err := durable.WriteFile(fs, l.path(1), slices.Concat([]byte(magic[:at]), []byte{version}, rest)); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Open(fs, "wal", func([]byte) { t.Errorf("version %d was replayed", version) })
+		return err
+	}
+	intact := frame.Append(nil, codec.Func((&Record{1, []byte("body")}).write))
+	if err := opens(magic[at]^3, intact); !errors.Is(err, codec.ErrVersion) {
+		t.Errorf("another version: got %v, want ErrVersion", err)
+	}
+	if err := opens(magic[at]^3, intact[1:]); err != nil {
+		t.Errorf("a torn start: %v", err)
+	}
+	for bit := range 8 {
+		if err := opens(magic[at]^1<<bit, intact); err != nil {
+			t.Errorf("bit %d of the version flipped: %v", bit, err)
+		}
+	}
+}
+
+func FuzzScan(f *testing.F) {
+	f.Add(frame.Append([]byte(magic), codec.Func((&Record{1, []byte("body")}).write)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		total := 0
+		scan(data, func(r []byte) { total += frame.Overhead + len(r) })
+		if total > len(data) {
+			t.Errorf("%d bytes held %d bytes of records", len(data), total)
+		}
+	})
+}

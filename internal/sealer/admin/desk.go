@@ -1,0 +1,207 @@
+// Package admin is where a sealer receives visitors: operators, machines that
+// bring an invitation, and processes whose certificate is to be renewed. It
+// decides who may ask what, and waits until the log has committed each change.
+package admin
+
+import (
+	"context"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+const (
+	// An amendment is offered again after offerInterval, in case the leader has
+	// changed, and at most maxOffers times.
+	offerInterval = time.Second
+	maxOffers     = 5
+)
+
+// A Sealer is what a Desk needs of a sealer.Sealer.
+type Sealer interface {
+	Amend(wire.Amendment)
+	State() *ledger.State
+	Revocations() *pki.Revocations
+	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
+}
+
+// A Desk answers one sealer's visitors. It is safe for concurrent use once its fields are set.
+type Desk struct {
+	Sealer Sealer // its Config.Amended must be the Desk's
+	Log    *slog.Logger
+	// Welcome has what every joining process is told, with the deputy's key pair as Issuer.
+	Welcome wire.Welcome
+
+	waiting sync.Map // from an amendment's ID to a chan outcome
+}
+
+type outcome struct {
+	state   *ledger.State
+	refusal error
+}
+
+// Amended is sealer.Config.Amended.
+func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
+	if waiter, ok := d.waiting.LoadAndDelete(id); ok {
+		waiter.(chan outcome) <- outcome{state, refusal}
+	}
+}
+
+// commit has the leader put a in the log, and returns the state just after it.
+func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, error) {
+	a.ID, a.UnixMilli = rand.Uint64()|1, time.Now().UnixMilli()
+	applied := make(chan outcome, 1)
+	d.waiting.Store(a.ID, applied)
+	defer d.waiting.Delete(a.ID)
+	for range maxOffers {
+		d.Sealer.Amend(a)
+		select {
+		case o := <-applied:
+			if o.refusal != nil {
+				return nil, wire.Failf(wire.Invalid, "%v", o.refusal)
+			}
+			return o.state, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(offerInterval):
+		}
+	}
+	return nil, wire.Failf(wire.Unavailable, "the sealers have no leader that can commit")
+}
+
+// Answer is a transport.Host.
+func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
+	state := d.Sealer.State()
+	if state == nil {
+		return nil, wire.Failf(wire.Unavailable, "the sealer is starting")
+	}
+	if r, ok := request.(*wire.JoinRequest); ok {
+		return d.join(ctx, state, r)
+	}
+	if visitor == nil {
+		return nil, wire.Failf(wire.Denied, "this needs a certificate")
+	}
+	id, err := pki.IdentityOf(visitor)
+	switch {
+	case err != nil:
+		return nil, wire.Failf(wire.Denied, "%v", err)
+	case d.Sealer.Revocations().Covers(visitor):
+		return nil, wire.Failf(wire.Denied, "the certificate of %v was revoked", id)
+	}
+	switch request.(type) {
+	case *wire.StandingRequest:
+		return &wire.Done{Epoch: state.Epoch}, nil
+	case *wire.RenewRequest:
+		return d.renew(state, id, visitor)
+	}
+	if id.Role != pki.Operator {
+		return nil, wire.Failf(wire.Denied, "%v is not an operator", id)
+	}
+	switch r := request.(type) {
+	case *wire.Amendment:
+		return d.amend(ctx, state, id, r)
+	case *wire.RosterRequest:
+		// An empty amendment is enough to know that the state is not stale.
+		if state, err = d.commit(ctx, wire.Amendment{}); err != nil {
+			return nil, err
+		}
+		return roster(state, r.Node)
+	}
+	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a visitor's %T", request)
+}
+
+func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment) (wire.Message, error) {
+	if a.Join != nil || a.Consent != nil || len(a.Nodes) > 0 {
+		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
+	}
+	if n := state.Node(a.Remove); n != nil && a.Force {
+		if err := d.checkExpendable(state, n); err != nil {
+			return nil, err
+		}
+	}
+	state, err := d.commit(ctx, *a)
+	if err != nil {
+		return nil, err
+	}
+	if a.Lease == nil {
+		d.Log.Info("committed an operator's change", append([]any{"operator", operator.Name}, describe(a)...)...)
+	}
+	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
+}
+
+// describe returns the parts that a has, as attributes for the log.
+func describe(a *wire.Amendment) (attributes []any) {
+	add := func(present bool, name string, value any) {
+		if present {
+			attributes = append(attributes, name, value)
+		}
+	}
+	add(len(a.Pin) > 0, "pin", a.Pin)
+	add(len(a.Unpin) > 0, "unpin", a.Unpin)
+	add(len(a.Revoke) > 0, "revoke", fmt.Sprintf("%x", a.Revoke))
+	add(a.Drain != 0, "drain", a.Drain.String())
+	add(a.Undrain != 0, "undrain", a.Undrain.String())
+	add(a.Remove != 0, "remove", a.Remove.String())
+	if a.Invite != nil {
+		add(true, "invite", a.Invite.Place.Addr)
+	}
+	return attributes
+}
+
+// status returns the leading sealer's view of who is up.
+func (d *Desk) status() (*wire.Status, error) {
+	return wire.As[*wire.Status](d.Sealer.Answer(0, &wire.StatusRequest{}))
+}
+
+// checkExpendable returns nil if two other members of each of n's shards hold its sealed cut.
+func (d *Desk) checkExpendable(state *ledger.State, n *ledger.Node) error {
+	status, err := d.status()
+	if err != nil {
+		return err
+	}
+	needed := uint8(3)
+	if slices.Contains(status.Down, n.ID) {
+		needed = 2
+	}
+	for _, s := range status.Shards {
+		if shard := state.Shard(s.Shard); shard != nil && slices.Contains(shard.Members, n.ID) && s.Healthy < needed {
+			return wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", s.Shard, n.ID)
+		}
+	}
+	return nil
+}
+
+func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
+	r := &wire.Roster{Epoch: state.Epoch, Sealers: state.Sealers, Pins: state.Pinned, Revoked: state.Revoked}
+	nodes := state.Nodes
+	if only != 0 {
+		n, err := state.Member(only)
+		if err != nil {
+			return nil, wire.Failf(wire.Invalid, "%v", err)
+		}
+		nodes, r.Revoked = []*ledger.Node{n}, nil
+	}
+	for _, n := range nodes {
+		if n == nil || n.Standing == ledger.Gone {
+			continue
+		}
+		m := wire.Member{PeerInfo: n.PeerInfo, Draining: n.Standing == ledger.Draining}
+		for _, shard := range n.Holds {
+			if state.Shard(shard).Follows(n.ID) {
+				m.Follows++
+			} else {
+				m.Leaving++
+			}
+		}
+		r.Nodes = append(r.Nodes, m)
+	}
+	return r, nil
+}

@@ -1,0 +1,121 @@
+package admin
+
+import (
+	"context"
+	"crypto"
+	"crypto/sha256"
+	"crypto/x509"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file gives certificates to nodes and sealers. A certificate counts only
+// for the key that the ledger names, so signing one decides nothing.
+
+// handoverPoll is how often a joining sealer's seat is looked at.
+const handoverPoll = 20 * time.Millisecond
+
+func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinRequest) (wire.Message, error) {
+	key, fingerprint, err := pki.CheckRequest(r.Request)
+	if err != nil {
+		return nil, wire.Failf(wire.Invalid, "%v", err)
+	}
+	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
+	// Anyone can come this far, and must not be able to add to the log.
+	invitation, err := state.Invitation(join, time.Now().UnixMilli())
+	if errors.Is(err, ledger.ErrNoInvitation) {
+		return nil, wire.Failf(wire.NotHeld, "%v", err) // This sealer may be behind.
+	} else if err != nil {
+		return nil, wire.Failf(wire.Denied, "%v", err)
+	}
+	// A repeated join needs no leader, which may be waiting for this very newcomer.
+	if invitation.Place.Key != fingerprint {
+		if state, invitation, err = d.use(ctx, state, invitation.Place.ID, join); err != nil {
+			return nil, err
+		}
+	}
+	for ; state.Handover != nil && ctx.Err() == nil; state = d.Sealer.State() {
+		time.Sleep(handoverPoll)
+	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	welcome := d.Welcome
+	if welcome.Self, welcome.Certificate, err = d.certify(state, invitation.Place.ID, key, fingerprint); err != nil {
+		return nil, err
+	}
+	welcome.Settings.RegistryKey, welcome.Settings.Sealers = state.RegistryKey, state.Sealers
+	if !welcome.Self.ID.IsSealer() {
+		welcome.Issuer = nil
+	}
+	d.Log.Info("an invitation was used", "by", welcome.Self.ID.String(), "address", welcome.Self.Addr)
+	return &welcome, nil
+}
+
+// use commits the first use of an invitation, which is for seat unless that is zero.
+func (d *Desk) use(ctx context.Context, state *ledger.State, seat wire.Peer, join *wire.Join) (*ledger.State, *ledger.Invitation, error) {
+	if seat != 0 {
+		if err := d.checkReplaceable(state, seat); err != nil {
+			return nil, nil, err
+		}
+	}
+	state, err := d.commit(ctx, wire.Amendment{Join: join})
+	if err != nil {
+		return nil, nil, err
+	}
+	invitation, err := state.Invitation(join, 0)
+	return state, invitation, err
+}
+
+// checkReplaceable returns nil if enough other sealers are up to admit a newcomer to seat (R14).
+func (d *Desk) checkReplaceable(state *ledger.State, seat wire.Peer) error {
+	status, err := d.status()
+	if err != nil {
+		return err
+	}
+	others := len(state.Sealers) - 1
+	for _, p := range status.Down {
+		if p.IsSealer() && p != seat {
+			others--
+		}
+	}
+	if needed := len(state.Sealers)/2 + 1; others < needed {
+		return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d", seat, needed, others)
+	}
+	return nil
+}
+
+func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate) (wire.Message, error) {
+	if id.Peer() == 0 {
+		return nil, wire.Failf(wire.Denied, "only the authority can renew the certificate of %v", id)
+	}
+	_, certificate, err := d.certify(state, id.Peer(), old.PublicKey, pki.Fingerprint(old))
+	return &wire.Renewal{Certificate: certificate}, err
+}
+
+// certify signs a certificate for p, if the ledger knows p by that key.
+func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, fingerprint wire.Hash) (info wire.PeerInfo, _ []byte, _ error) {
+	if n, err := state.Member(p); err == nil {
+		info = n.PeerInfo
+	} else if seat := state.Seat(p); seat >= 0 {
+		info = state.Sealers[seat]
+	}
+	if info.Key != fingerprint {
+		return info, nil, wire.Failf(wire.Denied, "%v is not known by that key", p)
+	}
+	deputy, err := pki.ParseAuthority(d.Welcome.Issuer)
+	if err != nil {
+		return info, nil, err
+	}
+	host, _, err := net.SplitHostPort(info.Addr)
+	if err != nil {
+		return info, nil, err
+	}
+	certificate, err := deputy.Certify(pki.PeerIdentity(p), key, pki.DefaultLifetime, host)
+	return info, certificate, err
+}

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// The root log and the backfill are tested with the sealers, in package sealer.
+
+// stateAt has an idle shard 0, and a shard 1 that is cut in every epoch.
+func stateAt(epoch uint64) *ledger.State {
+	s := &ledger.State{Head: ledger.Head{Epoch: epoch}, WindowEpochs: 3, Pins: []uint64{5}}
+	for i, changed := range []uint64{0, epoch} {
+		state := wire.ShardState{Shard: uint32(i), Members: []wire.Peer{1}, CutEpoch: changed}
+		s.Shards = append(s.Shards, &ledger.Shard{ShardState: state, ChangedEpoch: changed})
+	}
+	return s
+}
+
+func TestTablesKeepTheWindowAndThePins(t *testing.T) {
+	fs := vfs.NewMem()
+	tables, err := OpenTables(fs, "tables")
+	for epoch := uint64(0); epoch <= 40 && err == nil; epoch++ {
+		err = errors.Join(tables.Put(stateAt(epoch)), tables.Prune(stateAt(epoch)))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for epoch := range uint64(41) {
+		shards, err := tables.Get(epoch, 2)
+		if stateAt(40).Provable(epoch) && (err != nil || shards[0] == nil || shards[1].CutEpoch != epoch) {
+			t.Errorf("epoch %d: got %v, %v", epoch, shards, err)
+		}
+	}
+	names, _ := fs.List("tables")
+	if slices.Sort(names); !slices.Equal(names, []string{"0", "32", "37", "38", "39", "40", "5"}) {
+		t.Errorf("kept %v, want the window, the pin and their full tables", names)
+	}
+	file, err := tables.File(40)
+	if err != nil || !errors.Is(tables.PutFile(41, file), ErrMissing) {
+		t.Errorf("epoch 40's table was taken for epoch 41's (%v)", err)
+	}
+}
+
+type raw []byte
+
+func (r raw) Walk(c *codec.C) { c.Fixed(r) }
+
+func TestAnotherVersionIsRefusedButDamageIsNot(t *testing.T) {
+	const size = slotOverhead + 42
+	newer := frame.Append(nil, raw{formatVersion + 1, 0})
+	damaged := frame.Append(nil, raw{formatVersion, 0})
+	damaged[frame.Overhead]++
+	for record, want := range map[string]error{string(newer): codec.ErrVersion, string(damaged): nil} {
+		fs := vfs.NewMem()
+		tables, err := OpenTables(fs, "tables")
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = errors.Join(tables.Put(stateAt(9)), tables.write(10, []byte(record)), tables.write(11, nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _, err := OpenTables(fs, "tables"); !errors.Is(err, want) {
+			t.Errorf("table %x: got %v, want %v", record, err, want)
+		}
+		for _, number := range []int{0, 2} {
+			data := make([]byte, 3*size)
+			copy(data[number*size:], record)
+			if err := durable.WriteFile(fs, "tables/slots", data); err != nil {
+				t.Fatal(err)
+			}
+			file, err := fs.Open("tables/slots")
+			if err == nil {
+				err = slots{file, size}.checkVersion()
+			}
+			if !errors.Is(err, want) {
+				t.Errorf("slot %d, %x: got %v, want %v", number, record, err, want)
+			}
+		}
+	}
+}
+
+func FuzzTable(f *testing.F) {
+	f.Add(codec.Append(nil, &table{Shards: stateAt(0).Shards}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		tables, err := OpenTables(vfs.NewMem(), "tables")
+		if err == nil {
+			err = tables.PutFile(0, frame.Append(nil, raw(payload)))
+		}
+		if err == nil {
+			_, err = tables.Get(0, 2)
+		}
+		if err != nil && !errors.Is(err, ErrMissing) {
+			t.Errorf("got %v, want ErrMissing or a table", err)
+		}
+	})
+}
+
+// Whatever the root log's files hold, an epoch is missing or has one encoding.
+func FuzzSlot(f *testing.F) {
+	var root [32]byte
+	var unixMilli int64
+	walk := walkHeader(&root, &unixMilli)
+	f.Add(codec.Append(nil, &slot{0, walk}))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		file, err := vfs.NewMem().OpenReadWrite("headers", vfs.WriteCategoryUnspecified)
+		if err == nil {
+			_, err = file.WriteAt(frame.Append(nil, raw(payload)), 0)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = slots{file, slotOverhead + 42}.get(0, walk)
+		if !errors.Is(err, ErrMissing) && !slices.Equal(codec.Append(nil, &slot{0, walk}), payload) {
+			t.Errorf("%x was read as %x at %d, %v", payload, root, unixMilli, err)
+		}
+	})
+}

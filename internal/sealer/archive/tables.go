@@ -1,0 +1,222 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// fullEvery is how many epochs apart the full tables are. The others hold only
+// the shards that changed since the last full one, so that an idle registry
+// writes little and any epoch is read from two files.
+const fullEvery = 16
+
+// usualRowBytes sizes the buffer of a table.
+const usualRowBytes = 400
+
+func fullBefore(epoch uint64) uint64 { return epoch - epoch%fullEvery }
+
+type table struct {
+	Epoch  uint64
+	Shards []*ledger.Shard
+}
+
+func (t *table) Walk(c *codec.C) {
+	c.Version(formatVersion)
+	codec.Uint(c, &t.Epoch)
+	codec.Each(c, &t.Shards, func(c *codec.C, s **ledger.Shard) {
+		if c.Decoding() {
+			*s = new(ledger.Shard)
+		}
+		(*s).Walk(c)
+	})
+}
+
+func parseTable(epoch uint64, file []byte) (*table, error) {
+	var t table
+	if rest, err := frame.Next(file, &t); err != nil || len(rest) > 0 || t.Epoch != epoch {
+		return nil, fmt.Errorf("%w: the table of epoch %d is damaged", ErrMissing, epoch)
+	}
+	return &t, nil
+}
+
+// Tables holds the shards of past epochs, in one file an epoch.
+type Tables struct {
+	fs  vfs.FS
+	dir string
+
+	mu   sync.Mutex
+	held map[uint64]bool // false for a file that was found damaged
+}
+
+// OpenTables opens or creates the tables in dir.
+func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
+	if err := durable.MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	t := &Tables{fs: fs, dir: dir, held: map[uint64]bool{}}
+	for _, name := range names {
+		if epoch, err := strconv.ParseUint(name, 10, 64); err == nil {
+			t.held[epoch] = true
+		} else if strings.HasSuffix(name, durable.TempSuffix) {
+			if err := fs.Remove(fs.PathJoin(dir, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return t, t.checkVersion()
+}
+
+// checkVersion looks at the newest table that is intact.
+func (t *Tables) checkVersion() error {
+	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(t.held))) {
+		file, _ := durable.ReadFile(t.fs, t.path(epoch)) // What cannot be read is missing.
+		if _, _, err := frame.Cut(file); err == nil {
+			return checkVersion(file)
+		}
+	}
+	return nil
+}
+
+func (t *Tables) path(epoch uint64) string {
+	return t.fs.PathJoin(t.dir, strconv.FormatUint(epoch, 10))
+}
+
+func (t *Tables) has(epoch uint64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.held[epoch]
+}
+
+// Put durably stores the shards of s, unless its epoch is held already.
+func (t *Tables) Put(s *ledger.State) error {
+	if t.has(s.Epoch) {
+		return nil
+	}
+	rows, full := table{Epoch: s.Epoch}, fullBefore(s.Epoch)
+	for _, shard := range s.Shards {
+		if shard != nil && (s.Epoch == full || shard.ChangedEpoch > full) {
+			rows.Shards = append(rows.Shards, shard)
+		}
+	}
+	return t.write(s.Epoch, frame.Append(make([]byte, 0, len(rows.Shards)*usualRowBytes), &rows))
+}
+
+// PutFile stores what another sealer's File returned. If that is damaged, the
+// error is ErrMissing.
+func (t *Tables) PutFile(epoch uint64, file []byte) error {
+	if _, err := parseTable(epoch, file); err != nil {
+		return err
+	}
+	return t.write(epoch, slices.Clone(file))
+}
+
+func (t *Tables) write(epoch uint64, file []byte) error {
+	if err := durable.WriteFile(t.fs, t.path(epoch), file); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	t.held[epoch] = true
+	t.mu.Unlock()
+	return nil
+}
+
+// File returns an epoch's file, for another sealer.
+func (t *Tables) File(epoch uint64) ([]byte, error) {
+	file, _, err := t.read(epoch)
+	return file, err
+}
+
+func (t *Tables) read(epoch uint64) ([]byte, *table, error) {
+	if !t.has(epoch) {
+		return nil, nil, ErrMissing
+	}
+	file, err := durable.ReadFile(t.fs, t.path(epoch))
+	var rows *table
+	if err == nil {
+		rows, err = parseTable(epoch, file)
+	}
+	if err != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		if t.held[epoch] {
+			t.held[epoch] = false
+		}
+		return nil, nil, fmt.Errorf("%w: %w", ErrMissing, err)
+	}
+	return file, rows, nil
+}
+
+// Get returns the shards of an epoch by number, of which there are count.
+func (t *Tables) Get(epoch uint64, count int) ([]*ledger.Shard, error) {
+	shards := make([]*ledger.Shard, count)
+	for _, e := range slices.Compact([]uint64{fullBefore(epoch), epoch}) {
+		_, rows, err := t.read(e)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range rows.Shards {
+			if int64(s.Shard) >= int64(count) {
+				return nil, fmt.Errorf("%w: the table of epoch %d is another registry's", ErrMissing, e)
+			}
+			shards[s.Shard] = s
+		}
+	}
+	return shards, nil
+}
+
+// wanted returns the epochs whose files the provable epochs of s are read from,
+// in ascending order.
+func wanted(s *ledger.State) []uint64 {
+	var epochs []uint64
+	for _, pin := range s.Pins {
+		epochs = append(epochs, pin, fullBefore(pin))
+	}
+	oldest := s.Epoch - min(s.Epoch, s.WindowEpochs)
+	epochs = append(epochs, fullBefore(oldest))
+	for e := oldest; e <= s.Epoch; e++ {
+		epochs = append(epochs, e)
+	}
+	slices.Sort(epochs)
+	return slices.Compact(epochs)
+}
+
+// Missing returns the files that s needs and that are not held, oldest first.
+func (t *Tables) Missing(s *ledger.State) []uint64 { return slices.DeleteFunc(wanted(s), t.has) }
+
+// Prune removes the files before the epoch of s that it does not need.
+func (t *Tables) Prune(s *ledger.State) error {
+	keep := wanted(s)
+	t.mu.Lock()
+	all := slices.Sorted(maps.Keys(t.held))
+	t.mu.Unlock()
+	for _, epoch := range all {
+		if _, kept := slices.BinarySearch(keep, epoch); kept || epoch > s.Epoch {
+			continue
+		}
+		t.mu.Lock()
+		delete(t.held, epoch)
+		t.mu.Unlock()
+		if err := t.fs.Remove(t.path(epoch)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}

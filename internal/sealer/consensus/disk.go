@@ -1,0 +1,158 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// The log is one file of framed records, each written by one fsync. The first
+// record holds the snapshot. Compaction replaces the whole file.
+const (
+	logName     = "log"
+	diskVersion = 1
+)
+
+// facts are what a sealer remembers beside its entries. Each record has them all.
+type facts struct {
+	Term, Vote, Commit uint64
+	Boots              []wire.SealerBoot // the newest known boot of each sealer
+	// Learner is set while the sealer knows that it has lost entries.
+	Learner bool
+}
+
+type record struct {
+	facts
+	SnapshotAt wire.LogPosition // zero without a snapshot
+	Snapshot   []byte
+	Entries    []*raftpb.Entry // each replaces those at and after its index
+}
+
+func (r *record) Walk(c *codec.C) {
+	c.Version(diskVersion)
+	codec.Uint(c, &r.Term)
+	codec.Uint(c, &r.Vote)
+	codec.Uint(c, &r.Commit)
+	codec.List(c, &r.Boots)
+	c.Bool(&r.Learner)
+	r.SnapshotAt.Walk(c)
+	c.Bytes(&r.Snapshot)
+	codec.Each(c, &r.Entries, func(c *codec.C, e **raftpb.Entry) {
+		if c.Decoding() {
+			*e = &raftpb.Entry{Term: new(uint64), Index: new(uint64), Type: raftpb.EntryNormal.Enum()}
+		}
+		codec.Uint(c, (*e).Term)
+		codec.Uint(c, (*e).Index)
+		c.Bytes(&(*e).Data)
+	})
+}
+
+// Create writes the log of a founding sealer, whose state is snapshot (R13). It
+// refuses to replace a log.
+func Create(disk vfs.FS, dir string, snapshot []byte) error {
+	path := disk.PathJoin(dir, logName)
+	if _, err := disk.Stat(path); err == nil {
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	}
+	if err := durable.MakeDir(disk, dir); err != nil {
+		return err
+	}
+	first := record{facts: facts{Term: 1, Commit: 1}, SnapshotAt: wire.LogPosition{Term: 1, Index: 1}, Snapshot: snapshot}
+	return durable.WriteFile(disk, path, frame.Append(nil, &first))
+}
+
+// A memory is the log as raft reads it. It may be one write ahead of the disk.
+type memory struct {
+	*raft.MemoryStorage
+	voters *raftpb.ConfState
+}
+
+// The methods of a MemoryStorage fail only for indexes out of range.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(fmt.Sprintf("consensus: %v", err))
+	}
+	return v
+}
+
+func (m memory) last() wire.LogPosition {
+	index := must(m.LastIndex())
+	return wire.LogPosition{Term: must(m.Term(index)), Index: index}
+}
+
+func (m memory) snapshotIndex() uint64 { return must(m.Snapshot()).GetMetadata().GetIndex() }
+
+// image returns one record that holds the whole log.
+func (m memory) image(f facts) *record {
+	snap := must(m.Snapshot())
+	at := wire.LogPosition{Term: snap.GetMetadata().GetTerm(), Index: snap.GetMetadata().GetIndex()}
+	r := &record{facts: f, SnapshotAt: at, Snapshot: snap.GetData()}
+	if last := m.last().Index; last > at.Index {
+		r.Entries = must(m.Entries(at.Index+1, last+1, math.MaxUint64))
+	}
+	return r
+}
+
+// replay adds a record read from the disk.
+func (m memory) replay(r *record) error {
+	if at := r.SnapshotAt; at.Index != 0 {
+		meta := &raftpb.SnapshotMetadata{ConfState: m.voters, Index: &at.Index, Term: &at.Term}
+		if err := m.ApplySnapshot(&raftpb.Snapshot{Data: r.Snapshot, Metadata: meta}); err != nil {
+			return err
+		}
+	}
+	for i, e := range r.Entries {
+		if e.GetIndex() > m.last().Index+1 {
+			return fmt.Errorf("entry %d follows a gap", e.GetIndex())
+		}
+		if err := m.Append(r.Entries[i : i+1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// read loads the log file, which may be missing. A bad sector ends it, as a
+// broken record does.
+func (m memory) read(disk vfs.FS, path string) (facts, error) {
+	data, readErr := durable.ReadFile(disk, path)
+	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) && !durable.IsUnreadable(readErr) {
+		return facts{}, readErr
+	}
+	f, err := m.load(data)
+	f.Learner = f.Learner || readErr != nil
+	return f, err
+}
+
+// load replays a log file up to its first broken record. Dropping the rest is
+// safe whatever broke it: the result is an old disk, and every start is treated
+// as one (R14). A break that no crash explains also makes the sealer a learner.
+func (m memory) load(data []byte) (facts, error) {
+	f := facts{Learner: true}
+	for len(data) > 0 {
+		var r record
+		rest, err := frame.Next(data, &r)
+		if errors.Is(err, frame.ErrBroken) {
+			f.Learner = f.Learner || len(rest) > 0
+			break
+		}
+		if err == nil {
+			err = m.replay(&r)
+		}
+		if err != nil {
+			return f, err
+		}
+		f, data = r.facts, rest
+	}
+	return f, nil
+}

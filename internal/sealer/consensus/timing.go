@@ -1,0 +1,185 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	heartbeatInterval = 80 * time.Millisecond
+	// A follower campaigns after electionTimeout of silence, plus a random part
+	// of electionSpread. It succeeds only if a majority has also heard nothing
+	// for loyaltyTimeout.
+	electionTimeout = 800 * time.Millisecond
+	electionSpread  = 250 * time.Millisecond
+	loyaltyTimeout  = 650 * time.Millisecond
+	// A failed campaign is repeated after retryTimeout plus a random part of
+	// retrySpread. One that has reached the real vote waits for fsyncs, and gets
+	// a timeout that doubles up to maxVoteTimeout.
+	retryTimeout   = 100 * time.Millisecond
+	retrySpread    = 200 * time.Millisecond
+	maxVoteTimeout = 8 * time.Second
+	// firstCampaign leaves a sitting leader time to greet an admitted sealer.
+	firstCampaign = 200 * time.Millisecond
+	// quorumTimeout is how long a leader lasts without hearing from a majority.
+	quorumTimeout = 3 * time.Second
+	// diskTimeout is how long a leader's fsync may lag behind its followers'.
+	diskTimeout = 800 * time.Millisecond
+	// snapshotTimeout is when an unanswered snapshot counts as lost.
+	snapshotTimeout = 2 * time.Second
+	// maxTickStep is the most that one tick moves the clock. A process that was
+	// starved or paused thus reads its messages before it blames its peers.
+	maxTickStep = 60 * time.Millisecond
+
+	never = -time.Hour
+)
+
+type timing struct {
+	clock    time.Duration // the time for which this process was responsive
+	lastTick time.Duration
+
+	role        raft.StateType
+	nextBeat    time.Duration // by Env.Now, so that a starved leader beats at once
+	campaignAt  time.Duration
+	voteTimeout time.Duration
+	leaderHeard time.Duration
+
+	heard        map[wire.Peer]time.Duration
+	snapshotSent map[wire.Peer]time.Duration
+}
+
+// Tick lets time pass.
+func (g *Group) Tick() {
+	if g.failed {
+		return
+	}
+	now := g.env.Now()
+	g.clock += min(now-g.lastTick, maxTickStep)
+	g.lastTick = now
+	g.poll()
+	switch {
+	case g.raft == nil:
+	case g.Leader() == g.Self:
+		g.lead()
+	case g.clock >= g.campaignAt:
+		g.campaign()
+	}
+	g.advance()
+}
+
+// PeerDown takes a hint that a sealer is gone. If it was the leader, this
+// sealer stops waiting for it; others that still hear it will not join in.
+func (g *Group) PeerDown(p wire.Peer) {
+	if p != g.Self && p == g.Leader() {
+		g.leaderHeard = never
+		g.campaignIn(0, retrySpread)
+	}
+}
+
+func (g *Group) campaignIn(least, spread time.Duration) {
+	g.campaignAt = g.clock + least + time.Duration(g.env.Rand().Uint64()%uint64(spread))
+}
+
+func (g *Group) campaign() {
+	g.campaignIn(retryTimeout, retrySpread)
+	if g.diskStalled() || !g.mayVoteFor(g.log.last()) {
+		return
+	}
+	if err := g.raft.Campaign(); err != nil {
+		g.env.Log().Debug("cannot campaign", "error", err)
+	}
+}
+
+func (g *Group) followLeader() {
+	g.leaderHeard, g.voteTimeout = g.clock, 0
+	g.campaignIn(electionTimeout, electionSpread)
+}
+
+// loyal reports whether a living leader should outrank the candidate.
+func (g *Group) loyal(candidate wire.Peer) bool {
+	leader := g.Leader()
+	return leader == g.Self || leader != 0 && leader != candidate && g.clock-g.leaderHeard < loyaltyTimeout
+}
+
+func (g *Group) diskStalled() bool { return g.writing && g.clock-g.writingSince > diskTimeout }
+
+func (g *Group) roleChanged(role raft.StateType) {
+	switch role {
+	case g.role:
+	case raft.StateLeader:
+		g.env.Log().Info("this sealer leads", "term", g.raft.BasicStatus().GetTerm())
+		g.voteTimeout = 0
+		for _, p := range g.Sealers {
+			g.heard[p] = g.clock
+		}
+	case raft.StateCandidate:
+		g.voteTimeout = min(max(2*g.voteTimeout, retrySpread), maxVoteTimeout)
+		g.campaignIn(g.voteTimeout, g.voteTimeout)
+	}
+	g.role = role
+}
+
+// lead sends heartbeats, and resigns if this sealer cannot do a leader's work.
+func (g *Group) lead() {
+	for _, p := range g.Sealers {
+		if sent, ok := g.snapshotSent[p]; ok && g.clock-sent > snapshotTimeout {
+			delete(g.snapshotSent, p)
+			g.raft.ReportSnapshot(raftID(p), raft.SnapshotFailure)
+		}
+	}
+	// A follower that cannot be heard gets no more entries. It would go on giving
+	// notices, and so keep nodes whose reports it cannot pass on.
+	silent := g.Silent()
+	for _, p := range silent {
+		g.raft.ReportUnreachable(raftID(p))
+	}
+	switch {
+	case len(g.Sealers)-len(silent) < g.majority():
+		g.resign("it hears no majority")
+	case g.diskStalled() && g.raft.BasicStatus().GetCommit() > g.durable.Index:
+		// The followers have committed without it, so their disks are better.
+		g.resign("its disk is stalled")
+	case g.lastTick >= g.nextBeat:
+		g.nextBeat = g.lastTick + heartbeatInterval
+		g.raft.Tick()
+	}
+}
+
+func (g *Group) resign(why string) {
+	g.env.Log().Warn("this sealer stops leading: " + why)
+	g.standDown()
+	g.campaignIn(electionTimeout, electionSpread)
+	for _, p := range g.Sealers {
+		if p != g.Self {
+			g.send(p, &wire.Consensus{Kind: wire.Resigned})
+		}
+	}
+}
+
+// standDown ends any campaign or leadership, and campaigns afresh on the next
+// tick. Raft has no call for it, but obeys news of a later term.
+func (g *Group) standDown() {
+	if g.raft == nil {
+		return
+	}
+	status := g.raft.BasicStatus()
+	if status.RaftState == raft.StateLeader || status.RaftState == raft.StateCandidate {
+		self := raftID(g.Self)
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &self, To: &self, Term: new(status.GetTerm() + 1)})
+		g.campaignAt = g.clock
+	}
+}
+
+// Silent returns the sealers that a leader has not heard from lately.
+func (g *Group) Silent() (silent []wire.Peer) {
+	for _, p := range g.Sealers {
+		if p != g.Self && g.clock-g.heard[p] >= quorumTimeout {
+			silent = append(silent, p)
+		}
+	}
+	return silent
+}

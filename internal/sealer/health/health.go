@@ -1,0 +1,225 @@
+// Package health is what the leading sealer has heard from the nodes: who is up,
+// who holds which cut, and how large and busy the shards are. None of it is
+// replicated; a new leader learns it within an epoch.
+package health
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+const (
+	// silentEpochs is how many epochs of silence make a node count as down.
+	silentEpochs = 3
+	// minSilence keeps short epochs from making a busy node look down.
+	minSilence = time.Second
+	// heatLife is how long a node's word on its hot shards counts. It repeats it
+	// four times a second, but one that is overrun is often late.
+	heatLife = time.Second
+)
+
+// Silence returns how long a node may say nothing before it counts as down.
+func Silence(epochInterval time.Duration) time.Duration {
+	return max(silentEpochs*epochInterval, minSilence)
+}
+
+type node struct {
+	voice       ledger.Voice
+	heard       time.Duration
+	steadySince time.Duration
+
+	heat   []wire.Heat
+	heatAt time.Duration
+
+	// The rest is from its last report with HasHealth.
+	known   bool
+	epoch   uint64
+	stuck   bool
+	cores   int
+	unready []uint32 // ascending
+	loads   []wire.Load
+}
+
+// A Tracker gathers nodes' reports. It is safe for concurrent use.
+type Tracker struct {
+	now     func() time.Duration
+	silence time.Duration
+
+	mu    sync.Mutex
+	nodes []node // by number
+}
+
+// NewTracker returns a Tracker that has heard nothing.
+func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker {
+	return &Tracker{now: now, silence: Silence(epochInterval)}
+}
+
+// Hear takes a report from a node's current boot.
+func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if missing := from.Node.Number() + 1 - len(t.nodes); missing > 0 {
+		t.nodes = append(t.nodes, make([]node, missing)...)
+	}
+	n, now := t.nodes[from.Node.Number()], t.now()
+	if n.voice != from || now-n.heard > t.silence {
+		n = node{voice: from, steadySince: now}
+	}
+	if n.heard = now; len(r.Heat) > 0 {
+		n.heat, n.heatAt = r.Heat, now
+	}
+	if r.HasHealth && r.Epoch != wire.NoEpoch && r.Epoch >= n.epoch {
+		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
+		n.cores = int(r.Cores)
+		n.unready = slices.Sorted(slices.Values(r.Unready))
+	}
+	if n.stuck {
+		n.steadySince = now
+	}
+	t.nodes[from.Node.Number()] = n
+}
+
+// last returns what p has said, which is zero if nothing.
+func (t *Tracker) last(p wire.Peer) node {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.Number() >= len(t.nodes) {
+		return node{}
+	}
+	return t.nodes[p.Number()]
+}
+
+// up returns what p's current boot has said, if it has spoken lately.
+func (t *Tracker) up(s *ledger.State, p wire.Peer) (node, bool) {
+	n := t.last(p)
+	return n, s.IsCurrent(n.voice) && t.now()-n.heard <= t.silence
+}
+
+// Steady returns for how long p has been up with a working disk; 0 if it is not.
+func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
+	if n, ok := t.up(s, p); ok && !n.stuck {
+		return t.now() - n.steadySince
+	}
+	return 0
+}
+
+// Cores returns how many cores p last said it has, or 0.
+func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
+
+// Holds reports whether p, a follower of the shard, has said that it holds the
+// cut of the newest epoch of s. The Voice is the evidence for a ledger.Change.
+func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.Voice, bool) {
+	n, ok := t.up(s, p)
+	return n.voice, ok && n.epoch == s.Epoch && n.ready(shard)
+}
+
+// Serves reports whether p, a follower of the shard, was ready at its last report.
+func (t *Tracker) Serves(p wire.Peer, shard uint32) bool {
+	n := t.last(p)
+	return n.ready(shard)
+}
+
+// Heat sums what a shard's holders have just said of its reads.
+type Heat struct {
+	Reads float64 // a second
+	// BusyCores is how many of the holders' cores are taken, by these reads or anything else.
+	BusyCores float64
+	// Overrun holders have OverrunCores, and manage OverrunReads a second.
+	Overrun                    int
+	OverrunCores, OverrunReads float64
+}
+
+// Heat returns the shards that are much read at this moment.
+func (t *Tracker) Heat() map[uint32]Heat {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	all, now := map[uint32]Heat{}, t.now()
+	for i := range t.nodes {
+		n := &t.nodes[i]
+		if now-n.heatAt > heatLife {
+			continue
+		}
+		for _, h := range n.heat {
+			sum, reads := all[h.Shard], float64(max(1, h.ReadsPerSecond))
+			sum.BusyCores += float64(max(1, n.cores)) * float64(min(h.BusyPercent, 100)) / 100
+			if sum.Reads += reads; h.Overrun {
+				sum.Overrun++
+				sum.OverrunCores += float64(max(1, n.cores))
+				sum.OverrunReads += reads
+			}
+			all[h.Shard] = sum
+		}
+	}
+	return all
+}
+
+func (n *node) ready(shard uint32) bool {
+	_, unready := slices.BinarySearch(n.unready, shard)
+	return n.known && !n.stuck && !unready
+}
+
+// Shards returns the health and load of each shard in use, by ascending number.
+func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
+	all := make([]wire.ShardStatus, len(s.Shards))
+	counted := make([]bool, len(s.Nodes))
+	for i, shard := range s.Shards {
+		if shard == nil {
+			continue
+		}
+		all[i].Shard = shard.Shard
+		for rank, p := range shard.Followers() {
+			n, ok := t.up(s, p)
+			if ok && rank < len(shard.Members) && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch {
+				all[i].Healthy++
+				all[i].Led = all[i].Led || p == shard.Primary && s.Node(p).Boot == shard.PrimaryBoot
+			}
+			if !counted[p.Number()] {
+				counted[p.Number()] = true
+				addLoads(all, s, &n, ok)
+			}
+		}
+	}
+	used := all[:0]
+	for i, shard := range s.Shards {
+		if shard != nil {
+			used = append(used, all[i])
+		}
+	}
+	return used
+}
+
+// addLoads adds a node's loads. One that is down still gives the last known size.
+func addLoads(all []wire.ShardStatus, s *ledger.State, n *node, up bool) {
+	for _, load := range n.loads {
+		shard := s.Shard(load.Shard)
+		if shard == nil || !shard.Follows(n.voice.Node) {
+			continue
+		}
+		sum := &all[load.Shard]
+		if sum.SlotsUsed == 0 || n.voice.Node == shard.Primary {
+			sum.SlotsUsed, sum.Records, sum.Bytes, sum.Narrow = load.SlotsUsed, load.Records, load.Bytes, load.Narrow
+		}
+		if up {
+			sum.Writes += load.Writes
+			sum.Reads += load.Reads
+		}
+	}
+}
+
+// Down returns the silent nodes. It visits every node, so it is for an operator's
+// question and not for each epoch.
+func (t *Tracker) Down(s *ledger.State) (down []wire.Peer) {
+	for _, n := range s.Nodes {
+		if n == nil {
+			continue
+		}
+		if _, ok := t.up(s, n.ID); !ok {
+			down = append(down, n.ID)
+		}
+	}
+	return down
+}

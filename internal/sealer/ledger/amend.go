@@ -1,0 +1,198 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file applies what operators decide about pins, credentials and nodes.
+
+// amend applies a's parts in order, and returns why it stopped.
+func (l *Ledger) amend(a *wire.Amendment) error {
+	for _, info := range a.Nodes {
+		if !l.putNode(info) {
+			return fmt.Errorf("%v cannot be given that place", info.ID)
+		}
+	}
+	for _, epoch := range a.Pin {
+		if err := l.pin(wire.Pin{Epoch: epoch, Until: wire.NoEpoch}); err != nil {
+			return err
+		}
+	}
+	for _, epoch := range a.Unpin {
+		l.dropPins(func(p wire.Pin) bool { return p.Holder == 0 && p.Epoch == epoch })
+	}
+	for _, fingerprint := range a.Revoke {
+		if err := l.revoke(fingerprint); err != nil {
+			return err
+		}
+	}
+	for _, part := range []struct {
+		present bool
+		apply   func() error
+	}{
+		{a.Lease != nil, func() error { return l.lease(a.Lease) }},
+		{a.Drain != 0, func() error { return l.setStanding(a.Drain, Draining) }},
+		{a.Undrain != 0, func() error { return l.setStanding(a.Undrain, Active) }},
+		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force) }},
+		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli) }},
+		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli) }},
+		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
+	} {
+		if part.present {
+			if err := part.apply(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) lease(lease *wire.Lease) error {
+	if lease.Holder == 0 {
+		return errors.New("a lease needs a holder")
+	}
+	if lease.Epochs == 0 {
+		l.dropPins(func(p wire.Pin) bool { return p.Holder == lease.Holder })
+		return nil
+	}
+	return l.pin(wire.Pin{Holder: lease.Holder, Epoch: lease.Epoch, Until: l.Epoch + 1 + uint64(lease.Epochs)})
+}
+
+// pin stores p in place of its holder's earlier pin.
+func (l *Ledger) pin(p wire.Pin) error {
+	others := slices.DeleteFunc(slices.Clone(l.Pinned), func(q wire.Pin) bool {
+		return q.Holder == p.Holder && (p.Holder != 0 || q.Epoch == p.Epoch)
+	})
+	switch {
+	case p.Epoch > l.Epoch:
+		return fmt.Errorf("epoch %d is not sealed; the newest is %d", p.Epoch, l.Epoch)
+	case !l.Provable(p.Epoch):
+		return fmt.Errorf("epoch %d has left the proof window", p.Epoch)
+	case len(others) >= MaxPins:
+		return fmt.Errorf("a registry has at most %d pins", MaxPins)
+	}
+	l.setPins(append(others, p))
+	return nil
+}
+
+func (l *Ledger) dropPins(drop func(wire.Pin) bool) {
+	if slices.ContainsFunc(l.Pinned, drop) {
+		l.setPins(slices.DeleteFunc(slices.Clone(l.Pinned), drop))
+	}
+}
+
+func (l *Ledger) setPins(pins []wire.Pin) {
+	l.Pinned, l.Pins = pins, nil
+	for _, p := range pins {
+		l.Pins = append(l.Pins, p.Epoch)
+	}
+	slices.Sort(l.Pins)
+	l.Pins = slices.Compact(l.Pins)
+}
+
+// expire ends the leases and invitations whose time has come. Leases count
+// epochs, so none runs out while the sealers are down and cannot renew it.
+func (l *Ledger) expire() {
+	l.dropPins(func(p wire.Pin) bool { return p.Until <= l.Epoch })
+	expired := func(i Invitation) bool { return i.ExpiresUnixMilli < l.UnixMilli }
+	if slices.ContainsFunc(l.Invitations, expired) {
+		l.Invitations = slices.DeleteFunc(slices.Clone(l.Invitations), expired)
+	}
+}
+
+func (l *Ledger) revoke(fingerprint wire.Hash) error {
+	switch {
+	case slices.Contains(l.Revoked, fingerprint):
+	case len(l.Revoked) >= MaxRevocations:
+		return fmt.Errorf("a registry has at most %d revocations", MaxRevocations)
+	default:
+		l.Revoked = with(l.Revoked, fingerprint)
+	}
+	return nil
+}
+
+// Member returns a node that has not been removed, or why there is none.
+func (s *State) Member(p wire.Peer) (*Node, error) {
+	switch n := s.Node(p); {
+	case n == nil:
+		return nil, fmt.Errorf("there is no node called %v", p)
+	case n.Standing == Gone:
+		return nil, fmt.Errorf("%v was removed", p)
+	default:
+		return n, nil
+	}
+}
+
+func (l *Ledger) setStanding(p wire.Peer, standing Standing) error {
+	n, err := l.Member(p)
+	if err == nil && standing != Active {
+		err = l.canSpare(n)
+	}
+	if err != nil {
+		return err
+	}
+	next := *n
+	next.Standing = standing
+	l.setNode(&next)
+	return nil
+}
+
+// canSpare returns nil if the other active nodes have enough failure domains for
+// a shard (R12). Even an empty node may be where another's shards are to go.
+func (l *Ledger) canSpare(n *Node) error {
+	replicas := len(l.Shards[0].Members)
+	domains := map[string]bool{}
+	for _, other := range l.Nodes {
+		if len(domains) >= replicas {
+			break
+		}
+		if other == nil || other == n || other.Standing != Active {
+			continue
+		}
+		if other.Domain == "" {
+			domains[other.ID.String()] = true
+		} else {
+			domains[other.Domain] = true
+		}
+	}
+	if len(domains) < replicas {
+		return fmt.Errorf("without %v there would be nodes in %d failure domains, and a shard needs %d: add a node first", n.ID, len(domains), replicas)
+	}
+	return nil
+}
+
+// remove ends a node's boot, so that nothing it has said counts, and revokes its key.
+func (l *Ledger) remove(p wire.Peer, force bool) error {
+	n, err := l.Member(p)
+	if err != nil {
+		if l.Node(p) != nil {
+			return nil
+		}
+		return err
+	}
+	if len(n.Holds) > 0 && !force {
+		return fmt.Errorf("%v still holds %d shards: drain it first", p, len(n.Holds))
+	}
+	for _, number := range n.Holds {
+		members := l.Shards[number].Members
+		if slices.Contains(members, p) && slices.ContainsFunc(members, func(q wire.Peer) bool { return l.Node(q).Standing == Gone }) {
+			return fmt.Errorf("shard %d has not yet replaced the last node that was removed", number)
+		}
+	}
+	if err := l.canSpare(n); err != nil {
+		return err
+	}
+	if err := l.revoke(n.Key); err != nil {
+		return err
+	}
+	l.MapVersion++
+	next := *n
+	next.Addr, next.URL, next.WriteURL, next.MapVersion = "", "", "", l.MapVersion
+	next.Standing, next.Boot, next.BootCount = Gone, 0, n.BootCount+1
+	l.setNode(&next)
+	return nil
+}

@@ -1,0 +1,214 @@
+package ledger
+
+import (
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// An entry has the second version if, and only if, it has Reliefs. The rules of Apply are
+// part of the format: a log that is replayed under others gives other roots.
+const entryVersion, reliefVersion = 1, 2
+
+// An Entry is one step of the sealers' log. Its parts apply in the order of its
+// fields, and each part that does not fit the state at that moment is skipped.
+type Entry struct {
+	wire.Amendment
+	Registrations []Registration
+	Grants        []Grant
+	Seal          *Seal
+	Reliefs       []Relief
+}
+
+// Walk implements codec.Walker.
+func (e *Entry) Walk(c *codec.C) {
+	version := uint8(entryVersion)
+	if len(e.Reliefs) > 0 {
+		version = reliefVersion
+	}
+	c.Versions(&version, reliefVersion)
+	e.Amendment.Walk(c)
+	codec.List(c, &e.Registrations)
+	codec.List(c, &e.Grants)
+	codec.Optional(c, &e.Seal)
+	if version == reliefVersion {
+		if codec.List(c, &e.Reliefs); len(e.Reliefs) == 0 {
+			c.Fail("it has the version of an entry with reliefs, and none")
+		}
+	}
+}
+
+// A Relief gives a shard its first mirrors, without waiting for a seal.
+type Relief struct {
+	Shard   uint32
+	Mirrors []wire.Peer
+}
+
+// Walk implements codec.Walker.
+func (r *Relief) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
+}
+
+// A Registration is a node's wire.Hello.
+type Registration struct {
+	Node wire.Peer
+	wire.Hello
+}
+
+// Walk implements codec.Walker.
+func (r *Registration) Walk(c *codec.C) {
+	codec.Uint(c, &r.Node)
+	r.Hello.Walk(c)
+}
+
+// A Voice is one boot of a node, named by its Node.BootCount. What it said
+// counts only while that boot is current.
+type Voice struct {
+	Node      wire.Peer
+	BootCount uint64
+}
+
+// Walk implements codec.Walker.
+func (v *Voice) Walk(c *codec.C) {
+	codec.Uint(c, &v.Node)
+	codec.Uint(c, &v.BootCount)
+}
+
+// A Grant ends a generation that two members complained of, and makes one of
+// them primary (R8).
+type Grant struct {
+	Shard         uint32
+	Generation    uint64
+	To, Supporter Voice
+	Holds         wire.Position // the cut that To holds
+}
+
+// Walk implements codec.Walker.
+func (g *Grant) Walk(c *codec.C) {
+	codec.Uint(c, &g.Shard)
+	codec.Uint(c, &g.Generation)
+	g.To.Walk(c)
+	g.Supporter.Walk(c)
+	g.Holds.Walk(c)
+}
+
+// A Seal makes the next epoch: first its cuts, then its changes.
+type Seal struct {
+	Epoch     uint64
+	UnixMilli int64 // the proposer's clock
+	Cuts      []Cut
+	Changes   []Change
+}
+
+// Walk implements codec.Walker.
+func (s *Seal) Walk(c *codec.C) {
+	codec.Uint(c, &s.Epoch)
+	codec.Int(c, &s.UnixMilli)
+	codec.List(c, &s.Cuts)
+	codec.List(c, &s.Changes)
+}
+
+// Sums are what the root and the top openings need of one shard.
+type Sums struct {
+	Data bn254.G1Affine
+	Top  []bn254.G1Affine // one P for each top level
+}
+
+// Walk implements codec.Walker.
+func (s *Sums) Walk(c *codec.C) {
+	c.Point(&s.Data)
+	codec.Each(c, &s.Top, (*codec.C).Point)
+}
+
+// A Cut is a state that the primary and a backup attested, and whose sums passed
+// the proposer's check (R2). Sealed cuts form one chain, so BaseSeq names one.
+type Cut struct {
+	Shard           uint32
+	Generation      uint64
+	BaseSeq         uint64
+	Head            wire.Position
+	Primary, Backup Voice
+	Sums
+	Split *Split
+}
+
+// Walk implements codec.Walker.
+func (t *Cut) Walk(c *codec.C) {
+	codec.Uint(c, &t.Shard)
+	codec.Uint(c, &t.Generation)
+	codec.Uint(c, &t.BaseSeq)
+	t.Head.Walk(c)
+	t.Primary.Walk(c)
+	t.Backup.Walk(c)
+	t.Sums.Walk(c)
+	codec.Optional(c, &t.Split)
+}
+
+// A Split is the upper half that a Cut gives away.
+type Split struct {
+	Child uint32
+	At    []byte
+	Sums
+}
+
+// Walk implements codec.Walker.
+func (s *Split) Walk(c *codec.C) {
+	codec.Uint(c, &s.Child)
+	c.Bytes(&s.At)
+	s.Sums.Walk(c)
+}
+
+// A ChangeKind says what a Change does.
+type ChangeKind uint8
+
+// The kinds of Change. CancelSplit, Swap and HandBack start a new generation,
+// which ends the batches that are not yet sealed. The others change nothing
+// that a cut is tested against, and leave writes undisturbed.
+const (
+	// ReserveSplit sets SplitTo to a spare shard number; CancelSplit returns it.
+	ReserveSplit ChangeKind = iota
+	CancelSplit
+	// AddLearner and AddMirror make Node follow the shard.
+	AddLearner
+	AddMirror
+	// Dismiss ends Node's following. A learner goes to Leaving.
+	Dismiss
+	// Swap makes the learner Holders[0] a member in place of Node, which goes to
+	// Leaving and must not be the primary. The learner holds the cut of the
+	// previous epoch, or a later one.
+	Swap
+	// Prefer moves the member Node to the front of Members.
+	Prefer
+	// HandBack makes Holders[0], the preferred member, primary. It holds the cut
+	// of this very epoch (R8).
+	HandBack
+	// Release removes Node from Leaving once its epochs need no proofs. Holders
+	// are two members that hold a cut which was current after it left (R12).
+	Release
+)
+
+// A Change alters who holds a shard. Several may name one shard in one Seal. If that
+// Seal splits the shard, Prefer and HandBack apply to both halves, and the others
+// to the lower.
+type Change struct {
+	Kind  ChangeKind
+	Shard uint32
+	// Generation is the shard's before the Seal.
+	Generation uint64
+	Node       wire.Peer
+	// Holders have said that they hold the sealed cut at HoldsSeq, or a later one.
+	Holders  []Voice
+	HoldsSeq uint64
+}
+
+// Walk implements codec.Walker.
+func (h *Change) Walk(c *codec.C) {
+	codec.Uint(c, &h.Kind)
+	codec.Uint(c, &h.Shard)
+	codec.Uint(c, &h.Generation)
+	codec.Uint(c, &h.Node)
+	codec.List(c, &h.Holders)
+	codec.Uint(c, &h.HoldsSeq)
+}

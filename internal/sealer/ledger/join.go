@@ -1,0 +1,202 @@
+package ledger
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file admits new nodes, and hands a sealer's seat to a new machine.
+
+// ErrNoInvitation is the refusal of a secret that the ledger does not know.
+var ErrNoInvitation = errors.New("the invitation has expired, or is not this registry's")
+
+// An Invitation stays until it expires, also when used, so that a Join whose
+// reply was lost can be repeated.
+type Invitation struct {
+	Digest wire.Hash
+	// Place has a Key, and a new node's ID, once the invitation is used.
+	Place            wire.PeerInfo
+	ExpiresUnixMilli int64
+}
+
+// Walk implements codec.Walker.
+func (i *Invitation) Walk(c *codec.C) {
+	i.Digest.Walk(c)
+	i.Place.Walk(c)
+	codec.Int(c, &i.ExpiresUnixMilli)
+}
+
+func (i *Invitation) used() bool { return i.Place.Key != wire.Hash{} }
+
+// Invitation returns the invitation that j may use at the given time, or why there is none.
+func (s *State) Invitation(j *wire.Join, unixMilli int64) (*Invitation, error) {
+	switch i := s.invitation(j.Digest); {
+	case i < 0 || s.Invitations[i].ExpiresUnixMilli < unixMilli:
+		return nil, ErrNoInvitation
+	case s.Invitations[i].used() && s.Invitations[i].Place.Key != j.Key:
+		return nil, fmt.Errorf("the invitation was already used, by %v", s.Invitations[i].Place.ID)
+	default:
+		return &s.Invitations[i], nil
+	}
+}
+
+func (s *State) invitation(digest wire.Hash) int {
+	return slices.IndexFunc(s.Invitations, func(i Invitation) bool { return i.Digest == digest })
+}
+
+// Seat returns the index of a sealer in Sealers and in the registry key, or -1.
+func (s *State) Seat(p wire.Peer) int {
+	return slices.IndexFunc(s.Sealers, func(info wire.PeerInfo) bool { return info.ID == p })
+}
+
+func (l *Ledger) invite(invite *wire.Invite, unixMilli int64) error {
+	place := invite.Place
+	switch {
+	case l.invitation(invite.Digest) >= 0:
+		return nil
+	case len(l.Invitations) >= MaxInvitations:
+		return fmt.Errorf("a registry has at most %d invitations that have not expired", MaxInvitations)
+	case place.ID != 0 && l.Seat(place.ID) < 0:
+		return fmt.Errorf("there is no sealer called %v", place.ID)
+	case place.ID != 0 && len(l.Sealers) == 1:
+		return errors.New("the only sealer cannot be replaced, since its successor would have nobody to learn from")
+	}
+	if err := l.vacant(place); err != nil {
+		return err
+	}
+	place.Key, place.Tenure = wire.Hash{}, 0
+	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds()})
+	return nil
+}
+
+// vacant returns nil if no other process has one of place's addresses, or its key.
+func (l *Ledger) vacant(place wire.PeerInfo) error {
+	peers := slices.Clone(l.Sealers)
+	for _, n := range l.Nodes {
+		if n != nil {
+			peers = append(peers, n.PeerInfo)
+		}
+	}
+	if slices.Contains(l.Revoked, place.Key) && place.Key != (wire.Hash{}) {
+		return errors.New("that key was revoked")
+	}
+	wanted := place.Addresses()
+	for _, p := range peers {
+		if p.Key == place.Key && p.Key != (wire.Hash{}) {
+			return fmt.Errorf("that key is already %v's", p.ID)
+		}
+		for _, addr := range p.Addresses() {
+			if p.ID != place.ID && slices.Contains(wanted, addr) {
+				return fmt.Errorf("%v already has the address %s", p.ID, addr)
+			}
+		}
+	}
+	return nil
+}
+
+func (l *Ledger) join(j *wire.Join, unixMilli int64) error {
+	invitation, err := l.Invitation(j, unixMilli)
+	if err != nil || invitation.used() {
+		return err
+	}
+	place := invitation.Place
+	place.Key = j.Key
+	if err := l.vacant(place); err != nil {
+		return err
+	}
+	if place.ID.IsSealer() {
+		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
+		err = l.startHandover(place, j.Signer)
+	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
+		err = fmt.Errorf("all %d node numbers are used", MaxNodeNumber)
+	}
+	if err != nil {
+		return err
+	}
+	l.Invitations = slices.Clone(l.Invitations)
+	l.Invitations[l.invitation(j.Digest)].Place = place
+	return nil
+}
+
+// A Handover is a change of sealer that is decided and not yet signed. Sealers
+// sign it only now, so no two successions of one registry key are ever signed.
+// It names the next epoch, which is therefore not sealed until it is complete.
+// The majority that could seal it is also enough to sign.
+type Handover struct {
+	To       wire.PeerInfo
+	Signer   [ed25519.PublicKeySize]byte
+	Consents []wire.Signature
+}
+
+// Walk implements codec.Walker.
+func (h *Handover) Walk(c *codec.C) {
+	h.To.Walk(c)
+	c.Fixed(h.Signer[:])
+	codec.List(c, &h.Consents)
+}
+
+// Succession returns what the sealers of key sign for the Handover under way.
+func (s *State) Succession(key *verify.RegistryKey) verify.Succession {
+	next := verify.Succession{Epoch: s.Epoch + 1, Sealers: slices.Clone(key.Sealers(s.Epoch))}
+	next.Sealers[s.Seat(s.Handover.To.ID)] = s.Handover.Signer[:]
+	return next
+}
+
+// startHandover refuses whatever the registry key would, since a Handover that
+// cannot complete would end all sealing.
+func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]byte) error {
+	key, err := verify.ParseRegistryKey(l.RegistryKey)
+	if err != nil {
+		return err
+	}
+	switch past := key.Successions(); {
+	case l.Handover != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
+		return errors.New("another sealer is being replaced")
+	case len(past) >= verify.MaxSuccessions:
+		return fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
+	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(signer[:])) }):
+		return errors.New("that signing key is already a sealer's")
+	}
+	l.Handover = &Handover{To: to, Signer: signer}
+	return nil
+}
+
+// consent counts one sealer's signature, and completes the Handover with a majority.
+func (l *Ledger) consent(signature wire.Signature) error {
+	if l.Handover == nil || slices.ContainsFunc(l.Handover.Consents, func(s wire.Signature) bool { return s.Sealer == signature.Sealer }) {
+		return nil
+	}
+	key, err := verify.ParseRegistryKey(l.RegistryKey)
+	if err != nil {
+		return err
+	}
+	next, signers := l.Succession(key), key.Sealers(l.Epoch)
+	if int(signature.Sealer) >= len(signers) ||
+		!ed25519.Verify(signers[signature.Sealer], key.SuccessionText(next.Epoch, next.Sealers), signature.Bytes[:]) {
+		return errors.New("the signature is not a sealer's consent to this handover")
+	}
+	h := *l.Handover
+	h.Consents = with(h.Consents, signature)
+	if l.Handover = &h; len(h.Consents) <= len(signers)/2 {
+		return nil
+	}
+	for _, s := range h.Consents {
+		next.Signatures = append(next.Signatures, verify.Signature(s))
+	}
+	next.Signatures = rootlog.Sorted(next.Signatures)
+	if key, err = key.Succeed(next); err != nil {
+		return err
+	}
+	l.Revoked = with(l.Revoked, l.Sealers[l.Seat(h.To.ID)].Key) // Past MaxRevocations, if need be.
+	l.MapVersion++
+	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), slices.Clone(l.Sealers), l.MapVersion, nil
+	l.Sealers[l.Seat(h.To.ID)] = h.To
+	return nil
+}

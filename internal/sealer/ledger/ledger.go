@@ -1,0 +1,261 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// Limits on the state.
+const (
+	MaxNodeNumber  = 1 << 20
+	MaxPins        = 64
+	MaxInvitations = 4096
+	MaxRevocations = 1 << 18
+)
+
+// A Ledger is a State that entries can be applied to.
+type Ledger struct {
+	State
+	params scheme.Params
+	// A frozen State shares Shards and Nodes until they are next written.
+	sharedShards, sharedNodes bool
+}
+
+// Found returns the ledger of a new registry, at epoch 0.
+func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
+	l := &Ledger{params: params}
+	l.WindowEpochs, l.MapVersion = g.WindowEpochs, 1
+	l.RegistryKey, l.Sealers, l.SealersVersion = g.RegistryKey, g.Sealers, l.MapVersion
+	l.Shards = make([]*Shard, params.Shards())
+	if len(g.Shards) == 0 || len(g.Shards) > len(l.Shards) || len(g.Terms) != len(g.Shards) {
+		return nil, fmt.Errorf("ledger: %d shards with %d lists of terms, for a key of %d shards", len(g.Shards), len(g.Terms), len(l.Shards))
+	}
+	for _, info := range g.Nodes {
+		if !l.putNode(info) {
+			return nil, fmt.Errorf("ledger: %v cannot be a node", info.ID)
+		}
+	}
+	if err := page.CheckTiling(g.Shards, func(s wire.ShardState) (uint32, []byte, []byte) { return s.Shard, s.Lo, s.Hi }); err != nil {
+		return nil, fmt.Errorf("ledger: %w", err)
+	}
+	var root bn254.G1Jac
+	for i, s := range g.Shards {
+		switch {
+		case int(s.Shard) != i:
+			return nil, fmt.Errorf("ledger: shard %d is in the place of shard %d", s.Shard, i)
+		case len(g.Terms[i]) != 1+len(params.Top):
+			return nil, fmt.Errorf("ledger: shard %d has %d terms", i, len(g.Terms[i]))
+		}
+		if err := l.checkMembers(s.Members); err != nil {
+			return nil, fmt.Errorf("ledger: shard %d: %w", i, err)
+		}
+		l.Shards[i] = &Shard{ShardState: s, Top: g.Terms[i][1:], MapVersion: l.MapVersion}
+		root.AddMixed(&s.Data)
+	}
+	root.AddMixed(new(l.deeds(l.Shards[:len(g.Shards)]...)))
+	for i := len(g.Shards); i < len(l.Shards); i++ {
+		l.Spare = append(l.Spare, uint32(i))
+	}
+	l.Root = l.Sum.FromJacobian(&root).Bytes()
+	return l, l.index()
+}
+
+// Restore returns the ledger whose State encodes as snapshot.
+func Restore(params scheme.Params, snapshot []byte) (*Ledger, error) {
+	l := &Ledger{params: params}
+	if err := codec.Decode(snapshot, &l.State); err != nil {
+		return nil, fmt.Errorf("ledger: snapshot: %w", err)
+	}
+	l.setPins(l.Pinned)
+	return l, l.index()
+}
+
+// index fills in each node's Holds, and checks what the other code relies on.
+func (l *Ledger) index() error {
+	if len(l.Shards) != l.params.Shards() {
+		return errors.New("ledger: the snapshot belongs to a registry of another shape")
+	}
+	for i, s := range l.Shards {
+		if s == nil {
+			continue
+		}
+		if int(s.Shard) != i || len(s.Top) != len(l.params.Top) {
+			return fmt.Errorf("ledger: shard %d is malformed", i)
+		}
+		for _, p := range s.Holders() {
+			n := l.Node(p)
+			if n == nil {
+				return fmt.Errorf("ledger: shard %d is held by the unknown %v", i, p)
+			}
+			n.Holds = append(n.Holds, s.Shard)
+		}
+	}
+	return nil
+}
+
+// checkMembers tests that members are two or more known nodes, of which no two
+// share a failure domain (R12).
+func (s *State) checkMembers(members []wire.Peer) error {
+	if len(members) < 2 {
+		return errors.New("fewer than two members")
+	}
+	for i, p := range members {
+		if s.Node(p) == nil {
+			return fmt.Errorf("%v is unknown", p)
+		}
+		domain := s.Node(p).Domain
+		for _, q := range members[:i] {
+			if p == q || domain != "" && domain == s.Node(q).Domain {
+				return fmt.Errorf("%v and %v share a failure domain", p, q)
+			}
+		}
+	}
+	return nil
+}
+
+// Freeze returns the present State, which later entries leave as it is.
+func (l *Ledger) Freeze() *State {
+	l.sharedShards, l.sharedNodes = true, true
+	frozen := l.State
+	return &frozen
+}
+
+// Effects say which parts of an Entry were applied.
+type Effects struct {
+	Granted []uint32 // shards
+	Sealed  bool
+	Refusal error // why the Amendment was not applied in full
+}
+
+// Apply takes the next committed entry. The ledger keeps its lists of points.
+func (l *Ledger) Apply(e *Entry) Effects {
+	effects := Effects{Refusal: l.amend(&e.Amendment)}
+	for _, r := range e.Registrations {
+		if n := l.Node(r.Node); n != nil && n.Standing != Gone && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {
+			next := *n
+			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
+			l.setNode(&next)
+		}
+	}
+	for i := range e.Grants {
+		if l.grant(&e.Grants[i]) {
+			effects.Granted = append(effects.Granted, e.Grants[i].Shard)
+		}
+	}
+	if e.Seal != nil && e.Seal.Epoch == l.Epoch+1 && l.Handover == nil {
+		l.seal(e.Seal)
+		l.expire()
+		effects.Sealed = true
+	}
+	for i := range e.Reliefs {
+		if l.relieve(&e.Reliefs[i]) {
+			effects.Granted = append(effects.Granted, e.Reliefs[i].Shard)
+		}
+	}
+	return effects
+}
+
+// relieve adds the mirrors that fit to a shard that has none. No cut is tested against them.
+func (l *Ledger) relieve(r *Relief) bool {
+	s := l.Shard(r.Shard)
+	if s == nil || len(s.Mirrors) > 0 {
+		return false
+	}
+	next := *s
+	for _, p := range r.Mirrors {
+		l.addFollower(&next, p, true)
+	}
+	if len(next.Mirrors) == 0 {
+		return false
+	}
+	l.place(&next)
+	next.ChangedEpoch = l.Epoch + 1
+	return true
+}
+
+// grant applies R8. From here on the old generation's cuts no longer fit.
+func (l *Ledger) grant(g *Grant) bool {
+	s := l.Shard(g.Shard)
+	if s == nil || s.Generation != g.Generation || s.Cut != g.Holds || !l.twoMembers(s, g.To, g.Supporter) {
+		return false
+	}
+	next := *s
+	next.Generation++
+	next.Primary, next.PrimaryBoot = g.To.Node, l.Node(g.To.Node).Boot
+	l.place(&next)
+	next.ChangedEpoch = l.Epoch + 1
+	return true
+}
+
+func (l *Ledger) putNode(info wire.PeerInfo) bool {
+	if info.ID == 0 || info.ID > MaxNodeNumber {
+		return false
+	}
+	var next Node
+	if n := l.Node(info.ID); n != nil {
+		if n.Domain != info.Domain && len(n.Holds) > 0 {
+			return false // Its shards were placed by its domain (R12).
+		}
+		if n.Standing == Gone {
+			return false
+		}
+		next = *n
+	}
+	if next.PeerInfo != info {
+		l.MapVersion++
+		next.PeerInfo, next.MapVersion = info, l.MapVersion
+		l.setNode(&next)
+	}
+	return true
+}
+
+func (l *Ledger) setNode(n *Node) {
+	if l.sharedNodes {
+		l.Nodes, l.sharedNodes = slices.Clone(l.Nodes), false
+	}
+	if missing := n.ID.Number() + 1 - len(l.Nodes); missing > 0 {
+		l.Nodes = append(l.Nodes, make([]*Node, missing)...)
+	}
+	l.Nodes[n.ID.Number()] = n
+}
+
+func (l *Ledger) setShard(s *Shard) {
+	if l.sharedShards {
+		l.Shards, l.sharedShards = slices.Clone(l.Shards), false
+	}
+	s.ChangedEpoch = l.Epoch
+	l.Shards[s.Shard] = s
+}
+
+// place stores a shard whose route or holders may have changed.
+func (l *Ledger) place(s *Shard) {
+	var before []wire.Peer
+	if old := l.Shards[s.Shard]; old != nil {
+		before = old.Holders()
+	}
+	after := s.Holders()
+	for _, p := range slices.Concat(before, after) {
+		next := *l.Node(p)
+		i, held := slices.BinarySearch(next.Holds, s.Shard)
+		switch holds := slices.Contains(after, p); {
+		case holds == held:
+			continue
+		case holds:
+			next.Holds = slices.Concat(next.Holds[:i], []uint32{s.Shard}, next.Holds[i:])
+		default:
+			next.Holds = without(next.Holds, s.Shard)
+		}
+		l.setNode(&next)
+	}
+	l.MapVersion++
+	s.MapVersion = l.MapVersion
+	l.setShard(s)
+}

@@ -1,0 +1,91 @@
+package ledger
+
+import (
+	"bytes"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// seal makes the next epoch. Shards without a fitting cut are carried forward (R3).
+func (l *Ledger) seal(e *Seal) {
+	before := *l.Freeze()
+	l.Epoch++
+	// The root moves by what each cut adds and removes, in one batched sum.
+	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}
+	add := func(p bn254.G1Affine, weight int64) {
+		sum.Points, sum.Weights = append(sum.Points, p), append(sum.Weights, weight)
+	}
+	add(l.Sum, 1)
+	for i := range e.Cuts {
+		cut := &e.Cuts[i]
+		old := l.Shard(cut.Shard)
+		if old == nil || old.CutEpoch == l.Epoch || !l.fits(old, cut) {
+			continue
+		}
+		next := *old
+		next.Earlier = with(old.Earlier[max(0, len(old.Earlier)+1-wire.MaxEarlier):], wire.Mark{Seq: old.Cut.Seq, Epoch: old.CutEpoch})
+		next.Cut, next.CutEpoch, next.Data, next.Top = cut.Head, l.Epoch, cut.Data, cut.Top
+		add(old.Data, -1)
+		add(next.Data, 1)
+		if cut.Split == nil {
+			l.setShard(&next)
+			continue
+		}
+		// Both halves and their deeds change in this one epoch.
+		child := l.split(&next, cut.Split)
+		add(child.Data, 1)
+		add(l.deeds(old), -1)
+		add(l.deeds(&next, child), 1)
+	}
+	var out [1]bn254.G1Affine
+	curve.SmallSums(out[:], []curve.SmallSum{sum})
+	l.Sum = out[0]
+	l.Head = before.next(l.Sum.Bytes(), e.UnixMilli)
+	for i := range e.Changes {
+		l.change(&e.Changes[i], &before)
+	}
+}
+
+// fits applies R2 to a cut.
+func (l *Ledger) fits(s *Shard, cut *Cut) bool {
+	if cut.Generation != s.Generation || cut.BaseSeq != s.Cut.Seq || cut.Head.Seq <= s.Cut.Seq || len(cut.Top) != len(s.Top) ||
+		!l.twoMembers(s, cut.Primary, cut.Backup) || cut.Primary.Node != s.Primary || l.Node(s.Primary).Boot != s.PrimaryBoot {
+		return false
+	}
+	split := cut.Split
+	return split == nil || s.SplitTo != 0 && split.Child == s.SplitTo && len(split.Top) == len(s.Top) &&
+		s.Covers(split.At) && !bytes.Equal(split.At, s.Lo)
+}
+
+// split stores both halves of parent, and returns the upper one.
+func (l *Ledger) split(parent *Shard, split *Split) *Shard {
+	parent.Generation++
+	parent.SplitTo = 0
+	child := *parent
+	child.Shard, child.Lo = split.Child, bytes.Clone(split.At)
+	child.Cut, child.Earlier = wire.ChildPosition(parent.Cut, split.Child), nil
+	child.Data, child.Top = split.Data, split.Top
+	child.Leaving, child.Left = nil, nil // They never held anything under this number.
+	parent.Hi = child.Lo
+	l.place(parent)
+	l.place(&child)
+	return &child
+}
+
+// deeds returns the sum of the shards' deed terms.
+func (l *Ledger) deeds(shards ...*Shard) bn254.G1Affine {
+	fields := make([][2]fp.Element, len(shards))
+	sum := curve.Sum{Points: make([]bn254.G1Affine, len(shards))}
+	for i, s := range shards {
+		fields[i] = l.params.DeedField(s.Shard)
+		sum.Scalars = append(sum.Scalars, l.params.Deed(s.Lo, s.Hi))
+	}
+	curve.MapToG1(sum.Points, fields)
+	var out [1]bn254.G1Affine
+	curve.Sums(out[:], []curve.Sum{sum})
+	return out[0]
+}

@@ -1,0 +1,165 @@
+// Package ledger is the state that the sealers replicate: the nodes and their
+// boots, each shard's range, holders, generation and sealed cut, and the newest
+// root. It is a pure function of the log's entries.
+//
+// Every rule that safety rests on is tested here, when an entry is applied. A
+// proposer may have been out of date, and cannot do harm by it (R2).
+package ledger
+
+import (
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A Shard is one shard's record. It is never changed once a State holds it, so
+// two States differ in a shard only if they hold different pointers.
+type Shard struct {
+	wire.ShardState
+	Top  []bn254.G1Affine // the P's at Cut
+	Left []wire.Mark      // for each of Leaving, the cut and epoch when it left
+	// ChangedEpoch is the first epoch sealed with the record as it is.
+	ChangedEpoch uint64
+	MapVersion   uint64 // when its route last changed
+}
+
+// Walk implements codec.Walker.
+func (s *Shard) Walk(c *codec.C) {
+	s.ShardState.Walk(c)
+	codec.Each(c, &s.Top, (*codec.C).Point)
+	codec.List(c, &s.Left)
+	codec.Uint(c, &s.ChangedEpoch)
+	codec.Uint(c, &s.MapVersion)
+	if len(s.Left) != len(s.Leaving) || len(s.Members) == 0 {
+		c.Fail("inconsistent holders")
+	}
+}
+
+// Holders returns every node that is told of the shard.
+func (s *Shard) Holders() []wire.Peer { return s.AppendHolders(nil) }
+
+// AppendHolders appends the Holders to dst.
+func (s *Shard) AppendHolders(dst []wire.Peer) []wire.Peer {
+	for _, peers := range [...][]wire.Peer{s.Members, s.Learners, s.Mirrors, s.Leaving} {
+		dst = append(dst, peers...)
+	}
+	return dst
+}
+
+// A Standing is what the operators have decided about a node.
+type Standing uint8
+
+// The standings. Only an Active node is given shards.
+const (
+	Active Standing = iota
+	// Draining nodes work as usual while their shards are moved away.
+	Draining
+	// Gone nodes are refused everywhere, and never return under their number.
+	Gone
+)
+
+// A Node is one node's record. Like a Shard, it is replaced and never changed.
+type Node struct {
+	wire.PeerInfo
+	Standing   Standing
+	Boot       wire.Boot
+	BootCount  uint64
+	BootEpoch  uint64   // the newest epoch when Boot was registered
+	MapVersion uint64   // when its address last changed
+	Holds      []uint32 // the shards that list it among their Holders, ascending
+}
+
+// Walk implements codec.Walker. Holds follows from the shards, and is left out.
+func (n *Node) Walk(c *codec.C) {
+	n.PeerInfo.Walk(c)
+	codec.Uint(c, &n.Standing)
+	codec.Uint(c, &n.Boot)
+	codec.Uint(c, &n.BootCount)
+	codec.Uint(c, &n.BootEpoch)
+	codec.Uint(c, &n.MapVersion)
+}
+
+// Voice names the node's current boot.
+func (n *Node) Voice() Voice { return Voice{n.ID, n.BootCount} }
+
+// A State is the ledger at one position of the log. One that Freeze returned
+// never changes, and may be read from any goroutine.
+type State struct {
+	Head
+	Sum          bn254.G1Affine // the point that Root encodes
+	WindowEpochs uint64
+	MapVersion   uint64
+	Shards       []*Shard // by number; nil if unused
+	Nodes        []*Node  // by number; nil if unused
+	Spare        []uint32 // the shard numbers that are neither used nor reserved
+	Pinned       []wire.Pin
+	Pins         []uint64 // the epochs in Pinned, ascending
+
+	RegistryKey    []byte // with every succession
+	Sealers        []wire.PeerInfo
+	SealersVersion uint64 // the MapVersion when Sealers last changed
+	Handover       *Handover
+	Invitations    []Invitation
+	Revoked        []wire.Hash // it only grows, so a node's knowledge of it is a length
+}
+
+// Shard returns a shard's record, or nil.
+func (s *State) Shard(number uint32) *Shard {
+	if uint64(number) >= uint64(len(s.Shards)) {
+		return nil
+	}
+	return s.Shards[number]
+}
+
+// Node returns a node's record, or nil.
+func (s *State) Node(p wire.Peer) *Node {
+	if p.IsSealer() || p.Number() >= len(s.Nodes) {
+		return nil
+	}
+	return s.Nodes[p.Number()]
+}
+
+// Provable reports whether a sealed epoch is in the window or pinned (R16).
+func (s *State) Provable(epoch uint64) bool {
+	_, pinned := slices.BinarySearch(s.Pins, epoch)
+	return epoch <= s.Epoch && (pinned || s.Epoch-epoch <= s.WindowEpochs)
+}
+
+// IsCurrent reports whether v is the current boot of its node.
+func (s *State) IsCurrent(v Voice) bool {
+	n := s.Node(v.Node)
+	return n != nil && n.Boot != 0 && n.BootCount == v.BootCount
+}
+
+// speaks reports whether v is the current boot of one of peers.
+func (s *State) speaks(v Voice, peers []wire.Peer) bool {
+	return s.IsCurrent(v) && slices.Contains(peers, v.Node)
+}
+
+func (s *State) twoMembers(shard *Shard, a, b Voice) bool {
+	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
+}
+
+const snapshotVersion = 1
+
+// Walk implements codec.Walker; the encoding is the log's snapshot.
+func (s *State) Walk(c *codec.C) {
+	c.Version(snapshotVersion)
+	s.Head.Walk(c)
+	c.Point(&s.Sum)
+	codec.Uint(c, &s.WindowEpochs)
+	codec.Uint(c, &s.MapVersion)
+	codec.Each(c, &s.Shards, codec.Optional[Shard])
+	codec.Each(c, &s.Nodes, codec.Optional[Node])
+	codec.Each(c, &s.Spare, codec.Uint[uint32])
+	codec.List(c, &s.Pinned)
+	c.Bytes(&s.RegistryKey)
+	codec.List(c, &s.Sealers)
+	codec.Uint(c, &s.SealersVersion)
+	codec.Optional(c, &s.Handover)
+	codec.List(c, &s.Invitations)
+	codec.List(c, &s.Revoked)
+}

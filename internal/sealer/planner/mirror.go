@@ -1,0 +1,209 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file gives mirrors to shards that are read more than their holders carry.
+
+const (
+	// A copy takes seconds, so a shard gets room for surge times its reads at once.
+	surge = 3
+	// Holders that are overrun cannot tell how many reads their clients hold back,
+	// so the shard gets overrunGrowth times the room that it has. Many copies cost the
+	// holders no more than one does, and a second round of them costs as much again.
+	overrunGrowth = 48
+	// maxGrowth bounds the growth for reads that were counted.
+	maxGrowth = 10
+	// New mirrors have cold caches and a backlog to clear. They are not taken to be
+	// overrun until all have served for warmEpochs.
+	warmEpochs = 3
+	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
+	headroom   = 1.5
+	calmEpochs = 10
+	// What a read costs a machine is not known beforehand, and grows with its other
+	// load. So mirrors also stay while fewer holders would be over easyBusy, and more
+	// come when they are headroom times that. Beyond 1/leastShare of the policy's
+	// reads each, the load must be another's, and more mirrors would not help.
+	easyBusy   = 0.4
+	leastShare = 32
+	// maxMirrored bounds the shards that gain mirrors in one epoch.
+	maxMirrored = 8
+)
+
+// capacity returns the reads a second that h carries with ease.
+func (r *round) capacity(h *host) float64 {
+	if !h.up {
+		return 0
+	}
+	return float64(max(1, h.cores) * r.policy.MirrorReads)
+}
+
+// Relieve returns the first mirrors of the shards that have been overrun since the
+// last plan, whose survey it uses.
+func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs []ledger.Relief) {
+	r := p.latest
+	if r == nil || state.Epoch > r.state.Epoch+1 || len(state.Nodes) > len(r.hosts) {
+		return nil
+	}
+	heat := heard.Heat()
+	for _, s := range r.shards {
+		now := state.Shard(s.Shard.Shard)
+		if heat[now.Shard].Overrun == 0 || len(now.Mirrors) > 0 || s.mirrorsDue > state.Epoch || len(reliefs) == maxMirrored {
+			continue
+		}
+		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1
+		r.noteOverrun(s)
+		if mirrors := r.chooseMirrors(s, (overrunGrowth-1)*r.membersCapacity(s)); len(mirrors) > 0 {
+			reliefs = append(reliefs, ledger.Relief{Shard: now.Shard, Mirrors: mirrors})
+		}
+	}
+	return reliefs
+}
+
+func (r *round) planMirrors() {
+	type shortfall struct {
+		*shard
+		capacity, wanted float64
+	}
+	var short []shortfall
+	for _, s := range r.shards {
+		if len(s.Mirrors) == 0 {
+			if s.mirrorsDue > r.state.Epoch {
+				continue
+			}
+			if s.strain = 1; s.heat.Overrun == 0 && s.demand() <= float64(r.policy.MirrorReads) {
+				continue
+			}
+		}
+		overrun := r.overrun(s)
+		switch capacity := r.trimMirrors(s); {
+		case overrun:
+			r.noteOverrun(s)
+			short = append(short, shortfall{s, capacity, overrunGrowth * capacity})
+		case s.demand() > capacity:
+			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
+		case s.servedEpochs > warmEpochs && r.easyRoom(s) > headroom*capacity:
+			short = append(short, shortfall{s, capacity, r.easyRoom(s)})
+		}
+	}
+	slices.SortStableFunc(short, func(a, b shortfall) int { return cmp.Compare(b.demand(), a.demand()) })
+	for _, s := range short[:min(len(short), maxMirrored)] {
+		for _, p := range r.chooseMirrors(s.shard, s.wanted-s.capacity) {
+			r.propose(s.shard, ledger.Change{Kind: ledger.AddMirror, Node: p})
+			s.mirrorsDue = r.state.Epoch + 1
+		}
+	}
+}
+
+// noteOverrun remembers that the shard's holders carry less than the policy says,
+// or they would be overrun again once the mirrors were trimmed to it.
+func (r *round) noteOverrun(s *shard) {
+	s.strain, s.calmEpochs = max(s.strain, min(maxGrowth, s.heat.OverrunCores*float64(r.policy.MirrorReads)/s.heat.OverrunReads)), 0
+}
+
+// demand returns the shard's reads a second, weighed by what they cost its holders.
+func (s *shard) demand() float64 { return max(1, s.strain) * max(s.reads, s.heat.Reads) }
+
+// easyRoom returns the capacity with which the shard's holders would be at ease,
+// if all their work were its reads. Since some is not, it is reached in steps, from above.
+func (r *round) easyRoom(s *shard) float64 {
+	return min(s.heat.BusyCores/easyBusy*float64(r.policy.MirrorReads), leastShare*max(s.reads, s.heat.Reads))
+}
+
+func (r *round) membersCapacity(s *shard) (capacity float64) {
+	for _, p := range s.Members {
+		capacity += r.capacity(r.host(p))
+	}
+	return capacity
+}
+
+// overrun reports whether the shard's readers are waiting for lack of holders.
+// Without mirrors they may all be asking the primary.
+func (r *round) overrun(s *shard) bool {
+	if len(s.Mirrors) == 0 {
+		s.servedEpochs = 0
+		return s.heat.Overrun > 0
+	}
+	s.servedEpochs++
+	for _, p := range s.Mirrors {
+		if r.host(p).up && !r.health.Serves(p, s.Shard.Shard) {
+			s.servedEpochs = 0
+		}
+	}
+	return s.servedEpochs > warmEpochs && 2*s.heat.Overrun > len(s.Members)+len(s.Mirrors)
+}
+
+// trimMirrors dismisses the mirrors that are of no more use, and returns what the
+// other holders carry. Mirrors that are still copying count.
+func (r *round) trimMirrors(s *shard) (capacity float64) {
+	capacity = r.membersCapacity(s)
+	surplus := false
+	for _, p := range s.Mirrors {
+		h := r.host(p)
+		h.mirroring = true
+		needless := capacity >= max(headroom*s.demand(), r.easyRoom(s))
+		surplus = surplus || needless
+		if needless && s.calmEpochs >= calmEpochs || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
+			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
+		} else {
+			capacity += r.capacity(h)
+		}
+	}
+	if s.calmEpochs++; !surplus || s.calmEpochs > calmEpochs {
+		s.calmEpochs = 0
+	}
+	followers := s.Followers()
+	for _, p := range followers {
+		r.host(p).hotReads += s.demand() / float64(len(followers))
+	}
+	return capacity
+}
+
+// A machine is what nodes have in common when they share cores: their address
+// without its port, and their failure domain.
+type machine struct{ host, domain string }
+
+func (h *host) machine() machine {
+	return machine{strings.TrimRight(h.Addr, "0123456789"), h.Domain}
+}
+
+// chooseMirrors finds room for so many more reads a second. It takes the lightest
+// nodes, first those that have nothing to do with a hot shard. A machine gets one
+// holder of a shard at most, since a second would add copying and no core.
+func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
+	taken, count := map[machine]bool{}, len(s.Mirrors)
+	for _, p := range s.Followers() {
+		taken[r.host(p).machine()] = true
+	}
+	busy := map[machine]float64{}
+	for _, h := range r.lightest {
+		if h.hotReads > 0 {
+			busy[h.machine()] += h.hotReads
+		}
+	}
+	// A hot spot that has just moved away leaves every machine looking busy, and a
+	// shard that got only a few mirrors would wait for those before it got more.
+	for pass, busiest := range [...]float64{0, 1 / headroom, math.Inf(1)} {
+		for _, h := range r.lightest {
+			if reads <= 0 || count == ledger.MaxMirrors {
+				return chosen
+			}
+			m := h.machine()
+			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
+				continue
+			}
+			chosen = append(chosen, h.ID)
+			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
+			h.hotReads += r.capacity(h) / surge
+		}
+	}
+	return chosen
+}

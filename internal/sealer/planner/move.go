@@ -1,0 +1,246 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file moves replicas. The new node follows as a learner until it holds the
+// sealed cut, and only then takes a member's seat, so a shard is never short of a
+// replica because it moves (R12).
+
+const (
+	// A node takes up to maxCopies shards at once, or maxCopyBytes if that is
+	// fewer. Sending one counts a third for each member.
+	maxCopies = 256
+	// A copy of a shard that has all its members counts as calmCount, however small.
+	calmCount    = 4
+	maxCopyBytes = 128 << 20
+	// While a shard has all its members, its move gets only calmShare of that room.
+	// It gets more, up to maxShare, if a member is heading for over twice the mean.
+	calmShare = 0.25
+	maxShare  = 2
+	// A shard that changes fast gets fastShare, which lets a log's past keep up with its end.
+	fastShare = 4
+	// A learner is dismissed when it has been down for learnerSilence epochs, or
+	// has not caught up in learnerPatience.
+	learnerSilence  = 8
+	learnerPatience = 15 * time.Minute
+)
+
+// finishMoves takes each move that is under way one step further.
+func (r *round) finishMoves() {
+	for _, s := range r.shards {
+		if len(s.Learners) == 0 {
+			s.moveEpochs = 0
+			continue
+		}
+		s.moveEpochs++
+		var seated []wire.Peer
+		for _, learner := range s.Learners {
+			if r.finishMove(s, r.host(learner)) {
+				seated = append(seated, learner)
+			}
+		}
+		r.unseat(s, seated...)
+	}
+}
+
+// finishMove reports whether the plan gives a learner its seat.
+func (r *round) finishMove(s *shard, to *host) bool {
+	var meant wire.Peer
+	if i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return s.successors[p] == to.ID }); i >= 0 {
+		meant = s.Members[i]
+		delete(s.successors, meant)
+	}
+	from := r.outgoing(s, to, meant)
+	if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || s.moveEpochs > r.epochsIn(learnerPatience) {
+		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
+		return false
+	}
+	if from.ID != meant {
+		r.befriend(s, from, to)
+	}
+	voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
+	if r.account(s, from, to); !holds {
+		r.accountCopy(s, to)
+	}
+	if !holds || from.ID == s.Primary {
+		return false
+	}
+	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.Voice{voice}, HoldsSeq: s.Cut.Seq})
+	return true
+}
+
+// outgoing returns the member whose seat a learner should take, or nil if R12 and
+// maxPeers let it take none. That is the one it was meant for, unless another has
+// to go or a new leader does not know.
+func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
+	rank := func(h *host) int {
+		switch {
+		case s.successors[h.ID] != 0:
+			return -1
+		case !h.up && h.unwanted() && h.ID != s.Primary:
+			return 4
+		case h.unwanted():
+			return 3
+		case h.ID == meant:
+			return 2
+		case meant == 0 && s.healthy && !r.withinMaxPeers(s, h, to):
+			return -1
+		case r.fitsSite(s, h, to):
+			return 1
+		}
+		return 0
+	}
+	for _, p := range s.Members {
+		h := r.host(p)
+		if r.fitsDomain(s, h, to) && rank(h) >= 0 && (from == nil || cmp.Or(cmp.Compare(rank(h), rank(from)), byWeight(h, from)) > 0) {
+			from = h
+		}
+	}
+	return from
+}
+
+// account counts a move as if it had ended.
+func (r *round) account(s *shard, from, to *host) {
+	if s.successors == nil {
+		s.successors = map[wire.Peer]wire.Peer{}
+	}
+	s.successors[from.ID] = to.ID
+	r.reweigh(from, -s.weight)
+	r.reweigh(to, s.weight)
+	from.coming, to.coming = from.coming-s.coming, to.coming+s.coming
+	from.replicas--
+	to.replicas++
+}
+
+// accountCopy counts a copy as under way.
+func (r *round) accountCopy(s *shard, to *host) {
+	cost := 1.0 / maxCopies
+	if s.healthy {
+		cost *= calmCount
+	}
+	cost = max(cost, r.size(s)/maxCopyBytes)
+	to.copying += cost
+	for _, p := range s.Members {
+		if h := r.host(p); h.up {
+			h.copying += cost / float64(len(s.Members))
+		}
+	}
+}
+
+// reweigh changes a host's weight, and keeps the usable ones in order.
+func (r *round) reweigh(h *host, by float64) {
+	if !h.usable {
+		h.weight += by
+		return
+	}
+	i, _ := slices.BinarySearchFunc(r.lightest, h, byWeight)
+	r.lightest = slices.Delete(r.lightest, i, i+1)
+	h.weight += by
+	i, _ = slices.BinarySearchFunc(r.lightest, h, byWeight)
+	r.lightest = slices.Insert(r.lightest, i, h)
+}
+
+// unseat prefers another member to a primary that is to be replaced, and the
+// sealers then hand the shard over. seated are learners that the plan makes members.
+func (r *round) unseat(s *shard, seated ...wire.Peer) {
+	if first := r.host(s.Members[0]); s.successors[s.Primary] == 0 || first.ID != s.Primary && first.up || r.prefers == maxPrefers {
+		return
+	}
+	stays := func(h *host) bool { return s.successors[h.ID] == 0 && h.up }
+	if next := r.leastLeading(slices.Concat(s.Members[1:], seated), stays); next != nil {
+		r.prefer(s, next)
+	}
+}
+
+// busy reports whether h has no room to send or take a copy of s.
+func (r *round) busy(h *host, s *shard) bool {
+	share := calmShare
+	for _, p := range s.Members {
+		excess := max(1, r.host(p).forecast()/r.meanForecast-1)
+		share = max(share, min(calmShare*excess*excess, maxShare))
+	}
+	if !s.healthy {
+		share = max(share, 1)
+	}
+	if r.changesFast(s) {
+		share = fastShare
+	}
+	return h.copying >= share
+}
+
+// movable reports whether a move of s can begin now.
+func (r *round) movable(s *shard) bool {
+	return !s.changing && len(s.Learners) == 0 && r.hasRoom(s)
+}
+
+// hasRoom reports whether the plan and the members can take another move of s.
+// A learner that came with a split's seal would get only the lower half.
+func (r *round) hasRoom(s *shard) bool {
+	return s.SplitTo == 0 && !r.full() && r.searchesLeft > 0 &&
+		!slices.ContainsFunc(s.Members, func(p wire.Peer) bool { return r.busy(r.host(p), s) })
+}
+
+// move begins to move one of a shard's replicas, if it can.
+func (r *round) move(s *shard, from, to *host) {
+	if r.addLearner(s, from, to) {
+		r.unseat(s)
+	}
+}
+
+// addLearner gives from a successor, and reports whether it could. A busy host is
+// waited for, since the next best would only have to pass the shard on.
+func (r *round) addLearner(s *shard, from, to *host) bool {
+	if to == nil || r.busy(to, s) {
+		return false
+	}
+	r.befriend(s, from, to)
+	r.account(s, from, to)
+	r.accountCopy(s, to)
+	r.propose(s, ledger.Change{Kind: ledger.AddLearner, Node: to.ID})
+	return true
+}
+
+// rescue moves replicas off the nodes that are dead or are being drained. The
+// shards with the fewest members up come first.
+func (r *round) rescue() {
+	type loss struct {
+		*shard
+		from *host
+		up   int
+	}
+	var losses []loss
+	for s := range inTurn(r, r.shards) {
+		l := loss{shard: s}
+		for _, p := range s.Members {
+			h := r.host(p)
+			if h.up {
+				l.up++
+			}
+			if h.unwanted() && (l.from == nil || l.from.up && !h.up || l.from.ID == s.Primary && l.from.up == h.up) {
+				l.from = h
+			}
+		}
+		// With no member up there may still be a leaving holder or a mirror to copy from.
+		if l.from != nil && (l.up > 0 || slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.host(p).up })) {
+			losses = append(losses, l)
+		}
+	}
+	slices.SortStableFunc(losses, func(a, b loss) int { return cmp.Compare(a.up, b.up) })
+	for _, l := range losses {
+		if !r.movable(l.shard) {
+			continue
+		}
+		to := r.recipient(l.shard, l.from, func(to *host) bool { return r.fitsSite(l.shard, l.from, to) })
+		if to == nil {
+			to = r.recipient(l.shard, l.from, func(*host) bool { return true })
+		}
+		r.move(l.shard, l.from, to)
+	}
+}

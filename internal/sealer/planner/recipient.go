@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file chooses the node that a replica moves to.
+
+const (
+	// maxSearches bounds the replicas for which one round looks for a node.
+	maxSearches = 512
+	// A search counts once more for every hostsPerSearch that it passes over.
+	hostsPerSearch = 256
+	// A search compares the members' peers with the lightest strangers that fit.
+	strangers = 4
+	// usualPeers is how many nodes one should share shards with. Each costs it a
+	// connection and pulses, and is one more with which it must not fail.
+	usualPeers = 24
+	// maxPeers is exceeded only to save a replica from a node that has to go.
+	maxPeers = usualPeers + 2
+	// peerCost is the share of the mean weight that a new pair of peers must gain.
+	peerCost = 0.05
+	// crowdCost is the same for a pair that takes a node past usualPeers.
+	crowdCost = 1
+)
+
+// fitsDomain reports whether R12 lets to take from's seat, whichever of the shard's
+// other moves end first.
+func (r *round) fitsDomain(s *shard, from, to *host) bool {
+	near := func(p wire.Peer) bool { return to.Domain != "" && r.host(p).Domain == to.Domain }
+	return !slices.ContainsFunc(s.Members, func(p wire.Peer) bool {
+		return p == to.ID || s.seat(p) == to.ID || p != from.ID && (near(p) || near(s.seat(p)))
+	})
+}
+
+// fitsSite reports whether to's site has room for from's seat.
+func (r *round) fitsSite(s *shard, from, to *host) bool {
+	others := 0
+	for _, p := range s.Members {
+		if p != from.ID && r.host(s.seat(p)).Site == to.Site {
+			others++
+		}
+	}
+	return others < r.perSite
+}
+
+// partners yields the hosts that have or will have the seats beside from's. Any
+// of their moves may end first, or be called off.
+func (r *round) partners(s *shard, from *host) iter.Seq[*host] {
+	return func(yield func(*host) bool) {
+		for _, p := range s.Members {
+			if p != from.ID && (!yield(r.host(p)) || s.seat(p) != p && !yield(r.host(s.seat(p)))) {
+				return
+			}
+		}
+	}
+}
+
+// peersOf returns the nodes that h is or will soon be a member of a shard with.
+// A learner has no peers until it is known whom it replaces.
+func (r *round) peersOf(h *host) map[wire.Peer]bool {
+	if h.peers != nil {
+		return h.peers
+	}
+	h.peers = map[wire.Peer]bool{}
+	for _, number := range h.Holds {
+		s := &r.numbered[number]
+		i := slices.IndexFunc(s.Members, func(p wire.Peer) bool { return p == h.ID || s.seat(p) == h.ID })
+		if i < 0 {
+			continue
+		}
+		for partner := range r.partners(s, r.host(s.Members[i])) {
+			if !partner.unwanted() {
+				h.peers[partner.ID] = true
+			}
+		}
+	}
+	return h.peers
+}
+
+// befriend counts the pairs of peers that a move makes.
+func (r *round) befriend(s *shard, from, to *host) {
+	for h := range r.partners(s, from) {
+		r.peersOf(h)[to.ID], r.peersOf(to)[h.ID] = true, true
+	}
+}
+
+// newPeers returns how many pairs of peers a move makes, and how many of them
+// take a node past usualPeers. A heavy node is let past, as it is about to shed
+// shards, and their peers with them.
+func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
+	for h := range r.partners(s, from) {
+		if h.unwanted() || r.peersOf(h)[to.ID] {
+			continue
+		}
+		if pairs++; len(r.peersOf(to))+pairs > usualPeers || len(h.peers) >= usualPeers && h.weight <= r.meanWeight*(1+tolerance) {
+			crowding++
+		}
+	}
+	return pairs, crowding
+}
+
+// withinMaxPeers reports whether a move takes no node past maxPeers.
+func (r *round) withinMaxPeers(s *shard, from, to *host) bool {
+	pairs, _ := r.newPeers(s, from, to)
+	for h := range r.partners(s, from) {
+		if peers := r.peersOf(h); pairs > 0 && !peers[to.ID] && len(peers) >= maxPeers {
+			return false
+		}
+	}
+	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers
+}
+
+// recipient returns the best usable host to take from's seat, among those that
+// R12 and accept allow, or nil.
+func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *host) {
+	r.searchesLeft--
+	var bestCost float64
+	consider := func(to *host) bool {
+		if !to.usable || !r.fitsDomain(s, from, to) || !accept(to) {
+			return false
+		}
+		pairs, crowding := r.newPeers(s, from, to)
+		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding))
+		// Ties go by number, so the order of a map decides nothing.
+		if best == nil || cost < bestCost || cost == bestCost && to.ID < best.ID {
+			best, bestCost = to, cost
+		}
+		return true
+	}
+	found := 0
+	for i := 0; i < len(r.lightest) && found < strangers; i++ {
+		if consider(r.lightest[i]) {
+			found++
+		}
+		if i%hostsPerSearch == hostsPerSearch-1 {
+			r.searchesLeft--
+		}
+	}
+	for h := range r.partners(s, from) {
+		for peer := range r.peersOf(h) {
+			consider(r.host(peer))
+		}
+	}
+	return best
+}

@@ -1,0 +1,94 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file decides which shards split. Their primaries choose where.
+
+const (
+	// maxSplits bounds the splits that begin in one epoch.
+	maxSplits = 32
+	// A shard is full when all but one in slackShare of its slots are used.
+	slackShare = 8
+	// A shard that has stopped growing is left alone, unless it has overfullPages
+	// times the records that its slots are meant for.
+	overfullPages = 2
+	// A shard is too large to place when it has oversize times the records that a
+	// mean node leads.
+	oversize = 1.5
+	// hotEpochs is how long a shard's writes stay above the limit before it splits.
+	hotEpochs = 2
+	// Numbers are scarce when under one in scarceShare is spare.
+	scarceShare = 4
+	// A split that has not come after splitPatience epochs is called off, and not
+	// tried again for splitRest.
+	splitPatience = 8
+	splitRest     = 16
+)
+
+// planSplits reserves numbers for the shards that need them most.
+func (r *round) planSplits() {
+	type claim struct {
+		*shard
+		need float64
+	}
+	var claims []claim
+	for _, s := range r.shards {
+		if s.SplitTo != 0 {
+			r.awaitSplit(s)
+			continue
+		}
+		s.splitEpochs = 0
+		// A young shard cannot wait for its moves to end. Both halves keep its learners.
+		if !s.fresh || (s.changing || len(s.Learners) > 0) && !r.young(s) || r.state.Epoch < s.splitAfter {
+			continue
+		}
+		if need := r.needToSplit(s); need >= 1 {
+			claims = append(claims, claim{s, need})
+		}
+	}
+	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.need, a.need) })
+
+	// Shards never merge, so a number is spent for good. As the last ones go, a
+	// shard must need one ever more: otherwise a log would spend them all on its
+	// first records, and then keep all the rest in one shard.
+	spare := r.policy.Spare(len(r.state.Shards), len(r.state.Spare))
+	for _, c := range claims[:min(len(claims), maxSplits)] {
+		if c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
+			return
+		}
+		r.propose(c.shard, ledger.Change{Kind: ledger.ReserveSplit})
+		spare--
+	}
+}
+
+func (r *round) awaitSplit(s *shard) {
+	if s.splitEpochs++; s.splitEpochs > splitPatience {
+		s.splitAfter = r.state.Epoch + splitRest
+		r.propose(s, ledger.Change{Kind: ledger.CancelSplit})
+	}
+}
+
+// needToSplit returns how many times over a shard exceeds a limit.
+func (r *round) needToSplit(s *shard) (need float64) {
+	if s.records < 2 {
+		return 0
+	}
+	// Pages grow once the slots are used up, and then only the records tell.
+	crowding := float64(s.records) / float64(r.slots*r.pageRecords)
+	if s.grew || crowding >= overfullPages {
+		need = max(crowding, float64(s.slots)/float64(r.slots-r.slots/slackShare))
+	}
+	if s.hotEpochs >= hotEpochs {
+		need = max(need, 1, s.load/float64(r.policy.SplitWrites))
+	}
+	// No move can even out the nodes while one shard has more than a node should lead.
+	if hosts := len(r.lightest); hosts > len(s.Members) && s.slots > r.slots/slackShare && r.last >= r.first+settleEpochs {
+		need = max(need, min(1, float64(s.records)*float64(hosts)/(oversize*float64(r.records))))
+	}
+	return need
+}

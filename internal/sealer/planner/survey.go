@@ -1,0 +1,284 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
+)
+
+// This file weighs the shards and the nodes.
+
+const (
+	// A record costs a node recordBytes beyond its key and value, and a replica
+	// costs slotBytes of opening key for each slot, however empty it is.
+	recordBytes = 64
+	slotBytes   = 512
+	// trendEpochs is about how many epochs a shard's load is averaged over.
+	trendEpochs = 4
+	// growthEpochs is the same for its growth, which must be seen early.
+	growthEpochs = 2
+	// foresight is for how long a shard is expected to go on growing as it does.
+	foresight = 30 * time.Second
+	// A read costs about readCost writes.
+	readCost = 0.5
+	// loadShare is what a mean node's load weighs, when its data weighs 1.
+	loadShare = 0.5
+
+	// More than one node in outageShare down, in several failure domains, is an
+	// outage: a site or a switch has gone, and the disks will most likely return.
+	outageShare = 5
+	// In an outage, nodes get outagePatience times as long before they are replaced.
+	outagePatience = 12
+)
+
+// A trend is what the Planner remembers of a shard.
+type trend struct {
+	reports               uint64 // since its range last changed
+	slots, records, bytes uint64
+	grew                  bool    // at its last report
+	narrow                bool    // likewise
+	writes                float64 // a second, at its last report
+	load                  float64 // writes a second, averaged, with reads at their cost
+	growth                float64 // of its size, a second, averaged
+	hotEpochs             uint64  // in a row with writes that a split would divide
+	calmEpochs            uint64  // in a row with more mirrors than it needs
+	servedEpochs          uint64  // in a row in which all its mirrors served
+	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
+	strain                float64 // how many times slower than the policy says its holders were found to be
+
+	splitTo     uint32 // the number that was reserved for it at the last round
+	splitEpochs uint64 // for which a split has been reserved
+	splitAfter  uint64 // the epoch before which none is tried again
+
+	moveEpochs uint64                  // for which it has had learners
+	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
+}
+
+// seat returns who will have a member's seat once the moves under way have ended.
+func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[member], member) }
+
+// divide makes t the trend of the lower half of a split, and returns the upper's.
+func (t *trend) divide() (upper trend) {
+	t.reports = 0
+	upper = trend{growth: t.growth, successors: maps.Clone(t.successors)}
+	if t.narrow {
+		t.load, t.growth = 0, 0 // Appends go on in the upper half.
+	} else {
+		t.load, t.growth, upper.growth = t.load/2, t.growth/2, t.growth/2
+	}
+	return upper
+}
+
+// A shard is a shard in use, during one round.
+type shard struct {
+	*ledger.Shard
+	*trend
+	healthy  bool    // every member holds the sealed cut, and one leads
+	fresh    bool    // its primary has reported on this very epoch
+	reads    float64 // a second, in the last epoch
+	heat     health.Heat
+	weight   float64 // what a replica adds to a host's
+	coming   float64 // what it will add beyond that, within foresight
+	changing bool    // the plan has a change for it
+}
+
+// A host is a node, during one round.
+type host struct {
+	*ledger.Node
+	up     bool // with a working disk
+	usable bool // it may be given shards
+	dead   bool // it is to be replaced
+	cores  int
+
+	// weight and leads are of the shards that it is a member of, and that it is
+	// the preferred primary of, once the moves under way have ended.
+	weight, leads float64
+	replicas      int
+	mirroring     bool
+	coming        float64            // the weight that those shards will gain within foresight
+	hotReads      float64            // that it serves a second for shards that are much read
+	copying       float64            // the share of its room for copies that is taken
+	peers         map[wire.Peer]bool // made on first use
+}
+
+func (h *host) forecast() float64 { return h.weight + h.coming }
+
+// unwanted reports whether the host's replicas must go elsewhere.
+func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
+
+// A round is the making of one plan.
+type round struct {
+	*Planner
+	state  *ledger.State
+	health *health.Tracker
+
+	shards   []*shard // in use, by ascending number
+	numbered []shard
+	hosts    []host  // by number
+	lightest []*host // the usable ones, by ascending weight
+
+	outage       bool
+	perSite      int // the most members of a shard that one site should have
+	records      uint64
+	meanWeight   float64 // of a host
+	meanForecast float64
+	searchesLeft int
+	prefers      int
+
+	changes []ledger.Change
+}
+
+func (r *round) host(p wire.Peer) *host { return &r.hosts[p.Number()] }
+
+func (p *Planner) survey(state *ledger.State, heard *health.Tracker) *round {
+	r := &round{Planner: p, state: state, health: heard, searchesLeft: maxSearches}
+	wanted := r.surveyHosts()
+	r.surveyShards()
+	r.weigh(max(1, wanted))
+	slices.SortFunc(r.lightest, byWeight)
+	return r
+}
+
+func byWeight(a, b *host) int {
+	if a.weight != b.weight {
+		return cmp.Compare(a.weight, b.weight)
+	}
+	return cmp.Compare(a.ID, b.ID)
+}
+
+// surveyHosts returns how many nodes are to hold shards.
+func (r *round) surveyHosts() (wanted int) {
+	r.hosts = make([]host, len(r.state.Nodes))
+	r.downFor = append(r.downFor, make([]uint64, len(r.hosts)-len(r.downFor))...)
+	var holding, down int
+	var downDomain string
+	severalDomains := false
+	for i, n := range r.state.Nodes {
+		if n == nil {
+			continue
+		}
+		steady := r.health.Steady(r.state, n.ID)
+		h := &r.hosts[i]
+		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID)}
+		// A node in a crash loop is never steady, and so counts as down throughout.
+		if r.downFor[i]++; h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval {
+			r.downFor[i] = 0
+			if h.usable = n.Standing == ledger.Active; h.usable {
+				r.lightest = append(r.lightest, h)
+			}
+		}
+		// Nodes that were replaced long ago hold nothing, and are no outage.
+		if len(n.Holds) == 0 && !h.up || n.Standing == ledger.Gone {
+			continue
+		}
+		if holding++; r.downFor[i] > 0 {
+			severalDomains = severalDomains || down > 0 && (n.Domain == "" || n.Domain != downDomain)
+			down, downDomain = down+1, n.Domain
+		}
+	}
+	patience := r.epochsIn(r.policy.ReplaceAfter) + settleEpochs
+	if r.outage = severalDomains && down*outageShare > holding; r.outage {
+		patience *= outagePatience
+	}
+	sites := map[string]bool{}
+	for i := range r.hosts {
+		if h := &r.hosts[i]; h.Node != nil {
+			if h.dead = r.downFor[i] > patience || h.Standing == ledger.Gone; !h.unwanted() && (h.up || len(h.Holds) > 0) {
+				wanted, sites[h.Site] = wanted+1, true
+			}
+		}
+	}
+	r.perSite = placement.PerSite(max(1, len(sites)))
+	return wanted
+}
+
+func (r *round) surveyShards() {
+	r.numbered = make([]shard, len(r.state.Shards))
+	r.followChanges()
+	heat := r.health.Heat()
+	for _, status := range r.health.Shards(r.state) {
+		s := &r.numbered[status.Shard]
+		*s = shard{Shard: r.state.Shards[status.Shard], trend: &r.trends[status.Shard], reads: r.perSecond(status.Reads), heat: heat[status.Shard]}
+		s.healthy = status.Led && int(status.Healthy) == len(s.Members)
+		if status.Led && status.SlotsUsed > 0 {
+			_, s.fresh = r.health.Holds(r.state, status.Shard, s.Primary)
+		}
+		if s.fresh || s.reports == 0 && status.SlotsUsed > 0 {
+			r.observe(s, status.Load)
+		}
+		r.shards, r.records = append(r.shards, s), r.records+s.records
+	}
+}
+
+// followChanges carries the trends over the splits and moves that have ended.
+func (r *round) followChanges() {
+	for number, s := range r.state.Shards {
+		if t := &r.trends[number]; s != nil {
+			if t.splitTo != 0 && r.state.Shard(t.splitTo) != nil {
+				r.trends[t.splitTo] = t.divide()
+			}
+			t.splitTo = s.SplitTo
+		}
+	}
+	for number, s := range r.state.Shards {
+		maps.DeleteFunc(r.trends[number].successors, func(member, learner wire.Peer) bool {
+			return !slices.Contains(s.Members, member) || !slices.Contains(s.Learners, learner)
+		})
+	}
+}
+
+func (r *round) perSecond(count uint64) float64 { return float64(count) / r.interval.Seconds() }
+
+// observe adds a report to a shard's trend.
+func (r *round) observe(s *shard, load wire.Load) {
+	writes := r.perSecond(load.Writes)
+	// A shard that has just split reports the traffic of both halves.
+	if justSplit := s.splitEpochs > 0 && s.reports == 0; justSplit {
+		writes = 0
+	}
+	before := r.size(s)
+	s.grew, s.writes = s.reports > 0 && load.Records > s.records, writes
+	s.slots, s.records, s.bytes = uint64(load.SlotsUsed), load.Records, load.Bytes
+	if s.reports > 0 {
+		s.growth += (max(0, r.size(s)-before)/r.interval.Seconds() - s.growth) / growthEpochs
+	}
+	s.reports, s.narrow = s.reports+1, load.Narrow
+	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
+	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
+		s.hotEpochs = 0
+	}
+}
+
+func (r *round) size(s *shard) float64 {
+	return float64(s.bytes + recordBytes*s.records + slotBytes*r.slots)
+}
+
+// weigh gives the shards their weights and the hosts theirs. Load is measured
+// against the mean node's or against what makes a shard split, whichever is more,
+// so that skew in a load that troubles nobody moves nothing.
+func (r *round) weigh(hosts int) {
+	var size, load float64
+	for _, s := range r.shards {
+		size += r.size(s) * float64(len(s.Members))
+		load += s.load * float64(len(s.Members))
+	}
+	size, load = size/float64(hosts), max(load/float64(hosts), float64(r.policy.SplitWrites))
+	for _, s := range r.shards {
+		s.weight = r.size(s)/size + loadShare*min(1, s.load/load)
+		r.meanWeight += s.weight * float64(len(s.Members)) / float64(hosts)
+		s.coming = s.growth * foresight.Seconds() / size
+		r.meanForecast += (s.weight + s.coming) * float64(len(s.Members)) / float64(hosts)
+		r.host(s.Members[0]).leads += s.weight
+		for _, p := range s.Members {
+			r.host(p).coming += s.coming
+			r.host(p).weight += s.weight
+			r.host(p).replicas++
+		}
+	}
+}

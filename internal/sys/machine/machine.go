@@ -1,0 +1,91 @@
+// Package machine is the seam between protocol logic and the world.
+//
+// A node or a sealer is a Machine: it starts no goroutine and touches no socket
+// or clock. A real process gives it an Env made of those things, and the
+// simulation gives it one made from a seed.
+package machine
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// TickInterval is how often Tick is called, unless the Machine is a Sleeper.
+const TickInterval = 20 * time.Millisecond
+
+// A Machine has methods that run one at a time, on its loop, and must not block.
+// Answer is the exception.
+type Machine interface {
+	// Receive takes a stream message from an authenticated peer.
+	Receive(from wire.Peer, m wire.Message)
+	// PeerDown hints that the connection to a peer broke, as when it was killed.
+	PeerDown(p wire.Peer)
+	// Tick lets time pass.
+	Tick()
+	// Answer serves a request. It runs off the loop, concurrently with
+	// everything else, and may read the disk, but must not wait for the loop.
+	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
+}
+
+// A Sleeper is a Machine that knows when it next needs a Tick. Waking a process
+// costs far more than an idle Tick does, and most nodes of a large cluster are idle.
+type Sleeper interface {
+	// TickDue returns the Env.Now before which a Tick would do nothing. Any event
+	// may change it.
+	TickDue() time.Duration
+}
+
+// A Class says what a job spends its time on.
+type Class uint8
+
+// The classes of job.
+const (
+	// Urgent jobs start at once: fsyncs, requests to peers, and short
+	// computations that something is waiting for.
+	Urgent Class = iota
+	// Bulk jobs compute, and wait their turn for a bounded number of cores.
+	Bulk
+	// Patient jobs start at once, as they often wait for peers, but yield to reads as Bulk ones do.
+	Patient
+)
+
+// Env is the world as a Machine sees it.
+type Env interface {
+	// Now returns the time since the process started. It never goes back.
+	Now() time.Duration
+	// Wall returns the time of day, which may be wrong and may jump.
+	Wall() time.Time
+	// Rand returns the loop's source of randomness; it is unpredictable in a
+	// real process. A job that needs randomness is given a seed drawn from it.
+	Rand() *rand.ChaCha8
+	// Log returns the process's logger.
+	Log() *slog.Logger
+
+	// Send queues a stream message, and may lose it. Loop only.
+	Send(to wire.Peer, m wire.Message)
+	// Learn records where peers are.
+	Learn(peers []wire.PeerInfo)
+	// Call sends a request and waits, for a bounded time, for its reply. A
+	// *wire.Failure comes back as the error. Never on the loop.
+	Call(to wire.Peer, request wire.Message) (wire.Message, error)
+	// Begin is Call without the wait, which is left to the function that it returns.
+	// Any number of jobs may call that, and all get the same reply.
+	Begin(to wire.Peer, request wire.Message) func() (wire.Message, error)
+
+	// Go runs work off the loop, and then done on the loop. Loop only.
+	Go(class Class, work, done func())
+	// Parallel calls f(0) to f(n-1) on as many cores as there are, and waits.
+	// Inside jobs only.
+	Parallel(n int, f func(i int))
+	// Cores returns how many cores the process may use.
+	Cores() int
+	// Post runs f on the loop soon. It may be called from anywhere.
+	Post(f func())
+
+	// Fail ends the process, as a failed fsync must (R13). It may be called
+	// from anywhere, and it may return, but nothing more leaves the process.
+	Fail(err error)
+}

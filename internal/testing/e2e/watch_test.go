@@ -1,0 +1,276 @@
+package e2e
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const watched = "pkg/"
+
+// churn puts and deletes keys under the watched prefix and on both sides of it,
+// and returns an epoch by which all of that is sealed.
+func churn(t *testing.T, c *client.Client, random *rand.Rand, keys int) (epoch uint64) {
+	t.Helper()
+	var writes []client.Write
+	for _, n := range random.Perm(600)[:keys] {
+		w := client.Write{Key: fmt.Appendf(nil, "%s%03d", []string{"pkg.", watched, watched, "pkg0"}[n%4], n), Delete: random.IntN(4) == 0}
+		if !w.Delete {
+			w.Value = fmt.Append(nil, "version ", random.IntN(3))
+		}
+		writes = append(writes, w)
+	}
+	results, err := c.Write(t.Context(), writes...)
+	Check(t, err)
+	for _, r := range results {
+		epoch = max(epoch, r.Epoch)
+	}
+	return epoch
+}
+
+func watchedAt(t *testing.T, c *client.Client, epoch uint64) map[string]string {
+	t.Helper()
+	all := contents(t, c, client.AtEpoch(epoch))
+	maps.DeleteFunc(all, func(key, _ string) bool { return !strings.HasPrefix(key, watched) })
+	return all
+}
+
+// replay applies a watch's output to mirror, and calls sealed after each epoch's.
+func replay(t *testing.T, mirror map[string]string, lines []object, sealed func(line object, epoch uint64)) {
+	t.Helper()
+	for _, line := range lines {
+		old, had := mirror[line.text("key")]
+		switch event := line.text("event"); {
+		case event == "put" && old != line.text("value"):
+			mirror[line.text("key")] = line.text("value")
+		case event == "delete" && had:
+			delete(mirror, line.text("key"))
+		case event == "epoch":
+			var epoch uint64
+			_, err := fmt.Sscan(line.text("epoch"), &epoch)
+			Check(t, err)
+			sealed(line, epoch)
+		case event != "start":
+			t.Errorf("%v is no change", line)
+		}
+	}
+}
+
+func TestWatchStreamsEveryEpochsChangesThroughSplits(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords = 2, 16, 4 })
+	sh, random, state := shell{config: c.ConfigPath()}, rand.New(rand.NewPCG(1, 2)), filepath.Join(t.TempDir(), "state")
+	first := churn(t, c.Client, random, 20)
+
+	// One monitor runs beside the writes, and another goes over the same epochs afterwards.
+	live, output := background(t, Binary(t), "--config", c.ConfigPath(), "watch", "--prefix", watched, "--since", fmt.Sprint(first), "--state", state)
+	var last uint64
+	for range 14 {
+		last = churn(t, c.Client, random, 60)
+	}
+	var streamed []string
+	for line := ""; !strings.Contains(line, fmt.Sprintf("all at epoch %d ", last)); {
+		var err error
+		line, err = output.ReadString('\n')
+		Check(t, err)
+		if strings.HasPrefix(line, "put\t") || strings.HasPrefix(line, "delete\t") {
+			streamed = append(streamed, strings.Fields(line)[1])
+		}
+	}
+	Check(t, live.Process.Signal(syscall.SIGINT))
+	Check(t, live.Wait())
+
+	mirror, previous := watchedAt(t, c.Client, first), first
+	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--since", fmt.Sprint(first), "--until", fmt.Sprint(last))
+	lines[0].want(t, "event", "start", "epoch", first, "records", len(mirror))
+	replay(t, mirror, lines, func(line object, epoch uint64) {
+		line.want(t, "since", previous, "epoch", previous+1, "skipped", 0)
+		if previous = epoch; !maps.Equal(mirror, watchedAt(t, c.Client, epoch)) {
+			t.Fatalf("at epoch %d the changes add up to %v, want %v", epoch, mirror, watchedAt(t, c.Client, epoch))
+		}
+	})
+	var keys []string
+	for _, line := range lines {
+		if line["key"] != nil {
+			keys = append(keys, line.text("key"))
+		}
+	}
+	if previous != last || len(keys) == 0 || !slices.Equal(keys, streamed) {
+		t.Errorf("got %d changes up to epoch %d, and %d live; want the same ones up to epoch %d", len(keys), previous, len(streamed), last)
+	}
+	if layout, err := c.Client.Layout(t.Context()); err != nil || len(layout.Shards) == 2 {
+		t.Errorf("no shard split (%v)", err)
+	}
+	sh.text(t, 2, "watch", "--prefix", "other/", "--state", state)
+	sh.text(t, 1, "watch", "--prefix", watched, "--state", flipByte(t, state, 0.9))
+	sh.last(t, 0, "watch", "--since=0", "--until=3").want(t, "event", "epoch", "epoch", 3, "changes", 0)
+}
+
+// awaitForgotten waits until nodes no longer prove epoch.
+func awaitForgotten(t *testing.T, c *Cluster, epoch uint64) {
+	t.Helper()
+	Eventually(t, func() error {
+		if out := c.Run(t, "", "get", "any", "--epoch", fmt.Sprint(epoch)); !strings.Contains(out.Stderr, string(httpwire.OutsideWindow)) {
+			return fmt.Errorf("epoch %d: got %+v, want it outside the window", epoch, out)
+		}
+		return nil
+	})
+}
+
+func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10 })
+	sh, random, state := shell{config: c.ConfigPath()}, rand.New(rand.NewPCG(3, 4)), filepath.Join(t.TempDir(), "state")
+	left := churn(t, c.Client, random, 400)
+	mirror := watchedAt(t, c.Client, left)
+	sh.text(t, 0, "watch", "--prefix", watched, "--state", state, "--since", fmt.Sprint(left), "--until", fmt.Sprint(left))
+	churn(t, c.Client, random, 200)
+	last := churn(t, c.Client, random, 200)
+	want := watchedAt(t, c.Client, last)
+	awaitForgotten(t, c, last)
+
+	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--state", state, "--until", fmt.Sprint(last))
+	lines[0].want(t, "event", "start", "epoch", left)
+	replay(t, mirror, lines, func(object, uint64) {})
+	if end := lines[len(lines)-1]; end.text("skipped") == "0" || !maps.Equal(mirror, want) {
+		t.Errorf("after %v the changes add up to %v; want epochs skipped, and %v", end, mirror, want)
+	}
+}
+
+// A fork is a second root log, signed with the keys of a test cluster's sealers.
+type fork struct {
+	key     *verify.RegistryKey
+	signers []ed25519.PrivateKey
+	headers []verify.Header
+	log     rootlogtest.Memory
+}
+
+// newFork copies the log up to last, but gives epoch 1 another time.
+func newFork(t *testing.T, c *Cluster, last uint64) *fork {
+	t.Helper()
+	f := &fork{key: c.Client.Verifier().Key()}
+	for _, p := range c.Sealers {
+		signer, err := p.Folder.Signer()
+		Check(t, err)
+		f.signers = append(f.signers, signer)
+	}
+	for epoch := range last + 1 {
+		s, err := c.Client.Root(t.Context(), client.AtEpoch(epoch))
+		Check(t, err)
+		h := s.Header
+		if epoch == 1 {
+			h.Time = h.Time.Add(EpochInterval / 10)
+		}
+		f.headers = append(f.headers, h)
+		Check(t, f.log.Add(h))
+	}
+	return f
+}
+
+// lie shows the fork's signed roots and consistency proofs, and calls its last epoch the latest.
+func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
+	var q httpwire.Query
+	if q.Parse(r.URL.RawQuery) != nil {
+		return nil
+	}
+	switch r.URL.Path {
+	case httpwire.PathConsistency:
+		proof, _ := rootlog.ProveConsistency(q.OldSize, min(q.NewSize, uint64(len(f.headers))), f.log)
+		return codec.Append(nil, &httpwire.Consistency{Proof: proof})
+	case httpwire.PathRoot:
+		h := f.headers[len(f.headers)-1]
+		if q.Epoch.Set {
+			h = f.headers[q.Epoch.N]
+		}
+		head, _ := rootlog.Head(h.Epoch+1, f.log)
+		var signatures []verify.Signature
+		for _, signer := range f.signers {
+			signature, _ := rootlog.Sign(f.key, signer, head)
+			signatures = append(signatures, signature)
+		}
+		s, _ := rootlog.Assemble(f.key, h, head, signatures, f.log)
+		return codec.Append(nil, &httpwire.Answer{Head: httpwire.Head{Epoch: h.Epoch, SignedRoot: s.Bytes()}})
+	}
+	return body
+}
+
+func TestWatchCatchesLies(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords = 16 })
+	honest, saved := shell{config: c.ConfigPath()}, filepath.Join(t.TempDir(), "state")
+	churn(t, c.Client, rand.New(rand.NewPCG(5, 6)), 400)
+	key := []byte(watched + "300x")
+	result, err := c.Client.Put(t.Context(), key, []byte("malware"))
+	Check(t, err)
+	before, until := fmt.Sprint(result.Epoch-1), fmt.Sprint("--until=", result.Epoch)
+	honest.text(t, 0, "watch", "--prefix", watched, "--state", saved, "--since", before, "--until", before)
+	watch := func(sh shell, code int) Output {
+		data, err := os.ReadFile(saved)
+		Check(t, err)
+		state := filepath.Join(t.TempDir(), "state")
+		Check(t, os.WriteFile(state, data, 0o600))
+		return sh.text(t, code, "watch", "--prefix", watched, "--state", state, until)
+	}
+
+	shape := c.Client.Verifier().Key().Params().Shape
+	hideThePage := editing(httpwire.PathChanges, func(_ string, _ *http.Request, reply *httpwire.Answer) {
+		changes, _ := proof.ParseChanges(reply.Proof, shape)
+		changes.Moves = nil
+		reply.Proof = changes.Append(nil)
+	})
+	for name, change := range map[string]lie{
+		"no page changed": hideThePage,
+		"the record is left out of its page": editing(httpwire.PathRange, func(_ string, _ *http.Request, reply *httpwire.Answer) {
+			runs, _ := proof.ParseRange(reply.Proof, shape)
+			for i := range runs {
+				if run := &runs[i]; len(run.Cells) > 1 {
+					run.Cells = slices.DeleteFunc(run.Cells, func(c proof.Cell) bool { return string(c.Key) == string(key) })
+					run.PageCells = uint32(len(run.Cells))
+				}
+			}
+			reply.Proof = proof.AppendRuns(nil, runs)
+		}),
+		"the page is shown as it was": editing(httpwire.PathRange, func(node string, r *http.Request, reply *httpwire.Answer) {
+			query, old := r.URL.Query(), httpwire.Answer{}
+			query.Set("epoch", before)
+			if _, body := forward(r, node+r.URL.Path+"?"+query.Encode()); codec.Decode(body, &old) == nil {
+				reply.Proof = old.Proof
+			}
+		}),
+		"the log is rewritten": newFork(t, c, result.Epoch).lie,
+	} {
+		fooled, _ := behindProxies(t, c, change)
+		if out := watch(fooled, 5); strings.Count(out.Stdout, "\n") != 1 {
+			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
+		}
+	}
+
+	// One liar among honest nodes is named, and hides nothing.
+	_, holders := c.Holders(t, key)
+	fooled, proxies := behindProxies(t, c, func(node string, r *http.Request, reply []byte) []byte {
+		if node == holders[0].URL {
+			return hideThePage(node, r, reply)
+		}
+		return reply
+	})
+	if out := watch(fooled, 0); !strings.Contains(out.Stdout, "put\tpkg/300x\tmalware\n") || !strings.Contains(out.Stderr, proxies[holders[0].URL]) {
+		t.Errorf("got %+v, want the change and the liar", out)
+	}
+}

@@ -1,0 +1,208 @@
+package history
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// Version is that of the file format.
+const Version = 1
+
+// Hex is a byte string that is hex in a file, so that a key can be searched for.
+type Hex = httpwire.Hex
+
+// An Event is one line of a history, which is JSON Lines. It has one field beside
+// the time. A request is written before it is sent and an answer after it has
+// arrived, so the order of lines is evidence of the order in real time.
+//
+//	{"ms":0,"start":{"version":1,"registry_key":"c2hh..."}}
+//	{"ms":8,"sent":{"op":1,"key":"9f3c01","value":"MQ==","if_absent":true}}
+//	{"ms":1520,"result":{"op":1,"outcome":"sealed","epoch":7}}
+type Event struct {
+	Ms int64 `json:"ms"` // since the start; only for people and for figures
+
+	Start   *Start   `json:"start,omitempty"`
+	Sent    *Sent    `json:"sent,omitempty"`
+	Result  *Result  `json:"result,omitempty"`
+	Read    *Read    `json:"read,omitempty"`
+	Root    *Root    `json:"root,omitempty"`
+	Audit   *Audit   `json:"audit,omitempty"`
+	Pages   *Pages   `json:"pages,omitempty"`
+	Demand  *Demand  `json:"demand,omitempty"`
+	Release *Release `json:"release,omitempty"`
+	Lie     string   `json:"lie,omitempty"`     // an answer that could not be parsed, or that the client rejected
+	Failure string   `json:"failure,omitempty"` // a crash or a stall
+	Note    string   `json:"note,omitempty"`    // such as a fault; not checked
+	End     bool     `json:"end,omitempty"`
+}
+
+// Start is the first event.
+type Start struct {
+	Version     int       `json:"version"`
+	Time        time.Time `json:"time"`
+	RegistryKey []byte    `json:"registry_key"`
+}
+
+// Sent is a write about to be sent for the first time. Its key had no record
+// when the history started, and nobody else writes it.
+type Sent struct {
+	Op          int    `json:"op"`
+	Key         Hex    `json:"key"`
+	Value       []byte `json:"value,omitempty"`
+	Delete      bool   `json:"delete,omitempty"`
+	IfAbsent    bool   `json:"if_absent,omitempty"`
+	IfValueHash Hex    `json:"if_value_hash,omitempty"`
+}
+
+// Result is how a write ended. It has one more each time that it is sent again
+// under its request id.
+type Result struct {
+	Op      int           `json:"op"`
+	Outcome string        `json:"outcome"`
+	Reason  client.Reason `json:"reason,omitempty"`
+	Epoch   uint64        `json:"epoch,omitempty"`
+}
+
+// Read is a question about a key or a range, with the proof or the refusal.
+type Read struct {
+	Key      Hex              `json:"key,omitempty"`
+	Range    *verify.Question `json:"range,omitempty"`
+	At       *uint64          `json:"at,omitempty"`        // the epoch asked for, unless the latest
+	MinEpoch uint64           `json:"min_epoch,omitempty"` // the oldest that may pass for the latest
+	Local    bool             `json:"local,omitempty"`     // Node had to use its own replica
+
+	Node    string `json:"node,omitempty"`
+	Refusal string `json:"refusal,omitempty"` // or any other reason for having no proof
+	Epoch   uint64 `json:"epoch,omitempty"`
+	Proof   []byte `json:"proof,omitempty"`
+}
+
+// Root is a signed root that a node gave for an epoch.
+type Root struct {
+	Node   string `json:"node,omitempty"`
+	Epoch  uint64 `json:"epoch"`
+	Signed []byte `json:"signed"`
+	// Consistency leads from the log of OldSize leaves, unless that is 0.
+	OldSize     uint64 `json:"old_size,omitempty"`
+	Consistency []Hex  `json:"consistency,omitempty"`
+}
+
+// Audit is every shard's commitment at one epoch, in key order.
+type Audit struct {
+	Node   string       `json:"node"`
+	Epoch  uint64       `json:"epoch"`
+	Shards []Commitment `json:"shards"`
+}
+
+// A Commitment is one shard's range and data commitment.
+type Commitment struct {
+	Shard uint32 `json:"shard"`
+	Lo    Hex    `json:"lo"`
+	Hi    Hex    `json:"hi"`
+	Data  []byte `json:"data"`
+}
+
+func (c *Commitment) forClient() client.Commitment {
+	out := client.Commitment{Shard: verify.Shard{Number: c.Shard, Lo: c.Lo, Hi: c.Hi}}
+	copy(out.Data[:], c.Data)
+	return out
+}
+
+// Pages is a piece of one shard's keys and value hashes, at the epoch of the last Audit.
+type Pages struct {
+	Node  string        `json:"node"`
+	Shard uint32        `json:"shard"`
+	First bool          `json:"first,omitempty"`
+	Last  bool          `json:"last,omitempty"`
+	Pages []client.Page `json:"pages"`
+}
+
+// A Demand says what the registry must do until the Release of its id. Only
+// someone who knows what state the cluster is in can make one.
+type Demand struct {
+	ID     int      `json:"id"`
+	Kind   Duty     `json:"kind"`
+	Keys   []Hex    `json:"keys,omitempty"`
+	Shards []uint32 `json:"shards,omitempty"`
+}
+
+// A Release ends a Demand.
+type Release struct {
+	ID int `json:"id"`
+	// Excused are the shards of a MustFreeze that were given new members meanwhile.
+	Excused []uint32 `json:"excused,omitempty"`
+}
+
+// A Duty is a kind of Demand.
+type Duty string
+
+// The duties.
+const (
+	// MustSeal means that a write to each of Keys is acknowledged.
+	MustSeal Duty = "seal"
+	// MustHold means that two nodes prove each of Keys from their own replicas,
+	// at an epoch no older than the key's last acknowledgement.
+	MustHold Duty = "hold"
+	// MustFreeze means that Shards have no quorum: roots keep coming, the shards'
+	// commitments stay as they are, and writes to Keys are refused. Keys[i] lies in Shards[i].
+	MustFreeze Duty = "freeze"
+)
+
+// A log appends events to a history. It is safe for concurrent use.
+type log struct {
+	mu      sync.Mutex
+	started time.Time
+	out     *bufio.Writer // keeps the first error for flush
+}
+
+func (l *log) add(e Event) {
+	e.Ms = time.Since(l.started).Milliseconds()
+	line, err := json.Marshal(e)
+	if err != nil {
+		panic(err)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, _ = l.out.Write(append(line, '\n'))
+}
+
+func (l *log) flush() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.out.Flush()
+}
+
+// events yields a history's events, of which the first is a Start. A last line
+// that was cut short is left out, since a recorder's machine can fail too.
+func events(r io.Reader) iter.Seq2[*Event, error] {
+	return func(yield func(*Event, error) bool) {
+		decoder := json.NewDecoder(r)
+		for line := 1; ; line++ {
+			e := new(Event)
+			err := decoder.Decode(e)
+			switch {
+			case line > 1 && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)):
+				return
+			case err != nil:
+				err = fmt.Errorf("line %d: %w", line, err)
+			case (line == 1) != (e.Start != nil):
+				err = fmt.Errorf("line %d: a history has one start, on its first line", line)
+			case line == 1 && e.Start.Version != Version:
+				err = fmt.Errorf("the history has version %d, and this program reads %d", e.Start.Version, Version)
+			}
+			if !yield(e, err) || err != nil {
+				return
+			}
+		}
+	}
+}

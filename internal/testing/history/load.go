@@ -1,0 +1,213 @@
+package history
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	mathrand "math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	driveInterval                       = 10 * time.Millisecond
+	maxWritesUnderWay, maxReadsUnderWay = 8192, 512
+
+	minValueBytes, usualValueBytes, maxValueBytes = 12, 100, 20_000
+	// maxRetries is how often a write in doubt is sent again.
+	maxRetries = 3
+	// maxReplayDelay bounds the wait before a settled write is sent again.
+	maxReplayDelay = 10 * time.Second
+	// maxHastyWait bounds how long the hasty client waits for an outcome.
+	maxHastyWait    = 3 * time.Second
+	maxEpochsBehind = 100
+	maxRangeRecords = 12
+)
+
+// drive starts Options.Rate calls a second, open loop, until ctx ends. It leaves
+// out those for which there is no room, and waits for the rest.
+func (r *Recorder) drive(ctx context.Context, limit int, do func(context.Context)) {
+	var running sync.WaitGroup
+	defer running.Wait()
+	room := make(chan struct{}, limit)
+	for started, done := time.Now(), 0; wait.For(ctx, driveInterval); {
+		for due := int(time.Since(started).Seconds() * float64(r.options.Rate)); done < due; done++ {
+			select {
+			case room <- struct{}{}:
+				running.Go(func() {
+					do(ctx)
+					<-room
+				})
+			default:
+			}
+		}
+	}
+}
+
+func oneIn(n int) bool { return mathrand.N(n) == 0 }
+
+func randomValue() []byte {
+	size := minValueBytes + mathrand.N(usualValueBytes)
+	if oneIn(500) {
+		size = pick([]int{0, maxValueBytes})
+	}
+	value := make([]byte, size)
+	_, _ = rand.Read(value)
+	return value
+}
+
+func (r *Recorder) randomWrite(ctx context.Context) {
+	if r.unproven.full() {
+		return
+	}
+	k, valueHash := r.keys.forWrite(r.layout.Load())
+	w := client.Write{Key: k.bytes, Delete: oneIn(8)}
+	if !w.Delete {
+		w.Value = randomValue()
+	}
+	if oneIn(3) {
+		if w.IfAbsent = valueHash == nil || oneIn(8); !w.IfAbsent {
+			w.IfValueHash = valueHash
+		}
+	}
+	o := r.begin(k, w)
+	if oneIn(5) {
+		brief, cancel := context.WithTimeout(ctx, mathrand.N(maxHastyWait))
+		o.send(brief, r.hasty)
+		cancel()
+	} else {
+		o.send(ctx, r.patient)
+	}
+	for try := 0; try < maxRetries && o.last.Outcome == client.Unknown && wait.For(ctx, retryInterval); try++ {
+		o.send(ctx, r.patient)
+	}
+	// A duplicate that arrives after other writes to the key must change nothing.
+	if o.last.Epoch != 0 && oneIn(10) && wait.For(ctx, mathrand.N(maxReplayDelay)) {
+		o.send(ctx, r.patient)
+	}
+}
+
+// An op is one write, however often it is sent.
+type op struct {
+	r       *Recorder
+	number  int
+	key     *key
+	write   client.Write
+	last    client.Result
+	settled bool
+}
+
+func (r *Recorder) begin(k *key, w client.Write) *op {
+	o := &op{r: r, number: int(r.ops.Add(1)), key: k, write: w}
+	sent := &Sent{Op: o.number, Key: w.Key, Value: w.Value, Delete: w.Delete, IfAbsent: w.IfAbsent}
+	if w.IfValueHash != nil {
+		sent.IfValueHash = w.IfValueHash[:]
+	}
+	r.keys.update(func() { k.writes, k.open = k.writes+1, k.open+1 })
+	r.log.add(Event{Sent: sent})
+	return o
+}
+
+// send sends the write, under its request id if it has one, and records the result.
+func (o *op) send(ctx context.Context, c *client.Client) client.Outcome {
+	r, k := o.r, o.key
+	results, err := c.Write(ctx, o.write)
+	switch {
+	case err == nil:
+		o.last, o.write.RetryOf = results[0], results[0].ID
+	case o.write.RetryOf == client.RequestID{}:
+		o.last = client.Result{Outcome: client.Refused, Reason: "not_sent"}
+	default:
+		return client.Unknown
+	}
+	r.roots.need(o.last.Epoch)
+	r.log.add(Event{Result: &Result{Op: o.number, Outcome: o.last.Outcome.String(), Reason: o.last.Reason, Epoch: o.last.Epoch}})
+	if o.settled || o.last.Outcome == client.Unknown {
+		return o.last.Outcome
+	}
+	o.settled = true
+	r.keys.update(func() {
+		if k.open--; o.last.Outcome != client.Sealed || o.last.Epoch < k.acknowledged {
+			return
+		}
+		k.acknowledged, k.valueHash = o.last.Epoch, new(sha256.Sum256(o.write.Value))
+		if o.write.Delete {
+			k.valueHash = nil
+		}
+		if c == r.patient {
+			k.patientSaw = max(k.patientSaw, o.last.Epoch)
+		}
+	})
+	if o.last.Outcome == client.Sealed {
+		r.unproven.add(&want{key: k.bytes, epoch: o.last.Epoch, exactly: true})
+	}
+	return o.last.Outcome
+}
+
+// randomRead asks the Go client, or else one node directly, so that the history
+// also has the answers that a client would have passed over.
+func (r *Recorder) randomRead(ctx context.Context) {
+	layout := r.layout.Load()
+	k, state := r.keys.forRead(layout)
+	read := &Read{Key: k.bytes}
+	if oneIn(4) {
+		read.At = new(r.roots.recent(maxEpochsBehind))
+	}
+	if oneIn(3) {
+		read.MinEpoch = state.patientSaw
+		r.readByClient(ctx, read)
+		if read.At == nil {
+			r.keys.update(func() { k.patientSaw = max(k.patientSaw, read.Epoch) })
+		}
+		return
+	}
+	path, query := httpwire.PathKey, httpwire.Query{Key: k.bytes}
+	if oneIn(8) {
+		q := verify.Question{Start: k.bytes[:1+mathrand.N(len(k.bytes))], Limit: 1 + mathrand.N(maxRangeRecords), KeysOnly: oneIn(2)}
+		read.Key, read.Range = nil, &q
+		path, query = httpwire.PathRange, httpwire.Query{Start: q.Start, Limit: uint64(q.Limit), KeysOnly: q.KeysOnly}
+	}
+	if read.At != nil {
+		query.Epoch = httpwire.Some(*read.At)
+	} else if oneIn(2) {
+		query.MinEpoch, read.MinEpoch = state.acknowledged, state.acknowledged
+	}
+	read.Node, read.Local = pick(layout.Nodes).URL, true
+	if nodes := holders(layout, k.bytes); len(nodes) > 0 && !oneIn(20) {
+		read.Node = pick(nodes)
+	}
+	var answer httpwire.Answer
+	if err := r.ask(ctx, read.Node, path, query, nil, &answer); err != nil {
+		read.Refusal = err.Error()
+	} else {
+		read.Epoch, read.Proof = answer.Epoch, answer.Proof
+	}
+	r.addRead(read)
+}
+
+// readByClient answers read through the patient client. It does not pass MinEpoch
+// on: that client must see its own writes, and never go back, by itself.
+func (r *Recorder) readByClient(ctx context.Context, read *Read) {
+	var options []client.ReadOption
+	if read.At != nil {
+		read.MinEpoch, options = 0, append(options, client.AtEpoch(*read.At))
+	}
+	if answer, err := r.patient.Get(ctx, read.Key, options...); err != nil {
+		read.Refusal = err.Error()
+	} else {
+		read.Node, read.Epoch, read.Proof = answer.Node, answer.Epoch, answer.Proof
+	}
+	r.addRead(read)
+}
+
+func (r *Recorder) addRead(read *Read) {
+	if read.Refusal == "" {
+		r.roots.need(read.Epoch)
+	}
+	r.log.add(Event{Read: read})
+}

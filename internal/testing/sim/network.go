@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// strayFactor is how many times MaxDelay a doubled or overtaken message may take.
+	strayFactor = 50
+	// callTimeout is how long a lost request or reply is waited for.
+	callTimeout = 3 * time.Second
+)
+
+var errUnreachable = errors.New("the peer is unreachable")
+
+// A Network carries encoded messages. Its fields may be changed at any time.
+type Network struct {
+	// A stream message that stays in order takes Distance, and up to MaxDelay more.
+	Distance, MaxDelay time.Duration
+	// Each message may be lost, doubled, or held back while others pass it.
+	LossPercent, DoublePercent, ReorderPercent int
+	// Blocked, if set, loses the messages, requests and replies for which it is true.
+	Blocked func(from, to wire.Peer, m wire.Message) bool
+
+	// Sent, if set, sees each stream message as it leaves its sender. It must
+	// copy what it keeps.
+	Sent func(from, to wire.Peer, m wire.Message)
+	// Received, if set, sees each stream message after a machine has taken it.
+	Received func(p *Process, m wire.Message)
+	// Outside, if set, gets the messages for peers that no process is running as.
+	Outside func(from, to wire.Peer, m wire.Message)
+
+	arrivals map[[2]wire.Peer]time.Duration // of each link's last message in order
+}
+
+// Send sends a stream message, as a machine's Env does.
+func (w *World) Send(from, to wire.Peer, m wire.Message) {
+	if w.Sent != nil {
+		w.Sent(from, to, m)
+	}
+	data := w.encode(m)
+	if w.loses(from, to, m) {
+		return
+	}
+	deliver := func() { w.deliver(from, to, w.decode(data)) }
+	if w.Chance(w.DoublePercent) {
+		w.After(w.UpTo(strayFactor*w.MaxDelay), deliver)
+	}
+	if w.Chance(w.ReorderPercent) {
+		w.After(w.UpTo(strayFactor*w.MaxDelay), deliver)
+		return
+	}
+	link := [2]wire.Peer{from, to}
+	w.arrivals[link] = max(w.arrivals[link], w.now+w.Distance+w.UpTo(w.MaxDelay))
+	w.After(w.arrivals[link]-w.now, deliver)
+}
+
+func (w *World) encode(m wire.Message) []byte {
+	data := wire.Append(nil, m)
+	w.Record(data)
+	return data
+}
+
+// decode gives each receiver bytes of its own, as a socket does.
+func (w *World) decode(data []byte) wire.Message {
+	m, err := wire.Decode(bytes.Clone(data))
+	if err != nil {
+		panic(err)
+	}
+	return m
+}
+
+func (w *World) loses(from, to wire.Peer, m wire.Message) bool {
+	return w.Blocked != nil && w.Blocked(from, to, m) || w.Chance(w.LossPercent)
+}
+
+func (w *World) deliver(from, to wire.Peer, m wire.Message) {
+	p := w.Find(to)
+	if p == nil {
+		if w.Outside != nil {
+			w.Outside(from, to, m)
+		}
+		return
+	}
+	p.boot.loop(func() {
+		if p.Machine.Receive(from, m); w.Received != nil {
+			w.Received(p, m)
+		}
+	})
+}
+
+// Find returns a process that is running as a peer, or nil. Of two, it returns either.
+func (w *World) Find(peer wire.Peer) (found *Process) {
+	for _, p := range w.processes {
+		if p.ID == peer && p.Machine != nil && (found == nil || w.Chance(50)) {
+			found = p
+		}
+	}
+	return found
+}
+
+// call has a peer answer a request in a job, and calls done once with the outcome.
+func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Message, error)) {
+	finished := false
+	finish := func(reply wire.Message, err error) {
+		if !finished {
+			finished = true
+			done(reply, err)
+		}
+	}
+	w.After(callTimeout, func() { finish(nil, errUnreachable) })
+	carry := func(from, to wire.Peer, m wire.Message, arrive func(wire.Message)) {
+		if data := w.encode(m); !w.loses(from, to, m) {
+			w.After(w.UpTo(w.MaxDelay), func() { arrive(w.decode(data)) })
+		}
+	}
+	carry(from, to, request, func(request wire.Message) {
+		p := w.Find(to)
+		if p == nil {
+			finish(nil, errUnreachable)
+			return
+		}
+		m := p.Machine
+		var reply wire.Message
+		p.Go(func() { reply = asReply(m.Answer(from, request)) }, func() {
+			carry(to, from, reply, func(reply wire.Message) {
+				if failure, ok := reply.(*wire.Failure); ok {
+					finish(nil, failure)
+				} else {
+					finish(reply, nil)
+				}
+			})
+		})
+	})
+}
+
+func asReply(reply wire.Message, err error) wire.Message {
+	if failure, ok := errors.AsType[*wire.Failure](err); ok {
+		return failure
+	} else if err != nil {
+		return &wire.Failure{Code: wire.Unavailable, Detail: "the peer failed"}
+	}
+	return reply
+}
+
+// hangUp tells those who can hear it that a killed process's connections broke.
+func (w *World) hangUp(peer wire.Peer) {
+	for _, p := range w.processes {
+		if b := p.boot; p.ID != peer && p.Machine != nil && !w.loses(peer, p.ID, nil) {
+			w.After(w.UpTo(w.MaxDelay), func() { b.loop(func() { p.Machine.PeerDown(peer) }) })
+		}
+	}
+}

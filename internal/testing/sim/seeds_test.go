@@ -1,0 +1,223 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/planner"
+)
+
+var (
+	seeds     = flag.Uint64("seeds", 16, "how many seeds to run")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+)
+
+func randomLayout(seed uint64) layout {
+	r := rand.New(rand.NewPCG(seed, 0))
+	return layout{
+		sealers:     []int{3, 3, 3, 5}[r.IntN(4)],
+		nodes:       3 + r.IntN(3),
+		shards:      1 + r.IntN(3),
+		pageRecords: 2 + r.IntN(8),
+		interval:    []time.Duration{time.Second / 2, time.Second, time.Second, 2 * time.Second}[r.IntN(4)],
+		window:      []uint64{3, 8, 150}[r.IntN(3)],
+		memoryBytes: []int64{32 << 10, 256 << 10, 1 << 20}[r.IntN(3)],
+		planner:     []func(*cluster) sealer.Planner{newPlanner, newRestless}[r.IntN(2)],
+		scaling: wire.Scaling{
+			SplitWrites: []int{0, 8}[r.IntN(2)], MirrorReads: r.IntN(2), ReplaceAfter: time.Duration(r.IntN(3)) * time.Second,
+		},
+	}
+}
+
+func newPlanner(c *cluster) sealer.Planner { return planner.New(c.genesis.Settings, shape) }
+
+// restless is a Planner that splits, moves and mirrors at random, whatever state
+// the nodes are in. The ledger must keep that safe.
+type restless struct{ *cluster }
+
+func newRestless(c *cluster) sealer.Planner { return restless{c} }
+
+func (r restless) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Change) {
+	c := r.cluster
+	for _, shard := range shardsOf(s) {
+		if c.writeGap == 0 || !c.Chance(50) {
+			continue
+		}
+		change := ledger.Change{Shard: shard.Shard, Generation: shard.Generation, Node: pick(c, c.nodes).ID, HoldsSeq: shard.Cut.Seq}
+		change.Kind = pick(c, []ledger.ChangeKind{
+			ledger.ReserveSplit, ledger.CancelSplit, ledger.AddLearner, ledger.AddLearner, ledger.AddMirror, ledger.Dismiss, ledger.Prefer,
+		})
+		for _, learner := range shard.Learners {
+			if voice, holds := h.Holds(s, shard.Shard, learner); holds {
+				change.Kind, change.Node, change.Holders = ledger.Swap, pick(c, shard.Members), []ledger.Voice{voice}
+			}
+		}
+		changes = append(changes, change)
+	}
+	return changes
+}
+
+// runSeed runs clients amid random faults, and then requires progress. Each seed
+// uses only some kinds of fault, so that those few meet each other often.
+func runSeed(t *testing.T, seed uint64) *cluster { return runLayout(t, seed, randomLayout(seed)) }
+
+func runLayout(t *testing.T, seed uint64, l layout) *cluster {
+	c := newCluster(t, seed, l)
+	c.Tell("%+v", c.layout)
+	c.MaxDelay = pick(c, []time.Duration{time.Millisecond, 10 * time.Millisecond, 60 * time.Millisecond})
+	for _, p := range c.all() {
+		p.CoreCount = 1 + c.Rand.IntN(3)
+		p.JobTime = pick(c, []time.Duration{time.Millisecond, 5 * time.Millisecond, 40 * time.Millisecond})
+	}
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if c.writeGap > 0 && seed%2 == 0 && c.Chance(1) {
+			feignOverrun(m, pick(c, c.current).Shard)
+		}
+	}
+	c.startWriting(c.interval / 3)
+	c.startReading(c.interval / 2)
+	var kinds []fault
+	for range 1 + c.Rand.IntN(6) {
+		kinds = append(kinds, pick(c, faults))
+	}
+	gap := pick(c, []time.Duration{c.interval, 2 * c.interval, 4 * c.interval})
+	end := time.Duration(8+c.Rand.IntN(20)) * c.interval
+	for c.Run(c.UpTo(4 * c.interval)); c.Now() < end; c.Run(c.UpTo(2 * gap)) {
+		if undo := pick(c, kinds)(c, c.victim()); undo != nil {
+			c.After(min(c.UpTo(pick(c, []time.Duration{2, 6, 12})*c.interval), end-c.Now()), undo)
+		}
+	}
+	if c.Chance(40) {
+		disaster(c, nil)
+	}
+	c.heal()
+	c.settle()
+	if c.Chance(50) {
+		c.outlast(c.victim())
+	}
+	return c
+}
+
+// outlast requires that every shard takes writes while one process stays faulty.
+func (c *cluster) outlast(p *process) {
+	c.t.Helper()
+	c.Run(c.UpTo(c.interval))
+	switch kind := c.Rand.IntN(8); kind {
+	case 0:
+		p.stop()
+	case 1, 2:
+		c.Tell("%v's disk stalls: %v, fills up: %v", p.ID, kind == 1, kind == 2)
+		p.Disk.Stalled, p.Disk.Full = kind == 1, kind == 2
+	default:
+		c.cutLinks(20+c.Rand.IntN(60), func(from, to wire.Peer) bool { return from == p.ID || to == p.ID })
+	}
+	c.Run(c.UpTo(c.interval))
+	c.putToEachShard()
+}
+
+func (c *cluster) putToEachShard() {
+	c.t.Helper()
+	var keys [][]byte
+	for _, s := range c.current {
+		keys = append(keys, append(slices.Clone(s.Lo), '!'))
+	}
+	c.put(keys...)
+}
+
+// victim favours the processes whose loss matters most.
+func (c *cluster) victim() *process {
+	if primary := pick(c, c.current).Primary; primary != 0 && c.Chance(30) {
+		return c.process(primary)
+	}
+	if c.Chance(70) {
+		return pick(c, c.nodes)
+	}
+	return pick(c, c.sealers)
+}
+
+// settle stops the clients, and requires that every shard takes a write, that
+// every process catches up, and that each replica's records are the model's.
+func (c *cluster) settle() {
+	c.t.Helper()
+	c.writeGap, c.readGap = 0, 0
+	c.putToEachShard()
+	c.everyReplicaServes()
+	c.windowIsProvable()
+}
+
+func (c *cluster) everyReplicaServes() {
+	c.t.Helper()
+	// Latent damage shows only now, and takes another round.
+	for deadline := c.Now() + patience; ; c.seals(1) {
+		c.await("every process to catch up", func() bool {
+			return !slices.ContainsFunc(c.all(), func(p *process) bool { return !c.caughtUp(p) })
+		})
+		epoch := c.epoch()
+		var refusal error
+		for _, s := range c.epochs[epoch].shards {
+			for _, id := range s.Followers() {
+				if err := c.ask(c.process(id), c.recount(epoch, s)); err != nil {
+					refusal = fmt.Errorf("%v does not serve shard %d at epoch %d: %w", id, s.Shard, epoch, err)
+				}
+			}
+		}
+		if refusal == nil {
+			return
+		} else if c.Now() > deadline {
+			c.t.Fatalf("at %v: %v\n%s", c.Now(), refusal, c.describe())
+		}
+	}
+}
+
+// windowIsProvable requires that, at a few epochs of the window, some node proves
+// a key (R16). History is not repaired, so that holds only if no disk lost any.
+func (c *cluster) windowIsProvable() {
+	c.t.Helper()
+	if slices.ContainsFunc(c.nodes, func(p *process) bool { return p.harmedAt != 0 }) {
+		return
+	}
+	served := c.nodes[0].node().Reads().Newest().Epoch - 1
+	for range 8 {
+		epoch, key := served-c.Rand.Uint64N(min(c.window-1, served)), keyName(c.Rand.IntN(keyCount))
+		var refusals []error
+		proved := slices.ContainsFunc(c.nodes, func(p *process) bool {
+			refusals = append(refusals, c.ask(p, c.keyAt(epoch, key)))
+			return refusals[len(refusals)-1] == nil
+		})
+		if !proved && epoch+c.window > c.epoch() {
+			c.t.Fatalf("at %v: R16: no node proves %s at epoch %d: %q\n%s", c.Now(), key, epoch, refusals, c.describe())
+		}
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := runSeed(t, seed)
+			t.Logf("%d epochs, %d shards, %d writes acknowledged, %d proofs, trace %016x",
+				c.epoch(), len(c.current), c.acknowledged, c.proofs, c.Trace())
+		})
+	}
+}
+
+func TestASeedReplays(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/4); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if got, want := runSeed(t, seed).Trace(), runSeed(t, seed).Trace(); got != want {
+				t.Errorf("the second run's trace is %x, and the first's %x", got, want)
+			}
+		})
+	}
+}

@@ -1,0 +1,139 @@
+// Package audit recomputes a root from every shard's commitment, and each
+// commitment from the shard's records (promise 2 and condition 9).
+package audit
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254"
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// shardsPerCore is how many shards are audited at once for each core, so that
+// the cores have work while replies travel.
+const shardsPerCore = 3
+
+// Options say how deep an audit goes.
+type Options struct {
+	Full     bool // recompute each commitment from the records
+	KeysOnly bool // with Full: take value hashes in place of values
+	// Progress, unless nil, is told of each shard that a full audit finishes.
+	Progress func(done, total int)
+}
+
+// A Report says what an audit covered.
+type Report struct {
+	client.Basis
+	Shards         int
+	Pages, Records int // only in a full audit
+}
+
+// Run audits one epoch. An error that wraps client.ErrBadProof is a finding;
+// any other means that the audit could not be finished.
+func Run(ctx context.Context, c *client.Client, options Options, when ...client.ReadOption) (Report, error) {
+	params := c.Verifier().Key().Params()
+	var report Report
+	var shards []client.Commitment
+	err := c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
+		report.Basis, report.Shards, shards = at, len(claimed), claimed
+		return CheckCommitments(params, at.Root, claimed)
+	}, when...)
+	if err != nil || !options.Full {
+		return report, err
+	}
+	var mu sync.Mutex
+	done := 0
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsPerCore * runtime.GOMAXPROCS(0))
+	for _, shard := range shards {
+		group.Go(func() error {
+			r := NewRecount(params, shard.Shard, options.KeysOnly)
+			if err := r.fetch(ctx, c, report.Epoch, shard); err != nil {
+				return fmt.Errorf("shard %d at epoch %d: %w", shard.Number, report.Epoch, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			report.Pages, report.Records, done = report.Pages+r.Pages(), report.Records+r.Records(), done+1
+			if options.Progress != nil {
+				options.Progress(done, len(shards))
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	return report, err
+}
+
+// CheckTiling returns nil only if the shards, in key order, are different ones
+// and own every key once.
+func CheckTiling(params scheme.Params, shards []verify.Shard) error {
+	seen := map[uint32]bool{}
+	for _, s := range shards {
+		if uint64(s.Number) >= uint64(params.Shards()) || seen[s.Number] {
+			return fmt.Errorf("shard number %d is repeated or out of range", s.Number)
+		}
+		seen[s.Number] = true
+	}
+	return page.CheckTiling(shards, func(s verify.Shard) (uint32, []byte, []byte) { return s.Number, s.Lo, s.Hi })
+}
+
+// Shards returns the shard of each commitment.
+func Shards(commitments []client.Commitment) []verify.Shard {
+	shards := make([]verify.Shard, len(commitments))
+	for i, c := range commitments {
+		shards[i] = c.Shard
+	}
+	return shards
+}
+
+// CheckCommitments returns nil only if the shards' ranges tile the key space,
+// and their deeds and data add up to root.
+func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Commitment) error {
+	if err := CheckTiling(params, Shards(shards)); err != nil {
+		return err
+	}
+	var data bn254.G1Jac
+	var deeds terms
+	for _, s := range shards {
+		var point scheme.Point
+		if _, err := point.SetBytes(s.Data[:]); err != nil {
+			return fmt.Errorf("shard %d: %w", s.Number, err)
+		}
+		data.AddMixed(&point)
+		deeds.add(params.DeedField(s.Number), params.Deed(s.Lo, s.Hi))
+	}
+	total := deeds.sum()
+	total.FromJacobian(data.AddMixed(&total))
+	if got := verify.Root(total.Bytes()); got != root {
+		return fmt.Errorf("the commitments add up to %v, and the root is %v", got, root)
+	}
+	return nil
+}
+
+// terms are multiples of base points, which are given by their field elements.
+type terms struct {
+	bases   [][2]fp.Element
+	scalars []scheme.Scalar
+}
+
+func (t *terms) add(base [2]fp.Element, scalar scheme.Scalar) {
+	t.bases, t.scalars = append(t.bases, base), append(t.scalars, scalar)
+}
+
+func (t *terms) sum() scheme.Point {
+	points := make([]scheme.Point, len(t.bases))
+	curve.MapToG1(points, t.bases)
+	var out [1]scheme.Point
+	curve.Sums(out[:], []curve.Sum{{Points: points, Scalars: t.scalars}})
+	return out[0]
+}

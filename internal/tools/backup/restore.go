@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/tools/importer"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// maxRecordsAhead bounds the records that wait for the importer.
+const maxRecordsAhead = 256
+
+// A Span is a range of keys, and the part from which they are restored.
+type Span struct {
+	Lo, Hi []byte
+	From   *Export
+	part   verify.Shard
+}
+
+// Plan covers the key space with e's parts. Where one is missing it takes the
+// keys from older, an earlier export of the same registry, unless that is nil.
+func Plan(e, older *Export) ([]Span, error) {
+	if older != nil && older.Signed.Epoch > e.Signed.Epoch {
+		return nil, fmt.Errorf("%s is of epoch %d, which is after %s's %d", older.Dir, older.Signed.Epoch, e.Dir, e.Signed.Epoch)
+	}
+	var spans []Span
+	for _, shard := range e.Shards {
+		span := Span{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard}
+		if _, err := os.Stat(partPath(e.Dir, shard.Number)); errors.Is(err, fs.ErrNotExist) && older != nil {
+			// Shards only split, so one earlier shard had all these keys.
+			i := slices.IndexFunc(older.Shards, func(s verify.Shard) bool { return page.Within(shard.Lo, s.Lo, s.Hi) })
+			span.From, span.part = older, older.Shards[i]
+			if !bytes.Equal(page.MinBound(span.part.Hi, shard.Hi), shard.Hi) {
+				return nil, damaged(fmt.Errorf("no shard of %s covers shard %d", older.Dir, shard.Number))
+			}
+		} else if err != nil {
+			return nil, fmt.Errorf("the export lacks shard %d: %w", shard.Number, err)
+		}
+		spans = append(spans, span)
+	}
+	return spans, nil
+}
+
+// RestoreEvents follow a Restore.
+type RestoreEvents struct {
+	Checked  Progress // spans, before any is written
+	Written  Progress // records
+	Compared Progress // spans, afterwards
+}
+
+// Restored says what a Restore did.
+type Restored struct {
+	Records int    // that the new registry holds
+	Written int    // by this run
+	Epoch   uint64 // of the new registry, by which it held them all
+}
+
+// Restore writes the spans' records to c's registry, and proves that it then
+// holds those and no others. It writes nothing unless every part verifies and
+// the registry holds only records from them, so it may be repeated.
+//
+// The registry must have another id than the exported one. Its roots are then
+// those of another log, and no published epoch gets a second (R4).
+func Restore(ctx context.Context, c *client.Client, spans []Span, events RestoreEvents) (Restored, error) {
+	if c.Verifier().Key().ID() == spans[0].From.verifier.Key().ID() {
+		return Restored{}, errors.New("the config names the registry that was exported, or one with its opening key; restore needs a new registry")
+	}
+	root, err := c.Root(ctx)
+	if err != nil {
+		return Restored{}, err
+	}
+	r := restoring{c, spans, root.Epoch}
+	records, missing, err := r.count(ctx, events.Checked)
+	if err != nil || missing == 0 {
+		return Restored{Records: records, Epoch: r.epoch}, err
+	}
+	summary, err := r.write(ctx, func(sealed int) { events.Written(sealed, missing) })
+	if err != nil {
+		return Restored{}, err
+	}
+	r.epoch = max(r.epoch, summary.Epoch)
+	if _, missing, err = r.count(ctx, events.Compared); err == nil && missing > 0 {
+		err = fmt.Errorf("%d records are still missing; run the restore again", missing)
+	}
+	return Restored{Records: records, Written: summary.Sealed, Epoch: r.epoch}, err
+}
+
+type restoring struct {
+	target *client.Client
+	spans  []Span
+	epoch  uint64 // the oldest at which to read the target
+}
+
+func (r restoring) count(ctx context.Context, progress Progress) (records, missing int, err error) {
+	var all, lacking atomic.Int64
+	err = inParallel(ctx, r.spans, progress, func(ctx context.Context, s Span) error {
+		return r.compare(ctx, s, func(_ *verify.Record, held bool) {
+			if all.Add(1); !held {
+				lacking.Add(1)
+			}
+		})
+	})
+	return int(all.Load()), int(lacking.Load()), err
+}
+
+// write imports the missing records, from many spans at once so that the load
+// falls on many shards.
+func (r restoring) write(ctx context.Context, sealed func(int)) (importer.Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source := &feed{records: make(chan importer.Record, maxRecordsAhead)}
+	go func() {
+		defer close(source.records)
+		source.err = inParallel(ctx, r.spans, func(int, int) {}, func(ctx context.Context, s Span) error {
+			return r.compare(ctx, s, func(record *verify.Record, held bool) {
+				if held {
+					return
+				}
+				select {
+				case source.records <- importer.Record{Key: record.Key, Value: record.Value}:
+				case <-ctx.Done():
+				}
+			})
+		})
+	}()
+	var unsealed error
+	summary, err := importer.Run(ctx, r.target, source, importer.Events{
+		Unsealed: func(record importer.Record, result client.Result) {
+			unsealed = cmp.Or(unsealed, fmt.Errorf("the write of key %.80q ended %v (%v); run the restore again", record.Key, result.Outcome, result.Reason))
+			cancel()
+		},
+		Progress: func(s importer.Summary) { sealed(s.Sealed) },
+	})
+	return summary, cmp.Or(unsealed, err)
+}
+
+// A feed is an importer.Source. Its err is set before records is closed.
+type feed struct {
+	records chan importer.Record
+	err     error
+}
+
+func (f *feed) Next() (importer.Record, error) {
+	if record, ok := <-f.records; ok {
+		return record, nil
+	}
+	return importer.Record{}, cmp.Or(f.err, io.EOF)
+}
+
+// compare visits each of a span's records, and says whether the target holds
+// it. It fails if the target holds any other record in the span.
+func (r restoring) compare(ctx context.Context, s Span, visit func(record *verify.Record, held bool)) error {
+	next, stop := iter.Pull2(r.target.Range(ctx, verify.Question{Start: s.Lo, End: s.Hi, KeysOnly: true}, client.MinEpoch(r.epoch)))
+	defer stop()
+	held := cursor{next: next}
+	err := s.From.withPart(s.part, func(p *part) error {
+		for records, err := range p.records(s.From.verifier, s.From.Signed.Root) {
+			if err := cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			for i := range records {
+				record := &records[i]
+				if !page.Within(record.Key, s.Lo, s.Hi) {
+					continue
+				}
+				h := held.peek()
+				if held.err != nil {
+					return nil
+				}
+				same := h != nil && bytes.Compare(h.Key, record.Key) <= 0
+				if same && (!bytes.Equal(h.Key, record.Key) || h.ValueHash != record.ValueHash) {
+					return nil
+				} else if same {
+					held.records = held.records[1:]
+				}
+				visit(record, same)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if h := held.peek(); h != nil {
+		return fmt.Errorf("the new registry has a record under the key %.80q that the export has not; restore needs an empty registry", h.Key)
+	}
+	return held.err
+}
+
+// A cursor walks the records of a range.
+type cursor struct {
+	next    func() (*client.Segment, error, bool)
+	records []verify.Record
+	err     error
+}
+
+// peek returns the first record that is left, or nil at the end or after an error.
+func (c *cursor) peek() *verify.Record {
+	for len(c.records) == 0 {
+		segment, err, ok := c.next()
+		if c.err = cmp.Or(c.err, err); !ok || err != nil {
+			return nil
+		}
+		c.records = segment.Records
+	}
+	return &c.records[0]
+}

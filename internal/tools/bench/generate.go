@@ -1,0 +1,209 @@
+package bench
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+)
+
+// A Spec describes a generated load.
+type Spec struct {
+	Seed     uint64
+	Records  int // to preload
+	Duration time.Duration
+	// WriteRate and ReadRate are requests a second.
+	WriteRate, ReadRate float64
+	PreloadRate         float64 // 0 for as fast as the cluster takes it
+	ValueBytes          int     // on average
+	Keys                Keys
+	Prefix              []byte // that all the Keys have
+	// Part of Parts load machines. Each sends its share, on keys of its own.
+	Part, Parts int
+	// OwnRange keeps each part's keys in its share of all byte strings, as a prefix does
+	// a publisher's. The Keys must start with eight random bytes.
+	OwnRange bool
+	// Round tells apart the runs on one preload, so that each inserts new keys.
+	Round int
+	Lanes int
+}
+
+// Keys gives the key with a number. Different numbers give different keys.
+type Keys func(seed, number uint64) []byte
+
+// RandomKeys are the prefix followed by random bytes, size bytes in all.
+func RandomKeys(prefix []byte, size int) Keys {
+	return func(seed, number uint64) []byte {
+		var r rand.PCG
+		r.Seed(mix(seed), mix(number))
+		return appendRandom(append(make([]byte, 0, size), prefix...), &r, size-len(prefix))
+	}
+}
+
+// AscendingKeys are the prefix followed by the number in decimal.
+func AscendingKeys(prefix []byte) Keys {
+	return func(seed, number uint64) []byte {
+		return fmt.Appendf(nil, "%s%08x/%019d", prefix, uint32(seed), number)
+	}
+}
+
+// NamedKeys are names from a list, each followed by "@" and a version.
+func NamedKeys(names []string) Keys {
+	return func(seed, number uint64) []byte {
+		name, version := names[mix(number)%uint64(len(names))], number
+		return fmt.Appendf(nil, "%s@%d.%d.%d", name, version>>spaceShift, uint16(seed), version&(1<<spaceShift-1))
+	}
+}
+
+// Key numbers fall into spaces: the preload, then for each round its inserts
+// and the keys that are only asked for.
+const spaceShift = 40
+
+// mix is the finalizer of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+func (s *Spec) key(space, n int) []byte {
+	key := s.Keys(s.Seed, uint64(space)<<spaceShift|uint64(n*s.Parts+s.Part))
+	if s.OwnRange {
+		binary.BigEndian.PutUint64(key, s.within(s.Part, binary.BigEndian.Uint64(key)))
+	}
+	return key
+}
+
+// within scales a place among all keys down to the same place in a part's range.
+func (s *Spec) within(part int, place uint64) uint64 {
+	width := math.MaxUint64 / uint64(s.Parts)
+	offset, _ := bits.Mul64(place, width)
+	return uint64(part)*width + offset
+}
+
+// bounds returns a range that has all of this part's keys.
+func (s *Spec) bounds() (start, end []byte) {
+	if !s.OwnRange {
+		return s.Prefix, page.PrefixEnd(s.Prefix)
+	}
+	return binary.BigEndian.AppendUint64(nil, s.within(s.Part, 0)), binary.BigEndian.AppendUint64(nil, s.within(s.Part+1, 0))
+}
+
+func (s *Spec) preloaded(n int) []byte { return s.key(0, n) }
+func (s *Spec) inserted(n int) []byte  { return s.key(2*s.Round+1, n) }
+func (s *Spec) absent(n int) []byte    { return s.key(2*s.Round+2, n) }
+
+// ownRecords returns how many records this part preloads.
+func (s *Spec) ownRecords() int { return (s.Records - s.Part + s.Parts - 1) / s.Parts }
+
+func (s *Spec) put(r *rand.Rand, key []byte) Op {
+	return Op{Kind: Put, Key: key, ValueSeed: r.Uint64(), ValueSize: s.ValueBytes/2 + r.IntN(s.ValueBytes+1)}
+}
+
+// zipf draws a preloaded key's number by Zipf's law with exponent 0.99, by
+// inverting the continuous distribution on [0.5, n+0.5).
+func (s *Spec) zipf(r *rand.Rand) int {
+	const power = 1 - 0.99
+	lo, hi := math.Pow(0.5, power), math.Pow(float64(s.ownRecords())+0.5, power)
+	rank := int(math.Pow(lo+r.Float64()*(hi-lo), 1/power) + 0.5)
+	return max(0, min(rank-1, s.ownRecords()-1))
+}
+
+// stream returns lanes that between them hold count operations, rate a second.
+// Each operation has randomness of its own, so the lanes do not affect the load.
+func (s *Spec) stream(id, count int, rate float64, op func(r *rand.Rand, n int) Op) []iter.Seq[Op] {
+	lanes := make([]iter.Seq[Op], s.Lanes)
+	for lane := range lanes {
+		lanes[lane] = func(yield func(Op) bool) {
+			var source rand.PCG
+			r := rand.New(&source)
+			for n := lane; n < count; n += s.Lanes {
+				source.Seed(mix(s.Seed+uint64(id)), mix(uint64(n*s.Parts+s.Part)))
+				next := op(r, n)
+				next.At = time.Duration(float64(n) / rate * float64(time.Second))
+				if !yield(next) {
+					return
+				}
+			}
+		}
+	}
+	return lanes
+}
+
+func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
+	paced := func(id int, rate float64, op func(*rand.Rand, int) Op) []iter.Seq[Op] {
+		rate /= float64(s.Parts)
+		return s.stream(2*s.Round+id, int(rate*s.Duration.Seconds()), rate, op)
+	}
+	start, end := s.bounds()
+	preloadRate := cmp.Or(s.PreloadRate, math.Inf(1)) / float64(s.Parts)
+	return Load{
+		Start: start, End: end,
+		Preload:      s.stream(0, s.ownRecords(), preloadRate, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
+		Run:          append(paced(1, s.WriteRate, write), paced(2, s.ReadRate, read)...),
+		Duration:     s.Duration,
+		PreloadCount: s.ownRecords(),
+		ReadCount:    int(s.ReadRate*s.Duration.Seconds()) / s.Parts,
+		Round:        s.Round,
+	}
+}
+
+// write is 70% inserts, 25% updates by Zipf's law, and 5% deletes.
+func (s *Spec) write(r *rand.Rand, n int) Op {
+	switch percent := r.IntN(100); {
+	case percent < 70:
+		return s.put(r, s.inserted(n))
+	case percent < 95:
+		return s.put(r, s.preloaded(s.zipf(r)))
+	}
+	return Op{Kind: Delete, Key: s.preloaded(r.IntN(s.ownRecords()))}
+}
+
+// oldestRead is how many epochs back a read may go. It is inside the default window.
+const oldestRead = 140
+
+// Registry returns the registry load. Its reads are 58% records by Zipf's law,
+// 40% absent keys and 2% ranges of 100, and one in ten names an older epoch.
+func (s *Spec) Registry() Load {
+	return s.load(s.write, func(r *rand.Rand, n int) (op Op) {
+		switch percent := r.IntN(100); {
+		case percent < 58:
+			op = Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
+		case percent < 98:
+			op = Op{Kind: GetAbsent, Key: s.absent(n)}
+		default:
+			op = Op{Kind: Range, Key: s.preloaded(r.IntN(s.ownRecords())), Limit: 100}
+		}
+		if r.IntN(10) == 0 {
+			op.EpochsBehind = 1 + r.IntN(oldestRead)
+		}
+		return op
+	})
+}
+
+// HotShard returns the hot-shard load, given Keys that fall in one shard. Half
+// of its reads are of records, drawn evenly or by Zipf's law, and half of absent keys.
+func (s *Spec) HotShard(zipf bool) Load {
+	return s.load(s.write, func(r *rand.Rand, n int) Op {
+		switch {
+		case r.IntN(2) == 0:
+			return Op{Kind: GetAbsent, Key: s.absent(n)}
+		case zipf:
+			return Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
+		}
+		return Op{Kind: Get, Key: s.preloaded(r.IntN(s.ownRecords()))}
+	})
+}
+
+// Append returns a load that only inserts, and reads what it preloaded.
+func (s *Spec) Append() Load {
+	return s.load(func(r *rand.Rand, n int) Op { return s.put(r, s.inserted(n)) }, func(r *rand.Rand, _ int) Op {
+		return Op{Kind: Get, Key: s.preloaded(r.IntN(s.ownRecords()))}
+	})
+}

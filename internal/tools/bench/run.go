@@ -1,0 +1,366 @@
+package bench
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+const (
+	// The preload is sent in groups, with at most preloadWindow writes under way.
+	preloadGroup  = 512
+	preloadWindow = 1 << 19
+	// preloadPatience is for how long a preloaded write is sent again.
+	preloadPatience = 2 * time.Minute
+	connectAhead    = 40 * time.Second
+	// pace is the step in which due operations are sent.
+	pace = time.Millisecond
+)
+
+// Options say how to run a Load.
+type Options struct {
+	// SkipPreload is for a cluster that has it already. Untouched says that no
+	// run has changed it since, so that it can be checked.
+	SkipPreload, Untouched bool
+	// SkipSurvey leaves the servers' figures to another load machine.
+	SkipSurvey bool
+	// StartAt, unless zero, is when several load machines start together.
+	StartAt time.Time
+	// VerifyShare is the share of proofs to verify, chosen after they arrive.
+	VerifyShare  float64
+	BatchedReads bool
+	// WritePatience is client.Options.WritePatience for the timed run.
+	WritePatience time.Duration
+	// Progress is told how far the preload is, and Interim of each Interval of the run.
+	Progress func(done, total int)
+	Interval time.Duration
+	Interim  func(Figures)
+}
+
+type runner struct {
+	options Options
+	client  *client.Client
+	ledger  *ledger
+	meter   meter
+
+	start         time.Time
+	first, newest atomic.Uint64 // epochs since the run began
+	underWay      sync.WaitGroup
+	reading       atomic.Int64
+
+	mu       sync.Mutex
+	failures map[string]int
+}
+
+// Run sends a load and reports on it. Wrong answers are in the report, and are no error.
+func Run(ctx context.Context, config client.Config, load Load, options Options) (*Report, error) {
+	r := &runner{options: options, ledger: newLedger(), failures: map[string]int{}}
+	began := time.Now()
+	if !options.SkipPreload {
+		if err := r.preload(ctx, config, load); err != nil {
+			return nil, fmt.Errorf("preload: %w", err)
+		}
+	}
+	report := &Report{PreloadSeconds: time.Since(began).Round(time.Millisecond).Seconds()}
+
+	var err error
+	r.client, err = client.New(config, client.Options{
+		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32, WritePatience: options.WritePatience,
+		OnBadAnswer: func(_ string, err error) { r.wrong(err.Error()) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer r.client.Close()
+	before, err := r.prepare(ctx, load)
+	if err != nil {
+		return nil, err
+	}
+	r.send(ctx, load)
+	after, err := r.survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report.Figures = r.meter.reading().since(&reading{}, max(load.Duration, pace))
+	report.Sealed, report.Reads = r.meter.sealed.Load(), r.meter.read.Load()
+
+	r.readBack(ctx, load)
+	if wrong := r.ledger.wrongAnswers(slices.Concat(load.Preload, load.Run)); wrong > 0 {
+		r.failures["wrong: not what was acknowledged"] = int(wrong)
+		r.meter.wrong.Add(wrong)
+	}
+	report.WrongAnswers, report.ProofsVerified = r.meter.wrong.Load(), r.meter.verified.Load()
+	report.MeanProofBytes = r.meter.proofBytes.Load() / max(1, report.Reads)
+	report.ServerCPUSeconds, report.ServersLost = after.cpuSince(before)
+	if report.ServerCPUSeconds > 0 {
+		report.SealedPerCPU = math.Round(float64(report.Sealed) / report.ServerCPUSeconds)
+	}
+	report.ServerMemoryBytes, report.MedianSlotsUsed, report.Failures = after.memoryBytes(), before.medianSlotsUsed(), r.failures
+	return report, ctx.Err()
+}
+
+func (op *Op) write() client.Write {
+	if op.Kind == Delete {
+		return client.Write{Key: op.Key, Delete: true}
+	}
+	return client.Write{Key: op.Key, Value: op.appendValue(make([]byte, 0, op.ValueSize))}
+}
+
+// preload makes each write when it is due and the cluster takes it, and waits for the seals.
+func (r *runner) preload(ctx context.Context, config client.Config, load Load) error {
+	c, err := client.New(config, client.Options{WritePatience: preloadPatience})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	var done atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(preloadWindow / preloadGroup)
+	submit := func(writes []client.Write) {
+		group.Go(func() error {
+			results, err := c.Write(ctx, writes...)
+			for i, result := range results {
+				if result.Outcome != client.Sealed && result.Outcome != client.Superseded {
+					return fmt.Errorf("a write ended %v: %s", result.Outcome, result.Reason)
+				}
+				r.ledger.wrote(&writes[i], result)
+			}
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.options.Progress(int(done.Add(int64(len(writes)))), load.PreloadCount)
+			return err
+		})
+	}
+	began := time.Now()
+	eachLane(load.Preload, func(lane iter.Seq[Op]) {
+		var writes []client.Write
+		for op := range lane {
+			if writes = append(writes, op.write()); len(writes) == preloadGroup {
+				sleepUntil(ctx, began.Add(op.At))
+				submit(writes)
+				writes = nil
+			}
+			if ctx.Err() != nil {
+				return
+			}
+		}
+		if len(writes) > 0 {
+			submit(writes)
+		}
+	})
+	return group.Wait()
+}
+
+func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
+	var wg sync.WaitGroup
+	for _, lane := range lanes {
+		wg.Go(func() { f(lane) })
+	}
+	wg.Wait()
+}
+
+// prepare does everything that comes between the preload and the first request.
+func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
+	// Connections that were made long before the start would be closed as idle.
+	sleepUntil(ctx, r.options.StartAt.Add(-connectAhead))
+	if err := r.client.Connect(ctx, load.Start, load.End); err != nil {
+		return nil, err
+	}
+	root, err := r.client.Root(ctx)
+	if err == nil {
+		// The node asked may be an epoch behind the end of the preload.
+		root, err = r.client.Root(ctx, client.MinEpoch(root.Epoch+1))
+	}
+	if err != nil {
+		return nil, err
+	}
+	// The same writes again would change nothing, and so cost little, and the checks
+	// would take what the first run left for wrong answers.
+	if load.Round > 0 && load.wasRun(func(key []byte) []byte { return r.valueOf(ctx, key) }) {
+		return nil, fmt.Errorf("round %d was already run on this preload; choose a new one", load.Round)
+	}
+	if r.options.SkipPreload && r.options.Untouched {
+		if err := r.assumePreload(ctx, load, root.Epoch); err != nil {
+			return nil, err
+		}
+	}
+	r.first.Store(root.Epoch)
+	if late := time.Since(r.options.StartAt); !r.options.StartAt.IsZero() && late > 0 {
+		return nil, fmt.Errorf("ready %v after the time to start", late.Round(time.Millisecond))
+	}
+	// The survey takes a moment, and must not count the CPU time of the wait.
+	sleepUntil(ctx, r.options.StartAt.Add(-statsTimeout))
+	before, err := r.survey(ctx)
+	sleepUntil(ctx, r.options.StartAt)
+	if err == nil {
+		root, err = r.client.Root(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.newest.Store(root.Epoch)
+	return before, nil
+}
+
+// assumePreload enters an earlier command's preload in the ledger. It looks for
+// each lane's last record, since every missing one would count as a wrong answer.
+func (r *runner) assumePreload(ctx context.Context, load Load, epoch uint64) error {
+	var missing atomic.Bool
+	eachLane(load.Preload, func(lane iter.Seq[Op]) {
+		var w client.Write
+		for op := range lane {
+			w = op.write()
+			r.ledger.add(w.Key, w.Value, !w.Delete, epoch, sealedWrite)
+		}
+		if w.Key != nil && !bytes.Equal(r.valueOf(ctx, w.Key), w.Value) {
+			missing.Store(true)
+		}
+	})
+	if missing.Load() {
+		return errors.New("the preload is missing or incomplete; first run this with --duration 0 and no --round")
+	}
+	return nil
+}
+
+func sleepUntil(ctx context.Context, t time.Time) { wait.For(ctx, time.Until(t)) }
+
+// send runs the timed part, and waits for the last answer.
+func (r *runner) send(ctx context.Context, load Load) {
+	r.start = time.Now()
+	watching, stop := context.WithCancel(ctx)
+	var watchers sync.WaitGroup
+	watchers.Go(func() { r.followRoots(watching) })
+	watchers.Go(func() { r.reportIntervals(watching) })
+	eachLane(load.Run, func(lane iter.Seq[Op]) { r.sendLane(ctx, lane) })
+	r.underWay.Wait()
+	stop()
+	watchers.Wait()
+}
+
+// sendLane sends each operation at its time, whatever has become of the earlier ones.
+func (r *runner) sendLane(ctx context.Context, lane iter.Seq[Op]) {
+	var (
+		writes []client.Write
+		times  []time.Duration
+		now    time.Duration
+	)
+	for op := range lane {
+		if op.At > now {
+			r.submit(ctx, writes, times)
+			writes, times = nil, nil
+			if wait := op.At - time.Since(r.start); wait > pace {
+				sleepUntil(ctx, r.start.Add(op.At))
+			} else if wait > 0 {
+				time.Sleep(pace)
+			}
+			if now = time.Since(r.start); ctx.Err() != nil {
+				return
+			}
+		}
+		if op.Kind == Put || op.Kind == Delete {
+			writes, times = append(writes, op.write()), append(times, op.At)
+		} else {
+			r.startRead(ctx, op)
+		}
+	}
+	r.submit(ctx, writes, times)
+}
+
+func (r *runner) submit(ctx context.Context, writes []client.Write, times []time.Duration) {
+	if len(writes) == 0 {
+		return
+	}
+	r.underWay.Add(len(writes))
+	done := func(i int, result client.Result) {
+		defer r.underWay.Done()
+		r.ledger.wrote(&writes[i], result)
+		switch result.Outcome {
+		case client.Sealed:
+			r.meter.sealed.Add(1)
+		case client.Superseded:
+			r.meter.superseded.Add(1)
+		case client.Unknown:
+			r.meter.unknown.Add(1)
+			fallthrough
+		default:
+			r.fail(acks, fmt.Sprintf("write %v: %s", result.Outcome, result.Reason))
+			return
+		}
+		r.meter.latency[acks].add(time.Since(r.start) - times[i])
+	}
+	if err := r.client.Submit(ctx, writes, done); err != nil {
+		for i := range writes {
+			done(i, client.Result{Outcome: client.Refused, Reason: client.Reason(err.Error())})
+		}
+	}
+}
+
+// Causes of failure are cut to maxCauseBytes, and at most maxCauses are told apart.
+const (
+	maxCauses     = 20
+	maxCauseBytes = 200
+)
+
+func (r *runner) noteCause(cause string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if cause = cause[:min(len(cause), maxCauseBytes)]; r.failures[cause] == 0 && len(r.failures) >= maxCauses {
+		cause = "others"
+	}
+	r.failures[cause]++
+}
+
+func (r *runner) fail(timing int, cause string) {
+	r.meter.latency[timing].fail()
+	r.noteCause(cause)
+}
+
+func (r *runner) wrong(cause string) {
+	r.meter.wrong.Add(1)
+	r.noteCause("wrong: " + cause)
+}
+
+// followRoots times each root as a client would see it come.
+func (r *runner) followRoots(ctx context.Context) {
+	last := time.Now()
+	for ctx.Err() == nil {
+		root, err := r.client.Root(ctx, client.MinEpoch(r.newest.Load()+1))
+		if err != nil {
+			sleepUntil(ctx, time.Now().Add(10*pace))
+			continue
+		}
+		r.newest.Store(root.Epoch)
+		r.meter.latency[rootGaps].add(time.Since(last))
+		r.meter.latency[rootAges].add(time.Since(root.Time))
+		last = time.Now()
+	}
+	r.meter.latency[rootGaps].add(time.Since(last))
+}
+
+func (r *runner) reportIntervals(ctx context.Context) {
+	if r.options.Interval <= 0 {
+		return
+	}
+	last := &reading{}
+	for at := r.options.Interval; ; at += r.options.Interval {
+		if sleepUntil(ctx, r.start.Add(at)); ctx.Err() != nil {
+			return
+		}
+		now := r.meter.reading()
+		figures := now.since(last, r.options.Interval)
+		figures.Seconds, last = at.Seconds(), now
+		r.options.Interim(figures)
+	}
+}

@@ -1,0 +1,108 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// read describes all that a file yields: records, bad lines, and a fatal error.
+func read(input string, format Format) string {
+	source, err := Open(strings.NewReader(input), format)
+	var out []string
+	for err == nil {
+		var r Record
+		r, err = source.Next()
+		if bad, ok := errors.AsType[*LineError](err); ok {
+			out, err = append(out, "bad "+bad.Error()), nil
+		} else if err == nil {
+			out = append(out, fmt.Sprintf("%d:%q=%q", r.Line, r.Key, r.Value))
+		}
+	}
+	if !errors.Is(err, io.EOF) {
+		out = append(out, "stop "+err.Error())
+	}
+	return strings.Join(out, " ")
+}
+
+func utf16(text string, order unicode.Endianness, mark unicode.BOMPolicy) string {
+	encoded, _ := unicode.UTF16(order, mark).NewEncoder().String(text)
+	return encoded
+}
+
+var files = []struct {
+	name, input string
+	format      Format
+	want        string // what read's result starts with, if it ends in "..."; else all of it
+}{
+	{"empty", " \n", Auto, ""},
+	{"JSON Lines", "{\"key\":\"a\",\"value\":\"1\\n\"}\r\n\r\n{\"KEY\":\"b\",\"value\":\"\",\"more\":1}", Auto, `1:"a"="1\n" 3:"b"=""`},
+	{"JSON hex", `{"key_hex":"00ff","value_hex":""}`, Auto, `1:"\x00\xff"=""`},
+	{"JSON that is no string", `{"key":1.50,"value":{"a": [1]}}`, Auto, `1:"1.50"="{\"a\": [1]}"`},
+	{"JSON bad lines", "{\"key\":\"a\"}\nnull\n{\"key\":\"\",\"value\":\"\"}\n{\"key\":\"b\",\"value\":null}\n{\"key\":\"c\",\"value\":\"3\"}", Auto,
+		`bad line 1: it has no value bad line 2: it is not a JSON object bad line 3: the key has 0 bytes; keys have 1 to 1024 bad line 4: value is null 5:"c"="3"`},
+	{"JSON cut short", `{"key":"a","val`, Auto, "bad line 1: it is not one JSON object..."},
+	{"JSON half a pair", `{"key":"\ud83d","value":""}`, Auto, "bad line 1: key has half of a UTF-16 surrogate pair"},
+	{"JSON replacement character", `{"key":"\uFFFD","value":""}`, Auto, "1:\"\ufffd\"=\"\""},
+	{"JSON array", `[{"key":"a"}]`, Auto, "stop line 1 starts a JSON array..."},
+	{"CSV", "\ufeff\r\n Value ,n,KEY\r\n\"x,\"\"\ny\",1,a\r\n,,\r\n\r\n 007 ,2,b", Auto, `3:"a"="x,\"\ny" 7:"b"=" 007 "`},
+	{"CSV with semicolons", "key;value\na;1,5\n", Auto, `2:"a"="1,5"`},
+	{"CSV with spaces after commas", "key, value\na, \"1, 5\"\n", Auto, `2:"a"="1, 5"`},
+	{"CSV hex", "key_hex,value\nff,x\nf,y\n", Auto, `2:"\xff"="x" bad line 3: key_hex...`},
+	{"CSV field counts", "key,value\na\nb,1,5\nc,\n", Auto, `bad line 2: it has 1 fields, and the header has 2 bad line 3: it has 3 fields, and the header has 2 4:"c"=""`},
+	{"CSV open quote", "key,value\na,1\nb,\"2\nc,3\n", Auto, `2:"a"="1" stop line 3: extraneous or missing "...`},
+	{"CSV in Latin-1", "key,value\ncaf\xe9,1\n", Auto, "bad line 2: it is not UTF-8..."},
+	{"CSV without a header", "a,1\n", Auto, "stop line 1: want a header..."},
+	{"CSV with a line for Excel", "sep=;\r\nkey;value\r\na;1,5\r\n", Auto, `3:"a"="1,5"`},
+	{"CSV with a title", "Packages,\n,\nkey,value\na,1\n", Auto, "stop the header is on line 3; delete the lines above it"},
+	{"workbook", "PK\x03\x04\x14\x00", Auto, "stop the file is a workbook..."},
+	{"CSV with two key columns", "key,Key,value\n", Auto, "stop line 1: want a header..."},
+	{"CSV with old line ends", "key,value\ra,1\r", Auto, "stop lines end with a carriage return..."},
+	{"TSV", "key\tvalue\na\t{\"b\":1}\nc\t\n", Auto, `2:"a"="{\"b\":1}" 3:"c"=""`},
+	{"TSV quote is ambiguous", "key\tvalue\na\t\"x\"\n", Auto, "stop line 2: the field..."},
+	{"TSV quote as data", "key\tvalue\na\t\"x\"\n", TSV, `2:"a"="\"x\""`},
+	{"TSV quote as quoting", "key\tvalue\na\t\"x\"\n", CSV, `2:"a"="x"`},
+	{"UTF-16LE", utf16("key\tvalue\r\né\t😀\r\n", unicode.LittleEndian, unicode.UseBOM), Auto, `2:"é"="😀"`},
+	{"UTF-16BE", utf16(`{"key":"é","value":""}`, unicode.BigEndian, unicode.UseBOM), Auto, `1:"é"=""`},
+	{"UTF-16 without a mark", utf16("key,value\n", unicode.LittleEndian, unicode.IgnoreBOM), Auto, "stop line 1 has NUL bytes..."},
+}
+
+func TestSources(t *testing.T) {
+	for _, f := range files {
+		got := read(f.input, f.format)
+		if start, partial := strings.CutSuffix(f.want, "..."); got != f.want && (!partial || !strings.HasPrefix(got, start)) {
+			t.Errorf("%s:\n got %s\nwant %s", f.name, got, f.want)
+		}
+	}
+}
+
+func TestLongLines(t *testing.T) {
+	long := strings.Repeat("x", maxLineBytes+1)
+	for input, want := range map[string]string{
+		"key\tvalue\na\t" + long + "\nb\t2":                          `bad line 2: it is longer than 8388608 bytes 3:"b"="2"`,
+		"key,value\na," + long + long + "\nb,2":                      "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\n" + strings.Repeat("\n", maxLineBytes+1) + "b,2": "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\na," + long[:wire.MaxValueBytes+1] + "\nb,2":      `bad line 2: the value has 1048577 bytes; values have at most 1048576 3:"b"="2"`,
+	} {
+		if got := read(input, Auto); got != want {
+			t.Errorf("got %.200s, want %s", got, want)
+		}
+	}
+}
+
+func FuzzSource(f *testing.F) {
+	for _, file := range files {
+		f.Add(file.input)
+	}
+	f.Fuzz(func(t *testing.T, input string) {
+		if got := read(input, Auto); strings.Contains(got, `:""=`) && !strings.Contains(input, `=`) {
+			t.Errorf("a record has an empty key: %s", got)
+		}
+	})
+}
