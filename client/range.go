@@ -154,12 +154,12 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 // segment only if it is the one that a plain scan would need next.
 type readAhead struct {
 	*read
-	spans []span // in key order
+	spans []prefetch // in key order
 	width int
 }
 
-// A span yields the segments that start before hi, from where the span before it ends.
-type span struct {
+// A prefetch yields the segments that start before hi, from where the one before it ends.
+type prefetch struct {
 	hi       []byte
 	segments chan *Segment
 	stop     context.CancelFunc
@@ -199,7 +199,7 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 			}
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s := span{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
+		s := prefetch{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
 		if len(a.spans) < nearShards {
 			close(s.near)
 		}
@@ -209,7 +209,7 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 }
 
 // fill stops at the first error, which the plain scan then meets and reports.
-func (r *read) fill(ctx context.Context, into span, q verify.Question) {
+func (r *read) fill(ctx context.Context, into prefetch, q verify.Question) {
 	defer close(into.segments)
 	for {
 		s, err := r.segment(ctx, q)

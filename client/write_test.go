@@ -16,8 +16,8 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 )
 
-// A step is how a primary treats one attempt.
-type step func(writes []wire.Write, apply func() []wire.Result) []wire.Result
+// A treatment is how a primary treats one attempt.
+type treatment func(writes []wire.Write, apply func() []wire.Result) []wire.Result
 
 func honest(_ []wire.Write, apply func() []wire.Result) []wire.Result { return apply() }
 
@@ -30,14 +30,14 @@ func lostReply(_ []wire.Write, apply func() []wire.Result) []wire.Result {
 
 func silent([]wire.Write, func() []wire.Result) []wire.Result { return []wire.Result{} }
 
-func answer(outcome wire.Outcome, reason wire.Reason) step {
+func answer(outcome wire.Outcome, reason wire.Reason) treatment {
 	return func(writes []wire.Write, _ func() []wire.Result) []wire.Result {
 		return slices.Repeat([]wire.Result{{Outcome: outcome, Reason: reason}}, len(writes))
 	}
 }
 
-// script takes one step for each attempt, and repeats the last.
-func script(steps ...step) faults {
+// script takes one treatment for each attempt, and repeats the last.
+func script(steps ...treatment) faults {
 	return faults{write: func(writes []wire.Write, apply func() []wire.Result) []wire.Result {
 		next := steps[0]
 		if len(steps) > 1 {
@@ -51,24 +51,24 @@ func TestOutcomes(t *testing.T) {
 	noQuorum, tooOld := answer(wire.Refused, wire.NoQuorum), answer(wire.Unknown, wire.IDTooOld)
 	for _, test := range []struct {
 		name    string
-		steps   []step
+		steps   []treatment
 		outcome client.Outcome
 		reason  client.Reason
 		applied int
 	}{
-		{"sealed", []step{honest}, client.Sealed, "", 1},
-		{"superseded", []step{answer(wire.Superseded, 0)}, client.Superseded, "", 0},
-		{"overload passes", []step{answer(wire.Refused, wire.Overloaded), honest}, client.Sealed, "", 1},
-		{"a lost reply is applied once", []step{lostReply, honest}, client.Sealed, "", 1},
-		{"a lost request", []step{lostRequest, honest}, client.Sealed, "", 1},
-		{"no result", []step{silent, honest}, client.Sealed, "", 1},
-		{"only refusals", []step{noQuorum}, client.Refused, client.NoQuorum, 0},
-		{"forbidden is final", []step{answer(wire.Refused, wire.Forbidden), honest}, client.Refused, client.Forbidden, 0},
-		{"R6: refusals after a lost reply", []step{lostReply, noQuorum}, client.Unknown, client.NoQuorum, 1},
-		{"R6: forbidden after unknown", []step{answer(wire.Unknown, wire.TimedOut), answer(wire.Refused, wire.Forbidden)}, client.Unknown, client.Forbidden, 0},
-		{"a failed condition settles a doubt", []step{lostRequest, answer(wire.Refused, wire.ConditionFailed)}, client.Refused, client.ConditionFailed, 0},
-		{"R7: an old id that was never in doubt", []step{tooOld, honest}, client.Sealed, "", 1},
-		{"R7: an old id in doubt", []step{lostReply, tooOld, honest}, client.Unknown, "id_too_old", 1},
+		{"sealed", []treatment{honest}, client.Sealed, "", 1},
+		{"superseded", []treatment{answer(wire.Superseded, 0)}, client.Superseded, "", 0},
+		{"overload passes", []treatment{answer(wire.Refused, wire.Overloaded), honest}, client.Sealed, "", 1},
+		{"a lost reply is applied once", []treatment{lostReply, honest}, client.Sealed, "", 1},
+		{"a lost request", []treatment{lostRequest, honest}, client.Sealed, "", 1},
+		{"no result", []treatment{silent, honest}, client.Sealed, "", 1},
+		{"only refusals", []treatment{noQuorum}, client.Refused, client.NoQuorum, 0},
+		{"forbidden is final", []treatment{answer(wire.Refused, wire.Forbidden), honest}, client.Refused, client.Forbidden, 0},
+		{"R6: refusals after a lost reply", []treatment{lostReply, noQuorum}, client.Unknown, client.NoQuorum, 1},
+		{"R6: forbidden after unknown", []treatment{answer(wire.Unknown, wire.TimedOut), answer(wire.Refused, wire.Forbidden)}, client.Unknown, client.Forbidden, 0},
+		{"a failed condition settles a doubt", []treatment{lostRequest, answer(wire.Refused, wire.ConditionFailed)}, client.Refused, client.ConditionFailed, 0},
+		{"R7: an old id that was never in doubt", []treatment{tooOld, honest}, client.Sealed, "", 1},
+		{"R7: an old id in doubt", []treatment{lostReply, tooOld, honest}, client.Unknown, "id_too_old", 1},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()

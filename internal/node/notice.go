@@ -121,7 +121,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		s.Evict()
 		s.splitAt, s.splitDue, s.quorum = nil, false, n.hasQuorum(s)
 		if s.Leads() {
-			n.rounds.Surprise()
+			n.rounds.ResetEstimate()
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||

@@ -44,7 +44,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 	n.counts.LateBatches += uint64(missed)
 	if missed*missedPart > expected {
-		n.rounds.Surprise()
+		n.rounds.ResetEstimate()
 	}
 }
 

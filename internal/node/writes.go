@@ -83,7 +83,7 @@ func (n *Node) countHeld() {
 			}
 		}
 	}
-	n.throttle.Review(backlog, n.env.Now())
+	n.throttle.SetBacklog(backlog, n.env.Now())
 }
 
 // Submit offers writes to the shards that this node leads. It does not block,

@@ -21,12 +21,12 @@ const (
 
 type complaint struct {
 	wire.Complaint
-	by ledger.Voice
+	by ledger.NodeBoot
 	at time.Duration
 }
 
-// A grievance is the complaints about one generation of one shard.
-type grievance struct {
+// complaints are those about one generation of one shard.
+type complaints struct {
 	generation uint64
 	since      time.Duration
 	notBefore  time.Duration
@@ -38,14 +38,14 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	if shard == nil || c.Generation != shard.Generation || !slices.Contains(shard.Members, from.ID) {
 		return
 	}
-	g := s.grievances[c.Shard]
+	g := s.complaintsByShard[c.Shard]
 	if g == nil || g.generation != c.Generation {
-		g = &grievance{generation: c.Generation, since: now}
-		s.grievances[c.Shard] = g
+		g = &complaints{generation: c.Generation, since: now}
+		s.complaintsByShard[c.Shard] = g
 	}
 	g.complaints = append(slices.DeleteFunc(g.complaints, func(old complaint) bool {
 		return old.by.Node == from.ID || now-old.at > complaintLife || !s.ledger.IsCurrent(old.by)
-	}), complaint{c, from.Voice(), now})
+	}), complaint{c, from.CurrentBoot(), now})
 	if len(g.complaints) < 2 || now < g.notBefore {
 		return
 	}

@@ -65,7 +65,7 @@ func (h *history) put(e *pastEpoch) {
 	h.epochs = append(h.epochs, e)
 }
 
-// remember caches an epoch that is being shown, without its guests' openings.
+// remember caches an epoch that is being shown, without its nodes' openings.
 func (s *Sealer) remember(e *epoch) {
 	head := &e.state.Head
 	s.history.tail.Add(&verify.SignedRoot{Header: head.Header(), Checkpoint: verify.Checkpoint{Size: head.Epoch + 1}, Inclusion: head.Inclusion})

@@ -23,8 +23,8 @@ const (
 	resendAfter = 500 * time.Millisecond
 )
 
-// A guest is a node that calls this sealer its home.
-type guest struct {
+// A nodeSession is the state of a node that calls this sealer its home.
+type nodeSession struct {
 	node  wire.Peer
 	boot  wire.Boot // of its reports; zero if it has only said Hello
 	heard time.Duration
@@ -37,8 +37,8 @@ type guest struct {
 }
 
 type home struct {
-	guests    map[wire.Peer]*guest
-	guestList []*guest // in order of arrival
+	sessions    map[wire.Peer]*nodeSession
+	sessionList []*nodeSession // in order of arrival
 
 	outbox    queue
 	recent    queue // the reports relayed since the last seal
@@ -89,14 +89,14 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			s.tellBoot(node)
 			return
 		}
-		s.guest(from)
+		s.session(from)
 		s.outbox.add(wire.Relayed{Node: from, Hello: m})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
 			return
 		}
-		s.takeReport(s.guest(from), m)
+		s.takeReport(s.session(from), m)
 	}
 }
 
@@ -104,20 +104,20 @@ func (s *Sealer) tellBoot(n *ledger.Node) {
 	s.env.Send(n.ID, &wire.BootIs{Boot: n.Boot, Count: n.BootCount})
 }
 
-// greet tells the guests among registrations how they fared.
+// greet tells the nodes among registrations how they fared.
 func (s *Sealer) greet(registrations []ledger.Registration) {
 	for _, r := range registrations {
-		if s.guests[r.Node] != nil {
+		if s.sessions[r.Node] != nil {
 			s.tellBoot(s.ledger.Node(r.Node))
 		}
 	}
 }
 
-func (s *Sealer) guest(p wire.Peer) *guest {
-	g := s.guests[p]
+func (s *Sealer) session(p wire.Peer) *nodeSession {
+	g := s.sessions[p]
 	if g == nil {
-		g = &guest{node: p}
-		s.guests[p], s.guestList = g, append(s.guestList, g)
+		g = &nodeSession{node: p}
+		s.sessions[p], s.sessionList = g, append(s.sessionList, g)
 	}
 	g.heard = s.env.Now()
 	return g
@@ -126,15 +126,15 @@ func (s *Sealer) guest(p wire.Peer) *guest {
 // dropSilentGuests forgets the nodes that have died or moved to another home.
 func (s *Sealer) dropSilentGuests() {
 	oldest := s.env.Now() - health.Silence(s.interval())
-	s.guestList = slices.DeleteFunc(s.guestList, func(g *guest) bool {
+	s.sessionList = slices.DeleteFunc(s.sessionList, func(g *nodeSession) bool {
 		if g.heard < oldest {
-			delete(s.guests, g.node)
+			delete(s.sessions, g.node)
 		}
 		return g.heard < oldest
 	})
 }
 
-func (s *Sealer) takeReport(g *guest, r *wire.Report) {
+func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 	next := r.Epoch + 1 // NoEpoch makes this zero.
 	if g.boot != r.Boot || next > g.next || s.env.Now()-g.notified > resendAfter {
 		g.boot, g.next = r.Boot, next
@@ -156,13 +156,13 @@ func (s *Sealer) takeReport(g *guest, r *wire.Report) {
 	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
 }
 
-// assign tells guests of the grants that have just committed.
+// assign tells nodes of the grants that have just committed.
 func (s *Sealer) assign(granted []uint32) {
 	var order []wire.Peer
 	shards := map[wire.Peer][]uint32{}
 	for _, shard := range granted {
 		for _, p := range s.ledger.Shard(shard).Holders() {
-			if s.guests[p] == nil {
+			if s.sessions[p] == nil {
 				continue
 			}
 			if shards[p] == nil {

@@ -49,11 +49,11 @@ type leadership struct {
 	// How long the checks took for the coming seal, and for the last.
 	checkTime, lastCheckTime time.Duration
 
-	pending    ledger.Entry // what the next tick proposes
-	grievances map[uint32]*grievance
-	handbacks  map[uint32]handback
-	draft      draftPlan
-	overrun    bool // a shard without mirrors has been reported so
+	pending           ledger.Entry // what the next tick proposes
+	complaintsByShard map[uint32]*complaints
+	handbacks         map[uint32]handback
+	draft             draftPlan
+	overrun           bool // a shard without mirrors has been reported so
 }
 
 // gather takes what a home relayed. It may come just before this sealer knows
@@ -75,9 +75,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
-			s.health.Hear(node.Voice(), m.Report)
+			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
-				s.pool.add(state, node.Voice(), &m.Report.Attestations[i])
+				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i])
 			}
 			s.hearHeat(m.Report.Heat)
 			for _, c := range m.Report.Complaints {

@@ -22,7 +22,7 @@ const openStretch = 256
 type view struct {
 	shards []*ledger.Shard // by number
 	top    *commitment.Top
-	// openings are those that the guests were expected to need, by shard number.
+	// openings are those that the nodes were expected to need, by shard number.
 	openings []commitment.Opening
 	byKey    func() []*ledger.Shard
 }
@@ -92,7 +92,7 @@ type epoch struct {
 type notices struct {
 	sealed       *ledger.State // the newest that the log has committed
 	built, shown *epoch
-	due          []*guest
+	due          []*nodeSession
 
 	building, notifying bool
 }
@@ -109,7 +109,7 @@ func (s *Sealer) build() {
 	s.dropSilentGuests()
 	next, previous := &epoch{state: s.sealed}, s.built
 	var wanted []uint32
-	for _, g := range s.guestList {
+	for _, g := range s.sessionList {
 		if n := next.state.Node(g.node); n != nil {
 			wanted = append(wanted, n.Holds...)
 		}
@@ -145,20 +145,20 @@ func (s *Sealer) show() {
 	s.built = s.shown
 	s.remember(s.shown)
 	s.publish()
-	for _, g := range s.guestList {
+	for _, g := range s.sessionList {
 		s.markDue(g)
 	}
 }
 
 // markDue queues a Notice for g if it lacks the shown epoch and may have it.
-func (s *Sealer) markDue(g *guest) {
+func (s *Sealer) markDue(g *nodeSession) {
 	if !g.due && s.owes(g) {
 		g.due, s.due = true, append(s.due, g)
 	}
 }
 
 // owes applies R11: a boot hears only of epochs sealed after it was registered.
-func (s *Sealer) owes(g *guest) bool {
+func (s *Sealer) owes(g *nodeSession) bool {
 	if s.shown == nil || g.boot == 0 || g.next > s.shown.state.Epoch {
 		return false
 	}
@@ -166,7 +166,7 @@ func (s *Sealer) owes(g *guest) bool {
 	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch
 }
 
-// notify sends the shown epoch to the guests that are due.
+// notify sends the shown epoch to the nodes that are due.
 func (s *Sealer) notify() {
 	if s.notifying || len(s.due) == 0 {
 		return

@@ -27,7 +27,7 @@ type Planner interface {
 type Reliever interface {
 	// Relieve returns the first mirrors of the shards that are overrun. Its calls
 	// overlap neither each other nor Plan's.
-	Relieve(state *ledger.State, health *health.Tracker) []ledger.Relief
+	Relieve(state *ledger.State, health *health.Tracker) []ledger.FirstMirrors
 }
 
 const (
@@ -123,10 +123,10 @@ func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, cuts []l
 	if state.Epoch < last.epoch+last.gap || s.health.Steady(state, preferred) < steadyEpochs*s.interval() {
 		return changes
 	}
-	voice, holds := s.health.Holds(state, shard.Shard, preferred)
+	nodeBoot, holds := s.health.Holds(state, shard.Shard, preferred)
 	seq := shard.Cut.Seq
 	if i, sealing := slices.BinarySearchFunc(cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {
-		voice, holds = s.pool.attester(&cuts[i], preferred)
+		nodeBoot, holds = s.pool.attester(&cuts[i], preferred)
 		seq = cuts[i].Head.Seq
 	}
 	if !holds {
@@ -138,7 +138,7 @@ func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, cuts []l
 	}
 	s.handbacks[shard.Shard] = next
 	return append(changes, ledger.Change{
-		Kind: ledger.HandBack, Shard: shard.Shard, Generation: shard.Generation, Holders: []ledger.Voice{voice}, HoldsSeq: seq,
+		Kind: ledger.HandBack, Shard: shard.Shard, Generation: shard.Generation, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: seq,
 	})
 }
 
@@ -149,10 +149,10 @@ func (s *Sealer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.
 	if !state.Outlived(shard.Left[0]) {
 		return changes
 	}
-	var holders []ledger.Voice
+	var holders []ledger.NodeBoot
 	for _, member := range shard.Members {
-		if voice, holds := s.health.Holds(state, shard.Shard, member); holds {
-			holders = append(holders, voice)
+		if nodeBoot, holds := s.health.Holds(state, shard.Shard, member); holds {
+			holders = append(holders, nodeBoot)
 		}
 	}
 	if len(holders) < 2 {

@@ -23,15 +23,15 @@ const (
 // A claim is an attestation that waits for its partner and for the seal.
 type claim struct {
 	*wire.Attestation
-	by      ledger.Voice
+	by      ledger.NodeBoot
 	verdict verdict
 }
 
 // A pool holds the claims of each shard number.
-type pool []pile
+type pool []shardClaims
 
-// A pile is one shard's claims, in order of arrival.
-type pile struct {
+// shardClaims are one shard's claims, in order of arrival.
+type shardClaims struct {
 	claims []*claim
 	// Since the ledger last changed, pruned says that the dead claims were dropped,
 	// and seen that unchecked has nothing more to find.
@@ -67,7 +67,7 @@ func (c *claim) agrees(d *claim) bool {
 	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
 }
 
-func (p pool) add(s *ledger.State, by ledger.Voice, a *wire.Attestation) {
+func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
 	c, shard := &claim{Attestation: a, by: by}, s.Shard(a.Shard)
 	if shard == nil || !c.live(s, shard) {
 		return
@@ -157,11 +157,11 @@ func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
 }
 
 // attester returns the boot of node that attested cut, if one did.
-func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.Voice, bool) {
+func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool) {
 	for _, c := range p[cut.Shard].claims {
 		if c.by.Node == node && c.Head == cut.Head && c.Data == cut.Data {
 			return c.by, true
 		}
 	}
-	return ledger.Voice{}, false
+	return ledger.NodeBoot{}, false
 }

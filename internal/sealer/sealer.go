@@ -97,9 +97,9 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		health:  health.NewTracker(env.Now, config.Settings.EpochInterval),
 	}
-	s.guests, s.tallies = map[wire.Peer]*guest{}, map[uint64]*tally{}
+	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
-	s.grievances, s.handbacks = map[uint32]*grievance{}, map[uint32]handback{}
+	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.seats = config.Settings.Sealers
 	s.newestKey.Store(key)
 	s.public.Store(&public{})

@@ -249,8 +249,8 @@ func TestPlannedMove(t *testing.T) {
 	w := planned(t, func(s *ledger.State, h *health.Tracker) []ledger.Change {
 		shard := s.Shard(0)
 		change := ledger.Change{Kind: ledger.AddLearner, Generation: shard.Generation, Node: 4}
-		if voice, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
-			change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, 3, []ledger.Voice{voice}, shard.Cut.Seq
+		if nodeBoot, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
+			change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, 3, []ledger.NodeBoot{nodeBoot}, shard.Cut.Seq
 		}
 		return []ledger.Change{change}
 	})

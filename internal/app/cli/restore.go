@@ -35,7 +35,7 @@ func restoreCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Span, err error) {
+func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
 	config, err := client.LoadConfig(oldConfig)
 	if err != nil {
 		return nil, nil, err

@@ -162,7 +162,7 @@ func (w *watch) showStart() error {
 	}{"start", w.State.Records(), at}, "watching %s, starting %v", what, at)
 }
 
-func (w *watch) showStep(step *monitor.Step) error {
+func (w *watch) showStep(step *monitor.Update) error {
 	out := bufio.NewWriterSize(w.stdout, 1<<16)
 	records := rangePrinter{app: w.app, question: verify.Question{KeysOnly: w.KeysOnly}}
 	for i := range step.Changes {

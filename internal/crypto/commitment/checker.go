@@ -83,7 +83,7 @@ type byDigit [scheme.MaxLevels][scheme.MaxRadix]weighted
 
 // sum sets e.a[i+1] to the sum of level i's points, and returns the sum of all
 // points times their digits. It also runs what b holds.
-func (d *byDigit) sum(b *batch, e *equation) (timesDigits Point) {
+func (d *byDigit) sum(b *sumSet, e *equation) (timesDigits Point) {
 	sums := make([]Point, len(d)*scheme.MaxRadix)
 	for i := range d {
 		for digit, w := range &d[i] {
@@ -166,7 +166,7 @@ func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
 	}
 	var (
 		e            equation
-		work         batch
+		work         sumSet
 		roots, minus Point
 	)
 	work.move(&roots, []Point{root}, []Scalar{total})
@@ -203,7 +203,7 @@ func (c *Checker) deedPoints(tops []SealedTop) []Point {
 	for i, k := range unmapped {
 		k.base = bases[i]
 	}
-	var b batch
+	var b sumSet
 	for i, t := range tops {
 		if k, deed := &known[i], c.params.Deed(t.Lo, t.Hi); k.deed != deed {
 			k.deed, k.point = deed, Point{}

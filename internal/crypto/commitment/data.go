@@ -20,7 +20,7 @@ type Move struct {
 // MoveData returns D_s after each move. It is all that a backup computes.
 func MoveData(moves []Move) ([]Point, error) {
 	data := make([]Point, len(moves))
-	b := batches.Get().(*batch)
+	b := batches.Get().(*sumSet)
 	for i, m := range moves {
 		d := diff(m.From, m.To)
 		bases, err := b.columns(m.Slice, Bases, d.slots)
@@ -68,7 +68,7 @@ func diffWithin(from, to Vector, lo, hi int) difference {
 	return d
 }
 
-// A keyedDifference has the keys of its slots too, until its batch has run.
+// A keyedDifference has the keys of its slots too, until its sumSet has run.
 type keyedDifference struct {
 	difference
 	bases, keys []Point
@@ -80,7 +80,7 @@ func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slo
 // lastKey returns each slot's W of the last level.
 func (d *keyedDifference) lastKey() []Point { return d.keys[len(d.keys)-len(d.slots):] }
 
-func (b *batch) keyed(s *Slice, d difference) (k keyedDifference, err error) {
+func (b *sumSet) keyed(s *Slice, d difference) (k keyedDifference, err error) {
 	k.difference = d
 	if k.bases, err = b.columns(s, Bases, d.slots); err == nil {
 		k.keys, err = b.columns(s, Keys, d.slots)
@@ -90,7 +90,7 @@ func (b *batch) keyed(s *Slice, d difference) (k keyedDifference, err error) {
 
 // columns returns one part of the keys of some ascending slots, transposed: every
 // slot's first point, then every slot's second, and so on.
-func (b *batch) columns(s *Slice, part Part, slots []uint32) ([]Point, error) {
+func (b *sumSet) columns(s *Slice, part Part, slots []uint32) ([]Point, error) {
 	n, width := len(slots), 1
 	if n > 0 && int64(slots[n-1]) >= int64(s.checker.slots()) {
 		return nil, fmt.Errorf("shard %d has no slot %d", s.shard, slots[n-1])

@@ -6,7 +6,7 @@ import (
 )
 
 // unfit returns the steps whose terms fail the check, found by bisection.
-func unfit(steps []*step) []*step {
+func unfit(steps []*versionUpdate) []*versionUpdate {
 	switch {
 	case len(steps) == 0 || termsFit(steps):
 		return nil
@@ -18,7 +18,7 @@ func unfit(steps []*step) []*step {
 
 // A fitting is the scratch memory of termsFit.
 type fitting struct {
-	batch
+	sumSet
 	us byDigit
 	ps weighted
 }
@@ -38,7 +38,7 @@ func (f *fitting) release() {
 // termsFit tests P = (a_i - digit*b)*U for every lower term that the steps
 // moved, as one random sum. The sealers test the reports' terms in that way, so
 // those only have to be undamaged here.
-func termsFit(steps []*step) bool {
+func termsFit(steps []*versionUpdate) bool {
 	c := steps[0].slice.checker
 	f := fittings.Get().(*fitting)
 	defer f.release()
@@ -77,6 +77,6 @@ func termsFit(steps []*step) bool {
 	}
 	var e equation
 	f.weigh(&e.one, ps.points, ps.weights)
-	e.b = us.sum(&f.batch, &e)
+	e.b = us.sum(&f.sumSet, &e)
 	return c.holds(&e)
 }

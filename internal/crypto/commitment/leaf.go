@@ -106,7 +106,7 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 		known = newest.live.values
 		copy(leaf, newest.live.leaves[family])
 	}
-	b := batches.Get().(*batch)
+	b := batches.Get().(*sumSet)
 	d, err := b.keyed(p.slice, diffWithin(known, values, family*radix, (family+1)*radix))
 	if err != nil {
 		return nil, err
@@ -124,7 +124,7 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 }
 
 // moveLeaf arranges for the slots of d from lo up to hi to move their leaf.
-func (b *batch) moveLeaf(leaf []Point, d *keyedDifference, lo, hi int) {
+func (b *sumSet) moveLeaf(leaf []Point, d *keyedDifference, lo, hi int) {
 	t, keys := split(leaf), d.lastKey()
 	for i := lo; i < hi; i++ {
 		digit := int(d.slots[i]) % len(t.u)

@@ -60,7 +60,7 @@ func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error)
 	}
 	p.budget.cores <- struct{}{}
 	defer func() { <-p.budget.cores }()
-	s := &step{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
+	s := &versionUpdate{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
 	s.bare = s.from != nil && s.from.seq > seq
 	if err := s.reach(data); err != nil {
 		return nil, err
@@ -87,7 +87,7 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 	p.budget.cores <- struct{}{}
 	defer func() { <-p.budget.cores }()
 	p.slice.unload()
-	s := &step{slice: p.slice, seq: seq, values: values}
+	s := &versionUpdate{slice: p.slice, seq: seq, values: values}
 	if err := s.reach(data); err != nil {
 		return nil, err
 	}
@@ -98,9 +98,9 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 	return s.to, nil
 }
 
-// reach takes the step, which must end at the given data.
-func (s *step) reach(data Point) error {
-	err := advance([]*step{s})
+// reach applies the update, which must end at the given data.
+func (s *versionUpdate) reach(data Point) error {
+	err := advance([]*versionUpdate{s})
 	if err == nil && s.to.data() != data {
 		return ErrMismatch
 	}

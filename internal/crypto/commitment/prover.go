@@ -114,10 +114,10 @@ func (p *Prover) Ready(forReads bool) bool {
 // A shard starts with the terms above its slots alone, which is all that an
 // attestation or a read must have. It keeps each leaf that a reader then makes.
 func Prepare(jobs []Job) ([]Report, error) {
-	steps := make([]*step, len(jobs))
+	steps := make([]*versionUpdate, len(jobs))
 	for i, j := range jobs {
 		from := j.Prover.nearest(j.Seq)
-		steps[i] = &step{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, adopt: j.Prover.toAdopt(from)}
+		steps[i] = &versionUpdate{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, adopt: j.Prover.toAdopt(from)}
 	}
 	if err := advance(steps); err != nil {
 		return nil, err

@@ -89,7 +89,7 @@ func (e *equation) include(random *rand.ChaCha8, n, first, end int, row func(i i
 		}
 		timesDigits[i].Mul(&timesDigits[i], &r[i])
 	}
-	var b batch
+	var b sumSet
 	sums := make([]Point, 1+width)
 	for j := range sums {
 		b.move(&sums[j], columns[j*n:][:n], r)

@@ -106,7 +106,7 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 		next.setDeeds(parts[i], deeds)
 		next.setSums(parts[i], last)
 	})
-	var b batch
+	var b sumSet
 	b.total(&next.root, next.sums[0][0])
 	b.run()
 	return &next
@@ -114,7 +114,7 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 
 // setSums brings the sums over the given shards up to date, in a Top under construction.
 func (t *Top) setSums(shards []uint32, changes []*TopChange) {
-	var b batch
+	var b sumSet
 	width, bottom := 1+len(t.levels), len(t.levels)-1
 	for _, shard := range shards {
 		report := &changes[shard].Report
@@ -142,7 +142,7 @@ func (t *Top) setSums(shards []uint32, changes []*TopChange) {
 
 // setDeeds brings the deeds of the given shards up to date, in a Top under construction.
 func (t *Top) setDeeds(shards []uint32, deeds []Scalar) {
-	var b batch
+	var b sumSet
 	width := 1 + len(t.levels)
 	for _, shard := range shards {
 		if deeds[shard] == t.deeds[shard] {

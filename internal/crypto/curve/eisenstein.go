@@ -104,7 +104,7 @@ func newTablePlan() *tablePlan {
 
 // buildTables appends the multiples of all terms to the pool. It returns, by
 // residue, where the first term's multiple is; the other terms' follow it.
-func (b *batch) buildTables() (byResidue [64]ref) {
+func (b *evaluation) buildTables() (byResidue [64]ref) {
 	terms := len(b.weights)
 	var rows [tableOrbits][3]ref
 	find := func(m multiple) ref { return rows[m.orbit][m.rotation] | m.sign }
@@ -145,7 +145,7 @@ type remainder struct {
 	ref    ref // The term's place in a table row, and its sign.
 }
 
-func spreadEisenstein(b *batch) {
+func spreadEisenstein(b *evaluation) {
 	table := b.buildTables()
 	b.remainders = resized(b.remainders, len(b.weights))
 	for term := range b.remainders {

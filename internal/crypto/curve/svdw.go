@@ -49,16 +49,16 @@ type mapper struct {
 
 func (m *mapper) mapToG1(out []Point, u [][2]fp.Element) {
 	for at := 0; at < len(u); at += mapBatch {
-		batch := u[at:min(at+mapBatch, len(u))]
-		m.prepare(batch)
+		evaluation := u[at:min(at+mapBatch, len(u))]
+		m.prepare(evaluation)
 		for attempt := range 3 {
 			m.try(attempt)
 		}
-		m.pairs = resized(m.pairs, len(batch))
-		for i := range batch {
+		m.pairs = resized(m.pairs, len(evaluation))
+		for i := range evaluation {
 			m.pairs[i] = pair{refTo(1 + 2*i), refTo(2 + 2*i)}
 		}
-		m.kernel.addPairs(out[at:at+len(batch)], m.pool, m.pairs)
+		m.kernel.addPairs(out[at:at+len(evaluation)], m.pool, m.pairs)
 	}
 }
 

@@ -6,8 +6,8 @@ import "sync"
 // the method that suits it.
 type workspace struct {
 	weights []weight
-	binary  batch // Sums with short or sparse weights.
-	tabled  batch // Sums with few terms and long weights.
+	binary  evaluation // Sums with short or sparse weights.
+	tabled  evaluation // Sums with few terms and long weights.
 	buckets buckets
 	mapper  mapper
 	divider divider
@@ -22,8 +22,8 @@ func fastestKernel() kernel {
 
 func newWorkspace(k kernel) *workspace {
 	return &workspace{
-		binary:  batch{arena: newArena(k), recoding: &binaryRecoding},
-		tabled:  batch{arena: newArena(k), recoding: &eisensteinRecoding},
+		binary:  evaluation{arena: newArena(k), recoding: &binaryRecoding},
+		tabled:  evaluation{arena: newArena(k), recoding: &eisensteinRecoding},
 		buckets: buckets{arena: newArena(k)},
 		mapper:  mapper{arena: newArena(k)},
 	}

@@ -20,8 +20,8 @@ type Forest struct {
 	pages []planted
 	// level has each unfinished page's subtrees of one height, a power of two of them.
 	level    []subtree
-	messages batch
-	joins    nodeBatch
+	messages laneGroup
+	joins    nodeLanes
 	sums     Tree
 	digests  []scheme.Scalar
 }

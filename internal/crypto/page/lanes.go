@@ -16,8 +16,8 @@ const (
 	maxMessageBytes = laneBytes - 1 - 8
 )
 
-// A batch gathers short messages, and puts their hashes in a Tree.
-type batch struct {
+// A laneGroup gathers short messages, and puts their hashes in a Tree.
+type laneGroup struct {
 	in     [lanes][laneBytes]byte
 	sums   [lanes][sha256.Size]byte
 	length [lanes]int
@@ -26,18 +26,18 @@ type batch struct {
 }
 
 // next returns the empty buffer for the next message.
-func (b *batch) next() []byte { return b.in[b.n][:0] }
+func (b *laneGroup) next() []byte { return b.in[b.n][:0] }
 
 // add takes the message of the given length that was appended to next. Its hash
 // is in t[index] after the next flush.
-func (b *batch) add(t Tree, index, length int) {
+func (b *laneGroup) add(t Tree, index, length int) {
 	b.length[b.n], b.index[b.n] = length, index
 	if b.n++; b.n == lanes {
 		b.flush(t)
 	}
 }
 
-func (b *batch) flush(t Tree) {
+func (b *laneGroup) flush(t Tree) {
 	n := b.n
 	b.n = 0
 	if !haveLanes || n < minLanes {
@@ -54,28 +54,28 @@ func (b *batch) flush(t Tree) {
 }
 
 // sum hashes the first n messages, which are padded.
-func (b *batch) sum(t Tree, n int, blocks *[lanes]uint32) {
+func (b *laneGroup) sum(t Tree, n int, blocks *[lanes]uint32) {
 	sumLanes(&b.sums, &b.in, blocks)
 	for i, index := range b.index[:n] {
 		t[index].set((*Hash)(b.sums[i][:]))
 	}
 }
 
-// A nodeBatch is a batch of inner nodes. They are of one length, so their
+// nodeLanes is a group of inner nodes. They are of one length, so their
 // padding is written once.
-type nodeBatch struct {
-	batch
+type nodeLanes struct {
+	laneGroup
 	blocks [lanes]uint32
 }
 
-func (b *nodeBatch) pad() {
+func (b *nodeLanes) pad() {
 	for i := range lanes {
 		b.blocks[i] = pad(&b.in[i], nodeBytes)
 	}
 }
 
 // join makes t[index] the parent of t[left] and t[right], by the next flush.
-func (b *nodeBatch) join(t Tree, index, left, right int) {
+func (b *nodeLanes) join(t Tree, index, left, right int) {
 	putNode((*[nodeBytes]byte)(b.in[b.n][:]), &t[left], &t[right])
 	b.index[b.n] = index
 	if b.n++; b.n == lanes {
@@ -83,7 +83,7 @@ func (b *nodeBatch) join(t Tree, index, left, right int) {
 	}
 }
 
-func (b *nodeBatch) flush(t Tree) {
+func (b *nodeLanes) flush(t Tree) {
 	n := b.n
 	if b.n = 0; haveLanes && n >= minLanes {
 		b.sum(t, n, &b.blocks)

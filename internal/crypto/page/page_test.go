@@ -167,7 +167,7 @@ func TestAReusedForestDoesNotAllocate(t *testing.T) {
 }
 
 func TestBatchMatchesSHA256AtEveryLength(t *testing.T) {
-	var b batch
+	var b laneGroup
 	got, want := make(Tree, maxMessageBytes+1), make(Tree, maxMessageBytes+1)
 	for i := range got {
 		length := i * 37 % len(got) // Each batch mixes short and long messages.

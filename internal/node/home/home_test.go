@@ -25,14 +25,14 @@ func settled(node int) *Link {
 }
 
 func TestNodesOfADeadHomeSpreadOverTheRest(t *testing.T) {
-	guests := map[wire.Peer]int{}
+	nodes := map[wire.Peer]int{}
 	for node := 1; node <= 100; node++ {
 		l := settled(node)
 		l.PeerDown(wire.Sealer(1), 0)
-		guests[l.Home()]++
+		nodes[l.Home()]++
 	}
 	for i := 2; i <= 5; i++ {
-		if got := guests[wire.Sealer(i)]; got != 25 {
+		if got := nodes[wire.Sealer(i)]; got != 25 {
 			t.Errorf("sealer %d has %d of 100 nodes, want 25", i, got)
 		}
 	}

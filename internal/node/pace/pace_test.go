@@ -56,7 +56,7 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			}
 		}
 		if m.now%(250*time.Millisecond) == 0 {
-			m.throttle.Review(len(m.intake)+len(m.closed), m.now)
+			m.throttle.SetBacklog(len(m.intake)+len(m.closed), m.now)
 		}
 		for m.owed += perSecond * step.Seconds(); m.owed >= 1; m.owed-- {
 			if !m.throttle.Take(m.now) {
@@ -129,10 +129,10 @@ func TestASuddenLoadMissesNoSeal(t *testing.T) {
 	}
 }
 
-func TestASurpriseSpreadsTheWorkForAWhile(t *testing.T) {
+func TestResetEstimateSpreadsTheWorkForAWhile(t *testing.T) {
 	m := newModel(100 * time.Millisecond)
 	m.run(10, 800)
-	m.rounds.Surprise()
+	m.rounds.ResetEstimate()
 	if got, want := m.run(1, 800).rounds, []Round{First, Second, Main}; !slices.Equal(got, want) {
 		t.Errorf("after a surprise: got rounds %v, want %v", got, want)
 	}

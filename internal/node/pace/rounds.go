@@ -124,9 +124,9 @@ func (r *Rounds) Working(busy bool, now time.Duration) {
 	r.busy.set(level, now)
 }
 
-// Surprise says that the past is no guide: batches missed their seal, or shards
+// ResetEstimate says that the past is no guide: batches missed their seal, or shards
 // have come to this node.
-func (r *Rounds) Surprise() { r.wary = waryEpochs }
+func (r *Rounds) ResetEstimate() { r.wary = waryEpochs }
 
 // Closing reports whether the epoch's Main round has begun.
 func (r *Rounds) Closing() bool { return r.next > Main }

@@ -60,8 +60,8 @@ func (t *Throttle) Computed(writes int, leads bool) {
 	}
 }
 
-// Review takes a fresh count of the writes that were taken and are not yet computed.
-func (t *Throttle) Review(backlog int, now time.Duration) {
+// SetBacklog takes a fresh count of the writes that were taken and are not yet computed.
+func (t *Throttle) SetBacklog(backlog int, now time.Duration) {
 	t.backlog, t.maxBacklog = backlog, 0
 	if max(t.lastUse, t.busySeconds(now)/t.interval.Seconds()) >= busyUse {
 		// The best of several epochs, so that one stall refuses nothing.

@@ -35,7 +35,7 @@ func (s *Service) Anticipate(state *store.Version, data commitment.Point, cores 
 	if cache == nil || prover == nil {
 		return nil
 	}
-	src := source{cut: &cut{span: span{shard: h.shard}, epoch: v.epoch + 1, seq: state.Seq(), data: data}, state: state, prover: prover}
+	src := source{cut: &cut{shardRange: shardRange{shard: h.shard}, epoch: v.epoch + 1, seq: state.Seq(), data: data}, state: state, prover: prover}
 	guess := cache.guesses.Add(1)
 	parts := min(cores, 1+int((h.reads.Load()-h.heat.readsBefore.Load())/readsPerJob))
 	for part := range parts {

@@ -47,7 +47,7 @@ func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 	}
 	l.epoch, l.shards = epoch, make([]httpwire.ShardCommitment, len(reply.Shards))
 	for i := range reply.Shards {
-		sp := spanOf(&reply.Shards[i].ShardState)
+		sp := rangeOf(&reply.Shards[i].ShardState)
 		l.shards[i] = httpwire.ShardCommitment{Shard: sp.shard, Lo: sp.lo, Hi: sp.hi, Data: reply.Shards[i].Data}
 	}
 	return l.shards, nil

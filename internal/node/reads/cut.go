@@ -17,7 +17,7 @@ import (
 // A cut is one shard as sealed in one epoch, with a top opening that has been
 // checked against that epoch's root.
 type cut struct {
-	span
+	shardRange
 	epoch, seq uint64
 	data       commitment.Point
 	top        commitment.Opening
@@ -27,8 +27,8 @@ type cut struct {
 	version atomic.Pointer[store.Version]
 }
 
-func (c *cut) fill(sp span, epoch uint64, sealed *wire.SealedShard, h *holding) {
-	c.span, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h
+func (c *cut) fill(sp shardRange, epoch uint64, sealed *wire.SealedShard, h *holding) {
+	c.shardRange, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h
 	c.top = commitment.Opening{A: sealed.TopA, B: sealed.TopB}
 }
 
@@ -122,7 +122,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	s.keepRoot(root)
 	sealed := &reply.Shards[0]
 	c := &cut{former: slices.Concat(sealed.Members, sealed.Mirrors)}
-	c.fill(spanOf(&sealed.ShardState), epoch, sealed, v.holdingOf(sealed.Shard))
+	c.fill(rangeOf(&sealed.ShardState), epoch, sealed, v.holdingOf(sealed.Shard))
 	return c, nil
 }
 

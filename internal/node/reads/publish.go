@@ -74,9 +74,9 @@ func layoutOf(shards []wire.SealedShard, last *view) (layout, map[uint32]int) {
 	}
 	l := make(layout, len(shards))
 	for i := range shards {
-		l[i] = spanOf(&shards[i].ShardState)
+		l[i] = rangeOf(&shards[i].ShardState)
 	}
-	slices.SortFunc(l, func(a, b span) int { return bytes.Compare(a.lo, b.lo) })
+	slices.SortFunc(l, func(a, b shardRange) int { return bytes.Compare(a.lo, b.lo) })
 	index := make(map[uint32]int, len(l))
 	for i := range l {
 		index[l[i].shard] = i

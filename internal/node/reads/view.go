@@ -63,21 +63,21 @@ func (v *view) holdingOf(shard uint32) *holding {
 	return nil
 }
 
-// A span is a shard and its deed.
-type span struct {
+// A shardRange is a shard and its deed.
+type shardRange struct {
 	shard  uint32
 	lo, hi []byte
 }
 
-func spanOf(state *wire.ShardState) span {
-	return span{shard: state.Shard, lo: bytes.Clone(state.Lo), hi: bytes.Clone(state.Hi)}
+func rangeOf(state *wire.ShardState) shardRange {
+	return shardRange{shard: state.Shard, lo: bytes.Clone(state.Lo), hi: bytes.Clone(state.Hi)}
 }
 
-func (s *span) covers(key []byte) bool { return page.Within(key, s.lo, s.hi) }
+func (s *shardRange) covers(key []byte) bool { return page.Within(key, s.lo, s.hi) }
 
 // A layout lists the node's shards in key order. Epochs share one until a shard
 // splits or moves.
-type layout []span
+type layout []shardRange
 
 // find returns the index of the span that covers key, or -1.
 func (l layout) find(key []byte) int {

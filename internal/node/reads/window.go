@@ -61,7 +61,7 @@ func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {
 		return nil, fmt.Errorf("the record of epoch %d is damaged", state.root.Epoch)
 	}
 	return &cut{
-		span: state.layout[i], epoch: state.root.Epoch, holding: h, seq: binary.BigEndian.Uint64(packed),
+		shardRange: state.layout[i], epoch: state.root.Epoch, holding: h, seq: binary.BigEndian.Uint64(packed),
 		data: points[0], top: commitment.Opening{B: points[1], A: points[2:]},
 	}, nil
 }

@@ -28,7 +28,7 @@ func Silence(epochInterval time.Duration) time.Duration {
 }
 
 type node struct {
-	voice       ledger.Voice
+	nodeBoot    ledger.NodeBoot
 	heard       time.Duration
 	steadySince time.Duration
 
@@ -59,15 +59,15 @@ func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker 
 }
 
 // Hear takes a report from a node's current boot.
-func (t *Tracker) Hear(from ledger.Voice, r *wire.Report) {
+func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if missing := from.Node.Number() + 1 - len(t.nodes); missing > 0 {
 		t.nodes = append(t.nodes, make([]node, missing)...)
 	}
 	n, now := t.nodes[from.Node.Number()], t.now()
-	if n.voice != from || now-n.heard > t.silence {
-		n = node{voice: from, steadySince: now}
+	if n.nodeBoot != from || now-n.heard > t.silence {
+		n = node{nodeBoot: from, steadySince: now}
 	}
 	if n.heard = now; len(r.Heat) > 0 {
 		n.heat, n.heatAt = r.Heat, now
@@ -96,7 +96,7 @@ func (t *Tracker) last(p wire.Peer) node {
 // up returns what p's current boot has said, if it has spoken lately.
 func (t *Tracker) up(s *ledger.State, p wire.Peer) (node, bool) {
 	n := t.last(p)
-	return n, s.IsCurrent(n.voice) && t.now()-n.heard <= t.silence
+	return n, s.IsCurrent(n.nodeBoot) && t.now()-n.heard <= t.silence
 }
 
 // Steady returns for how long p has been up with a working disk; 0 if it is not.
@@ -111,10 +111,10 @@ func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
 func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
 
 // Holds reports whether p, a follower of the shard, has said that it holds the
-// cut of the newest epoch of s. The Voice is the evidence for a ledger.Change.
-func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.Voice, bool) {
+// cut of the newest epoch of s. The NodeBoot is the evidence for a ledger.Change.
+func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.NodeBoot, bool) {
 	n, ok := t.up(s, p)
-	return n.voice, ok && n.epoch == s.Epoch && n.ready(shard)
+	return n.nodeBoot, ok && n.epoch == s.Epoch && n.ready(shard)
 }
 
 // Serves reports whether p, a follower of the shard, was ready at its last report.
@@ -196,11 +196,11 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 func addLoads(all []wire.ShardStatus, s *ledger.State, n *node, up bool) {
 	for _, load := range n.loads {
 		shard := s.Shard(load.Shard)
-		if shard == nil || !shard.Follows(n.voice.Node) {
+		if shard == nil || !shard.Follows(n.nodeBoot.Node) {
 			continue
 		}
 		sum := &all[load.Shard]
-		if sum.SlotsUsed == 0 || n.voice.Node == shard.Primary {
+		if sum.SlotsUsed == 0 || n.nodeBoot.Node == shard.Primary {
 			sum.SlotsUsed, sum.Records, sum.Bytes, sum.Narrow = load.SlotsUsed, load.Records, load.Bytes, load.Narrow
 		}
 		if up {

@@ -18,7 +18,7 @@ type Entry struct {
 	Registrations []Registration
 	Grants        []Grant
 	Seal          *Seal
-	Reliefs       []Relief
+	Reliefs       []FirstMirrors
 }
 
 // Walk implements codec.Walker.
@@ -39,14 +39,14 @@ func (e *Entry) Walk(c *codec.C) {
 	}
 }
 
-// A Relief gives a shard its first mirrors, without waiting for a seal.
-type Relief struct {
+// A FirstMirrors gives a shard its first mirrors, without waiting for a seal.
+type FirstMirrors struct {
 	Shard   uint32
 	Mirrors []wire.Peer
 }
 
 // Walk implements codec.Walker.
-func (r *Relief) Walk(c *codec.C) {
+func (r *FirstMirrors) Walk(c *codec.C) {
 	codec.Uint(c, &r.Shard)
 	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
 }
@@ -63,15 +63,15 @@ func (r *Registration) Walk(c *codec.C) {
 	r.Hello.Walk(c)
 }
 
-// A Voice is one boot of a node, named by its Node.BootCount. What it said
+// A NodeBoot is one boot of a node, named by its Node.BootCount. What it said
 // counts only while that boot is current.
-type Voice struct {
+type NodeBoot struct {
 	Node      wire.Peer
 	BootCount uint64
 }
 
 // Walk implements codec.Walker.
-func (v *Voice) Walk(c *codec.C) {
+func (v *NodeBoot) Walk(c *codec.C) {
 	codec.Uint(c, &v.Node)
 	codec.Uint(c, &v.BootCount)
 }
@@ -81,7 +81,7 @@ func (v *Voice) Walk(c *codec.C) {
 type Grant struct {
 	Shard         uint32
 	Generation    uint64
-	To, Supporter Voice
+	To, Supporter NodeBoot
 	Holds         wire.Position // the cut that To holds
 }
 
@@ -129,7 +129,7 @@ type Cut struct {
 	Generation      uint64
 	BaseSeq         uint64
 	Head            wire.Position
-	Primary, Backup Voice
+	Primary, Backup NodeBoot
 	Sums
 	Split *Split
 }
@@ -199,7 +199,7 @@ type Change struct {
 	Generation uint64
 	Node       wire.Peer
 	// Holders have said that they hold the sealed cut at HoldsSeq, or a later one.
-	Holders  []Voice
+	Holders  []NodeBoot
 	HoldsSeq uint64
 }
 

@@ -164,7 +164,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 }
 
 // relieve adds the mirrors that fit to a shard that has none. No cut is tested against them.
-func (l *Ledger) relieve(r *Relief) bool {
+func (l *Ledger) relieve(r *FirstMirrors) bool {
 	s := l.Shard(r.Shard)
 	if s == nil || len(s.Mirrors) > 0 {
 		return false

@@ -26,7 +26,7 @@ func point(n int64) bn254.G1Affine {
 
 func sums(n int64) Sums { return Sums{Data: point(n), Top: []bn254.G1Affine{point(-n)}} }
 
-func voice(node wire.Peer) Voice { return Voice{node, 1} }
+func nodeBoot(node wire.Peer) NodeBoot { return NodeBoot{node, 1} }
 
 // genesis has two shards on nodes 1 to 3. Node 4 is free, and node 5 shares a
 // machine with node 2.
@@ -48,7 +48,7 @@ func started(tb testing.TB) *Ledger {
 	if err != nil {
 		tb.Fatal(err)
 	}
-	e := &Entry{Grants: []Grant{{To: voice(1), Supporter: voice(2)}}}
+	e := &Entry{Grants: []Grant{{To: nodeBoot(1), Supporter: nodeBoot(2)}}}
 	for p := range wire.Peer(5) {
 		e.Registrations = append(e.Registrations, Registration{p + 1, wire.Hello{Boot: 100 + wire.Boot(p)}})
 	}
@@ -60,7 +60,7 @@ func nextCut(l *Ledger) Cut {
 	s := l.Shard(0)
 	return Cut{
 		Generation: s.Generation, BaseSeq: s.Cut.Seq, Head: wire.Position{Seq: s.Cut.Seq + 2},
-		Primary: voice(s.Primary), Backup: voice(3), Sums: sums(int64(10 + l.Epoch)),
+		Primary: nodeBoot(s.Primary), Backup: nodeBoot(3), Sums: sums(int64(10 + l.Epoch)),
 	}
 }
 
@@ -136,7 +136,7 @@ func TestCutsAreTestedWhenApplied(t *testing.T) {
 	for name, spoil := range map[string]func(*Ledger, *Cut){
 		"": func(*Ledger, *Cut) {},
 		"a grant came first": func(l *Ledger, _ *Cut) {
-			l.Apply(&Entry{Grants: []Grant{{Generation: 1, To: voice(1), Supporter: voice(2)}}})
+			l.Apply(&Entry{Grants: []Grant{{Generation: 1, To: nodeBoot(1), Supporter: nodeBoot(2)}}})
 		},
 		"the backup restarted":     reboot(3),
 		"the primary restarted":    reboot(1),
@@ -144,8 +144,8 @@ func TestCutsAreTestedWhenApplied(t *testing.T) {
 		"another base":             func(_ *Ledger, c *Cut) { c.BaseSeq++ },
 		"no progress":              func(_ *Ledger, c *Cut) { c.Head.Seq = 0 },
 		"one attester":             func(_ *Ledger, c *Cut) { c.Backup = c.Primary },
-		"an outsider":              func(_ *Ledger, c *Cut) { c.Backup = voice(4) },
-		"two backups":              func(_ *Ledger, c *Cut) { c.Primary = voice(2) },
+		"an outsider":              func(_ *Ledger, c *Cut) { c.Backup = nodeBoot(4) },
+		"two backups":              func(_ *Ledger, c *Cut) { c.Primary = nodeBoot(2) },
 		"a split without a spare":  func(_ *Ledger, c *Cut) { c.Split = &Split{At: []byte("g"), Sums: sums(5)} },
 	} {
 		l := started(t)
@@ -163,11 +163,11 @@ func TestGrantsAreTestedWhenApplied(t *testing.T) {
 		"an old generation": func(g *Grant) { g.Generation-- },
 		"an old cut":        func(g *Grant) { g.Holds = wire.Position{} },
 		"no second member":  func(g *Grant) { g.Supporter = g.To },
-		"an outsider":       func(g *Grant) { g.To = voice(4) },
+		"an outsider":       func(g *Grant) { g.To = nodeBoot(4) },
 		"another boot":      func(g *Grant) { g.To.BootCount++ },
 	} {
 		l := started(t)
-		g := Grant{Generation: 1, To: voice(2), Supporter: voice(3), Holds: seal(t, l, []Cut{nextCut(l)}).Cut}
+		g := Grant{Generation: 1, To: nodeBoot(2), Supporter: nodeBoot(3), Holds: seal(t, l, []Cut{nextCut(l)}).Cut}
 		spoil(&g)
 		apply(t, l, &Entry{Grants: []Grant{g}})
 		if got, want := l.Shard(0).Generation == 2, name == ""; got != want {
@@ -236,7 +236,7 @@ func TestMove(t *testing.T) {
 	l := started(t)
 	held := seal(t, l, []Cut{nextCut(l)}, Change{Kind: AddLearner, Node: 4}, Change{Kind: AddLearner, Node: 5}).Cut.Seq
 	swap := func(out, in wire.Peer, seq uint64) Change {
-		return Change{Kind: Swap, Node: out, Holders: []Voice{voice(in)}, HoldsSeq: seq}
+		return Change{Kind: Swap, Node: out, Holders: []NodeBoot{nodeBoot(in)}, HoldsSeq: seq}
 	}
 	for name, change := range map[string]Change{
 		"a learner that lags": swap(3, 4, held-1), "the primary": swap(1, 4, held),
@@ -251,7 +251,7 @@ func TestMove(t *testing.T) {
 		t.Fatalf("got %+v, want node 4 a member and node 3 leaving", s)
 	}
 	left := l.Epoch
-	release := Change{Kind: Release, Node: 3, Holders: []Voice{voice(1), voice(4)}, HoldsSeq: s.Cut.Seq}
+	release := Change{Kind: Release, Node: 3, Holders: []NodeBoot{nodeBoot(1), nodeBoot(4)}, HoldsSeq: s.Cut.Seq}
 	for range window {
 		if len(seal(t, l, nil, release).Leaving) == 0 {
 			t.Fatalf("left in epoch %d and released in %d", left, l.Epoch)
@@ -263,7 +263,7 @@ func TestMove(t *testing.T) {
 	}
 	apply(t, l, &Entry{Amendment: wire.Amendment{Unpin: []uint64{left}}})
 	early, alone := release, release
-	early.HoldsSeq, alone.Holders = held, []Voice{voice(1), voice(3)}
+	early.HoldsSeq, alone.Holders = held, []NodeBoot{nodeBoot(1), nodeBoot(3)}
 	if len(seal(t, l, nil, early, alone).Leaving) == 0 {
 		t.Fatal("released before two members held a later cut (R12)")
 	}
@@ -275,7 +275,7 @@ func TestMove(t *testing.T) {
 func TestHandBackNeedsTheNewestCut(t *testing.T) {
 	l := started(t)
 	seal(t, l, nil, Change{Kind: Prefer, Node: 2})
-	back := Change{Kind: HandBack, Holders: []Voice{voice(2)}}
+	back := Change{Kind: HandBack, Holders: []NodeBoot{nodeBoot(2)}}
 	if s := seal(t, l, []Cut{nextCut(l)}, back); s.Primary != 1 {
 		t.Fatal("a member without the cut became primary")
 	}
@@ -292,7 +292,7 @@ func TestTheLeadOfBothHalvesChangesWithASplit(t *testing.T) {
 		seal(t, l, nil, Change{Kind: ReserveSplit}, Change{Kind: AddLearner, Node: 4})
 		cut := nextCut(l)
 		cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
-		back, want := Change{Kind: HandBack, Holders: []Voice{voice(2)}, HoldsSeq: cut.BaseSeq}, wire.Peer(1)
+		back, want := Change{Kind: HandBack, Holders: []NodeBoot{nodeBoot(2)}, HoldsSeq: cut.BaseSeq}, wire.Peer(1)
 		if holdsSplit {
 			back.HoldsSeq, want = cut.Head.Seq, 2
 		}
@@ -309,11 +309,11 @@ func FuzzEntry(f *testing.F) {
 	cut := nextCut(started(f))
 	cut.Split = &Split{Child: 2, At: []byte("g"), Sums: sums(5)}
 	for kind := range Release + 1 {
-		change := Change{Kind: kind, Generation: cut.Generation, Node: 3, Holders: []Voice{voice(4)}}
+		change := Change{Kind: kind, Generation: cut.Generation, Node: 3, Holders: []NodeBoot{nodeBoot(4)}}
 		f.Add(codec.Append(nil, &Entry{Seal: &Seal{Epoch: 2, Cuts: []Cut{cut}, Changes: []Change{change}}}))
 	}
 	f.Add(codec.Append(nil, &Entry{Amendment: wire.Amendment{Nodes: []wire.PeerInfo{{ID: 9}}, Pin: []uint64{1}}}))
-	f.Add(codec.Append(nil, &Entry{Reliefs: []Relief{{Mirrors: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Mirrors: []wire.Peer{4}}}}))
+	f.Add(codec.Append(nil, &Entry{Reliefs: []FirstMirrors{{Mirrors: []wire.Peer{1, 4, 4, 99}}, {Shard: 1, Mirrors: []wire.Peer{4}}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var e Entry
 		if codec.Decode(data, &e) == nil {

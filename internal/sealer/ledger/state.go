@@ -82,8 +82,8 @@ func (n *Node) Walk(c *codec.C) {
 	codec.Uint(c, &n.MapVersion)
 }
 
-// Voice names the node's current boot.
-func (n *Node) Voice() Voice { return Voice{n.ID, n.BootCount} }
+// CurrentBoot names the node's current boot.
+func (n *Node) CurrentBoot() NodeBoot { return NodeBoot{n.ID, n.BootCount} }
 
 // A State is the ledger at one position of the log. One that Freeze returned
 // never changes, and may be read from any goroutine.
@@ -129,17 +129,17 @@ func (s *State) Provable(epoch uint64) bool {
 }
 
 // IsCurrent reports whether v is the current boot of its node.
-func (s *State) IsCurrent(v Voice) bool {
+func (s *State) IsCurrent(v NodeBoot) bool {
 	n := s.Node(v.Node)
 	return n != nil && n.Boot != 0 && n.BootCount == v.BootCount
 }
 
 // speaks reports whether v is the current boot of one of peers.
-func (s *State) speaks(v Voice, peers []wire.Peer) bool {
+func (s *State) speaks(v NodeBoot, peers []wire.Peer) bool {
 	return s.IsCurrent(v) && slices.Contains(peers, v.Node)
 }
 
-func (s *State) twoMembers(shard *Shard, a, b Voice) bool {
+func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 

@@ -29,7 +29,7 @@ func FuzzLyingReports(f *testing.F) {
 				})
 				heat = append(heat, wire.Heat{Shard: shard, ReadsPerSecond: uint32(figure()), Overrun: r.IntN(4) == 0, BusyPercent: uint8(figure())})
 			}
-			w.tracker.Hear(w.Node(p).Voice(), report)
+			w.tracker.Hear(w.Node(p).CurrentBoot(), report)
 			return heat
 		}
 		w.run(40, func() {

@@ -48,7 +48,7 @@ func (r *round) capacity(h *host) float64 {
 
 // Relieve returns the first mirrors of the shards that have been overrun since the
 // last plan, whose survey it uses.
-func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs []ledger.Relief) {
+func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs []ledger.FirstMirrors) {
 	r := p.latest
 	if r == nil || state.Epoch > r.state.Epoch+1 || len(state.Nodes) > len(r.hosts) {
 		return nil
@@ -62,7 +62,7 @@ func (p *Planner) Relieve(state *ledger.State, heard *health.Tracker) (reliefs [
 		s.Shard, s.heat, s.strain, s.mirrorsDue = now, heat[now.Shard], 1, state.Epoch+1
 		r.noteOverrun(s)
 		if mirrors := r.chooseMirrors(s, (overrunGrowth-1)*r.membersCapacity(s)); len(mirrors) > 0 {
-			reliefs = append(reliefs, ledger.Relief{Shard: now.Shard, Mirrors: mirrors})
+			reliefs = append(reliefs, ledger.FirstMirrors{Shard: now.Shard, Mirrors: mirrors})
 		}
 	}
 	return reliefs

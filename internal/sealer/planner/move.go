@@ -65,14 +65,14 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	if from.ID != meant {
 		r.befriend(s, from, to)
 	}
-	voice, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
+	nodeBoot, holds := r.health.Holds(r.state, s.Shard.Shard, to.ID)
 	if r.account(s, from, to); !holds {
 		r.accountCopy(s, to)
 	}
 	if !holds || from.ID == s.Primary {
 		return false
 	}
-	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.Voice{voice}, HoldsSeq: s.Cut.Seq})
+	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
 	return true
 }
 

@@ -109,7 +109,7 @@ func TestAShardWithOneMemberLeftGetsItsQuorumBack(t *testing.T) {
 	members := w.Shard(0).Members
 	w.down[members[0]], w.down[members[1]] = true, true
 	w.run(replaceEpochs + 30)
-	if s := w.Shard(0); len(w.voices(s.Members)) != 3 || w.down[s.Primary] {
+	if s := w.Shard(0); len(w.nodeBoots(s.Members)) != 3 || w.down[s.Primary] {
 		t.Errorf("got the members %v under %v, want none of %v", s.Members, s.Primary, members[:2])
 	}
 }
@@ -301,7 +301,7 @@ func TestAnOverrunShardIsRelievedOnceBetweenSeals(t *testing.T) {
 	if w.Apply(&ledger.Entry{Reliefs: reliefs}); len(w.Shard(0).Mirrors) != ledger.MaxMirrors || w.Epoch != epoch {
 		t.Errorf("got %d mirrors in epoch %d, want %d in epoch %d", len(w.Shard(0).Mirrors), w.Epoch, ledger.MaxMirrors, epoch)
 	}
-	if effects := w.Apply(&ledger.Entry{Reliefs: []ledger.Relief{{Mirrors: []wire.Peer{200}}}}); len(effects.Granted) > 0 {
+	if effects := w.Apply(&ledger.Entry{Reliefs: []ledger.FirstMirrors{{Mirrors: []wire.Peer{200}}}}); len(effects.Granted) > 0 {
 		t.Error("a shard with mirrors was relieved again")
 	}
 }

@@ -102,10 +102,10 @@ func (w *world) used() []*ledger.Shard {
 	return slices.DeleteFunc(slices.Clone(w.Shards), func(s *ledger.Shard) bool { return s == nil })
 }
 
-func (w *world) voices(peers []wire.Peer) (up []ledger.Voice) {
+func (w *world) nodeBoots(peers []wire.Peer) (up []ledger.NodeBoot) {
 	for _, p := range peers {
 		if !w.down[p] {
-			up = append(up, w.Node(p).Voice())
+			up = append(up, w.Node(p).CurrentBoot())
 		}
 	}
 	return up
@@ -115,7 +115,7 @@ func (w *world) voices(peers []wire.Peer) (up []ledger.Voice) {
 func (w *world) report() {
 	var grants []ledger.Grant
 	for _, s := range w.used() {
-		if up := w.voices(s.Members); len(up) >= 2 && (s.Primary == 0 || w.down[s.Primary]) {
+		if up := w.nodeBoots(s.Members); len(up) >= 2 && (s.Primary == 0 || w.down[s.Primary]) {
 			grants = append(grants, ledger.Grant{Shard: s.Shard, Generation: s.Generation, To: up[0], Supporter: up[1], Holds: s.Cut})
 		}
 	}
@@ -133,12 +133,12 @@ func (w *world) report() {
 				r.Loads = append(r.Loads, load)
 			}
 		}
-		w.tracker.Hear(n.Voice(), r)
+		w.tracker.Hear(n.CurrentBoot(), r)
 	}
 	w.late = testInterval - 1
 	for _, n := range w.Nodes {
 		if n != nil && w.heat != nil {
-			w.tracker.Hear(n.Voice(), &wire.Report{Heat: w.heat(n.ID)})
+			w.tracker.Hear(n.CurrentBoot(), &wire.Report{Heat: w.heat(n.ID)})
 		}
 	}
 }
@@ -174,7 +174,7 @@ func (w *world) run(epochs int, before ...func()) {
 
 // serve adds to seal what the shard's nodes and the sealer would.
 func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
-	up := w.voices(s.Members)
+	up := w.nodeBoots(s.Members)
 	if len(up) < 2 {
 		return
 	}
@@ -194,7 +194,7 @@ func (w *world) serve(s *ledger.Shard, seal *ledger.Seal) {
 	sums := ledger.Sums{Top: s.Top}
 	seal.Cuts = append(seal.Cuts, ledger.Cut{
 		Shard: s.Shard, Generation: s.Generation, BaseSeq: s.Cut.Seq, Head: wire.Position{Seq: s.Cut.Seq + 1}, Sums: sums,
-		Primary: w.Node(s.Primary).Voice(), Backup: up[slices.IndexFunc(up, func(v ledger.Voice) bool { return v.Node != s.Primary })],
+		Primary: w.Node(s.Primary).CurrentBoot(), Backup: up[slices.IndexFunc(up, func(v ledger.NodeBoot) bool { return v.Node != s.Primary })],
 		Split: &ledger.Split{Child: s.SplitTo, At: binary.BigEndian.AppendUint64(nil, lo+(hi-lo)/2), Sums: sums},
 	})
 	load := &w.loads[s.Shard]

@@ -20,9 +20,9 @@ func feignOverrun(m wire.Message, shard uint32) {
 }
 
 // Relieve gives mirrors at random, at whatever point of an epoch it is asked.
-func (r restless) Relieve(s *ledger.State, _ *health.Tracker) []ledger.Relief {
+func (r restless) Relieve(s *ledger.State, _ *health.Tracker) []ledger.FirstMirrors {
 	c := r.cluster
-	return []ledger.Relief{{Shard: pick(c, shardsOf(s)).Shard, Mirrors: []wire.Peer{pick(c, c.nodes).ID, pick(c, c.nodes).ID, pick(c, c.nodes).ID}}}
+	return []ledger.FirstMirrors{{Shard: pick(c, shardsOf(s)).Shard, Mirrors: []wire.Peer{pick(c, c.nodes).ID, pick(c, c.nodes).ID, pick(c, c.nodes).ID}}}
 }
 
 const testMirrors = 10

@@ -241,8 +241,8 @@ func (c *cluster) move(s *ledger.State, h *health.Tracker) []ledger.Change {
 	}
 	shard := s.Shard(0)
 	change := ledger.Change{Kind: ledger.AddLearner, Generation: shard.Generation, Node: 4}
-	if voice, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
-		change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, c.mover, []ledger.Voice{voice}, shard.Cut.Seq
+	if nodeBoot, holds := h.Holds(s, 0, 4); holds && len(shard.Learners) > 0 {
+		change.Kind, change.Node, change.Holders, change.HoldsSeq = ledger.Swap, c.mover, []ledger.NodeBoot{nodeBoot}, shard.Cut.Seq
 	}
 	return []ledger.Change{change}
 }

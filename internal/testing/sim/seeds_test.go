@@ -56,8 +56,8 @@ func (r restless) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Cha
 			ledger.ReserveSplit, ledger.CancelSplit, ledger.AddLearner, ledger.AddLearner, ledger.AddMirror, ledger.Dismiss, ledger.Prefer,
 		})
 		for _, learner := range shard.Learners {
-			if voice, holds := h.Holds(s, shard.Shard, learner); holds {
-				change.Kind, change.Node, change.Holders = ledger.Swap, pick(c, shard.Members), []ledger.Voice{voice}
+			if nodeBoot, holds := h.Holds(s, shard.Shard, learner); holds {
+				change.Kind, change.Node, change.Holders = ledger.Swap, pick(c, shard.Members), []ledger.NodeBoot{nodeBoot}
 			}
 		}
 		changes = append(changes, change)

@@ -28,15 +28,15 @@ func (n nomad) Plan(s *ledger.State, h *health.Tracker) (changes []ledger.Change
 		if c.writeGap == 0 {
 			break
 		}
-		add := func(kind ledger.ChangeKind, node wire.Peer, holders ...ledger.Voice) {
+		add := func(kind ledger.ChangeKind, node wire.Peer, holders ...ledger.NodeBoot) {
 			changes = append(changes, ledger.Change{
 				Kind: kind, Shard: shard.Shard, Generation: shard.Generation, Node: node, Holders: holders, HoldsSeq: shard.Cut.Seq,
 			})
 		}
 		backups := slices.DeleteFunc(slices.Clone(shard.Members), func(p wire.Peer) bool { return p == shard.Primary })
 		for _, learner := range shard.Learners {
-			if voice, holds := h.Holds(s, shard.Shard, learner); holds && len(backups) > 0 {
-				add(ledger.Swap, backups[0], voice)
+			if nodeBoot, holds := h.Holds(s, shard.Shard, learner); holds && len(backups) > 0 {
+				add(ledger.Swap, backups[0], nodeBoot)
 				add(ledger.Prefer, learner)
 				backups = backups[1:]
 			}

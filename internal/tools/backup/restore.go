@@ -22,8 +22,8 @@ import (
 // maxRecordsAhead bounds the records that wait for the importer.
 const maxRecordsAhead = 256
 
-// A Span is a range of keys, and the part from which they are restored.
-type Span struct {
+// A Source is a range of keys, and the part from which they are restored.
+type Source struct {
 	Lo, Hi []byte
 	From   *Export
 	part   verify.Shard
@@ -31,13 +31,13 @@ type Span struct {
 
 // Plan covers the key space with e's parts. Where one is missing it takes the
 // keys from older, an earlier export of the same registry, unless that is nil.
-func Plan(e, older *Export) ([]Span, error) {
+func Plan(e, older *Export) ([]Source, error) {
 	if older != nil && older.Signed.Epoch > e.Signed.Epoch {
 		return nil, fmt.Errorf("%s is of epoch %d, which is after %s's %d", older.Dir, older.Signed.Epoch, e.Dir, e.Signed.Epoch)
 	}
-	var spans []Span
+	var spans []Source
 	for _, shard := range e.Shards {
-		span := Span{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard}
+		span := Source{Lo: shard.Lo, Hi: shard.Hi, From: e, part: shard}
 		if _, err := os.Stat(partPath(e.Dir, shard.Number)); errors.Is(err, fs.ErrNotExist) && older != nil {
 			// Shards only split, so one earlier shard had all these keys.
 			i := slices.IndexFunc(older.Shards, func(s verify.Shard) bool { return page.Within(shard.Lo, s.Lo, s.Hi) })
@@ -73,7 +73,7 @@ type Restored struct {
 //
 // The registry must have another id than the exported one. Its roots are then
 // those of another log, and no published epoch gets a second (R4).
-func Restore(ctx context.Context, c *client.Client, spans []Span, events RestoreEvents) (Restored, error) {
+func Restore(ctx context.Context, c *client.Client, spans []Source, events RestoreEvents) (Restored, error) {
 	if c.Verifier().Key().ID() == spans[0].From.verifier.Key().ID() {
 		return Restored{}, errors.New("the config names the registry that was exported, or one with its opening key; restore needs a new registry")
 	}
@@ -99,13 +99,13 @@ func Restore(ctx context.Context, c *client.Client, spans []Span, events Restore
 
 type restoring struct {
 	target *client.Client
-	spans  []Span
+	spans  []Source
 	epoch  uint64 // the oldest at which to read the target
 }
 
 func (r restoring) count(ctx context.Context, progress Progress) (records, missing int, err error) {
 	var all, lacking atomic.Int64
-	err = inParallel(ctx, r.spans, progress, func(ctx context.Context, s Span) error {
+	err = inParallel(ctx, r.spans, progress, func(ctx context.Context, s Source) error {
 		return r.compare(ctx, s, func(_ *verify.Record, held bool) {
 			if all.Add(1); !held {
 				lacking.Add(1)
@@ -123,7 +123,7 @@ func (r restoring) write(ctx context.Context, sealed func(int)) (importer.Summar
 	source := &feed{records: make(chan importer.Record, maxRecordsAhead)}
 	go func() {
 		defer close(source.records)
-		source.err = inParallel(ctx, r.spans, func(int, int) {}, func(ctx context.Context, s Span) error {
+		source.err = inParallel(ctx, r.spans, func(int, int) {}, func(ctx context.Context, s Source) error {
 			return r.compare(ctx, s, func(record *verify.Record, held bool) {
 				if held {
 					return
@@ -161,7 +161,7 @@ func (f *feed) Next() (importer.Record, error) {
 
 // compare visits each of a span's records, and says whether the target holds
 // it. It fails if the target holds any other record in the span.
-func (r restoring) compare(ctx context.Context, s Span, visit func(record *verify.Record, held bool)) error {
+func (r restoring) compare(ctx context.Context, s Source, visit func(record *verify.Record, held bool)) error {
 	next, stop := iter.Pull2(r.target.Range(ctx, verify.Question{Start: s.Lo, End: s.Hi, KeysOnly: true}, client.MinEpoch(r.epoch)))
 	defer stop()
 	held := cursor{next: next}

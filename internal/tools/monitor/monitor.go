@@ -21,8 +21,8 @@ type Change struct {
 	Deleted       bool // it had a record, and has none now
 }
 
-// A Step takes a monitor from one epoch to a later one.
-type Step struct {
+// An Update takes a monitor from one epoch to a later one.
+type Update struct {
 	Since   uint64 // the epoch before, unless those between had left the proof window
 	Signed  *verify.SignedRoot
 	Changes []Change // all keys that differ between the two, in order
@@ -56,7 +56,7 @@ func (m *Monitor) Start(ctx context.Context, when ...client.ReadOption) error {
 
 // Next moves to the next epoch, or to the latest if the next is no longer
 // provable. If none is sealed within a few seconds, it returns client.ErrFutureEpoch.
-func (m *Monitor) Next(ctx context.Context) (*Step, error) {
+func (m *Monitor) Next(ctx context.Context) (*Update, error) {
 	next := m.State.Signed.Epoch + 1
 	latest, err := m.Client.Root(ctx, client.MinEpoch(next))
 	if err != nil {
@@ -73,9 +73,9 @@ func (m *Monitor) Next(ctx context.Context) (*Step, error) {
 	return step, err
 }
 
-func (m *Monitor) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Step, error) {
+func (m *Monitor) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Update, error) {
 	from := m.State.Signed
-	step := &Step{Since: from.Epoch, Signed: signed}
+	step := &Update{Since: from.Epoch, Signed: signed}
 	if signed.Root != from.Root {
 		pages, changes, err := m.compare(ctx, from.Header, signed.Header)
 		if err != nil {

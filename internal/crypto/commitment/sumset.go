@@ -8,9 +8,9 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
-// A batch collects sums, so that one call of the curve package computes them
-// all. No sum may need the result of another in the same batch.
-type batch struct {
+// A sumSet collects sums, so that one call of the curve package computes them
+// all. No sum may need the result of another in the same set.
+type sumSet struct {
 	sums     []curve.Sum
 	sumsTo   []*Point
 	smalls   []curve.SmallSum
@@ -21,22 +21,22 @@ type batch struct {
 }
 
 // batches holds empty batches for the calls that every write or read makes.
-var batches = sync.Pool{New: func() any { return new(batch) }}
+var batches = sync.Pool{New: func() any { return new(sumSet) }}
 
 // move arranges for *to += sum of scalars[i]*points[i].
-func (b *batch) move(to *Point, points []Point, scalars []Scalar) {
+func (b *sumSet) move(to *Point, points []Point, scalars []Scalar) {
 	b.sums = append(b.sums, curve.Sum{Start: *to, Points: points, Scalars: scalars})
 	b.sumsTo = append(b.sumsTo, to)
 }
 
 // weigh arranges for *to = sum of weights[i]*points[i].
-func (b *batch) weigh(to *Point, points []Point, weights []int64) {
+func (b *sumSet) weigh(to *Point, points []Point, weights []int64) {
 	b.smalls = append(b.smalls, curve.SmallSum{Points: points, Weights: weights})
 	b.smallsTo = append(b.smallsTo, to)
 }
 
 // total arranges for *to = sum of points.
-func (b *batch) total(to *Point, points []Point) {
+func (b *sumSet) total(to *Point, points []Point) {
 	if len(points) == 1 {
 		*to = points[0]
 		return
@@ -48,14 +48,14 @@ func (b *batch) total(to *Point, points []Point) {
 }
 
 // add arranges for *to += p.
-func (b *batch) add(to *Point, p Point) {
+func (b *sumSet) add(to *Point, p Point) {
 	both := b.room(2)
 	both[0], both[1] = *to, p
 	b.total(to, both)
 }
 
 // room returns n points that are the caller's until b has run.
-func (b *batch) room(n int) []Point {
+func (b *sumSet) room(n int) []Point {
 	const maxArenaPoints = 1 << 14
 	if cap(b.arena)-len(b.arena) < n {
 		b.arena = make([]Point, 0, max(n, min(2*cap(b.arena), maxArenaPoints)))
@@ -65,7 +65,7 @@ func (b *batch) room(n int) []Point {
 }
 
 // run computes what was arranged, and leaves b empty.
-func (b *batch) run() {
+func (b *sumSet) run() {
 	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls)))
 	out := b.out[:cap(b.out)]
 	if len(b.sums) > 0 {
@@ -80,7 +80,7 @@ func (b *batch) run() {
 			*to = out[i]
 		}
 	}
-	// A pooled batch must not keep old versions alive.
+	// A pooled set must not keep old versions alive.
 	clear(b.sums)
 	clear(b.sumsTo)
 	clear(b.smalls)

@@ -5,9 +5,9 @@ import (
 	"slices"
 )
 
-// A step makes a live version by moving the terms of another by deltas. What
+// A versionUpdate makes a live version by moving the terms of another by deltas. What
 // the other lacks is computed from the values.
-type step struct {
+type versionUpdate struct {
 	slice  *Slice
 	from   *version // a live version, or nil to start from nothing
 	seq    uint64
@@ -31,9 +31,9 @@ type slotKey struct {
 	base, key Point
 }
 
-// advance takes the steps, and checks every term that moved (R15). A step that
+// advance applies the updates, and checks every term that moved (R15). An update that
 // fails is taken again from nothing, with its keys read afresh.
-func advance(steps []*step) error {
+func advance(steps []*versionUpdate) error {
 	failed, err := tryAdvance(steps)
 	if err != nil || len(failed) == 0 {
 		return err
@@ -48,11 +48,11 @@ func advance(steps []*step) error {
 	return err
 }
 
-func tryAdvance(steps []*step) (failed []*step, err error) {
+func tryAdvance(steps []*versionUpdate) (failed []*versionUpdate, err error) {
 	if len(steps) == 0 {
 		return nil, nil
 	}
-	b := batches.Get().(*batch)
+	b := batches.Get().(*sumSet)
 	for _, s := range steps {
 		if err := s.multiply(b); err != nil {
 			return nil, err
@@ -70,7 +70,7 @@ func tryAdvance(steps []*step) (failed []*step, err error) {
 }
 
 // multiply makes s.to, and arranges every product of a delta and a key.
-func (s *step) multiply(b *batch) error {
+func (s *versionUpdate) multiply(b *sumSet) error {
 	c, from := s.slice.checker, s.from
 	if from == nil {
 		from = c.newVersion(0, 1)
@@ -119,7 +119,7 @@ func (s *step) multiply(b *batch) error {
 	return nil
 }
 
-func (s *step) moveReport(b *batch, old []Point, d *keyedDifference) {
+func (s *versionUpdate) moveReport(b *sumSet, old []Point, d *keyedDifference) {
 	report := make([]Point, 1+len(s.slice.checker.top))
 	copy(report, old)
 	for level := range report {
@@ -129,7 +129,7 @@ func (s *step) moveReport(b *batch, old []Point, d *keyedDifference) {
 }
 
 // moveLeaves shares the leaves that do not change, moves the others, and adopts new ones.
-func (s *step) moveLeaves(b *batch, old [][]Point, dirty *keyedDifference) error {
+func (s *versionUpdate) moveLeaves(b *sumSet, old [][]Point, dirty *keyedDifference) error {
 	radix, leaves := s.slice.checker.familySlots(), s.to.live.leaves
 	copy(leaves, old)
 	for lo, hi := range runs(dirty.slots, radix) {
@@ -157,7 +157,7 @@ func (s *step) moveLeaves(b *batch, old [][]Point, dirty *keyedDifference) error
 }
 
 // ownLeaf gives a family a copy of a leaf, and returns that.
-func (s *step) ownLeaf(family int, leaf []Point) []Point {
+func (s *versionUpdate) ownLeaf(family int, leaf []Point) []Point {
 	l := s.to.live
 	l.leaves[family] = slices.Clone(leaf)
 	l.ownLeaves++
@@ -165,7 +165,7 @@ func (s *step) ownLeaf(family int, leaf []Point) []Point {
 }
 
 // moveUpper moves the P's above the slots, and the U's of bare families.
-func (s *step) moveUpper(b *batch, d *keyedDifference) {
+func (s *versionUpdate) moveUpper(b *sumSet, d *keyedDifference) {
 	c := s.slice.checker
 	last := len(c.lower) - 1
 	for depth := 1; depth <= last; depth++ {
@@ -193,7 +193,7 @@ func (s *step) moveUpper(b *batch, d *keyedDifference) {
 // addUp arranges for each moved U of a depth to become the sum of its children's.
 // So a delta meets its base point once, however many levels there are, and the
 // data that is attested vouches for the U's that are served.
-func (s *step) addUp(b *batch, depth int) {
+func (s *versionUpdate) addUp(b *sumSet, depth int) {
 	c := s.slice.checker
 	under, radix, us := c.under(depth), c.lower[depth].radix, s.to.level(c, depth).u
 	for lo := range runs(s.movedFamilies, under) {

@@ -3,7 +3,7 @@ package curve
 import "math/bits"
 
 const (
-	// batchAdditions is the work at which a batch is evaluated: enough to hide
+	// batchAdditions is the work at which the evaluation is evaluated: enough to hide
 	// its inversions, while its points stay near the core.
 	batchAdditions = 8192
 	// minPairsPerSum is how many additions a round needs, for each lane that
@@ -16,11 +16,11 @@ type recoding struct {
 	digitBits int
 	// additions estimates the cost of one term with a weight of length bits.
 	additions func(length int) int
-	// spread gives each job of the batch its lists.
-	spread func(*batch)
+	// spread gives each job of the evaluation its lists.
+	spread func(*evaluation)
 }
 
-// A job is one sum of a batch. Its value is Σ 2^(digitBits·i)·lists[i].
+// A job is one sum of the evaluation. Its value is Σ 2^(digitBits·i)·lists[i].
 type job struct {
 	index      int // The place in the caller's output.
 	start      Point
@@ -30,9 +30,9 @@ type job struct {
 	firstList, listCount int
 }
 
-// A batch collects sums that share a recoding, and evaluates them together.
+// An evaluation collects sums that share a recoding, and evaluates them together.
 // Term i is weights[i] times pool[1+i]; neither is zero.
-type batch struct {
+type evaluation struct {
 	arena
 	recoding  *recoding
 	weights   []weight
@@ -42,7 +42,7 @@ type batch struct {
 	remainders []remainder
 }
 
-func (b *batch) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
+func (b *evaluation) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
 	from := len(b.weights)
 	for i := range points {
 		if !weights[i].isZero() && !points[i].X.IsZero() {
@@ -53,13 +53,13 @@ func (b *batch) add(index int, start *Point, points []Point, weights []weight, w
 	b.additions += (len(b.weights) - from + 1) * b.recoding.additions(weightBits)
 }
 
-// full reports whether the batch is large enough and would leave no lane idle.
-func (b *batch) full() bool {
+// full reports whether the evaluation is large enough and would leave no lane idle.
+func (b *evaluation) full() bool {
 	return b.additions >= batchAdditions && len(b.jobs)%b.kernel.width() == 0
 }
 
 // openJob gives j count lists, and puts its start in the first.
-func (b *batch) openJob(j *job, count int) []list {
+func (b *evaluation) openJob(j *job, count int) []list {
 	j.firstList, j.listCount = len(b.lists), count
 	lists := b.open(count, j.to-j.from+1)
 	if !j.start.X.IsZero() {
@@ -70,8 +70,8 @@ func (b *batch) openJob(j *job, count int) []list {
 
 func (a *arena) listsOf(j *job) []list { return a.lists[j.firstList : j.firstList+j.listCount] }
 
-// flush evaluates the queued sums into out and empties the batch.
-func (b *batch) flush(out []Point) {
+// flush evaluates the queued sums into out and empties the evaluation.
+func (b *evaluation) flush(out []Point) {
 	if len(b.jobs) == 0 {
 		return
 	}
@@ -84,7 +84,7 @@ func (b *batch) flush(out []Point) {
 
 // takeFinished writes out the sums with weights of ±1 that are down to one point,
 // and returns the other jobs.
-func (b *batch) takeFinished(out []Point) []job {
+func (b *evaluation) takeFinished(out []Point) []job {
 	left := b.jobs[:0]
 	for _, j := range b.jobs {
 		if j.weightBits == 1 && b.lists[j.firstList].length == 1 {
@@ -104,7 +104,7 @@ var binaryRecoding = recoding{
 	spread:    spreadBinary,
 }
 
-func spreadBinary(b *batch) {
+func spreadBinary(b *evaluation) {
 	for i := range b.jobs {
 		j := &b.jobs[i]
 		lists := b.openJob(j, j.weightBits+1)
