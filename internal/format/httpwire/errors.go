@@ -10,18 +10,20 @@ type Code string
 
 // The codes.
 const (
-	BadInput      Code = "bad_input"      // the request is wrong; do not repeat it
-	TooLarge      Code = "too_large"      // send less in one request
-	NotFound      Code = "not_found"      // no such path, or no such shard at that epoch
-	BadMethod     Code = "bad_method"     // the path does not take this method
-	Forbidden     Code = "forbidden"      // writes need a publisher's client certificate
-	FutureEpoch   Code = "future_epoch"   // not sealed yet, as far as this node knows
-	OutsideWindow Code = "outside_window" // no longer provable, on any node
-	NotHeld       Code = "not_held"       // this node lacks that shard at that epoch; ask Error.Nodes
-	Recovering    Code = "recovering"     // this replica has not reproduced the sealed commitment yet; ask another
-	Stale         Code = "stale"          // this node is far behind the newest epoch; ask another
-	Overloaded    Code = "overloaded"     // back off, or ask another
-	Unavailable   Code = "unavailable"    // a sealer or the disk did not answer; ask another
+	BadInput        Code = "bad_input"        // the request is wrong; do not repeat it
+	TooLarge        Code = "too_large"        // send less in one request
+	NotFound        Code = "not_found"        // no such path, or no such shard at that epoch
+	BadMethod       Code = "bad_method"       // the path does not take this method
+	Forbidden       Code = "forbidden"        // writes need a publisher's client certificate
+	WrongRegistry   Code = "wrong_registry"   // the node is not of the registry that the query names
+	ConditionFailed Code = "condition_failed" // a read's If-Match is false
+	FutureEpoch     Code = "future_epoch"     // not sealed yet, as far as this node knows
+	OutsideWindow   Code = "outside_window"   // no longer provable, on any node
+	NotHeld         Code = "not_held"         // this node lacks that shard at that epoch; ask Error.Nodes
+	Recovering      Code = "recovering"       // this replica has not reproduced the sealed commitment yet; ask another
+	Stale           Code = "stale"            // this node is far behind the newest epoch; ask another
+	Overloaded      Code = "overloaded"       // back off, or ask another
+	Unavailable     Code = "unavailable"      // a sealer or the disk did not answer; ask another
 )
 
 // HTTPStatus returns the status that goes with c when there is no redirect.
@@ -41,7 +43,9 @@ func (c Code) HTTPStatus() int {
 		return http.StatusTooEarly
 	case OutsideWindow:
 		return http.StatusGone
-	case NotHeld:
+	case ConditionFailed:
+		return http.StatusPreconditionFailed
+	case NotHeld, WrongRegistry:
 		return http.StatusMisdirectedRequest
 	case Overloaded:
 		return http.StatusTooManyRequests

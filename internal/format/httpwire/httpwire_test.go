@@ -16,7 +16,7 @@ import (
 
 func TestQueryRoundTrip(t *testing.T) {
 	want := Query{
-		Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true,
+		Registry: "0123456789abcdef", Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true,
 		Epoch: Some(9), MinEpoch: 2, Have: Some(0), Signed: true, Local: true, Tried: []wire.Peer{3, 1}, Binary: true,
 		OldSize: 1, NewSize: 2, Since: 3, Shard: Some(0), Detail: true,
 		IfAbsent: true, IfValueHash: make([]byte, 32), ID: FormatID(wire.RequestID{Epoch: 7, Nonce: [16]byte{1}}), Wait: MaxWait,
@@ -33,7 +33,7 @@ func TestQueryRoundTrip(t *testing.T) {
 func TestBadQueries(t *testing.T) {
 	for _, raw := range []string{
 		"key=%zz", "key_hex=6", "key=a&key=b", "epoch=", "epoch=-1", "epoch=18446744073709551615", "limit=10001",
-		"prefix=a&end=b", "epoch=1&min_epoch=2", "format=xml", "signed=maybe", "id=00", "wait_ms=30001", "Key=a",
+		"registry=abc", "registry=0123456789abcde-", "epoch=1&min_epoch=2", "format=xml", "signed=maybe", "id=00", "wait_ms=30001", "Key=a",
 		strings.Repeat("tried=1&", MaxTried+1),
 	} {
 		if err := new(Query).Parse(raw); err == nil {
@@ -43,7 +43,7 @@ func TestBadQueries(t *testing.T) {
 }
 
 func TestPrefix(t *testing.T) {
-	for raw, want := range map[string]string{"prefix=a/": "a0", "prefix_hex=61ff": "b", "prefix_hex=ffff": ""} {
+	for raw, want := range map[string]string{"prefix=a/": "a0", "prefix_hex=61ff": "b", "prefix_hex=ffff": "", "prefix=a/&end=a/5": "a/5", "prefix=a/&end=b": "a0"} {
 		var q Query
 		if err := q.Parse(raw); err != nil || string(q.End) != want {
 			t.Errorf("%s: got the end %q, %v; want %q", raw, q.End, err, want)

@@ -77,6 +77,7 @@ type ConsistencyJSON struct {
 // RegistryKeyJSON holds the registry key with every change of sealers so far.
 type RegistryKeyJSON struct {
 	RegistryKey []byte `json:"registry_key"`
+	Fingerprint string `json:"fingerprint"` // what Query.Registry takes
 }
 
 // A Node says where a node or a sealer is.

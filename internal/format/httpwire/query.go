@@ -1,6 +1,7 @@
 package httpwire
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -27,10 +28,14 @@ func Some(n uint64) Optional { return Optional{N: n, Set: true} }
 //
 // A byte string is given as text (key=a/1) or in hex (key_hex=612f31).
 type Query struct {
+	// Registry is the registry key's fingerprint, or at least RegistryDigits of its
+	// first digits. A node of any other registry refuses the request.
+	Registry string // registry
+
 	Key []byte // key
 
 	// Start and End bound a range; an empty End has no bound. The parameter
-	// prefix stands for both. Start also continues a shard's pages.
+	// prefix narrows them to its own keys. Start also continues a shard's pages.
 	Start, End []byte // start, end
 	Limit      uint64 // limit: the most records; 0 means DefaultRangeRecords
 	KeysOnly   bool   // keys_only: value hashes in place of values
@@ -58,6 +63,10 @@ type Query struct {
 	Wait        time.Duration // wait_ms: 0 means DefaultWait
 }
 
+// RegistryDigits is enough of a fingerprint to tell registries apart. It guards
+// against mistakes only: a proof is checked against the whole key.
+const RegistryDigits = 16
+
 // MaxTried is how many redirects one request may follow.
 const MaxTried = 8
 
@@ -68,6 +77,10 @@ func (q *Query) Encode() string { return string(q.Append(make([]byte, 0, 160))) 
 // that HTTP caches share their answers.
 func (q *Query) Append(dst []byte) []byte {
 	e := queryEncoder{buf: dst, start: len(dst)}
+	if q.Registry != "" {
+		e.name("registry")
+		e.buf = append(e.buf, q.Registry...)
+	}
 	e.hex("key_hex", q.Key)
 	e.hex("start_hex", q.Start)
 	e.hex("end_hex", q.End)
@@ -145,10 +158,10 @@ func (q *Query) Parse(raw string) error {
 		}
 	}
 	if len(prefix) > 0 {
-		if len(q.Start)+len(q.End) > 0 {
-			return errors.New("give prefix, or start and end, but not both")
+		if bytes.Compare(q.Start, prefix) < 0 {
+			q.Start = prefix
 		}
-		q.Start, q.End = prefix, page.PrefixEnd(prefix)
+		q.End = page.MinBound(q.End, page.PrefixEnd(prefix))
 	}
 	if q.Epoch.Set && q.MinEpoch > q.Epoch.N {
 		return errors.New("min_epoch is later than epoch")
@@ -158,6 +171,11 @@ func (q *Query) Parse(raw string) error {
 
 func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 	switch name {
+	case "registry":
+		q.Registry = strings.ToLower(value)
+		if len(value) < RegistryDigits || strings.Trim(q.Registry, "0123456789abcdef") != "" {
+			return fmt.Errorf("want at least %d hex digits of the registry key's fingerprint", RegistryDigits)
+		}
 	case "key", "key_hex":
 		return parseBytes(&q.Key, name, value, wire.MaxKeyBytes)
 	case "start", "start_hex":

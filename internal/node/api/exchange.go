@@ -166,6 +166,13 @@ func (x *exchange) sendJSON(status int, reply any) error {
 	return x.send(status, typeJSON, append(body, '\n'))
 }
 
+func (x *exchange) setCacheControl(forEver bool) {
+	x.w.Header()["Cache-Control"] = cacheNever
+	if forEver {
+		x.w.Header()["Cache-Control"] = cacheForEver
+	}
+}
+
 // send writes a whole reply. A slow client keeps it in memory, so a large one
 // counts against an allowance.
 func (x *exchange) send(status int, contentType []string, body []byte) error {
@@ -177,10 +184,7 @@ func (x *exchange) send(status int, contentType []string, body []byte) error {
 	h := x.w.Header()
 	h["Content-Type"] = contentType
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
-	h["Cache-Control"] = cacheNever
-	if x.immutable && status == http.StatusOK {
-		h["Cache-Control"] = cacheForEver
-	}
+	x.setCacheControl(x.immutable && status == http.StatusOK)
 	x.w.WriteHeader(status)
 	for piece := range slices.Chunk(body, pieceBytes) {
 		if len(body) > pieceBytes {

@@ -19,7 +19,9 @@ var errNoKey = httpwire.Errorf(httpwire.BadInput, "give key or key_hex, with 1 t
 // epoch returns the one epoch from which the request is answered. key, if there
 // is one, decides whom a node that is behind recommends in its place.
 func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
-	x.immutable = x.q.Epoch.Set
+	// Another registry may come to have this address, as after a restore, and has
+	// epochs of the same numbers. So only a URL that names both has one answer.
+	x.immutable = x.q.Epoch.Set && x.q.Registry != ""
 	return s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
 }
 
@@ -98,8 +100,8 @@ func (s *Server) consistency(x *exchange) error {
 	if q.OldSize == 0 || q.OldSize > q.NewSize {
 		return httpwire.Errorf(httpwire.BadInput, "give old_size and new_size, with 1 <= old_size <= new_size")
 	}
-	q.Epoch = httpwire.Some(q.NewSize - 1)
-	if _, err := s.epoch(x, nil); err != nil {
+	x.immutable = q.Registry != ""
+	if _, err := s.cfg.Reads.Await(x.r.Context(), nil, httpwire.Some(q.NewSize-1), 0); err != nil {
 		return err
 	}
 	hashes, err := s.cfg.Reads.Consistency(q.OldSize, q.NewSize)
@@ -117,7 +119,7 @@ func (s *Server) registryKey(x *exchange) error {
 	if x.q.Binary {
 		return x.send(http.StatusOK, typeBinary, key)
 	}
-	return x.sendJSON(http.StatusOK, httpwire.RegistryKeyJSON{RegistryKey: key})
+	return x.sendJSON(http.StatusOK, httpwire.RegistryKeyJSON{RegistryKey: key, Fingerprint: s.fingerprint()})
 }
 
 func (s *Server) key(x *exchange) error {
@@ -136,6 +138,9 @@ func (s *Server) key(x *exchange) error {
 		return err
 	}
 	x.proof = found.Proof
+	if unchanged, err := x.tagRecord(found.Present, found.Value); unchanged || err != nil {
+		return err
+	}
 	if x.q.Binary {
 		return s.sendAnswer(x, epoch)
 	}

@@ -39,7 +39,7 @@ func TestKeyInJSON(t *testing.T) {
 
 func TestNamedEpochIsCacheable(t *testing.T) {
 	s := newSite(t)
-	const path = "/v1/key?key=a/1&epoch=1&signed=1&format=bin"
+	path := "/v1/key?key=a/1&epoch=1&signed=1&format=bin&registry=" + s.Key.Fingerprint()
 	first := s.get(path)
 	s.Split(0, "a/2")
 	for range 4 {

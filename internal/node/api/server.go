@@ -6,8 +6,10 @@
 package api
 
 import (
+	"cmp"
 	"crypto/x509"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,14 +44,15 @@ type Config struct {
 
 // A Server is the http.Handler of a node.
 type Server struct {
-	cfg        Config
-	routes     map[string]*route
-	limits     limits
-	publishers publishers
-	liveness   *liveness
-	meters     *meters
-	verifier   func() *verify.Verifier
-	refreshing atomic.Bool
+	cfg         Config
+	routes      map[string]*route
+	limits      limits
+	publishers  publishers
+	liveness    *liveness
+	meters      *meters
+	verifier    func() *verify.Verifier
+	fingerprint func() string
+	refreshing  atomic.Bool
 }
 
 // A handler writes a reply, or returns the error that is to be the reply.
@@ -59,6 +62,7 @@ type handler func(x *exchange) error
 type route struct {
 	get, post, change handler // change serves PUT and DELETE
 	bulky             bool    // its replies take much work or memory to build
+	jsonOnly          bool
 	meter             prometheus.Observer
 }
 
@@ -67,6 +71,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness()}
 	s.publishers.revoked = cfg.Revoked
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
+	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
 	s.meters = newMeters(s.metrics)
 	s.routes = map[string]*route{
 		httpwire.PathKey:         {get: s.key, change: s.writeOne},
@@ -80,8 +85,8 @@ func New(cfg Config) *Server {
 		httpwire.PathShard:       {get: s.shard},
 		httpwire.PathChanges:     {get: s.changes, bulky: true},
 		httpwire.PathPages:       {get: s.pages, bulky: true},
-		httpwire.PathStatus:      {get: s.status, bulky: true},
-		httpwire.PathStats:       {get: s.stats},
+		httpwire.PathStatus:      {get: s.status, bulky: true, jsonOnly: true},
+		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites:      {post: s.writeBatch},
 		httpwire.PathReady:       {get: s.ready},
 	}
@@ -123,8 +128,11 @@ func (s *Server) serve(route *route, x *exchange) error {
 	if h == nil {
 		return httpwire.Errorf(httpwire.BadMethod, "%s does not take %.16q", x.r.URL.Path, x.r.Method)
 	}
-	if err := x.q.Parse(x.r.URL.RawQuery); err != nil {
-		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	if err := s.understand(route, x); err != nil {
+		if x.publishing() && x.r.TLS != nil && len(x.r.TLS.PeerCertificates) > 0 {
+			x.discardBody()
+		}
+		return err
 	}
 	if err := x.hold(s.limits.requests(x.publishing()), 1); err != nil {
 		return err
@@ -135,6 +143,23 @@ func (s *Server) serve(route *route, x *exchange) error {
 		}
 	}
 	return h(x)
+}
+
+// understand parses the request, and refuses it unless all of it will be acted on.
+func (s *Server) understand(route *route, x *exchange) error {
+	raw := x.r.URL.RawQuery
+	if err := cmp.Or(httpwire.CheckParameters(x.r.Method, x.r.URL.Path, raw), x.q.Parse(raw)); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	}
+	switch {
+	case x.q.Binary && (route.jsonOnly || x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete):
+		return httpwire.Errorf(httpwire.BadInput, "%s %s replies only in JSON", x.r.Method, x.r.URL.Path)
+	case !strings.HasPrefix(s.fingerprint(), x.q.Registry):
+		return httpwire.Errorf(httpwire.WrongRegistry, "this node serves the registry %s", s.fingerprint())
+	case x.r.Header["If-Match"] != nil && x.r.URL.Path != httpwire.PathKey:
+		return httpwire.Errorf(httpwire.BadInput, "If-Match is not supported here: only records have an ETag")
+	}
+	return x.checkHeaders()
 }
 
 // serveOther answers the paths that take no part in the limits.
@@ -156,7 +181,7 @@ func (s *Server) serveOther(w http.ResponseWriter, r *http.Request) {
 func preflight(x *exchange) error {
 	h := x.w.Header()
 	h.Set("Access-Control-Allow-Methods", "GET, POST")
-	h.Set("Access-Control-Allow-Headers", "Content-Type")
+	h.Set("Access-Control-Allow-Headers", "Content-Type, If-Match, If-None-Match")
 	h.Set("Access-Control-Max-Age", "86400")
 	x.w.WriteHeader(http.StatusNoContent)
 	return nil

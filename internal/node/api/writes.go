@@ -142,6 +142,7 @@ func (s *Server) writeOne(x *exchange) error {
 	}
 	w, err := s.writeOf(x)
 	if err != nil {
+		x.discardBody()
 		return err
 	}
 	reply := func(status int, r wire.Result) error {
@@ -153,8 +154,9 @@ func (s *Server) writeOne(x *exchange) error {
 		x.discardBody()
 		return reply(http.StatusTemporaryRedirect, wire.Result{Outcome: wire.Refused, Reason: wire.NotPrimary})
 	}
+	var etag string
 	sub, err := s.receive(x, p, wire.MaxValueBytes, func(body []byte) ([]wire.Write, error) {
-		w.Value = body
+		w.Value, etag = body, etagOf(body)
 		w.Checksum = w.Sum()
 		if err := w.Validate(); err != nil {
 			return nil, httpwire.Errorf(httpwire.BadInput, "%v", err)
@@ -171,6 +173,9 @@ func (s *Server) writeOne(x *exchange) error {
 		s.meters.countWrites(decided)
 		result = decided[0].Result
 	}
+	if result.Outcome == wire.Sealed && !w.Delete {
+		x.w.Header().Set("ETag", etag)
+	}
 	return reply(statusOf(result), result)
 }
 
@@ -178,17 +183,11 @@ func (s *Server) writeOne(x *exchange) error {
 func (s *Server) writeOf(x *exchange) (wire.Write, error) {
 	q := &x.q
 	w := wire.Write{Key: q.Key, Delete: x.r.Method == http.MethodDelete}
-	switch {
-	case len(q.Key) == 0:
+	if len(q.Key) == 0 {
 		return w, errNoKey
-	case q.Epoch.Set:
-		return w, httpwire.Errorf(httpwire.BadInput, "a write cannot name its epoch")
-	case q.IfAbsent && q.IfValueHash != nil:
-		return w, httpwire.Errorf(httpwire.BadInput, "give if_absent or if_value_hash, but not both")
-	case q.IfAbsent:
-		w.Condition = wire.IfAbsent
-	case q.IfValueHash != nil:
-		w.Condition, w.ValueHash = wire.IfValueHash, wire.Hash(q.IfValueHash)
+	}
+	if err := x.setCondition(&w); err != nil {
+		return w, err
 	}
 	var given bool
 	if w.ID, given = q.RequestID(); !given {

@@ -1,0 +1,67 @@
+package httpwire
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+// everyPath holds the parameters that mean the same on every path.
+var everyPath = []string{"registry", "local", "tried", "format"}
+
+func with(names ...string) []string { return slices.Concat(names, everyPath) }
+
+// withHead adds the parameters of a reply that has a Head.
+func withHead(names ...string) []string {
+	return with(append(names, "epoch", "min_epoch", "have", "signed")...)
+}
+
+var (
+	// pathParameters lists what each path takes. A name also stands for its _hex form.
+	pathParameters = map[string][]string{
+		PathKey:         withHead("key"),
+		PathKeys:        withHead(),
+		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only"),
+		PathRoot:        withHead(),
+		PathConsistency: with("old_size", "new_size"),
+		PathRegistryKey: with(),
+		PathMap:         with("since"),
+		PathCommitments: withHead(),
+		PathShard:       withHead("shard"),
+		PathChanges:     withHead("shard", "since"),
+		PathPages:       withHead("shard", "start", "keys_only"),
+		PathStatus:      with("detail"),
+		PathStats:       with(),
+		PathWrites:      with("wait_ms"),
+		PathReady:       with(),
+	}
+	// writeParameters replaces the list of PathKey for a PUT or DELETE.
+	writeParameters = with("key", "if_absent", "if_value_hash", "id", "wait_ms")
+)
+
+// CheckParameters returns an error if a URL's query has a parameter that this
+// request would not act on, or has one twice. Either would be a request whose
+// sender expects something that does not happen, such as a condition on a batch.
+func CheckParameters(method, path, raw string) error {
+	taken := pathParameters[path]
+	if path == PathKey && (method == http.MethodPut || method == http.MethodDelete) {
+		taken = writeParameters
+	}
+	var given uint64
+	for pair := range strings.SplitSeq(raw, "&") {
+		if pair == "" {
+			continue
+		}
+		name, _, _ := strings.Cut(pair, "=")
+		i := slices.Index(taken, strings.TrimSuffix(name, "_hex"))
+		switch {
+		case i < 0:
+			return fmt.Errorf("parameter %.40q: %s %s takes only %s", name, method, path, strings.Join(taken, ", "))
+		case given&(1<<i) != 0 && name != "tried":
+			return fmt.Errorf("parameter %.40q: given twice", name)
+		}
+		given |= 1 << i
+	}
+	return nil
+}
