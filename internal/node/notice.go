@@ -59,6 +59,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		sh.LearnSplits(n.stateOf)
 	}
 	n.phaseRounds(m)
+	n.writes.newEpoch()
 	n.advanceTouched()
 	if changed {
 		n.welcome(newcomers)

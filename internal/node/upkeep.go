@@ -115,11 +115,24 @@ func (n *Node) dropShards() {
 	}
 	n.reorder()
 	n.upkeep.dropping = true
+	var left []uint32
 	n.env.Go(machine.Urgent, func() {
 		for _, number := range dropped {
-			n.noteUpkeepError(number, errors.Join(n.store.Drop(number), n.config.Keys.Remove(number)))
+			if err := errors.Join(n.store.Drop(number), n.config.Keys.Remove(number)); err != nil {
+				n.env.Log().Warn("a shard that has left was not deleted, and will be tried again", "shard", number, "error", err)
+				left = append(left, number)
+			}
 		}
-	}, func() { n.upkeep.dropping = false })
+	}, func() {
+		n.upkeep.dropping = false
+		// What is left is not loaded, since a part may be gone. The next epoch drops it
+		// again, or repairs it if the shard has come back.
+		for _, number := range left {
+			s := n.shard(number)
+			s.stored, s.loaded = true, true
+		}
+		n.reorder()
+	})
 }
 
 // scrub reads the next piece of the store, checking values against their hashes.
@@ -170,14 +183,15 @@ func (n *Node) measureSpace() {
 		return
 	}
 	u.measuring, u.measureAt = true, now+spaceInterval
-	free := ^uint64(0)
+	free, storeFull := ^uint64(0), false
 	n.env.Go(machine.Urgent, func() {
 		// A file system that cannot say is full when a write says so.
 		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
 			free = usage.AvailBytes
 		}
+		storeFull = n.store.Full()
 	}, func() {
-		full := free < reserveBytes || u.diskFull && free < 2*reserveBytes || n.store.Full()
+		full := free < reserveBytes || u.diskFull && free < 2*reserveBytes || storeFull
 		if full != u.diskFull {
 			n.env.Log().Warn("the disk's free space crossed the reserve", "full", full, "free_bytes", free)
 		}

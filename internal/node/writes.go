@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -59,6 +60,12 @@ type admission struct {
 	ownBytes, narrowBytes, heldBytes int64
 	readmitted                       []readmission
 	answers                          []answer
+
+	// early holds the writes whose ids name an epoch that this node has yet to hear of.
+	early      []readmission
+	earlyBytes int64
+
+	postedBytes atomic.Int64 // submitted, and waiting for the loop
 }
 
 // own returns the count that takes the writes of a shard that this node leads.
@@ -71,7 +78,7 @@ func (a *admission) own(s *shard) *int64 {
 
 func (n *Node) countHeld() {
 	a := &n.writes
-	a.ownBytes, a.narrowBytes, a.heldBytes = 0, 0, 0
+	a.ownBytes, a.narrowBytes, a.heldBytes = a.earlyBytes, 0, a.earlyBytes
 	backlog := 0
 	for _, s := range n.ordered {
 		held := int64(s.IntakeBytes())
@@ -86,20 +93,40 @@ func (n *Node) countHeld() {
 	n.throttle.SetBacklog(backlog, n.env.Now())
 }
 
+// Window returns how many bytes of undecided writes, by Write.Size, the node wants
+// to hold now. Senders should wait for room in it. Any goroutine may call it.
+func (n *Node) Window() int64 {
+	if n.short.Load() {
+		return n.unsealedLimit() / shortShare
+	}
+	return n.unsealedLimit()
+}
+
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
 func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 	valid := make([]uint32, 0, len(writes))
+	var size int64
 	for i := range writes {
+		size += int64(writes[i].Size())
 		if writes[i].Validate() == nil {
 			valid = append(valid, uint32(i))
 		} else {
 			decided(i, wire.Result{Outcome: wire.Refused, Reason: wire.BadInput})
 		}
 	}
+	// The loop applies every other limit, so this one must hold while it is late.
+	if n.writes.postedBytes.Add(size)-size >= 3*n.unsealedLimit() {
+		n.writes.postedBytes.Add(-size)
+		for _, i := range valid {
+			decided(int(i), wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded})
+		}
+		return
+	}
 	r := &request{decided}
 	n.env.Post(func() {
+		n.writes.postedBytes.Add(-size)
 		busy := n.busyReason()
 		taken := valid[:0]
 		for _, i := range valid {
@@ -125,6 +152,12 @@ func detach(writes []wire.Write, indexes []uint32) {
 	}
 }
 
+// newEpoch has the writes that came before their epoch admitted again.
+func (a *admission) newEpoch() {
+	a.readmitted = append(a.readmitted, a.early...)
+	a.early, a.earlyBytes = nil, 0
+}
+
 func (n *Node) readmit() {
 	again := n.writes.readmitted
 	n.writes.readmitted = nil
@@ -144,11 +177,18 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 		t.Request.(*request).decided(int(t.Index), wire.Result{Outcome: wire.Refused, Reason: reason})
 		return false
 	}
+	*n.writes.own(s) += int64(w.Size())
+	// A retry is looked for only in the cuts after its id's epoch (R7). A batch is
+	// sealed after the epoch in which it was closed, so the write waits for that epoch.
+	if w.ID.Epoch > n.epoch {
+		n.writes.early = append(n.writes.early, readmission{t, w})
+		n.writes.earlyBytes += int64(w.Size())
+		return true
+	}
 	s.Admit(w, t)
 	s.writes++
 	n.heat.writes++
 	n.rounds.Took()
-	*n.writes.own(s) += int64(w.Size())
 	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
 		s.due = true
 		n.touch(s)

@@ -83,7 +83,21 @@ func (r *Replica) link(s *Step) {
 }
 
 // relink rebuilds the chain: the hash-chain ancestors of the sealed cut, then
-// the current generation's batches. Sequence numbers alone prove nothing (R5).
+// the current generation's batches.
+//
+// Sequence numbers alone prove nothing, since each generation numbers its batches
+// from the sealed cut on (R5). A batch's hash covers the hash of the one before, so
+// the path from the cut's hash back to the base holds exactly the sealed batches.
+// When the cut is out of reach, the same holds for a step that this replica knows
+// to have been sealed earlier, and the chain ends there.
+//
+// Any other batch is dropped in two cases only (R9). At or below the base it is
+// either in the base already or lost to one that is, and since the replica cannot
+// tell which, its writes are answered as unknown. Above the base, and with every
+// sealed batch at hand, it is dead if another was sealed at its seq, or if its
+// generation has ended, because the sealers reject that generation's cuts (R8). Only
+// then may its writes be admitted again without the risk of applying them twice.
+// The rest may yet be sealed, and is kept.
 func (r *Replica) relink() {
 	if !r.known && !r.unlisted || r.base == nil {
 		return

@@ -98,6 +98,15 @@ type Retirement struct {
 
 // Retire moves the base over the next sealed cut, if it is computed, and
 // answers the writes in it. It returns nil when there is none.
+//
+// Marks come from the sealers' committed state, or from a WAL record of it, and
+// relink puts only sealed batches in the chain up to any mark. So nothing that
+// Retire commits or answers can be undone (R5). The sealers tell only the newest
+// cut's commitment. That cut is compared before it becomes the base, which also
+// vouches for the earlier ones, as its commitment was moved from theirs (R10).
+//
+// The steps leave the chain before the store has them. That is safe because the
+// WAL keeps their batches until the store has flushed the Retirement (R9).
 func (r *Replica) Retire() (*Retirement, error) {
 	if !r.Advances() {
 		return nil, nil

@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"flag"
@@ -54,6 +55,8 @@ type layout struct {
 	// planner, if set, makes each boot of a sealer its Planner.
 	planner func(*cluster) sealer.Planner
 	scaling wire.Scaling
+	// keyDisks, if it lists a node, holds that node's key folder.
+	keyDisks map[wire.Peer]vfs.FS
 }
 
 // oneShard has its only shard on nodes 1, 2 and 3, and prefers node 1.
@@ -174,10 +177,12 @@ func (c *cluster) found() (signers []ed25519.PrivateKey) {
 	return signers
 }
 
+func (c *cluster) keyDisk(id wire.Peer) vfs.FS { return cmp.Or(c.keyDisks[id], vfs.FS(vfs.NewMem())) }
+
 // nodeOpener gives a node a key folder of its own, which it fills as it needs to.
 // A start may find slices missing, and a bad network keeps them from coming.
 func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
-	keys := setup.NewFolder(vfs.NewMem(), "key", c.setup.Manifest, func(shard uint32, offset uint64) ([]byte, error) {
+	keys := setup.NewFolder(c.keyDisk(id), "key", c.setup.Manifest, func(shard uint32, offset uint64) ([]byte, error) {
 		if (c.Blocked != nil || c.LossPercent > 0) && c.Chance(50) {
 			return nil, setup.ErrNotHeld
 		}

@@ -1,0 +1,81 @@
+package node
+
+import (
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"go/types"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// waits matches the calls that may wait for a disk, a peer or a lock that is held
+// across either.
+var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|Keys\.(Slice|Remove)|env\.(Call|Parallel)|reads\.Publish)$`)
+
+// TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
+// entry points. It goes by names, within this package.
+func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
+	files := token.NewFileSet()
+	bodies := map[string][]ast.Node{}
+	var posted []ast.Node
+	names, _ := filepath.Glob("*.go")
+	for _, name := range names {
+		if strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		file, err := parser.ParseFile(files, name, nil, 0)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for node := range ast.Preorder(file) {
+			if f, ok := node.(*ast.FuncDecl); ok {
+				bodies[f.Name.Name] = append(bodies[f.Name.Name], f.Body)
+			} else if call, ok := node.(*ast.CallExpr); ok && strings.HasSuffix(types.ExprString(call.Fun), "env.Post") {
+				posted = append(posted, call.Args[0])
+			}
+		}
+	}
+
+	var follow func(name string)
+	var visit func(ast.Node) bool
+	follow = func(name string) {
+		found := bodies[name]
+		delete(bodies, name)
+		for _, body := range found {
+			ast.Inspect(body, visit)
+		}
+	}
+	visit = func(node ast.Node) bool {
+		switch node := node.(type) {
+		case *ast.SelectorExpr:
+			if types.ExprString(node.X) == "n" {
+				follow(node.Sel.Name) // It may be a method that is passed on.
+			}
+		case *ast.CallExpr:
+			callee := types.ExprString(node.Fun)
+			if strings.HasSuffix(callee, "env.Go") {
+				ast.Inspect(node.Args[2], visit) // Only the job's end runs on the loop.
+				return false
+			}
+			if waits.MatchString(callee) {
+				t.Errorf("%v: the loop can wait in %s", files.Position(node.Pos()), callee)
+			}
+			if name := callee[strings.LastIndex(callee, ".")+1:]; !ast.IsExported(name) {
+				follow(name)
+			}
+		}
+		return true
+	}
+	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "Log", "Decide", "Readmit"} {
+		follow(name)
+	}
+	for _, f := range posted {
+		ast.Inspect(f, visit)
+	}
+	if bodies["pass"] != nil {
+		t.Error("the test did not reach the loop's pass")
+	}
+}
