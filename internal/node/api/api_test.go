@@ -59,7 +59,7 @@ func check(t testing.TB, err error) {
 }
 
 func newSite(t *testing.T) *site {
-	s := &site{Cluster: readstest.New(t, readstest.Options{Window: 10}), t: t, taken: map[wire.Peer][]wire.Write{}}
+	s := &site{Cluster: readstest.New(t, readstest.Options{Window: 9}), t: t, taken: map[wire.Peer][]wire.Write{}}
 	s.decide = func(w wire.Write, decided func(wire.Result)) {
 		decided(wire.Result{Outcome: wire.Sealed, Epoch: s.Seal(w)})
 	}

@@ -42,6 +42,9 @@ func (c *cut) attach(version *store.Version) {
 	}
 }
 
+// What an old cut is charged, and each slot of its version.
+const cutBytes, slotBytes = 1024, 128
+
 type cutName struct {
 	epoch uint64
 	shard uint32
@@ -71,8 +74,13 @@ func (s *Service) source(epoch uint64, key []byte) (source, error) {
 		shard := state.layout[i].shard
 		return s.oldSource(cutName{epoch, shard}, key, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
 	}
-	// The node missed that epoch or has forgotten it, but its disk may have the cut.
-	if h := v.holding(key); h != nil {
+	// The node was not told of the key at that epoch, or has forgotten. A sealer knows
+	// which shard had it: perhaps one on this disk, which has since split the key off.
+	h := v.holding(key)
+	if h == nil && (state == nil || i >= 0) {
+		h = v.holdingBelow(key)
+	}
+	if h != nil {
 		return s.oldSource(cutName{epoch, h.shard}, key, func() (*cut, error) { return s.fetchCut(v, epoch, key) })
 	}
 	return source{}, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
@@ -88,12 +96,13 @@ func (s *Service) oldSource(name cutName, key []byte, makeCut func() (*cut, erro
 		return source{}, err
 	}
 	src, err := s.sourceOf(c, key)
-	const cutBytes, slotBytes = 1024, 128
 	size := int64(cutBytes)
 	if err == nil {
 		size += slotBytes * int64(src.state.SlotsUsed())
 	}
-	s.oldCuts.put(name, c, size)
+	if err == nil || c.former != nil { // Otherwise formerHolders may have kept a better one.
+		s.oldCuts.put(name, c, size)
+	}
 	return src, err
 }
 
@@ -101,7 +110,7 @@ func (s *Service) oldSource(name cutName, key []byte, makeCut func() (*cut, erro
 func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	request := &wire.EpochRequest{Epoch: epoch, Key: key}
 	if len(key) == 0 {
-		request.Shards = []uint32{v.holding(key).shard} // The first shard keeps its number.
+		request.Shards = []uint32{0} // The first shard keeps its number.
 	}
 	reply, err := ask[*wire.EpochReply](s, request)
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
@@ -121,16 +130,34 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	}
 	s.keepRoot(root)
 	sealed := &reply.Shards[0]
-	c := &cut{former: slices.Concat(sealed.Members, sealed.Mirrors)}
+	c := &cut{former: slices.Concat(sealed.Members, sealed.Leaving, sealed.Learners, sealed.Mirrors)}
 	c.fill(rangeOf(&sealed.ShardState), epoch, sealed, v.holdingOf(sealed.Shard))
 	return c, nil
+}
+
+// formerHolders returns who held key at c's epoch. The shard's record of today may
+// name none of them, since the upper half of a split inherits no leaving holders.
+func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
+	v, name := s.view.Load(), cutName{c.epoch, c.shard}
+	if c.former != nil || c.epoch == v.epoch {
+		return c.former
+	}
+	if known, ok := s.oldCuts.get(name); ok && known.former != nil && known.covers(key) {
+		return known.former
+	}
+	fetched, err := s.fetchCut(v, c.epoch, key)
+	if err != nil {
+		return nil
+	}
+	s.oldCuts.put(name, fetched, cutBytes)
+	return fetched.former
 }
 
 func (s *Service) sourceOf(c *cut, key []byte) (source, error) {
 	src := source{cut: c, prover: s.cfg.Replica(c.shard)}
 	if src.prover == nil {
 		if c.holding == nil || !c.holding.holders.Load().follower {
-			return src, s.elsewhere(key, c.former, httpwire.NotHeld, "this node does not serve shard %d", c.shard)
+			return src, s.elsewhere(key, s.formerHolders(c, key), httpwire.NotHeld, "this node does not serve shard %d", c.shard)
 		}
 		return src, s.elsewhere(key, c.former, httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
 	}
@@ -187,7 +214,7 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	code := httpwire.Unavailable
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
-		return s.elsewhere(key, src.former, httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
+		return s.elsewhere(key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
 	case errors.Is(err, commitment.ErrBusy), errors.Is(err, store.ErrBusy):
 		code = httpwire.Overloaded
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):

@@ -227,7 +227,7 @@ func (s *Service) route(key []byte) (route wire.Route, leaving []wire.Peer) {
 }
 
 // elsewhere returns a refusal that names other nodes to ask about key: those
-// that hold it now, then former holders. The primary comes first, because only
+// that held it at the epoch asked for, then those that do now. The primary comes first, because only
 // it keeps a cold shard's opening terms ready. A shard with mirrors is hot, so
 // its readers are spread.
 func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, format string, args ...any) error {
@@ -237,7 +237,7 @@ func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, 
 	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Mirrors) == 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
-	peers = slices.Concat(peers, former, leaving)
+	peers = slices.Concat(former[:min(len(former), maxSuggestions/2)], peers, leaving)
 	refusal := httpwire.Errorf(code, format, args...)
 	for i, p := range peers {
 		if p == s.cfg.Self || slices.Contains(peers[:i], p) || len(refusal.Nodes) == maxSuggestions {

@@ -214,12 +214,12 @@ func TestWindowAndPins(t *testing.T) {
 	for i := 1; i <= 12; i++ {
 		c.Seal(put("a", fmt.Sprint(i)))
 	}
-	if err := n.Store.Prune(0, 8, []uint64{2}); err != nil {
+	if err := n.Store.Prune(0, 7, []uint64{2}); err != nil {
 		t.Fatal(err)
 	}
-	wantRead(t, c, n, 8, "a", "8")
+	wantRead(t, c, n, 7, "a", "7")
 	wantRead(t, c, n, 2, "a", "2")
-	wantRefusal(t, refusal(c, n, 7, "a"), httpwire.OutsideWindow)
+	wantRefusal(t, refusal(c, n, 6, "a"), httpwire.OutsideWindow)
 	wantRefusal(t, refusal(c, n, 13, "a"), httpwire.FutureEpoch)
 	if root, err := n.Reads.Root(1); err != nil || root.Root != c.Root(1) {
 		t.Errorf("the root of an epoch outside the window: got %v, %v", root, err)

@@ -55,6 +55,16 @@ func (v *view) holding(key []byte) *holding {
 	return nil
 }
 
+// holdingBelow returns the node's last shard that starts at or before key, or nil.
+// A split keeps a shard's start, so with nil none of the node's shards ever had key.
+func (v *view) holdingBelow(key []byte) *holding {
+	l := v.latest().layout
+	if i := sort.Search(len(l), func(i int) bool { return bytes.Compare(l[i].lo, key) > 0 }); i > 0 {
+		return v.holdings[i-1]
+	}
+	return nil
+}
+
 // holdingOf returns the node's shard with the given number, or nil.
 func (v *view) holdingOf(shard uint32) *holding {
 	if i, ok := v.index[shard]; ok {

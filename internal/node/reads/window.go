@@ -85,7 +85,7 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 			}
 			v.windowBytes += int64(size)
 		}
-		if v.epoch-state.root.Epoch >= s.cfg.Settings.WindowEpochs {
+		if v.epoch-state.root.Epoch > s.cfg.Settings.WindowEpochs {
 			break
 		}
 		v.epochs = append(v.epochs, state)
@@ -93,14 +93,14 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 	slices.Reverse(v.epochs)
 }
 
-// provable returns nil if epoch is one of the window's, or pinned.
+// provable returns nil if epoch is the newest, one of the window's before it, or pinned.
 func (s *Service) provable(v *view, epoch uint64) error {
 	window := s.cfg.Settings.WindowEpochs
 	switch {
 	case v.empty() || epoch > v.epoch:
 		return futureEpoch(epoch)
-	case v.epoch-epoch >= window && !slices.Contains(v.pins, epoch):
-		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has left the window, which starts at %d", epoch, v.epoch+1-window)
+	case v.epoch-epoch > window && !slices.Contains(v.pins, epoch):
+		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has left the window, which starts at %d", epoch, v.epoch-window)
 	}
 	return nil
 }
