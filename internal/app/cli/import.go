@@ -24,23 +24,26 @@ func importCommand(a *app) *cobra.Command {
 		Use:   "import FILE",
 		Short: "Load records from JSON Lines, CSV or TSV",
 		Long: "Load records from JSON Lines, or from CSV or TSV with a header. The columns are key and\n" +
-			"value, or key_hex and value_hex for raw bytes. FILE may be - for standard input.\n\n" +
+			"value, or key_hex and value_hex for raw bytes. FILE may be - for standard input.\n" +
+			"What range --json prints can be imported as it is.\n\n" +
 			"An import is not atomic. It goes on past a bad line, and names each line that did not\n" +
 			"seal. Of lines with one key, the last wins. Running it again is safe.",
 		Example: "  shardroot import packages.csv\n  zcat dump.jsonl.gz | shardroot import -",
 		Args:    cobra.ExactArgs(1),
 	}
 	format := cmd.Flags().String("format", string(importer.Auto), "auto, jsonl, csv (fields may be quoted) or tsv (quotes are data)")
+	keyColumn := cmd.Flags().String("key-column", "key", "the column or JSON member `NAME` that holds the keys")
+	valueColumn := cmd.Flags().String("value-column", "value", "the column or JSON member `NAME` that holds the values")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !slices.Contains([]importer.Format{importer.Auto, importer.JSONL, importer.CSV, importer.TSV}, importer.Format(*format)) {
 			return usageErrorf("--format is auto, jsonl, csv or tsv, not %q", *format)
 		}
-		return a.importFile(cmd.Context(), args[0], importer.Format(*format))
+		return a.importFile(cmd.Context(), args[0], importer.Options{Format: importer.Format(*format), KeyColumn: *keyColumn, ValueColumn: *valueColumn})
 	}
 	return cmd
 }
 
-func (a *app) importFile(ctx context.Context, path string, format importer.Format) error {
+func (a *app) importFile(ctx context.Context, path string, options importer.Options) error {
 	c, err := a.connect(client.Options{WritePatience: importPatience})
 	if err != nil {
 		return err
@@ -51,7 +54,7 @@ func (a *app) importFile(ctx context.Context, path string, format importer.Forma
 		return err
 	}
 	defer file.Close()
-	source, err := importer.Open(file, format)
+	source, err := importer.Open(file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
@@ -115,6 +118,9 @@ func describeImport(s importer.Summary) string {
 		if other.n > 0 {
 			text += fmt.Sprintf("; %d %s", other.n, other.what)
 		}
+	}
+	if s.Headers > 0 {
+		text += "; " + count(s.Headers, "repeated header") + " skipped"
 	}
 	return text
 }

@@ -114,6 +114,8 @@ func ParseMachines(r io.Reader, defaults Machine) ([]Machine, error) {
 			return nil, errors.New("want a line for each machine under the header")
 		case errors.Is(err, io.EOF):
 			return machines, nil
+		case errors.Is(err, importer.ErrRepeatedHeader):
+			continue
 		case err != nil:
 			return nil, err
 		}

@@ -81,6 +81,7 @@ func TestMachinesAsSpreadsheetsSaveThem(t *testing.T) {
 	want := []Machine{{Host: "a", Nodes: 3}, {Host: "b", Nodes: 1}}
 	for name, text := range map[string]string{
 		"semicolons":       "\ufeffHost;Nodes\r\na;3\r\nb;\r\n",
+		"two files joined": "host,nodes\na,3\n\ufeffhost,nodes\nb,\n",
 		"tabs":             "host\tnodes\na\t3\nb\t\n",
 		"empty rows":       "host,nodes\na,3\n,\n  \nb,\n,\n",
 		"an empty column":  "host,nodes,\na,3,\nb,,\n",

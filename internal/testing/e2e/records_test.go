@@ -210,6 +210,12 @@ func testImport(t *testing.T, sh shell) {
 	report[0].want(t, "line", 4)
 	report[1].want(t, "sealed", 2, "bad_lines", 1)
 	sh.last(t, 0, "get", "j/2", "--epoch", report[1].text("epoch")).want(t, "value", "two")
+
+	joined := sh.with("name,version\nk/1,one\nname,version\nk/2,two\n").last(t, 0, "import", "-", "--key-column=name", "--value-column=version")
+	joined.want(t, "sealed", 2, "repeated_headers", 1)
+	sh.last(t, 3, "get", "name", "--epoch", joined.text("epoch"))
+	printed := sh.text(t, 0, "range", "--prefix=k/", "--json", "--epoch", joined.text("epoch")).Stdout
+	sh.with(printed).last(t, 0, "import", "-").want(t, "sealed", 2, "bad_lines", 0)
 	sh.text(t, 1, "import", filepath.Join(t.TempDir(), "missing.csv"))
 }
 

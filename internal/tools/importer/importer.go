@@ -36,7 +36,7 @@ type Events struct {
 	Progress func(Summary)
 }
 
-// A Summary counts each line that is not blank or a header once.
+// A Summary counts each line that is not blank or the first header once.
 type Summary struct {
 	Sealed int `json:"sealed"`
 	// Replaced records gave way to a later line with the same key, unsent.
@@ -45,7 +45,8 @@ type Summary struct {
 	Refused    int    `json:"refused"`
 	Unknown    int    `json:"unknown"`
 	BadLines   int    `json:"bad_lines"`
-	Epoch      uint64 `json:"epoch"` // by which all of Sealed were sealed
+	Headers    int    `json:"repeated_headers"` // skipped
+	Epoch      uint64 `json:"epoch"`            // by which all of Sealed were sealed
 }
 
 // Run writes every record of source, and returns when each has an outcome. A
@@ -105,7 +106,9 @@ func (r *Record) weight() int { return len(r.Key) + len(r.Value) + recordOverhea
 
 func (r *run) takeIn() {
 	for _, line := range r.inbox.takeLines() {
-		if bad, ok := errors.AsType[*LineError](line.err); ok {
+		if errors.Is(line.err, ErrRepeatedHeader) {
+			r.summary.Headers++
+		} else if bad, ok := errors.AsType[*LineError](line.err); ok {
 			r.summary.BadLines++
 			r.events.BadLine(bad)
 		} else if line.err != nil {

@@ -92,7 +92,7 @@ func TestLastLineWinsAcrossRetries(t *testing.T) {
 
 func TestEveryLineThatDidNotSealIsNamed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		source, _ := Open(strings.NewReader("key,value\nsealed,\nbad\nrefused,\nunknown,\nsuperseded,\noverloaded,\nx,\"\n"), Auto)
+		source, _ := Open(strings.NewReader("key,value\nsealed,\nbad\nrefused,\nunknown,\nsuperseded,\noverloaded,\nx,\"\n"), Options{Format: Auto})
 		r := &registry{decide: func(w client.Write) client.Result {
 			return map[string]client.Result{
 				"sealed": sealed, "overloaded": overloaded,

@@ -12,50 +12,92 @@ import (
 //
 //	{"key":"a/1","value":"text"}
 //	{"key_hex":"00ff","value":{"stored":"as this JSON text"}}
-type jsonSource struct{ in *lines }
+//
+// It skips the line with which range --json ends.
+type jsonSource struct {
+	in *lines
+	Options
+}
 
 type jsonLine struct {
 	Key      json.RawMessage `json:"key"`
 	KeyHex   json.RawMessage `json:"key_hex"`
 	Value    json.RawMessage `json:"value"`
 	ValueHex json.RawMessage `json:"value_hex"`
+	// These two mark the summary of a range.
+	Complete   json.RawMessage `json:"complete"`
+	ProofBytes json.RawMessage `json:"proof_bytes"`
 }
 
 func (s *jsonSource) Next() (Record, error) {
-	line, err := s.in.next()
-	if err != nil {
-		return Record{}, err
+	for {
+		line, err := s.in.next()
+		if err != nil {
+			return Record{}, err
+		}
+		// Each of several joined files may start with a mark.
+		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
+		if err == nil && l.Complete != nil && l.ProofBytes != nil && l.Key == nil && l.KeyHex == nil {
+			continue
+		}
+		var key, value field
+		if err == nil {
+			key, value, err = s.fields(&l)
+		}
+		if err != nil {
+			return Record{}, &LineError{s.in.number, err}
+		}
+		return newRecord(s.in.number, key, value)
 	}
-	key, value, err := parseJSONLine(line)
-	if err != nil {
-		return Record{}, &LineError{s.in.number, err}
-	}
-	return newRecord(s.in.number, key, value)
 }
 
-func parseJSONLine(line []byte) (key, value field, err error) {
+func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
 	if !utf8.Valid(line) {
-		return key, value, errNotUTF8
+		return l, errNotUTF8
 	}
-	if bytes.TrimSpace(line)[0] != '{' {
-		return key, value, errors.New("it is not a JSON object")
+	if !bytes.HasPrefix(line, []byte("{")) {
+		return l, errors.New("it is not a JSON object")
 	}
-	var l jsonLine
 	if err := json.Unmarshal(line, &l); err != nil {
-		return key, value, fmt.Errorf("it is not one JSON object: %w", err)
+		return l, fmt.Errorf("it is not one JSON object: %w", err)
 	}
-	if key, err = jsonField("key", l.Key, l.KeyHex); err != nil {
+	if s.KeyColumn == "key" && s.ValueColumn == "value" {
+		return l, nil
+	}
+	// Other names need a map, which is slower.
+	var members map[string]json.RawMessage
+	if err := json.Unmarshal(line, &members); err != nil {
+		return l, err
+	}
+	member := func(column string) (found json.RawMessage) {
+		for name, text := range members {
+			if names(name, column) {
+				if found != nil {
+					err = fmt.Errorf("it has two members called %s", column)
+				}
+				found = text
+			}
+		}
+		return found
+	}
+	l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix)
+	l.Value, l.ValueHex = member(s.ValueColumn), member(s.ValueColumn+hexSuffix)
+	return l, err
+}
+
+func (s *jsonSource) fields(l *jsonLine) (key, value field, err error) {
+	if key, err = jsonField(s.KeyColumn, l.Key, l.KeyHex); err != nil {
 		return key, value, err
 	}
 	if c := l.Key; len(c) > 0 && (c[0] == '{' || c[0] == '[') {
-		return key, value, errors.New("key is not a string or a number")
+		return key, value, fmt.Errorf("%s is not a string or a number", s.KeyColumn)
 	}
-	value, err = jsonField("value", l.Value, l.ValueHex)
+	value, err = jsonField(s.ValueColumn, l.Value, l.ValueHex)
 	return key, value, err
 }
 
 func jsonField(name string, plain, hex json.RawMessage) (field, error) {
-	f := field{text: plain}
+	f := field{text: plain, isHex: endsInHex(name)}
 	switch {
 	case plain != nil && hex != nil:
 		return f, fmt.Errorf("it has both %s and %[1]s_hex", name)

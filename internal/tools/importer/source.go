@@ -3,10 +3,12 @@ package importer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -29,6 +31,22 @@ const (
 	TSV   Format = "tsv"   // tabs and no quoting
 )
 
+// Options say how to read a file. A zero field takes its default.
+type Options struct {
+	Format Format
+	// KeyColumn and ValueColumn name a table's columns or a JSON object's members,
+	// in any case. They are "key" and "value" by default.
+	KeyColumn, ValueColumn string
+}
+
+const (
+	// hexSuffix ends the name of a column that spells raw bytes in hex.
+	hexSuffix     = "_hex"
+	byteOrderMark = "\ufeff"
+)
+
+func endsInHex(name string) bool { return strings.HasSuffix(strings.ToLower(name), hexSuffix) }
+
 // A Record is one key and value of the input.
 type Record struct {
 	Line       int // where it starts, counted from 1
@@ -49,22 +67,23 @@ func (e *LineError) Unwrap() error { return e.Err }
 type Source interface{ Next() (Record, error) }
 
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
-func Open(r io.Reader, format Format) (Source, error) {
+func Open(r io.Reader, o Options) (Source, error) {
+	o = Options{cmp.Or(o.Format, Auto), cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")}
 	in, first, err := firstLine(r)
 	if errors.Is(err, io.EOF) {
-		return &jsonSource{in: in}, nil
+		return &jsonSource{in, o}, nil
 	} else if err != nil {
 		return nil, err
 	}
 	start := bytes.TrimSpace(first)[0]
-	if format == JSONL || format == Auto && start == '{' {
+	if o.Format == JSONL || o.Format == Auto && start == '{' {
 		in.unread()
-		return &jsonSource{in: in}, nil
+		return &jsonSource{in, o}, nil
 	}
-	if format == Auto && start == '[' {
+	if o.Format == Auto && start == '[' {
 		return nil, fmt.Errorf("line %d starts a JSON array; JSON Lines has one object a line (jq -c '.[]' converts)", in.number)
 	}
-	return openTableSource(in, string(first), format)
+	return openTableSource(in, string(first), o)
 }
 
 // firstLine starts to read text, and returns its first line that is not blank.

@@ -13,13 +13,17 @@ import (
 )
 
 // read describes all that a file yields: records, bad lines, and a fatal error.
-func read(input string, format Format) string {
-	source, err := Open(strings.NewReader(input), format)
+func read(input string, format Format) string { return readWith(input, Options{Format: format}) }
+
+func readWith(input string, o Options) string {
+	source, err := Open(strings.NewReader(input), o)
 	var out []string
 	for err == nil {
 		var r Record
 		r, err = source.Next()
-		if bad, ok := errors.AsType[*LineError](err); ok {
+		if errors.Is(err, ErrRepeatedHeader) {
+			out, err = append(out, "header"), nil
+		} else if bad, ok := errors.AsType[*LineError](err); ok {
 			out, err = append(out, "bad "+bad.Error()), nil
 		} else if err == nil {
 			out = append(out, fmt.Sprintf("%d:%q=%q", r.Line, r.Key, r.Value))
@@ -61,6 +65,19 @@ var files = []struct {
 	{"CSV without a header", "a,1\n", Auto, "stop line 1: want a header..."},
 	{"CSV with a line for Excel", "sep=;\r\nkey;value\r\na;1,5\r\n", Auto, `3:"a"="1,5"`},
 	{"CSV with a title", "Packages,\n,\nkey,value\na,1\n", Auto, "stop the header is on line 3; delete the lines above it"},
+	{"CSV joined", "key,value\na,1\nkey,value\nb,2\n", Auto, `2:"a"="1" header 4:"b"="2"`},
+	{"CSV joined, with marks", "\ufeffkey,value\r\na,1\r\n\ufeff Key , VALUE\r\nb,2\r\n", Auto, `2:"a"="1" header 4:"b"="2"`},
+	{"CSV joined, with marks and quotes", "\"key\",\"value\"\na,1\n\ufeff\"key\",\"value\"\nb,2\n", Auto, `2:"a"="1" header 4:"b"="2"`},
+	{"CSV joined, with lines for Excel", "sep=;\nkey;value\na;1\nsep=;\nkey;value\nb;2\n", Auto, `3:"a"="1" header 6:"b"="2"`},
+	{"CSV joined, with columns swapped", "key,value\na,1\nvalue,key\n2,b\n", Auto, `2:"a"="1" stop line 3 is a header that differs...`},
+	{"CSV joined, with hex", "key,value\na,1\nkey_hex,value\nff,2\n", Auto, `2:"a"="1" stop line 3 is a header that differs...`},
+	{"CSV joined, with another delimiter", "key,value\na,1\nkey;value\nb;1,5\n", Auto, `2:"a"="1" stop line 3 is a header that differs...`},
+	{"CSV joined without a line end", "key,value\na,1key,value\nb,2\n", Auto, `bad line 2: it has 3 fields, and the header has 2 3:"b"="2"`},
+	{"CSV with a header's words as data", "key,value\nkey,1\na,value\nb,\"key,value\"\nsep=,2\n", Auto, `2:"key"="1" 3:"a"="value" 4:"b"="key,value" 5:"sep="="2"`},
+	{"TSV joined", "key\tvalue\na\t1\nkey\tvalue\nb\t2\n", Auto, `2:"a"="1" header 4:"b"="2"`},
+	{"UTF-16 joined", strings.Repeat(utf16("key\tvalue\na\t1\n", unicode.LittleEndian, unicode.UseBOM), 2), Auto, `2:"a"="1" header 4:"a"="1"`},
+	{"JSON Lines joined, with marks", strings.Repeat("\ufeff{\"key\":\"key\",\"value\":\"value\"}\n", 2), Auto, `1:"key"="value" 2:"key"="value"`},
+	{"what range prints", `{"key":"a","value":"1","complete":true,"proof_bytes":1}` + "\n" + `{"complete":true,"next":null,"proof_bytes":9}`, Auto, `1:"a"="1"`},
 	{"workbook", "PK\x03\x04\x14\x00", Auto, "stop the file is a workbook..."},
 	{"CSV with two key columns", "key,Key,value\n", Auto, "stop line 1: want a header..."},
 	{"CSV with old line ends", "key,value\ra,1\r", Auto, "stop lines end with a carriage return..."},
@@ -78,6 +95,24 @@ func TestSources(t *testing.T) {
 		got := read(f.input, f.format)
 		if start, partial := strings.CutSuffix(f.want, "..."); got != f.want && (!partial || !strings.HasPrefix(got, start)) {
 			t.Errorf("%s:\n got %s\nwant %s", f.name, got, f.want)
+		}
+	}
+}
+
+func TestNamedColumns(t *testing.T) {
+	for _, c := range []struct{ input, key, value, want string }{
+		{"key,Package Name,sha\n0,a,1\nkey,Package Name,sha\n", "package name", "SHA", `2:"a"="1" header`},
+		{"id_hex,value\nff,1\n", "id", "", `2:"\xff"="1"`},
+		{"id_hex,value\nff,1\n", "id_hex", "", `2:"\xff"="1"`},
+		{"key,value\na,1\n", "value", "key", `2:"1"="a"`},
+		{"key,value\na,1\n", "name", "", `stop line 1: want a header with one column "name" and one column "value"`},
+		{`{"key":"x","Name":"a","dist":{"n":1}}`, "name", "dist", `1:"a"="{\"n\":1}"`},
+		{`{"id_hex":"ff","value":"1"}`, "id_hex", "", `1:"\xff"="1"`},
+		{`{"key":"a","value":"1"}`, "name", "", "bad line 1: it has no name"},
+		{`{"name":"a","NAME":"b","value":"1"}`, "name", "", "bad line 1: it has two members called name"},
+	} {
+		if got := readWith(c.input, Options{KeyColumn: c.key, ValueColumn: c.value}); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%q with columns %q and %q:\n got %s\nwant %s", c.input, c.key, c.value, got, c.want)
 		}
 	}
 }

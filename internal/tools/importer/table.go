@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -12,10 +13,15 @@ import (
 // maxTitleLines is how far down a header is looked for, to say what is wrong.
 const maxTitleLines = 20
 
+// ErrRepeatedHeader is in the LineError of a row that repeats the header, as in
+// files that were joined end to end. It is no record, and no mistake either.
+var ErrRepeatedHeader = errors.New("it repeats the header")
+
 // A Table is the rows under a header, as people and spreadsheets save them.
 type Table struct {
 	Header []string // trimmed, in lower case
 	row    func() (cells []string, line int, err error)
+	fits   func(cells []string) bool // whether a row could be a header
 }
 
 // OpenTable starts to read CSV whose header has the given column.
@@ -26,14 +32,21 @@ func OpenTable(r io.Reader, column string) (*Table, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	fits := func(header []string) bool { return slices.Contains(header, column) }
+	fits := func(cells []string) bool {
+		return slices.ContainsFunc(cells, func(cell string) bool { return names(cell, column) })
+	}
 	return openTable(in, string(first), CSV, fits, "a header with the column "+column)
+}
+
+// isDelimiterHint reports whether a line only tells Excel the delimiter, which the header shows too.
+func isDelimiterHint(line string) bool {
+	line = trimName(line)
+	return len(line) <= len("sep=;") && strings.HasPrefix(line, "sep=")
 }
 
 // openTable reads on from a file's first line, which must be a header that fits.
 func openTable(in *lines, first string, format Format, fits func(header []string) bool, want string) (*Table, error) {
-	if hint := strings.TrimSpace(first); len(hint) <= len("sep=;") && strings.HasPrefix(hint, "sep=") {
-		// This line tells Excel the delimiter, which the header shows too.
+	if isDelimiterHint(first) {
 		if next, err := in.next(); err == nil {
 			first = string(next)
 		}
@@ -58,12 +71,12 @@ func openTable(in *lines, first string, format Format, fits func(header []string
 // tableUnder returns nil unless header fits with some delimiter.
 func tableUnder(in *lines, header string, format Format, fits func([]string) bool) *Table {
 	if cells := columnNames(strings.Split(header, "\t")); format != CSV && fits(cells) {
-		return &Table{cells, tabRows(in, format == Auto)}
+		return &Table{cells, tabRows(in, format == Auto), fits}
 	}
 	for _, delimiter := range ",;\t" {
 		cells, err := csvReader(strings.NewReader(header), header, delimiter).Read()
 		if cells = columnNames(cells); format != TSV && err == nil && fits(cells) {
-			return &Table{cells, quotedRows(in, header, delimiter)}
+			return &Table{cells, quotedRows(in, header, delimiter), fits}
 		}
 	}
 	return nil
@@ -71,18 +84,36 @@ func tableUnder(in *lines, header string, format Format, fits func([]string) boo
 
 func columnNames(cells []string) []string {
 	for i := range cells {
-		cells[i] = strings.ToLower(strings.TrimSpace(cells[i]))
+		cells[i] = strings.ToLower(trimName(cells[i]))
 	}
 	return cells
+}
+
+// trimName drops spaces, and the byte-order mark that each of several joined files may start with.
+func trimName(cell string) string { return strings.TrimSpace(strings.TrimPrefix(cell, byteOrderMark)) }
+
+// names reports whether a header's cell stands for a column.
+func names(cell, column string) bool { return strings.EqualFold(trimName(cell), column) }
+
+// isHeader reports whether a row could be a header, with this table's delimiter or another.
+func (t *Table) isHeader(cells []string) bool {
+	return t.fits(cells) || len(cells) == 1 && len(t.Header) > 1 && tableUnder(&lines{}, cells[0], Auto, t.fits) != nil
 }
 
 // Next returns the next row that is not blank, which is valid until the following
 // call and has no more cells than the header. Its errors are those of a Source.
 func (t *Table) Next(leastCells int) (cells []string, line int, err error) {
-	for blank(cells) {
+	for blank(cells) || len(cells) <= 2 && trimName(cells[0]) == "sep=" && blank(cells[1:]) {
 		if cells, line, err = t.row(); err != nil {
 			return nil, 0, err
 		}
+	}
+	if slices.EqualFunc(cells, t.Header, names) {
+		return nil, 0, &LineError{line, ErrRepeatedHeader}
+	}
+	// The rows under another header would be read into the wrong columns.
+	if t.isHeader(cells) {
+		return nil, 0, fmt.Errorf("line %d is a header that differs from the first; give each table a file of its own", line)
 	}
 	// Cells beyond the header are most likely part of an unquoted value.
 	if len(cells) < leastCells || len(cells) > len(t.Header) {
@@ -91,8 +122,8 @@ func (t *Table) Next(leastCells int) (cells []string, line int, err error) {
 	return cells, line, nil
 }
 
-// A tableSource reads a table that has a key or key_hex column and a value or
-// value_hex column, in any order.
+// A tableSource reads a table that has one column of keys and one of values, in
+// any order. A name that ends in _hex stands for raw bytes.
 type tableSource struct {
 	table      *Table
 	key, value column
@@ -103,28 +134,30 @@ type column struct {
 	isHex bool
 }
 
-func openTableSource(in *lines, first string, format Format) (Source, error) {
-	s := &tableSource{}
-	var err error
-	if s.table, err = openTable(in, first, format, s.findColumns, "a header with one key column and one value column, or a JSON object"); err != nil {
+func openTableSource(in *lines, first string, o Options) (Source, error) {
+	fits := func(cells []string) bool {
+		_, keys := findColumn(cells, o.KeyColumn)
+		_, values := findColumn(cells, o.ValueColumn)
+		return keys == 1 && values == 1
+	}
+	want := fmt.Sprintf("a header with one column %q and one column %q (--key-column and --value-column name others), or a JSON object", o.KeyColumn, o.ValueColumn)
+	table, err := openTable(in, first, o.Format, fits, want)
+	if err != nil {
 		return nil, err
 	}
+	s := &tableSource{table: table}
+	s.key, _ = findColumn(table.Header, o.KeyColumn)
+	s.value, _ = findColumn(table.Header, o.ValueColumn)
 	return s, nil
 }
 
-func (s *tableSource) findColumns(header []string) bool {
-	find := func(name string) (c column, found int) {
-		for i, cell := range header {
-			if cell == name || cell == name+"_hex" {
-				c, found = column{i, cell != name}, found+1
-			}
+func findColumn(header []string, name string) (c column, found int) {
+	for i, cell := range header {
+		if names(cell, name) || names(cell, name+hexSuffix) {
+			c, found = column{i, endsInHex(trimName(cell))}, found+1
 		}
-		return c, found
 	}
-	var keys, values int
-	s.key, keys = find("key")
-	s.value, values = find("value")
-	return keys == 1 && values == 1
+	return c, found
 }
 
 func (s *tableSource) Next() (Record, error) {
@@ -173,9 +206,14 @@ func csvReader(in io.Reader, header string, delimiter rune) *csv.Reader {
 // lines after it might be the inside of a value.
 func quotedRows(in *lines, header string, delimiter rune) func() ([]string, int, error) {
 	limited := &io.LimitedReader{R: in.r}
-	r, last := csvReader(limited, header, delimiter), in.number
+	buffered := bufio.NewReader(limited) // The CSV reader uses it as it is, and reads no further than a row.
+	r, last := csvReader(buffered, header, delimiter), in.number
 	return func() ([]string, int, error) {
 		limited.N = maxLineBytes
+		// A file that was joined on may start with a mark and a quoted header.
+		if start, _ := buffered.Peek(len(byteOrderMark) + 1); string(start) == byteOrderMark+`"` {
+			_, _ = buffered.Discard(len(byteOrderMark)) // They are buffered.
+		}
 		cells, err := r.Read()
 		if limited.N == 0 {
 			return nil, 0, fmt.Errorf("after line %d: a row is longer than %d bytes, or a quote is not closed", last, maxLineBytes)
