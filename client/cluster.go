@@ -31,6 +31,7 @@ type Status struct {
 	Nodes                 []Process `json:"nodes"`
 	Sealers               []Process `json:"sealers"`
 	Records               uint64    `json:"records"`
+	ShardsUncounted       int       `json:"shards_uncounted"` // no replica has reported their size, so Records leaves them out
 	Shards                int       `json:"shards"`
 	ShardsWithoutQuorum   int       `json:"shards_without_quorum"`
 	ShardsUnderReplicated int       `json:"shards_under_replicated"` // includes those without a quorum

@@ -146,7 +146,8 @@ func (n *Node) reportHealth() {
 			r.Unready = append(r.Unready, s.Shard())
 			continue
 		}
-		if v := s.Base().Version; s.Leads() || read > 0 {
+		// Backups give the size too, so that a shard is counted while it has no primary.
+		if v := s.Base().Version; read > 0 || slices.Contains(s.State().Members, n.config.Self) {
 			r.Loads = append(r.Loads, wire.Load{
 				Shard: s.Shard(), SlotsUsed: uint32(v.SlotsUsed()), Records: uint64(v.Records()), Bytes: uint64(v.Bytes()),
 				Writes: s.writes, Reads: read, Narrow: s.focus.narrow,

@@ -39,6 +39,7 @@ interface Status {
   nodes: Process[];
   sealers: Process[];
   records: number;
+  shards_uncounted: number;
   detail?: ShardStatus[];
 }
 

@@ -40,7 +40,9 @@ function describe(shard: Shard, { nodes }: Snapshot): string {
   };
   return [
     `Shard ${shard.shard}: ${bound(shard.lo_hex, "the start")} to ${bound(shard.hi_hex, "the end")}`,
-    `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}`,
+    shard.slots_used > 0
+      ? `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}`
+      : "size not reported",
     `${plural(shard.writes, "write")}, ${plural(shard.reads, "read")}`,
     `${shard.healthy} healthy of ${shard.members.map(name).join(", ")}`,
     ...(shard.mirrors?.length ? [`mirrored on ${shard.mirrors.map(name).join(", ")}`] : []),
@@ -154,7 +156,7 @@ export class ShardMap {
       const remark = shard.health === "good" ? "" : ` · ${shard.healthy}/${shard.members.length}`;
       pen.fillText(`${shard.shard}${remark}`, x + 9, y + 19);
       pen.font = `600 17px ${style.fontFamily}`;
-      pen.fillText(shortCount(shard[measure]), x + 9, y + height - gap - 10);
+      pen.fillText(shard.slots_used > 0 ? shortCount(shard[measure]) : "?", x + 9, y + height - gap - 10);
     }
     show("most", `${count(most)} ${measure}`);
     this.mark();

@@ -35,8 +35,12 @@ export function showSummary(snapshot: Snapshot): void {
   const { shards, nodes, sealers } = snapshot;
   const total = (pick: (shard: Shard) => number) => shards.reduce((sum, shard) => sum + pick(shard), 0);
   showVerdict(...verdictOf(snapshot));
-  show("records", count(snapshot.records));
-  show("bytes", `${size(total((s) => s.bytes))} in ${plural(shards.length, "shard")}`);
+  const uncounted = snapshot.shards_uncounted;
+  show("records", uncounted ? "≥ " : "", count(snapshot.records));
+  show(
+    "bytes",
+    uncounted ? `${plural(uncounted, "shard")} not counted` : `${size(total((s) => s.bytes))} in ${plural(shards.length, "shard")}`,
+  );
   show("writes", count(total((s) => s.writes)));
   show("reads", `and ${plural(total((s) => s.reads), "read")}`);
   show("nodes", upOf(nodes));

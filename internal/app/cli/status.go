@@ -44,9 +44,9 @@ func statusCommand(a *app) *cobra.Command {
 				RootAgeMs   int64  `json:"root_age_ms"`
 				Fingerprint string `json:"key_fingerprint"`
 			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
-			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %d\nshards   %s",
+			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s",
 				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
-				describeProcesses(status.Nodes), status.Records, describeShards(status))
+				describeProcesses(status.Nodes), describeRecords(status), describeShards(status))
 		},
 	}
 }
@@ -66,6 +66,13 @@ func describeProcesses(all []client.Process) string {
 		text += " (down: " + strings.Join(down, ", ") + ")"
 	}
 	return text
+}
+
+func describeRecords(s *client.Status) string {
+	if s.ShardsUncounted == 0 {
+		return fmt.Sprint(s.Records)
+	}
+	return fmt.Sprintf("at least %d; no replica has reported the size of %s", s.Records, count(s.ShardsUncounted, "shard"))
 }
 
 func describeShards(s *client.Status) string {

@@ -44,7 +44,7 @@ type Report struct {
 	Stuck     bool // its disk is full or does not finish fsyncs
 	Cores     uint32
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
-	Loads     []Load   // the shards that it leads or that were read
+	Loads     []Load   // the shards that it is a member of, or that were read
 }
 
 // NoEpoch stands in Report.Epoch for a boot that has had no Notice.

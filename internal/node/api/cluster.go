@@ -65,7 +65,9 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	}
 	const quorum, replicas = 2, 3
 	for _, shard := range status.Shards {
-		sum.Records += shard.Records
+		if sum.Records += shard.Records; shard.SlotsUsed == 0 {
+			sum.ShardsUncounted++
+		}
 		if shard.Healthy < quorum {
 			sum.ShardsWithoutQuorum++
 		}

@@ -163,8 +163,10 @@ func (n *node) ready(shard uint32) bool {
 }
 
 // Shards returns the health and load of each shard in use, by ascending number.
+// SlotsUsed is zero for a shard whose size no holder has reported.
 func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 	all := make([]wire.ShardStatus, len(s.Shards))
+	sizedAt := make([]uint64, len(s.Shards))
 	counted := make([]bool, len(s.Nodes))
 	for i, shard := range s.Shards {
 		if shard == nil {
@@ -179,7 +181,7 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 			}
 			if !counted[p.Number()] {
 				counted[p.Number()] = true
-				addLoads(all, s, &n, ok)
+				addLoads(all, sizedAt, s, &n, ok)
 			}
 		}
 	}
@@ -192,16 +194,21 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 	return used
 }
 
-// addLoads adds a node's loads. One that is down still gives the last known size.
-func addLoads(all []wire.ShardStatus, s *ledger.State, n *node, up bool) {
+// addLoads adds a node's loads. A shard's size comes from the newest report of it,
+// whose epoch sizedAt keeps, so a node that is down gives it only if no other does.
+func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node, up bool) {
 	for _, load := range n.loads {
 		shard := s.Shard(load.Shard)
 		if shard == nil || !shard.Follows(n.nodeBoot.Node) {
 			continue
 		}
 		sum := &all[load.Shard]
-		if sum.SlotsUsed == 0 || n.nodeBoot.Node == shard.Primary {
-			sum.SlotsUsed, sum.Records, sum.Bytes, sum.Narrow = load.SlotsUsed, load.Records, load.Bytes, load.Narrow
+		leads := n.nodeBoot.Node == shard.Primary
+		if at := &sizedAt[load.Shard]; sum.SlotsUsed == 0 || n.epoch > *at || n.epoch == *at && leads {
+			sum.SlotsUsed, sum.Records, sum.Bytes, *at = load.SlotsUsed, load.Records, load.Bytes, n.epoch
+		}
+		if leads {
+			sum.Narrow = load.Narrow
 		}
 		if up {
 			sum.Writes += load.Writes

@@ -201,7 +201,7 @@ function describe(shard, { nodes }) {
   };
   return [
     `Shard ${shard.shard}: ${bound(shard.lo_hex, "the start")} to ${bound(shard.hi_hex, "the end")}`,
-    `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}`,
+    shard.slots_used > 0 ? `${plural(shard.records, "record")}, ${size(shard.bytes)}, ${plural(shard.slots_used, "page")}` : "size not reported",
     `${plural(shard.writes, "write")}, ${plural(shard.reads, "read")}`,
     `${shard.healthy} healthy of ${shard.members.map(name).join(", ")}`,
     ...shard.mirrors?.length ? [`mirrored on ${shard.mirrors.map(name).join(", ")}`] : []
@@ -303,7 +303,7 @@ var ShardMap = class {
       const remark = shard.health === "good" ? "" : ` \xB7 ${shard.healthy}/${shard.members.length}`;
       pen.fillText(`${shard.shard}${remark}`, x + 9, y + 19);
       pen.font = `600 17px ${style.fontFamily}`;
-      pen.fillText(shortCount(shard[measure]), x + 9, y + height - gap - 10);
+      pen.fillText(shard.slots_used > 0 ? shortCount(shard[measure]) : "?", x + 9, y + height - gap - 10);
     }
     show("most", `${count(most)} ${measure}`);
     this.mark();
@@ -351,8 +351,12 @@ function showSummary(snapshot) {
   const { shards, nodes, sealers } = snapshot;
   const total = (pick) => shards.reduce((sum, shard) => sum + pick(shard), 0);
   showVerdict(...verdictOf(snapshot));
-  show("records", count(snapshot.records));
-  show("bytes", `${size(total((s) => s.bytes))} in ${plural(shards.length, "shard")}`);
+  const uncounted = snapshot.shards_uncounted;
+  show("records", uncounted ? "\u2265 " : "", count(snapshot.records));
+  show(
+    "bytes",
+    uncounted ? `${plural(uncounted, "shard")} not counted` : `${size(total((s) => s.bytes))} in ${plural(shards.length, "shard")}`
+  );
   show("writes", count(total((s) => s.writes)));
   show("reads", `and ${plural(total((s) => s.reads), "read")}`);
   show("nodes", upOf(nodes));

@@ -1,0 +1,39 @@
+package httpwire
+
+// This file holds the reply of PathStatus.
+
+// A Process is a node or a sealer in a Status.
+type Process struct {
+	Node
+	Up bool `json:"up"`
+}
+
+// ShardStatus is one shard's health, size and recent traffic.
+type ShardStatus struct {
+	Shard     uint32 `json:"shard"`
+	Healthy   int    `json:"healthy"` // members that are up and hold the sealed cut
+	Led       bool   `json:"led"`
+	SlotsUsed uint32 `json:"slots_used"` // zero, like the sizes, if no replica has reported
+	Records   uint64 `json:"records"`
+	Bytes     uint64 `json:"bytes"`
+	Writes    uint64 `json:"writes"` // in the last epoch reported
+	Reads     uint64 `json:"reads"`
+}
+
+// Status is the cluster's health as the leading sealer sees it. It is not proven.
+type Status struct {
+	Epoch                 uint64        `json:"epoch"`
+	Root                  Hex           `json:"root"`
+	RootAgeMs             int64         `json:"root_age_ms"`
+	Leader                string        `json:"leader"`
+	Nodes                 []Process     `json:"nodes"`
+	Sealers               []Process     `json:"sealers"`
+	Records               uint64        `json:"records"`
+	ShardsUncounted       int           `json:"shards_uncounted"` // no replica has reported their size, so Records leaves them out
+	Shards                int           `json:"shards"`
+	ShardsWithoutQuorum   int           `json:"shards_without_quorum"`
+	ShardsUnderReplicated int           `json:"shards_under_replicated"` // includes those without a quorum
+	ShardsWithoutPrimary  int           `json:"shards_without_primary"`
+	SpareShards           uint32        `json:"spare_shards"`
+	Detail                []ShardStatus `json:"detail,omitempty"` // with Query.Detail
+}

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// awaitStatus waits for a status that is as wanted, and returns it.
+func (c *Cluster) awaitStatus(t *testing.T, wanted func(*client.Status) bool) (status *client.Status) {
+	t.Helper()
+	Eventually(t, func() (err error) {
+		if status, err = c.Client.Status(t.Context()); err == nil && !wanted(status) {
+			err = fmt.Errorf("the status is %+v", status)
+		}
+		return err
+	})
+	return status
+}
+
+// A sealer that has just started knows only what the nodes that are up tell it.
+func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
+	t.Parallel()
+	const records = 400
+	c := Start(t, func(o *devcluster.Options) { o.Sealers = 1 })
+	seal(t, c.Client, 0, records)
+	c.awaitStatus(t, func(s *client.Status) bool { return s.Records == records })
+	_, holders := c.Holders(t, record(0).Key)
+	loseWithTheSealer := func(nodes ...*devcluster.Process) {
+		c.Sealers[0].Kill()
+		for _, p := range nodes {
+			p.Kill()
+		}
+		Check(t, c.Sealers[0].Start())
+	}
+
+	// One backup is left of the shard. It has no primary, but its size is known.
+	loseWithTheSealer(holders[:2]...)
+	c.awaitStatus(t, func(s *client.Status) bool {
+		return s.ShardsWithoutQuorum > 0 && s.Records == records && s.ShardsUncounted == 0
+	})
+
+	loseWithTheSealer(holders[2])
+	c.awaitStatus(t, func(s *client.Status) bool { return s.ShardsUncounted > 0 })
+	if out := (shell{config: c.ConfigPath()}).text(t, 0, "status").Stdout; !strings.Contains(out, "records  at least ") {
+		t.Errorf("status printed\n%swant it to say that the count is incomplete", out)
+	}
+}
