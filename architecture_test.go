@@ -24,7 +24,10 @@ type source struct {
 	imports []string
 }
 
-var tableRow = regexp.MustCompile("(?m)^\\|([^|]*)\\| `([a-z0-9/]+)` \\|")
+var (
+	layerList = regexp.MustCompile(`(?m)^Layers: (.*)\.$`)
+	tableRow  = regexp.MustCompile("(?m)^\\| `([a-z0-9/]+)` \\| ([^|]*) \\|")
+)
 
 // packages returns the packages of this module by import path, each with its
 // layer in ARCHITECTURE.md.
@@ -63,19 +66,21 @@ func packages(t *testing.T) map[string]*source {
 	if err != nil {
 		t.Fatal(err)
 	}
-	layer, rank := "", 0
+	list := layerList.FindStringSubmatch(string(doc))
+	if list == nil {
+		t.Fatal("ARCHITECTURE.md does not list the layers")
+	}
+	layers := strings.Split(list[1], ", ")
 	for _, row := range tableRow.FindAllStringSubmatch(string(doc), -1) {
-		if name := strings.TrimSpace(row[1]); name != "" {
-			layer, rank = name, rank+1
-		}
-		p := all[module+row[2]]
+		name, layer := row[1], row[2]
+		p := all[module+name]
 		if p == nil {
-			p = all[module+"internal/"+row[2]]
+			p = all[module+"internal/"+name]
 		}
-		if p == nil {
-			t.Fatalf("ARCHITECTURE.md lists %s, which is not a package", row[2])
+		if p == nil || !slices.Contains(layers, layer) {
+			t.Fatalf("ARCHITECTURE.md lists the package %s in the layer %s, but one of them does not exist", name, layer)
 		}
-		p.layer, p.rank = layer, rank
+		p.layer, p.rank = layer, 1+slices.Index(layers, layer)
 	}
 	return all
 }
