@@ -1,50 +1,67 @@
 #!/usr/bin/env bash
-# Builds Shardroot as a release is built, starts a cluster on this machine, runs one
-# benchmark on it and stops it. The last line of output is the report, in JSON.
+# Starts a cluster on this machine, runs one benchmark on it and stops it. The last
+# line of output is the report, in JSON. It needs jq, and up to 50 GB of disk.
 #
-#   scripts/bench.sh registry [bench flags]     8,192 shards on 6 nodes
-#   scripts/bench.sh hot-shard [bench flags]    one full-size shard on 3 nodes
+#   scripts/bench.sh (plain | dense | crowd | small | hot-shard) [bench flags]
 #
-# The variables below change the cluster and the load. With several RATES, each
-# is run in turn on one preload. The registry load needs up to 50 GB of disk.
+# The variables of shapes.sh change the cluster and the load. With several RATES, each
+# is run in turn on one preload. PROGRAM is the program to measure, by default this
+# checkout's, and LOADER the one that sends the load, by default the same. On Linux,
+# SERVER_CORES and LOAD_CORES pin them, as in 0-5. DEV_FLAGS go to `shardroot dev`.
 set -euo pipefail
-cd "$(dirname "$0")/.."
-load=${1:-registry}
+scripts=$(dirname "$0") name=${1:-plain}
 shift || true
-
-case $load in
-hot-shard) : "${MAX_SHARDS:=1}" "${SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${RATES:=50000}" "${DURATION:=30s}" ;;
-*) : "${SHARDS:=8192}" "${SLOTS:=512}" "${NODES:=6}" "${RECORDS:=20000000}" "${RATES:=50000}" "${DURATION:=2m}" ;;
-esac
-# Pages are about 70% full, so this gives the median shard at least 200 slots.
-: "${PAGE_RECORDS:=$((RECORDS / SHARDS / 150 > 2 ? RECORDS / SHARDS / 150 : 2))}"
-: "${SEALERS:=5}" "${PORT:=7400}" "${SEED:=$((RANDOM * 32768 + RANDOM))}" "${MAX_SHARDS:=0}" "${DEV_FLAGS:=}"
+# shellcheck source=scripts/shapes.sh
+. "$scripts/shapes.sh"
+shape "$name"
+: "${SEALERS:=5}" "${SEED:=$((RANDOM * 32768 + RANDOM))}"
 
 work=$(mktemp -d)
-dev=
+started=()
 stop() {
-	[ -z "$dev" ] || { kill "$dev" 2>/dev/null && wait "$dev"; } || true
+	for pid in "${started[@]}"; do { kill "$pid" && wait "$pid"; } 2>/dev/null || true; done
 	rm -rf "$work"
 }
 trap stop EXIT
-CGO_ENABLED=0 go build -o "$work/shardroot" ./cmd/shardroot
+if [ -z "${PROGRAM:-}" ]; then
+	PROGRAM=$work/shardroot
+	CGO_ENABLED=0 go build -C "$scripts/.." -o "$PROGRAM" ./cmd/shardroot
+fi
 
 # shellcheck disable=SC2086 # DEV_FLAGS holds several words.
-"$work/shardroot" dev --dir "$work/cluster" --port "$PORT" --shards "$SHARDS" --slots "$SLOTS" \
-	--page-records "$PAGE_RECORDS" --nodes "$NODES" --sealers "$SEALERS" --max-shards "$MAX_SHARDS" $DEV_FLAGS >"$work/dev.out" &
-dev=$!
+${SERVER_CORES:+taskset -c "$SERVER_CORES"} "$PROGRAM" dev --dir "$work/cluster" --nodes "$NODES" --sealers "$SEALERS" \
+	"${registry_flags[@]}" "${server_flags[@]}" ${DEV_FLAGS:-} >"$work/dev.out" &
+started+=($!)
 until grep -qs '^ready' "$work/dev.out"; do
-	kill -0 "$dev"
+	kill -0 $!
 	sleep 0.2
 done
 echo "ready after $SECONDS s" >&2
 
 bench() {
-	"$work/shardroot" bench --config "$work/cluster/client.json" --json --load "$load" --records "$RECORDS" --seed "$SEED" "$@"
+	${LOAD_CORES:+taskset -c "$LOAD_CORES"} "${LOADER:-$PROGRAM}" bench --config "$work/cluster/client.json" --seed "$SEED" "${load_flags[@]}" "$@"
 }
 bench "$@" --duration 0 >/dev/null
 echo "preloaded after $SECONDS s" >&2
+
+nodes() { jq -r ".[] | select(.role == \"node\") | $1" "$work/cluster/processes.json"; }
+if [ "$name" = small ]; then
+	# Each three nodes share one core, counted from the first of SERVER_CORES.
+	: "${SERVER_CORES:=0}"
+	node=0
+	for pid in $(nodes .pid); do taskset -apc $((${SERVER_CORES%%[-,]*} + node++ / 3)) "$pid" >/dev/null; done
+fi
+: >"$work/samples"
+if [ "$(uname)" = Linux ]; then
+	mapfile -t folders < <(nodes '.data_dir | rtrimstr("/data")')
+	${LOAD_CORES:+taskset -c "$LOAD_CORES"} "$scripts/watch.sh" "${folders[@]}" >"$work/samples" &
+	started+=($!)
+fi
+
 round=0
 for rate in $RATES; do
-	bench --rate "$rate" --duration "$DURATION" --round $((++round)) "$@"
+	status=0
+	bench --rate "$rate" --duration "$DURATION" --round $((++round)) "$@" >"$work/report" || status=$?
+	with_samples "$work/samples" <"$work/report"
+	((status == 0)) || exit "$status"
 done

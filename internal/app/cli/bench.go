@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/tools/bench"
 )
 
@@ -43,6 +44,7 @@ type benchFlags struct {
 	keys, prefix, part string
 	startAt            int64
 	keyBytes           int
+	publishers         int
 	rate               float64
 	zipf               bool
 }
@@ -56,12 +58,12 @@ func benchCommand(a *app) *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
 	}
 	f := cmd.Flags()
-	f.StringVar(&b.load, "load", "registry", "registry, hot-shard or append")
+	f.StringVar(&b.load, "load", "registry", "registry, steady, hot-shard or append")
 	f.StringVar(&b.trace, "trace", "", "replay this `file` instead; - is standard input")
 	f.IntVar(&b.spec.Records, "records", 100_000, "records to preload (hot-shard: 366000)")
 	f.Float64Var(&b.rate, "rate", 2000, "writes a second (hot-shard: reads a second)")
 	f.Float64Var(&b.spec.WriteRate, "write-rate", 1000, "hot-shard: writes a second")
-	f.Float64Var(&b.spec.ReadRate, "read-rate", 0, "registry and append: reads a second (default a quarter of --rate)")
+	f.Float64Var(&b.spec.ReadRate, "read-rate", 0, "all but hot-shard: reads a second (default a quarter of --rate)")
 	f.DurationVar(&b.spec.Duration, "duration", 30*time.Second, "length of the timed run; 0 only preloads")
 	f.Uint64Var(&b.spec.Seed, "seed", 0, "chooses the keys and values (default random)")
 	f.IntVar(&b.spec.ValueBytes, "value-bytes", 200, "mean size of a value")
@@ -74,6 +76,9 @@ func benchCommand(a *app) *cobra.Command {
 	f.Float64Var(&b.options.VerifyShare, "verify", 0, "share of proofs to verify (default all, or 0.01 where this machine cannot keep up)")
 	f.StringVar(&b.part, "part", "1/1", "send part `i/n` of the load; give all n machines the same other flags")
 	f.BoolVar(&b.spec.OwnRange, "own-range", false, "keep each part's random keys in a range of its own, as a prefix does a publisher's")
+	f.BoolVar(&b.spec.Sorted, "sorted", false, "preload random keys in order, which is quicker; give it to the later rounds too")
+	f.IntVar(&b.publishers, "publishers", 0, "send the run from this many publishers, each with its own credential and connections")
+	f.String(authorityFlag, "", "--publishers: the authority's key `file` (default "+registry.AuthorityFile+" beside the config)")
 	f.Float64Var(&b.spec.PreloadRate, "preload-rate", 0, "preload at most this many records a second (default no limit)")
 	f.Int64Var(&b.startAt, "start-at", 0, "start the timed run at this Unix `time`")
 	f.IntVar(&b.spec.Round, "round", 0, "1, 2, ...: skip the preload, which an earlier command with this --seed and --duration 0 made")
@@ -101,6 +106,15 @@ func (b *benchFlags) run(cmd *cobra.Command, a *app) error {
 	if err != nil {
 		return err
 	}
+	if b.publishers > 0 && load.Duration > 0 {
+		authority, err := a.authority(cmd)
+		if err != nil {
+			return err
+		}
+		if b.options.Crowd, err = bench.IssueCrowd(config, authority, fmt.Sprintf("bench-%d", b.spec.Part+1), b.publishers); err != nil {
+			return err
+		}
+	}
 	return b.report(cmd.Context(), a, config, load)
 }
 
@@ -121,7 +135,7 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 		s.ReadRate = b.rate / 4
 	}
 	switch {
-	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0:
+	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0 || b.publishers < 0:
 		return bench.Load{}, usageErrorf("--records and --rate must be positive, and no figure negative")
 	case s.ValueBytes < 0 || s.ValueBytes*3/2 > client.MaxValueBytes:
 		return bench.Load{}, usageErrorf("--value-bytes must be 0 to %d", client.MaxValueBytes*2/3)
@@ -129,6 +143,8 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 		return bench.Load{}, usageErrorf("--part and --round need a --seed")
 	case s.OwnRange && (b.load == "hot-shard" || b.keys != "random" || b.prefix != "" || b.trace != ""):
 		return bench.Load{}, usageErrorf("--own-range needs random keys over all shards, so no --prefix, --keys, --trace or hot shard")
+	case s.Sorted && (b.keys != "random" || b.trace != ""):
+		return bench.Load{}, usageErrorf("--sorted needs random keys, so no --keys or --trace")
 	case !given("seed"):
 		s.Seed = rand.Uint64()
 	}
@@ -141,12 +157,14 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	switch b.load {
 	case "registry":
 		return s.Registry(), nil
+	case "steady":
+		return s.Steady(), nil
 	case "hot-shard":
 		return s.HotShard(b.zipf), nil
 	case "append":
 		return s.Append(), nil
 	}
-	return bench.Load{}, usageErrorf("--load is %q; want registry, hot-shard or append", b.load)
+	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, hot-shard or append", b.load)
 }
 
 func (b *benchFlags) readTrace(a *app) (bench.Load, error) {

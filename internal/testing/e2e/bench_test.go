@@ -10,9 +10,9 @@ func TestBenchRunsARoundOnlyOnceAndOnAWholePreload(t *testing.T) {
 	dir := t.TempDir()
 	startDev(t, dir, "--port=0", "--shards=4", "--slots=16", "--nodes=3", "--epoch-interval="+EpochInterval.String())
 	bench := func(flags ...string) []string {
-		return append([]string{"bench", "--config", filepath.Join(dir, "client.json"), "--seed=1", "--records=200", "--rate=50"}, flags...)
+		return append([]string{"bench", "--config", filepath.Join(dir, "client.json"), "--seed=1", "--records=200", "--rate=50", "--sorted"}, flags...)
 	}
-	round := bench("--round=1", "--duration=1s")
+	round := bench("--round=1", "--duration=1s", "--publishers=5")
 	wantFailure(t, 1, "preload is missing", round...)
 	for _, args := range [][]string{bench("--duration=0"), round} {
 		if out := Run(t, "", args...); out.Code != 0 {

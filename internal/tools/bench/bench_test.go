@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -172,5 +173,67 @@ func TestPartsWithOwnRangesTileTheKeysEvenly(t *testing.T) {
 		if want := records / 16; got < want*9/10 || got > want*11/10 {
 			t.Errorf("sixteenth %d has %d keys, want about %d", i, got, want)
 		}
+	}
+}
+
+func TestThePreloadIsJudgedWithoutBeingKept(t *testing.T) {
+	spec := Spec{Seed: 1, Records: 20_000, ValueBytes: 20, Keys: RandomKeys(nil, 32), Parts: 1, Lanes: 1}
+	preload := spec.Registry().Preload
+	ops := slices.Collect(preload[0])
+	right, changed, lost, omitted := ops[0], ops[1], ops[2], ops[3]
+	l := newLedger()
+	l.saw(right.Key, right.appendValue(nil), true, 5)
+	l.saw(changed.Key, []byte("other"), true, 5)
+	l.saw(lost.Key, nil, false, 6)
+	l.sawSegment(&client.Segment{
+		Question: verify.Question{Start: omitted.Key, End: append(omitted.Key, 0)},
+		Range:    verify.Range{Complete: true}, Basis: client.Basis{Epoch: 6},
+	})
+	l.addPreload(preload, 5)
+	if got := l.wrongAnswers(nil); got != 3 {
+		t.Errorf("got %d wrong answers, want 3", got)
+	}
+	var kept atomic.Int64
+	if l.eachPart(func(_ int, events []event) { kept.Add(int64(len(events))) }); kept.Load() != 8 {
+		t.Errorf("the ledger has %d events, want a write and a read for each of 4 keys", kept.Load())
+	}
+}
+
+func TestASortedPreloadSweepsAllKeysEvenly(t *testing.T) {
+	const parts, records = 3, 100_000
+	var sixteenths [16]int
+	for part := range parts {
+		spec := Spec{Seed: 1, Records: records, Keys: RandomKeys(nil, 32), Sorted: true, Part: part, Parts: parts, Lanes: 1}
+		ops := slices.Collect(spec.Registry().Preload[0])
+		for n, op := range ops {
+			if sixteenths[op.Key[0]>>4]++; n >= sweeps && bytes.Compare(op.Key, ops[n-sweeps].Key) >= 0 {
+				t.Fatalf("part %d: key %d is not below the one before it in its sweep", part, n)
+			}
+		}
+	}
+	for i, got := range sixteenths {
+		if want := records / 16; got < want*98/100 || got > want*102/100 {
+			t.Errorf("sixteenth %d has %d keys, want about %d", i, got, want)
+		}
+	}
+}
+
+func TestTheSteadyLoadKeepsItsSize(t *testing.T) {
+	spec := Spec{Seed: 1, Records: 1000, Duration: time.Second, WriteRate: 1600, Keys: RandomKeys(nil, 32), Sorted: true, Parts: 1, Lanes: 1}
+	load, live := spec.Steady(), map[string]bool{}
+	for _, lane := range slices.Concat(load.Preload, load.Run) {
+		for op := range lane {
+			if op.Kind == Put {
+				live[string(op.Key)] = true
+			} else if !live[string(op.Key)] {
+				t.Fatalf("%x is deleted, and is not there", op.Key)
+			} else {
+				delete(live, string(op.Key))
+			}
+		}
+	}
+	// Updates bring a few deleted records back.
+	if got := len(live); got < 1000 || got > 1050 {
+		t.Errorf("%d records are left, want about 1000", got)
 	}
 }

@@ -67,12 +67,14 @@ func newLedger() *ledger { return &ledger{seed: maphash.MakeSeed()} }
 
 func (l *ledger) hash(b []byte) uint64 { return maphash.Bytes(l.seed, b) | 1 }
 
+func partOf(key uint64) uint64 { return key >> 56 }
+
 func (l *ledger) add(key, value []byte, present bool, epoch uint64, kind eventKind) {
 	e := event{key: l.hash(key), epoch: uint32(epoch), kind: kind}
 	if present {
 		e.value = l.hash(value)
 	}
-	p := &l.parts[e.key>>56]
+	p := &l.parts[partOf(e.key)]
 	p.mu.Lock()
 	if len(p.events) == cap(p.events) {
 		p.full, p.events = append(p.full, p.events), make([]event, 0, chunkEvents)
@@ -111,24 +113,51 @@ func (l *ledger) sawSegment(s *client.Segment) {
 	l.mu.Unlock()
 }
 
+// addPreload enters, as sealed by epoch, the preloaded records that the run wrote, read or
+// passed over in a range. No other can be judged, so the ledger grows with the run alone.
+func (l *ledger) addPreload(lanes []iter.Seq[Op], epoch uint64) {
+	l.addOmissions(lanes)
+	var met [ledgerParts][]uint64
+	l.eachPart(func(i int, events []event) {
+		for _, e := range events {
+			met[i] = append(met[i], e.key)
+		}
+		slices.Sort(met[i])
+		met[i] = slices.Clone(slices.Compact(met[i]))
+	})
+	eachLane(lanes, func(lane iter.Seq[Op]) {
+		var value []byte
+		for op := range lane {
+			key := l.hash(op.Key)
+			if _, found := slices.BinarySearch(met[partOf(key)], key); found {
+				value = op.appendValue(value[:0])
+				l.add(op.Key, value, true, epoch, sealedWrite)
+			}
+		}
+	})
+}
+
+// eachPart calls f, concurrently, with a copy of each part's events.
+func (l *ledger) eachPart(f func(i int, events []event)) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for i := range l.parts {
+		group.Go(func() error {
+			p := &l.parts[i]
+			f(i, slices.Concat(append(p.full, p.events)...))
+			return nil
+		})
+	}
+	_ = group.Wait() // Nothing fails.
+}
+
 // wrongAnswers compares the reads with the writes, given the load's lanes. A
 // key is judged from its first acknowledged write on, since the cluster need
 // not have been empty.
 func (l *ledger) wrongAnswers(lanes []iter.Seq[Op]) uint64 {
 	l.addOmissions(lanes)
-	var (
-		wrong atomic.Uint64
-		group errgroup.Group
-	)
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	for i := range l.parts {
-		group.Go(func() error {
-			p := &l.parts[i]
-			wrong.Add(judge(slices.Concat(append(p.full, p.events)...)))
-			return nil
-		})
-	}
-	_ = group.Wait() // Nothing fails.
+	var wrong atomic.Uint64
+	l.eachPart(func(_ int, events []event) { wrong.Add(judge(events)) })
 	return wrong.Load()
 }
 

@@ -29,6 +29,9 @@ type Spec struct {
 	// OwnRange keeps each part's keys in its share of all byte strings, as a prefix does
 	// a publisher's. The Keys must start with eight random bytes.
 	OwnRange bool
+	// Sorted has the preload sweep through the keys, so that it fills each page at one go.
+	// The Keys must have eight random bytes after the Prefix.
+	Sorted bool
 	// Round tells apart the runs on one preload, so that each inserts new keys.
 	Round int
 	Lanes int
@@ -74,10 +77,27 @@ func mix(x uint64) uint64 {
 
 func (s *Spec) key(space, n int) []byte {
 	key := s.Keys(s.Seed, uint64(space)<<spaceShift|uint64(n*s.Parts+s.Part))
+	if s.Sorted && space == 0 {
+		random := key[len(s.Prefix):]
+		binary.BigEndian.PutUint64(random, s.swept(n, binary.BigEndian.Uint64(random)))
+	}
 	if s.OwnRange {
 		binary.BigEndian.PutUint64(key, s.within(s.Part, binary.BigEndian.Uint64(key)))
 	}
 	return key
+}
+
+// sweeps is at how many places each part of a sorted preload works at once, to keep all nodes busy.
+const sweeps = 256
+
+// swept returns the place among all keys of a sorted preload's record n. Sweeps go
+// downwards, which leaves pages about as full as random inserts do. Appends would leave
+// them quite full, and the run would begin by splitting every one.
+func (s *Spec) swept(n int, random uint64) uint64 {
+	steps := (s.Records-1)/(sweeps*s.Parts) + 1
+	stride := math.MaxUint64 / uint64(steps*sweeps*s.Parts)
+	sweep := n%sweeps*s.Parts + s.Part
+	return uint64((sweep+1)*steps-1-n/sweeps)*stride + random%stride
 }
 
 // within scales a place among all keys down to the same place in a part's range.
@@ -112,7 +132,18 @@ func (s *Spec) zipf(r *rand.Rand) int {
 	const power = 1 - 0.99
 	lo, hi := math.Pow(0.5, power), math.Pow(float64(s.ownRecords())+0.5, power)
 	rank := int(math.Pow(lo+r.Float64()*(hi-lo), 1/power) + 0.5)
-	return max(0, min(rank-1, s.ownRecords()-1))
+	return s.ranked(max(0, min(rank-1, s.ownRecords()-1)))
+}
+
+// ranked returns the number of the preloaded key with a rank, from 0 for the most popular.
+// In a sorted preload near numbers share pages, which would make popular records too cheap.
+func (s *Spec) ranked(rank int) int {
+	if !s.Sorted {
+		return rank
+	}
+	const prime = 1<<61 - 1
+	hi, lo := bits.Mul64(uint64(rank), prime)
+	return int(bits.Rem64(hi, lo, uint64(s.ownRecords())))
 }
 
 // stream returns lanes that between them hold count operations, rate a second.
@@ -150,6 +181,7 @@ func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),
 		ReadCount:    int(s.ReadRate*s.Duration.Seconds()) / s.Parts,
+		Distinct:     true,
 		Round:        s.Round,
 	}
 }
@@ -165,26 +197,45 @@ func (s *Spec) write(r *rand.Rand, n int) Op {
 	return Op{Kind: Delete, Key: s.preloaded(r.IntN(s.ownRecords()))}
 }
 
+// steadyWrite is three inserts, three deletes and two updates in every eight. It deletes
+// the preloaded records, the least popular first, and then its own, the oldest first.
+func (s *Spec) steadyWrite(r *rand.Rand, n int) Op {
+	turn, own := n/8*3+n%8%3, s.ownRecords()
+	switch {
+	case n%8 < 3:
+		return s.put(r, s.inserted(turn))
+	case n%8 >= 6:
+		return s.put(r, s.preloaded(s.zipf(r)))
+	case turn < own:
+		return Op{Kind: Delete, Key: s.preloaded(s.ranked(own - 1 - turn))}
+	}
+	return Op{Kind: Delete, Key: s.inserted(turn - own)}
+}
+
 // oldestRead is how many epochs back a read may go. It is inside the default window.
 const oldestRead = 140
 
-// Registry returns the registry load. Its reads are 58% records by Zipf's law,
-// 40% absent keys and 2% ranges of 100, and one in ten names an older epoch.
-func (s *Spec) Registry() Load {
-	return s.load(s.write, func(r *rand.Rand, n int) (op Op) {
-		switch percent := r.IntN(100); {
-		case percent < 58:
-			op = Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
-		case percent < 98:
-			op = Op{Kind: GetAbsent, Key: s.absent(n)}
-		default:
-			op = Op{Kind: Range, Key: s.preloaded(r.IntN(s.ownRecords())), Limit: 100}
-		}
-		if r.IntN(10) == 0 {
-			op.EpochsBehind = 1 + r.IntN(oldestRead)
-		}
-		return op
-	})
+// Registry returns the registry load.
+func (s *Spec) Registry() Load { return s.load(s.write, s.read) }
+
+// Steady returns the registry load with as many deletes as inserts, for long runs.
+func (s *Spec) Steady() Load { return s.load(s.steadyWrite, s.read) }
+
+// read is 58% records by Zipf's law, 40% absent keys and 2% ranges of 100. One in
+// ten names an older epoch.
+func (s *Spec) read(r *rand.Rand, n int) (op Op) {
+	switch percent := r.IntN(100); {
+	case percent < 58:
+		op = Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
+	case percent < 98:
+		op = Op{Kind: GetAbsent, Key: s.absent(n)}
+	default:
+		op = Op{Kind: Range, Key: s.preloaded(r.IntN(s.ownRecords())), Limit: 100}
+	}
+	if r.IntN(10) == 0 {
+		op.EpochsBehind = 1 + r.IntN(oldestRead)
+	}
+	return op
 }
 
 // HotShard returns the hot-shard load, given Keys that fall in one shard. Half

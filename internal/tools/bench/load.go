@@ -42,6 +42,8 @@ type Load struct {
 	Duration     time.Duration
 	// PreloadCount and ReadCount are how many writes the preload has, and reads the run.
 	PreloadCount, ReadCount int
+	// Distinct says that the preload puts each key once, so that its outcomes need no record.
+	Distinct bool
 	// Round is the Spec's, or 0 for a trace.
 	Round int
 	// Every key is in [Start, End). An empty End has no bound.

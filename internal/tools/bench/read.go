@@ -44,7 +44,7 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 		}()
 		return
 	}
-	r.client.StartGet(ctx, op.Key, func(a *client.Answer, err error) {
+	r.crowd.nextReader().StartGet(ctx, op.Key, func(a *client.Answer, err error) {
 		var check func() error
 		if err == nil {
 			check = r.got(op.Kind, a)
@@ -95,7 +95,7 @@ func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) 
 		root     verify.Root
 		proofs   [][]byte
 	)
-	for segment, err := range r.client.Range(ctx, question, options...) {
+	for segment, err := range r.crowd.nextReader().Range(ctx, question, options...) {
 		if err != nil {
 			return nil, err
 		}

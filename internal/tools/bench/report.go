@@ -94,6 +94,7 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 // even when this machine sent a part of the load, and zero with Options.SkipSurvey.
 type Report struct {
 	Figures
+	StartedAt         int64          `json:"started_at"` // Unix time
 	Sealed            uint64         `json:"sealed"`
 	Reads             uint64         `json:"reads"`
 	ProofsVerified    uint64         `json:"proofs_verified"`

@@ -41,6 +41,8 @@ type Options struct {
 	// VerifyShare is the share of proofs to verify, chosen after they arrive.
 	VerifyShare  float64
 	BatchedReads bool
+	// Crowd, unless empty, has the publishers that send the timed run, one write at a time.
+	Crowd []client.Config
 	// WritePatience is client.Options.WritePatience for the timed run.
 	WritePatience time.Duration
 	// Progress is told how far the preload is, and Interim of each Interval of the run.
@@ -51,7 +53,8 @@ type Options struct {
 
 type runner struct {
 	options Options
-	client  *client.Client
+	crowd   crowd
+	client  *client.Client // the first of the crowd, which also follows the roots
 	ledger  *ledger
 	meter   meter
 
@@ -75,15 +78,19 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	}
 	report := &Report{PreloadSeconds: time.Since(began).Round(time.Millisecond).Seconds()}
 
-	var err error
-	r.client, err = client.New(config, client.Options{
+	configs := options.Crowd
+	if len(configs) == 0 {
+		configs = []client.Config{config}
+	}
+	defer r.crowd.close()
+	err := r.crowd.open(configs, client.Options{
 		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32, WritePatience: options.WritePatience,
 		OnBadAnswer: func(_ string, err error) { r.wrong(err.Error()) },
 	})
 	if err != nil {
 		return nil, err
 	}
-	defer r.client.Close()
+	r.client = r.crowd.clients[0]
 	before, err := r.prepare(ctx, load)
 	if err != nil {
 		return nil, err
@@ -94,10 +101,10 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 		return nil, err
 	}
 	report.Figures = r.meter.reading().since(&reading{}, max(load.Duration, pace))
-	report.Sealed, report.Reads = r.meter.sealed.Load(), r.meter.read.Load()
+	report.StartedAt, report.Sealed, report.Reads = r.start.Unix(), r.meter.sealed.Load(), r.meter.read.Load()
 
 	r.readBack(ctx, load)
-	if wrong := r.ledger.wrongAnswers(slices.Concat(load.Preload, load.Run)); wrong > 0 {
+	if wrong := r.wrongAnswers(load); wrong > 0 {
 		r.failures["wrong: not what was acknowledged"] = int(wrong)
 		r.meter.wrong.Add(wrong)
 	}
@@ -109,6 +116,16 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	}
 	report.ServerMemoryBytes, report.MedianSlotsUsed, report.Failures = after.memoryBytes(), before.medianSlotsUsed(), r.failures
 	return report, ctx.Err()
+}
+
+// wrongAnswers judges the run. An earlier run may have changed any preloaded record,
+// and then those are judged only from their first write in this one.
+func (r *runner) wrongAnswers(load Load) uint64 {
+	if !load.Distinct || r.options.SkipPreload && !r.options.Untouched {
+		return r.ledger.wrongAnswers(slices.Concat(load.Preload, load.Run))
+	}
+	r.ledger.addPreload(load.Preload, r.first.Load())
+	return r.ledger.wrongAnswers(load.Run)
 }
 
 func (op *Op) write() client.Write {
@@ -135,7 +152,9 @@ func (r *runner) preload(ctx context.Context, config client.Config, load Load) e
 				if result.Outcome != client.Sealed && result.Outcome != client.Superseded {
 					return fmt.Errorf("a write ended %v: %s", result.Outcome, result.Reason)
 				}
-				r.ledger.wrote(&writes[i], result)
+				if !load.Distinct {
+					r.ledger.wrote(&writes[i], result)
+				}
 			}
 			r.mu.Lock()
 			defer r.mu.Unlock()
@@ -175,7 +194,7 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	// Connections that were made long before the start would be closed as idle.
 	sleepUntil(ctx, r.options.StartAt.Add(-connectAhead))
-	if err := r.client.Connect(ctx, load.Start, load.End); err != nil {
+	if err := r.crowd.connect(ctx, load.Start, load.End); err != nil {
 		return nil, err
 	}
 	root, err := r.client.Root(ctx)
@@ -214,17 +233,19 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	return before, nil
 }
 
-// assumePreload enters an earlier command's preload in the ledger. It looks for
-// each lane's last record, since every missing one would count as a wrong answer.
+// assumePreload looks for each lane's last record of an earlier command's preload,
+// since every missing one would count as a wrong answer. It enters a trace's in the ledger.
 func (r *runner) assumePreload(ctx context.Context, load Load, epoch uint64) error {
 	var missing atomic.Bool
 	eachLane(load.Preload, func(lane iter.Seq[Op]) {
-		var w client.Write
-		for op := range lane {
-			w = op.write()
-			r.ledger.add(w.Key, w.Value, !w.Delete, epoch, sealedWrite)
+		var last Op
+		for last = range lane {
+			if !load.Distinct {
+				w := last.write()
+				r.ledger.add(w.Key, w.Value, !w.Delete, epoch, sealedWrite)
+			}
 		}
-		if w.Key != nil && !bytes.Equal(r.valueOf(ctx, w.Key), w.Value) {
+		if w := last.write(); w.Key != nil && !bytes.Equal(r.valueOf(ctx, w.Key), w.Value) {
 			missing.Store(true)
 		}
 	})
@@ -269,10 +290,13 @@ func (r *runner) sendLane(ctx context.Context, lane iter.Seq[Op]) {
 				return
 			}
 		}
-		if op.Kind == Put || op.Kind == Delete {
-			writes, times = append(writes, op.write()), append(times, op.At)
-		} else {
+		switch {
+		case op.Kind > Delete:
 			r.startRead(ctx, op)
+		case len(r.options.Crowd) > 0:
+			r.submit(ctx, []client.Write{op.write()}, []time.Duration{op.At})
+		default:
+			writes, times = append(writes, op.write()), append(times, op.At)
 		}
 	}
 	r.submit(ctx, writes, times)
@@ -300,7 +324,7 @@ func (r *runner) submit(ctx context.Context, writes []client.Write, times []time
 		}
 		r.meter.latency[acks].add(time.Since(r.start) - times[i])
 	}
-	if err := r.client.Submit(ctx, writes, done); err != nil {
+	if err := r.crowd.nextWriter().Submit(ctx, writes, done); err != nil {
 		for i := range writes {
 			done(i, client.Result{Outcome: client.Refused, Reason: client.Reason(err.Error())})
 		}

@@ -1,0 +1,58 @@
+# shellcheck shell=bash disable=SC2034 # The scripts that source this file use its variables.
+# The benchmark shapes of docs/benchmarking.md, for bench.sh and machines.sh.
+
+# shape NAME gives the shape's values to the variables that are not set. It leaves the
+# flags of `init` in registry_flags, of the servers in server_flags, and of `bench` in load_flags.
+shape() {
+	local load=registry
+	load_flags=() server_flags=()
+	case $1 in
+	plain | registry) ;;
+	hot-shard)
+		: "${SHARDS:=1}" "${MAX_SHARDS:=1}" "${SLOTS:=4096}" "${NODES:=3}" "${RECORDS:=366000}" "${PAGE_RECORDS:=128}" "${DURATION:=30s}"
+		load=hot-shard
+		;;
+	dense)
+		: "${NODES:=3}" "${RECORDS:=$((NODES * 32 * 366000))}" "${SLOTS:=4096}" "${PAGE_RECORDS:=128}" "${RATES:=48000}"
+		: "${SHARDS:=$(((RECORDS + 365999) / 366000))}" "${MAX_SHARDS:=$SHARDS}"
+		local held=$((RECORDS * 3 / NODES))
+		: "${MEMORY:=$((256 + (held * 32 >> 20)))MiB}" "${LIMIT_BYTES:=$((held * 64))}"
+		load_flags=(--sorted)
+		;;
+	crowd)
+		: "${PUBLISHERS:=1000}" "${RATES:=20000}"
+		load_flags=(--publishers "$PUBLISHERS")
+		;;
+	small)
+		: "${NODES:=12}" "${SHARDS:=$((NODES * 8 / 3))}" "${RECORDS:=$((SHARDS * 12000))}" "${RATES:=$((NODES * 140))}" "${MEMORY:=650MiB}"
+		server_flags=(--cores 1)
+		;;
+	*)
+		echo "there is no shape $1; want plain, dense, crowd, small or hot-shard" >&2
+		exit 2
+		;;
+	esac
+	: "${SHARDS:=8192}" "${SLOTS:=512}" "${NODES:=6}" "${RECORDS:=20000000}" "${RATES:=50000}" "${DURATION:=2m}" "${MAX_SHARDS:=0}" "${PORT:=7400}"
+	# Pages are about 70% full, so this gives the median shard at least 200 slots.
+	: "${PAGE_RECORDS:=$((RECORDS / SHARDS / 150 > 2 ? RECORDS / SHARDS / 150 : 2))}"
+	registry_flags=(--port "$PORT" --shards "$SHARDS" --max-shards "$MAX_SHARDS" --slots "$SLOTS" --page-records "$PAGE_RECORDS")
+	[ -z "${MEMORY:-}" ] || server_flags+=(--memory "$MEMORY")
+	load_flags+=(--json --load "$load" --records "$RECORDS")
+	export LIMIT_BYTES
+}
+
+# with_samples FILE... adds to the report on standard input what watch.sh saw during its run.
+with_samples() {
+	jq -c --slurpfile all <(cat "$@") '
+		if has("started_at") and .sealed > 0 and ($all | length > 0) then
+			. as $run | [$all[] | select(.time >= $run.started_at and .time <= $run.started_at + $run.seconds)] as $samples |
+			def per_write(f): $samples | group_by(.node) |
+				map(((last | f) - (first | f)) / ([last.time - first.time, 1] | max)) | add / $run.sealed_per_s | round;
+			def peak(f): $samples | map(f) | max;
+			.nodes = {
+				read_bytes_per_write: per_write(.read_bytes), written_bytes_per_write: per_write(.written_bytes),
+				peak_resident_bytes: peak(.resident_bytes), peak_file_cache_bytes: peak(.file_cache_bytes),
+				peak_memory_bytes: peak(.resident_bytes + .file_cache_bytes), peak_disk_bytes: peak(.disk_bytes)
+			}
+		else . end'
+}
