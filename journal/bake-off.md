@@ -2,7 +2,7 @@
 
 The design study chose our commitment from measurements made with plain library calls. Since then ours has gained a
 vector kernel, deeds, tags and a self-check, so the choice needed testing again, with the product's own code and
-against rivals that work. `research/bakeoff` does that, and [docs/comparison.md](../docs/comparison.md) has the
+against rivals that work. `research/bakeoff` does that, and [runs-v0.1.0/rivals.md](runs-v0.1.0/rivals.md) has the
 tables. Times here are the best of 15 rounds, in CPU time, on a machine at a load average of 83 to 223.
 
 ## Making it fair

@@ -29,7 +29,7 @@ reads at neither, and no lower rate was tried. By the medians at 12,000, the lat
 CPU-second, with an eighteenth of the read latency. Its largest node peaked at 1,075 MiB, against 2,920.
 
 The same comparison at commit `5d1f2d1`, on a quieter host, gave 1.8 times by the medians;
-[docs/performance.md](../docs/performance.md#against-baseline) lists its runs. Rates that `baseline` can carry hide most
+[runs-v0.1.0/one-machine.md](runs-v0.1.0/one-machine.md#against-baseline) lists its runs. Rates that `baseline` can carry hide most
 of the gain, because fixed costs dominate there: the same processor gave 2,219 for each CPU-second at 50,000 on 6 nodes.
 
 ## The hot shard

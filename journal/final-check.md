@@ -8,7 +8,7 @@ There were three. [The second](#the-second-check) followed the work on speed, an
 Every promise of the mission, the README and docs/ was listed afresh, without reference to the tests, and then
 matched with something that would fail if it were broken. No run lost a write or gave a wrong answer. The check
 found one fsync that no sealer test guarded, and four statements to correct. Runs on real machines are in
-[performance-cluster.md](../docs/performance-cluster.md#faults-under-load).
+[runs-v0.1.0/many-machines.md](runs-v0.1.0/many-machines.md#faults-under-load).
 
 ### The runs
 
@@ -267,7 +267,7 @@ Its seeds have five nodes at most, so no feed had more than two mirrors and no s
 | `TestWideSeeds` | 810,001 to 810,800 | 900,001 to 900,750 |
 
 All passed. At `8627fbd`, from a fresh clone, so did `demo` and `scripts/test.sh`, and `scripts/sabotage.sh` caught all
-four removals. [faults.md](../docs/faults.md#the-30-minute-run) has the long run of `chaos`, and the failover
+four removals. [runs-v0.1.0/faults.md](runs-v0.1.0/faults.md#the-30-minute-run) has the long run of `chaos`, and the failover
 times. With a silent node, shards were writable after 4.3 to 4.6 s at worst on six cores, where `2c2cb62` had 3.9 to 4.0 s
 on eight. That commit's longest root gap was 2.8 s and this one's 2.1 s, but three tries each show no trend.
 
@@ -299,7 +299,7 @@ By hand, with a limit of 256 open files and 300 idle clients on each HTTP port, 
 ## Real machines at `8627fbd`
 
 One run on 14 machines, checked independently of the work on the code.
-[performance-cluster.md](../docs/performance-cluster.md#faults-under-load) has its row. Beside the histories:
+[runs-v0.1.0/many-machines.md](runs-v0.1.0/many-machines.md#faults-under-load) has its row. Beside the histories:
 
 - An unsynced test file lost data in each of the 42 power losses, so they were real. A history with one result altered was caught.
 - `bench` verified 2.4 million proofs, and had no wrong answer. A full audit passed on 1.8 million records.

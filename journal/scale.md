@@ -146,7 +146,7 @@ We had extrapolated two to three cores for each sealer at 30,000. It is 1.3 for 
 against 0.85 and 0.5 at 3,000, because most of the work is for each shard and not for each node. In a profile at
 30,000, the leader spent 0.3 cores checking terms, 0.2 on top openings, and 0.2 on its loop. The last notice comes
 0.43 s after the seal falls due, and a relay would add a hop to that.
-[capacity.md](../docs/capacity.md#sealers) has the rest.
+[runs-v0.1.0/capacity.md](runs-v0.1.0/capacity.md#sealers) has the rest.
 
 ### A paused home, left as it is
 
@@ -200,7 +200,7 @@ machines had 115 ms at 36,000 sealed writes a second. In three sites 80 ms apart
 ## 1,000 machines
 
 We could pay for one run of about twenty minutes, half of it the start. So it was one script, rehearsed on 82 machines with
-the same shards, load and faults for each machine. [performance-cluster.md](../docs/performance-cluster.md#1000-machines) has the result.
+the same shards, load and faults for each machine. [runs-v0.1.0/many-machines.md](runs-v0.1.0/many-machines.md#1000-machines) has the result.
 
 ### Where the read tail came from
 

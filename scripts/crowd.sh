@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Starts many real nodes at the same moment on this Linux machine, three to each of
 # many loopback addresses, puts a load on them, and restarts them all at once.
-# It needs curl and jq. docs/capacity.md has the results.
+# It needs curl and jq. journal/runs-v0.1.0/capacity.md has results.
 #
 #   scripts/crowd.sh MACHINES SHARDS [bench flags]
 set -euo pipefail

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the named one-machine experiments of docs/performance.md, and prints a line
+# Runs the named one-machine experiments of journal/runs-v0.1.0/one-machine.md, and prints a line
 # for each result. It needs Linux, jq, curl, 12 or more cores and up to 50 GB of disk.
 #
 #   scripts/measure.sh FOLDER EXPERIMENT...

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Measures how shards follow the keys and the load, on a cluster on this machine.
-# It needs curl, jq and taskset. docs/scaling-out.md has the results.
+# It needs curl, jq and taskset. journal/runs-v0.1.0/scaling.md has results.
 #
 #   scripts/scaling.sh keys [bench flags]   load one set of keys, then raise the registry load on it through RATES
 #   scripts/scaling.sh append               append beside the registry load; STALL=6 pauses the sealers for 6 s

@@ -1,5 +1,5 @@
 // Command bakeoff measures the product's commitment beside its rivals, on one
-// full-size shard, and prints the tables of docs/comparison.md.
+// full-size shard, and prints the tables of journal/runs-v0.1.0/rivals.md.
 //
 //	taskset -c 0 go run .
 //	GODEBUG=cpu.avx512ifma=off,cpu.avx512bw=off taskset -c 0 go run .

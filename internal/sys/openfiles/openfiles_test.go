@@ -20,7 +20,7 @@ func TestSharesLeaveAnEighthOfTheLimit(t *testing.T) {
 	}
 }
 
-// The figures are those of docs/capacity.md.
+// The figures are those of docs/sizing.md.
 func TestOneSealerCanHoldEveryNodeOfThePlan(t *testing.T) {
 	const files, nodes, connectionsEach = 100_000, 30_000, 2
 	if got, want := sealerShares(files).Nodes, nodes*connectionsEach; got < want {

@@ -2,7 +2,7 @@
 
 Of the schemes measured, three have a root that is the sum of the shards' commitments. Among those, ours has the
 shortest proofs and the fastest check. A hash tree does not add up, but it checks over 100 times faster, writes 3 to
-18 times faster, and needs no setup. [commitment.md](commitment.md) describes our scheme.
+18 times faster, and needs no setup. [commitment.md](../../docs/commitment.md) describes our scheme.
 
 ## Command and hardware
 
@@ -134,7 +134,7 @@ GOMAXPROCS=2 GOGC=400 go run . -etcd /path/to/etcd -rounds 1
 |---|--:|--:|
 | etcd, single writes from 1,000 clients | 22,812, 22,866, 20,061 | 6,121, 6,129, 5,545 |
 | etcd, transactions of 128 from 64 clients | 81,058, 79,439, 55,433 | 19,585, 18,845, 12,578 |
-| Shardroot, [the registry load](performance.md#the-registry-load) | 88,774, 88,789, 88,785 | 6,939, 6,640, 5,518 |
+| Shardroot, [the registry load](one-machine.md#the-registry-load) | 88,774, 88,789, 88,785 | 6,939, 6,640, 5,518 |
 
 Our writes travel in batches, so the second row is the fair one: by the medians, **etcd does 2.8 times our writes for
 each CPU-second**. Both have fsync on. etcd is spared TLS, reads, compaction and nineteen twentieths of the records, gets

@@ -1,7 +1,7 @@
 # Capacity
 
 A plan for 3 billion records on 30,000 nodes. **Shardroot has not run at that size**; the largest
-[real run](performance-cluster.md#1000-machines) had 3,000 nodes on 1,000 machines and 100 million records. It took this plan's
+[real run](many-machines.md#1000-machines) had 3,000 nodes on 1,000 machines and 100 million records. It took this plan's
 writes and reads, and missed the limit for the reads' tail. Each figure is marked:
 
 - **measured**: on one virtual AMD EPYC machine of 32 cores, in a single run unless it is a range. The crowds of nodes and
@@ -90,7 +90,7 @@ All of this ran over loopback, so a full network link has not been tried.
 
 For 30,000 nodes give each sealer a machine of its own with 4 cores or more, 8 GB and 1 Gbit/s, and allow it 100,000
 open files. It is home to a fifth of the nodes, but after a disturbance most nodes may hold a connection to it for
-half a minute. [sealers.md](sealers.md#crowds) has the limits that it puts on them.
+half a minute. [sealers.md](../../docs/sealers.md#crowds) has the limits that it puts on them.
 
 | A sealer's disk | Figure | Basis |
 |---|--:|---|

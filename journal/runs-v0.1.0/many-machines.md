@@ -4,7 +4,7 @@ The machines were virtual, on shared AMD EPYC hosts (family 26, with AVX-512 IFM
 network ran through tunnels that used their own cores, with round trips of 1 to 2 ms. Their speeds differ by up
 to a factor of two, from one machine to another and from one day to the next. Each row is one run of the release build, of commit
 `8627fbd` unless another is named. A range of latencies is from the fastest load machine to the slowest.
-[benchmarking.md](benchmarking.md) defines the loads and the service limits.
+[benchmarking.md](../../docs/benchmarking.md) defines the loads and the service limits.
 
 ## The registry load on 128 cores
 
@@ -50,7 +50,7 @@ At 375,000 sealed writes a second, which is 70% of the most within the limits, a
 | A node and the leading sealer | 2.7 (limit 6, aim 3) | **6.8** |
 
 The first node held 22 million records, and was ready 61 s after it started again, without load. In another such run, on about 230 million
-records, the disks filled, and 2.7% of the writes failed: see [the room that a node needs](operations.md#disk).
+records, the disks filled, and 2.7% of the writes failed: see [the room that a node needs](../../docs/sizing.md#disk).
 
 ## A hot shard on 6 cores
 
@@ -70,7 +70,7 @@ shardroot bench --load hot-shard --seed 4 --part I/8 --round N --rate 50000 --wr
 | 20,000 | 50,000 | **36 to 38** | 3.8 |
 
 Nothing was refused or wrong. With 20,000 writes a second **the p99 of 10 ms is missed** here, though it holds
-[on one machine](performance.md#the-hot-shard). Mirrors on one-core machines are in [scaling-out.md](scaling-out.md#mirrors-1).
+[on one machine](one-machine.md#the-hot-shard). Mirrors on one-core machines are in [scaling.md](scaling.md#mirrors-1).
 
 ## 1,000 machines
 
@@ -111,7 +111,7 @@ second, when the hot shard had been read for 25 s and had its mirrors, until sho
   each, clients that only read saw 0.01 to 0.04% late while those that wrote saw 0.1 to 0.5%. No such client ran on the 1,000.
 - The hot shard's primary had one core for 400 write requests a second and all the mirrors' batches. From the power loss on it
   sealed only about 180 writes a second, refused the rest, and had not recovered when the run ended; its reads went on. Clients now
-  send an overloaded node fewer, larger requests. That has been [tried on 71 machines](scaling-out.md#mirrors-1), not on 1,000.
+  send an overloaded node fewer, larger requests. That has been [tried on 71 machines](scaling.md#mirrors-1), not on 1,000.
 
 ## Cluster size
 
