@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -65,6 +66,12 @@ func ParseConfig(data []byte) (Config, error) {
 		return Config{}, errors.New("not a client config: it has no registry_key")
 	case c.Version != ConfigVersion:
 		return Config{}, fmt.Errorf("client config has version %d, want %d", c.Version, ConfigVersion)
+	}
+	// A misspelt field must not be ignored: it may be the one that requires witnesses.
+	strict := json.NewDecoder(bytes.NewReader(data))
+	strict.DisallowUnknownFields()
+	if err := strict.Decode(new(Config)); err != nil {
+		return Config{}, fmt.Errorf("client config: %w", err)
 	}
 	return c, nil
 }

@@ -1,11 +1,12 @@
 import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
-import { type BytesOrText, EMPTY, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
+import { type BytesOrText, compare, EMPTY, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1 } from "./curve.js";
 import { must, StaleRootError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
 import type { Connection, Query } from "./http.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
+import { checkOptions, type Kinds } from "./options.js";
 import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Receipt } from "./receipt.js";
 import { Relays } from "./relays.js";
@@ -45,7 +46,7 @@ export interface ReadOptions {
   signal?: AbortSignal;
 }
 
-/** A range: either `prefix`, or [start, end), where a bound that is left out is no bound. */
+/** A range: the keys in [start, end) that start with `prefix`. Any of the three may be left out. */
 export interface RangeOptions extends ReadOptions {
   prefix?: BytesOrText;
   start?: BytesOrText;
@@ -54,6 +55,13 @@ export interface RangeOptions extends ReadOptions {
   limit?: number;
   keysOnly?: boolean;
 }
+
+const CLIENT_OPTIONS: Kinds<ClientOptions> = {
+  registryKey: "bytes", signedRoot: "bytes", maxRootAgeMs: "number", witnesses: "object",
+  nodes: "object", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function",
+};
+const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "object" };
+const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes", start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean" };
 
 /** What backs an answer. */
 export interface Proven {
@@ -74,9 +82,8 @@ function prefixEnd(prefix: Uint8Array): Uint8Array {
 }
 
 function questionOf({ prefix, start, end, limit = DEFAULT_RANGE_RECORDS, keysOnly = false }: RangeOptions): RangeQuestion {
-  if (prefix !== undefined && (start ?? end) !== undefined) throw new RangeError("give a prefix or bounds, not both");
-  const lo = toBytes(prefix ?? start ?? EMPTY);
-  const question = { start: lo, end: prefix === undefined ? toBytes(end ?? EMPTY) : prefixEnd(lo), limit, keysOnly };
+  const [within, lo, hi] = [toBytes(prefix ?? EMPTY), toBytes(start ?? EMPTY), toBytes(end ?? EMPTY)];
+  const question = { start: compare(lo, within) < 0 ? within : lo, end: leastBound(hi, prefixEnd(within)), limit, keysOnly };
   const fault = limit > Number.MAX_SAFE_INTEGER ? "use a limit of 0 for all the records" : faultOf(question);
   if (fault !== undefined) throw new RangeError(fault);
   return question;
@@ -109,6 +116,7 @@ export class Client {
 
   /** Loads the registry key. It sends no request. */
   static async create(options: ClientOptions): Promise<Client> {
+    checkOptions(options, CLIENT_OPTIONS);
     const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
     const nodes = new Nodes(options);
@@ -131,6 +139,7 @@ export class Client {
 
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
+    checkOptions(options, READ_OPTIONS);
     const when = this.when(options);
     return this.nodes.ask(options.signal, async (node) => {
       if (when.epoch !== undefined) return headerOf(await this.log.rootAt(node, when.epoch));
@@ -142,6 +151,7 @@ export class Client {
 
   /** Proves a key's record, or its absence. */
   async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
+    checkOptions(options, READ_OPTIONS);
     const bytes = toBytes(key);
     if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
     const when = this.when(options);
@@ -151,8 +161,9 @@ export class Client {
     });
   }
 
-  /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask from `next` at `header.epoch`. */
+  /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next` at `header.epoch`. */
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
+    checkOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
     const scan = new RangeScan(this.verifier.scheme, question);
     const segments: Uint8Array[] = [];

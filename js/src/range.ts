@@ -7,6 +7,7 @@ import {
 import { type G1, samePoint } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
+import { checkOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
 import { MAX_PROOF_BYTES, readG1 } from "./proof.js";
 import type { Claim, Opening, Scheme } from "./scheme.js";
@@ -90,6 +91,7 @@ export class RangeScan {
     private readonly scheme: Scheme,
     private readonly question: RangeQuestion,
   ) {
+    checkOptions(question, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean" });
     const fault = faultOf(question);
     must(fault === undefined, fault ?? "");
     this.next = question.start;

@@ -6,6 +6,7 @@ import { concat, equal, hash, HASH_BYTES, toBytes, toHex, uint } from "./bytes.j
 import { G1_BYTES } from "./curve.js";
 import { list, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
+import { checkOptions } from "./options.js";
 import { type Lineage, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
 
 const MAX_SIGNED_ROOT_BYTES = 2 << 20;
@@ -72,7 +73,9 @@ export class Witnesses {
   private readonly witnesses: { keyHash: string; publicKey: Uint8Array }[];
   private readonly need: number;
 
-  constructor({ keys, need }: WitnessPolicy = { keys: [], need: 0 }) {
+  constructor(policy: WitnessPolicy = { keys: [], need: 0 }) {
+    checkOptions(policy, { keys: "object", need: "number", relays: "object" });
+    const { keys, need } = policy;
     if (!Number.isInteger(need) || need < 0) throw new RangeError("the number of witnesses needed must be a whole number");
     this.need = need;
     this.witnesses = keys.map((text) => {

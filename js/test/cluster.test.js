@@ -73,6 +73,26 @@ test("ranges across pages and shards", async () => {
   assert.deepEqual([keys.records.length, keys.records[0].value], [1000, undefined]);
 });
 
+test("paging stays within a prefix", async () => {
+  const client = await connect();
+  const records = [];
+  for (let page = {}; !page.complete; records.push(...pairs(page))) {
+    page = await client.range({ prefix: "A", limit: 2, start: page.next, epoch: loaded });
+  }
+  assert.deepEqual(records, RECORDS.slice(3, 6));
+});
+
+test("an option that would be ignored is refused", async () => {
+  const client = await connect();
+  for (const options of [{ reverse: true }, { keysOnly: "false" }, { after: "A1" }, "A"]) await assert.rejects(client.range(options), RangeError);
+  for (const options of [{ min_epoch: loaded }, { epoch: null }, loaded]) {
+    await assert.rejects(client.get("A1", options), RangeError);
+    await assert.rejects(client.root(options), RangeError);
+  }
+  await assert.rejects(connect({ witness: { keys: [], need: 1 } }), RangeError);
+  await assert.rejects(connect({ witnesses: { keys: [], need: 0, needed: 1 } }), RangeError);
+});
+
 test("receipts pass between this package and the command line", async () => {
   const client = await connect();
   const file = join(cluster.folder, "receipt");

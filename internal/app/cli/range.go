@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -18,7 +19,7 @@ const rangeBallastBytes = 64 << 20
 
 func rangeCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "range START END | --prefix P",
+		Use:   "range [START END] [--prefix P]",
 		Short: "Prove all the records in a range of keys",
 		Long: "Prove all the records in [START, END) at one epoch. An empty END has no bound.\n" +
 			"Records are printed as they are proven; the last line says that none is missing.",
@@ -26,7 +27,7 @@ func rangeCommand(a *app) *cobra.Command {
 	}
 	when := addWhenFlags(cmd, true)
 	save := addSaveFlag(cmd)
-	prefix := cmd.Flags().String("prefix", "", "prove all keys that start with `P`")
+	prefix := cmd.Flags().String("prefix", "", "prove only the keys that start with `P`")
 	limit := cmd.Flags().Int("limit", 0, "stop after `N` records; 0 means all")
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -48,17 +49,19 @@ func rangeCommand(a *app) *cobra.Command {
 }
 
 func (a *app) rangeBounds(args []string, prefix string, byPrefix bool) (q verify.Question, err error) {
-	switch {
-	case byPrefix && len(args) == 0:
-		key, err := a.key(prefix)
-		return verify.Prefix(key), err
-	case byPrefix || len(args) != 2:
-		return q, usageErrorf("give START and END, or --prefix")
+	if byPrefix && len(args) == 0 {
+		args = []string{"", ""}
+	} else if len(args) != 2 {
+		return q, usageErrorf("give START and END, or --prefix, or all three")
 	}
-	if q.Start, err = a.key(args[0]); err == nil {
-		q.End, err = a.key(args[1])
+	var keys [3][]byte
+	for i, text := range []string{args[0], args[1], prefix} {
+		if keys[i], err = a.key(text); err != nil {
+			return q, err
+		}
 	}
-	return q, err
+	q.Start, q.End = page.Narrow(keys[0], keys[1], keys[2])
+	return q, nil
 }
 
 func (a *app) proveRange(ctx context.Context, q verify.Question, options []client.ReadOption, save string) error {

@@ -121,6 +121,14 @@ func PrefixEnd(prefix []byte) []byte {
 	return nil
 }
 
+// Narrow returns the part of [lo, hi) whose keys start with prefix. It may be empty.
+func Narrow(lo, hi, prefix []byte) (newLo, newHi []byte) {
+	if bytes.Compare(lo, prefix) < 0 {
+		lo = prefix
+	}
+	return lo, MinBound(hi, PrefixEnd(prefix))
+}
+
 // CheckTiling returns nil only if the shards' ranges, in their order, hold every
 // key once.
 func CheckTiling[S any](shards []S, rangeOf func(S) (number uint32, lo, hi []byte)) error {

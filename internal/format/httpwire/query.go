@@ -1,7 +1,6 @@
 package httpwire
 
 import (
-	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -157,12 +156,7 @@ func (q *Query) Parse(raw string) error {
 			return fmt.Errorf("parameter %.40q: %w", name, err)
 		}
 	}
-	if len(prefix) > 0 {
-		if bytes.Compare(q.Start, prefix) < 0 {
-			q.Start = prefix
-		}
-		q.End = page.MinBound(q.End, page.PrefixEnd(prefix))
-	}
+	q.Start, q.End = page.Narrow(q.Start, q.End, prefix)
 	if q.Epoch.Set && q.MinEpoch > q.Epoch.N {
 		return errors.New("min_epoch is later than epoch")
 	}

@@ -194,6 +194,8 @@ func testRange(t *testing.T, sh shell) {
 		t.Errorf("got %d keys, want the %d imported", len(got), len(keys))
 	}
 	sh.last(t, 0, "range", "--prefix=A").want(t, "records", 21, "complete", true)
+	next := sh.last(t, 0, "range", "--prefix=A", "--limit=5")["next"].(string)
+	sh.last(t, 0, "range", next, "", "--prefix=A").want(t, "records", 16, "complete", true)
 	sh.last(t, 0, "range", "--prefix=none").want(t, "records", 0, "complete", true)
 }
 
@@ -223,7 +225,7 @@ func testRecordUsage(t *testing.T, sh shell) {
 	for _, args := range [][]string{
 		{"put", "k"}, {"put", "k", "v", "--if-value-hash="}, {"put", "k", "v", "--if-absent", "--if-value-hash", strings.Repeat("0", 64)},
 		{"get"}, {"get", ""}, {"get", "--hex", "xyz"}, {"get", "k", "--root", strings.Repeat("0", 64)}, {"get", "k", "--epoch=1", "--root=00"},
-		{"range", "a"}, {"range", "b", "a"}, {"range", "a", "b", "--prefix=a"}, {"range", "a", "b", "--limit=-1"},
+		{"range", "a"}, {"range", "b", "a"}, {"range", "a", "--prefix=a"}, {"range", "a", "b", "--prefix=c"}, {"range", "a", "b", "--limit=-1"},
 		{"import", "-", "--format=xml"}, {"audit", "--keys-only"}, {"verify"},
 	} {
 		sh.text(t, 2, args...)
