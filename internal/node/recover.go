@@ -291,6 +291,11 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 		n.recovery.loading--
 		s.loaded = !errors.Is(err, errNoKey)
 	}
+	if a.load && errors.Is(err, codec.ErrVersion) {
+		// The next attempt would be a repair, which replaces what is stored.
+		n.env.Fail(fmt.Errorf("shard %d: run the release that wrote it: %w", s.Shard(), err))
+		return
+	}
 	if err != nil {
 		n.env.Log().Debug("a replica did not recover, and will try again", "shard", s.Shard(), "error", err)
 		n.counts.FailedRecoveries++

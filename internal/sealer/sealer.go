@@ -105,6 +105,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.public.Store(&public{})
 	s.history.tail = rootlog.NewTail(maxHistory)
 	group := consensus.Config{Self: config.Self, Override: config.Override}
+	group.CheckEntry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	for _, p := range config.Settings.Sealers {
 		if group.Sealers = append(group.Sealers, p.ID); p.ID != config.Self {
 			s.others = append(s.others, p.ID)

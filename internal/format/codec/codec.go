@@ -134,10 +134,16 @@ func (c *C) Versions(version *uint8, newest uint8) {
 	}
 }
 
-// Magic walks the text that a file starts with, and rejects any other.
+// Magic walks the line that a file starts with, and rejects any other. The line
+// ends in a version of one digit, and a higher one is ErrVersion.
 func (c *C) Magic(want string) {
-	got := []byte(want)
-	if c.Fixed(got); string(got) != want {
+	got, at := []byte(want), len(want)-2
+	c.Fixed(got)
+	switch {
+	case c.err != nil || string(got) == want:
+	case string(got[:at]) == want[:at] && want[at] < got[at] && got[at] <= '9':
+		c.err, c.buf = fmt.Errorf("%w %c, want %c", ErrVersion, got[at], want[at]), nil
+	default:
 		c.Fail(fmt.Sprintf("it does not start with %q", want))
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -56,7 +58,9 @@ func (h *Holder) Open(ctx context.Context, fs vfs.FS, dir string, hash []byte) (
 		return m, nil
 	}
 	manifest, err := check(setup.ReadManifest(fs, dir))
-	if err != nil {
+	if errors.Is(err, codec.ErrVersion) {
+		return nil, fmt.Errorf("run the release that wrote it: %w", err)
+	} else if err != nil {
 		err = h.Manifest(ctx, func(data []byte) (err error) {
 			manifest, err = check(setup.ParseManifest(data))
 			return err

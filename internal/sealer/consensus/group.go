@@ -46,6 +46,8 @@ type Config struct {
 	// everything that was committed. A bare majority then admits this sealer,
 	// and it votes even with an empty disk.
 	Override bool
+	// CheckEntry, unless nil, is shown each stored entry before Open rewrites the log.
+	CheckEntry func(entry []byte) error
 }
 
 // A Group is one sealer's part in the replicated log.
@@ -81,6 +83,14 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 	var err error
 	if g.facts, err = g.log.read(disk, g.path); err != nil {
 		return nil, fmt.Errorf("%s: %w", g.path, err)
+	}
+	for _, e := range g.log.image(g.facts).Entries {
+		if config.CheckEntry == nil || len(e.GetData()) == 0 {
+			continue
+		}
+		if err := config.CheckEntry(e.GetData()); err != nil {
+			return nil, fmt.Errorf("%s: entry %d: %w", g.path, e.GetIndex(), err)
+		}
 	}
 	if g.facts.Learner {
 		env.Log().Warn("the sealer's log is missing or damaged; it will catch up from the others before it votes", "path", g.path)

@@ -58,8 +58,9 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 // and durable, so Fetch may be interrupted and repeated.
 func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progress Progress) (Report, error) {
 	report, err := eachPart(ctx, share.Of(e.Shards), progress, func(ctx context.Context, shard verify.Shard) (Part, error) {
-		if found, err := e.checkPart(shard); err == nil {
-			return found, nil
+		// A later release's part is not damaged, so it is not replaced.
+		if found, err := e.checkPart(shard); err == nil || errors.Is(err, codec.ErrVersion) {
+			return found, err
 		}
 		return e.fetchPart(ctx, c, shard)
 	})

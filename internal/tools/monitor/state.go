@@ -109,8 +109,11 @@ func Load(path string) (*State, error) {
 
 func parseState(data []byte) (*State, error) {
 	end := len(data) - sha256.Size
-	if end < len(stateMagic) || !bytes.HasPrefix(data, []byte(stateMagic)) {
+	if end < len(stateMagic) {
 		return nil, errors.New("not a state file of watch")
+	}
+	if err := codec.Decode(data[:len(stateMagic)], codec.Func(func(c *codec.C) { c.Magic(stateMagic) })); err != nil {
+		return nil, fmt.Errorf("not a state file of this release's watch: %w", err)
 	}
 	if sha256.Sum256(data[:end]) != [sha256.Size]byte(data[end:]) {
 		return nil, errors.New("the state file is damaged")

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -49,6 +50,22 @@ func (f *manifestFile) Sync() error {
 	if w, err := f.fs.Create(f.fs.PathJoin(f.fs.PathDir(f.name), witnessName), vfs.WriteCategoryUnspecified); err == nil {
 		_, _ = fmt.Fprintf(w, witnessFormat, f.fs.PathBase(f.name), f.size, f.sum)
 		_ = w.Close()
+	}
+	return nil
+}
+
+// checkFormat refuses a folder that Pebble has marked with a later format. Pebble
+// would fail to open it, and a salvage would find nothing to keep.
+func checkFormat(disk vfs.FS, dir string) error {
+	names, err := disk.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range names {
+		var number, format uint64
+		if _, err := fmt.Sscanf(name, "marker.format-version.%d.%d", &number, &format); err == nil && format > uint64(pebbleFormat) {
+			return fmt.Errorf("%s: run the release that wrote it: %w %d, want %d", dir, codec.ErrVersion, format, pebbleFormat)
+		}
 	}
 	return nil
 }

@@ -75,6 +75,9 @@ func (db *DB) openLive() (*instance, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := errors.Join(checkFormat(db.fs, db.path(liveDir)), checkFormat(db.fs, db.path(newDir))); err != nil {
+		return nil, err
+	}
 	if !slices.Contains(names, liveDir) && slices.Contains(names, newDir) {
 		if err := db.rename(newDir, liveDir); err != nil {
 			return nil, err

@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+)
+
+// laterVersion is past every format's, and has an odd number of one bits, as the WAL's must.
+const laterVersion = 127
+
+func replacing(old, later string) func([]byte) []byte {
+	return func(data []byte) []byte { return bytes.Replace(data, []byte(old), []byte(later), 1) }
+}
+
+// laterFrame gives the first frame of data a later version, under a good checksum.
+func laterFrame(data []byte) []byte {
+	payload, rest, _ := frame.Cut(data)
+	return append(frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(slices.Concat([]byte{laterVersion}, payload[1:])) })), rest...)
+}
+
+func laterManifest(data []byte) []byte {
+	body := slices.Concat([]byte{laterVersion}, data[1:len(data)-sha256.Size])
+	sum := sha256.Sum256(body)
+	return append(body, sum[:]...)
+}
+
+// filesUnder returns the files under dir, by path.
+func filesUnder(t *testing.T, dir string) map[string]string {
+	t.Helper()
+	files := map[string]string{}
+	Check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		files[path] = string(data)
+		return err
+	}))
+	return files
+}
+
+func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	seal(t, c.Client, 0, 20)
+	export := filepath.Join(t.TempDir(), "export")
+	if out := c.Run(t, "", "export", export); out.Code != 0 {
+		t.Fatalf("export: %+v", out)
+	}
+	node, sealer := c.Nodes[0], c.Sealers[0]
+	node.Kill()
+	sealer.Kill()
+	commands := map[string][]string{
+		node.Folder.Dir: {"node", "--dir"}, sealer.Folder.Dir: {"sealer", "--dir"}, export: {"--config", c.ConfigPath(), "export"},
+	}
+	for _, file := range []struct {
+		folder, pattern string
+		kept            string // the part of the folder that must not change; empty for all of it
+		later           func([]byte) []byte
+	}{
+		{node.Folder.Dir, "process.json", "", replacing(`"version": 1`, fmt.Sprint(`"version": `, laterVersion))},
+		{node.Folder.Dir, "data/key/manifest", "", laterManifest},
+		{node.Folder.Dir, "data/wal/*.wal", "data/wal", func(data []byte) []byte { data[7] = laterVersion; return data }},
+		{node.Folder.Dir, "data/store/live/marker.format-version.*", "", nil},
+		{sealer.Folder.Dir, "key/manifest", "", laterManifest},
+		{sealer.Folder.Dir, "data/log", "data/log", laterFrame},
+		{sealer.Folder.Dir, "data/roots/headers", "data/roots", laterFrame},
+		{sealer.Folder.Dir, "data/tables/*[0-9]", "data/log", laterFrame},
+		{export, "manifest", "", replacing("export 1\n", "export 2\n")},
+		{export, "shard-00001", "", replacing("part 1\n", "part 2\n")},
+	} {
+		t.Run(filepath.Base(file.folder)+"/"+file.pattern, func(t *testing.T) {
+			dir := filepath.Join(t.TempDir(), "copy")
+			Check(t, os.CopyFS(dir, os.DirFS(file.folder)))
+			paths, err := filepath.Glob(filepath.Join(dir, file.pattern))
+			if len(paths) == 0 {
+				t.Fatalf("there is no such file (%v)", err)
+			}
+			for _, path := range paths {
+				data, err := os.ReadFile(path)
+				if Check(t, err); file.later == nil {
+					Check(t, os.Rename(path, path[:len(path)-3]+fmt.Sprint(laterVersion)))
+				} else {
+					Check(t, os.WriteFile(path, file.later(data), 0o600))
+				}
+			}
+			before := filesUnder(t, filepath.Join(dir, file.kept))
+			if out := Run(t, "", append(commands[file.folder], dir)...); out.Code == 0 || !strings.Contains(out.Stderr, "format version") {
+				t.Errorf("got %+v, want a failure that names the format version", out)
+			}
+			if !maps.Equal(filesUnder(t, filepath.Join(dir, file.kept)), before) {
+				t.Error("the files were changed")
+			}
+		})
+	}
+}
