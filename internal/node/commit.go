@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -27,6 +26,11 @@ type retired struct {
 
 // committer moves sealed cuts into the store, in order.
 type committer struct {
+	*agenda
+	store  *store.Store
+	log    *writeAhead
+	failed func(error)
+
 	queue   []retired
 	bytes   int64 // queued or being committed
 	running bool
@@ -34,7 +38,6 @@ type committer struct {
 
 	checkpointAt  time.Duration
 	checkpointing bool
-	removeLog     func() error // deletes the segments that the checkpoint frees
 }
 
 // retire takes every sealed cut that a shard has computed.
@@ -63,9 +66,7 @@ func (n *Node) retire(s *shard) {
 			// rebuild the upper half, so it is synced with that half's batches (R1).
 			n.logCuts()
 		}
-		if s.serving && s.Holds() {
-			n.reads.Offer(s.Base().Version)
-		}
+		n.readers.offer(s)
 	}
 }
 
@@ -73,7 +74,7 @@ func (n *Node) retire(s *shard) {
 // it. A half that has moved on without it is left out of the commit.
 func (n *Node) adopt(r *replica.Retirement) *shard {
 	child := n.shards[r.Child.Version.Shard()]
-	if child == nil || child.stored || child.busy || child.Base() != nil {
+	if child == nil || child.life != absent || child.chore != idle || child.Base() != nil {
 		r.Steps = r.Steps[:1]
 		return nil
 	}
@@ -82,19 +83,20 @@ func (n *Node) adopt(r *replica.Retirement) *shard {
 	return child
 }
 
-func (n *Node) startCommit() {
-	c := &n.commits
-	if c.running || n.env.Now() < c.retryAt {
-		return
+// start commits what is queued, or else goes on with a checkpoint. It reports whether
+// nothing is outstanding, so that a checkpoint may begin.
+func (c *committer) start() (drained bool) {
+	if c.running || c.env.Now() < c.retryAt {
+		return false
 	}
 	if len(c.queue) == 0 {
-		n.startCheckpoint()
-		return
+		c.flush()
+		return !c.checkpointing
 	}
 	queue := c.queue
 	c.queue, c.running = nil, true
 	var err error
-	n.env.Go(machine.Urgent, func() {
+	c.env.Go(machine.Urgent, func() {
 		var steps []store.Step
 		for _, q := range queue {
 			steps = append(steps, q.Steps...)
@@ -102,12 +104,12 @@ func (n *Node) startCommit() {
 		}
 		// A crash before the next flush loses this commit, position included,
 		// and the WAL still has its batches (R9).
-		err = n.store.Commit(steps)
+		err = c.store.Commit(steps)
 	}, func() {
 		c.running = false
 		if err != nil {
-			c.queue, c.retryAt = append(queue, c.queue...), n.env.Now()+fullRetry
-			n.storeFailed(err)
+			c.queue, c.retryAt = append(queue, c.queue...), c.env.Now()+fullRetry
+			c.failed(err)
 			return
 		}
 		for _, q := range queue {
@@ -115,59 +117,55 @@ func (n *Node) startCommit() {
 			for _, s := range []*shard{q.shard, q.child} {
 				if s != nil {
 					s.commits--
-					n.touch(s)
+					c.touch(s)
 				}
 			}
 		}
 	})
+	return false
 }
 
-// storeFailed ends the process (R13), unless the store only lacks room.
-func (n *Node) storeFailed(err error) {
-	if errors.Is(err, store.ErrDiskFull) {
-		n.upkeep.diskFull = true
-	} else {
-		n.env.Fail(err)
+// flush ends a checkpoint whose records are durable.
+func (c *committer) flush() {
+	remove := c.log.removeOld
+	if remove == nil {
+		return
 	}
+	c.log.removeOld = nil
+	var flushErr, removeErr error
+	c.env.Go(machine.Urgent, func() {
+		// A crash before the flush ends finds the old segments. A crash after it
+		// finds some of them, whose batches the store has and the replay skips.
+		if flushErr = c.store.Flush(); flushErr == nil {
+			removeErr = remove()
+		}
+	}, func() {
+		if flushErr != nil {
+			c.log.removeOld, c.retryAt = remove, c.env.Now()+fullRetry
+			c.failed(flushErr)
+			return
+		}
+		if removeErr != nil {
+			c.env.Log().Warn("an old WAL segment stays until the next start", "error", removeErr)
+		}
+		c.checkpointing = false
+	})
 }
 
-// startCheckpoint takes the next step of a checkpoint. It runs only while no
-// commit is outstanding, so each logged batch is either in the store or still
-// held by its replica. The latter are logged again in a new segment, so that a
-// shard that lags holds no old segment back.
-func (n *Node) startCheckpoint() {
-	c, now := &n.commits, n.env.Now()
-	if remove := c.removeLog; remove != nil {
-		c.removeLog = nil
-		var flushErr, removeErr error
-		n.env.Go(machine.Urgent, func() {
-			// A crash before the flush ends finds the old segments. A crash after it
-			// finds some of them, whose batches the store has and the replay skips.
-			if flushErr = n.store.Flush(); flushErr == nil {
-				removeErr = remove()
-			}
-		}, func() {
-			if flushErr != nil {
-				c.removeLog, c.retryAt = remove, n.env.Now()+fullRetry
-				n.storeFailed(flushErr)
-				return
-			}
-			if removeErr != nil {
-				n.env.Log().Warn("an old WAL segment stays until the next start", "error", removeErr)
-			}
-			c.checkpointing = false
-		})
-		return
-	}
-	grown := n.log.bytes >= min(maxCheckpointBytes, n.memory(checkpointMemoryPercent))
-	if c.checkpointing || !n.session.informed || n.recovery.loading > 0 || !grown && now-c.checkpointAt < checkpointInterval {
-		return
-	}
-	c.checkpointing, c.checkpointAt, n.log.next.checkpoint = true, now, true
+// checkpointDue reports whether the log has grown by limitBytes, or has grown old.
+func (c *committer) checkpointDue(limitBytes int64) bool {
+	return c.log.bytes >= min(maxCheckpointBytes, limitBytes) || c.env.Now()-c.checkpointAt >= checkpointInterval
+}
+
+// checkpoint begins a checkpoint. No commit is outstanding, so each logged batch is
+// either in the store or still held by its replica. The latter are logged again in
+// a new segment, so that a shard that lags holds no old segment back.
+func (n *Node) checkpoint() {
+	n.commits.checkpointing, n.commits.checkpointAt, n.log.next.checkpoint = true, n.env.Now(), true
 	for _, s := range n.ordered {
 		s.Steps(func(step *replica.Step) {
 			if step.Logged {
-				n.logRecord(batchRecord, step.Raw)
+				n.log.add(batchRecord, step.Raw)
 			}
 		})
 	}

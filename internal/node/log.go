@@ -70,6 +70,7 @@ type appendJob struct {
 // writeAhead is the node's side of its WAL. One append runs at a time, and
 // takes everything that gathered during the one before.
 type writeAhead struct {
+	*agenda
 	wal       *wal.Log
 	next      appendJob
 	cuts      []shardMark
@@ -77,6 +78,8 @@ type writeAhead struct {
 	startedAt time.Duration
 	full      bool
 	bytes     int64 // since the last checkpoint
+	// removeOld deletes the segments before a checkpoint, once its records are durable.
+	removeOld func() error
 }
 
 // openLog replays the WAL into the replicas, which link what they can once
@@ -120,15 +123,16 @@ func (n *Node) replay(record []byte) error {
 	return nil
 }
 
-func (n *Node) logRecord(kind byte, body []byte) {
-	n.log.next.records = append(n.log.next.records, wal.Record{Kind: kind, Body: body})
-	n.log.bytes += int64(len(body))
-	n.soon()
+func (l *writeAhead) add(kind byte, body []byte) {
+	l.next.records = append(l.next.records, wal.Record{Kind: kind, Body: body})
+	l.bytes += int64(len(body))
+	l.soon()
 }
 
-func (n *Node) logStep(s *shard, step *replica.Step) {
-	n.logRecord(batchRecord, step.Raw)
-	n.log.next.steps = append(n.log.next.steps, loggedStep{s, step})
+// addStep logs a batch, and touches its shard once that is durable.
+func (l *writeAhead) addStep(s *shard, step *replica.Step) {
+	l.add(batchRecord, step.Raw)
+	l.next.steps = append(l.next.steps, loggedStep{s, step})
 }
 
 // logEpoch is logCuts, unless the record would only pile up before a stuck disk.
@@ -140,20 +144,15 @@ func (n *Node) logEpoch() {
 }
 
 func (n *Node) logCuts() {
-	n.logRecord(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
+	n.log.add(epochRecord, codec.Append(nil, &epochEntry{n.session.witnessEpoch, n.session.witness, n.log.cuts}))
 	n.log.cuts = nil
 }
 
-// full reports whether the node has no room to grow.
-func (n *Node) full() bool { return n.log.full || n.upkeep.diskFull || n.outgrown != nil }
+// stalled reports whether an fsync has been running for too long.
+func (l *writeAhead) stalled() bool { return l.running && l.env.Now()-l.startedAt > stuckAppend }
 
-// stuck reports whether the node's disk or memory keeps it from making progress.
-func (n *Node) stuck() bool {
-	return n.full() || n.log.running && n.env.Now()-n.log.startedAt > stuckAppend
-}
-
-func (n *Node) startAppend() {
-	l, now := &n.log, n.env.Now()
+func (l *writeAhead) start() {
+	now := l.env.Now()
 	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < fullRetry {
 		return
 	}
@@ -163,7 +162,7 @@ func (n *Node) startAppend() {
 		err     error
 		segment uint64
 	)
-	n.env.Go(machine.Urgent, func() {
+	l.env.Go(machine.Urgent, func() {
 		if job.checkpoint {
 			if segment, err = l.wal.Rotate(); err != nil {
 				return
@@ -180,19 +179,19 @@ func (n *Node) startAppend() {
 		}
 		if err != nil {
 			// What the disk holds is now unknown, and a second fsync could lie (R13).
-			n.env.Fail(err)
+			l.env.Fail(err)
 			return
 		}
 		// A crash from here on leaves these batches in the log, ahead of the
 		// store, where a restart finds them. Only now may they be attested (R1).
 		for _, logged := range job.steps {
 			logged.step.Durable = true
-			n.touch(logged.shard)
+			l.touch(logged.shard)
 		}
 		if job.checkpoint {
-			n.commits.removeLog = l.wal.Detach(segment)
+			l.removeOld = l.wal.Detach(segment)
 		}
 		l.running = false
-		n.soon()
+		l.soon()
 	})
 }

@@ -51,7 +51,7 @@ func FuzzReplay(f *testing.F) {
 	f.Add(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: 1}))
 	f.Add(codec.Append([]byte{epochRecord}, &epochEntry{7, []byte("root"), []shardMark{{shard: 3}}}))
 	f.Fuzz(func(t *testing.T, record []byte) {
-		n := &Node{shards: map[uint32]*shard{}}
+		n := &Node{shardTable: shardTable{shards: map[uint32]*shard{}}}
 		if err := n.replay(record); err != nil && (len(n.shards) > 0 || n.session.witness != nil) {
 			t.Errorf("a record was refused with %v, and left something behind", err)
 		}

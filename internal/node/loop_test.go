@@ -13,7 +13,7 @@ import (
 
 // waits matches the calls that may wait for a disk, a peer or a lock that is held
 // across either.
-var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|Keys\.(Slice|Remove)|env\.(Call|Parallel)|reads\.Publish)$`)
+var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
 
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within this package.
@@ -69,13 +69,13 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 		}
 		return true
 	}
-	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "Log", "Decide", "Readmit"} {
+	for _, name := range []string{"Receive", "PeerDown", "Tick", "TickDue", "pass", "published", "finishTask", "keepsTerms", "storeFailed", "Log", "Decide", "Readmit"} {
 		follow(name)
 	}
 	for _, f := range posted {
 		ast.Inspect(f, visit)
 	}
-	if bodies["pass"] != nil {
-		t.Error("the test did not reach the loop's pass")
+	if bodies["advance"] != nil {
+		t.Error("the test did not get as far as advance")
 	}
 }

@@ -5,13 +5,13 @@
 // affects, and one later pass advances them together, so that they share curve
 // work, fsyncs and messages. Disk and curve work runs in jobs, which see only
 // immutable values.
+//
+// Start with [pipeline] for the way of a write, [life] for the states of a shard,
+// and [readControl] for what the loop tells the read path.
 package node
 
 import (
 	"errors"
-	"maps"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +22,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/node/home"
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -61,7 +60,6 @@ type Node struct {
 	reads   *reads.Service
 	terms   *commitment.Budget
 	relay   *repair.Relay
-	provers sync.Map // shard number to *commitment.Prover, once recovered (R10)
 	status  atomic.Pointer[Status]
 	revoked pki.Revocations
 
@@ -69,30 +67,18 @@ type Node struct {
 	outgrown *OutgrownError
 	ids      replica.IDPool
 
-	shards  map[uint32]*shard
-	ordered []*shard // by number
-	routes  []*shard // those that this node is a member of, by range
-	touched []*shard
-	// routePrefixes has the prefixOf each route's lower bound.
-	routePrefixes []uint64
-	passDue       bool
-
 	epoch    uint64
 	pins     []uint64
 	lastTick time.Duration
 
+	shardTable
+	agenda
+	pipeline
+	readers  readControl
 	session  session
 	peers    peers
-	rounds   *pace.Rounds
-	sweep    sweep
-	throttle *pace.Throttle
-	log      writeAhead
-	computer computer
-	commits  committer
 	recovery recovery
 	upkeep   upkeep
-	writes   admission
-	publish  publisher
 	heat     heat
 	counts   Counts
 }
@@ -102,12 +88,11 @@ type Node struct {
 func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	n := &Node{
 		env: env, config: config, fs: fs, dir: dir,
-		boot:   wire.Boot(env.Rand().Uint64() | 1),
-		shards: map[uint32]*shard{},
-		peers:  peers{byID: map[wire.Peer]*peer{}},
+		boot:       wire.Boot(env.Rand().Uint64() | 1),
+		shardTable: shardTable{shards: map[uint32]*shard{}},
+		peers:      peers{byID: map[wire.Peer]*peer{}},
 	}
-	n.rounds = pace.NewRounds(config.Settings.EpochInterval, env.Cores())
-	n.throttle = pace.NewThrottle(config.Settings.EpochInterval, env.Cores())
+	n.agenda = agenda{env: env, pass: n.pass}
 	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
 	n.relay = repair.NewRelay(env.Begin, env.Now, n.memory(relayMemoryPercent))
 	n.status.Store(&Status{})
@@ -128,16 +113,18 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	n.reads, err = reads.New(reads.Config{
 		Self: config.Self, Settings: config.Settings, Store: n.store,
 		MemoryBytes: n.memory(readsMemoryPercent), Now: env.Wall,
-		Ask: n.Ask, Replica: n.prover, Damaged: n.reportDamage,
+		Ask: n.Ask, Replica: n.readers.prover, Damaged: n.reportDamage,
 	})
 	if err == nil {
+		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published
+		n.connectPipeline()
 		err = n.openLog()
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
 	}
 	for _, number := range n.store.Shards() {
-		n.shard(number).stored = true
+		n.shard(number).life = stored
 	}
 	n.reorder()
 	if err := n.checkStoredFit(); err != nil {
@@ -156,12 +143,6 @@ func (n *Node) Reads() *reads.Service { return n.reads }
 // Revocations returns what the sealers had revoked by the node's newest epoch.
 // A boot leads no shard before its first notice, so they need not be stored.
 func (n *Node) Revocations() *pki.Revocations { return &n.revoked }
-
-func (n *Node) prover(shard uint32) *commitment.Prover {
-	v, _ := n.provers.Load(shard)
-	p, _ := v.(*commitment.Prover)
-	return p
-}
 
 // Receive implements machine.Machine.
 func (n *Node) Receive(from wire.Peer, m wire.Message) {
@@ -201,15 +182,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.pulseAt, n.roundDue(), n.session.link.Due(&n.session.report))
-}
-
-// soon asks for a pass after the events that are already waiting.
-func (n *Node) soon() {
-	if !n.passDue {
-		n.passDue = true
-		n.env.Post(n.pass)
-	}
+	return min(n.peers.pulseAt, n.rounds.due(), n.session.link.Due(&n.session.report))
 }
 
 // pass does everything that the events since the last one made possible.
@@ -217,9 +190,7 @@ func (n *Node) pass() {
 	n.passDue = false
 	n.advanceTouched()
 	n.sendToPeers()
-	n.startAppend()
-	n.startComputing()
-	n.startCommit()
+	n.startJobs()
 	n.startRecovery()
 	n.sendReport()
 	n.releaseAnswers()
@@ -227,29 +198,9 @@ func (n *Node) pass() {
 
 func (n *Node) advanceTouched() {
 	for len(n.touched) > 0 || len(n.writes.readmitted) > 0 {
-		touched := n.touched
-		n.touched = nil
-		for _, s := range touched {
-			s.touched = false
+		for _, s := range n.takeTouched() {
 			n.advance(s)
 		}
 		n.readmit()
-	}
-}
-
-// reorder rebuilds the lists of shards after one came, went or changed range.
-func (n *Node) reorder() {
-	n.ordered, n.routes = nil, nil
-	for _, number := range slices.Sorted(maps.Keys(n.shards)) {
-		s := n.shards[number]
-		n.ordered = append(n.ordered, s)
-		if s.listed && s.Member() {
-			n.routes = append(n.routes, s)
-		}
-	}
-	slices.SortFunc(n.routes, func(a, b *shard) int { return compareLo(a, b.State().Lo) })
-	n.routePrefixes = make([]uint64, len(n.routes))
-	for i, s := range n.routes {
-		n.routePrefixes[i] = prefixOf(s.State().Lo)
 	}
 }

@@ -5,17 +5,11 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-const (
-	// maxPublications bounds the epochs that wait for the read path.
-	maxPublications = 8
-	// warmReads is how many reads in an epoch make a backup keep its opening
-	// terms ready, as a primary does.
-	warmReads = 64
-)
+// warmReads is how many reads in an epoch make a backup keep its opening
+// terms ready, as a primary does.
+const warmReads = 64
 
 // onNotice moves the node to a sealed epoch.
 func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
@@ -66,7 +60,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		n.startMirrors()
 	}
 	n.logEpoch()
-	n.queuePublication(m)
+	n.readers.publish(m, &n.shardTable)
 	n.reportHealth()
 	n.ageShards()
 }
@@ -120,7 +114,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		// Writes that wait may now belong to another node or to a new half, and
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
-		s.splitAt, s.splitDue, s.quorum = nil, false, n.hasQuorum(s)
+		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
 		if s.Leads() {
 			n.rounds.ResetEstimate()
 		}
@@ -158,50 +152,4 @@ func (n *Node) reportHealth() {
 		}
 		s.writes = 0
 	}
-}
-
-// A publication is an epoch on its way to the read path.
-type publication struct {
-	notice   *wire.Notice
-	versions []*store.Version
-}
-
-type publisher struct {
-	queue   []publication
-	running bool
-}
-
-func (n *Node) queuePublication(m *wire.Notice) {
-	p := publication{m, make([]*store.Version, len(m.Shards))}
-	for i := range m.Shards {
-		if s := n.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
-			p.versions[i] = s.Base().Version
-		}
-	}
-	q := append(n.publish.queue, p) //nolint:gocritic // Trimmed into place below.
-	n.publish.queue = q[max(0, len(q)-maxPublications):]
-	n.startPublishing()
-}
-
-// startPublishing checks the waiting epochs' top openings and makes them
-// readable. Answers to writes wait for it, so that an acknowledged write can be
-// read back at once.
-func (n *Node) startPublishing() {
-	queue := n.publish.queue
-	if n.publish.running || len(queue) == 0 {
-		return
-	}
-	n.publish = publisher{running: true}
-	n.env.Go(machine.Urgent, func() {
-		for _, p := range queue {
-			if err := n.reads.Publish(p.notice, p.versions); err != nil {
-				n.env.Log().Error("an epoch cannot be served", "epoch", p.notice.Epoch, "error", err)
-			}
-		}
-	}, func() {
-		n.publish.running = false
-		n.rounds.Answered(n.env.Now())
-		n.startPublishing()
-		n.releaseAnswers()
-	})
 }

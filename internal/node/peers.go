@@ -131,7 +131,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		step, err := replica.Parse(raw, from)
 		if err != nil {
 			n.env.Log().Warn("a peer sent a bad batch", "peer", from, "error", err)
-		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed && !s.outrun {
+		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed && s.chore != outrun {
 			n.writes.heldBytes += int64(len(raw))
 			n.heat.followed += uint64(len(step.Batch.Writes))
 			if s.Receive(step) && n.mirrors(s) {

@@ -3,7 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -21,9 +23,16 @@ const (
 	maxYield = 600 * time.Millisecond
 )
 
-// computer gathers tasks into jobs. It keeps one job under way for each core, so
-// that under load the tasks behind them gather into larger ones.
+// A computer applies batches and moves commitments. It keeps one job under way for
+// each core, so that under load the shards behind them gather into larger ones.
 type computer struct {
+	*agenda
+	store      *store.Store
+	keys       *setup.Folder
+	terms      *commitment.Budget
+	keepsTerms func(*shard) bool
+	finished   func(*task)
+
 	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
 	needed, spare   []waitingShard
 	running, urgent int // jobs, and those of them with needed work
@@ -35,41 +44,23 @@ type waitingShard struct {
 	replay bool
 }
 
-func (n *Node) queueCompute(s *shard) {
-	if s.busy || !s.Advances() || s.Head().Version != nil || n.env.Now() < s.retryAt {
-		return
+// enqueue has the new batches of an idle shard computed.
+func (c *computer) enqueue(s *shard, needed bool) {
+	s.chore = computing
+	queue := &c.spare
+	if needed {
+		queue = &c.needed
 	}
-	s.busy = true
-	queue := &n.computer.needed
-	if !s.serving || n.standsBy(s) {
-		queue = &n.computer.spare
-	}
-	*queue = append(*queue, waitingShard{s, n.env.Now(), !s.serving})
+	*queue = append(*queue, waitingShard{s, c.env.Now(), s.life != serving})
 }
 
-// standsBy reports whether another backup is the one to attest first. The shard's
-// number picks it, so that all agree and each is picked as often.
-func (n *Node) standsBy(s *shard) bool {
-	state := s.State()
-	if state.Primary == n.config.Self || n.keepsWarm(s) {
-		return false
-	}
-	var first wire.Peer
-	for _, id := range state.Members {
-		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
-			first = id
-		}
-	}
-	return first != n.config.Self && n.able(first, s.Shard())
-}
-
-// computeDelay returns for how long the oldest task has been waiting for a core.
+// delay returns for how long the oldest shard has been waiting for a core.
 // A replay is no reason to refuse writes to other shards.
-func (n *Node) computeDelay() (delay time.Duration) {
-	for _, queue := range [][]waitingShard{n.computer.needed, n.computer.spare} {
+func (c *computer) delay() (delay time.Duration) {
+	for _, queue := range [][]waitingShard{c.needed, c.spare} {
 		for _, w := range queue {
 			if !w.replay {
-				delay = max(delay, n.env.Now()-w.since)
+				delay = max(delay, c.env.Now()-w.since)
 				break
 			}
 		}
@@ -89,30 +80,37 @@ func (c *computer) next() (s *shard, needed bool) {
 
 func (c *computer) waiting() bool { return len(c.needed)+len(c.spare) > 0 }
 
-func (n *Node) startComputing() {
-	c, now := &n.computer, n.env.Now()
-	for c.waiting() && c.running < n.env.Cores() {
+// holdsUpSeal reports whether work that a seal needs is waiting or running.
+func (c *computer) holdsUpSeal() bool { return len(c.needed)+c.urgent > 0 }
+
+func (c *computer) start() {
+	for c.waiting() && c.running < c.env.Cores() {
 		var tasks []*task
 		urgent := 0
 		for writes := 0; c.waiting() && writes < jobWrites; {
 			s, needed := c.next()
-			if t := n.newTask(s); t != nil {
+			if t := newTask(s, c.keepsTerms(s)); t != nil {
 				tasks, writes = append(tasks, t), writes+t.writes
+			} else {
+				c.release(s)
 			}
 			if needed {
 				urgent = 1
 			}
 		}
 		c.running, c.urgent = c.running+1, c.urgent+urgent
-		n.env.Go(machine.Bulk, func() { n.compute(tasks) }, func() {
+		c.env.Go(machine.Bulk, func() { c.compute(tasks) }, func() {
 			c.running, c.urgent = c.running-1, c.urgent-urgent
 			for _, t := range tasks {
-				n.throttle.Computed(t.writes, t.attests)
-				n.finishTask(t)
+				c.release(t.shard)
+				c.finished(t)
 			}
-			n.soon()
+			c.soon()
 		})
 	}
-	n.rounds.Working(len(c.needed)+c.urgent > 0, now)
-	n.throttle.Running(c.running, now)
+}
+
+func (c *computer) release(s *shard) {
+	s.chore = idle
+	c.touch(s)
 }

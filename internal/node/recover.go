@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -50,8 +51,8 @@ type attempt struct {
 	err  error
 }
 
-func (n *Node) slice(shard uint32) (*commitment.Slice, error) {
-	slice, err := n.config.Keys.Slice(shard)
+func sliceOf(keys *setup.Folder, shard uint32) (*commitment.Slice, error) {
+	slice, err := keys.Slice(shard)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", errNoKey, err)
 	}
@@ -61,7 +62,7 @@ func (n *Node) slice(shard uint32) (*commitment.Slice, error) {
 // fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
 func (n *Node) fetchKey(a *attempt) (err error) {
 	if a.slice == nil {
-		a.slice, err = n.slice(a.state.Shard)
+		a.slice, err = sliceOf(n.config.Keys, a.state.Shard)
 		a.stages.end("key")
 	}
 	return err
@@ -75,25 +76,27 @@ func (n *Node) reviewRecovery(s *shard) {
 	} else if s.behindSince == 0 {
 		s.behindSince, s.behindEpoch = now, n.epoch
 	}
-	if s.busy || s.damaged || s.commits > 0 || now < s.retryAt {
+	if !s.atRest() || s.life == damaged || now < s.retryAt {
 		return
 	}
+	chore := repairing
 	switch {
 	case s.Advances():
 		if s.Head().Version == nil {
 			n.touch(s)
 		}
 		return
-	case s.stored && !s.loaded:
+	case s.life == stored:
+		chore = loading
 		n.recovery.loading++
 	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuck():
 		return
 	case s.Base() != nil && !n.leftBehind(s):
 		return
-	case !s.stored && (n.recovery.loading > 0 || n.awaitsSplit(s)):
+	case s.life == absent && (n.recovery.loading > 0 || n.awaitsSplit(s)):
 		return
 	}
-	s.busy = true
+	s.chore = chore
 	n.recovery.waiting = append(n.recovery.waiting, s)
 }
 
@@ -121,7 +124,7 @@ func (n *Node) awaitsSplit(s *shard) bool {
 // replays reports whether s has a base to apply its batches to, or will have once
 // it has been loaded or split off itself.
 func (n *Node) replays(s *shard) bool {
-	return s.Base() != nil || s.stored && !s.loaded || !s.stored && n.awaitsSplit(s)
+	return s.Base() != nil || s.life == stored || s.life == absent && n.awaitsSplit(s)
 }
 
 // startRecovery starts jobs. Loads use every core, since nothing is served
@@ -155,7 +158,7 @@ func (n *Node) startRecovery() {
 		})
 	}
 	for _, s := range r.waiting {
-		if s.loaded {
+		if s.chore != loading {
 			s.Shed()
 		}
 	}
@@ -170,7 +173,7 @@ func (n *Node) makeRoom() bool {
 		var largest *shard
 		var mostBytes int64
 		for _, s := range n.ordered {
-			if !s.busy || !s.loaded || s.Base() != nil {
+			if s.chore != repairing && s.chore != outrun || s.Base() != nil {
 				continue
 			}
 			if bytes := s.SheddableBytes(); bytes > mostBytes {
@@ -181,22 +184,22 @@ func (n *Node) makeRoom() bool {
 			return false
 		}
 		largest.Shed()
-		largest.outrun = true
+		largest.chore = outrun
 		n.writes.heldBytes -= mostBytes
 	}
 	return true
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
-	a := &attempt{shard: s, state: *s.State(), load: s.stored && !s.loaded, empty: !s.stored, stages: s.start}
-	if s.serving {
+	a := &attempt{shard: s, state: *s.State(), load: s.chore == loading, empty: s.life == absent, stages: s.start}
+	if s.life == serving {
 		a.slice = s.slice
 	}
 	if !a.load {
 		// Batches after the cut gather meanwhile, so the repair converges however
 		// fast the shard is written.
 		s.Reset()
-		s.loaded, s.outrun, a.sources = true, false, n.sources(s)
+		s.chore, a.sources = repairing, n.sources(s)
 		n.askResend(s, a.state.Cut.Seq)
 	}
 	return a
@@ -284,12 +287,14 @@ func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point
 
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
-	s.busy, s.outrun = false, false
+	s.chore = idle
 	a.stages.end("flush")
 	n.touch(s)
 	if a.load {
 		n.recovery.loading--
-		s.loaded = !errors.Is(err, errNoKey)
+		if !errors.Is(err, errNoKey) {
+			s.life = recovering
+		}
 	}
 	if a.load && errors.Is(err, codec.ErrVersion) {
 		// The next attempt would be a repair, which replaces what is stored.
@@ -309,20 +314,21 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 }
 
 func (n *Node) setBase(s *shard, base *replica.Step, ids replica.IDs) {
-	if !s.serving {
+	if s.life != serving {
 		// Terms left from a damaged state are not built upon.
 		if s.prover != nil {
 			s.prover.Close()
 		}
 		s.slice, s.prover = base.Slice, commitment.NewProver(base.Slice, n.terms)
 	}
-	s.stored, s.loaded, s.quorum = true, true, n.hasQuorum(s)
+	if s.life == absent {
+		s.life = recovering
+	}
+	s.quorum = n.hasQuorum(s)
 	s.SetBase(base, ids)
 	if s.Linked() {
 		n.askResend(s, s.Head().Seq)
-		if s.serving && s.Holds() {
-			n.reads.Offer(base.Version)
-		}
+		n.readers.offer(s)
 	}
 	n.touch(s)
 }

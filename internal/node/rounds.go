@@ -13,9 +13,11 @@ import (
 // A seal that more than one in missedPart of a node's batches missed is a surprise.
 const missedPart = 50
 
-// A sweep is a round on its way through the shards.
-type sweep struct {
-	pace.Turn
+// A batcher picks the shards whose waiting writes are closed into batches.
+type batcher struct {
+	*pace.Rounds
+	// These are of the round that is on its way through the shards.
+	turn      pace.Turn
 	startedAt time.Duration
 	shards    []*shard
 	done      int
@@ -48,50 +50,60 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 }
 
-// roundDue returns when tickRounds will have something to do.
-func (n *Node) roundDue() time.Duration {
-	if len(n.sweep.shards) > 0 {
+// due returns when tickRounds will have something to do.
+func (b *batcher) due() time.Duration {
+	if len(b.shards) > 0 {
 		return 0
 	}
-	return n.rounds.Due()
+	return b.Due()
+}
+
+// begin starts the round that has come, if one has and the last is over.
+func (b *batcher) begin(routes []*shard, now time.Duration) (began bool) {
+	if len(b.shards) > 0 {
+		return false
+	}
+	if b.turn, began = b.Next(now); began {
+		b.startedAt, b.shards, b.done = now, fullest(routes, b.turn.Share), 0
+	}
+	return began
+}
+
+// take returns the shards whose turn in the round has come.
+func (b *batcher) take(now time.Duration) []*shard {
+	end := len(b.shards)
+	if passed := now - b.startedAt + machine.TickInterval; passed < b.turn.Spread {
+		end = int(time.Duration(end) * passed / b.turn.Spread)
+	}
+	shards := b.shards[b.done:end]
+	if b.done = end; end == len(b.shards) {
+		b.shards, b.done = nil, 0
+	}
+	return shards
 }
 
 func (n *Node) tickRounds() {
-	now, w := n.env.Now(), &n.sweep
-	if len(w.shards) == 0 {
-		turn, ok := n.rounds.Next(now)
-		if !ok {
-			return
-		}
-		if turn.Round == pace.Second {
-			n.chooseSplits()
-		}
-		*w = sweep{Turn: turn, startedAt: now, shards: n.fullest(turn.Share)}
+	b, now := &n.rounds, n.env.Now()
+	if b.begin(n.routes, now) && b.turn.Round == pace.Second {
+		n.chooseSplits()
 	}
-	end := len(w.shards)
-	if passed := now - w.startedAt + machine.TickInterval; passed < w.Spread {
-		end = int(time.Duration(end) * passed / w.Spread)
-	}
-	for ; w.done < end; w.done++ {
-		if s := w.shards[w.done]; s.Leads() {
-			n.takeTurn(s, w.Round)
+	for _, s := range b.take(now) {
+		if s.Leads() {
+			n.takeTurn(s, b.turn.Round)
 		}
-	}
-	if w.done == len(w.shards) {
-		*w = sweep{}
 	}
 }
 
 // fullest returns as few shards as have the given share of the waiting writes.
-func (n *Node) fullest(share float64) []*shard {
+func fullest(routes []*shard, share float64) []*shard {
 	switch share {
 	case 0:
 		return nil
 	case 1:
-		return n.routes
+		return routes
 	}
 	total := 0
-	shards := slices.DeleteFunc(slices.Clone(n.routes), func(s *shard) bool {
+	shards := slices.DeleteFunc(slices.Clone(routes), func(s *shard) bool {
 		total += s.IntakeBytes()
 		return s.IntakeBytes() == 0
 	})
@@ -118,8 +130,8 @@ func (n *Node) takeTurn(s *shard, round pace.Round) {
 		s.expectedSeq = s.Head().Seq + 1
 	}
 	// A split ends its generation, so it comes after the epoch's last writes.
-	s.splitDue = s.State().SplitTo != 0 && (s.splitDue || round >= pace.Main)
-	if s.due || s.splitDue {
+	s.split.due = s.State().SplitTo != 0 && (s.split.due || round >= pace.Main)
+	if s.due || s.split.due {
 		n.touch(s)
 	}
 }
@@ -140,7 +152,7 @@ func (n *Node) closeBatches(s *shard) {
 		s.due = s.IntakeBytes() > 0
 	}
 	// A split does not wait for the intake to empty, which under a flood it never does.
-	if s.splitDue && s.splitAt != nil && (!s.due || closed) {
-		n.feed(s, s.CloseSplit(s.splitAt))
+	if s.split.due && s.split.at != nil && (!s.due || closed) {
+		n.feed(s, s.CloseSplit(s.split.at))
 	}
 }

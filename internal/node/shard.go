@@ -8,22 +8,51 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
+// A life is how far a shard has come on this node.
+//
+//	absent ─────founded, repaired or split off────┐
+//	                                              v
+//	stored ──────────────load tried──────────> recovering <──reset── damaged
+//	                                              │                     ^
+//	                               reproduces the sealed commitment     │
+//	                                              v                     │
+//	                                           serving ─────────────────┘
+//
+// A shard that serves goes on doing so, for the epochs that it has, while it is
+// repaired for being behind. One that recovers can be found damaged too.
+type life uint8
+
+const (
+	absent     life = iota // the store has nothing of it
+	stored                 // the store has it, and it has yet to be loaded
+	recovering             // it has yet to reproduce the sealed commitment (R10)
+	serving                // its prover is offered to the read path
+	damaged                // it is to be reset as soon as no job uses it
+)
+
+// A chore is what a job is doing to a shard, or is queued to. A shard has one at a time.
+type chore uint8
+
+const (
+	idle chore = iota
+	computing
+	loading
+	repairing
+	outrun // repairing, but it has given up the batches since its cut, and takes no more
+)
+
 // A shard is a replica with what the node tracks about it.
 type shard struct {
 	*replica.Replica
 	slice  *commitment.Slice // set with the first base, as is prover
 	prover *commitment.Prover
 
-	listed  bool // the newest notice names this node for it
-	stored  bool // the store has it
-	loaded  bool // the store was tried, so only a peer or a split can give it a base
-	serving bool // its prover is offered to the read path
-	damaged bool // it is to be reset as soon as no job uses it
-	touched bool
-	busy    bool // a job is loading, computing, repairing or dropping it
-	outrun  bool // its repair has given up the batches since its cut, and takes no more
-	commits int  // its retirements that have not reached the store
-	retryAt time.Duration
+	life    life
+	chore   chore
+	commits int           // its retirements that have not reached the store
+	retryAt time.Duration // when a chore that failed may be tried again
+	listed  bool          // the newest notice names this node for it
+	touched bool          // it is on the agenda
 
 	behindSince time.Duration // when it lost its link to the sealed cut, or zero
 	behindEpoch uint64
@@ -31,21 +60,24 @@ type shard struct {
 	idsAt       time.Duration // when it may next ask for request ids
 	idTries     int
 
-	quorum   bool // another member can attest
-	due      bool // its intake is to be closed as soon as it can be
-	focus    focus
-	splitAt  []byte
-	splitDue bool
-	choosing bool // a job is choosing splitAt
-	warm     bool // it is read enough to keep opening terms ready
-
-	start *stages // of a mirror that does not serve yet
-
+	quorum      bool   // another member can attest
+	due         bool   // its intake is to be closed as soon as it can be
 	expectedSeq uint64 // the batch that the next seal should take, or zero
+	focus       focus
+	split       splitPlan
+
+	warm  bool    // it is read enough to keep opening terms ready
+	start *stages // of a mirror that does not serve yet
 
 	writes uint64      // since the last report
 	aging  []wire.Mark // its base now and then, to tell which terms have left the window
 }
+
+// ready reports whether s can take the next batch.
+func (s *shard) ready() bool { return s.life == serving && s.Base() != nil }
+
+// atRest reports whether no job uses s, or will.
+func (s *shard) atRest() bool { return s.chore == idle && s.commits == 0 }
 
 // shard returns the given shard, adding it if need be.
 func (n *Node) shard(number uint32) *shard {
@@ -57,74 +89,53 @@ func (n *Node) shard(number uint32) *shard {
 	return s
 }
 
-// stateOf returns the sealers' record of a shard that lists this node, or nil.
-func (n *Node) stateOf(number uint32) *wire.ShardState {
-	if s := n.shards[number]; s != nil && s.listed {
-		return s.State()
-	}
-	return nil
-}
-
-// touch has the next pass advance s.
-func (n *Node) touch(s *shard) {
-	if !s.touched {
-		s.touched = true
-		n.touched = append(n.touched, s)
-		n.soon()
-	}
-}
-
-// ready reports whether s can take the next batch.
-func (s *shard) ready() bool { return s.serving && s.Base() != nil && !s.damaged }
-
 // advance takes a shard as far as it can go without waiting.
 func (n *Node) advance(s *shard) {
-	if !s.damaged {
+	if s.life != damaged {
 		n.retire(s)
 	}
-	if s.damaged {
-		if !s.busy && s.commits == 0 {
+	if s.life == damaged {
+		if s.atRest() {
 			s.Reset()
-			s.damaged = false
+			s.life = recovering
 		}
 		s.Evict()
 		return
 	}
 	// A replica serves once it has reproduced the sealed commitment (R10). One
 	// that is leaving is no longer told of it, and is checked read by read.
-	if !s.serving && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
-		s.serving = true
-		n.provers.Store(s.Shard(), s.prover)
+	if s.life == recovering && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
+		s.life = serving
+		n.readers.open(s)
 		n.logStart(s)
-		if s.Holds() {
-			n.reads.Offer(s.Base().Version)
-		}
 	}
 	if s.Leads() {
 		n.closeBatches(s)
 	} else {
 		s.Evict()
 	}
-	n.queueCompute(s)
+	if s.chore == idle && s.Advances() && s.Head().Version == nil && n.env.Now() >= s.retryAt {
+		n.computer.enqueue(s, s.life == serving && !n.standsBy(s))
+	}
 	n.session.report.Attestations = s.Attest(n.session.report.Attestations)
 }
 
 // damage takes a replica out of service until it is repaired.
 func (n *Node) damage(s *shard, err error) {
-	if s.damaged {
+	if s.life == damaged {
 		return
 	}
 	n.env.Log().Warn("a replica is damaged, and will be repaired", "shard", s.Shard(), "error", err)
 	n.counts.Damaged++
-	s.damaged, s.serving = true, false
-	n.provers.Delete(s.Shard())
+	s.life = damaged
+	n.readers.close(s)
 	n.touch(s)
 }
 
 // reportDamage is damage for callers off the loop.
 func (n *Node) reportDamage(number uint32, err error) {
 	n.env.Post(func() {
-		if s := n.shards[number]; s != nil && s.serving {
+		if s := n.shards[number]; s != nil && s.life == serving {
 			n.damage(s, err)
 		}
 	})
@@ -135,9 +146,15 @@ type host struct{ n *Node }
 
 func (h host) Now() time.Duration { return h.n.env.Now() }
 
-func (h host) Log(r *replica.Replica, s *replica.Step) { h.n.logStep(h.n.shards[r.Shard()], s) }
+func (h host) Log(r *replica.Replica, s *replica.Step) { h.n.log.addStep(h.n.shards[r.Shard()], s) }
 
-func (h host) Decide(t replica.Ticket, result wire.Result) { h.n.decide(t, result) }
+func (h host) Decide(t replica.Ticket, result wire.Result) {
+	if result.Outcome == wire.Sealed {
+		h.n.counts.Sealed++
+	}
+	h.n.writes.answer(t, result)
+	h.n.soon()
+}
 
 func (h host) Readmit(t replica.Ticket, w *wire.Write) {
 	h.n.writes.readmitted = append(h.n.writes.readmitted, readmission{t, w})

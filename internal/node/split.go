@@ -20,6 +20,13 @@ const (
 	roomyShare = 4
 )
 
+// A splitPlan is a primary's progress toward a split that the sealers have reserved.
+type splitPlan struct {
+	choosing bool   // a job is choosing at
+	at       []byte // nil until it is chosen
+	due      bool   // the epoch's last writes have had their turn
+}
+
 // A focus says where a shard's writes go.
 type focus struct {
 	// narrow says that most went to one page, as appends do. The key is then the
@@ -72,10 +79,10 @@ func (n *Node) splitKey(v *store.Version, f focus) []byte {
 // chooseSplit picks the key at which a shard will split, and fetches the new
 // half's slice of the opening key.
 func (n *Node) chooseSplit(s *shard) {
-	if !s.ready() || s.choosing {
+	if !s.ready() || s.split.choosing {
 		return
 	}
-	s.choosing = true
+	s.split.choosing = true
 	version, state, focus := s.Base().Version, *s.State(), s.focus
 	for _, step := range s.After(0) {
 		if step.Version != nil {
@@ -88,8 +95,8 @@ func (n *Node) chooseSplit(s *shard) {
 			at = n.splitKey(version, focus)
 		}
 	}, func() {
-		if s.choosing = false; s.State().Generation == state.Generation {
-			s.splitAt = at
+		if s.split.choosing = false; s.State().Generation == state.Generation {
+			s.split.at = at
 			n.touch(s)
 		}
 	})

@@ -95,7 +95,7 @@ func (n *Node) noteUpkeepError(shard uint32, err error) {
 // repair runs beside this.
 func (n *Node) dropShards() {
 	gone := func(s *shard) bool {
-		return !s.listed && !s.busy && s.commits == 0 && (s.Splits() == nil || !n.replays(s))
+		return !s.listed && s.atRest() && (s.Splits() == nil || !n.replays(s))
 	}
 	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {
 		return
@@ -106,7 +106,7 @@ func (n *Node) dropShards() {
 			s.Reset()
 			s.Evict()
 			dropped = append(dropped, s.Shard())
-			n.provers.Delete(s.Shard())
+			n.readers.close(s)
 			delete(n.shards, s.Shard())
 			if s.prover != nil {
 				s.prover.Close()
@@ -128,8 +128,9 @@ func (n *Node) dropShards() {
 		// What is left is not loaded, since a part may be gone. The next epoch drops it
 		// again, or repairs it if the shard has come back.
 		for _, number := range left {
-			s := n.shard(number)
-			s.stored, s.loaded = true, true
+			if s := n.shard(number); s.life == absent {
+				s.life = recovering
+			}
 		}
 		n.reorder()
 	})

@@ -2,9 +2,6 @@ package node
 
 import (
 	"bytes"
-	"encoding/binary"
-	"slices"
-	"sort"
 	"sync/atomic"
 	"time"
 
@@ -233,7 +230,7 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.upkeep.diskFull || n.log.full:
 		return wire.DiskFull
-	case n.stuck(), n.computeDelay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
+	case n.stuck(), n.computer.delay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
 		return wire.Overloaded
 	}
 	return wire.NoReason
@@ -259,42 +256,15 @@ func (n *Node) followerLimit() int64 { return followerRoom * n.unsealedLimit() }
 
 func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Settings.EpochInterval) }
 
-func compareLo(s *shard, key []byte) int { return bytes.Compare(s.State().Lo, key) }
-
-// prefixOf returns a key's first bytes, as a number that sorts as they do.
-func prefixOf(key []byte) uint64 {
-	var first [8]byte
-	copy(first[:], key)
-	return binary.BigEndian.Uint64(first[:])
+// answer keeps a write's result until releaseAnswers.
+func (a *admission) answer(t replica.Ticket, result wire.Result) {
+	a.answers = append(a.answers, answer{t, result})
 }
 
-// route returns the shard that covers key, if this node is a member of it. The
-// prefixes settle most of the search without a visit to any shard.
-func (n *Node) route(key []byte) *shard {
-	prefix := prefixOf(key)
-	lo, _ := slices.BinarySearch(n.routePrefixes, prefix)
-	same := sort.Search(len(n.routes)-lo, func(i int) bool { return n.routePrefixes[lo+i] > prefix })
-	i, found := slices.BinarySearchFunc(n.routes[lo:lo+same], key, compareLo)
-	if i += lo; !found {
-		i--
-	}
-	if i < 0 || !n.routes[i].State().Covers(key) {
-		return nil
-	}
-	return n.routes[i]
-}
-
-func (n *Node) decide(t replica.Ticket, result wire.Result) {
-	if result.Outcome == wire.Sealed {
-		n.counts.Sealed++
-	}
-	n.writes.answers = append(n.writes.answers, answer{t, result})
-	n.soon()
-}
-
-// releaseAnswers gives the answers out, unless an epoch is yet to be readable.
+// releaseAnswers gives the answers out, unless an epoch is yet to be readable. So
+// an acknowledged write can be read back at once.
 func (n *Node) releaseAnswers() {
-	if n.publish.running {
+	if n.readers.publishing {
 		return
 	}
 	for _, a := range n.writes.answers {
@@ -302,4 +272,10 @@ func (n *Node) releaseAnswers() {
 	}
 	clear(n.writes.answers)
 	n.writes.answers = n.writes.answers[:0]
+}
+
+// published is called when more epochs are readable.
+func (n *Node) published() {
+	n.rounds.Answered(n.env.Now())
+	n.releaseAnswers()
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func TestRouteFindsTheShardWhateverItsBoundsShare(t *testing.T) {
-	n := &Node{config: Config{Self: 1}, shards: map[uint32]*shard{}}
+	n := &Node{config: Config{Self: 1}, shardTable: shardTable{shards: map[uint32]*shard{}}}
 	bounds := []string{"", "a", "a\x00", "long-prefix/1", "long-prefix/2", "long-prefix/3", "m", "z", ""}
 	const elsewhere = 4
 	for i := range uint32(len(bounds) - 1) {

@@ -1,0 +1,110 @@
+package node
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// computeRetry is the wait after a failure that was not the replica's own.
+const computeRetry = 250 * time.Millisecond
+
+// A pipeline is the stages that a write passes, in order.
+//
+//	writes ──> rounds ──┬──> log ───────┬──> attested, sealed ──> commits
+//	                    └──> computer ──┘
+//
+// Each stage owns its queue and its jobs. When it is done with a shard it puts that
+// on the agenda, and [Node.advance] hands it to the next. A backup enters at the fork.
+type pipeline struct {
+	writes   admission
+	throttle *pace.Throttle
+	rounds   batcher
+	log      writeAhead
+	computer computer
+	commits  committer
+}
+
+// connectPipeline gives each stage what it works with. The store must be open.
+func (n *Node) connectPipeline() {
+	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
+	n.throttle = pace.NewThrottle(interval, cores)
+	n.rounds = batcher{Rounds: pace.NewRounds(interval, cores)}
+	n.log = writeAhead{agenda: &n.agenda}
+	n.computer = computer{
+		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
+		keepsTerms: n.keepsTerms, finished: n.finishTask,
+	}
+	n.commits = committer{agenda: &n.agenda, store: n.store, log: &n.log, failed: n.storeFailed}
+}
+
+// startJobs has each stage start on what has gathered for it.
+func (n *Node) startJobs() {
+	now := n.env.Now()
+	n.log.start()
+	n.computer.start()
+	n.rounds.Working(n.computer.holdsUpSeal(), now)
+	n.throttle.Running(n.computer.running, now)
+	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.commits.checkpointDue(n.memory(checkpointMemoryPercent)) {
+		n.checkpoint()
+	}
+}
+
+// keepsTerms reports whether s is computed with its opening terms. It does not
+// wait for the next notice to see that a shard has turned hot.
+func (n *Node) keepsTerms(s *shard) bool {
+	return s.Leads() || s.warm || n.mirrors(s) || n.reads.Hot(s.Shard())
+}
+
+// standsBy reports whether another backup is the one to attest first. The shard's
+// number picks it, so that all agree and each is picked as often.
+func (n *Node) standsBy(s *shard) bool {
+	state := s.State()
+	if state.Primary == n.config.Self || n.keepsTerms(s) {
+		return false
+	}
+	var first wire.Peer
+	for _, id := range state.Members {
+		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
+			first = id
+		}
+	}
+	return first != n.config.Self && n.able(first, s.Shard())
+}
+
+// finishTask takes what a job computed for a shard.
+func (n *Node) finishTask(t *task) {
+	n.throttle.Computed(t.writes, t.attests)
+	switch s := t.shard; {
+	case errors.Is(t.err, errNoKey):
+		s.retryAt = n.env.Now() + computeRetry
+	case t.err != nil:
+		n.damage(s, t.err)
+	default:
+		for i, step := range t.steps {
+			step.Computed = t.results[i]
+		}
+		// So late in the epoch, this state will probably be the cut.
+		if n.rounds.Closing() {
+			n.readers.anticipate(s)
+		}
+	}
+}
+
+// storeFailed ends the process (R13), unless the store only lacks room.
+func (n *Node) storeFailed(err error) {
+	if errors.Is(err, store.ErrDiskFull) {
+		n.upkeep.diskFull = true
+	} else {
+		n.env.Fail(err)
+	}
+}
+
+// full reports whether the node has no room to grow.
+func (n *Node) full() bool { return n.log.full || n.upkeep.diskFull || n.outgrown != nil }
+
+// stuck reports whether the node's disk or memory keeps it from making progress.
+func (n *Node) stuck() bool { return n.full() || n.log.stalled() }

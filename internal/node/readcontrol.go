@@ -1,0 +1,97 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// maxPublications bounds the epochs that wait for the read path.
+const maxPublications = 8
+
+// readControl is the loop's side of the read path. It says which replicas may be
+// read, and makes each sealed epoch readable.
+type readControl struct {
+	env       machine.Env
+	service   *reads.Service
+	published func() // called on the loop when more epochs are readable
+
+	provers    sync.Map // shard number to *commitment.Prover, while the shard serves (R10)
+	queue      []publication
+	publishing bool
+}
+
+// A publication is an epoch on its way to the read path.
+type publication struct {
+	notice   *wire.Notice
+	versions []*store.Version
+}
+
+// prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
+func (c *readControl) prover(shard uint32) *commitment.Prover {
+	v, _ := c.provers.Load(shard)
+	p, _ := v.(*commitment.Prover)
+	return p
+}
+
+// open lets readers at a shard that has begun to serve.
+func (c *readControl) open(s *shard) {
+	c.provers.Store(s.Shard(), s.prover)
+	c.offer(s)
+}
+
+// close keeps readers from a shard.
+func (c *readControl) close(s *shard) { c.provers.Delete(s.Shard()) }
+
+// offer gives readers a shard's sealed state, for the epochs that were published without it.
+func (c *readControl) offer(s *shard) {
+	if s.life == serving && s.Holds() {
+		c.service.Offer(s.Base().Version)
+	}
+}
+
+// anticipate readies a much-read shard's newest state for its readers.
+func (c *readControl) anticipate(s *shard) {
+	if head := s.Head(); s.ready() && head.Version != nil {
+		for _, job := range c.service.Anticipate(head.Version, head.Data, c.env.Cores()) {
+			c.env.Go(machine.Bulk, job, nil)
+		}
+	}
+}
+
+// publish queues an epoch, with the states of the shards that hold it already.
+func (c *readControl) publish(m *wire.Notice, table *shardTable) {
+	p := publication{m, make([]*store.Version, len(m.Shards))}
+	for i := range m.Shards {
+		if s := table.shards[m.Shards[i].Shard]; s.ready() && s.Holds() {
+			p.versions[i] = s.Base().Version
+		}
+	}
+	c.queue = append(c.queue, p)
+	c.queue = c.queue[max(0, len(c.queue)-maxPublications):]
+	c.startPublishing()
+}
+
+// startPublishing checks the waiting epochs' top openings and makes them readable.
+func (c *readControl) startPublishing() {
+	queue := c.queue
+	if c.publishing || len(queue) == 0 {
+		return
+	}
+	c.queue, c.publishing = nil, true
+	c.env.Go(machine.Urgent, func() {
+		for _, p := range queue {
+			if err := c.service.Publish(p.notice, p.versions); err != nil {
+				c.env.Log().Error("an epoch cannot be served", "epoch", p.notice.Epoch, "error", err)
+			}
+		}
+	}, func() {
+		c.publishing = false
+		c.startPublishing()
+		c.published()
+	})
+}
