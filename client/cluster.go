@@ -37,6 +37,18 @@ type Status struct {
 	ShardsUnderReplicated int       `json:"shards_under_replicated"` // includes those without a quorum
 	ShardsWithoutPrimary  int       `json:"shards_without_primary"`
 	SpareShards           uint32    `json:"spare_shards"` // numbers left for splits
+	// Down has the first hundred shards, in key order, that cannot take writes.
+	Down []DownShard `json:"shards_down"`
+}
+
+// A DownShard lacks a quorum or a primary.
+type DownShard struct {
+	Shard uint32 `json:"shard"`
+	// It has the keys from LoHex up to HiHex, which is empty if there is no bound.
+	LoHex   string   `json:"lo_hex"`
+	HiHex   string   `json:"hi_hex"`
+	Healthy int      `json:"healthy"` // how many of Members
+	Members []string `json:"members"`
 }
 
 // Status asks any node for the cluster's health.

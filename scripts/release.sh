@@ -21,7 +21,7 @@ for platform in "$@"; do
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -C "$root" -trimpath \
 		-ldflags "-s -w -X github.com/shardroot/shardroot/internal/app/cli.version=$version" -o "$stage/$name/" ./cmd/shardroot
 	# These are all that the README and the manual link to.
-	(cd "$root" && tar -c LICENSE ./*.md docs journal client/example_test.go testdata/vectors) | tar -C "$stage/$name" -x
+	(cd "$root" && tar -c LICENSE ./*.md deploy docs journal client/example_test.go testdata/vectors) | tar -C "$stage/$name" -x
 	tar -C "$stage" -czf "$dist/$name.tar.gz" "$name"
 	echo "$dist/$name.tar.gz"
 done

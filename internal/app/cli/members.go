@@ -2,9 +2,11 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -31,12 +33,37 @@ func describeHoldings(m wire.Member) string {
 	return text
 }
 
+// printTargets lists the processes for Prometheus's file_sd_configs. It needs no credential.
+func (a *app) printTargets(cmd *cobra.Command) error {
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	layout, err := c.Layout(cmd.Context())
+	if err != nil {
+		return clientError(err)
+	}
+	var groups []any
+	for _, p := range append(layout.Sealers, layout.Nodes...) {
+		if p.URL != "" { // It was removed.
+			groups = append(groups, map[string]any{"targets": []string{strings.TrimPrefix(p.URL, "http://")}, "labels": map[string]string{"process": p.Name}})
+		}
+	}
+	a.json = true
+	return a.print(groups, "")
+}
+
 func membersCommand(a *app) *cobra.Command {
-	return withOperator(&cobra.Command{
+	var targets bool
+	cmd := withOperator(&cobra.Command{
 		Use:   "members",
 		Short: "List the sealers and nodes, and what each node holds",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if targets {
+				return a.printTargets(cmd)
+			}
 			roster, err := a.roster(cmd)
 			if err != nil {
 				return err
@@ -62,6 +89,8 @@ func membersCommand(a *app) *cobra.Command {
 			return nil
 		},
 	})
+	cmd.Flags().BoolVar(&targets, "prometheus", false, "print the processes as a Prometheus file of targets")
+	return cmd
 }
 
 func drainCommand(a *app) *cobra.Command {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
@@ -10,7 +11,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 )
 
-// maxNamesShown bounds the processes that status names as down, for people.
+// maxNamesShown bounds the processes and shards that status names as down, for people.
 const maxNamesShown = 20
 
 func init() { register(groupOperate, statusCommand) }
@@ -44,9 +45,9 @@ func statusCommand(a *app) *cobra.Command {
 				RootAgeMs   int64  `json:"root_age_ms"`
 				Fingerprint string `json:"key_fingerprint"`
 			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
-			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s",
+			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
 				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
-				describeProcesses(status.Nodes), describeRecords(status), describeShards(status))
+				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down))
 		},
 	}
 }
@@ -73,6 +74,26 @@ func describeRecords(s *client.Status) string {
 		return fmt.Sprint(s.Records)
 	}
 	return fmt.Sprintf("at least %d; no replica has reported the size of %s", s.Records, count(s.ShardsUncounted, "shard"))
+}
+
+// describeDown gives a line for each range of keys that takes no writes.
+func (a *app) describeDown(down []client.DownShard) string {
+	var text strings.Builder
+	for i, s := range down {
+		if i == maxNamesShown {
+			text.WriteString("\ndown     ... and more; see --json")
+			break
+		}
+		lo, _ := hex.DecodeString(s.LoHex) // None of a status is proven, so a bad bound is just one more lie.
+		hi, _ := hex.DecodeString(s.HiHex)
+		from := "the start"
+		if len(lo) > 0 {
+			from = a.showKey(lo)
+		}
+		fmt.Fprintf(&text, "\ndown     shard %d, from %s up to %s: %d healthy of %s",
+			s.Shard, from, a.showBound(hi), s.Healthy, inline([]byte(strings.Join(s.Members, ", "))))
+	}
+	return text.String()
 }
 
 func describeShards(s *client.Status) string {

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,6 +21,8 @@ const (
 	// crowdTurn is how many of a crowd's messages are taken before the loop looks
 	// for anything else. They take about a millisecond.
 	crowdTurn = 256
+	// A tick that is later than minStall counts as a stall, and not as a timer's jitter.
+	minStall = 20 * time.Millisecond
 )
 
 // A loop runs a Machine's methods and posted functions one at a time.
@@ -27,6 +30,7 @@ type loop struct {
 	inbox, crowdInbox *semaphore.Weighted
 	inboxBytes        int64
 	wake              chan struct{}
+	stalled           atomic.Int64 // nanoseconds in all
 
 	mu     sync.Mutex
 	posted []func()
@@ -100,6 +104,7 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 	var (
 		running          []func()
 		earliest, setFor time.Duration
+		expected         = now() // when the timer should fire
 	)
 	for {
 		tick := false
@@ -116,6 +121,9 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 			f()
 		}
 		if tick {
+			if late := now() - expected; late > minStall {
+				l.stalled.Add(int64(late))
+			}
 			earliest = now() + machine.TickInterval
 			m.Tick()
 		}
@@ -124,7 +132,7 @@ func (l *loop) run(ctx context.Context, m machine.Machine, now func() time.Durat
 			due = max(due, sleeper.TickDue())
 		}
 		if tick || due != setFor {
-			setFor = due
+			setFor, expected = due, max(due, now())
 			timer.Reset(due - now())
 		}
 	}

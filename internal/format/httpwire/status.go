@@ -20,6 +20,18 @@ type ShardStatus struct {
 	Reads     uint64 `json:"reads"`
 }
 
+// MaxDownShards bounds Status.Down.
+const MaxDownShards = 100
+
+// A DownShard cannot take writes, for lack of a quorum or a primary.
+type DownShard struct {
+	Shard   uint32   `json:"shard"`
+	Lo      Hex      `json:"lo_hex"`
+	Hi      Hex      `json:"hi_hex"` // empty if it has no bound
+	Healthy int      `json:"healthy"`
+	Members []string `json:"members"`
+}
+
 // Status is the cluster's health as the leading sealer sees it. It is not proven.
 type Status struct {
 	Epoch                 uint64        `json:"epoch"`
@@ -35,5 +47,6 @@ type Status struct {
 	ShardsUnderReplicated int           `json:"shards_under_replicated"` // includes those without a quorum
 	ShardsWithoutPrimary  int           `json:"shards_without_primary"`
 	SpareShards           uint32        `json:"spare_shards"`
+	Down                  []DownShard   `json:"shards_down"`      // the first, in key order
 	Detail                []ShardStatus `json:"detail,omitempty"` // with Query.Detail
 }

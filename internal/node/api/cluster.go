@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ import (
 )
 
 // This file describes the cluster: who holds what, and how healthy it is.
+
+const quorum, replicas = 2, 3
 
 func (s *Server) shardMap(x *exchange) error {
 	m, err := s.cfg.Reads.Map(x.q.Since)
@@ -51,19 +54,9 @@ func (s *Server) status(x *exchange) error {
 	return x.sendJSON(http.StatusOK, reply)
 }
 
-func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
-	sum := httpwire.Status{Epoch: status.Epoch, Leader: status.Leader.String(), Shards: len(status.Shards), SpareShards: status.SpareShards}
-	down := slices.Sorted(slices.Values(status.Down))
-	for _, p := range m.Peers {
-		_, isDown := slices.BinarySearch(down, p.ID)
-		process := httpwire.Process{Node: httpwire.NodeOf(p), Up: !isDown}
-		if p.ID.IsSealer() {
-			sum.Sealers = append(sum.Sealers, process)
-		} else if !p.Removed() {
-			sum.Nodes = append(sum.Nodes, process)
-		}
-	}
-	const quorum, replicas = 2, 3
+// CountShards returns the figures of a Status that follow from its shards.
+func CountShards(status *wire.Status) httpwire.Status {
+	sum := httpwire.Status{Shards: len(status.Shards), SpareShards: status.SpareShards}
 	for _, shard := range status.Shards {
 		if sum.Records += shard.Records; shard.SlotsUsed == 0 {
 			sum.ShardsUncounted++
@@ -77,7 +70,47 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 		if !shard.Led {
 			sum.ShardsWithoutPrimary++
 		}
-		if detail {
+	}
+	return sum
+}
+
+// downShards returns the first shards, in key order, that cannot take writes.
+func downShards(status *wire.Status, m *wire.Map) []httpwire.DownShard {
+	healthy := map[uint32]int{}
+	for _, shard := range status.Shards {
+		if shard.Healthy < quorum || !shard.Led {
+			healthy[shard.Shard] = int(shard.Healthy)
+		}
+	}
+	down := []httpwire.DownShard{}
+	for _, r := range m.Routes {
+		if n, isDown := healthy[r.Shard]; isDown {
+			shard := httpwire.DownShard{Shard: r.Shard, Lo: r.Lo, Hi: r.Hi, Healthy: n}
+			for _, p := range r.Members {
+				shard.Members = append(shard.Members, p.String())
+			}
+			down = append(down, shard)
+		}
+	}
+	slices.SortFunc(down, func(a, b httpwire.DownShard) int { return bytes.Compare(a.Lo, b.Lo) })
+	return down[:min(len(down), httpwire.MaxDownShards)]
+}
+
+func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
+	sum := CountShards(status)
+	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
+	down := slices.Sorted(slices.Values(status.Down))
+	for _, p := range m.Peers {
+		_, isDown := slices.BinarySearch(down, p.ID)
+		process := httpwire.Process{Node: httpwire.NodeOf(p), Up: !isDown}
+		if p.ID.IsSealer() {
+			sum.Sealers = append(sum.Sealers, process)
+		} else if !p.Removed() {
+			sum.Nodes = append(sum.Nodes, process)
+		}
+	}
+	if detail {
+		for _, shard := range status.Shards {
 			sum.Detail = append(sum.Detail, httpwire.ShardStatus{
 				Shard: shard.Shard, Healthy: int(shard.Healthy), Led: shard.Led, SlotsUsed: shard.SlotsUsed,
 				Records: shard.Records, Bytes: shard.Bytes, Writes: shard.Writes, Reads: shard.Reads,

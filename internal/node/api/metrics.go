@@ -1,6 +1,7 @@
 package api
 
 import (
+	"math"
 	"net/http"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 const (
@@ -70,6 +72,14 @@ func newMeters(sample sampled) *meters {
 			Namespace: namespace, Name: "http_writes_total", Help: "Writes answered.",
 		}, []string{"outcome", "reason"}),
 	}
+	// A series that first appears with its first failure shows no increase.
+	m.refusals.WithLabelValues(string(httpwire.Overloaded))
+	for _, r := range []wire.Result{
+		{Outcome: wire.Sealed}, {Outcome: wire.Unknown, Reason: wire.TimedOut}, {Outcome: wire.Unknown, Reason: wire.NotPrimary},
+		{Outcome: wire.Refused, Reason: wire.NoQuorum}, {Outcome: wire.Refused, Reason: wire.Overloaded}, {Outcome: wire.Refused, Reason: wire.DiskFull},
+	} {
+		m.writes.WithLabelValues(r.Outcome.String(), r.Reason.String())
+	}
 	m.handler = metricsHandler(sample, m.durations, m.refusals, m.writes)
 	return m
 }
@@ -95,7 +105,12 @@ func (s *Server) metrics() []Metric {
 			serving++
 		}
 	}
+	rootAge := math.Inf(1)
+	if !newest.Time.IsZero() {
+		rootAge = time.Since(newest.Time).Seconds()
+	}
 	all := []Metric{
+		{Name: "root_age_seconds", Help: "Age of the newest root that this node serves; +Inf if it has none.", Value: rootAge},
 		{Name: "served_epoch", Help: "The newest epoch that this node serves.", Value: float64(newest.Epoch)},
 		{Name: "served_replicas", Help: "Replicas that serve the newest epoch.", Value: serving},
 		{Name: "served_records", Help: "Records in those replicas.", Value: records},
@@ -104,9 +119,6 @@ func (s *Server) metrics() []Metric {
 		{Name: "read_page_misses_total", Help: "Pages loaded and hashed for readers.", Counter: true, Value: float64(counts.PageMisses)},
 		{Name: "read_opening_misses_total", Help: "Openings computed for readers.", Counter: true, Value: float64(counts.OpeningMisses)},
 		{Name: "read_sealer_requests_total", Help: "Requests to sealers for readers.", Counter: true, Value: float64(counts.SealerRequests)},
-	}
-	if !newest.Time.IsZero() {
-		all = append(all, Metric{Name: "root_age_seconds", Help: "Age of the newest root that this node serves.", Value: time.Since(newest.Time).Seconds()})
 	}
 	if s.cfg.Metrics != nil {
 		all = append(all, s.cfg.Metrics()...)

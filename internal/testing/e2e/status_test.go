@@ -28,7 +28,7 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	c := Start(t, func(o *devcluster.Options) { o.Sealers = 1 })
 	seal(t, c.Client, 0, records)
 	c.awaitStatus(t, func(s *client.Status) bool { return s.Records == records })
-	_, holders := c.Holders(t, record(0).Key)
+	shard, holders := c.Holders(t, record(0).Key)
 	loseWithTheSealer := func(nodes ...*devcluster.Process) {
 		c.Sealers[0].Kill()
 		for _, p := range nodes {
@@ -42,10 +42,14 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	c.awaitStatus(t, func(s *client.Status) bool {
 		return s.ShardsWithoutQuorum > 0 && s.Records == records && s.ShardsUncounted == 0
 	})
+	sh := shell{config: c.ConfigPath()}
+	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, fmt.Sprintf("down     shard %d, from ", shard)) {
+		t.Errorf("status printed\n%swant the range of shard %d", out, shard)
+	}
 
 	loseWithTheSealer(holders[2])
 	c.awaitStatus(t, func(s *client.Status) bool { return s.ShardsUncounted > 0 })
-	if out := (shell{config: c.ConfigPath()}).text(t, 0, "status").Stdout; !strings.Contains(out, "records  at least ") {
+	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, "records  at least ") {
 		t.Errorf("status printed\n%swant it to say that the count is incomplete", out)
 	}
 }

@@ -1,0 +1,89 @@
+# Alerts for one registry. docs/troubleshooting.md says what to do about each.
+#
+# Every sealer repeats the leader's view of the cluster, and one that is cut off repeats
+# an old one, so only fresh views count. If there is none, ShardrootNoLeader fires.
+groups:
+  - name: shardroot
+    rules:
+      - alert: ShardrootSealingStopped
+        expr: min(shardroot_root_age_seconds) > 15
+        for: 20s
+        labels: {severity: critical}
+        annotations: {summary: "No node has a recent root, so no write is acknowledged."}
+      - alert: ShardrootNoLeader
+        expr: absent(shardroot_cluster_status_age_seconds < 30)
+        for: 20s
+        labels: {severity: critical}
+        annotations: {summary: "No sealer leads, or none can be scraped."}
+      - alert: ShardrootQuorumLost
+        expr: max(shardroot_cluster_shards_without_quorum and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 20s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards have no quorum, and refuse writes."}
+      - alert: ShardrootNoPrimary
+        expr: max(shardroot_cluster_shards_without_primary and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards have no primary, and refuse writes."}
+      - alert: ShardrootWritesFailing
+        expr: >-
+          sum(rate(shardroot_http_writes_total{outcome="unknown"}[1m]) or rate(shardroot_http_writes_total{reason=~"no_quorum|disk_full"}[1m]))
+          > 0.001 * sum(rate(shardroot_http_writes_total[1m]))
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value | humanize }} writes a second are refused by a fault, or end unknown."}
+      - alert: ShardrootProcessDown
+        expr: up{job="shardroot"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} does not answer at {{ $labels.instance }}."}
+      - alert: ShardrootUnderReplicated
+        expr: max(shardroot_cluster_shards_under_replicated and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards lack a replica."}
+      - alert: ShardrootNodeBehind
+        expr: shardroot_root_age_seconds > 15 and on () min(shardroot_root_age_seconds) <= 15
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} hears no sealer, or its clock is wrong."}
+      - alert: ShardrootSlowDisk
+        expr: rate(shardroot_disk_sync_seconds_total[1m]) / rate(shardroot_disk_syncs_total[1m]) > 0.2
+        for: 20s
+        labels: {severity: warning}
+        annotations: {summary: "An fsync takes {{ $value | humanize }} s on {{ $labels.process }}."}
+      - alert: ShardrootDiskFilling
+        expr: shardroot_disk_free_bytes / shardroot_disk_size_bytes < 0.1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.process }} has {{ $value | humanizePercentage }} free."}
+      - alert: ShardrootProcessStalled
+        expr: rate(shardroot_stalled_seconds_total[1m]) > 0.25
+        for: 20s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} is paused or starved {{ $value | humanizePercentage }} of the time."}
+      - alert: ShardrootMemoryShort
+        expr: shardroot_memory_short == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} takes fewer writes for lack of memory."}
+      - alert: ShardrootOverloaded
+        expr: >-
+          rate(shardroot_http_writes_total{reason="overloaded"}[1m]) > 0
+          or rate(shardroot_http_refusals_total{error="overloaded"}[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} refuses {{ $value | humanize }} writes or reads a second."}
+      - alert: ShardrootWritesSlow
+        expr: rate(shardroot_late_batches_total[1m]) / rate(shardroot_batches_total[1m]) > 0.05
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of the batches of {{ $labels.process }} miss their seal."}
+      - alert: ShardrootDataDamaged
+        expr: increase(shardroot_damaged_replicas_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} found damage on its disk."}
+      - alert: ShardrootCertificateExpiring
+        expr: shardroot_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.process }} ends within 30 days."}

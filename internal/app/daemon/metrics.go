@@ -1,0 +1,131 @@
+package daemon
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file names the figures that docs/metrics.md lists. Each is there in every
+// scrape, as NaN if it is not known, since an alert on a missing figure is silent.
+
+// statusWait is how long a scrape waits for the leading sealer.
+const statusWait = 500 * time.Millisecond
+
+// hostMetrics says how the machine is treating the process.
+func (p *process) hostMetrics(disk *timedDisk) []api.Metric {
+	syncs, spent := disk.syncs()
+	free, size := math.NaN(), math.NaN()
+	if usage, err := disk.GetDiskUsage(disk.dir); err == nil {
+		free, size = float64(usage.AvailBytes), float64(usage.TotalBytes)
+	}
+	return []api.Metric{
+		{Name: "disk_syncs_total", Help: "Fsyncs finished.", Counter: true, Value: float64(syncs)},
+		{Name: "disk_sync_seconds_total", Help: "Time in fsyncs, including those that have not returned.", Counter: true, Value: spent.Seconds()},
+		{Name: "disk_free_bytes", Help: "Room left on the data folder's file system.", Value: free},
+		{Name: "disk_size_bytes", Help: "The size of that file system.", Value: size},
+		{Name: "stalled_seconds_total", Help: "Time by which the event loop ran late: paused, swapped out or short of CPU.", Counter: true, Value: time.Duration(p.env.stalled.Load()).Seconds()},
+		{Name: "certificate_expiry_timestamp_seconds", Help: "When the process's certificate ends.", Value: float64(p.credential.Certificate().NotAfter.Unix())},
+	}
+}
+
+// A clusterMeter gives a sealer the leader's view of the whole registry. While no
+// sealer leads, it goes on giving the last view, and says how old that is.
+type clusterMeter struct {
+	ask    func() (*wire.Status, error)
+	asking singleflight.Group
+	last   atomic.Pointer[clusterView]
+}
+
+type clusterView struct {
+	*wire.Status
+	at time.Time
+}
+
+func (m *clusterMeter) metrics() []api.Metric {
+	select {
+	case <-time.After(statusWait):
+	case <-m.asking.DoChan("", func() (any, error) {
+		status, err := m.ask()
+		if err == nil {
+			m.last.Store(&clusterView{status, time.Now()})
+		}
+		return nil, err
+	}):
+	}
+	view := m.last.Load()
+	if view == nil {
+		unknown := clusterMetrics(&wire.Status{}, 0)
+		for i := range unknown {
+			unknown[i].Value = math.NaN()
+		}
+		return unknown
+	}
+	return clusterMetrics(view.Status, time.Since(view.at))
+}
+
+func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
+	sum := api.CountShards(status)
+	var nodesDown, sealersDown float64
+	for _, p := range status.Down {
+		sealersDown += oneIf(p.IsSealer())
+		nodesDown += oneIf(!p.IsSealer())
+	}
+	return []api.Metric{
+		{Name: "cluster_status_age_seconds", Help: "Age of the other cluster_ figures, which come from the leading sealer.", Value: age.Seconds()},
+		{Name: "cluster_shards", Help: "Shards in use.", Value: float64(sum.Shards)},
+		{Name: "cluster_shards_without_quorum", Help: "Shards with under two healthy members, which refuse writes.", Value: float64(sum.ShardsWithoutQuorum)},
+		{Name: "cluster_shards_without_primary", Help: "Shards with no healthy primary, which refuse writes.", Value: float64(sum.ShardsWithoutPrimary)},
+		{Name: "cluster_shards_under_replicated", Help: "Shards with under three healthy members.", Value: float64(sum.ShardsUnderReplicated)},
+		{Name: "cluster_shards_uncounted", Help: "Shards whose size no replica has reported.", Value: float64(sum.ShardsUncounted)},
+		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
+		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},
+		{Name: "cluster_nodes_down", Help: "Nodes that have fallen silent.", Value: nodesDown},
+		{Name: "cluster_sealers_down", Help: "Sealers that have fallen silent.", Value: sealersDown},
+	}
+}
+
+func oneIf(b bool) float64 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+func storeMetrics(s store.Stats) []api.Metric {
+	return []api.Metric{
+		{Name: "store_disk_bytes", Help: "Room that the store takes on disk.", Value: float64(s.DiskBytes)},
+		{Name: "store_compaction_debt_bytes", Help: "Bytes flushed and not yet compacted. About 16 flushes are let gather.", Value: float64(s.CompactionDebtBytes)},
+		{Name: "store_page_cache_bytes", Help: "Pages held in memory.", Value: float64(s.PageCacheBytes)},
+		{Name: "store_page_reads_total", Help: "Pages that memory lacked, each read from disk.", Counter: true, Value: float64(s.PageReads)},
+		{Name: "store_value_seeks_total", Help: "Values sought in every level because their place on disk was not known.", Counter: true, Value: float64(s.ValueSeeks)},
+	}
+}
+
+func nodeMetrics(s node.Status) []api.Metric {
+	return []api.Metric{
+		{Name: "replicas", Help: "Replicas that the node holds.", Value: float64(s.Replicas)},
+		{Name: "replicas_unready", Help: "Replicas that are recovering or being repaired.", Value: float64(s.Unready)},
+		{Name: "primaries", Help: "Shards that the node leads.", Value: float64(s.Primaries)},
+		{Name: "disk_stuck", Help: "1 while the disk is full or does not finish fsyncs, or the shards have outgrown the memory budget.", Value: oneIf(s.Stuck)},
+		{Name: "memory_short", Help: "1 while the node takes fewer writes, or none, for lack of memory.", Value: oneIf(s.ShortOfMemory)},
+		{Name: "unsealed_bytes", Help: "Writes that are held and not yet sealed.", Value: float64(s.UnsealedBytes)},
+		{Name: "compute_delay_seconds", Help: "How long batches wait for curve work.", Value: s.ComputeDelay.Seconds()},
+		{Name: "write_limit", Help: "The writes a second that an overloaded node takes; 0 while it takes all.", Value: s.WriteLimit},
+		{Name: "sealed_writes_total", Help: "Writes acknowledged.", Counter: true, Value: float64(s.Sealed)},
+		{Name: "refused_writes_total", Help: "Writes refused before they reached a batch.", Counter: true, Value: float64(s.Refused)},
+		{Name: "batches_total", Help: "Batches closed.", Counter: true, Value: float64(s.Batches)},
+		{Name: "late_batches_total", Help: "Batches that missed the seal they were closed for.", Counter: true, Value: float64(s.LateBatches)},
+		{Name: "damaged_replicas_total", Help: "Times a replica was found damaged.", Counter: true, Value: float64(s.Damaged)},
+		{Name: "repairs_total", Help: "Repairs finished.", Counter: true, Value: float64(s.Repairs)},
+		{Name: "failed_recoveries_total", Help: "Attempts to load or repair a replica that failed.", Counter: true, Value: float64(s.FailedRecoveries)},
+		{Name: "scrubbed_bytes_total", Help: "Bytes checked by the background scrub.", Counter: true, Value: float64(s.ScrubbedBytes)},
+	}
+}
