@@ -14,7 +14,7 @@ Only pairs that ran at the same time, or in turns, are compared.
 Not in parsing. Its server starts a goroutine for each request, to notice a client that goes, and then stops it.
 Its client passes each request among three goroutines. Every hand-over may wake a thread, and in a virtual machine a
 wake-up costs more than a system call. So `http1` keeps `http.ReadRequest`, `http.ReadResponse` and `http.Handler`,
-and replaces only the loops around them. We wrote no parser.
+and replaces only the loops around them. The server later got a parser of its own ([connections.md](connections.md)).
 
 `BenchmarkExchange`, both sides on one core, three runs:
 

@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/internal/tools/witness"
@@ -107,10 +108,11 @@ func (a *app) runRelay(ctx context.Context, address string, witnesses []witness.
 	}
 	log := a.logger(slog.LevelInfo)
 	relay := witness.NewRelay(c, log)
-	server := api.NewHTTPServer(relay, log, openfiles.Node().PublicPort)
-	defer server.Close()
+	defer listener.Close()
+	const connectionBytes = 256 << 20
+	limits := conns.Limits{Connections: openfiles.Node().PublicPort, MemoryBytes: connectionBytes}
 	serving, stop := context.WithCancelCause(ctx)
-	go func() { stop(server.Serve(listener)) }()
+	go func() { stop(api.Serve(listener, relay, log, limits)) }()
 	fmt.Fprintf(a.stdout, "ready: http://%s\n", listener.Addr())
 	if relay.Run(serving, witnesses); ctx.Err() != nil {
 		return nil

@@ -65,7 +65,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 
-	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit}
+	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, StrangerBytes: p.MemoryBytes / peerPortShare}
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
 		open, config.Host = p.openSealer, p.gate.host

@@ -29,6 +29,9 @@ const (
 	coreBytes = 64 << 20
 	// What a node has queued for one peer takes at most one part in queueShare of its budget.
 	queueShare = 16
+	// The connections of each HTTP port hold at most one part in httpPortShare of the budget,
+	// and the strangers on the peer port one in peerPortShare.
+	httpPortShare, peerPortShare = 8, 16
 	// shortRetry is how often a node that is short of memory collects to see if it still is.
 	shortRetry = 500 * time.Millisecond
 )

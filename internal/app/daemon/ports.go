@@ -2,7 +2,6 @@ package daemon
 
 import (
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 )
@@ -54,23 +54,20 @@ func (p *process) listen() (ports, error) {
 
 func (p *process) serveHTTP(l ports, site http.Handler) {
 	files := openfiles.Of(p.Self.ID.IsSealer())
-	serve := func(listener net.Listener, handler http.Handler, maxConnections int) {
-		p.env.Fail(api.NewHTTPServer(handler, p.Log, maxConnections).Serve(listener))
-	}
-	go func() { p.env.Fail(api.NewPublicServer(site, p.Log, files.PublicPort).Serve(l.public)) }()
+	limits := conns.Limits{Connections: files.PublicPort, MemoryBytes: p.MemoryBytes / httpPortShare}
+	go func() { p.env.Fail(api.Serve(l.public, site, p.Log, limits)) }()
 	if l.publishers != nil {
-		// A request waits seconds for its seal, so without HTTP/2 a busy publisher
-		// would need a hundred connections to each node.
 		config := p.credential.ServerConfig(tls.VerifyClientCertIfGiven)
-		config.NextProtos = []string{"h2", "http/1.1"}
-		go serve(tls.NewListener(l.publishers, config), site, files.PublisherPort)
+		limits := conns.Limits{Connections: files.PublisherPort, MemoryBytes: limits.MemoryBytes}
+		go func() { p.env.Fail(api.ServeTLS(l.publishers, config, site, p.Log, limits)) }()
 	}
 	if l.profile != nil {
 		mux := http.NewServeMux()
 		mux.HandleFunc("/debug/pprof/", pprof.Index)
 		mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 		mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-		go serve(l.profile, mux, maxProfilers)
+		limits := conns.Limits{Connections: maxProfilers, MemoryBytes: limits.MemoryBytes}
+		go func() { p.env.Fail(api.Serve(l.profile, mux, p.Log, limits)) }()
 	}
 }
 
@@ -82,9 +79,7 @@ func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if handler := h.Load(); handler != nil {
 		(*handler).ServeHTTP(w, r)
 	} else if r.URL.Path != httpwire.PathLive {
-		w.Header().Set("Content-Type", httpwire.TypeJSON)
-		w.WriteHeader(httpwire.Recovering.HTTPStatus())
-		_ = json.NewEncoder(w).Encode(httpwire.Errorf(httpwire.Recovering, "%v", errStarting)) // Only a client that has gone fails it.
+		api.WriteRefusal(w, httpwire.Errorf(httpwire.Recovering, "%v", errStarting))
 	}
 }
 

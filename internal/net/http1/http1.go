@@ -1,10 +1,10 @@
 // Package http1 carries short HTTP/1.1 exchanges for a fraction of the CPU time
 // that net/http's Server and Transport take.
 //
-// It parses with net/http. What it leaves out is their helper goroutines, which
-// watch each connection while a request is handled: here one goroutine makes a
-// whole exchange, with one write and usually one read. So neither side notices
-// that the other has gone until it next uses the connection, or a handler waits.
+// What it leaves out is their helper goroutines, which watch each connection while
+// a request is handled: here one goroutine makes a whole exchange, with one write
+// and usually one read. So neither side notices that the other has gone until it
+// next uses the connection, or a handler waits.
 package http1
 
 import (
@@ -36,6 +36,3 @@ func (c *Conn) ExpectHead() { c.limit.N = MaxHeadBytes }
 
 // ExpectBody lifts that limit.
 func (c *Conn) ExpectBody() { c.limit.N = math.MaxInt64 }
-
-// Overrun reports whether Reader has met the limit.
-func (c *Conn) Overrun() bool { return c.limit.N == 0 }

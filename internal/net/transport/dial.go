@@ -9,9 +9,8 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
@@ -23,8 +22,6 @@ const (
 	// failure, up to a limit.
 	redialStep     = 50 * time.Millisecond
 	maxRedialSteps = 8
-	// maxUnsentBytes bounds what waits in the kernel, where no heartbeat can overtake it.
-	maxUnsentBytes = 256 << 10
 )
 
 // redialDelay is spread out, so that nodes which lost one sealer do not return in step.
@@ -48,7 +45,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if t.config.Credential.Identity().Peer().IsSealer() {
 		config.ServerName = sealerHint
 	}
-	limitUnsent(raw)
+	conns.LimitUnsent(raw)
 	socket := tls.Client(raw, config)
 	if t.config.Proxy != "" {
 		err = binary.Write(raw, binary.BigEndian, routePreface{routeVersion, Route{t.config.Credential.Identity().Peer(), to}})
@@ -64,17 +61,6 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 		return nil, err
 	}
 	return socket, nil
-}
-
-// limitUnsent ignores errors, since a kernel without the option only makes heartbeats later.
-func limitUnsent(c net.Conn) {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-			})
-		}
-	}
 }
 
 // A Route tells a proxy whom a connection is from and for. TLS follows it and

@@ -3,12 +3,12 @@ package transport
 import (
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 const (
@@ -45,7 +45,7 @@ func newGate(self wire.Peer) *gate {
 // A gated connection holds a turn from the peer's first flight to our answer.
 // It never waits for the peer in between, so a slow one cannot keep a turn.
 type gated struct {
-	net.Conn
+	*conns.UnderTLS
 	gate    *gate
 	holding atomic.Bool
 }
@@ -53,8 +53,14 @@ type gated struct {
 // enter is a tls.Config's GetConfigForClient, for connections that are *gated.
 func (g *gate) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c, ok := hello.Conn.(*gated)
-	if !ok || hello.ServerName == sealerHint {
+	if !ok {
 		return nil, nil
+	}
+	if c.Use(0); hello.ServerName == sealerHint {
+		return nil, nil
+	}
+	if len(g.turns) == cap(g.turns) {
+		c.Use(g.maxWait) // The wait is not the peer's doing.
 	}
 	limit := time.NewTimer(g.maxWait)
 	defer limit.Stop()

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
@@ -15,7 +17,7 @@ func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
 	enter := func(name string) (net.Conn, error) {
 		near, far := net.Pipe()
 		far.Close()
-		c := &gated{Conn: near, gate: g}
+		c := &gated{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near)), gate: g}
 		_, err := g.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
 		return c, err
 	}

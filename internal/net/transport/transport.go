@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 )
@@ -36,8 +37,10 @@ const (
 const (
 	// handshakeTimeout leaves a sealer time for thousands of nodes that connect at once.
 	handshakeTimeout = 8 * time.Second
-	acceptRetryDelay = 50 * time.Millisecond
-	warningInterval  = time.Second
+	// strangerGrace is how long a connection may be silent before it must yield its place to a new one.
+	strangerGrace        = 250 * time.Millisecond
+	defaultStrangerBytes = 64 << 20
+	warningInterval      = time.Second
 )
 
 // A Handler is told what arrives. Its methods are called concurrently.
@@ -64,6 +67,8 @@ type Config struct {
 	Admit func(p wire.Peer, key wire.Hash) error
 	// QueueBytes, unless zero, lowers how much may wait to be sent to one peer.
 	QueueBytes int
+	// StrangerBytes, unless zero, is the memory for connections that are not yet known to be a peer's.
+	StrangerBytes int64
 	// Host, if set, answers visits.
 	Host Host
 }
@@ -84,7 +89,8 @@ type Transport struct {
 	warnings rate.Sometimes
 	// An inbound connection holds a place in one of these, unless it is a sealer's,
 	// so that a process with more callers than files can still write its log.
-	handshakes, nodes, visits *semaphore.Weighted
+	strangers     *conns.Port
+	nodes, visits *semaphore.Weighted
 	// encoding has a turn for each reply being encoded, so that hundreds of large
 	// ones leave cores for the process's loop.
 	encoding chan struct{}
@@ -110,10 +116,12 @@ func New(ctx context.Context, config Config) *Transport {
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		handshakes: semaphore.NewWeighted(int64(files.Handshakes)),
-		nodes:      semaphore.NewWeighted(int64(files.Nodes)),
-		visits:     semaphore.NewWeighted(int64(files.Visits)),
-		encoding:   halfTheCores(), peers: map[wire.Peer]*peer{},
+		strangers: conns.NewPort(conns.Limits{
+			Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes), Grace: strangerGrace,
+		}),
+		nodes:    semaphore.NewWeighted(int64(files.Nodes)),
+		visits:   semaphore.NewWeighted(int64(files.Visits)),
+		encoding: halfTheCores(), peers: map[wire.Peer]*peer{},
 	}
 }
 
@@ -146,30 +154,19 @@ func (t *Transport) Serve(l net.Listener) {
 	}
 	gate := newGate(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = gate.enter
-	for {
-		raw, err := l.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
-		} else if err != nil {
-			t.warn("cannot accept a connection", "err", err)
-			time.Sleep(acceptRetryDelay)
-			continue
-		}
-		if t.handshakes.Acquire(t.ctx, 1) != nil {
-			raw.Close()
-			return
-		}
-		go func() {
-			limitUnsent(raw)
-			t.serveInbound(tls.Server(&gated{Conn: raw, gate: gate}, config))
-		}()
-	}
+	_ = t.strangers.Serve(l, t.config.Log, func(c *conns.Conn) { // It ends only when l is closed.
+		t.serveInbound(c, tls.Server(&gated{UnderTLS: conns.NewUnderTLS(c), gate: gate}, config))
+	})
 }
 
-// serveInbound serves a connection that has a place among the handshakes. It
-// keeps that place until it has another or is closed.
-func (t *Transport) serveInbound(socket *tls.Conn) {
+// serveInbound serves a connection that is among the strangers. It stays there
+// until it has another place or is closed.
+func (t *Transport) serveInbound(stranger *conns.Conn, socket *tls.Conn) {
 	from, protocol, err := t.admit(socket)
+	var request wire.Message
+	if err == nil && protocol == visitProtocol {
+		request, err = readVisit(stranger, socket)
+	}
 	if err == nil && !from.IsSealer() {
 		places := t.nodes
 		if protocol == visitProtocol {
@@ -184,13 +181,12 @@ func (t *Transport) serveInbound(socket *tls.Conn) {
 	if err != nil {
 		t.warn("refused a connection", "remote", socket.RemoteAddr().String(), "err", err)
 		socket.NetConn().Close()
+		return
 	}
-	t.handshakes.Release(1)
-	switch {
-	case err != nil:
-	case protocol == visitProtocol:
-		t.serveVisit(socket)
-	case protocol == streamProtocol:
+	switch stranger.Leave(); protocol {
+	case visitProtocol:
+		t.serveVisit(socket, request)
+	case streamProtocol:
 		t.acceptStream(t.newConn(from, true), socket)
 	default:
 		t.serveCalls(t.newConn(from, true), socket)

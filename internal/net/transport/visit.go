@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 // A visit is a connection for one request and its reply, each after its length
@@ -50,19 +51,20 @@ func Visit(ctx context.Context, addr string, config *tls.Config, request wire.Me
 	return reply, err
 }
 
-func (t *Transport) serveVisit(socket *tls.Conn) {
+// readVisit reads a visitor's request.
+func readVisit(stranger *conns.Conn, socket *tls.Conn) (wire.Message, error) {
+	stranger.Charge(maxVisitRequestBytes)
+	if err := socket.SetReadDeadline(time.Now().Add(visitRequestTimeout)); err != nil {
+		return nil, err
+	}
+	return readSized(socket, maxVisitRequestBytes)
+}
+
+func (t *Transport) serveVisit(socket *tls.Conn, request wire.Message) {
 	defer socket.Close()
 	ctx, cancel := context.WithTimeout(t.ctx, visitTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { socket.NetConn().Close() })()
-	if socket.SetReadDeadline(time.Now().Add(visitRequestTimeout)) != nil {
-		return
-	}
-	request, err := readSized(socket, maxVisitRequestBytes)
-	if err != nil {
-		t.warn("a visitor sent a bad request", "remote", socket.RemoteAddr().String(), "err", err)
-		return
-	}
 	var visitor *x509.Certificate
 	if shown := socket.ConnectionState().PeerCertificates; len(shown) > 0 {
 		visitor = shown[0]

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
@@ -76,12 +76,11 @@ func newSite(t *testing.T) *site {
 			},
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
-		write.Config = api.NewHTTPServer(handler, slog.Default(), 4096)
-		write.Listener = tls.NewListener(write.Listener, s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven))
-		public.URL = "http://" + public.Listener.Addr().String()
-		go func() { _ = api.NewPublicServer(handler, slog.Default(), 4096).Serve(public.Listener) }()
-		write.Start()
-		write.URL = strings.Replace(write.URL, "http:", "https:", 1)
+		public.URL, write.URL = "http://"+public.Listener.Addr().String(), "https://"+write.Listener.Addr().String()
+		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven)
+		limits := conns.Limits{Connections: 4096, MemoryBytes: 32 << 20}
+		go func() { _ = api.Serve(public.Listener, handler, slog.Default(), limits) }()
+		go func() { _ = api.ServeTLS(write.Listener, config, handler, slog.Default(), limits) }()
 		t.Cleanup(public.Close)
 		t.Cleanup(write.Close)
 		s.public, s.write = append(s.public, public), append(s.write, write)

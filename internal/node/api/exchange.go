@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 // An exchange is one request and its reply. Exchanges are reused with their
@@ -22,8 +23,13 @@ type exchange struct {
 	q      httpwire.Query
 	limits *limits
 	holds  []held
+	// conn is charged connBytes for the bodies that wait for the client.
+	conn      *conns.Conn
+	connBytes int64
 	// immutable says that the reply can never change, so caches may keep it.
 	immutable bool
+	// A bulky reply needs a turn among the builders, and a building one has it.
+	bulky, building bool
 
 	answer      httpwire.Answer
 	proof, body []byte
@@ -40,7 +46,7 @@ const (
 	// maxPooledBytes keeps a rare large reply from staying in memory.
 	maxPooledBytes = 128 << 10
 	// The memory for a request's body starts at firstBodyBytes and grows by bodyGrowth times.
-	firstBodyBytes, bodyGrowth = 64 << 10, 8
+	firstBodyBytes, bodyGrowth = smallBytes, 8
 	// jsonGrowth is how many times its proof's size a reply can take while it is
 	// encoded: escapes make a value six times as long, in a buffer that doubles.
 	jsonGrowth = 16
@@ -60,15 +66,14 @@ var (
 
 func (s *Server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	x := exchanges.Get().(*exchange)
-	x.w, x.r, x.limits = w, r, &s.limits
+	x.w, x.r, x.limits, x.conn = w, r, &s.limits, conns.FromContext(r.Context())
 	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
 	return x
 }
 
 func (x *exchange) release() {
-	for _, h := range x.holds {
-		h.from.give(h.amount)
-	}
+	x.giveAllBack()
+	x.conn.Free(x.connBytes)
 	if cap(x.proof)+cap(x.body) <= maxPooledBytes {
 		*x = exchange{holds: x.holds[:0], proof: x.proof[:0], body: x.body[:0]}
 		exchanges.Put(x)
@@ -94,14 +99,50 @@ func (x *exchange) giveBack(a *allowance) {
 	}
 }
 
+// giveAllBack ends all holds. It comes before any wait for the client, so that
+// one who stalls has nothing that others need but its connection, which can be closed.
+func (x *exchange) giveAllBack() {
+	for _, h := range x.holds {
+		h.from.give(h.amount)
+	}
+	x.holds = x.holds[:0]
+	x.endTurn()
+}
+
+var errPortFull = httpwire.Errorf(httpwire.Overloaded, "the requests in progress hold too much memory; try again soon")
+
+// reserve charges the connection for memory until the exchange ends. Only a large amount can be refused.
+func (x *exchange) reserve(bytes int64, large bool) error {
+	ok := true
+	if large {
+		bytes, ok = x.conn.Reserve(bytes)
+	} else {
+		x.conn.Charge(bytes)
+	}
+	if !ok {
+		return errPortFull
+	}
+	x.connBytes += bytes
+	return nil
+}
+
+// holdBody takes memory for a body from a publishers' allowance, or if that is nil charges the connection.
+func (x *exchange) holdBody(from *allowance, bytes int64, large bool) error {
+	if from != nil {
+		return x.hold(from, bytes)
+	}
+	return x.reserve(bytes, large)
+}
+
 // publishing reports whether the request is a write.
 func (x *exchange) publishing() bool {
 	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete || x.r.URL.Path == httpwire.PathWrites
 }
 
-// readBody returns the request's body in new memory, which it holds from an
-// allowance. That grows as the bytes arrive, so a client that stalls holds little.
+// readBody returns the request's body in new memory, for which the connection is
+// charged. That grows as the bytes arrive, so a client that stalls holds little.
 func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
+	x.giveAllBack()
 	tooLarge := func() error { return httpwire.Errorf(httpwire.TooLarge, "the body may have at most %d bytes", most) }
 	size := x.r.ContentLength
 	if size > most {
@@ -113,9 +154,10 @@ func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
 	for int64(len(body)) < size {
 		if len(body) == cap(body) {
 			room := min(size, max(firstBodyBytes, bodyGrowth*int64(len(body))))
-			if err := x.hold(from, room-int64(len(body))); err != nil {
+			if err := x.holdBody(from, room-int64(len(body)), room > smallBytes); err != nil {
 				return nil, err
 			}
+			x.conn.Use(0)
 			body = append(make([]byte, 0, room), body...)
 		}
 		n, err := x.r.Body.Read(body[len(body):cap(body)])
@@ -129,7 +171,7 @@ func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
 	if int64(len(body)) > most {
 		return nil, tooLarge()
 	}
-	return body, nil
+	return body, x.hold(x.limits.requests(x.publishing()), 1)
 }
 
 // discardBody reads what a publisher is still sending, within the usual limit.
@@ -159,7 +201,7 @@ func (x *exchange) sendJSON(status int, reply any) error {
 		}
 	}
 	body, err := json.Marshal(reply)
-	if x.giveBack(x.limits.readBytes); err != nil {
+	if err != nil {
 		return err
 	}
 	x.w.Header()["X-Content-Type-Options"] = noSniff
@@ -173,13 +215,16 @@ func (x *exchange) setCacheControl(forEver bool) {
 	}
 }
 
-// send writes a whole reply. A slow client keeps it in memory, so a large one
-// counts against an allowance.
+// send writes a whole reply. A slow client keeps it in memory, so its connection
+// is charged for it.
 func (x *exchange) send(status int, contentType []string, body []byte) error {
-	if len(body) > smallBytes {
-		if err := x.hold(x.limits.readBytes, int64(len(body))); err != nil {
-			return err
-		}
+	if len(body) > pieceBytes && !x.bulky {
+		x.limits.builders.sawLarge()
+	}
+	x.giveAllBack()
+	if err := x.reserve(int64(cap(x.proof)+max(cap(x.body), cap(body))), len(body) > smallBytes); err != nil {
+		x.proof, x.body, x.answer = nil, nil, httpwire.Answer{}
+		return err
 	}
 	h := x.w.Header()
 	h["Content-Type"] = contentType
@@ -189,6 +234,7 @@ func (x *exchange) send(status int, contentType []string, body []byte) error {
 	for piece := range slices.Chunk(body, pieceBytes) {
 		if len(body) > pieceBytes {
 			_ = http.NewResponseController(x.w).SetWriteDeadline(time.Now().Add(pieceTimeout))
+			x.conn.Use(0)
 		}
 		if _, err := x.w.Write(piece); err != nil {
 			break // A client that has gone needs no further reply.

@@ -13,7 +13,7 @@ const (
 	maxReads      = 8192
 	maxBulkyReads = 256 // ranges, pages and lists of every shard
 	maxWrites     = 32768
-	// Reads, and bodies of writes that the node has not taken yet, may each hold
+	// Replies that are being built may hold
 	// maxHeldBytes, or one part in heldShare of the process's budget if that is less.
 	maxHeldBytes = 128 << 20
 	heldShare    = 16
@@ -45,7 +45,10 @@ func (a *allowance) take(n int64) error {
 
 func (a *allowance) give(n int64) { a.left.Add(n) }
 
-type limits struct{ reads, bulkyReads, readBytes, writes, writeBytes *allowance }
+type limits struct {
+	reads, bulkyReads, readBytes, writes, writeBytes *allowance
+	builders                                         *builders
+}
 
 func newLimits(budgetBytes int64) limits {
 	heldBytes := min(maxHeldBytes, cmp.Or(budgetBytes/heldShare, maxHeldBytes))
@@ -53,8 +56,9 @@ func newLimits(budgetBytes int64) limits {
 		reads:      newAllowance(maxReads, "reads"),
 		bulkyReads: newAllowance(maxBulkyReads, "large reads"),
 		readBytes:  newAllowance(heldBytes, "bytes of reads"),
-		writes:     newAllowance(maxWrites, "writes"),
+		builders:   newBuilders(heldBytes),
 		writeBytes: newAllowance(heldBytes, "bytes of writes"),
+		writes:     newAllowance(maxWrites, "writes"),
 	}
 }
 

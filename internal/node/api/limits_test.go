@@ -9,6 +9,7 @@ import (
 	"testing"
 	"testing/iotest"
 
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -17,11 +18,11 @@ func TestBodyIsHeldAsItArrives(t *testing.T) {
 	const announced = 8 << 20
 	for _, test := range []struct{ sent, wantHeld int }{{1, firstBodyBytes}, {firstBodyBytes + 1, bodyGrowth * firstBodyBytes}, {announced, announced}} {
 		body := io.MultiReader(strings.NewReader(strings.Repeat("x", test.sent)), iotest.ErrReader(os.ErrDeadlineExceeded))
-		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body)}
+		account := conns.NewPort(conns.Limits{Connections: 1, MemoryBytes: 4 * announced}).Admit(nil)
+		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body), conn: account, limits: new(newLimits(0))}
 		x.r.ContentLength = announced
-		a := newAllowance(announced, "bytes")
-		got, err := x.readBody(announced, a)
-		if held := announced - a.left.Load(); held != int64(test.wantHeld) || (err == nil) != (len(got) == test.sent) {
+		got, err := x.readBody(announced, nil)
+		if held := x.connBytes; held != int64(test.wantHeld) || (err == nil) != (len(got) == test.sent) {
 			t.Errorf("%d bytes sent: got %d read, %d held and %v, want %d held", test.sent, len(got), held, err, test.wantHeld)
 		}
 	}

@@ -1,76 +1,98 @@
 package api
 
 import (
-	"bytes"
-	"context"
-	"log"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
+	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 // Limits on connections.
 const (
-	maxHeaderBytes = 16 << 10
-	headerTimeout  = 10 * time.Second
-	bodyTimeout    = 30 * time.Second
-	replyTimeout   = bodyTimeout + httpwire.MaxWait + 30*time.Second
-	idleTimeout    = 2 * time.Minute
-	// On one HTTP/2 connection:
-	maxStreams         = 1024
-	receiveWindowBytes = 3 << 20
+	headerTimeout = 10 * time.Second
+	bodyTimeout   = 30 * time.Second
+	replyTimeout  = bodyTimeout + httpwire.MaxWait + 30*time.Second
+	idleTimeout   = 2 * time.Minute
+	// publisherFavor is how much longer than a stranger's a publisher's connection counts
+	// as used. It covers the wait for a seal, so strangers cannot cut that short.
+	publisherFavor = httpwire.MaxWait
 )
 
-// NewPublicServer returns the server for a port without TLS, on which no client
-// can hold a connection for long or open too many.
-func NewPublicServer(h http.Handler, logger *slog.Logger, maxConnections int) *server.Server {
+func newHTTP1(h http.Handler, log *slog.Logger) *server.Server {
 	return &server.Server{
-		Handler: h, Log: logger, MaxConnections: int64(maxConnections),
+		Handler: h, Log: log,
 		IdleTimeout: idleTimeout, HeadTimeout: headerTimeout, BodyTimeout: bodyTimeout, ReplyTimeout: replyTimeout,
 	}
 }
 
-// NewHTTPServer returns a server with the same limits that also has HTTP/2,
-// streams replies and can be shut down. The caller adds TLS.
-func NewHTTPServer(h http.Handler, logger *slog.Logger, maxConnections int) *http.Server {
-	var open atomic.Int64
-	return &http.Server{
-		Handler:           h,
-		ErrorLog:          log.New(serverLog{logger}, "", 0),
-		MaxHeaderBytes:    maxHeaderBytes,
-		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       bodyTimeout,
-		WriteTimeout:      replyTimeout,
-		IdleTimeout:       idleTimeout,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReceiveBufferPerConnection: receiveWindowBytes},
-		ConnState: func(c net.Conn, state http.ConnState) {
-			switch {
-			case state == http.StateNew && open.Add(1) > int64(maxConnections):
-				c.Close()
-			case state == http.StateClosed || state == http.StateHijacked:
-				open.Add(-1)
-			}
-		},
-	}
+// Serve serves HTTP/1 without TLS until l is closed.
+func Serve(l net.Listener, h http.Handler, log *slog.Logger, limits conns.Limits) error {
+	return conns.NewPort(limits).Serve(l, log, newHTTP1(h, log).Serve)
 }
 
-// A serverLog gives net/http's lines a level. Most are about clients, such as a
-// failed handshake, so anyone can cause them. But they are also the only trace of
-// a handler's panic, and of a port that accepts nothing.
-type serverLog struct{ *slog.Logger }
-
-func (l serverLog) Write(line []byte) (int, error) {
-	level := slog.LevelDebug
-	for _, ours := range []string{"http: panic serving", "http2: panic serving", "http: Accept error"} {
-		if bytes.HasPrefix(line, []byte(ours)) {
-			level = slog.LevelError
+// ServeTLS serves a node's port for publishers until l is closed. Beside HTTP/1 it has
+// HTTP/2, since a write waits seconds for its seal and would hold a whole connection.
+func ServeTLS(l net.Listener, config *tls.Config, h http.Handler, log *slog.Logger, limits conns.Limits) error {
+	config = config.Clone()
+	config.NextProtos = []string{"h2", "http/1.1"}
+	http1, http2 := newHTTP1(h, log), newHTTP2(l.Addr(), h, log)
+	defer http2.Close()
+	return conns.NewPort(limits).Serve(l, log, func(account *conns.Conn) {
+		c, state, err := handshake(account, config)
+		switch {
+		case err != nil:
+			log.Debug("a handshake failed", "remote", account.RemoteAddr().String(), "err", err)
+			account.Close()
+		case state.NegotiatedProtocol == "h2":
+			http2.serve(&http2Conn{c, account, state})
+		default:
+			http1.ServeTLS(account, c, state)
 		}
-	}
-	l.Log(context.Background(), level, string(bytes.TrimSpace(line)))
-	return len(line), nil
+	})
 }
+
+// A secureConn is a connection of the port for publishers, after its handshake. It hides
+// that it is TLS from net/http, which would otherwise read from beneath it.
+type secureConn struct {
+	net.Conn
+	under     *conns.UnderTLS
+	publisher bool
+}
+
+func handshake(account *conns.Conn, config *tls.Config) (*secureConn, *tls.ConnectionState, error) {
+	under := conns.NewUnderTLS(account)
+	socket := tls.Server(under, config)
+	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
+	if err := socket.Handshake(); err != nil {
+		return nil, nil, err
+	}
+	_ = socket.SetDeadline(time.Time{})
+	state := socket.ConnectionState()
+	id, err := pki.Remote(&state)
+	c := &secureConn{Conn: socket, under: under, publisher: err == nil && id.Role == pki.Publisher}
+	c.delivered()
+	return c, &state, nil
+}
+
+func (c *secureConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.delivered()
+	}
+	return n, err
+}
+
+func (c *secureConn) delivered() {
+	if c.under.Delivered(); c.publisher {
+		c.under.Use(publisherFavor)
+	}
+}
+
+// CloseWrite tells the client that no more is coming.
+func (c *secureConn) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
@@ -19,7 +20,7 @@ func BenchmarkExchange(b *testing.B) {
 	const callers, target = 16, "/v1/key?key_hex=000102030405060708090a0b0c0d0e0f&min_epoch=7&have=7&local=1&format=bin"
 	body, log := make([]byte, 750), slog.New(slog.DiscardHandler)
 	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		_ = (&exchange{w: w, r: r}).send(http.StatusOK, typeBinary, body) // Only a large reply can be refused.
+		_ = (&exchange{w: w, r: r, conn: conns.FromContext(r.Context())}).send(http.StatusOK, typeBinary, body) // Only a large reply can be refused.
 	})
 	lean := func(u *url.URL) func() error {
 		h := http1.NewHost(b.Context(), u, http1.Limits{Connections: 1024, ReplyBytes: 1024, IdleTimeout: time.Minute})
@@ -44,9 +45,11 @@ func BenchmarkExchange(b *testing.B) {
 		client func(*url.URL) func() error
 		serve  func(net.Listener) error
 	}{
-		{"standard-to-standard", standard, NewHTTPServer(handler, log, 4096).Serve},
-		{"lean-to-standard", lean, NewHTTPServer(handler, log, 4096).Serve},
-		{"lean-to-lean", lean, NewPublicServer(handler, log, 4096).Serve},
+		{"standard-to-standard", standard, (&http.Server{Handler: handler}).Serve},
+		{"lean-to-standard", lean, (&http.Server{Handler: handler}).Serve},
+		{"lean-to-lean", lean, func(l net.Listener) error {
+			return Serve(l, handler, log, conns.Limits{Connections: 4096, MemoryBytes: 1 << 30})
+		}},
 	} {
 		l, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

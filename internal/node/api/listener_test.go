@@ -1,43 +1,17 @@
 package api
 
 import (
-	"bufio"
-	"io"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 )
-
-func serveOn(t *testing.T, server *http.Server) *httptest.Server {
-	s := httptest.NewUnstartedServer(nil)
-	s.Config = server
-	s.Start()
-	t.Cleanup(s.Close)
-	return s
-}
-
-func TestConnectionsLeaveFilesForTheDisk(t *testing.T) {
-	const want = 50
-	server := NewHTTPServer(http.HandlerFunc(live), slog.New(slog.DiscardHandler), want)
-	addr, served := serveOn(t, server).Listener.Addr().String(), 0
-	for range 2 * want {
-		c, err := net.Dial("tcp", addr)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
-		_, _ = io.WriteString(c, "GET / HTTP/1.1\r\nHost: a\r\n\r\n") // A refused connection fails the read too.
-		if status, _ := bufio.NewReader(c).ReadString('\n'); strings.Contains(status, "200") {
-			served++
-		}
-	}
-	if served != want {
-		t.Errorf("served %d connections at once, want %d", served, want)
-	}
-}
 
 type lines chan string
 
@@ -47,18 +21,26 @@ func (l lines) Write(line []byte) (int, error) {
 }
 
 func TestAPanicIsLoggedAsAnError(t *testing.T) {
-	logged := make(lines, 1)
+	logged, authority := make(lines, 1), pkitest.NewAuthority(t)
 	broken := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic("a broken invariant") })
-	s := serveOn(t, NewHTTPServer(broken, slog.New(slog.NewTextHandler(logged, nil)), 1))
-	if reply, err := s.Client().Get(s.URL); err == nil {
-		reply.Body.Close()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
 	}
-	select {
-	case line := <-logged:
-		if !strings.Contains(line, "level=ERROR") || !strings.Contains(line, "a broken invariant") {
+	defer l.Close()
+	credential := authority.Credential(t, pki.PeerIdentity(1))
+	limits := conns.Limits{Connections: 2, MemoryBytes: 1 << 20}
+	go func() {
+		_ = ServeTLS(l, credential.ServerConfig(tls.VerifyClientCertIfGiven), broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
+	}()
+	for _, http2 := range []bool{false, true} {
+		transport := &http.Transport{TLSClientConfig: credential.ClientConfig(func(pki.Identity) bool { return true }), ForceAttemptHTTP2: http2}
+		defer transport.CloseIdleConnections()
+		if reply, err := (&http.Client{Transport: transport}).Get("https://" + l.Addr().String()); err == nil {
+			reply.Body.Close()
+		}
+		if line := <-logged; !strings.Contains(line, "level=ERROR") || !strings.Contains(line, "a broken invariant") {
 			t.Errorf("logged %q", line)
 		}
-	default:
-		t.Error("nothing was logged at the default level")
 	}
 }

@@ -22,7 +22,11 @@ func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
 	// Another registry may come to have this address, as after a restore, and has
 	// epochs of the same numbers. So only a URL that names both has one answer.
 	x.immutable = x.q.Epoch.Set && x.q.Registry != ""
-	return s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
+	epoch, err := s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
+	if err != nil {
+		return 0, err
+	}
+	return epoch, x.awaitTurn()
 }
 
 // head returns the start of an answer at epoch, with as much of the root log as
@@ -162,7 +166,7 @@ const (
 )
 
 func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
-	body, err := x.readBody(maxQuestionsBytes, s.limits.readBytes)
+	body, err := x.readBody(maxQuestionsBytes, nil)
 	if err != nil {
 		return nil, err
 	}

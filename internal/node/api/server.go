@@ -80,7 +80,7 @@ func New(cfg Config) *Server {
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
 		httpwire.PathRegistryKey: {get: s.registryKey},
-		httpwire.PathMap:         {get: s.shardMap, bulky: true},
+		httpwire.PathMap:         {get: inTurn(s.shardMap), bulky: true},
 		httpwire.PathCommitments: {get: s.commitments, bulky: true},
 		httpwire.PathShard:       {get: s.shard},
 		httpwire.PathChanges:     {get: s.changes, bulky: true},
@@ -137,7 +137,7 @@ func (s *Server) serve(route *route, x *exchange) error {
 	if err := x.hold(s.limits.requests(x.publishing()), 1); err != nil {
 		return err
 	}
-	if route.bulky {
+	if x.bulky = route.bulky; x.bulky {
 		if err := x.hold(s.limits.bulkyReads, 1); err != nil {
 			return err
 		}

@@ -24,6 +24,13 @@ func (c *Cluster) limitFiles(t *testing.T, p *devcluster.Process, files int) {
 	c.Restart(t, p)
 }
 
+// answers reports whether a request on conn gets a reply.
+func answers(conn net.Conn) bool {
+	_, _ = io.WriteString(conn, "HEAD /livez HTTP/1.1\r\nHost: a\r\n\r\n") // The node may have hung up.
+	_, err := conn.Read(make([]byte, 1024))
+	return err == nil
+}
+
 func TestEachOfANodesHTTPPortsTakesAQuarterOfItsFiles(t *testing.T) {
 	t.Parallel()
 	const files = 256
@@ -32,7 +39,7 @@ func TestEachOfANodesHTTPPortsTakesAQuarterOfItsFiles(t *testing.T) {
 	c.limitFiles(t, node, files)
 	for _, url := range []string{node.URL, node.WriteURL} {
 		scheme, addr, _ := strings.Cut(url, "://")
-		served := 0
+		var all []net.Conn
 		for range files / 2 {
 			conn, err := net.Dial("tcp", addr)
 			Check(t, err)
@@ -40,8 +47,13 @@ func TestEachOfANodesHTTPPortsTakesAQuarterOfItsFiles(t *testing.T) {
 			if scheme == "https" {
 				conn = tls.Client(conn, pki.KnownServer(nil, node.Folder.Self.Key))
 			}
-			_, _ = io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: a\r\n\r\n") // The node may have hung up.
-			if _, err := conn.Read(make([]byte, 1)); err == nil {
+			if all = append(all, conn); !answers(conn) {
+				t.Fatalf("%s did not serve connection %d", url, len(all))
+			}
+		}
+		served := 0
+		for _, conn := range all {
+			if answers(conn) {
 				served++
 			}
 		}

@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"sync"
 	"time"
-
-	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
 // maxCopiedBytes is the most of a body that is copied to lie behind its head.
@@ -18,7 +16,7 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // A reply is the http.ResponseWriter of each request of a connection in turn.
 type reply struct {
-	conn   *http1.Conn
+	conn   *conn
 	header http.Header
 
 	dateSecond int64
@@ -35,6 +33,7 @@ type progress struct {
 	written  int64
 	held     []byte // the body so far, if its length was not declared
 	headSent bool
+	flushed  bool // before its length was known
 	err      error
 }
 
@@ -78,7 +77,9 @@ func (w *reply) Write(p []byte) (int, error) {
 	switch w.written += int64(len(p)); {
 	case w.err != nil, !w.sendsBody():
 	case w.length < 0:
+		before := cap(w.held)
 		w.held = append(w.held, p...)
+		w.conn.charge(int64(cap(w.held) - before))
 	case w.written > w.length:
 		w.err = http.ErrContentLength
 	default:
@@ -90,9 +91,36 @@ func (w *reply) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// FlushError serves http.ResponseController. A reply whose length is not declared
+// goes in chunks from now on, or to a client of HTTP/1.0 ends with the connection.
+func (w *reply) FlushError() error {
+	if w.WriteHeader(http.StatusOK); w.length < 0 && w.sendsBody() {
+		w.flushed = true
+		w.sendHeld("")
+	}
+	return w.err
+}
+
+// sendHeld sends what a flushed reply holds, and then end if the reply has chunks.
+func (w *reply) sendHeld(end string) {
+	part := w.held
+	if w.request.ProtoMinor > 0 {
+		if len(part) > 0 {
+			part = append(append(append(strconv.AppendInt(nil, int64(len(part)), 16), "\r\n"...), part...), "\r\n"...)
+		}
+		part = append(part, end...)
+	}
+	if w.held = w.held[:0]; w.err == nil {
+		w.send(part)
+	}
+}
+
 // finish sends whatever is left, and reports whether the reply was whole.
 func (w *reply) finish() bool {
-	if w.WriteHeader(http.StatusOK); w.length < 0 {
+	if w.WriteHeader(http.StatusOK); w.flushed {
+		w.sendHeld("0\r\n\r\n")
+	}
+	if w.length < 0 {
 		w.length = w.written
 	}
 	if !w.headSent && w.err == nil {
@@ -127,7 +155,14 @@ func (w *reply) writeHead(out *bytes.Buffer) {
 	b = append(append(b, ' '), http.StatusText(w.status)...)
 	b = append(append(b, "\r\nDate: "...), w.date...)
 	if w.statusHasBody() {
-		b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), w.length, 10)
+		switch {
+		case !w.flushed:
+			b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), w.length, 10)
+		case w.request.ProtoMinor > 0:
+			b = append(b, "\r\nTransfer-Encoding: chunked"...)
+		default:
+			w.request.Close = true
+		}
 		if w.header["Content-Type"] == nil {
 			b = append(b, "\r\nContent-Type: text/plain; charset=utf-8"...)
 		}

@@ -2,125 +2,139 @@
 package server
 
 import (
+	"bufio"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"runtime/debug"
-	"sync/atomic"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
 const (
 	// lingerTime lets a client that is still sending read its reply before the connection is reset.
 	lingerTime = 500 * time.Millisecond
-	// acceptPause is the wait after a failure to accept, such as a lack of files.
-	acceptPause = 100 * time.Millisecond
+	// usualHeadBytes is the room for a head that every connection has.
+	usualHeadBytes = 1 << 10
+	// maxEmptyLines are passed over before a request. Some clients send one after a body.
+	maxEmptyLines = 4
 )
 
-// A Server serves HTTP/1.0 and 1.1 without TLS. All its fields are required.
+// A Server serves HTTP/1.0 and 1.1. All its fields are required.
 //
-// A request's context ends when its client has gone, provided that its body has been
-// read. A reply without a Content-Length is kept in memory until the handler returns.
+// A request's context ends when its client has gone, provided that its body has been read,
+// and conns.FromContext finds its connection there. A reply without a Content-Length is
+// kept in memory until the handler returns or flushes.
 type Server struct {
-	Handler        http.Handler
-	Log            *slog.Logger
-	MaxConnections int64
+	Handler http.Handler
+	Log     *slog.Logger
 
 	// IdleTimeout runs until a request's first byte, and the others from then on.
 	IdleTimeout, HeadTimeout, BodyTimeout, ReplyTimeout time.Duration
-
-	open atomic.Int64
 }
 
-// Serve serves connections until l is closed.
-func (s *Server) Serve(l net.Listener) error {
-	for {
-		c, err := l.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return err
-		} else if err != nil {
-			s.Log.Error("a connection could not be accepted", "error", err)
-			time.Sleep(acceptPause)
-			continue
-		}
-		if s.open.Load() >= s.MaxConnections {
-			c.Close()
-			continue
-		}
-		s.open.Add(1)
-		go func() {
-			defer s.open.Add(-1)
-			defer c.Close()
-			s.serveConn(http1.NewConn(c))
-		}()
-	}
+// A conn is a connection with what its requests use in turn.
+type conn struct {
+	net.Conn
+	account *conns.Conn
+	tls     *tls.ConnectionState
+	in      *bufio.Reader
+	head    [usualHeadBytes]byte
+	reply   reply
+	client  *presence
+	// requestBytes is the part of the account that the request in progress holds.
+	requestBytes int64
 }
 
-func (s *Server) serveConn(c *http1.Conn) {
+func (c *conn) charge(bytes int64) {
+	c.requestBytes += bytes
+	c.account.Charge(bytes)
+}
+
+// Serve serves a connection without TLS, and closes it.
+func (s *Server) Serve(c *conns.Conn) { s.ServeTLS(c, c.Conn, nil) }
+
+// ServeTLS serves the requests that come on socket, which is what TLS makes of
+// account's bytes, and closes both.
+func (s *Server) ServeTLS(account *conns.Conn, socket net.Conn, state *tls.ConnectionState) {
+	defer account.Close()
 	defer func() {
 		if cause := recover(); cause != nil {
 			s.Log.Error("a request's handler panicked", "cause", cause, "stack", string(debug.Stack()))
 		}
 	}()
-	w, client := &reply{conn: c, header: http.Header{}}, newPresence(c)
-	defer client.end()
+	c := &conn{Conn: socket, account: account, tls: state, in: bufio.NewReader(socket)}
+	c.reply, c.client = reply{conn: c, header: http.Header{}}, newPresence(c)
+	defer c.client.end()
 	// A deadline fails only on a closed connection, and then so does the next read.
-	for {
-		c.ExpectHead()
+	for more := true; more; {
 		_ = c.SetReadDeadline(time.Now().Add(s.IdleTimeout))
-		if !awaitRequest(c) {
+		if !c.awaitRequest() {
 			return
 		}
-		if !s.serveRequest(c, w, client) {
-			break
-		}
+		account.Use(0)
+		more = s.serveRequest(c)
+		account.Free(c.requestBytes)
+		c.requestBytes = 0
 	}
-	if tcp, ok := c.Conn.(*net.TCPConn); ok && tcp.CloseWrite() == nil {
+	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTime))
-		_, _ = io.Copy(io.Discard, tcp)
+		_, _ = io.Copy(io.Discard, socket)
 	}
 }
 
-// awaitRequest reports whether a request has begun. It passes over empty lines,
-// which some clients send after a body.
-func awaitRequest(c *http1.Conn) bool {
-	for {
-		next, err := c.Reader.Peek(1)
-		if err != nil || next[0] != '\r' && next[0] != '\n' {
+// awaitRequest reports whether a request has begun.
+func (c *conn) awaitRequest() bool {
+	for range maxEmptyLines {
+		if next, err := c.in.Peek(2); err != nil || string(next) != "\r\n" {
 			return err == nil
 		}
-		_, _ = c.Reader.Discard(1) // It is in the buffer.
+		_, _ = c.in.Discard(2) // They are in the buffer.
 	}
+	return true
+}
+
+func (c *conn) readRequest() (*http.Request, error) {
+	head, lines, err := readSection(c.in, c.head[:0], func() { c.charge(http1.MaxHeadBytes) })
+	if err != nil {
+		return nil, err
+	}
+	c.charge(RequestBytes(len(head), lines))
+	r := (&http.Request{TLS: c.tls, Body: http.NoBody}).WithContext(c.client)
+	return r, parseHead(r, string(head), lines-1)
 }
 
 // serveRequest makes one exchange, and reports whether another may follow.
-func (s *Server) serveRequest(c *http1.Conn, w *reply, client *presence) bool {
-	began := time.Now()
+func (s *Server) serveRequest(c *conn) bool {
+	w, began := &c.reply, time.Now()
 	_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
 	_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
-	r, err := http.ReadRequest(c.Reader)
-	if status := objection(c, r, err); status != 0 {
-		w.begin(&http.Request{Close: true}, nil, began)
-		http.Error(w, http.StatusText(status), status)
-		w.finish()
+	r, err := c.readRequest()
+	if err != nil {
+		if status, refused := errors.AsType[refusal](err); refused {
+			w.begin(&http.Request{Close: true}, nil, began)
+			http.Error(w, status.Error(), int(status))
+			w.finish()
+		}
 		return false
 	}
-	c.ExpectBody()
-	*r = *r.WithContext(client) // In place, which allocates nothing.
 	var b *body
-	if r.Body == http.NoBody {
-		client.allowWatching()
+	if r.ContentLength == 0 {
+		c.client.allowWatching()
 	} else {
 		_ = c.SetReadDeadline(began.Add(s.BodyTimeout))
-		b = &body{r.Body, w, client, r.ContentLength, r.ProtoMinor > 0 && r.Header["Expect"] != nil}
+		b = newBody(c, r.ContentLength, r.ProtoMinor > 0 && r.Header["Expect"] != nil)
 		r.Body = b
 	}
 	w.begin(r, b, began)
 	s.Handler.ServeHTTP(w, r)
-	client.stopWatching()
-	return w.finish() && !r.Close && (b == nil || b.skip())
+	c.client.stopWatching()
+	more := w.finish() && !r.Close && (b == nil || b.skip())
+	c.client.stopWatching() // The end of a body that was skipped allows it again.
+	return more
 }

@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/http1"
 )
 
@@ -33,6 +34,11 @@ func testHandler(w http.ResponseWriter, r *http.Request) {
 	case "/short":
 		w.Header().Set("Content-Length", "9")
 		_, _ = io.WriteString(w, "cut")
+	case "/flush":
+		for _, part := range []string{"", "a", "b"} {
+			_ = http.NewResponseController(w).Flush()
+			_, _ = io.WriteString(w, part)
+		}
 	case "/nothing":
 		w.WriteHeader(http.StatusNoContent)
 	case "/brief":
@@ -49,9 +55,13 @@ func testHandler(w http.ResponseWriter, r *http.Request) {
 
 func testServer() *Server {
 	return &Server{
-		Handler: http.HandlerFunc(testHandler), Log: slog.New(slog.DiscardHandler), MaxConnections: 64,
+		Handler: http.HandlerFunc(testHandler), Log: slog.New(slog.DiscardHandler),
 		IdleTimeout: time.Minute, HeadTimeout: time.Minute, BodyTimeout: time.Minute, ReplyTimeout: time.Minute,
 	}
+}
+
+func testPort() *conns.Port {
+	return conns.NewPort(conns.Limits{Connections: 64, MemoryBytes: 1 << 30})
 }
 
 func serve(t *testing.T, s *Server) string {
@@ -60,7 +70,7 @@ func serve(t *testing.T, s *Server) string {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { l.Close() })
-	go func() { _ = s.Serve(l) }()
+	go func() { _ = testPort().Serve(l, s.Log, s.Serve) }()
 	return l.Addr().String()
 }
 
@@ -106,7 +116,23 @@ var conversations = []struct {
 	{"a body that is not wanted is not invited", post("/", "Expect: 100-continue\r\nContent-Length: 27\r\n\r\n"), []string{"200 hello"}},
 	{"another expectation", post("/", "Expect: more\r\n\r\n"), []string{"417 Expectation Failed"}},
 	{"a line end after a body", post("/echo", "Content-Length: 1\r\n\r\nx\r\n"), []string{"200 x", "200 hello"}},
-	{"a length beside chunks", post("/echo", "Content-Length: 32\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"), []string{"200", "200 hello"}},
+	{"a length beside chunks", post("/echo", "Content-Length: 32\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"), []string{"400 Bad Request"}},
+	{"chunks in version 1.0", "POST / HTTP/1.0\r\nConnection: keep-alive\r\nTransfer-Encoding: chunked\r\n\r\n" + get, []string{"400 Bad Request"}},
+	{"chunks after another encoding", post("/", "Transfer-Encoding: gzip, chunked\r\n\r\n"), []string{"501 Not Implemented"}},
+	{"a Kelvin sign in chunked", post("/", "Transfer-Encoding: chun\u212aed\r\n\r\n0\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a signed length", post("/", "Content-Length: +0\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a folded line", post("/", "X: a\r\n Content-Length: 27\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a bare line feed", post("/echo", "X: a\nContent-Length: 27\r\n\r\n"), []string{"400 Bad Request"}},
+	{"a bare carriage return before a request", "\r" + get, []string{"400 Bad Request"}},
+	{"a trailer", post("/echo", "Transfer-Encoding: chunked\r\n\r\n1;x=y\r\na\r\n0\r\nX: y\r\n\r\n"), []string{"200 a", "200 hello"}},
+	{"a request in place of a trailer", post("/echo", "Transfer-Encoding: chunked\r\n\r\n0\r\n"+get), []string{"200"}},
+	{"a tunnel", "CONNECT a:80 HTTP/1.1\r\nHost: a\r\n\r\n", []string{"501 Not Implemented"}},
+	{"a whole URL", "GET http://b/ HTTP/1.1\r\nHost: a\r\n\r\n", []string{"200 hello", "200 hello"}},
+	{"a whole URL and no host", "GET http://b/ HTTP/1.1\r\n\r\n", []string{"400 Bad Request"}},
+	{"the most fields", post("/", strings.Repeat("X:\r\n", MaxFields-1)+"\r\n"), []string{"200 hello", "200 hello"}},
+	{"too many fields", post("/", strings.Repeat("X:\r\n", MaxFields)+"\r\n"), []string{"431 Request Header Fields Too Large"}},
+	{"a flushed reply", post("/flush", "\r\n"), []string{"200 ab", "200 hello"}},
+	{"a flushed reply in version 1.0", "GET /flush HTTP/1.0\r\nConnection: keep-alive\r\n\r\n", []string{"200 ab"}},
 	{"another encoding", post("/", "Transfer-Encoding: gzip\r\n\r\n"), []string{"400 Bad Request"}},
 	{"a control in a value", post("/", "X: a\rb\r\n\r\n"), []string{"400 Bad Request"}},
 	{"two hosts", post("/", "Host: b\r\n\r\n"), []string{"400 Bad Request"}},
@@ -203,20 +229,6 @@ func TestAStalledClientIsDropped(t *testing.T) {
 	}
 }
 
-func TestConnectionsAreLimited(t *testing.T) {
-	s := testServer()
-	s.MaxConnections = 3
-	addr, served := serve(t, s), 0
-	for range 6 {
-		if line, _ := bufio.NewReader(dial(t, addr, get)).ReadString('\n'); strings.Contains(line, "200") {
-			served++
-		}
-	}
-	if served != 3 {
-		t.Errorf("served %d connections at once, want 3", served)
-	}
-}
-
 // A script is a connection that delivers fixed bytes, and keeps what is written.
 type script struct {
 	net.Conn
@@ -226,6 +238,7 @@ type script struct {
 
 func (s *script) Read(p []byte) (int, error)       { return s.in.Read(p) }
 func (s *script) Write(p []byte) (int, error)      { return s.out.Write(p) }
+func (s *script) Close() error                     { return nil }
 func (s *script) SetReadDeadline(time.Time) error  { return nil }
 func (s *script) SetWriteDeadline(time.Time) error { return nil }
 
@@ -237,7 +250,7 @@ func FuzzServer(f *testing.F) {
 		var logged bytes.Buffer
 		s, c := testServer(), &script{in: strings.NewReader(sent)}
 		s.Log = slog.New(slog.NewTextHandler(&logged, nil))
-		s.serveConn(http1.NewConn(c))
+		s.Serve(testPort().Admit(c))
 		if logged.Len() > 0 && !strings.Contains(logged.String(), "a broken invariant") {
 			t.Errorf("logged %s", &logged)
 		}

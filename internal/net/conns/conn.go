@@ -1,0 +1,161 @@
+package conns
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Conn is a connection of a Port, which may close it at any time. Its methods
+// are safe for concurrent use. A nil Conn may be charged without limit.
+type Conn struct {
+	net.Conn
+	port   *Port
+	usedAt atomic.Int64
+
+	mu        sync.Mutex
+	heldBytes int64
+	removed   bool // from the port, so that nothing more is charged or freed
+}
+
+// Use notes that the connection is of use now, and will be for d more.
+func (c *Conn) Use(d time.Duration) {
+	if until := int64(now() + d); c != nil && until > c.usedAt.Load() {
+		c.usedAt.Store(until)
+	}
+}
+
+// Charge counts memory that the connection cannot do without, such as a request's
+// head. If the port is full, others are closed for it. Those within the port's grace
+// are spared until it holds twice its limit.
+func (c *Conn) Charge(bytes int64) {
+	if c == nil || !c.add(bytes) {
+		return
+	}
+	if p := c.port; p.heldBytes.Load() > p.limits.MemoryBytes {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if !p.makeRoom(c, 0, 0, p.limits.Grace) && p.heldBytes.Load() > 2*p.limits.MemoryBytes {
+			p.makeRoom(c, 0, 0, 0)
+		}
+	}
+}
+
+// Reserve counts memory for a body, if there is room, and returns how much it counted.
+// Only stalled connections are closed for it, so large replies do not cut each other
+// short, and it leaves a quarter of the port to what is charged.
+func (c *Conn) Reserve(bytes int64) (counted int64, ok bool) {
+	if c == nil {
+		return 0, true
+	}
+	p := c.port
+	counted = min(bytes, p.limits.MemoryBytes/2) // No body is too large for an idle port.
+	if need := counted + p.limits.MemoryBytes/4; p.heldBytes.Load()+need > p.limits.MemoryBytes {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if now()-p.searchedAt < retryPause {
+			return 0, false
+		}
+		if !p.makeRoom(c, 0, need, stalledAfter) {
+			p.searchedAt = now()
+			return 0, false
+		}
+	}
+	return counted, c.add(counted)
+}
+
+// Free takes back what Charge or Reserve counted.
+func (c *Conn) Free(bytes int64) {
+	if c != nil && bytes != 0 {
+		c.add(-bytes)
+	}
+}
+
+func (c *Conn) add(bytes int64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.removed {
+		c.heldBytes += bytes
+		c.port.heldBytes.Add(bytes)
+	}
+	return !c.removed
+}
+
+// Leave takes the connection out of its port without closing it.
+func (c *Conn) Leave() {
+	c.port.mu.Lock()
+	defer c.port.mu.Unlock()
+	c.port.remove(c)
+}
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.Leave()
+	return c.Conn.Close()
+}
+
+type contextKey struct{}
+
+// NewContext returns a context for the requests that c brings.
+func NewContext(c *Conn) context.Context {
+	return context.WithValue(context.Background(), contextKey{}, c)
+}
+
+// FromContext returns the connection that brought a request, or nil if no Port accepted it.
+func FromContext(ctx context.Context) *Conn {
+	c, _ := ctx.Value(contextKey{}).(*Conn)
+	return c
+}
+
+const (
+	// tlsBytes is what TLS holds beside its input: keys, certificates and a record of output.
+	tlsBytes = 24 << 10
+	// Its input lies in buffers that grow by doubling, and never shrink.
+	tlsGrowth = 3
+)
+
+// UnderTLS is a Conn that is charged for what TLS holds. A stranger can make that
+// hundreds of kilobytes, by announcing a long message and never finishing it.
+type UnderTLS struct {
+	*Conn
+	undelivered, most int64 // bytes that were read since the last Delivered
+}
+
+// NewUnderTLS wraps c.
+func NewUnderTLS(c *Conn) *UnderTLS {
+	c.Charge(tlsBytes)
+	return &UnderTLS{Conn: c}
+}
+
+func (c *UnderTLS) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.undelivered += int64(n); c.undelivered > c.most {
+		c.Charge(tlsGrowth * (c.undelivered - c.most))
+		c.most = c.undelivered
+	}
+	return n, err
+}
+
+// Delivered says that TLS has passed data on, so it will use its buffers again.
+// It must not be called during a Read.
+func (c *UnderTLS) Delivered() { c.undelivered = 0 }
+
+// maxUnsentBytes bounds what waits in the kernel. There nothing can overtake it,
+// and no budget counts it.
+const maxUnsentBytes = 256 << 10
+
+// LimitUnsent makes writes to c wait once the kernel holds maxUnsentBytes that it could not send.
+// It ignores errors, since a kernel without the option only holds more.
+func LimitUnsent(c net.Conn) {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) {
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+			})
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package conns
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+type socket struct {
+	net.Conn
+	closed bool
+}
+
+func (s *socket) Close() error               { s.closed = true; return nil }
+func (s *socket) Read(p []byte) (int, error) { return len(p), nil }
+
+// admit adds connections a millisecond apart.
+func admit(p *Port, n int) (all []*Conn) {
+	for range n {
+		all = append(all, p.Admit(new(socket)))
+		time.Sleep(time.Millisecond)
+	}
+	return all
+}
+
+func wantOpen(t *testing.T, all []*Conn, want string) {
+	t.Helper()
+	got := ""
+	for _, c := range all {
+		got += map[bool]string{false: "o", true: "-"}[c.Conn.(*socket).closed]
+	}
+	if got != want {
+		t.Errorf("open: got %s, want %s", got, want)
+	}
+}
+
+func inBubble(t *testing.T, test func(t *testing.T)) {
+	synctest.Test(t, func(t *testing.T) {
+		defer func(was time.Time) { processStart = was }(processStart)
+		processStart = time.Now()
+		test(t)
+	})
+}
+
+func TestTheLongestUnusedMakesRoom(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		p := NewPort(Limits{Connections: 4, MemoryBytes: 1 << 30})
+		all := admit(p, 4)
+		all[0].Use(0)
+		all[1].Use(time.Minute)
+		time.Sleep(time.Millisecond)
+		all = append(all, admit(p, 2)...)
+		wantOpen(t, all, "oo--oo")
+		all = append(all, admit(p, 2)...)
+		wantOpen(t, all, "-o---ooo")
+	})
+}
+
+func TestANewConnectionWaitsOutTheGrace(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		all := admit(NewPort(Limits{Connections: 2, MemoryBytes: 1 << 30, Grace: time.Second}), 3)
+		if now() < time.Second {
+			t.Errorf("the third got in after %v", now())
+		}
+		wantOpen(t, all, "-oo")
+	})
+}
+
+func TestChargesCloseOthersAndReservationsOnlyTheStalled(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		const limit = 100 * openBytes
+		p := NewPort(Limits{Connections: 100, MemoryBytes: limit})
+		all := admit(p, 4)
+		if _, ok := all[0].Reserve(10 * limit); !ok {
+			t.Error("an idle port refused a body")
+		}
+		if _, ok := all[1].Reserve(limit / 2); ok {
+			t.Error("a second large body found room")
+		}
+		wantOpen(t, all, "oooo")
+		time.Sleep(stalledAfter)
+		if _, ok := all[1].Reserve(limit / 2); !ok {
+			t.Error("a stalled connection kept its room")
+		}
+		wantOpen(t, all, "-ooo")
+		all[1].Use(0)
+		all[3].Charge(limit / 2)
+		wantOpen(t, all, "---o")
+		all[1].Free(limit / 2)
+		all[1].Charge(1)
+		if all[3].Close(); p.heldBytes.Load() != 0 {
+			t.Errorf("an empty port holds %d bytes", p.heldBytes.Load())
+		}
+	})
+}
+
+func TestTLSIsChargedForTheMostThatItHasHeld(t *testing.T) {
+	c := NewUnderTLS(NewPort(Limits{Connections: 1}).Admit(new(socket)))
+	for _, reads := range []int{1, 3, 2} {
+		for range reads {
+			_, _ = c.Read(make([]byte, 1000))
+		}
+		c.Delivered()
+	}
+	if want := int64(openBytes + tlsBytes + tlsGrowth*3000); c.heldBytes != want {
+		t.Errorf("got %d bytes, want %d", c.heldBytes, want)
+	}
+}

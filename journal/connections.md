@@ -1,0 +1,57 @@
+# Strangers' connections
+
+## The problem
+
+Anyone could take a node to four times its memory budget: 4,000 connections that each sent a head of 2,500 empty
+fields held 1 GiB on a budget of 256 MiB. A head was limited in bytes, but 16 KiB of short fields is a map of about
+250 KiB. And connections that were idle, or never read their reply, kept their places for 90 to 120 s while new ones were refused.
+
+Looking for the whole kind found more of each.
+
+| A stranger who | Held |
+|---|---|
+| announces a body and sends none | 64 KiB of the readers' allowance, so 256 of them refused every large read |
+| asks for a range and does not read it | one of the 256 places for large reads |
+| opens 1,000 HTTP/2 streams with no window for replies | a goroutine and a buffer for each. 30 connections took a node of v0.1.0 to 503 MiB |
+| announces a long TLS handshake message | up to 256 KiB, also on the peer port |
+
+## Options
+
+| | |
+|---|---|
+| Lower the limits until their product fits | Rejected. 32,768 connections times the worst request is gigabytes, and a product that fits allows a few hundred |
+| Limits for each address | Rejected. A proxy is one address, and IPv6 gives a stranger many |
+| Close only idle connections | Rejected. One byte a minute, or one unread reply, makes a connection look busy |
+| **Charge each connection what it holds, and close the one whose last request began longest ago** | One rule for idle, slow and unread connections alike |
+
+A new connection always gets in, and is closed only after a whole port of newer ones. A large reply closes only connections
+that have stalled for a second, and is otherwise refused: without that, honest large readers would cut each other short.
+On the peer port a new connection waits until another has been silent for 250 ms, since there a crowd is usually
+thousands of honest nodes, and closing their handshakes would waste the work.
+
+A request now gives back its allowances before it waits for its client. So a stranger holds nothing but its connection.
+
+## A wrong guess
+
+With all that, 300 unread ranges of 1 MiB took the node to 503 MiB, where the release reached 223. The release had held
+its 256 places for the whole wait, which happened to slow the builders down. The memory was in replies that were being
+built and then refused. They now take turns, 4 MiB of allowance to a turn. A single key's size is not known beforehand, so
+keys take turns only for a second after a large reply.
+
+## Result
+
+`TestStalledStrangersTakeNeitherMemoryNorRoomFromOthers` sends nine such crowds to a node of 256 MiB. It peaked at 207 and 209 MiB
+in two runs, most of it garbage below the collector's limit, and a reader and a new publisher were served beside each crowd.
+The kernel's socket buffers are not in that figure. Unsent replies are limited to 256 KiB a socket.
+
+# Reading requests
+
+`http1/server` used `http.ReadRequest`, which repairs what RFC 9112 lets a server repair, and leaves no trace of it. So
+the server could not see that a request had both `Transfer-Encoding` and `Content-Length`, or chunks in HTTP/1.0.
+
+Going back to net/http's server would have cost 30 to 95 us a read ([http.md](http.md)), against a target of 60 for the
+whole read, and would not have bounded the fields. Scanning the head before `ReadRequest` left its maps of trailers. So the server
+now has a parser of its own, of 200 lines, which refuses wherever the RFC gives a choice.
+
+Two fuzz tests compare it with net/http's real server. Every request that ours takes must be one that net/http finds at the same place with
+the same meaning, and whatever net/http's client sends must be taken. 930,000 and 180,000 inputs found no difference.
