@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -38,7 +39,7 @@ func (s *Segment) AddTo(receipt *verify.Receipt) {
 	receipt.Proofs = append(receipt.Proofs, s.Proof)
 }
 
-// Range proves the records that q asks for, in key order and all at one epoch,
+// Range proves the records that q asks for, in its order and all at one epoch,
 // however many shards they span. Memory stays bounded. The last segment is
 // Complete unless q.Limit was reached first. An error ends the sequence.
 func (c *Client) Range(ctx context.Context, q verify.Question, options ...ReadOption) iter.Seq2[*Segment, error] {
@@ -83,15 +84,17 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 // witnessSegment raises the floor of every shard of the map that s touches. The map
 // may have splits that s's epoch lacks. One that comes meanwhile inherits the first raise.
 func (r *read) witnessSegment(s *Segment) {
-	r.witness(s.Question.Start, s.Epoch, true)
-	t, end := r.client.router.current.Load(), s.Next
+	first, last := &s.Pages[0], &s.Pages[len(s.Pages)-1]
+	if s.Question.Descending {
+		first, last = last, first
+	}
+	start, end := first.Lo, last.Hi
+	r.witness(start, s.Epoch, true)
+	t := r.client.router.current.Load()
 	if t == nil {
 		return
 	}
-	if s.Complete {
-		end = s.Question.End
-	}
-	for i := t.index(s.Question.Start) + 1; i < len(t.routes) && page.Below(t.routes[i].lo, end); i++ {
+	for i := t.index(start) + 1; i < len(t.routes) && page.Below(t.routes[i].lo, end); i++ {
 		r.witness(t.routes[i].lo, s.Epoch, true)
 	}
 }
@@ -102,7 +105,7 @@ func (r *read) witnessSegment(s *Segment) {
 func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, error) {
 	c := r.client
 	highest := c.floorOf(&c.router.highest)
-	if t := c.router.current.Load(); t != nil && !r.epoch.Set && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
+	if t := c.router.current.Load(); t != nil && !r.epoch.Set && !q.Descending && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
 		first := t.find(q.Start)
 		r.raiseFloor(c.floorIn(&first.floor, nil))
 		s, err := r.segment(ctx, q)
@@ -123,14 +126,14 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 	c := r.client
 	query := r.query()
 	query.Start, query.End, query.KeysOnly, query.Limit = q.Start, q.End, q.KeysOnly, httpwire.MaxRangeRecords
-	if q.Limit > 0 {
+	if query.Descending = q.Descending; q.Limit > 0 {
 		query.Limit = min(query.Limit, uint64(q.Limit))
 	}
 	s, p := &Segment{Question: q}, c.rangePace
 	if query.Limit > httpwire.DefaultRangeRecords {
 		p = c.bulkPace
 	}
-	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(q.Start),
+	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
@@ -149,7 +152,7 @@ func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error)
 		}).run(ctx, c)
 }
 
-// A readAhead fetches and checks the later shards of a range in parallel. It
+// A readAhead fetches and checks the later shards of an ascending range in parallel. It
 // goes by the current map, which need not fit the range's epoch, so take uses a
 // segment only if it is the one that a plain scan would need next.
 type readAhead struct {
@@ -174,7 +177,7 @@ func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
 			close(a.spans[nearShards-1].near)
 		}
 	}
-	if a.only != nil {
+	if a.only != nil || q.Descending {
 		return nil
 	}
 	a.extend(ctx, q)

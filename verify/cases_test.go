@@ -160,7 +160,7 @@ func identityVectors() (*world, []vector) {
 
 func (w *world) rangeCase(name string, q verify.Question, segments [][]byte, want *result) vector {
 	root := w.root()
-	v := vector{Name: name, Kind: "range", Root: root[:], Start: q.Start, End: q.End, Limit: q.Limit, KeysOnly: q.KeysOnly, Want: want}
+	v := vector{Name: name, Kind: "range", Root: root[:], Start: q.Start, End: q.End, Limit: q.Limit, KeysOnly: q.KeysOnly, Descending: q.Descending, Want: want}
 	for _, s := range segments {
 		v.Proofs = append(v.Proofs, s)
 	}
@@ -171,13 +171,16 @@ func (w *world) rangeCase(name string, q verify.Question, segments [][]byte, wan
 func (w *world) rangeResult(q verify.Question, next string) *result {
 	want := &result{Complete: new(next == ""), Next: []byte(next)}
 	for _, key := range smallKeys {
-		if page.Within([]byte(key), q.Start, q.End) && page.Below([]byte(key), []byte(next)) {
+		if page.Within([]byte(key), q.Start, q.End) && (next == "" || key < next != q.Descending) {
 			r := w.record([]byte(key), valueOf(key))
 			want.Records = append(want.Records, record{Key: r.Key, ValueHash: r.ValueHash[:]})
 			if !q.KeysOnly {
 				want.Records[len(want.Records)-1].Value = valueOf(key)
 			}
 		}
+	}
+	if q.Descending {
+		slices.Reverse(want.Records)
 	}
 	return want
 }

@@ -20,6 +20,7 @@ func TestEveryByteMatters(t *testing.T) {
 		"record", "record with an empty value", "absence before a cell's record", "absence in an empty page",
 		"two shards in one segment", "stopped by the limit", "keys only", "unchanged while its sibling changes",
 		"after two successions", "two witnesses", "log grows", "receipt for an absence",
+		"the last three", "two keys of one page", "receipt for many keys",
 	}
 	ran := 0
 	eachVector(t, func(v *verify.Verifier, c vector) {
@@ -96,6 +97,7 @@ func drawQuestion(t *rapid.T) verify.Question {
 		q.End = nil
 	}
 	q.Limit, q.KeysOnly = rapid.IntRange(0, 8).Draw(t, "limit"), rapid.Bool().Draw(t, "keys only")
+	q.Descending = rapid.Bool().Draw(t, "descending")
 	return q
 }
 
@@ -109,11 +111,14 @@ func (m *model) checkTrue(t *rapid.T, q verify.Question, r *verify.Range) {
 		}
 	}
 	for _, k := range m.keys {
-		if page.Within([]byte(k), q.Start, q.End) && (r.Complete || k < string(r.Next)) {
+		if page.Within([]byte(k), q.Start, q.End) && (r.Complete || k < string(r.Next) != q.Descending) {
 			want = append(want, k)
 		}
 	}
-	if !slices.Equal(got, want) || (q.Limit > 0 && len(got) > q.Limit) || (!r.Complete && bytes.Compare(r.Next, q.Start) <= 0) {
+	if q.Descending {
+		slices.Reverse(want)
+	}
+	if !slices.Equal(got, want) || (q.Limit > 0 && len(got) > q.Limit) || (!r.Complete && (bytes.Compare(r.Next, q.Start) <= 0 || !page.Below(r.Next, q.End))) {
 		t.Fatalf("got %q, complete %v, next %q; want %q", got, r.Complete, r.Next, want)
 	}
 }
@@ -142,7 +147,7 @@ func (m *model) drawRun(t *rapid.T, q verify.Question) proof.Run {
 	r := must(proof.ParseRange(must(proof.AppendRange(nil, []proof.Opened{o}, shown, m.value)), smallShape))[0]
 	for i := range r.Cells {
 		c := &r.Cells[i]
-		c.HasValue = !q.KeysOnly && len(c.Key) > 0 && page.Within(c.Key, q.Start, page.MinBound(q.End, r.DeedHi))
+		c.HasValue = !q.KeysOnly && len(c.Key) > 0 && page.Within(c.Key, page.MaxKey(q.Start, r.DeedLo), page.MinBound(q.End, r.DeedHi))
 	}
 	last := &r.Cells[len(r.Cells)-1]
 	switch rapid.SampledFrom([]string{"", "", "", "", "lo", "hi", "deed lo", "deed hi", "key", "drop"}).Draw(t, "tamper") {

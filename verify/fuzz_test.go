@@ -125,8 +125,12 @@ func FuzzReceipt(f *testing.F) {
 		wantCanonical(t, r.Bytes(), data)
 		if claim, err := w.verifier.CheckReceiptAt(w.root(), r); err == nil && claim.Answer != nil {
 			wantTrueAnswer(t, r.Key, claim.Answer)
-		} else if err == nil {
+		} else if err == nil && claim.Range != nil {
 			w.wantTrueRange(t, r.Question, claim.Range)
+		} else if err == nil {
+			for i, key := range r.Keys {
+				wantTrueAnswer(t, key, &claim.Answers[i])
+			}
 		}
 	})
 }

@@ -208,6 +208,10 @@ func receiptVectors() []vector {
 		r.Epoch, r.Root, r.TimeMillis = header.Epoch, header.Root, header.TimeMillis
 		return r
 	}
+	down, keys := verify.Question{Start: q.Start, End: q.End, Limit: 4, Descending: true}, keysOf("yam", "fig", "apple")
+	many := func(parts ...verify.Part) []byte {
+		return (&verify.Receipt{SignedRoot: signed, Keys: keys, Parts: parts}).Bytes()
+	}
 	kiwi := h.prove("kiwi")
 	vectors := []vector{
 		{Name: "receipt for a record", Data: key(signed, "kiwi", kiwi), Want: at12(h.keyResult("kiwi"))},
@@ -222,6 +226,11 @@ func receiptVectors() []vector {
 		{Name: "receipt with two proofs", Data: key(signed, "kiwi", kiwi, kiwi)},
 		{Name: "receipt for part of its range", Data: ranged(q, h.proveRange(q, 4)[:1])},
 		{Name: "receipt for a backward range", Data: ranged(question("n", "e"), nil)},
+		{Name: "receipt for a descending range", Data: ranged(down, h.proveRange(down, 4)), Want: at12(h.rangeResult(down, "k"))},
+		{Name: "descending receipt with an ascending proof", Data: ranged(down, h.proveRange(q, 4))},
+		{Name: "receipt for many keys", Data: many(h.part(keys, 2, 0), h.part(keys, 1)), Want: at12(h.manyResult(keys))},
+		{Name: "receipt for some of its keys", Data: many(h.part(keys, 2, 0))},
+		{Name: "receipt for many keys without a proof", Data: many()},
 	}
 	for i := range vectors {
 		vectors[i].Kind = "receipt"

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -14,6 +15,7 @@ type Question struct {
 	Start, End []byte // an empty Start is the first key; an empty End means no bound
 	Limit      int    // the most records wanted; 0 means all
 	KeysOnly   bool   // each value's hash is sent in its place
+	Descending bool   // the records come greatest first, so Limit keeps the last of the range
 }
 
 // Prefix returns the question for all keys that start with prefix.
@@ -40,7 +42,11 @@ func (q Question) After(r *Range) (Question, bool) {
 	if r.Complete || q.filled(r) {
 		return Question{}, false
 	}
-	q.Start = r.Next
+	if q.Descending {
+		q.End = r.Next
+	} else {
+		q.Start = r.Next
+	}
 	if q.Limit > 0 {
 		q.Limit -= len(r.Records)
 	}
@@ -58,7 +64,8 @@ type Record struct {
 
 // A Range holds all the records from a question's Start to its End if Complete,
 // and otherwise all those before Next. Next need not be a record's key, and there
-// may be no record after it.
+// may be no record after it. For a Descending question, everything in a Range is in
+// descending order, and unless Complete it holds the records from Next to the End.
 type Range struct {
 	Records  []Record
 	Complete bool
@@ -67,12 +74,11 @@ type Range struct {
 	Pages    []Page  // the pages that hold them, in order
 }
 
-// A Page says that a slot holds the keys of a Range from where the Page before
-// it ends, or from the question's Start, up to Hi.
+// A Page says that a slot holds the keys of a Range in [Lo, Hi).
 type Page struct {
 	Shard   Shard
 	Slot    uint32
-	Hi      []byte
+	Lo, Hi  []byte
 	Records int // how many of the Range's
 }
 
@@ -91,7 +97,7 @@ func (v *Verifier) CheckRange(root Root, q Question, segments [][]byte) (*Range,
 }
 
 // CheckSegment returns the start of the answer to q under root, as far as one
-// segment shows it. That is always past q.Start. [Question.After] says what to
+// segment shows it. It always covers some keys. [Question.After] says what to
 // ask next, so a range of any length can be checked in bounded memory.
 func (v *Verifier) CheckSegment(root Root, q Question, segment []byte) (*Range, error) {
 	return v.readSegments(q, [][]byte{segment}, v.under(root))
@@ -100,8 +106,10 @@ func (v *Verifier) CheckSegment(root Root, q Question, segment []byte) (*Range, 
 // UncheckedSegment returns what a segment claims. Like [Verifier.UncheckedKey],
 // IT VERIFIES NOTHING.
 func (v *Verifier) UncheckedSegment(q Question, segment []byte) (*Range, error) {
-	return v.readSegments(q, [][]byte{segment}, func([]proof.Run) error { return nil })
+	return v.readSegments(q, [][]byte{segment}, unchecked)
 }
+
+func unchecked([]proof.Run) error { return nil }
 
 func (v *Verifier) under(root Root) func([]proof.Run) error {
 	return func(runs []proof.Run) error { return v.checkRuns(root, runs) }
@@ -113,11 +121,17 @@ func (v *Verifier) readSegments(q Question, segments [][]byte, check func([]proo
 		return nil, err
 	}
 	r := &Range{Next: q.Start}
-	var unchecked []proof.Run
+	if q.Descending {
+		r.Next = q.End
+	}
+	var waiting []proof.Run
 	for i, segment := range segments {
 		runs, err := proof.ParseRange(segment, v.key.params.Shape)
 		if err != nil {
 			return nil, invalid("%w", err)
+		}
+		if q.Descending {
+			slices.Reverse(runs)
 		}
 		for j := range runs {
 			if err := r.extend(q, &runs[j]); err != nil {
@@ -125,12 +139,12 @@ func (v *Verifier) readSegments(q Question, segments [][]byte, check func([]proo
 			}
 		}
 		// Short segments share a pairing check. A forger cannot make much pile up unchecked.
-		unchecked = append(unchecked, runs...)
-		if i == len(segments)-1 || len(unchecked) >= maxUnchecked {
-			if err := check(unchecked); err != nil {
+		waiting = append(waiting, runs...)
+		if i == len(segments)-1 || len(waiting) >= maxUnchecked {
+			if err := check(waiting); err != nil {
 				return nil, err
 			}
-			unchecked = nil
+			waiting = nil
 		}
 	}
 	return r, nil
@@ -145,19 +159,22 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 	if n := len(r.Shards); n == 0 || r.Shards[n-1].Number != run.Shard {
 		r.Shards = append(r.Shards, shardOf(run))
 	}
-	r.Pages = append(r.Pages, Page{Shard: shardOf(run), Slot: run.Slot})
+	r.Pages = append(r.Pages, Page{Shard: shardOf(run), Slot: run.Slot, Lo: r.Next, Hi: r.Next})
 	shown := &r.Pages[len(r.Pages)-1]
-	for i := range run.Cells {
+	cells, advance := slices.All(run.Cells), r.ascend
+	if q.Descending {
+		cells, advance = slices.Backward(run.Cells), r.descend
+	}
+	for i := range cells {
 		if r.Complete || q.filled(r) {
 			return invalid("the range proof goes on past its end")
 		}
 		cell := &run.Cells[i]
-		if err := checkHolds(run, cell, r.Next); err != nil {
+		lo, hi, err := advance(q, run, cell)
+		if err != nil {
 			return err
 		}
-		// A cell is believed only inside its shard's deed (condition 4).
-		reach := page.MinBound(page.MinBound(cell.Hi, run.DeedHi), q.End)
-		wanted := len(cell.Key) > 0 && page.Within(cell.Key, r.Next, reach)
+		wanted := len(cell.Key) > 0 && page.Within(cell.Key, lo, hi)
 		if cell.HasValue != (wanted && !q.KeysOnly) {
 			return invalid("the range proof lacks a value, or has one that was not asked for")
 		}
@@ -165,10 +182,35 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 			r.Records = append(r.Records, Record{Key: cell.Key, Value: cell.Value, ValueHash: cell.ValueHash})
 			shown.Records++
 		}
-		r.Next, shown.Hi = reach, reach
-		if bytes.Equal(reach, q.End) {
-			r.Complete, r.Next = true, nil
+		if q.Descending {
+			shown.Lo = lo
+		} else {
+			shown.Hi = hi
 		}
 	}
 	return nil
+}
+
+// ascend moves r.Next up through cell, and returns the keys that it passed. A cell
+// is believed only inside its shard's deed (condition 4).
+func (r *Range) ascend(q Question, run *proof.Run, cell *proof.Cell) (lo, hi []byte, err error) {
+	lo, hi = r.Next, page.MinBound(page.MinBound(cell.Hi, run.DeedHi), q.End)
+	r.moveTo(hi, q.End)
+	return lo, hi, checkHolds(run, cell, lo)
+}
+
+// descend is ascend for the other direction, in which r.Next is an upper bound.
+func (r *Range) descend(q Question, run *proof.Run, cell *proof.Cell) (lo, hi []byte, err error) {
+	lo, hi = page.MaxKey(page.MaxKey(cell.Lo, run.DeedLo), q.Start), r.Next
+	r.moveTo(lo, q.Start)
+	if !page.Below(lo, hi) || !bytes.Equal(page.MinBound(page.MinBound(cell.Hi, run.DeedHi), hi), hi) {
+		return nil, nil, invalid("the proof shows another part of the key space, or one outside shard %d's deed", run.Shard)
+	}
+	return lo, hi, nil
+}
+
+func (r *Range) moveTo(next, last []byte) {
+	if r.Next = next; bytes.Equal(next, last) {
+		r.Complete, r.Next = true, nil
+	}
 }

@@ -1,13 +1,23 @@
 package verify
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
 
-const receiptMagic = "shardroot receipt 1\n"
+const (
+	receiptMagic     = "shardroot receipt 1\n"
+	manyReceiptMagic = "shardroot keys receipt 1\n"
+)
+
+// The flags of a receipt's range.
+const (
+	flagKeysOnly uint8 = 1 << iota
+	flagDescending
+)
 
 // A Receipt is a question and its proof, saved so that anyone with the registry
 // key can check them offline at any later time.
@@ -18,14 +28,20 @@ type Receipt struct {
 	Key        []byte   // the key asked about, or empty if a range was
 	Question   Question // the range asked about, if Key is empty
 	Proofs     [][]byte // the key's one proof, or the range's segments
+
+	// Keys, unless empty, are the many keys asked about. They and their Parts take
+	// the place of Key, Question and Proofs.
+	Keys  [][]byte
+	Parts []Part
 }
 
 // A Claim is what a receipt shows.
 type Claim struct {
-	Root   Root
-	Signed *SignedRoot // nil if the caller supplied the root
-	Answer *Answer     // if the receipt is about a key
-	Range  *Range      // if it is about a range
+	Root    Root
+	Signed  *SignedRoot // nil if the caller supplied the root
+	Answer  *Answer     // if the receipt is about a key
+	Range   *Range      // if it is about a range
+	Answers []Answer    // if it is about many keys, in their order
 }
 
 // ParseReceipt parses the output of [Receipt.Bytes] and checks nothing more. The
@@ -36,7 +52,11 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 		return nil, invalid("the file is damaged, or is not a receipt")
 	}
 	r := new(Receipt)
-	if err := codec.Decode(body, codec.Func(r.walk)); err != nil {
+	walk := r.walk
+	if bytes.HasPrefix(body, []byte(manyReceiptMagic)) {
+		walk = r.walkMany
+	}
+	if err := codec.Decode(body, codec.Func(walk)); err != nil {
 		return nil, invalid("receipt: %w", err)
 	}
 	return r, nil
@@ -44,7 +64,11 @@ func ParseReceipt(data []byte) (*Receipt, error) {
 
 // Bytes encodes r as a file.
 func (r *Receipt) Bytes() []byte {
-	body := codec.Append(nil, codec.Func(r.walk))
+	walk := r.walk
+	if len(r.Keys) > 0 {
+		walk = r.walkMany
+	}
+	body := codec.Append(nil, codec.Func(walk))
 	return append(body, checksum(body)...)
 }
 
@@ -58,7 +82,7 @@ func checksum(body []byte) []byte {
 }
 
 // CheckReceipt returns what r shows under the signed root that it holds. The
-// receipt chooses the question, so the caller must look at r.Key or r.Question.
+// receipt chooses the question, so the caller must look at r.Key, r.Keys or r.Question.
 func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 	if len(r.SignedRoot) == 0 {
 		return nil, invalid("the receipt holds no signed root, so its root must be given")
@@ -78,6 +102,13 @@ func (v *Verifier) CheckReceipt(r *Receipt) (*Claim, error) {
 // CheckReceiptAt returns what r shows under a root that the caller trusts. It
 // ignores r.SignedRoot.
 func (v *Verifier) CheckReceiptAt(root Root, r *Receipt) (*Claim, error) {
+	if len(r.Keys) > 0 {
+		answers, err := v.CheckMany(root, r.Keys, r.Parts)
+		if err != nil {
+			return nil, err
+		}
+		return &Claim{Root: root, Answers: answers}, nil
+	}
 	if len(r.Key) == 0 {
 		records, err := v.CheckRange(root, r.Question, r.Proofs)
 		if err != nil {
@@ -103,10 +134,37 @@ func (r *Receipt) walk(c *codec.C) {
 		c.Bytes(&q.Start)
 		c.Bytes(&q.End)
 		codec.Int(c, &q.Limit)
-		c.Bool(&q.KeysOnly)
+		q.walkFlags(c)
 		if err := q.Validate(); err != nil {
 			c.Fail(err.Error())
 		}
 	}
 	codec.Each(c, &r.Proofs, (*codec.C).Bytes)
+}
+
+func (q *Question) walkFlags(c *codec.C) {
+	var flags uint8
+	if q.KeysOnly {
+		flags |= flagKeysOnly
+	}
+	if q.Descending {
+		flags |= flagDescending
+	}
+	if codec.Uint(c, &flags); flags > flagKeysOnly|flagDescending {
+		c.Fail("unknown flags")
+	} else if c.Decoding() {
+		q.KeysOnly, q.Descending = flags&flagKeysOnly != 0, flags&flagDescending != 0
+	}
+}
+
+func (r *Receipt) walkMany(c *codec.C) {
+	c.Magic(manyReceiptMagic)
+	c.Bytes(&r.SignedRoot)
+	if codec.Each(c, &r.Keys, (*codec.C).Bytes); len(r.Keys) == 0 {
+		c.Fail("no keys")
+	}
+	codec.Each(c, &r.Parts, func(c *codec.C, p *Part) {
+		codec.Each(c, &p.Indexes, codec.Int[int])
+		c.Bytes(&p.Proof)
+	})
 }

@@ -44,10 +44,13 @@ type (
 		NewerRoot     hexBytes   `json:"newer_root,omitempty"`
 		Shard         uint32     `json:"shard,omitempty"`
 		Key           hexBytes   `json:"key,omitempty"`
+		Keys          []hexBytes `json:"keys,omitempty"`
+		Indexes       [][]int    `json:"indexes,omitempty"`
 		Start         hexBytes   `json:"start,omitempty"`
 		End           hexBytes   `json:"end,omitempty"`
 		Limit         int        `json:"limit,omitempty"`
 		KeysOnly      bool       `json:"keys_only,omitempty"`
+		Descending    bool       `json:"descending,omitempty"`
 		OlderSize     uint64     `json:"older_size,omitempty"`
 		OlderHash     hexBytes   `json:"older_hash,omitempty"`
 		NewerSize     uint64     `json:"newer_size,omitempty"`
@@ -59,18 +62,19 @@ type (
 		Want          *result    `json:"want"`
 	}
 	result struct {
-		Epoch      *uint64  `json:"epoch,omitempty"`
-		Root       hexBytes `json:"root,omitempty"`
-		TimeMillis int64    `json:"time_ms,omitempty"`
-		Present    *bool    `json:"present,omitempty"`
-		Value      hexBytes `json:"value,omitempty"`
-		Records    []record `json:"records,omitempty"`
-		Complete   *bool    `json:"complete,omitempty"`
-		Next       hexBytes `json:"next,omitempty"`
-		SlotBase   hexBytes `json:"h,omitempty"`
-		DeedBase   hexBytes `json:"g,omitempty"`
-		Digest     hexBytes `json:"v,omitempty"`
-		Deed       hexBytes `json:"d,omitempty"`
+		Epoch      *uint64   `json:"epoch,omitempty"`
+		Root       hexBytes  `json:"root,omitempty"`
+		TimeMillis int64     `json:"time_ms,omitempty"`
+		Present    *bool     `json:"present,omitempty"`
+		Value      hexBytes  `json:"value,omitempty"`
+		Answers    []*result `json:"answers,omitempty"`
+		Records    []record  `json:"records,omitempty"`
+		Complete   *bool     `json:"complete,omitempty"`
+		Next       hexBytes  `json:"next,omitempty"`
+		SlotBase   hexBytes  `json:"h,omitempty"`
+		DeedBase   hexBytes  `json:"g,omitempty"`
+		Digest     hexBytes  `json:"v,omitempty"`
+		Deed       hexBytes  `json:"d,omitempty"`
 	}
 	record struct {
 		Key       hexBytes `json:"key"`
@@ -86,6 +90,9 @@ func resultOf(c *verify.Claim) *result {
 	}
 	if a := c.Answer; a != nil {
 		r.Present, r.Value = &a.Present, a.Value
+	}
+	for _, a := range c.Answers {
+		r.Answers = append(r.Answers, resultOf(&verify.Claim{Answer: &a}))
 	}
 	if c.Range != nil {
 		r.Complete, r.Next = &c.Range.Complete, c.Range.Next
@@ -107,13 +114,16 @@ func (c vector) run(v *verify.Verifier) (*result, error) {
 	for _, p := range c.Proofs {
 		proofs = append(proofs, p)
 	}
-	q := verify.Question{Start: c.Start, End: c.End, Limit: c.Limit, KeysOnly: c.KeysOnly}
+	q := verify.Question{Start: c.Start, End: c.End, Limit: c.Limit, KeysOnly: c.KeysOnly, Descending: c.Descending}
 	claim := new(verify.Claim)
 	var err error
 	switch c.Kind {
 	case "key":
 		claim.Answer = new(verify.Answer)
 		*claim.Answer, err = v.CheckKey(verify.Root(c.Root), c.Key, proofs[0])
+	case "keys":
+		keys, parts := c.many()
+		claim.Answers, err = v.CheckMany(verify.Root(c.Root), keys, parts)
 	case "range":
 		claim.Range, err = v.CheckRange(verify.Root(c.Root), q, proofs)
 	case "segment":
@@ -226,6 +236,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"values":        {small, primitiveVectors()},
 		"keys":          {small, keyVectors()},
 		"ranges":        {small, rangeVectors()},
+		"descending":    {small, descendingVectors()},
+		"many":          {small, manyVectors()},
 		"shards":        {small, shardVectors()},
 		"roots":         {small, rootVectors()},
 		"registry-keys": {small, registryKeyVectors()},

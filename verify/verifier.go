@@ -100,18 +100,31 @@ func (v *Verifier) UncheckedKey(key, p []byte) (Answer, error) {
 
 // readKey returns the run in p if it would settle key, were it under the root.
 func (v *Verifier) readKey(key, p []byte) (*proof.Run, error) {
-	if len(key) == 0 || len(key) > page.MaxKeyBytes {
-		return nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), page.MaxKeyBytes)
+	if err := ValidateKey(key); err != nil {
+		return nil, err
 	}
 	r, err := proof.ParseKey(p, v.key.params.Shape, key)
 	if err != nil {
 		return nil, invalid("%w", err)
 	}
+	return r, checkSettles(r, key)
+}
+
+// ValidateKey returns why no record can have key, or nil.
+func ValidateKey(key []byte) error {
+	if len(key) == 0 || len(key) > page.MaxKeyBytes {
+		return fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), page.MaxKeyBytes)
+	}
+	return nil
+}
+
+// checkSettles returns nil if r's one cell shows key's record or its absence.
+func checkSettles(r *proof.Run, key []byte) error {
 	cell := &r.Cells[0]
 	if !cell.HasValue && bytes.Equal(cell.Key, key) {
-		return nil, invalid("an absence proof shows the key itself")
+		return invalid("an absence proof shows the key itself")
 	}
-	return r, checkHolds(r, cell, key)
+	return checkHolds(r, cell, key)
 }
 
 func answerOf(r *proof.Run) Answer {

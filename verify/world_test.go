@@ -157,14 +157,15 @@ func (w *world) prove(key string) []byte {
 	return w.proveWith(w.opened(w.find([]byte(key))), []byte(key))
 }
 
-// segment answers q from the shard that owns q.Start, from at most the given number of pages.
+// segment answers q from the shard where it begins, from at most the given number of pages.
 func (w *world) segment(q verify.Question, pages int) []byte {
-	s, first := w.find(q.Start)
+	s, first := w.find(proof.Question(q).First())
 	var opened []proof.Opened
-	for i := first; i < min(first+pages, len(s.pages)); i++ {
+	step := map[bool]int{false: 1, true: -1}[q.Descending]
+	for i := first; i >= 0 && i < len(s.pages) && len(opened) < pages; i += step {
 		opened = append(opened, *w.opened(s, i))
 	}
-	q.End = page.MinBound(q.End, s.hi) // The overreaching shard, too, stops at its deed here.
+	q.Start, q.End = page.MaxKey(q.Start, s.lo), page.MinBound(q.End, s.hi) // The overreaching shard, too, stops at its deed here.
 	return must(proof.AppendRange(nil, opened, proof.Question(q), w.value))
 }
 

@@ -20,6 +20,13 @@ export type KeyAnswer =
   | { key: Uint8Array; present: true; value: Uint8Array }
   | { key: Uint8Array; present: false; value?: undefined };
 
+/** A proof about some of a list of keys. */
+export interface Part {
+  /** The keys' places in the list, in the order of the proof. */
+  indexes: number[];
+  proof: Uint8Array;
+}
+
 /** Asks for the records in [start, end). */
 export interface RangeQuestion {
   start: Uint8Array;
@@ -28,6 +35,8 @@ export interface RangeQuestion {
   /** The most records to return; 0 for no limit. */
   limit: number;
   keysOnly: boolean;
+  /** The records come greatest first, so the limit keeps the last of the range. */
+  descending?: boolean;
 }
 
 /** A record in a range. */
@@ -39,7 +48,7 @@ export interface RangeRecord {
   valueHash: Uint8Array;
 }
 
-/** All the records in [start, end) if complete, and otherwise all those in [start, next). */
+/** All the records in [start, end) if complete, and otherwise all those in [start, next), or [next, end) if descending. */
 export type RangeAnswer = { question: RangeQuestion; records: RangeRecord[] } & (
   | { complete: true; next?: undefined }
   | { complete: false; next: Uint8Array }

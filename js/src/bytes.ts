@@ -90,6 +90,11 @@ export function within(key: Uint8Array, span: Span): boolean {
   return compare(span.lo, key) <= 0 && below(key, span.hi);
 }
 
+/** Returns the greater of two keys or lower bounds. */
+export function greatest(a: Uint8Array, b: Uint8Array): Uint8Array {
+  return compare(a, b) < 0 ? b : a;
+}
+
 /** Returns the lesser of two upper bounds. */
 export function leastBound(a: Uint8Array, b: Uint8Array): Uint8Array {
   return a.length > 0 && below(a, b) ? a : b;

@@ -1,14 +1,15 @@
 import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
-import { type BytesOrText, compare, EMPTY, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
+import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1 } from "./curve.js";
 import { must, StaleRootError } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
 import type { Connection, Query } from "./http.js";
+import { ManyRead } from "./manyread.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { checkOptions, type Kinds } from "./options.js";
 import { faultOf, RangeScan } from "./range.js";
-import { encodeReceipt, type Receipt } from "./receipt.js";
+import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
 import { Verifier } from "./verifier.js";
@@ -54,6 +55,8 @@ export interface RangeOptions extends ReadOptions {
   /** The most records to return; 0 for all of them. The default is 1,000. */
   limit?: number;
   keysOnly?: boolean;
+  /** Start at the greatest key, so that the limit keeps the last records. */
+  descending?: boolean;
 }
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
@@ -61,7 +64,7 @@ const CLIENT_OPTIONS: Kinds<ClientOptions> = {
   nodes: "object", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function",
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "object" };
-const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes", start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean" };
+const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes", start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean", descending: "boolean" };
 
 /** What backs an answer. */
 export interface Proven {
@@ -81,9 +84,15 @@ function prefixEnd(prefix: Uint8Array): Uint8Array {
   return prefix.slice(0, length).map((byte, i) => (i === length - 1 ? byte + 1 : byte));
 }
 
-function questionOf({ prefix, start, end, limit = DEFAULT_RANGE_RECORDS, keysOnly = false }: RangeOptions): RangeQuestion {
+function keyOf(key: BytesOrText): Uint8Array {
+  const bytes = toBytes(key);
+  if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
+  return bytes;
+}
+
+function questionOf({ prefix, start, end, limit = DEFAULT_RANGE_RECORDS, keysOnly = false, descending = false }: RangeOptions): RangeQuestion {
   const [within, lo, hi] = [toBytes(prefix ?? EMPTY), toBytes(start ?? EMPTY), toBytes(end ?? EMPTY)];
-  const question = { start: compare(lo, within) < 0 ? within : lo, end: leastBound(hi, prefixEnd(within)), limit, keysOnly };
+  const question = { start: greatest(lo, within), end: leastBound(hi, prefixEnd(within)), limit, keysOnly, descending };
   const fault = limit > Number.MAX_SAFE_INTEGER ? "use a limit of 0 for all the records" : faultOf(question);
   if (fault !== undefined) throw new RangeError(fault);
   return question;
@@ -94,11 +103,12 @@ function headerOf({ header }: TrustedRoot): Header {
   return { ...header, root: header.root.slice() };
 }
 
-function proven(root: TrustedRoot, question: Receipt["question"], proofs: Uint8Array[]): Proven {
+function proven(root: TrustedRoot, evidence: Evidence): Proven {
+  const proofs = "keys" in evidence ? evidence.parts.map((part) => part.proof) : evidence.proofs;
   return {
     header: headerOf(root),
     proofBytes: proofs.reduce((total, proof) => total + proof.length, 0),
-    receipt: () => encodeReceipt({ signedRoot: root.signedRoot, question, proofs }),
+    receipt: () => encodeReceipt({ signedRoot: root.signedRoot, ...evidence }),
   };
 }
 
@@ -140,28 +150,31 @@ export class Client {
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
     checkOptions(options, READ_OPTIONS);
-    const when = this.when(options);
-    return this.nodes.ask(options.signal, async (node) => {
-      if (when.epoch !== undefined) return headerOf(await this.log.rootAt(node, when.epoch));
-      const root = await this.log.fetch(node, when);
-      this.checkEpoch(root.header, when);
-      return headerOf(root);
-    });
+    return headerOf(await this.trustedRoot(options));
   }
 
   /** Proves a key's record, or its absence. */
   async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
     checkOptions(options, READ_OPTIONS);
-    const bytes = toBytes(key);
-    if (bytes.length < 1 || bytes.length > MAX_KEY_BYTES) throw new RangeError("a key is 1 to 1,024 bytes");
+    const bytes = keyOf(key);
     const when = this.when(options);
     return this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
-      return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, bytes, [proof]) };
+      return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
     });
   }
 
-  /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next` at `header.epoch`. */
+  /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
+  async getMany(keys: readonly BytesOrText[], options: ReadOptions = {}): Promise<{ answers: KeyAnswer[] } & Proven> {
+    checkOptions(options, READ_OPTIONS);
+    if (!Array.isArray(keys) || keys.length === 0) throw new RangeError("give an array of at least one key");
+    const bytes = Array.from(keys, keyOf);
+    const root = await this.trustedRoot(options);
+    const { answers, parts } = await new ManyRead(this.nodes, this.verifier.scheme, root.header, bytes, options.signal).run();
+    return { answers, ...proven(root, { keys: bytes, parts }) };
+  }
+
+  /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
     checkOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
@@ -173,6 +186,7 @@ export class Client {
           start_hex: toHex(rest.start),
           end_hex: toHex(rest.end),
           limit: Math.min(rest.limit || SEGMENT_RECORDS, SEGMENT_RECORDS),
+          descending: rest.descending ? 1 : undefined,
           keys_only: rest.keysOnly ? 1 : undefined,
         };
         const { root, proof } = await this.fetchProof(node, "range", query, when);
@@ -182,7 +196,17 @@ export class Client {
       });
     const root = await addSegment(question, this.when(options));
     for (let rest = scan.rest; rest; rest = scan.rest) await addSegment(rest, { epoch: root.header.epoch });
-    return { ...scan.answer, ...proven(root, question, segments) };
+    return { ...scan.answer, ...proven(root, { question, proofs: segments }) };
+  }
+
+  private trustedRoot(options: ReadOptions): Promise<TrustedRoot> {
+    const when = this.when(options);
+    return this.nodes.ask(options.signal, async (node) => {
+      if (when.epoch !== undefined) return this.log.rootAt(node, when.epoch);
+      const root = await this.log.fetch(node, when);
+      this.checkEpoch(root.header, when);
+      return root;
+    });
   }
 
   private when({ epoch, minEpoch }: ReadOptions): When {

@@ -148,15 +148,32 @@ export function samePoint(a: G1, b: G1): boolean {
 /** A point with its weight, which may be any integer. */
 export type Term = readonly [bigint, G1];
 
-/** Adds up 1 to 256 terms; the library keeps them on its fixed stack. */
+/** Returns minus point. */
+export function negate(point: G1): G1 {
+  return mcl.neg(point);
+}
+
+/** The library keeps the terms of one sum on its fixed stack. */
+const MAX_TERMS = 256;
+
+/** Adds up terms. */
 export function sum(terms: readonly Term[]): G1 {
-  const scalars = terms.map(([weight]) => {
-    const scalar = new mcl.Fr();
-    scalar.setStr(((weight < 0n ? -weight : weight) % R).toString(16), 16);
-    return scalar;
-  });
-  const points = terms.map(([weight, point]) => (weight < 0n ? mcl.neg(point) : point));
-  return mcl.mulVec(points, scalars);
+  let total = new mcl.G1();
+  const weighted: Term[] = [];
+  for (const term of terms) {
+    if (term[0] === 1n) total = mcl.add(total, term[1]);
+    else weighted.push(term);
+  }
+  for (let at = 0; at < weighted.length; at += MAX_TERMS) {
+    const some = weighted.slice(at, at + MAX_TERMS);
+    const scalars = some.map(([weight]) => {
+      const scalar = new mcl.Fr();
+      scalar.setStr(((weight < 0n ? -weight : weight) % R).toString(16), 16);
+      return scalar;
+    });
+    total = mcl.add(total, mcl.mulVec(some.map(([weight, point]) => (weight < 0n ? mcl.neg(point) : point)), scalars));
+  }
+  return total;
 }
 
 // Lines live in WebAssembly memory, which the garbage collector does not manage.

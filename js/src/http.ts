@@ -1,7 +1,8 @@
 // One request to one untrusted node, bounded in time and size.
 
 import { base64 } from "@scure/base";
-import { concat, fromHex } from "./bytes.js";
+import { concat, fromHex, HASH_BYTES } from "./bytes.js";
+import { Reader } from "./encoding.js";
 import { must, RefusedError, VerificationError } from "./errors.js";
 
 /** Room for the largest proof, and for its records again as escaped JSON text. */
@@ -48,6 +49,17 @@ export class Reply {
   }
 }
 
+/** Returns a reader of what follows the head of a binary reply. The caller has the root that it named. */
+export function afterHead(body: Uint8Array): Reader {
+  const r = new Reader(body, MAX_REPLY_BYTES);
+  must(r.u8() === 1, "the reply is not of version 1");
+  r.varint("the epoch");
+  r.varint("the map's version");
+  r.bytes("the signed root");
+  r.list("hashes", () => r.fixed(HASH_BYTES));
+  return r;
+}
+
 function decoded<T>(what: string, decode: () => T): T {
   try {
     return decode();
@@ -90,20 +102,20 @@ export class Connection {
 
   /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
   async get(path: string, query: Query): Promise<Reply> {
-    const target = new URL(`${this.url}/v1/${path}`);
-    for (const [name, value] of Object.entries(query)) {
-      if (value !== undefined) target.searchParams.set(name, String(value));
-    }
-    const body = await this.send(target, {});
+    const body = await this.send(path, query, {});
     return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
   }
 
   /** Posts bytes to a path under /v1, and returns those of the reply. It throws as `get` does. */
-  post(path: string, body: Uint8Array): Promise<Uint8Array> {
-    return this.send(new URL(`${this.url}/v1/${path}`), { method: "POST", body: body.slice() });
+  post(path: string, body: Uint8Array, query: Query = {}): Promise<Uint8Array> {
+    return this.send(path, query, { method: "POST", body: body.slice() });
   }
 
-  private async send(target: URL, init: RequestInit): Promise<Uint8Array> {
+  private async send(path: string, query: Query, init: RequestInit): Promise<Uint8Array> {
+    const target = new URL(`${this.url}/v1/${path}`);
+    for (const [name, value] of Object.entries(query)) {
+      if (value !== undefined) target.searchParams.set(name, String(value));
+    }
     const request = new AbortController();
     const abort = () => {
       request.abort(new Error(`no reply within ${this.timeoutMs} ms`));

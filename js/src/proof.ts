@@ -25,25 +25,30 @@ function readOpening(r: Reader, levels: number): Opening {
 
 /** Makes every check of a record or absence proof but that of its opening. */
 export function readKeyProof(scheme: Scheme, key: Uint8Array, proof: Uint8Array): { claim: Claim; answer: KeyAnswer } {
-  must(key.length >= 1 && key.length <= MAX_KEY_BYTES, "a key is 1 to 1,024 bytes");
   const r = new Reader(proof, MAX_PROOF_BYTES);
   const format = r.u8();
   must(format === RECORD || format === ABSENCE, "this is not a record or absence proof of version 1");
   const position = scheme.readPosition(r);
   const opening = readOpening(r, scheme.levels);
   const deed = { lo: r.near(key), hi: r.near(key) };
+  const shown = readCell(r, scheme, key, format === RECORD, { ...position, deed, opening });
+  r.end();
+  return shown;
+}
+
+/** Reads the cell that settles key, and its path, in the page at place. */
+export function readCell(r: Reader, scheme: Scheme, key: Uint8Array, present: boolean, place: Omit<Claim, "digest">): { claim: Claim; answer: KeyAnswer } {
+  must(key.length >= 1 && key.length <= MAX_KEY_BYTES, "a key is 1 to 1,024 bytes");
   const span = { lo: r.near(key), hi: r.near(key) };
   const path = readPath(r, 1);
-  const value = format === RECORD ? r.bytes("the value", MAX_VALUE_BYTES) : undefined;
+  const value = present ? r.bytes("the value", MAX_VALUE_BYTES) : undefined;
   const record = value ? { key, valueHash: hash(value) } : { key: r.near(key), valueHash: r.fixed(HASH_BYTES) };
-  r.end();
 
-  must(within(key, deed), "the shard does not own the key");
+  must(within(key, place.deed), "the shard does not own the key");
   must(within(key, span), "the cell does not cover the key");
-  must(format === RECORD || !equal(record.key, key), "the absence proof shows the key itself");
-  const digest = pageDigest(scheme.id, position, [{ ...span, ...record }], path);
+  must(present || !equal(record.key, key), "the absence proof shows the key itself");
   return {
-    claim: { ...position, deed, digest, opening },
+    claim: { ...place, digest: pageDigest(scheme.id, place, [{ ...span, ...record }], path) },
     answer: value ? { key, present: true, value } : { key, present: false },
   };
 }

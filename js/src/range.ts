@@ -2,7 +2,7 @@
 
 import type { RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
 import {
-  below, compare, EMPTY, equal, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, within,
+  below, compare, EMPTY, equal, greatest, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, type Span, within,
 } from "./bytes.js";
 import { type G1, samePoint } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
@@ -81,20 +81,25 @@ function readSegment(scheme: Scheme, segment: Uint8Array): Run[] {
   return runs;
 }
 
+/** Returns the part of wanted that lies in all of spans. A cell counts only inside its shard's deed (condition 4). */
+function overlap(spans: readonly Span[], wanted: Span): Span {
+  return spans.reduce((both, { lo, hi }) => ({ lo: greatest(both.lo, lo), hi: leastBound(both.hi, hi) }), wanted);
+}
+
 /** Follows a range through its segments. A segment that fails leaves the scan as it was. */
 export class RangeScan {
   private readonly records: RangeRecord[] = [];
-  /** Where the part not yet proven starts; undefined once the answer is complete. */
+  /** Where the part not yet proven starts, or ends if descending; undefined once the answer is complete. */
   private next: Uint8Array | undefined;
 
   constructor(
     private readonly scheme: Scheme,
     private readonly question: RangeQuestion,
   ) {
-    checkOptions(question, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean" });
+    checkOptions(question, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean", descending: "boolean" });
     const fault = faultOf(question);
     must(fault === undefined, fault ?? "");
-    this.next = question.start;
+    this.next = question.descending ? question.end : question.start;
   }
 
   /** What the segments so far have shown. */
@@ -107,7 +112,7 @@ export class RangeScan {
   get rest(): RangeQuestion | undefined {
     const { question, records, next } = this;
     if (!next || this.reachesLimit(0)) return undefined;
-    return { ...question, start: next, limit: question.limit && question.limit - records.length };
+    return { ...question, ...(question.descending ? { end: next } : { start: next }), limit: question.limit && question.limit - records.length };
   }
 
   private reachesLimit(more: number): boolean {
@@ -116,22 +121,22 @@ export class RangeScan {
 
   /** Checks the next segment against root, and adds its records. */
   add(root: G1, segment: Uint8Array): void {
-    const { end, keysOnly } = this.question;
-    const runs = readSegment(this.scheme, segment);
+    const { start, end, keysOnly, descending } = this.question;
+    const inOrder = <T>(items: T[]) => (descending ? items.reverse() : items);
+    const runs = inOrder(readSegment(this.scheme, segment));
     const found: RangeRecord[] = [];
     let next = this.next;
     for (const { deed, cells } of runs) {
-      for (const cell of cells) {
+      for (const cell of inOrder(cells)) {
         must(next !== undefined && !this.reachesLimit(found.length), "the proof goes on past its answer");
-        must(within(next, deed), "a shard does not own the keys that it answers for");
-        must(within(next, cell), "the proof leaves a gap");
-        // A page counts only as far as its shard's deed reaches (condition 4).
-        const reach = leastBound(leastBound(cell.hi, deed.hi), end);
+        const passed: Span = overlap([deed, cell], descending ? { lo: start, hi: next } : { lo: next, hi: end });
+        const [from, reach] = descending ? [passed.hi, passed.lo] : [passed.lo, passed.hi];
+        must(equal(from, next) && below(passed.lo, passed.hi), "the proof leaves a gap, or a shard answers for keys that it does not own");
         const { key, value, valueHash } = cell;
-        const wanted = key.length > 0 && within(key, { lo: next, hi: reach });
+        const wanted = key.length > 0 && within(key, passed);
         must((value !== undefined) === (wanted && !keysOnly), "the proof has other values than were asked for");
         if (wanted) found.push({ key, value, valueHash });
-        next = equal(reach, end) ? undefined : reach;
+        next = equal(reach, descending ? start : end) ? undefined : reach;
       }
     }
     this.scheme.checkClaims(root, runs);

@@ -3,9 +3,9 @@
 import { concat, fromHex, type Span, toBytes, toHex, uint } from "./bytes.js";
 import {
   decodeG2, type G1, G2_BYTES, G2_GENERATOR_HEX, hashToG1, hashToScalar,
-  type Lines, pairingsCancel, prepare, randomWeight, sum, type Term,
+  type Lines, negate, pairingsCancel, prepare, randomWeight, sum, type Term,
 } from "./curve.js";
-import type { Reader } from "./encoding.js";
+import { type Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
 
 const ID_BYTES = 32;
@@ -58,6 +58,8 @@ export class Scheme {
   readonly id: Uint8Array;
   /** The number of digits in a position, k. */
   readonly levels: number;
+  /** The number of slots in a shard. */
+  readonly slots: number;
   readonly top: readonly number[];
   private readonly lower: readonly number[];
   private readonly lcm: bigint;
@@ -76,6 +78,7 @@ export class Scheme {
     this.top = radices();
     this.lower = radices();
     this.levels = this.top.length + this.lower.length;
+    this.slots = product(this.lower);
     this.lcm = 1n;
     for (let n = 2n; n < Math.max(...this.top, ...this.lower); n++) this.lcm *= n / gcd(this.lcm, n);
 
@@ -90,32 +93,57 @@ export class Scheme {
 
   /** Reads a shard and a slot, and checks their ranges (condition 2). */
   readPosition(r: Reader): Position {
-    return { shard: r.varint("the shard", product(this.top) - 1), slot: r.varint("the slot", product(this.lower) - 1) };
+    return { shard: r.varint("the shard", product(this.top) - 1), slot: r.varint("the slot", this.slots - 1) };
   }
 
-  private digits({ shard, slot }: Position): number[] {
+  /** Returns a position's digits, top first. */
+  digits({ shard, slot }: Position): number[] {
     return [...digitsOf(shard, this.top), ...digitsOf(slot, this.lower)];
   }
 
-  /** Returns the bases h and g and the deed d behind a claim. */
-  basesOf(claim: Claim): { h: G1; g: G1; d: bigint } {
-    const digits = Uint8Array.from(this.digits(claim));
-    const { lo, hi } = claim.deed;
-    return {
-      h: hashToG1(concat([this.id, digits]), SLOT_DOMAIN),
-      g: hashToG1(concat([this.id, digits.subarray(0, this.top.length)]), DEED_DOMAIN),
-      d: hashToScalar(toBytes("shardroot deed 1"), this.id, uint(2, lo.length), lo, hi),
-    };
+  /** Returns the base h of a slot. */
+  slotBase(position: Position): G1 {
+    return hashToG1(concat([this.id, Uint8Array.from(this.digits(position))]), SLOT_DOMAIN);
   }
 
-  /** Checks the openings of 1 to 256 claims with one multi-pairing. */
+  /** Returns the base g of a shard's deed. */
+  deedBase(shard: number): G1 {
+    return hashToG1(concat([this.id, Uint8Array.from(digitsOf(shard, this.top))]), DEED_DOMAIN);
+  }
+
+  /** Returns the deed d of a range. */
+  deed({ lo, hi }: Span): bigint {
+    return hashToScalar(toBytes("shardroot deed 1"), this.id, uint(2, lo.length), lo, hi);
+  }
+
+  /**
+   * Checks the openings of claims with one multi-pairing. It adds their equations under
+   * weights drawn now, after the proofs have arrived (condition 5). A point or base that
+   * several claims share is then multiplied once, by the sum of their weights.
+   */
   checkClaims(root: G1, claims: readonly Claim[]): void {
-    const equations = claims.map((claim) => {
-      const { h, g, d } = this.basesOf(claim);
-      const rest = sum([[1n, root], [-claim.digest, h], [-d, g]]);
-      return this.equation(rest, this.digits(claim), claim.opening);
-    });
-    must(this.holds(equations.length === 1 ? nth(equations, 0) : combine(equations)), "the opening does not match the root");
+    const { slots } = this;
+    const [opened, deeds, bs] = [new Weights<number>(), new Weights<number>(), new Weights<G1>()];
+    const levels = [...this.top, ...this.lower].map((radix) => repeat(radix, () => new Weights<G1>()));
+    let total = 0n;
+    for (const [n, claim] of claims.entries()) {
+      const weight = n === 0 ? 1n : randomWeight();
+      total += weight;
+      opened.add(claim.shard * slots + claim.slot, -weight * claim.digest);
+      deeds.add(claim.shard, -weight * this.deed(claim.deed));
+      bs.add(claim.opening.b, weight);
+      for (const [i, digit] of this.digits(claim).entries()) nth(nth(levels, i), digit).add(nth(claim.opening.a, i), weight);
+    }
+    const rest = sum([
+      [total, root],
+      ...opened.terms((at) => this.slotBase({ shard: Math.floor(at / slots), slot: at % slots })),
+      ...deeds.terms((shard) => this.deedBase(shard)),
+    ]);
+    // Each A_i is needed under its weight, and under that times its digit. Adding up
+    // the points of each digit first gives both for the price of one.
+    const byDigit = levels.map((level) => level.flatMap((points, digit): Term[] => (points.size ? [[BigInt(digit), sum(points.terms(itself))]] : [])));
+    const a = byDigit.map((terms) => sum(terms.map(([, point]) => [1n, point])));
+    must(this.holds(rest, byDigit.flat(), { a, b: sum(bs.terms(itself)) }), "the opening does not match the root");
   }
 
   /** Checks that two top openings of a shard open the roots' difference to nothing. */
@@ -123,33 +151,27 @@ export class Scheme {
     must(Number.isInteger(shard) && shard >= 0 && shard < product(this.top), "the shard is out of range");
     const minus = (x: G1, y: G1) => sum([[1n, x], [-1n, y]]);
     const opening = { a: newer.a.map((a, i) => minus(a, nth(older.a, i))), b: minus(newer.b, older.b) };
-    const equation = this.equation(minus(newer.root, older.root), digitsOf(shard, this.top), opening);
-    must(this.holds(equation), "the proofs do not show the shard unchanged");
+    const byDigit = digitsOf(shard, this.top).map((digit, i): Term => [BigInt(digit), nth(opening.a, i)]);
+    must(this.holds(minus(newer.root, older.root), byDigit, opening), "the proofs do not show the shard unchanged");
   }
 
-  private equation(rest: G1, digits: readonly number[], opening: Opening): Equation {
-    const terms = opening.a.map((a, i): Term => [-BigInt(nth(digits, i)), a]);
-    return { ...opening, left: sum([[-this.lcm, rest], ...terms]) };
-  }
-
-  private holds({ left, a, b }: Equation): boolean {
+  /** Reports whether opening opens rest to nothing. byDigit is each A_i with its digit. */
+  private holds(rest: G1, byDigit: readonly Term[], { a, b }: Opening): boolean {
+    const left = negate(sum([[this.lcm, rest], ...byDigit]));
     const levels = a.map((point, i) => [point, nth(this.aLines, i)] as const);
     return pairingsCancel([[left, this.bLines], [b, this.oneLines], ...levels]);
   }
 }
 
-/** An opening with the point that pairs with [b]_2, negated so that all the pairings cancel. */
-interface Equation extends Opening {
-  left: G1;
-}
+const itself = (point: G1) => point;
 
-/** Adds equations under weights drawn now, after the proof has arrived (condition 5). */
-function combine(equations: readonly Equation[]): Equation {
-  const weighted = equations.map((equation) => ({ weight: randomWeight(), equation }));
-  const column = (pick: (equation: Equation) => G1) => sum(weighted.map((w) => [w.weight, pick(w.equation)]));
-  return {
-    left: column((e) => e.left),
-    a: nth(equations, 0).a.map((_, i) => column((e) => nth(e.a, i))),
-    b: column((e) => e.b),
-  };
+/** A weight for each of some points, or for each of the names of some. */
+class Weights<T> extends Map<T, bigint> {
+  add(name: T, weight: bigint): void {
+    this.set(name, (this.get(name) ?? 0n) + weight);
+  }
+
+  terms(pointOf: (name: T) => G1): Term[] {
+    return Array.from(this, ([name, weight]) => [weight, pointOf(name)]);
+  }
 }

@@ -1,9 +1,10 @@
 import { base64 } from "@scure/base";
-import type { Checkpoint, Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
+import type { Checkpoint, Header, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, hash, toBytes, toHex } from "./bytes.js";
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
 import { must } from "./errors.js";
+import { checkParts } from "./many.js";
 import { readKeyProof, readShardProof } from "./proof.js";
 import { RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
@@ -22,7 +23,7 @@ export interface SignedRoot {
 }
 
 /** What a receipt shows. The receipt chose its own question, so show that with the answer. */
-export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range" } & RangeAnswer)) & {
+export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range" } & RangeAnswer) | { kind: "keys"; answers: KeyAnswer[] }) & {
   root: Uint8Array;
   /** Undefined if the caller supplied the root. */
   header: Header | undefined;
@@ -80,6 +81,13 @@ export class Verifier {
     return answer;
   }
 
+  /** Checks parts that together are about each of keys once, and returns the answers in the order of keys. */
+  checkMany(root: Uint8Array, keys: readonly BytesOrText[], parts: readonly Part[]): KeyAnswer[] {
+    const answers = checkParts(this.scheme, decodeG1(root), keys.map(toBytes), parts);
+    must(answers.size === keys.length, `${keys.length - answers.size} of the keys have no proof`);
+    return keys.map((_, i) => answers.get(i) as KeyAnswer);
+  }
+
   /** Checks a whole range proof: one that ends complete or at the question's limit. */
   checkRange(root: Uint8Array, question: RangeQuestion, segments: readonly Uint8Array[]): RangeAnswer {
     const scan = new RangeScan(this.scheme, question);
@@ -111,13 +119,15 @@ export class Verifier {
 
   /** Checks a saved receipt against root if one is given, and otherwise against the signed root inside it. */
   checkReceipt(receipt: Uint8Array, root?: Uint8Array): ReceiptAnswer {
-    const { signedRoot, question, proofs } = decodeReceipt(receipt);
+    const { signedRoot, ...saved } = decodeReceipt(receipt);
     let header: Header | undefined;
     if (!root) {
       must(signedRoot.length > 0, "the receipt holds no signed root, so checking it needs a root");
       header = this.checkSignedRoot(signedRoot).header;
       root = header.root;
     }
+    if ("keys" in saved) return { kind: "keys", answers: this.checkMany(root, saved.keys, saved.parts), root, header };
+    const { question, proofs } = saved;
     if (!(question instanceof Uint8Array)) {
       return { kind: "range", ...this.checkRange(root, question, proofs), root, header };
     }

@@ -3,12 +3,13 @@
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
-import { serveLiar, serveWitness } from "./support/server.js";
+import { serve, serveLiar, serveWitness } from "./support/server.js";
 import { answerVectors } from "./support/vectors.js";
 
 const text = (bytes) => new TextDecoder().decode(bytes);
@@ -80,6 +81,52 @@ test("paging stays within a prefix", async () => {
     page = await client.range({ prefix: "A", limit: 2, start: page.next, epoch: loaded });
   }
   assert.deepEqual(records, RECORDS.slice(3, 6));
+});
+
+test("descending ranges, page by page and through receipts", async () => {
+  const client = await connect();
+  const records = [];
+  for (let page = { next: "z" }; !page.complete; records.push(...pairs(page))) {
+    page = await client.range({ end: page.next, descending: true, limit: 1100, epoch: loaded });
+  }
+  assert.deepEqual(records, RECORDS.toReversed());
+
+  const newest = await client.range({ prefix: "pkg/", descending: true, limit: 2 });
+  const file = join(cluster.folder, "newest");
+  writeFileSync(file, newest.receipt());
+  assert.equal((await cluster.command(["verify", file])).descending, true);
+  await cluster.command(["range", "--prefix", "pkg/", "--descending", "--limit", "2", "--save", file]);
+  for (const answer of [newest, client.verifier.checkReceipt(readFileSync(file))]) assert.deepEqual(pairs(answer), RECORDS.slice(-2).reverse());
+});
+
+const SOME = [...RECORDS.filter((_, i) => i < 7 || i % 4 === 0).reverse(), { key: "none" }, RECORDS[0]];
+const SOME_KEYS = SOME.map((r) => r.key);
+const answered = ({ answers }) => answers.map((a) => ({ key: text(a.key), ...(a.present && { value: text(a.value) }) }));
+
+test("many keys against one root, with one receipt", async () => {
+  const client = await connect();
+  const many = await client.getMany(SOME_KEYS, { minEpoch: loaded });
+  assert.deepEqual(answered(many), SOME);
+  const file = join(cluster.folder, "many");
+  writeFileSync(file, many.receipt());
+  assert.equal((await cluster.command(["verify", file])).value, "value 1");
+  await cluster.command(["get", "--keys-from", "-", "--save", file], SOME_KEYS.join("\n"));
+  assert.deepEqual(answered(client.verifier.checkReceipt(readFileSync(file))), SOME);
+  for (const keys of [[], "A1", ["A1", ""]]) await assert.rejects(client.getMany(keys), RangeError);
+});
+
+test("a gathered answer that is false is fetched from the holders themselves", async (t) => {
+  const gatherer = await serve(async (url, request) => {
+    const body = request.method === "POST" ? await buffer(request) : undefined;
+    const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
+    const reply = Buffer.from(await response.arrayBuffer());
+    if (!url.searchParams.has("local") && reply.includes("value 2")) reply.write("value 9", reply.indexOf("value 2"));
+    return { status: response.status, body: reply };
+  });
+  t.after(gatherer.close);
+  const caught = [];
+  const client = await connect({ nodes: [gatherer.url], onBadAnswer: ({ node }) => caught.push(node) });
+  assert.deepEqual([answered(await client.getMany(SOME_KEYS, { epoch: loaded })), caught], [SOME, [gatherer.url]]);
 });
 
 test("an option that would be ignored is refused", async () => {
@@ -203,4 +250,5 @@ test("reads go on when a node dies", async () => {
   const client = await connect({ nodes: cluster.urls });
   process.kill(cluster.nodes[0].pid, "SIGKILL");
   assert.deepEqual(pairs(await client.range({ end: "B" })), RECORDS.slice(0, 6));
+  assert.deepEqual(answered(await client.getMany(SOME_KEYS)), SOME);
 });

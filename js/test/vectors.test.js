@@ -26,7 +26,7 @@ test("values.json", async () => {
   const { scheme } = await internals.Verifier.create(fromHex(file.registry_key));
   for (const { name, key, proofs, want } of file.vectors) {
     const { claim } = internals.readKeyProof(scheme, fromHex(key), fromHex(proofs[0]));
-    const { h, g, d } = scheme.basesOf(claim);
+    const [h, g, d] = [scheme.slotBase(claim), scheme.deedBase(claim.shard), scheme.deed(claim.deed)];
     const point = (hex) => internals.decodeG1(fromHex(hex)).getStr();
     assert.deepEqual(
       { name, h: h.getStr(), g: g.getStr(), v: claim.digest, d },
@@ -50,11 +50,13 @@ test("any damage to a good input is a VerificationError", async () => {
   const record = vector("keys.json", "record");
   const absence = readVectors("keys.json").vectors.find((v) => v.want?.present === false);
   const range = vector("ranges.json", "inside one page");
+  const many = vector("many.json", "two keys of one page");
   const question = { start: fromHex(range.start), end: fromHex(range.end), limit: 0, keysOnly: false };
   const inputs = [
     [record.proofs[0], (data) => verifier.checkKey(fromHex(record.root), fromHex(record.key), data)],
     [absence.proofs[0], (data) => verifier.checkKey(fromHex(absence.root), fromHex(absence.key), data)],
     [range.proofs[0], (data) => verifier.checkRange(fromHex(range.root), question, [data])],
+    [many.proofs[0], (proof) => verifier.checkMany(fromHex(many.root), many.keys.map(fromHex), [{ indexes: many.indexes[0], proof }])],
     [vector("roots.json", "epoch 0").data, (data) => verifier.checkSignedRoot(data)],
     [vector("receipts.json", "receipt for a record").data, (data) => verifier.checkReceipt(data)],
   ];

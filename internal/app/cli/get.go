@@ -17,37 +17,46 @@ func init() { register(groupRecords, getCommand) }
 
 func getCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "get KEY",
-		Short:   "Prove a record or its absence",
-		Long:    "Prove a record or its absence. A proven absence exits with 3.",
-		Example: "  shardroot get pkg/left-pad --save left-pad.receipt",
-		Args:    cobra.ExactArgs(1),
+		Use:   "get KEY | --keys-from FILE",
+		Short: "Prove a record or its absence",
+		Long: "Prove a record or its absence. A proven absence exits with 3.\n" +
+			"With --keys-from, prove many keys against one root; absences then do not change the exit code.",
+		Example: "  shardroot get pkg/left-pad --save left-pad.receipt\n  shardroot get --keys-from names.txt --json",
+		Args:    cobra.MaximumNArgs(1),
 	}
 	when := addWhenFlags(cmd, true)
 	save := addSaveFlag(cmd)
 	node := cmd.Flags().String("node", "", "ask only the own replica of the node at this `URL`")
 	raw := cmd.Flags().Bool("raw", false, "write the value's bytes and nothing else")
+	keysFrom := cmd.Flags().String("keys-from", "", "prove the keys in this `file`, one a line; - is standard input")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		options, err := when.options()
+		if err != nil {
+			return err
+		}
+		options = append(options, client.FromNode(*node))
+		switch many := cmd.Flags().Changed("keys-from"); {
+		case many == (len(args) == 1), many && *raw:
+			return usageErrorf("give a KEY, or --keys-from without --raw")
+		case many:
+			return a.getMany(cmd.Context(), *keysFrom, options, *save)
+		}
 		key, err := a.key(args[0])
 		if err != nil {
 			return err
 		}
-		if len(key) == 0 || len(key) > client.MaxKeyBytes {
-			return usageErrorf("the key has %d bytes; keys have 1 to %d", len(key), client.MaxKeyBytes)
+		if err := verify.ValidateKey(key); err != nil {
+			return usageErrorf("%w", err)
 		}
 		if *raw && (a.json || isTerminal(a.stdout)) {
 			return usageErrorf("--raw writes to a file or a pipe, and not with --json")
-		}
-		options, err := when.options()
-		if err != nil {
-			return err
 		}
 		c, err := a.connect(client.Options{})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		answer, err := c.Get(cmd.Context(), key, append(options, client.FromNode(*node))...)
+		answer, err := c.Get(cmd.Context(), key, options...)
 		if err != nil {
 			return clientError(err)
 		}

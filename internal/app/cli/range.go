@@ -30,12 +30,13 @@ func rangeCommand(a *app) *cobra.Command {
 	prefix := cmd.Flags().String("prefix", "", "prove only the keys that start with `P`")
 	limit := cmd.Flags().Int("limit", 0, "stop after `N` records; 0 means all")
 	keysOnly := cmd.Flags().Bool("keys-only", false, "leave out the values")
+	descending := cmd.Flags().Bool("descending", false, "start at the greatest key, so that --limit keeps the last records")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		q, err := a.rangeBounds(args, *prefix, cmd.Flags().Changed("prefix"))
 		if err != nil {
 			return err
 		}
-		q.Limit, q.KeysOnly = *limit, *keysOnly
+		q.Limit, q.KeysOnly, q.Descending = *limit, *keysOnly, *descending
 		if err := q.Validate(); err != nil {
 			return usageErrorf("%w", err)
 		}

@@ -105,23 +105,32 @@ func (b basis) String() string {
 	return fmt.Sprintf("at epoch %d (%s), root %s", *b.Epoch, b.Time.Format(time.RFC3339), b.Root)
 }
 
+type answerJSON struct {
+	recordJSON
+	Present bool `json:"present"`
+	basis
+	ProofBytes int `json:"proof_bytes"`
+}
+
+func answerOf(key []byte, answer *verify.Answer, at basis, proofBytes int) answerJSON {
+	object := answerJSON{keyJSON(key), answer.Present, at, proofBytes}
+	if answer.Present {
+		hash := sha256.Sum256(answer.Value)
+		object.Value, object.ValueHex = httpwire.TextOrHex(answer.Value)
+		object.ValueHash = hash[:]
+	}
+	return object
+}
+
 // showAnswer prints a record or an absence, and returns the exit code's error.
 func (a *app) showAnswer(key []byte, answer *verify.Answer, at basis, proofBytes int) error {
-	object := struct {
-		recordJSON
-		Present bool `json:"present"`
-		basis
-		ProofBytes int `json:"proof_bytes"`
-	}{keyJSON(key), answer.Present, at, proofBytes}
+	object := answerOf(key, answer, at, proofBytes)
 	if !answer.Present {
 		if err := a.print(object, "%s is proven absent %v; proof of %d bytes", a.showKey(key), at, proofBytes); err != nil {
 			return err
 		}
 		return withCode(exitAbsent, nil)
 	}
-	hash := sha256.Sum256(answer.Value)
-	object.Value, object.ValueHex = httpwire.TextOrHex(answer.Value)
-	object.ValueHash = hash[:]
 	return a.print(object, "%s\n%s is proven present %v; proof of %d bytes",
 		strings.TrimSuffix(block(answer.Value), "\n"), a.showKey(key), at, proofBytes)
 }
@@ -168,26 +177,30 @@ func (p *rangePrinter) appendMembers(out []byte, r *verify.Record) []byte {
 // finish prints what the records amount to. last is the range's last part.
 func (p *rangePrinter) finish(last *verify.Range, at basis, proofBytes int) error {
 	object := struct {
-		Complete bool         `json:"complete"`
-		Next     *string      `json:"next"`
-		NextHex  httpwire.Hex `json:"next_hex,omitempty"`
-		Start    *string      `json:"start,omitempty"`
-		StartHex httpwire.Hex `json:"start_hex,omitempty"`
-		End      *string      `json:"end,omitempty"`
-		EndHex   httpwire.Hex `json:"end_hex,omitempty"`
-		Records  int          `json:"records"`
+		Complete   bool         `json:"complete"`
+		Next       *string      `json:"next"`
+		NextHex    httpwire.Hex `json:"next_hex,omitempty"`
+		Start      *string      `json:"start,omitempty"`
+		StartHex   httpwire.Hex `json:"start_hex,omitempty"`
+		End        *string      `json:"end,omitempty"`
+		EndHex     httpwire.Hex `json:"end_hex,omitempty"`
+		Descending bool         `json:"descending,omitempty"`
+		Records    int          `json:"records"`
 		basis
 		ProofBytes int `json:"proof_bytes"`
-	}{Complete: last.Complete, NextHex: last.Next, Records: p.records, basis: at, ProofBytes: proofBytes}
+	}{Complete: last.Complete, NextHex: last.Next, Descending: p.question.Descending, Records: p.records, basis: at, ProofBytes: proofBytes}
 	object.Start, object.StartHex = httpwire.TextOrHex(p.question.Start)
 	object.End, object.EndHex = httpwire.TextOrHex(p.question.End)
-	end, rest := p.question.End, ""
+	start, end, rest := p.question.Start, p.question.End, ""
 	if !last.Complete {
-		object.Next, _ = httpwire.TextOrHex(last.Next)
-		end, rest = last.Next, "; the limit was reached, and the rest starts at "+p.app.showKey(last.Next)
+		if object.Next, _ = httpwire.TextOrHex(last.Next); p.question.Descending {
+			start, rest = last.Next, "; the limit was reached, and the rest ends before "+p.app.showKey(last.Next)
+		} else {
+			end, rest = last.Next, "; the limit was reached, and the rest starts at "+p.app.showKey(last.Next)
+		}
 	}
 	return p.app.print(object, "%s proven to be all from %s up to %s %v; proof of %d bytes%s",
-		count(p.records, "record"), p.app.showKey(p.question.Start), p.app.showBound(end), at, proofBytes, rest)
+		count(p.records, "record"), p.app.showKey(start), p.app.showBound(end), at, proofBytes, rest)
 }
 
 // count returns n with a noun that takes an s in the plural.

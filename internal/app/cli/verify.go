@@ -56,6 +56,9 @@ func (a *app) verifyFile(path string, root *verify.Root) error {
 		return withCode(exitBadProof, fmt.Errorf("%s: %w", path, err))
 	}
 	at, proofBytes := basisOf(claim.Root, claim.Signed), totalBytes(receipt.Proofs)
+	if claim.Answers != nil {
+		return a.showAnswers(receipt.Keys, claim.Answers, at, receipt.Parts)
+	}
 	if claim.Answer != nil {
 		return a.showAnswer(receipt.Key, claim.Answer, at, proofBytes)
 	}

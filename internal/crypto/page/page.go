@@ -121,12 +121,31 @@ func PrefixEnd(prefix []byte) []byte {
 	return nil
 }
 
+// Last returns the greatest key below the bound hi. The shard, page and cell that
+// hold it are those that reach up to hi. It is empty if no key is below hi.
+func Last(hi []byte) []byte {
+	n := len(hi)
+	if n > MaxKeyBytes || n > 0 && hi[n-1] == 0 {
+		return hi[:min(n-1, MaxKeyBytes)]
+	}
+	last := bytes.Repeat([]byte{0xff}, MaxKeyBytes)
+	if copy(last, hi); n > 0 {
+		last[n-1]--
+	}
+	return last
+}
+
+// MaxKey returns the greater of two keys or lower bounds.
+func MaxKey(a, b []byte) []byte {
+	if bytes.Compare(a, b) < 0 {
+		return b
+	}
+	return a
+}
+
 // Narrow returns the part of [lo, hi) whose keys start with prefix. It may be empty.
 func Narrow(lo, hi, prefix []byte) (newLo, newHi []byte) {
-	if bytes.Compare(lo, prefix) < 0 {
-		lo = prefix
-	}
-	return lo, MinBound(hi, PrefixEnd(prefix))
+	return MaxKey(lo, prefix), MinBound(hi, PrefixEnd(prefix))
 }
 
 // CheckTiling returns nil only if the shards' ranges, in their order, hold every

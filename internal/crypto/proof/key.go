@@ -49,14 +49,25 @@ func (r *Run) walkKey(c *codec.C, shape scheme.Shape, key []byte) {
 	}
 	r.walkPosition(c, shape)
 	r.Opening.walk(c, shape.Levels(), nil)
-	for _, fence := range [...]*[]byte{&r.DeedLo, &r.DeedHi, &cell.Lo, &cell.Hi} {
-		walkNear(c, fence, key)
+	walkNear(c, &r.DeedLo, key)
+	walkNear(c, &r.DeedHi, key)
+	if c.Decoding() {
+		cell.HasValue = format == formatRecord
 	}
+	r.walkCell(c, key)
+}
+
+// walkCell walks the one cell of a proof about key, and its path. Whether the
+// cell is key's own has been walked already, as HasValue.
+func (r *Run) walkCell(c *codec.C, key []byte) {
+	cell := &r.Cells[0]
+	walkNear(c, &cell.Lo, key)
+	walkNear(c, &cell.Hi, key)
 	r.walkPath(c)
-	if format == formatAbsence {
+	if !cell.HasValue {
 		walkNear(c, &cell.Key, key)
 	} else if c.Decoding() {
-		cell.Key, cell.HasValue = key, true
+		cell.Key = key
 	}
 	walkValue(c, cell)
 }

@@ -3,6 +3,7 @@ package proof
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -23,18 +24,46 @@ type Question struct {
 	Start, End []byte
 	Limit      int  // the most records wanted; 0 means all
 	KeysOnly   bool // send each value's hash in its place
+	Descending bool // start at End, so that Limit keeps the greatest keys
+}
+
+// First returns the key at which the answer to q begins.
+func (q Question) First() []byte {
+	if q.Descending {
+		return page.Last(q.End)
+	}
+	return q.Start
+}
+
+// GoesBeyond reports whether the answer to q goes on after the keys in [lo, hi).
+func (q Question) GoesBeyond(lo, hi []byte) bool {
+	if q.Descending {
+		return bytes.Compare(lo, q.Start) > 0
+	}
+	return len(hi) > 0 && page.Below(hi, q.End)
+}
+
+// Beyond returns a key of the page that comes after p in q's direction.
+func (q Question) Beyond(p *page.Page) []byte {
+	if q.Descending {
+		return page.Last(p.Lo)
+	}
+	return p.Hi
 }
 
 // AppendRange appends to dst one segment of the answer to q.
 //
-// The first of pages holds q.Start, and each other starts where the one before it
-// ends. The segment stops where pages, q or a limit on segments does, so there
-// may be too few pages or too many. Value returns a record's value, and is not
-// called if q.KeysOnly.
+// The first of pages holds q.First(), and each other touches the one before it, in
+// q's direction. The segment stops where pages, q or a limit on segments does, so there
+// may be too few pages or too many. Value returns a record's value. It is called
+// in q's direction, and not at all if q.KeysOnly.
 func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record) ([]byte, error)) ([]byte, error) {
 	var runs []Run
 	var cells, records, size int
-	at, done := q.Start, false
+	at, done, step := q.First(), false, 1
+	if q.Descending {
+		step = -1
+	}
 	for p := 0; p < min(len(pages), MaxSegmentPages) && !done; p++ {
 		o := &pages[p]
 		if !page.Within(at, o.Page.Lo, o.Page.Hi) {
@@ -42,9 +71,9 @@ func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record)
 		}
 		first := o.Page.Find(at)
 		var shown []Cell
-		for i := first; i < o.Page.Cells() && !done; i++ {
+		for i := first; i >= 0 && i < o.Page.Cells() && !done; i += step {
 			cell := Cell{Cell: o.Page.Cell(i)}
-			if len(cell.Key) > 0 && page.Within(cell.Key, at, q.End) {
+			if len(cell.Key) > 0 && page.Within(cell.Key, q.Start, q.End) {
 				records++
 				if cell.HasValue = !q.KeysOnly; cell.HasValue {
 					var err error
@@ -54,14 +83,21 @@ func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record)
 				}
 			}
 			shown = append(shown, cell)
-			at, cells, size = cell.Hi, cells+1, size+len(cell.Key)+len(cell.Value)
-			done = len(at) == 0 || !page.Below(at, q.End) || (q.Limit > 0 && records == q.Limit) ||
-				cells == MaxSegmentCells || size >= fullBytes
+			cells, size = cells+1, size+len(cell.Key)+len(cell.Value)
+			done = !q.GoesBeyond(cell.Lo, cell.Hi) || (q.Limit > 0 && records == q.Limit) || cells == MaxSegmentCells || size >= fullBytes
+		}
+		// A segment's bytes ascend in either direction.
+		if at = q.Beyond(o.Page); q.Descending {
+			slices.Reverse(shown)
+			first -= len(shown) - 1
 		}
 		runs = append(runs, o.run(first, shown))
 	}
 	if len(runs) == 0 {
 		return nil, errors.New("a range proof needs a page")
+	}
+	if q.Descending {
+		slices.Reverse(runs)
 	}
 	return AppendRuns(dst, runs), nil
 }

@@ -19,6 +19,7 @@ const (
 	formatRange   = 0x13
 	formatShard   = 0x14
 	formatChanges = 0x15
+	formatMany    = 0x16
 )
 
 // Limits that bound the time and memory that any input can cost.

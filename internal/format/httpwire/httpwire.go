@@ -9,6 +9,7 @@ package httpwire
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -18,7 +19,7 @@ const Version = 1
 // The paths, with their binary and JSON replies. All are GET unless noted.
 const (
 	PathKey         = "/v1/key"          // Answer, KeyJSON; also PUT and DELETE, with WriteJSON
-	PathKeys        = "/v1/keys"         // POST Questions; Answers
+	PathKeys        = "/v1/keys"         // POST Questions, for Answers; or POST Keys, for Parts or PartsJSON
 	PathRange       = "/v1/range"        // Answer, RangeJSON
 	PathRoot        = "/v1/root"         // Answer without a proof, RootJSON
 	PathConsistency = "/v1/consistency"  // Consistency, ConsistencyJSON
@@ -44,7 +45,7 @@ const (
 
 // Limits on one request or reply.
 const (
-	MaxBatchKeys   = 1024
+	MaxBatchKeys   = proof.MaxManyKeys
 	MaxBatchWrites = 16384
 	MaxBodyBytes   = 8 << 20 // of a request
 	// MaxReplyBytes is what a client must be ready to read. Replies that can be

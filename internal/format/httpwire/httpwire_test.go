@@ -12,11 +12,12 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 func TestQueryRoundTrip(t *testing.T) {
 	want := Query{
-		Registry: "0123456789abcdef", Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true,
+		Registry: "0123456789abcdef", Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true, Descending: true, Shared: true,
 		Epoch: Some(9), MinEpoch: 2, Have: Some(0), Signed: true, Local: true, Tried: []wire.Peer{3, 1}, Binary: true,
 		OldSize: 1, NewSize: 2, Since: 3, Shard: Some(0), Detail: true,
 		IfAbsent: true, IfValueHash: make([]byte, 32), ID: FormatID(wire.RequestID{Epoch: 7, Nonce: [16]byte{1}}), Wait: MaxWait,
@@ -81,6 +82,8 @@ func FuzzBodies(f *testing.F) {
 		&Answer{Head: head, Proof: []byte("proof")},
 		&Questions{Items: []Question{{Key: []byte("k"), Epoch: Some(2)}}},
 		&Answers{Head: head, Items: []Item{{Code: NotHeld}}},
+		&Keys{Keys: [][]byte{{1}}},
+		&Parts{Head: head, Parts: []verify.Part{{Indexes: []int{1}, Proof: []byte("proof")}}},
 		&Consistency{Proof: head.Consistency},
 		&Map{wire.Map{Routes: []wire.Route{{Members: []wire.Peer{1}}}}},
 		&Commitments{Head: head, Shards: make([]ShardCommitment, 1)},

@@ -21,8 +21,8 @@ var (
 	// pathParameters lists what each path takes. A name also stands for its _hex form.
 	pathParameters = map[string][]string{
 		PathKey:         withHead("key"),
-		PathKeys:        withHead(),
-		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only"),
+		PathKeys:        withHead("shared"),
+		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only", "descending"),
 		PathRoot:        withHead(),
 		PathConsistency: with("old_size", "new_size"),
 		PathRegistryKey: with(),

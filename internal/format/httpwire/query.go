@@ -31,13 +31,15 @@ type Query struct {
 	// first digits. A node of any other registry refuses the request.
 	Registry string // registry
 
-	Key []byte // key
+	Key    []byte // key
+	Shared bool   // shared: answer a binary batch of keys with Parts
 
 	// Start and End bound a range; an empty End has no bound. The parameter
 	// prefix narrows them to its own keys. Start also continues a shard's pages.
 	Start, End []byte // start, end
 	Limit      uint64 // limit: the most records; 0 means DefaultRangeRecords
 	KeysOnly   bool   // keys_only: value hashes in place of values
+	Descending bool   // descending: the greatest keys first
 
 	Epoch    Optional // epoch: exactly this one, in place of the latest
 	MinEpoch uint64   // min_epoch: the latest must be at least this; the node waits briefly for it
@@ -85,6 +87,8 @@ func (q *Query) Append(dst []byte) []byte {
 	e.hex("end_hex", q.End)
 	e.nonzero("limit", q.Limit)
 	e.flag("keys_only", q.KeysOnly)
+	e.flag("descending", q.Descending)
+	e.flag("shared", q.Shared)
 	e.optional("shard", q.Shard)
 	e.optional("epoch", q.Epoch)
 	e.nonzero("min_epoch", q.MinEpoch)
@@ -182,6 +186,10 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 		q.Limit, err = parseNumber(value, MaxRangeRecords)
 	case "keys_only":
 		q.KeysOnly, err = parseFlag(value)
+	case "descending":
+		q.Descending, err = parseFlag(value)
+	case "shared":
+		q.Shared, err = parseFlag(value)
 	case "epoch":
 		q.Epoch.N, err = parseNumber(value, maxEpoch)
 		q.Epoch.Set = true

@@ -248,11 +248,11 @@ func (s *Server) segment(x *exchange) error {
 	if q.Limit == 0 {
 		q.Limit = httpwire.DefaultRangeRecords
 	}
-	epoch, err := s.epoch(x, q.Start)
+	question := proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly, Descending: q.Descending}
+	epoch, err := s.epoch(x, question.First())
 	if err != nil {
 		return err
 	}
-	question := proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly}
 	if x.proof, err = s.cfg.Reads.Range(x.proof, epoch, question); err != nil {
 		return err
 	}

@@ -49,6 +49,7 @@ type Server struct {
 	limits      limits
 	publishers  publishers
 	liveness    *liveness
+	forwarder   *http.Client
 	meters      *meters
 	verifier    func() *verify.Verifier
 	fingerprint func() string
@@ -68,14 +69,14 @@ type route struct {
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness()}
+	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness(), forwarder: newForwarder()}
 	s.publishers.revoked = cfg.Revoked
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
 	s.meters = newMeters(s.metrics)
 	s.routes = map[string]*route{
 		httpwire.PathKey:         {get: s.key, change: s.writeOne},
-		httpwire.PathKeys:        {post: s.keys},
+		httpwire.PathKeys:        {post: s.postKeys},
 		httpwire.PathRange:       {get: s.segment, bulky: true},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},

@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -79,14 +80,15 @@ const (
 )
 
 // Range appends to dst the first segment of the answer to q at epoch. It ends
-// with the shard that holds q.Start, or sooner. q.Limit is positive.
+// with the shard that holds q.First(), or sooner. q.Limit is positive.
 func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
-	src, err := s.source(epoch, q.Start)
+	first := q.First()
+	src, err := s.source(epoch, first)
 	if err != nil {
 		return nil, err
 	}
 	if dst, err = s.appendSegment(dst, src, q); err != nil {
-		return nil, s.failed(src, q.Start, err)
+		return nil, s.failed(src, first, err)
 	}
 	s.proofs.Add(1)
 	return dst, nil
@@ -95,20 +97,23 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byte, error) {
 	var pages []proof.Opened
 	var records []page.Record
-	end, cache := page.MinBound(q.End, src.hi), s.hot.count(src.holding, s.params.Slots())
+	cache := s.hot.count(src.holding, s.params.Slots())
 	// Pages are opened only for the records that will probably fit.
 	expected := q.Limit
 	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
 		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
 	}
-	for from := q.Start; len(pages) < maxSegmentPages && len(records) < expected; {
+	for from := q.First(); len(pages) < maxSegmentPages && len(records) < expected; {
 		o, err := s.open(src, from, cache)
 		if err != nil {
 			return nil, err
 		}
 		pages = append(pages, o.Opened)
-		records = append(records, within(o.Page, from, end)...)
-		if from = o.Page.Hi; len(from) == 0 || !page.Below(from, end) {
+		wanted := within(o.Page, q.Start, q.End)
+		if records = append(records, wanted...); q.Descending {
+			slices.Reverse(records[len(records)-len(wanted):])
+		}
+		if from = q.Beyond(o.Page); !q.GoesBeyond(o.Page.Lo, o.Page.Hi) || !page.Within(from, src.lo, src.hi) {
 			break
 		}
 	}

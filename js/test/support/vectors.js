@@ -17,6 +17,7 @@ export async function answerVectors(library, file) {
     present: a.present,
     value: optional(a.value),
     records: a.records?.map((r) => sparse({ key: toHex(r.key), value: optional(r.value), value_hash: toHex(r.valueHash) })),
+    answers: a.answers?.map((one) => sparse(ofAnswer(one))),
     complete: a.complete,
     next: optional(a.next),
   });
@@ -27,10 +28,12 @@ export async function answerVectors(library, file) {
     const policy = { keys: v.witnesses ?? [], need: v.need_witnesses ?? 0 };
     const verifier = own ? await Verifier.create(hex(own), policy) : shared;
     const [root, proofs] = [hex(v.root), (v.proofs ?? []).map(hex)];
-    const question = { start: hex(v.start), end: hex(v.end), limit: v.limit ?? 0, keysOnly: v.keys_only ?? false };
+    const question = { start: hex(v.start), end: hex(v.end), limit: v.limit ?? 0, keysOnly: v.keys_only ?? false, descending: v.descending };
     switch (v.kind) {
       case "key":
         return ofAnswer(verifier.checkKey(root, hex(v.key), proofs[0]));
+      case "keys":
+        return ofAnswer({ answers: verifier.checkMany(root, v.keys.map(hex), proofs.map((proof, i) => ({ indexes: v.indexes[i], proof }))) });
       case "range":
         return ofAnswer(verifier.checkRange(root, question, proofs));
       case "segment":

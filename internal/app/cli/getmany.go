@@ -1,0 +1,96 @@
+package cli
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// getMany is get --keys-from.
+func (a *app) getMany(ctx context.Context, path string, options []client.ReadOption, save string) error {
+	keys, err := a.readKeys(path)
+	if err != nil {
+		return err
+	}
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	many, err := c.GetMany(ctx, keys, options...)
+	if err != nil {
+		return clientError(err)
+	}
+	if err := saveReceipt(ctx, c, save, many.Receipt(), many.Basis); err != nil {
+		return err
+	}
+	return a.showAnswers(keys, many.Answers, basisOfRead(many.Basis), many.Parts)
+}
+
+// readKeys reads one key from each line, as editors save them: a byte order mark
+// and the line ends are no part of any key. An empty line is an error, because
+// the answers are matched with the lines by their order.
+func (a *app) readKeys(path string) (keys [][]byte, err error) {
+	file, err := a.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	lines := bufio.NewScanner(file)
+	for lines.Scan() {
+		line := lines.Bytes()
+		if len(keys) == 0 {
+			if bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")) {
+				return nil, usageErrorf("%s is UTF-16; save it as UTF-8, or use --hex", path)
+			}
+			line = bytes.TrimPrefix(line, []byte("\ufeff"))
+		}
+		key, err := a.key(string(line))
+		if err == nil {
+			err = verify.ValidateKey(key)
+		}
+		if err != nil {
+			return nil, usageErrorf("%s, line %d: %w", path, len(keys)+1, err)
+		}
+		keys = append(keys, key)
+	}
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return nil, usageErrorf("%s, line %d: keys have at most %d bytes", path, len(keys)+1, client.MaxKeyBytes)
+	case err == nil && len(keys) == 0:
+		return nil, usageErrorf("%s has no keys", path)
+	default:
+		return keys, err
+	}
+}
+
+// showAnswers prints a line for each key. Keys share their proofs, so each is
+// given an even share of its part's bytes.
+func (a *app) showAnswers(keys [][]byte, answers []verify.Answer, at basis, parts []verify.Part) error {
+	shares, total, present := make([]int, len(keys)), 0, 0
+	for _, part := range parts {
+		total += len(part.Proof)
+		for j, i := range part.Indexes {
+			shares[i] = (len(part.Proof) + j) / len(part.Indexes)
+		}
+	}
+	for i, key := range keys {
+		answer := &answers[i]
+		text := "absent\t" + a.showKey(key)
+		if answer.Present {
+			text, present = fmt.Sprintf("present\t%s\t%s", a.showKey(key), inline(answer.Value)), present+1
+		}
+		if err := a.print(answerOf(key, answer, at, shares[i]), "%s", text); err != nil {
+			return err
+		}
+	}
+	if a.json {
+		return nil
+	}
+	return a.print(nil, "%s proven, %d present and %d absent, %v; proof of %d bytes", count(len(keys), "key"), present, len(keys)-present, at, total)
+}

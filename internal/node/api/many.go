@@ -1,0 +1,257 @@
+package api
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"mime"
+	"net/http"
+	"strings"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file proves many keys at one epoch. A node proves those that it holds, and
+// gathers the rest from their holders, so that a reader needs no shard map.
+
+const (
+	// maxKeysJSONBytes has room for the longest keys in hex.
+	maxKeysJSONBytes = 2 * maxQuestionsBytes
+	// gatherAtOnce bounds the nodes that one request waits for at a time.
+	gatherAtOnce = 16
+)
+
+// postKeys tells the two kinds of batch apart. The plain binary one holds
+// unrelated reads, each of which gets a proof of its own.
+func (s *Server) postKeys(x *exchange) error {
+	mediaType, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type"))
+	if inJSON := mediaType == httpwire.TypeJSON; inJSON || x.q.Shared {
+		return s.many(x, inJSON)
+	}
+	return s.keys(x)
+}
+
+func (s *Server) readKeys(x *exchange, inJSON bool) ([][]byte, error) {
+	body, err := x.readBody(maxKeysJSONBytes, nil)
+	if err != nil {
+		return nil, err
+	}
+	var batch httpwire.Keys
+	if inJSON {
+		batch.Keys, err = parseKeysJSON(body)
+	} else {
+		err = decodeBody(body, &batch)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(batch.Keys) == 0 {
+		return nil, httpwire.Errorf(httpwire.BadInput, "the batch is empty")
+	}
+	for i, key := range batch.Keys {
+		if err := verify.ValidateKey(key); err != nil {
+			return nil, httpwire.Errorf(httpwire.BadInput, "key %d: %v", i, err)
+		}
+	}
+	return batch.Keys, nil
+}
+
+// parseKeysJSON reads {"keys": [...]} or {"keys_hex": [...]}. It goes token by
+// token, so that a long list is refused before it takes memory.
+func parseKeysJSON(body []byte) (keys [][]byte, err error) {
+	malformed := httpwire.Errorf(httpwire.BadInput, `the body must be {"keys": [strings]} or {"keys_hex": [strings]}`)
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	next := func() json.Token {
+		token, _ := decoder.Token() // A nil token fits nowhere below.
+		return token
+	}
+	start, name, list := next(), next(), next()
+	if start != json.Delim('{') || name != "keys" && name != "keys_hex" || list != json.Delim('[') {
+		return nil, malformed
+	}
+	for token := next(); token != json.Delim(']'); token = next() {
+		text, ok := token.(string)
+		key := []byte(text)
+		switch {
+		case !ok:
+			return nil, malformed
+		case len(keys) == httpwire.MaxBatchKeys:
+			return nil, httpwire.Errorf(httpwire.TooLarge, "a batch has at most %d keys", httpwire.MaxBatchKeys)
+		case name == "keys_hex":
+			if key, err = hex.DecodeString(text); err != nil {
+				return nil, httpwire.Errorf(httpwire.BadInput, "key %d: want pairs of hex digits", len(keys))
+			}
+		case strings.ContainsRune(text, utf8.RuneError):
+			// The decoder puts that rune in the place of bad text, which would make another key.
+			return nil, httpwire.Errorf(httpwire.BadInput, "key %d is not UTF-8, or has U+FFFD: use keys_hex", len(keys))
+		}
+		keys = append(keys, key)
+	}
+	if next() != json.Delim('}') || len(bytes.TrimSpace(body[decoder.InputOffset():])) > 0 {
+		return nil, malformed
+	}
+	return keys, nil
+}
+
+// A gathering is the answer to one request for many keys, as it grows.
+type gathering struct {
+	keys  [][]byte
+	epoch uint64
+
+	mu    sync.Mutex // held to change the rest, or the exchange
+	parts []verify.Part
+	bytes int
+	// refusals holds, for each key that no part is about, why not and who may do better.
+	refusals []*httpwire.Error
+}
+
+func (s *Server) many(x *exchange, inJSON bool) error {
+	keys, err := s.readKeys(x, inJSON)
+	if err != nil {
+		return err
+	}
+	g := &gathering{keys: keys, refusals: make([]*httpwire.Error, len(keys))}
+	if g.epoch, err = s.epoch(x, keys[0]); err != nil {
+		return err
+	}
+	x.immutable = false // The URL does not name the keys.
+	if err := s.proveOwn(x, g); err != nil {
+		return err
+	}
+	for more := !x.q.Local; more; {
+		x.endTurn() // Two nodes that gather from each other must not wait for each other's turns.
+		more = s.gather(x, g)
+	}
+	if len(g.parts) == 0 {
+		return g.refusals[0]
+	}
+	if inJSON && !x.q.Binary {
+		return s.sendPartsJSON(x, g)
+	}
+	reply := httpwire.Parts{Parts: g.parts}
+	if reply.Head, err = s.head(x, g.epoch); err != nil {
+		return err
+	}
+	return x.sendBinary(&reply)
+}
+
+// proveOwn adds the part for the keys that this node can prove.
+func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
+	var part verify.Part
+	var keys, proofs [][]byte
+	turn := takeTurn(s.cfg.Reads.RationOf(g.keys[0]))
+	defer turn.give()
+	for i, key := range g.keys {
+		if one, err := s.answer(x, httpwire.Question{Key: key}, g.epoch); err != nil {
+			g.refusals[i] = new(asRefusal(err))
+		} else {
+			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, key), append(proofs, one)
+		}
+	}
+	if len(keys) > 0 {
+		part.Proof, err = proof.Join(s.verifier().Key().Params().Shape, keys, proofs)
+		g.parts, g.bytes = append(g.parts, part), len(part.Proof)
+	}
+	return err
+}
+
+// gather asks each unproven key's next holder, with one request for each node. It
+// reports whether there was anyone left to ask.
+func (s *Server) gather(x *exchange, g *gathering) bool {
+	byNode := map[string][]int{}
+	for i, refusal := range g.refusals {
+		if refusal != nil && len(refusal.Nodes) > 0 {
+			url := refusal.Nodes[0].URL
+			byNode[url], refusal.Nodes = append(byNode[url], i), refusal.Nodes[1:]
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(gatherAtOnce)
+	for url, indexes := range byNode {
+		group.Go(func() error {
+			s.gatherFrom(x, g, url, indexes)
+			return nil
+		})
+	}
+	_ = group.Wait() // Failures are among the refusals.
+	return len(byNode) > 0
+}
+
+// gatherFrom adds what one node proves of the keys at indexes. It does not check
+// the proofs: the reader does.
+func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int) {
+	var asked httpwire.Keys
+	for _, i := range indexes {
+		asked.Keys = append(asked.Keys, g.keys[i])
+	}
+	q := httpwire.Query{Epoch: httpwire.Some(g.epoch), Shared: true, Binary: true}
+	reply, err := s.askHolder(x, url, q, codec.Append(nil, &asked), func(bytes int64) error {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		if g.bytes >= fullAnswersBytes {
+			return errAnswersFull
+		}
+		g.bytes += int(bytes)
+		return x.hold(s.limits.readBytes, bytes)
+	})
+	var got httpwire.Parts
+	if err == nil && (reply.status != http.StatusOK || codec.Decode(reply.body, &got) != nil || !got.Fits(len(indexes))) {
+		err = reply.refusal()
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err != nil {
+		failure := asRefusal(err)
+		for _, i := range indexes {
+			if g.refusals[i].Code, g.refusals[i].Message = failure.Code, failure.Message; failure.Code == httpwire.TooLarge {
+				g.refusals[i].Nodes = nil
+			}
+		}
+		return
+	}
+	for _, part := range got.Parts {
+		for j, i := range part.Indexes {
+			part.Indexes[j], g.refusals[indexes[i]] = indexes[i], nil
+		}
+		g.parts = append(g.parts, part)
+	}
+}
+
+// sendPartsJSON reads the records back from the proofs, so that the two cannot differ.
+func (s *Server) sendPartsJSON(x *exchange, g *gathering) (err error) {
+	if err := x.hold(s.limits.readBytes, jsonGrowth*int64(g.bytes)); err != nil {
+		return err
+	}
+	x.proof = x.proof[:0] // Its memory has just been counted.
+	reply := httpwire.PartsJSON{Items: make([]httpwire.ItemJSON, len(g.keys)), Complete: true}
+	for i, refusal := range g.refusals {
+		item := &reply.Items[i]
+		if item.Key, item.KeyHex = httpwire.TextOrHex(g.keys[i]); refusal != nil {
+			item.Code, reply.Complete = refusal.Code, false
+		}
+	}
+	for _, part := range g.parts {
+		answers, err := s.verifier().UncheckedPart(part.Of(g.keys), part.Proof)
+		if err != nil {
+			return err
+		}
+		for j, i := range part.Indexes {
+			item := &reply.Items[i]
+			if item.Present = &answers[j].Present; answers[j].Present {
+				item.Value, item.ValueHex = httpwire.TextOrHex(answers[j].Value)
+			}
+		}
+		reply.Parts = append(reply.Parts, httpwire.PartJSON(part))
+	}
+	if reply.RootJSON, err = s.headJSON(x, g.epoch); err != nil {
+		return err
+	}
+	return x.sendJSON(http.StatusOK, reply)
+}

@@ -1,0 +1,73 @@
+// Proofs about many keys.
+
+import type { KeyAnswer, Part } from "./answers.js";
+import type { Span } from "./bytes.js";
+import type { G1 } from "./curve.js";
+import { Reader } from "./encoding.js";
+import { must } from "./errors.js";
+import { MAX_PROOF_BYTES, readCell, readG1 } from "./proof.js";
+import type { Claim, Scheme } from "./scheme.js";
+
+const MANY = 0x16;
+const MAX_KEYS = 1024;
+
+/** Returns what map has for name, after reading it if this is the first time. */
+function once<T>(map: Map<string, T>, name: string, read: () => T): T {
+  const value = map.get(name) ?? read();
+  map.set(name, value);
+  return value;
+}
+
+/** Makes every check of a proof about keys but those of its openings. */
+function readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array): { claim: Claim; answer: KeyAnswer }[] {
+  must(keys.length >= 1 && keys.length <= MAX_KEYS, "a proof is about 1 to 1,024 keys");
+  const r = new Reader(proof, MAX_PROOF_BYTES);
+  must(r.u8() === MANY, "this is not a proof about many keys of version 1");
+  // What depends only on a position's first digits comes with the first key under them.
+  const points = new Map<string, G1>();
+  const deeds = new Map<string, Span>();
+  const shown = keys.map((key) => {
+    const position = scheme.readPosition(r);
+    const digits = scheme.digits(position);
+    const a: G1[] = [];
+    const readLevels = (levels: number) => {
+      while (a.length < levels) a.push(once(points, digits.slice(0, a.length + 1).join(), () => readG1(r)));
+    };
+    readLevels(scheme.top.length);
+    const deed = once(deeds, `${position.shard}`, () => ({ lo: r.near(key), hi: r.near(key) }));
+    readLevels(scheme.levels);
+    const b = once(points, `B ${digits.join()}`, () => readG1(r));
+    return readCell(r, scheme, key, r.bool(), { ...position, deed, opening: { a, b } });
+  });
+  r.end();
+  return shown;
+}
+
+/** Checks parts, each about some of keys, with one pairing check. It returns their answers by index. */
+export function checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Map<number, KeyAnswer> {
+  const answers = new Map<number, KeyAnswer>();
+  const claims: Claim[] = [];
+  for (const { indexes, proof } of parts) {
+    const asked = indexes.map((i) => {
+      const key = keys[i];
+      must(key !== undefined, "a proof is about a key that was not asked for");
+      return key;
+    });
+    for (const [j, { claim, answer }] of readMany(scheme, asked, proof).entries()) {
+      answers.set(indexes[j] as number, answer);
+      must(claims.push(claim) === answers.size, "a key has two proofs");
+    }
+  }
+  must(claims.length > 0, "there is no proof");
+  scheme.checkClaims(root, claims);
+  return answers;
+}
+
+/** Reads a list of parts. */
+export function readParts(r: Reader): Part[] {
+  return r.list("parts", () => {
+    const indexes = r.list("indexes", () => r.varint("an index"), MAX_KEYS);
+    must(indexes.length > 0, "a part is about no key");
+    return { indexes, proof: r.bytes("a proof") };
+  });
+}

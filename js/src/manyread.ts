@@ -1,0 +1,69 @@
+// Fetches and checks the proofs of many keys at one epoch.
+
+import type { Header, KeyAnswer, Part } from "./answers.js";
+import { compare, concat } from "./bytes.js";
+import { decodeG1 } from "./curve.js";
+import { list, withLength } from "./encoding.js";
+import { NoAnswerError } from "./errors.js";
+import { afterHead, type Connection } from "./http.js";
+import { checkParts, readParts } from "./many.js";
+import type { Nodes } from "./nodes.js";
+import { inParallel, pieces } from "./parallel.js";
+import type { Scheme } from "./scheme.js";
+
+/** Keys in one request. Larger sums are a little cheaper for each key, but checking one freezes a page. */
+const REQUEST_KEYS = 256;
+
+/** One call of `Client.getMany`. */
+export class ManyRead {
+  private readonly answers: KeyAnswer[] = [];
+  private readonly parts: Part[] = [];
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly scheme: Scheme,
+    private readonly header: Header,
+    private readonly keys: readonly Uint8Array[],
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  async run(): Promise<{ answers: KeyAnswer[]; parts: Part[] }> {
+    // Neighbours share a shard, and so most of their openings.
+    const order = [...this.keys.keys()].sort((i, j) => compare(this.keyAt(i), this.keyAt(j)));
+    await inParallel(pieces(order, REQUEST_KEYS), (indexes) => this.prove(indexes));
+    return { answers: this.answers, parts: this.parts };
+  }
+
+  private keyAt(i: number): Uint8Array {
+    return this.keys[i] as Uint8Array;
+  }
+
+  /**
+   * Has a node gather the proofs from their holders. If that fails, one holder may be lying to
+   * every node that asks, so the client follows referrals to the holders, and can tell them apart.
+   */
+  private async prove(indexes: number[]): Promise<void> {
+    for (let local = false; indexes.length > 0; ) {
+      try {
+        indexes = await this.nodes.ask(this.signal, (node) => this.fetch(node, indexes, local));
+      } catch (error) {
+        if (local || !(error instanceof NoAnswerError)) throw error;
+        local = true;
+      }
+    }
+  }
+
+  /** Keeps what node proves of the keys at indexes, which is at least one, and returns the other indexes. */
+  private async fetch(node: Connection, indexes: readonly number[], local: boolean): Promise<number[]> {
+    const keys = indexes.map((i) => this.keyAt(i));
+    const query = { epoch: this.header.epoch, shared: 1, local: local ? 1 : undefined };
+    const r = afterHead(await node.post("keys", concat([Uint8Array.of(1), list(keys.map(withLength))]), query));
+    const parts = readParts(r);
+    r.end();
+    const answers = checkParts(this.scheme, decodeG1(this.header.root), keys, parts);
+    const original = (i: number) => indexes[i] as number;
+    for (const [i, answer] of answers) this.answers[original(i)] = answer;
+    for (const part of parts) this.parts.push({ indexes: part.indexes.map(original), proof: part.proof });
+    return indexes.filter((_, i) => !answers.has(i));
+  }
+}
