@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -128,8 +129,12 @@ func (c *Client) useCredential(config Config) error {
 	if err != nil {
 		return err
 	}
+	signer, err := signing.NewSigner([]byte(config.CA), []byte(config.Certificate+"\n"+config.Key))
+	if err != nil {
+		return fmt.Errorf("client config: %w", err)
+	}
 	c.writer = &writer{
-		client: c, transport: newWriteTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		client: c, signer: signer, transport: newWriteTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
 		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)),
 		queues:   map[string]*writeQueue{}, flights: map[*flight]struct{}{},
 	}

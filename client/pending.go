@@ -103,7 +103,7 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 		// This attempt applied nothing and neither did any other, so the write
 		// may start again as a new one (R7).
 		p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
-		p.Checksum = p.Sum()
+		p.Hash()
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}

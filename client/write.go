@@ -184,6 +184,6 @@ func (p *pending) prepare(w *Write, id wire.RequestID) error {
 	case w.IfValueHash != nil:
 		p.Condition, p.ValueHash = wire.IfValueHash, *w.IfValueHash
 	}
-	p.Checksum = p.Sum()
+	p.Hash()
 	return p.Validate()
 }

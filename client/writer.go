@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 // and waits for a retry. Its goroutines run only while there are some.
 type writer struct {
 	client    *Client
+	signer    *signing.Signer
 	transport *http.Transport
 	room      *semaphore.Weighted // of Options.MaxPendingBytes
 	// settling holds one for each flight that is handing out results. A seal decides
@@ -43,6 +45,9 @@ type writer struct {
 	flights map[*flight]struct{}
 	retries retries
 	linger  linger
+	// launchedAt is when writes last left. They leave for all nodes together, so that
+	// they share one signature.
+	launchedAt time.Duration
 }
 
 type writeQueue struct {
@@ -213,10 +218,32 @@ func (w *writer) run() {
 // launch sends the queues that have lingered enough. It reports whether any
 // work remains; if none does, run must end.
 func (w *writer) launch() bool {
+	leaving, running := w.board()
+	var writes []*wire.Write
+	for _, aboard := range leaving {
+		for _, p := range aboard {
+			writes = append(writes, &p.Write)
+		}
+	}
+	w.signer.Sign(writes)
+	for f, aboard := range leaving {
+		go w.fly(f, aboard)
+	}
+	return running
+}
+
+// board moves the writes that are to leave now from their queues into flights.
+func (w *writer) board() (leaving map[*flight][]*pending, running bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at := now()
 	linger := w.linger.among(len(w.queues))
+	if at-w.launchedAt >= linger {
+		linger = 0
+	} else {
+		linger = maxLinger
+	}
+	leaving = map[*flight][]*pending{}
 	for url, q := range w.queues {
 		switch {
 		case q.lingers(linger, at):
@@ -227,17 +254,18 @@ func (w *writer) launch() bool {
 					size += rest[n].Size()
 				}
 				f := &flight{url: url, routes: q.routes, sentAt: at, key: rest[0].Key}
-				w.flights[f] = struct{}{}
-				go w.fly(f, rest[:n:n])
+				w.flights[f], leaving[f] = struct{}{}, rest[:n:n]
 				rest = rest[n:]
 			}
-			q.writes, q.sentAt = nil, at
+			if q.writes, q.sentAt = nil, at; linger == 0 {
+				w.launchedAt = at
+			}
 		case at-q.sentAt > maxLinger:
 			delete(w.queues, url)
 		}
 	}
 	w.running = len(w.queues)+len(w.flights)+len(w.retries.waiting) > 0
-	return w.running
+	return leaving, w.running
 }
 
 // watch keeps the epoch for request ids recent, and asks after the primary

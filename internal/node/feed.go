@@ -42,7 +42,7 @@ func (n *Node) feed(s *shard, step *replica.Step) {
 	}
 	for _, id := range s.State().Followers() {
 		if p := n.peers.byID[id]; p != nil && n.liveFeeder(s.State(), id) == n.config.Self {
-			n.sendBatch(p, step.Raw)
+			n.sendBatch(p, s, step)
 		}
 	}
 }
@@ -52,13 +52,13 @@ func (n *Node) resend(s *shard, p *peer, seq uint64) {
 	switch {
 	case s.Leads() && s.State().Follows(p.id):
 		for _, step := range s.After(seq) {
-			n.sendBatch(p, step.Raw)
+			n.sendBatch(p, s, step)
 		}
 	case n.mirrors(s) && feeder(s.State(), p.id) == n.config.Self:
 		// A mirror that is still copying has batches, but no chain.
 		s.Steps(func(step *replica.Step) {
 			if step.Seq > seq {
-				n.sendBatch(p, step.Raw)
+				n.sendBatch(p, s, step)
 			}
 		})
 	}

@@ -22,7 +22,7 @@ const (
 // askForIDs has shards ask their other members in turn, those first that this
 // node leads or is about to.
 func (n *Node) askForIDs() {
-	now, oldest := n.env.Now(), n.oldestID(n.epoch)
+	now, oldest := n.env.Now(), n.oldestKeptID(n.epoch)
 	var first, rest []*shard
 	for _, s := range n.routes {
 		if s.IDsFrom() <= oldest || now < s.idsAt || !s.ready() || !s.Holds() {
@@ -68,4 +68,16 @@ func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
 	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m, &n.ids) {
 		s.idTries, s.idsAt = 0, 0
 	}
+}
+
+// oldestID returns the oldest epoch that a request id may name, in a batch that is
+// judged by the given one. An older write has expired.
+func (n *Node) oldestID(judged uint64) uint64 {
+	return judged - min(judged, n.epochsIn(idMemory), n.config.Settings.WindowEpochs)
+}
+
+// oldestKeptID returns from which epoch on a table keeps ids. That is a little further
+// back than oldestID, since a backup may vet a batch some epochs after it was judged.
+func (n *Node) oldestKeptID(epoch uint64) uint64 {
+	return n.oldestID(epoch - min(epoch, max(hopelessEpochs, n.epochsIn(hopelessTime))))
 }

@@ -20,7 +20,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 		kind, version byte
 		want          error
 	}{
-		{batchRecord, wire.Version + 1, codec.ErrVersion},
+		{batchRecord, wire.BatchVersion + 1, codec.ErrVersion},
 		{epochRecord, wire.Version + 1, codec.ErrVersion},
 		{epochRecord + 1, wire.Version, errUnknownKind},
 	} {

@@ -21,6 +21,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/home"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/repair"
@@ -34,7 +35,8 @@ type Config struct {
 	Self        wire.Peer
 	Settings    wire.Settings
 	Keys        *setup.Folder
-	MemoryBytes int64 // for caches and queues
+	Authority   []byte // the certificate, in PEM, of the authority that certifies publishers
+	MemoryBytes int64  // for caches and queues
 	// MaxShardBytes, unless zero, bounds what the shards hold beside those. Outgrown is
 	// told when they pass it or grow further, and with nil when they fit again.
 	MaxShardBytes int64
@@ -99,7 +101,10 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	n.session.link = home.New(config.Self, n.boot, config.Settings)
 	env.Learn(config.Settings.Sealers)
 
-	var err error
+	checker, err := signing.NewChecker(config.Authority)
+	if err != nil {
+		return nil, err
+	}
 	n.store, err = store.Open(fs, fs.PathJoin(dir, "store"), store.Options{
 		Params:      config.Keys.Manifest().Params,
 		PageRecords: config.Settings.PageRecords,
@@ -117,7 +122,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	})
 	if err == nil {
 		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published
-		n.connectPipeline()
+		n.connectPipeline(checker)
 		err = n.openLog()
 	}
 	if err != nil {

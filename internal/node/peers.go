@@ -123,22 +123,13 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	if len(m.Batches) > 0 {
 		p.batchAt, p.batchEpoch = n.env.Now(), m.Epoch
 	}
-	for _, raw := range m.Batches {
+	for _, b := range m.Batches {
 		// A node without room drops batches, and is repaired later.
 		if n.full() || !n.makeRoom() {
 			break
 		}
-		step, err := replica.Parse(raw, from)
-		if err != nil {
-			n.env.Log().Warn("a peer sent a bad batch", "peer", from, "error", err)
-		} else if s := n.shards[step.Batch.Shard]; s != nil && s.listed && s.chore != outrun {
-			n.writes.heldBytes += int64(len(raw))
-			n.heat.followed += uint64(len(step.Batch.Writes))
-			if s.Receive(step) && n.mirrors(s) {
-				n.feed(s, step)
-			}
-			n.touch(s)
-		}
+		n.writes.heldBytes += int64(len(b.Raw))
+		n.signatures.add(from, b)
 	}
 	for _, r := range m.Resends {
 		if s := n.shards[r.Shard]; s != nil && s.listed {
@@ -148,9 +139,14 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	n.soon()
 }
 
-func (n *Node) sendBatch(p *peer, raw []byte) {
-	p.out.Batches = append(p.out.Batches, raw)
-	if p.outSize += len(raw); p.outSize >= maxReplicateBytes {
+// sendBatch sends a batch of s, with its proofs if the peer is one that attests.
+func (n *Node) sendBatch(p *peer, s *shard, step *replica.Step) {
+	b := wire.ProvenBatch{Raw: step.Raw}
+	if slices.Contains(s.State().Members, p.id) {
+		b.Proofs = step.Evidence.Proofs
+	}
+	p.out.Batches = append(p.out.Batches, b)
+	if p.outSize += len(b.Raw) + len(b.Proofs)*wire.UsualProofBytes; p.outSize >= maxReplicateBytes {
 		n.sendTo(p)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -18,21 +19,24 @@ const computeRetry = 250 * time.Millisecond
 //	                    └──> computer ──┘
 //
 // Each stage owns its queue and its jobs. When it is done with a shard it puts that
-// on the agenda, and [Node.advance] hands it to the next. A backup enters at the fork.
+// on the agenda, and [Node.advance] hands it to the next. A backup's batches
+// pass signatures, and enter at the fork.
 type pipeline struct {
-	writes   admission
-	throttle *pace.Throttle
-	rounds   batcher
-	log      writeAhead
-	computer computer
-	commits  committer
+	writes     admission
+	signatures signatures
+	throttle   *pace.Throttle
+	rounds     batcher
+	log        writeAhead
+	computer   computer
+	commits    committer
 }
 
 // connectPipeline gives each stage what it works with. The store must be open.
-func (n *Node) connectPipeline() {
+func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
 	n.throttle = pace.NewThrottle(interval, cores)
 	n.rounds = batcher{Rounds: pace.NewRounds(interval, cores)}
+	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda}
 	n.computer = computer{
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
@@ -44,6 +48,7 @@ func (n *Node) connectPipeline() {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	now := n.env.Now()
+	n.signatures.start()
 	n.log.start()
 	n.computer.start()
 	n.rounds.Working(n.computer.holdsUpSeal(), now)

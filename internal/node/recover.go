@@ -242,7 +242,7 @@ func (n *Node) load(a *attempt) error {
 	if err := codec.Decode(rawMeta, &meta); err != nil {
 		return fmt.Errorf("stored position: %w", err)
 	}
-	notes, since, err := n.store.Notes(number, n.oldestID(meta.Epoch))
+	notes, since, err := n.store.Notes(number, n.oldestKeptID(meta.Epoch))
 	if err != nil {
 		return err
 	}
@@ -252,10 +252,6 @@ func (n *Node) load(a *attempt) error {
 	data, err := dataOf(a.slice, version.Values())
 	a.base = newBase(meta.Position, version, data, a.slice)
 	return err
-}
-
-func (n *Node) oldestID(epoch uint64) uint64 {
-	return epoch - min(epoch, n.epochsIn(idMemory), n.config.Settings.WindowEpochs)
 }
 
 // found stores the empty state of a shard that has never been written.

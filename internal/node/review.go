@@ -61,6 +61,9 @@ func (n *Node) suspects(s *shard) bool {
 	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
 		return true
 	}
+	if s.Accusation() != nil {
+		return true
+	}
 	if state.Primary == n.config.Self {
 		return !s.Leads() || n.stuck() || !s.quorum
 	}

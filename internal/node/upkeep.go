@@ -50,7 +50,7 @@ func (n *Node) tickUpkeep() {
 func (n *Node) ageShards() {
 	n.dropShards()
 	n.relay.Age()
-	n.ids.Forget(n.oldestID(n.epoch))
+	n.ids.Forget(n.oldestKeptID(n.epoch))
 	n.reviewFit()
 	if n.upkeep.pruning {
 		return
@@ -62,7 +62,7 @@ func (n *Node) ageShards() {
 			continue
 		}
 		due = append(due, s.Shard())
-		s.ForgetIDs(n.oldestID(n.epoch))
+		s.ForgetIDs(n.oldestKeptID(n.epoch))
 		s.aging = append(s.aging, wire.Mark{Seq: s.Base().Seq, Epoch: n.epoch})
 		for len(s.aging) > 0 && s.aging[0].Epoch <= oldest {
 			s.prover.Forget(s.aging[0].Seq)

@@ -75,7 +75,7 @@ func (a *admission) own(s *shard) *int64 {
 
 func (n *Node) countHeld() {
 	a := &n.writes
-	a.ownBytes, a.narrowBytes, a.heldBytes = a.earlyBytes, 0, a.earlyBytes
+	a.ownBytes, a.narrowBytes, a.heldBytes = a.earlyBytes, 0, a.earlyBytes+n.signatures.bytes
 	backlog := 0
 	for _, s := range n.ordered {
 		held := int64(s.IntakeBytes())
@@ -103,15 +103,10 @@ func (n *Node) Window() int64 {
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
 func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
-	valid := make([]uint32, 0, len(writes))
+	valid := n.signatures.screen(writes, func(i int, why wire.Reason) { decided(i, wire.Result{Outcome: wire.Refused, Reason: why}) })
 	var size int64
 	for i := range writes {
 		size += int64(writes[i].Size())
-		if writes[i].Validate() == nil {
-			valid = append(valid, uint32(i))
-		} else {
-			decided(i, wire.Result{Outcome: wire.Refused, Reason: wire.BadInput})
-		}
 	}
 	// The loop applies every other limit, so this one must hold while it is late.
 	if n.writes.postedBytes.Add(size)-size >= 3*n.unsealedLimit() {
@@ -142,9 +137,9 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 func detach(writes []wire.Write, indexes []uint32) {
 	for i := range writes {
 		if w := &writes[i]; len(indexes) > 0 && indexes[0] == uint32(i) {
-			w.Key, w.Value, indexes = bytes.Clone(w.Key), bytes.Clone(w.Value), indexes[1:]
+			w.Key, w.Value, w.Proof.Path, indexes = bytes.Clone(w.Key), bytes.Clone(w.Value), bytes.Clone(w.Proof.Path), indexes[1:]
 		} else {
-			w.Key, w.Value = nil, nil
+			*w = wire.Write{}
 		}
 	}
 }

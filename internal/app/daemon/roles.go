@@ -31,7 +31,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	n, err := node.New(p.env, disk, data, node.Config{
-		Self: p.Self.ID, Settings: p.Settings, Keys: keys, MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
+		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown,
 	})

@@ -191,16 +191,6 @@ func (p *Pages) Walk(c *codec.C) {
 	c.Bytes(&p.Next)
 }
 
-// Writes is a batch of at most MaxBatchWrites writes, for shards that the
-// receiving node leads. The others are refused with wire.NotPrimary.
-type Writes struct{ Writes []wire.Write }
-
-// Walk implements codec.Walker.
-func (w *Writes) Walk(c *codec.C) {
-	c.Version(Version)
-	walkAtMost(c, &w.Writes, MaxBatchWrites, (*wire.Write).Walk)
-}
-
 // A Decided is the result of the write at Index in its batch.
 type Decided struct {
 	Index uint32

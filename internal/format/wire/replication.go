@@ -16,21 +16,37 @@ type Batch struct {
 	Generation uint64
 	Seq        uint64
 	Previous   Hash
-	Writes     []Write
+	// Judged is the epoch by whose revocations the primary found the writes allowed.
+	// The backups judge them by the same epoch, and so reach the same verdict.
+	Judged uint64
+	Writes []Write
 	// A batch with SplitTo has no writes, and is the last of its generation. It
 	// gives the keys from SplitAt up to that shard.
 	SplitTo uint32
 	SplitAt []byte
 }
 
-// Walk implements codec.Walker.
+// BatchVersion is the format version of new batches.
+const BatchVersion = 2
+
+// Walk implements codec.Walker. It also decodes version 1, which a WAL may still
+// hold. Such a batch has no Judged epoch, and a checksum after each write.
 func (b *Batch) Walk(c *codec.C) {
-	c.Version(Version)
+	version := uint8(BatchVersion)
+	c.Versions(&version, BatchVersion)
 	codec.Uint(c, &b.Shard)
 	codec.Uint(c, &b.Generation)
 	codec.Uint(c, &b.Seq)
 	c.Fixed(b.Previous[:])
-	codec.List(c, &b.Writes)
+	if version == BatchVersion {
+		codec.Uint(c, &b.Judged)
+		codec.List(c, &b.Writes)
+	} else {
+		codec.Each(c, &b.Writes, func(c *codec.C, w *Write) {
+			w.Walk(c)
+			codec.Uint(c, new(uint32))
+		})
+	}
 	codec.Uint(c, &b.SplitTo)
 	c.Bytes(&b.SplitAt)
 }
@@ -73,12 +89,19 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 }
 
+// A ProvenBatch is an encoded Batch with a proof for each of its writes. It has
+// none if its sender read it from a WAL, or if its receiver is a mirror.
+type ProvenBatch struct {
+	Raw    []byte
+	Proofs []WriteProof
+}
+
 // Replicate is the main stream message between nodes. It carries what the
 // sender has for the receiver, over all the shards they share.
 type Replicate struct {
 	Epoch   uint64 // the newest that the sender knew to be sealed
 	Pulse   *Pulse
-	Batches [][]byte // encoded Batches
+	Batches []ProvenBatch
 	Resends []Resend
 }
 
@@ -86,7 +109,11 @@ type Replicate struct {
 func (r *Replicate) Walk(c *codec.C) {
 	codec.Uint(c, &r.Epoch)
 	codec.Optional(c, &r.Pulse)
-	codec.Each(c, &r.Batches, (*codec.C).Bytes)
+	var proofs ProofCodec
+	codec.Each(c, &r.Batches, func(c *codec.C, b *ProvenBatch) {
+		c.Bytes(&b.Raw)
+		codec.Each(c, &b.Proofs, proofs.Walk)
+	})
 	codec.List(c, &r.Resends)
 }
 

@@ -74,21 +74,19 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
-func TestChecksumCoversEveryFieldOfAWrite(t *testing.T) {
+func TestTheDigestCoversEveryFieldOfAWrite(t *testing.T) {
 	for name, change := range map[string]func(*Write){
 		"epoch":     func(w *Write) { w.ID.Epoch++ },
 		"nonce":     func(w *Write) { w.ID.Nonce[15]++ },
 		"boundary":  func(w *Write) { w.Key, w.Value = []byte("ke"), []byte("yvalue") },
 		"value":     func(w *Write) { w.Value = []byte("valuf") },
 		"hash":      func(w *Write) { w.ValueHash[0]++ },
+		"delete":    func(w *Write) { w.Delete = true },
 		"condition": func(w *Write) { w.Condition = IfAbsent },
 	} {
 		w := Write{Key: []byte("key"), Value: []byte("value"), Condition: IfValueHash}
-		w.Checksum = w.Sum()
-		if err := w.Validate(); err != nil {
-			t.Fatal(err)
-		}
-		if change(&w); w.Validate() == nil {
+		before := w.Digest()
+		if change(&w); w.Digest() == before {
 			t.Errorf("a changed %s went unnoticed", name)
 		}
 	}

@@ -1,10 +1,10 @@
 package wire
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -43,13 +43,19 @@ type Write struct {
 	ID        RequestID
 	Key       []byte
 	Value     []byte
-	ValueHash Hash   // only with IfValueHash
-	Checksum  uint32 // Sum, made by the client and checked by every replica
+	ValueHash Hash // only with IfValueHash
 	Delete    bool
 	Condition Condition
+
+	// These are what Hash last computed.
+	hashed           bool
+	valueSum, digest Hash
+
+	// Proof shows who made the write. It travels beside the write, and is not stored.
+	Proof WriteProof
 }
 
-// Walk implements codec.Walker.
+// Walk implements codec.Walker. It leaves out the Proof.
 func (w *Write) Walk(c *codec.C) {
 	w.ID.Walk(c)
 	c.Bool(&w.Delete)
@@ -59,23 +65,43 @@ func (w *Write) Walk(c *codec.C) {
 	}
 	c.Bytes(&w.Key)
 	c.Bytes(&w.Value)
-	codec.Uint(c, &w.Checksum)
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+// Hash computes the write's ValueSum and Digest, and keeps them, so that each
+// is computed once on a node. Call it again after any change to the write.
+func (w *Write) Hash() {
+	w.valueSum = sha256.Sum256(w.Value)
+	w.digest, w.hashed = w.digestWith(&w.valueSum), true
+}
 
-// Sum returns the checksum of everything in w but the checksum itself.
-func (w *Write) Sum() uint32 {
-	seed := uint32(len(w.Key))<<8 | uint32(w.Condition)<<1
+// ValueSum returns the SHA-256 of the write's own value.
+func (w *Write) ValueSum() Hash {
+	if w.hashed {
+		return w.valueSum
+	}
+	return sha256.Sum256(w.Value)
+}
+
+// Digest returns the hash of all that the write says, which its publisher signs.
+func (w *Write) Digest() Hash {
+	if w.hashed {
+		return w.digest
+	}
+	return w.digestWith(new(w.ValueSum()))
+}
+
+func (w *Write) digestWith(valueSum *Hash) Hash {
+	var room [256]byte
+	in := append(binary.BigEndian.AppendUint64(room[:0], w.ID.Epoch), w.ID.Nonce[:]...)
+	var operation byte
 	if w.Delete {
-		seed |= 1
+		operation = 1
 	}
-	sum := crc32.Update(seed, castagnoli, w.ID.Nonce[:])
+	in = append(in, operation, byte(w.Condition))
 	if w.Condition == IfValueHash {
-		sum = crc32.Update(sum, castagnoli, w.ValueHash[:])
+		in = append(in, w.ValueHash[:]...)
 	}
-	sum = crc32.Update(sum, castagnoli, w.Key)
-	return crc32.Update(sum, castagnoli, w.Value) ^ uint32(w.ID.Epoch)
+	return sha256.Sum256(append(append(in, valueSum[:]...), w.Key...))
 }
 
 // Validate returns why no replica would accept w, or nil.
@@ -89,8 +115,6 @@ func (w *Write) Validate() error {
 		return errors.New("a delete has no value")
 	case w.Condition > IfValueHash:
 		return errors.New("unknown condition")
-	case w.Checksum != w.Sum():
-		return errors.New("the checksum does not match")
 	}
 	return nil
 }
@@ -101,14 +125,14 @@ const writeOverheadBytes = 32
 // Size returns about how many bytes w takes when encoded.
 func (w *Write) Size() int { return len(w.Key) + len(w.Value) + writeOverheadBytes }
 
-// A Fingerprint tells writes apart in a table of request ids. It includes the
-// checksum, so that an id reused for other content is another write.
-type Fingerprint [2]uint64
+// A Fingerprint tells writes apart in a table of request ids. It is the start of
+// the Digest, so an id that is reused for other content is another write.
+type Fingerprint [16]byte
 
 // Fingerprint returns w's fingerprint.
 func (w *Write) Fingerprint() Fingerprint {
-	n := w.ID.Nonce[:]
-	return Fingerprint{binary.LittleEndian.Uint64(n), binary.LittleEndian.Uint64(n[8:]) ^ uint64(w.Checksum)*0x9e3779b97f4a7c15}
+	digest := w.Digest()
+	return Fingerprint(digest[:])
 }
 
 // An Outcome is how one attempt at a write ended.
@@ -139,7 +163,7 @@ const (
 	DiskFull               // the primary has no room
 	ConditionFailed        // decided in Result.Epoch; final for this id, whatever earlier attempts gave
 	BadInput               // Validate fails, or the id's epoch lies in the future
-	Forbidden              // the publisher has no right to the key
+	Forbidden              // the publisher has no right to the write, or has not signed it
 	RateLimited            // the publisher is over its rate
 	IDTooOld               // with Unknown: the table of ids does not reach back to this one (R7)
 	TimedOut               // with Unknown: the wait ended first

@@ -7,6 +7,7 @@
 //	shardroot://v1/sealer/2
 //	shardroot://v1/operator/alice
 //	shardroot://v1/publisher/acme?prefix=61636d652f&rate=1000
+//	shardroot://v1/publisher/releases?only=create
 //
 // Peers are checked by that name and never by host name, so an address can
 // change, or lead through a proxy, without a new certificate. Keys are P-256,
@@ -56,6 +57,8 @@ type Identity struct {
 	// with a zero WritesPerSecond at any rate.
 	Prefixes        [][]byte
 	WritesPerSecond uint32
+	// CreateOnly lets it add records, but never change or delete one.
+	CreateOnly bool
 }
 
 // PeerIdentity returns the identity of a node or a sealer.
@@ -80,10 +83,13 @@ func (id Identity) Peer() wire.Peer {
 	return 0
 }
 
-// MayWrite reports whether id is a publisher with a right to key.
-func (id Identity) MayWrite(key []byte) bool {
-	covers := func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) }
-	return id.Role == Publisher && (len(id.Prefixes) == 0 || slices.ContainsFunc(id.Prefixes, covers))
+// MayWrite reports whether id is a publisher with a right to make w.
+func (id Identity) MayWrite(w *wire.Write) bool {
+	if id.Role != Publisher || id.CreateOnly && (w.Delete || w.Condition != wire.IfAbsent) {
+		return false
+	}
+	covers := func(prefix []byte) bool { return bytes.HasPrefix(w.Key, prefix) }
+	return len(id.Prefixes) == 0 || slices.ContainsFunc(id.Prefixes, covers)
 }
 
 func (id Identity) String() string { return string(id.Role) + "-" + id.Name }
@@ -97,8 +103,8 @@ func (id Identity) Validate() error {
 		return fmt.Errorf("the name %q is not 1 to 64 letters, digits and ._@-", id.Name)
 	case id.serves() && id.Peer() == 0:
 		return fmt.Errorf("a %s has a number from 1, not %q", id.Role, id.Name)
-	case id.Role != Publisher && (len(id.Prefixes) > 0 || id.WritesPerSecond > 0):
-		return errors.New("only a publisher has prefixes or a rate")
+	case id.Role != Publisher && (len(id.Prefixes) > 0 || id.WritesPerSecond > 0 || id.CreateOnly):
+		return errors.New("only a publisher has limits on its writes")
 	}
 	return nil
 }
@@ -113,6 +119,9 @@ func (id Identity) uri() *url.URL {
 	if id.WritesPerSecond > 0 {
 		query.Set("rate", strconv.FormatUint(uint64(id.WritesPerSecond), 10))
 	}
+	if id.CreateOnly {
+		query.Set("only", "create")
+	}
 	return &url.URL{Scheme: uriScheme, Host: uriVersion, Path: "/" + string(id.Role) + "/" + id.Name, RawQuery: query.Encode()}
 }
 
@@ -122,6 +131,7 @@ func parseURI(u *url.URL) (Identity, error) {
 	role, name, _ := strings.Cut(strings.TrimPrefix(u.Path, "/"), "/")
 	id := Identity{Role: Role(role), Name: name}
 	query := u.Query()
+	id.CreateOnly = query.Has("only")
 	for _, text := range query["prefix"] {
 		if prefix, err := hex.DecodeString(text); err == nil {
 			id.Prefixes = append(id.Prefixes, prefix)

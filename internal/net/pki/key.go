@@ -4,6 +4,7 @@ import (
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/x509"
@@ -69,6 +70,21 @@ func (k *Key) PEM() []byte { return pem.EncodeToMemory(&pem.Block{Type: keyBlock
 
 // Public returns the half that is certified.
 func (k *Key) Public() crypto.PublicKey { return k.signer.Public() }
+
+// Derive returns a secret that depends only on k and on its purpose.
+func (k *Key) Derive(purpose string, bytes int) ([]byte, error) {
+	secret, err := k.signer.Bytes()
+	if err != nil {
+		return nil, fmt.Errorf("pki: %w", err)
+	}
+	return hkdf.Key(sha256.New, secret, nil, purpose, bytes)
+}
+
+// Sign returns k's signature on a message, in DER. It is always the same (RFC 6979).
+func (k *Key) Sign(message []byte) ([]byte, error) {
+	digest := sha256.Sum256(message)
+	return k.signer.Sign(nil, digest[:], crypto.SHA256)
+}
 
 // Request returns a PKCS #10 request, which shows that its maker holds k.
 func (k *Key) Request() ([]byte, error) {

@@ -58,7 +58,7 @@ func TestMayWrite(t *testing.T) {
 		{node, "x", false},
 		{pki.Identity{Role: pki.Operator, Name: "op"}, "x", false},
 	} {
-		if got := c.id.MayWrite([]byte(c.key)); got != c.want {
+		if got := c.id.MayWrite(&wire.Write{Key: []byte(c.key)}); got != c.want {
 			t.Errorf("%v.MayWrite(%q) = %v, want %v", c.id, c.key, got, c.want)
 		}
 	}

@@ -94,7 +94,7 @@ func await[T any](t testing.TB, c <-chan T) (v T) {
 }
 
 func batch(fill byte, size int) *wire.Replicate {
-	return &wire.Replicate{Batches: [][]byte{bytes.Repeat([]byte{fill}, size)}}
+	return &wire.Replicate{Batches: []wire.ProvenBatch{{Raw: bytes.Repeat([]byte{fill}, size)}}}
 }
 
 func TestMessagesArriveInOrderUnderTheSendersName(t *testing.T) {
@@ -108,7 +108,7 @@ func TestMessagesArriveInOrderUnderTheSendersName(t *testing.T) {
 	}
 	for i, size := range sizes {
 		got := await(t, sealer.received)
-		if got.from != wire.Node(7) || !bytes.Equal(got.message.(*wire.Replicate).Batches[0], batch(byte(i), size).Batches[0]) {
+		if got.from != wire.Node(7) || !bytes.Equal(got.message.(*wire.Replicate).Batches[0].Raw, batch(byte(i), size).Batches[0].Raw) {
 			t.Fatalf("message %d, from %v, is not the one that node-7 sent", i, got.from)
 		}
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"crypto/x509"
 	"net/http"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
 // burstSeconds is how much of its rate a publisher may save up.
@@ -30,8 +32,11 @@ type rateKey struct {
 // A publisher is the sender of one request.
 type publisher struct {
 	id   pki.Identity
-	rate *rate.Limiter // nil if it has no limit
-	now  time.Time
+	cert *x509.Certificate
+	// unsigned stands in for the proof of each write that comes without one.
+	unsigned wire.WriteProof
+	rate     *rate.Limiter // nil if it has no limit
+	now      time.Time
 }
 
 // admit returns the publisher that sent r. A connection outlives its handshake,
@@ -41,8 +46,9 @@ func (ps *publishers) admit(r *http.Request) (*publisher, error) {
 	if err != nil || id.Role != pki.Publisher {
 		return nil, httpwire.Errorf(httpwire.Forbidden, "writes need a publisher's client certificate, on a node's write_url")
 	}
-	p := &publisher{id: id, now: time.Now()}
-	switch cert := r.TLS.PeerCertificates[0]; {
+	cert := r.TLS.PeerCertificates[0]
+	p := &publisher{id: id, cert: cert, now: time.Now()}
+	switch {
 	case r.Header.Get("Origin") != "":
 		// A browser that holds the certificate would show it for any site's script.
 		return nil, httpwire.Errorf(httpwire.Forbidden, "web pages may not write")
@@ -58,12 +64,20 @@ func (ps *publishers) admit(r *http.Request) (*publisher, error) {
 	return p, nil
 }
 
-// objection returns why w may not go to the node, or wire.NoReason.
+// objection returns why w may not go to the node, or wire.NoReason. The node
+// checks the signature. A publisher may send only its own writes, so that each
+// counts against the rate of whoever made it.
 func (p *publisher) objection(w *wire.Write) wire.Reason {
+	if w.Proof.Group == nil {
+		if p.unsigned.Group == nil {
+			p.unsigned = signing.Unsigned(p.cert.Raw)
+		}
+		w.Proof = p.unsigned
+	}
 	switch {
 	case w.Validate() != nil:
 		return wire.BadInput
-	case !p.id.MayWrite(w.Key):
+	case !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
 	case p.rate != nil && !p.rate.AllowN(p.now, 1):
 		return wire.RateLimited

@@ -134,7 +134,7 @@ func (s *Server) writeBatch(x *exchange) error {
 }
 
 // writeOne serves a PUT or DELETE, for clients that know neither the shard map
-// nor how to make a request id and checksum.
+// nor how to make a request id or a signature.
 func (s *Server) writeOne(x *exchange) error {
 	p, err := s.publishers.admit(x.r)
 	if err != nil {
@@ -157,7 +157,6 @@ func (s *Server) writeOne(x *exchange) error {
 	var etag string
 	sub, err := s.receive(x, p, wire.MaxValueBytes, func(body []byte) ([]wire.Write, error) {
 		w.Value, etag = body, etagOf(body)
-		w.Checksum = w.Sum()
 		if err := w.Validate(); err != nil {
 			return nil, httpwire.Errorf(httpwire.BadInput, "%v", err)
 		}
@@ -179,7 +178,7 @@ func (s *Server) writeOne(x *exchange) error {
 	return reply(statusOf(result), result)
 }
 
-// writeOf returns the write that a query describes, without value and checksum.
+// writeOf returns the write that a query describes, without its value.
 func (s *Server) writeOf(x *exchange) (wire.Write, error) {
 	q := &x.q
 	w := wire.Write{Key: q.Key, Delete: x.r.Method == http.MethodDelete}

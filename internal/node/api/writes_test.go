@@ -71,13 +71,9 @@ func TestOnlySealedIsOK(t *testing.T) {
 func batchOf(keys ...string) []byte {
 	var batch httpwire.Writes
 	for _, key := range keys {
-		w := readstest.Put(key, "v")
-		if w.Checksum = w.Sum(); key == "a/damaged" {
-			w.Checksum++
-		}
-		batch.Writes = append(batch.Writes, w)
+		batch.Writes = append(batch.Writes, readstest.Put(key, "v"))
 	}
-	return codec.Append(nil, &batch)
+	return bytes.Replace(codec.Append(nil, &batch), []byte("a/damaged"), []byte("a/dameged"), 1)
 }
 
 func TestBadWritesReachNoNode(t *testing.T) {

@@ -18,14 +18,22 @@ func (r *Replica) Receive(s *Step) bool {
 		return true
 	}
 	same := func(t *Step) bool { return t.Position == s.Position }
-	if slices.ContainsFunc(r.chain, same) || slices.ContainsFunc(r.loose, same) {
+	if i := slices.IndexFunc(r.chain, same); i >= 0 {
+		if s.from == r.state.Primary {
+			r.chain[i].adopt(s)
+		}
 		return false
 	}
-	r.loose = append(r.loose, s)
+	i := slices.IndexFunc(r.loose, same)
+	if i < 0 {
+		r.loose = append(r.loose, s)
+	} else if s.from == r.state.Primary {
+		r.loose[i].adopt(s)
+	}
 	if r.base != nil {
 		r.relink()
 	}
-	return true
+	return i < 0
 }
 
 // passedOn reports whether s came from one mirror to another. Neither attests.
@@ -63,7 +71,7 @@ func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
 // extends reports whether s is the current primary's next batch after head.
 func (r *Replica) extends(s, head *Step) bool {
 	return s.follows(head) && s.Batch.Generation == r.state.Generation &&
-		(s.from == 0 || s.from == r.state.Primary || r.passedOn(s)) && !r.splitting(head)
+		(s.from == 0 || s.from == r.state.Primary || r.passedOn(s)) && !r.splitting(head) && r.fits(s)
 }
 
 // splitting reports whether head ended the current generation with a split.

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,8 +14,7 @@ import (
 // IDs is a shard's table of recently sealed request ids (R7).
 //
 // It is kept by cut, not as one map. An id names an epoch before its write, so
-// a first attempt is looked for in one or two small cuts, and a backup never
-// builds an index at all.
+// a first attempt is looked for in one or two small cuts.
 type IDs struct {
 	// It holds every write sealed in an epoch after from. The disk holds those
 	// after storedFrom, which is later if a parent or a peer gave it some.
@@ -39,6 +37,11 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 		if err := codec.Decode(note, cut); err != nil {
 			return IDs{}, fmt.Errorf("table of ids: %w", err)
 		}
+		if cut.obsolete {
+			t.from = max(t.from, cut.epoch)
+			t.storedFrom = t.from
+			continue
+		}
 		t.cuts = append(t.cuts, cut)
 	}
 	slices.SortStableFunc(t.cuts, func(a, b *cutIDs) int { return cmp.Compare(a.epoch, b.epoch) })
@@ -47,41 +50,21 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 
 type cutIDs struct {
 	epoch   uint64
-	entries []idEntry
-	sorted  bool
+	entries entries
+	// obsolete marks a note of version 1, whose fingerprints were made another way.
+	obsolete bool
 }
 
-type idEntry struct {
-	id      [16]byte
-	outcome wire.Outcome // Refused stands for a failed condition
-}
-
-func packID(f wire.Fingerprint) (id [16]byte) {
-	binary.LittleEndian.PutUint64(id[:], f[0])
-	binary.LittleEndian.PutUint64(id[8:], f[1])
-	return id
-}
-
-func compareID(e idEntry, id [16]byte) int {
-	if c := cmp.Compare(binary.LittleEndian.Uint64(e.id[:]), binary.LittleEndian.Uint64(id[:])); c != 0 {
-		return c
-	}
-	return cmp.Compare(binary.LittleEndian.Uint64(e.id[8:]), binary.LittleEndian.Uint64(id[8:]))
-}
-
-func (e idEntry) result(epoch uint64) wire.Result {
-	r := wire.Result{Outcome: e.outcome, Epoch: epoch}
-	if e.outcome == wire.Refused {
-		r.Reason = wire.ConditionFailed
-	}
-	return r
-}
+const cutVersion = 2
 
 // Walk implements codec.Walker.
 func (cut *cutIDs) Walk(c *codec.C) {
-	c.Version(metaVersion)
+	version := uint8(cutVersion)
+	if c.Versions(&version, cutVersion); version != cutVersion {
+		cut.obsolete = true
+	}
 	codec.Uint(c, &cut.epoch)
-	codec.Each(c, &cut.entries, func(c *codec.C, e *idEntry) {
+	codec.Each(c, (*[]idEntry)(&cut.entries), func(c *codec.C, e *idEntry) {
 		c.Fixed(e.id[:])
 		codec.Uint(c, &e.outcome)
 	})
@@ -92,27 +75,18 @@ func (cut *cutIDs) encode() []byte {
 	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
 }
 
-func (cut *cutIDs) sort() {
-	if !cut.sorted {
-		slices.SortFunc(cut.entries, func(a, b idEntry) int { return compareID(a, b.id) })
-		cut.sorted = true
-	}
-}
-
-// lookup returns the answer for a write that must not be applied now: one that
-// was sealed, or that may have been before the table begins.
-func (t *IDs) lookup(f wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
-	id := packID(f)
+// find returns how a write ended, if the table has it. Absence shows that the write
+// was never sealed only if its id's epoch is not before from.
+func (t *IDs) find(id wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 	for _, cut := range slices.Backward(t.cuts) {
 		if cut.epoch <= idEpoch {
 			break
 		}
-		cut.sort()
-		if i, ok := slices.BinarySearchFunc(cut.entries, id, compareID); ok {
-			return cut.entries[i].result(cut.epoch), true
+		if e := cut.entries.find(id); e != nil {
+			return e.result(cut.epoch), true
 		}
 	}
-	return wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}, idEpoch < t.from
+	return wire.Result{}, false
 }
 
 // ForgetIDs drops the ids sealed before the given epoch.
@@ -169,7 +143,6 @@ func (p *IDPool) share(cut *cutIDs) *cutIDs {
 	if p.byEpoch[cut.epoch] == nil {
 		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
 	}
-	cut.sort() // A peer may or may not have.
 	cuts, name := p.byEpoch[cut.epoch], wire.Hash(sha256.Sum256(cut.encode()))
 	if cuts[name] == nil {
 		cuts[name] = cut

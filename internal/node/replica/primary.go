@@ -87,15 +87,18 @@ func (r *Replica) Close() *Step {
 	}
 	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
 	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
-	size, taken := 0, 0
+	size, taken, oldest := 0, 0, max(r.ids.from, r.host.OldestID(r.epoch))
 	for ; taken < len(r.intake) && size < MaxBatchBytes; taken++ {
 		w, t := r.intake[taken].write, r.intake[taken].ticket
 		r.intakeBytes -= w.Size()
 		id := w.Fingerprint()
 		if at, ok := r.pending[id]; ok {
 			at.step.waiters = append(at.step.waiters, waiter{at.index, t})
-		} else if result, ok := r.ids.lookup(id, w.ID.Epoch); ok {
+		} else if result, ok := r.ids.find(id, w.ID.Epoch); ok {
 			r.host.Decide(t, result)
+		} else if w.ID.Epoch < oldest {
+			// It may have been sealed before the table begins (R7).
+			r.host.Decide(t, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
 		} else {
 			r.pending[id] = place{s, len(s.Batch.Writes)}
 			s.waiters = append(s.waiters, waiter{len(s.Batch.Writes), t})
@@ -127,6 +130,11 @@ func (r *Replica) CloseSplit(at []byte) *Step {
 func (r *Replica) extend(s *Step, size int) *Step {
 	head, b := r.Head(), &s.Batch
 	b.Shard, b.Generation, b.Seq, b.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
+	b.Judged, s.vetted = r.epoch, true
+	s.Evidence.Proofs = make([]wire.WriteProof, len(b.Writes))
+	for i := range b.Writes {
+		s.Evidence.Proofs[i] = b.Writes[i].Proof
+	}
 	s.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), b)
 	s.Position = wire.Position{Seq: b.Seq, Hash: sha256.Sum256(s.Raw)}
 	r.led = b.Generation

@@ -22,6 +22,9 @@ type Host interface {
 	Decide(t Ticket, result wire.Result)
 	// Readmit takes back a write that is in no batch that can be sealed.
 	Readmit(t Ticket, w *wire.Write)
+	// OldestID returns the oldest epoch that a request id may name, in a batch that
+	// is judged by the given one.
+	OldestID(judged uint64) uint64
 }
 
 // A Replica is one node's copy of one shard.
@@ -35,11 +38,13 @@ type Replica struct {
 	epoch uint64 // the epoch of state
 	marks []Mark // sealed cuts after base, ascending
 
-	base   *Step   // nil until it is loaded or repaired
-	chain  []*Step // base's descendants, in order
-	loose  []*Step // batches that do not join the chain yet
-	linked bool    // the sealed cut is base or in the chain
-	ids    IDs
+	base       *Step   // nil until it is loaded or repaired
+	chain      []*Step // base's descendants, in order
+	loose      []*Step // batches that do not join the chain yet
+	linked     bool    // the sealed cut is base or in the chain
+	ids        IDs
+	draft      draft
+	accusation accusation
 	// replay is the newest step that an earlier boot retired. A replica that
 	// cannot reach the sealed cut still goes that far before it is repaired, or
 	// the epochs since its last flush would no longer be provable here (R16).
@@ -108,7 +113,7 @@ func (r *Replica) Abdicated() bool { return r.abdicated != 0 && r.abdicated == r
 
 // SetState takes committed state from the sealers, no older than the last.
 func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
-	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation
+	unchanged := r.known && state.Cut == r.state.Cut && state.Generation == r.state.Generation && state.SplitTo == r.state.SplitTo
 	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
 	r.Reattest()
 	if !unchanged {
@@ -174,17 +179,20 @@ func (r *Replica) Uncomputed() (from *Step, steps []*Step) {
 }
 
 // Attest appends an attestation for each unsealed step that is durable and
-// computed (R1), and not yet attested since the last word from the sealers.
+// computed (R1), vetted (R17), and not yet attested since the last word from the sealers.
 func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
 		return to
 	}
-	for _, s := range r.chain {
+	for i, s := range r.chain {
 		if !s.Durable || !s.computed() {
 			break
 		}
 		if s.attested {
 			continue
+		}
+		if !r.vet(s, r.draftOf(i+1)) {
+			break
 		}
 		s.attested = true
 		a := wire.Attestation{

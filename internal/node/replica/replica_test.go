@@ -36,6 +36,7 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 }
 
 func (b *bench) Now() time.Duration               { return time.Second }
+func (b *bench) OldestID(uint64) uint64           { return 0 }
 func (b *bench) Log(*Replica, *Step)              {}
 func (b *bench) Decide(t Ticket, r wire.Result)   { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)  { b.readmitted = append(b.readmitted, t.Index) }
@@ -47,7 +48,6 @@ func (b *bench) put(ticket uint32, id byte, key string) {
 	if key == "taken" {
 		w.Condition = wire.IfAbsent
 	}
-	w.Checksum = w.Sum()
 	b.Admit(w, Ticket{Index: ticket})
 }
 
@@ -110,6 +110,7 @@ func TestR1AttestsOnlyWhatIsDurableAndComputed(t *testing.T) {
 	b := newBench(t, 1)
 	b.put(0, 0, "a")
 	s := b.Close()
+	s.Applied = []bool{true}
 	for _, c := range []struct {
 		durable bool
 		version *store.Version
@@ -201,7 +202,7 @@ func TestR7AMemberFillsAnothersTable(t *testing.T) {
 		source.hear()
 	}
 	// The second cut is large enough to end a reply.
-	source.ids.cuts[1].entries = append(source.ids.cuts[1].entries, make([]idEntry, sharedIDs)...)
+	source.ids.cuts[1].entries = append(make(entries, sharedIDs), source.ids.cuts[1].entries...)
 	repaired.state, repaired.epoch = source.state, source.epoch
 	repaired.state.Generation, repaired.state.Primary = 2, 2
 	repaired.SetBase(source.Base(), NoIDs(source.epoch))
@@ -241,7 +242,6 @@ func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
 		return half.ids.cuts[0]
 	}
 	first := take()
-	source.ids.cuts[0].sort()
 	if take() != first {
 		t.Error("two replicas hold a copy each of one cut")
 	}
@@ -355,7 +355,7 @@ func FuzzStoredIDs(f *testing.F) {
 			return
 		}
 		if ids, err := LoadIDs(meta, 0, [][]byte{note}); err == nil {
-			if _, answered := ids.lookup(wire.Fingerprint{1}, idEpoch); !answered && idEpoch < meta.IDsFrom {
+			if _, found := ids.find(wire.Fingerprint{1}, idEpoch); !found && idEpoch >= ids.from && idEpoch < meta.IDsFrom {
 				t.Errorf("an id of epoch %d passed for new, and the table starts at %d", idEpoch, meta.IDsFrom)
 			}
 		}

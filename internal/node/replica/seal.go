@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -167,31 +166,14 @@ func storeStep(s *Step, ids *IDs, epoch uint64, note []byte) store.Step {
 	return store.Step{To: s.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
 }
 
-// decide works out the outcome of each write in one cut, and answers those
-// that are waited for. Of the applied writes to a key, only the last is Sealed.
+// decide answers the writes in one cut that are waited for, and returns its ids.
 func (r *Replica) decide(steps []*Step, epoch uint64) *cutIDs {
-	n := 0
+	cut := &cutIDs{epoch: epoch, entries: r.draftOf(len(steps)).entries}
+	r.draft = draft{}
 	for _, s := range steps {
-		n += len(s.Batch.Writes)
-	}
-	cut := &cutIDs{epoch: epoch, entries: make([]idEntry, n)}
-	written := make(map[string]struct{}, n)
-	for _, s := range slices.Backward(steps) {
-		n -= len(s.Batch.Writes)
-		entries := cut.entries[n:]
-		for i := len(s.Batch.Writes) - 1; i >= 0; i-- {
-			w := &s.Batch.Writes[i]
-			entries[i] = idEntry{packID(w.Fingerprint()), wire.Refused}
-			if s.Applied[i] {
-				before := len(written)
-				written[unsafe.String(&w.Key[0], len(w.Key))] = struct{}{}
-				entries[i].outcome = wire.Superseded
-				if len(written) > before {
-					entries[i].outcome = wire.Sealed
-				}
-			}
-		}
-		r.answer(s, func(w waiter) { r.host.Decide(w.ticket, entries[w.index].result(epoch)) })
+		r.answer(s, func(w waiter) {
+			r.host.Decide(w.ticket, cut.entries.find(s.Batch.Writes[w.index].Fingerprint()).result(epoch))
+		})
 	}
 	return cut
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"time"
@@ -20,12 +21,26 @@ type Step struct {
 	// Logged and Durable say that the step was queued for the WAL, and synced.
 	Logged, Durable bool
 	Computed
+	Evidence Evidence
 
-	from        wire.Peer // who sent it; zero if it came from this node
-	attested    bool
-	linkedEpoch uint64
-	linkedAt    time.Duration
-	waiters     []waiter
+	// least and greatest bound the keys of a parsed batch, or are where it splits.
+	least, greatest []byte
+	vetted          bool      // it has passed R17, or this node closed it
+	from            wire.Peer // who sent it; zero if it came from this node
+	attested        bool
+	linkedEpoch     uint64
+	linkedAt        time.Duration
+	waiters         []waiter
+}
+
+// Evidence is what a replica knows of who made a batch's writes. It is not logged,
+// so a batch from the WAL has none until the primary sends it again.
+type Evidence struct {
+	// Proofs has one for each write, on the primary, which sends them to the backups.
+	Proofs []wire.WriteProof
+	// Checked says that a backup has followed the proofs, and Fault what it found wrong.
+	Checked bool
+	Fault   error
 }
 
 // Computed is the result of applying a batch to the state before it.
@@ -39,20 +54,45 @@ type Computed struct {
 
 func (s *Step) computed() bool { return s.Version != nil }
 
-// Parse decodes a batch from a peer, or from the WAL if from is zero, and
-// checks each write's checksum.
+// Parse decodes a batch from a peer, or from the WAL if from is zero, and hashes
+// its writes. It may be called off the loop.
 func Parse(raw []byte, from wire.Peer) (*Step, error) {
 	s := &Step{Raw: raw, from: from, Logged: from == 0, Durable: from == 0}
-	if err := codec.Decode(raw, &s.Batch); err != nil {
+	b := &s.Batch
+	if err := codec.Decode(raw, b); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
 	}
-	for i := range s.Batch.Writes {
-		if err := s.Batch.Writes[i].Validate(); err != nil {
-			return nil, fmt.Errorf("shard %d, batch %d, write %d: %w", s.Batch.Shard, s.Batch.Seq, i, err)
+	if (b.SplitTo == 0) != (len(b.SplitAt) == 0) || (b.SplitTo == 0) == (len(b.Writes) == 0) || len(b.SplitAt) > wire.MaxKeyBytes {
+		return nil, fmt.Errorf("shard %d, batch %d: it must have either writes or a split", b.Shard, b.Seq)
+	}
+	s.least, s.greatest = b.SplitAt, b.SplitAt
+	for i := range b.Writes {
+		w := &b.Writes[i]
+		if err := w.Validate(); err != nil {
+			return nil, fmt.Errorf("shard %d, batch %d, write %d: %w", b.Shard, b.Seq, i, err)
+		}
+		w.Hash()
+		if i == 0 || bytes.Compare(w.Key, s.least) < 0 {
+			s.least = w.Key
+		}
+		if bytes.Compare(w.Key, s.greatest) > 0 {
+			s.greatest = w.Key
 		}
 	}
-	s.Position = wire.Position{Seq: s.Batch.Seq, Hash: sha256.Sum256(raw)}
+	s.Position = wire.Position{Seq: b.Seq, Hash: sha256.Sum256(raw)}
 	return s, nil
+}
+
+// adopt takes from the primary's copy of a batch what s, an earlier copy, lacks. So
+// neither a restart nor a member that passes the batch on first can keep s from
+// being attested.
+func (s *Step) adopt(primarys *Step) {
+	if s.from != 0 {
+		s.from = primarys.from
+	}
+	if primarys.Evidence.Checked {
+		s.Evidence = primarys.Evidence
+	}
 }
 
 func (s *Step) follows(parent *Step) bool {

@@ -34,7 +34,7 @@ func TestWritesThatWaitForALateLoopAreBounded(t *testing.T) {
 	n := c.nodes[0].node()
 	c.nodes[0].Pause(time.Hour)
 	w := wire.Write{Key: keyName(0), Value: make([]byte, wire.MaxValueBytes)}
-	w.Checksum = w.Sum()
+	c.sign(&w)
 	const offeredMiB, mostMiB = 100, 16
 	waiting := offeredMiB
 	for range offeredMiB {

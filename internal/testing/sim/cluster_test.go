@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing/signingtest"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
@@ -106,6 +107,7 @@ func newCluster(t *testing.T, seed uint64, l layout) *cluster {
 	if *story {
 		c.Story = os.Stdout
 	}
+	c.signer = signingtest.Signer(t, signingtest.All)
 	signers := c.found()
 	c.watch()
 	for i, signer := range signers {
@@ -192,7 +194,9 @@ func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
 		if err := keys.Remove(c.Rand.Uint32N(uint32(shape.Shards()))); err != nil {
 			return nil, err
 		}
-		return node.New(env, fs, dataDir, node.Config{Self: id, Settings: c.genesis.Settings, Keys: keys, MemoryBytes: c.memoryBytes})
+		return node.New(env, fs, dataDir, node.Config{
+			Self: id, Settings: c.genesis.Settings, Keys: keys, Authority: signingtest.Authority(), MemoryBytes: c.memoryBytes,
+		})
 	}
 }
 

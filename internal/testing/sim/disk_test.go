@@ -163,7 +163,7 @@ func TestFlippedDeltaIsNeverSealed(t *testing.T) {
 			}
 			c.Received = func(p *sim.Process, m wire.Message) {
 				if r, ok := m.(*wire.Replicate); ok && p.ID == id && len(r.Batches) > 0 {
-					flip(r.Batches[0])
+					flip(r.Batches[0].Raw)
 				}
 			}
 			c.onSend = func(from, _ wire.Peer, m wire.Message) {

@@ -273,7 +273,7 @@ func flipInMemory(c *cluster, p *process) func() {
 	c.miscomputes[p.ID], c.rotten[p.ID] = true, true
 	c.Received = func(by *sim.Process, m wire.Message) {
 		var b wire.Batch
-		if r, ok := m.(*wire.Replicate); !ok || by.ID != p.ID || len(r.Batches) == 0 || codec.Decode(r.Batches[0], &b) != nil {
+		if r, ok := m.(*wire.Replicate); !ok || by.ID != p.ID || len(r.Batches) == 0 || codec.Decode(r.Batches[0].Raw, &b) != nil {
 			return
 		}
 		if len(b.Writes) > 0 && !b.Writes[0].Delete {

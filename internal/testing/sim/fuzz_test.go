@@ -18,7 +18,7 @@ func FuzzABackupsMessages(f *testing.F) {
 		&wire.RootRequest{Epoch: 1, OldSize: 1, NewSize: 2},
 		&wire.MapRequest{Since: 1},
 		&wire.RepairRequest{Seq: 1, Part: wire.RecordsPart, Pages: []uint32{0}},
-		&wire.Replicate{Batches: [][]byte{{1}}, Resends: []wire.Resend{{}}},
+		&wire.Replicate{Batches: []wire.ProvenBatch{{Raw: []byte{1}}}, Resends: []wire.Resend{{}}},
 	} {
 		f.Add(uint16(0), wire.Append(nil, m))
 	}

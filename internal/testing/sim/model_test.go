@@ -76,8 +76,8 @@ func (c *cluster) watch() {
 func (c *cluster) overhear(from, to wire.Peer, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Replicate:
-		for _, raw := range m.Batches {
-			c.noteBatch(raw)
+		for _, b := range m.Batches {
+			c.noteBatch(b.Raw)
 		}
 	case *wire.Report:
 		for i := range m.Attestations {

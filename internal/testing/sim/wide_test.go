@@ -80,15 +80,15 @@ func TestWideSeeds(t *testing.T) {
 }
 
 // TestMirrorsServeNothingThatTheirFeederForges has a mirror change every batch that
-// it passes on, with checksums and a chain to match. The model judges each proof.
+// it passes on, with a chain to match. The model judges each proof.
 func TestMirrorsServeNothingThatTheirFeederForges(t *testing.T) {
 	c := mirrored(t)
 	liar, victim := c.shard().Mirrors[0], c.process(c.shard().Mirrors[1])
 	forgeries := map[wire.Hash]wire.Hash{}
 	c.onSend = func(from, _ wire.Peer, m wire.Message) {
 		if r, ok := m.(*wire.Replicate); ok && from == liar {
-			for i, raw := range r.Batches {
-				r.Batches[i] = c.forgeBatch(raw, forgeries)
+			for i, b := range r.Batches {
+				r.Batches[i].Raw = c.forgeBatch(b.Raw, forgeries)
 			}
 		}
 	}
@@ -114,7 +114,6 @@ func (c *cluster) forgeBatch(raw []byte, forgeries map[wire.Hash]wire.Hash) []by
 	for i := range b.Writes {
 		if w := &b.Writes[i]; !w.Delete {
 			w.Value = []byte("forged")
-			w.Checksum = w.Sum()
 		}
 	}
 	if previous, ok := forgeries[b.Previous]; ok {

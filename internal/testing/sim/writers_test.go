@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 )
 
 type writers struct {
+	signer *signing.Signer
 	writes map[wire.Fingerprint]*write
 	// acknowledged counts the writes that were answered with Sealed.
 	acknowledged int
@@ -46,7 +48,7 @@ func (w *write) String() string { return fmt.Sprintf("write %x to %s", w.ID.Nonc
 func (w *write) decided() bool { return w.answer.Epoch != 0 }
 
 // newWrite returns a put of a value that no other write has. Each change is made
-// before the checksum.
+// before it is signed.
 func (c *cluster) newWrite(key []byte, changes ...func(*wire.Write)) *write {
 	w := &write{Write: wire.Write{ID: wire.RequestID{Epoch: c.epoch()}, Key: key}, bornAt: c.Now()}
 	binary.LittleEndian.PutUint64(w.ID.Nonce[:], c.Rand.Uint64())
@@ -54,10 +56,14 @@ func (c *cluster) newWrite(key []byte, changes ...func(*wire.Write)) *write {
 	for _, change := range changes {
 		change(&w.Write)
 	}
-	w.Checksum = w.Sum()
+	c.sign(&w.Write)
 	c.writes[w.Fingerprint()] = w
 	return w
 }
+
+// sign signs writes as the publisher who may write every key. The salt is made of a
+// nonce, so that a seed gives the same bytes every time.
+func (c *cluster) sign(writes ...*wire.Write) { c.signer.SignGroup(writes, writes[0].ID.Nonce) }
 
 func (c *cluster) randomWrite() *write {
 	return c.newWrite(keyName(c.Rand.IntN(keyCount)), func(w *wire.Write) {

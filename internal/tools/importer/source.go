@@ -167,7 +167,6 @@ func newRecord(line int, key, value field) (Record, error) {
 		w.Value, err = value.decode("value")
 	}
 	if err == nil {
-		w.Checksum = w.Sum()
 		err = w.Validate()
 	}
 	if err != nil {

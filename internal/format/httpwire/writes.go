@@ -1,0 +1,54 @@
+package httpwire
+
+import (
+	"hash/crc32"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// The versions of Writes.
+const unsignedWrites, signedWrites = 1, 2
+
+// Writes is a batch of at most MaxBatchWrites writes, for shards that the
+// receiving node leads. The others are refused with wire.NotPrimary. Either all
+// have a Proof, or none has.
+type Writes struct{ Writes []wire.Write }
+
+// Walk implements codec.Walker. An unsigned write carries a checksum in place of
+// a proof. If that is wrong the write is decoded without its key, so that it is
+// refused and the others are not.
+func (m *Writes) Walk(c *codec.C) {
+	version := uint8(unsignedWrites)
+	if len(m.Writes) > 0 && m.Writes[0].Proof.Group != nil {
+		version = signedWrites
+	}
+	c.Versions(&version, signedWrites)
+	var proofs wire.ProofCodec
+	walkAtMost(c, &m.Writes, MaxBatchWrites, func(w *wire.Write, c *codec.C) {
+		if w.Walk(c); version == signedWrites {
+			proofs.Walk(c, &w.Proof)
+			return
+		}
+		want := checksum(w)
+		got := want
+		if codec.Uint(c, &got); got != want {
+			w.Key = nil
+		}
+	})
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(w *wire.Write) uint32 {
+	seed := uint32(len(w.Key))<<8 | uint32(w.Condition)<<1
+	if w.Delete {
+		seed |= 1
+	}
+	sum := crc32.Update(seed, castagnoli, w.ID.Nonce[:])
+	if w.Condition == wire.IfValueHash {
+		sum = crc32.Update(sum, castagnoli, w.ValueHash[:])
+	}
+	sum = crc32.Update(sum, castagnoli, w.Key)
+	return crc32.Update(sum, castagnoli, w.Value) ^ uint32(w.ID.Epoch)
+}

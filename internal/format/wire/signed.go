@@ -1,0 +1,103 @@
+package wire
+
+import (
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file holds the bytes that show who made a write. Package signing makes and
+// checks them, and docs/signed-writes.md specifies them.
+
+const (
+	// MaxGroupDepth lets one signature cover 4,096 writes.
+	MaxGroupDepth = 12
+	// GroupHashBytes is the length of a hash in a group's tree.
+	GroupHashBytes = 16
+	// UsualProofBytes is about what a WriteProof takes when encoded.
+	UsualProofBytes = MaxGroupDepth * GroupHashBytes
+)
+
+// A Signer is a publisher's certificate, and the key that signs its writes.
+type Signer struct {
+	Certificate []byte // in DER
+	// Key is an Ed25519 key, and Voucher is the signature on it of the certificate's
+	// own key. Without a Voucher the writes are unsigned.
+	Key     [32]byte
+	Voucher []byte
+}
+
+// Walk implements codec.Walker.
+func (s *Signer) Walk(c *codec.C) {
+	c.Bytes(&s.Certificate)
+	c.Fixed(s.Key[:])
+	c.Bytes(&s.Voucher)
+}
+
+// A Group is one signature on the root of a hash tree, whose leaves are writes.
+// The root itself is not sent, since each write's path leads to it.
+type Group struct {
+	Signer    *Signer
+	Salt      [GroupHashBytes]byte
+	Depth     uint8
+	Signature [64]byte
+}
+
+// A WriteProof leads from one write to the root that its Group signs.
+type WriteProof struct {
+	Group *Group
+	Index uint16 // of its leaf
+	Path  []byte // Group.Depth hashes, from the leaf's sibling upward
+}
+
+// A ProofCodec walks the proofs of one message. Many of them share a group, and
+// many groups a signer, so each of those is spelled out only at its first use.
+type ProofCodec struct {
+	groups  shared[Group]
+	signers shared[Signer]
+}
+
+// Walk walks the message's next proof.
+func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
+	if pc.groups.walk(c, &p.Group) {
+		g := p.Group
+		if pc.signers.walk(c, &g.Signer) {
+			g.Signer.Walk(c)
+		}
+		c.Fixed(g.Salt[:])
+		codec.Uint(c, &g.Depth)
+		c.Fixed(g.Signature[:])
+	}
+	codec.Uint(c, &p.Index)
+	c.Bytes(&p.Path)
+}
+
+// shared numbers the values that a message refers to, in order of first use.
+type shared[T any] struct {
+	values  []*T          // when decoding
+	numbers map[*T]uint32 // when encoding
+}
+
+// walk walks the number of *v, and reports whether the value itself must follow.
+func (s *shared[T]) walk(c *codec.C, v **T) (first bool) {
+	if !c.Decoding() {
+		number, known := s.numbers[*v]
+		if !known {
+			if s.numbers == nil {
+				s.numbers = map[*T]uint32{}
+			}
+			number = uint32(len(s.numbers))
+			s.numbers[*v] = number
+		}
+		codec.Uint(c, &number)
+		return !known
+	}
+	var number uint32
+	if codec.Uint(c, &number); uint64(number) < uint64(len(s.values)) {
+		*v = s.values[number]
+		return false
+	} else if uint64(number) > uint64(len(s.values)) {
+		c.Fail("a reference to a later value")
+	}
+	*v = new(T)
+	s.values = append(s.values, *v)
+	return true
+}

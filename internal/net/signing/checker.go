@@ -1,0 +1,171 @@
+package signing
+
+import (
+	"bytes"
+	"crypto/x509"
+	"hash/maphash"
+	"time"
+
+	"filippo.io/edwards25519"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+// The sizes of a Checker's caches. Together they take at most about 20 MiB, and that
+// only on a node that hears from so many publishers. A miss costs time and nothing else.
+const (
+	// keptPublishers spares a node two P-256 checks for each write of a crowd.
+	keptPublishers = 8192
+	// keptRoots covers the seconds in which a group's writes reach a node.
+	keptRoots = 4096
+)
+
+// A Publisher is a wire.Signer whose certificate and voucher have been checked.
+type Publisher struct {
+	pki.Identity
+	Expires time.Time
+
+	signer wire.Signer
+	key    *edwards25519.Point // nil if its writes are unsigned
+}
+
+// A Checker finds out who made writes. Its verdict on a write depends only on that
+// write and its proof, so all replicas agree. It is safe for concurrent use.
+type Checker struct {
+	authority  *x509.Certificate
+	registry   wire.Hash
+	seed       maphash.Seed
+	publishers cache[uint64, *Publisher]
+	roots      cache[signedRoot, struct{}]
+}
+
+// A signedRoot is all that the test of a group's signature depends on. It includes
+// the signature itself, since a primary must not pass on a bad one for a root that
+// it happens to know.
+type signedRoot struct {
+	group wire.Group // with its Publisher's own copy of the Signer
+	root  treeHash
+}
+
+// NewChecker returns a checker for the publishers of an authority, whose
+// certificate is in PEM.
+func NewChecker(authority []byte) (*Checker, error) {
+	cert, err := pki.ParseCertificate(authority)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checker{authority: cert, registry: pki.Fingerprint(cert), seed: maphash.MakeSeed()}
+	c.publishers.size, c.roots.size = keptPublishers, keptRoots
+	return c, nil
+}
+
+// Publisher returns who s names, or nil if the authority has not certified it.
+func (c *Checker) Publisher(s *wire.Signer) *Publisher {
+	name := maphash.Bytes(c.seed, s.Certificate) + maphash.Bytes(c.seed, s.Voucher)
+	p, ok := c.publishers.get(name)
+	if ok && p.signer.Key == s.Key && bytes.Equal(p.signer.Certificate, s.Certificate) && bytes.Equal(p.signer.Voucher, s.Voucher) {
+		return p
+	}
+	if p = c.certify(s); p != nil {
+		c.publishers.put(name, p)
+	}
+	return p
+}
+
+func (c *Checker) certify(s *wire.Signer) *Publisher {
+	// The copy lets go of the message that s came in.
+	p := &Publisher{signer: wire.Signer{Certificate: bytes.Clone(s.Certificate), Key: s.Key, Voucher: bytes.Clone(s.Voucher)}}
+	cert, err := x509.ParseCertificate(p.signer.Certificate)
+	if err != nil || cert.CheckSignatureFrom(c.authority) != nil {
+		return nil
+	}
+	if p.Identity, err = pki.IdentityOf(cert); err != nil || p.Role != pki.Publisher {
+		return nil
+	}
+	p.Expires = cert.NotAfter
+	if len(s.Voucher) == 0 {
+		return p
+	}
+	p.key, err = new(edwards25519.Point).SetBytes(s.Key[:])
+	if err != nil || cert.CheckSignature(x509.ECDSAWithSHA256, voucherMessage(&s.Key), s.Voucher) != nil {
+		return nil
+	}
+	return p
+}
+
+// A groupCheck is the test of one signature on one root.
+type groupCheck struct {
+	signedRoot
+	publisher *Publisher
+	equation  *equation // nil unless the signature had to be verified
+	good      bool
+}
+
+// Check returns the publisher of each write, or nil if the write's proof is false or
+// the certificate gives no right to it. Every write must have a proof. Whether the
+// certificate is still in force is for the caller to judge.
+//
+// Check points each good group at the Checker's own copy of its Signer, so that a
+// message which passes many of them on spells each signer out once.
+func (c *Checker) Check(writes []*wire.Write) []*Publisher {
+	roots, checks := climb(writes), make([]*groupCheck, len(writes))
+	byGroup := map[*wire.Group]*groupCheck{}
+	byRoot := map[signedRoot]*groupCheck{}
+	var equations []*equation
+	for i, w := range writes {
+		g := w.Proof.Group
+		if !wellFormed(&w.Proof) {
+			checks[i] = new(groupCheck)
+			continue
+		}
+		if known := byGroup[g]; known != nil && known.root == roots[i] {
+			checks[i] = known
+			continue
+		}
+		p := c.Publisher(g.Signer)
+		if p == nil {
+			checks[i] = &groupCheck{signedRoot: signedRoot{root: roots[i]}}
+			byGroup[g] = checks[i]
+			continue
+		}
+		g.Signer = &p.signer
+		signed := signedRoot{*g, roots[i]}
+		if byRoot[signed] == nil {
+			byRoot[signed] = c.begin(signed, p)
+			if e := byRoot[signed].equation; e != nil {
+				equations = append(equations, e)
+			}
+		}
+		checks[i], byGroup[g] = byRoot[signed], byRoot[signed]
+	}
+	solve(equations)
+
+	publishers := make([]*Publisher, len(writes))
+	for i, check := range checks {
+		if e := check.equation; e != nil {
+			// A group of one write is not seen again.
+			if check.good, check.equation = e.holds, nil; check.good && check.group.Depth > 0 {
+				c.roots.put(check.signedRoot, struct{}{})
+			}
+		}
+		if check.good && check.publisher.MayWrite(writes[i]) {
+			publishers[i] = check.publisher
+		}
+	}
+	return publishers
+}
+
+// begin settles a check if it can, and otherwise sets up its equation.
+func (c *Checker) begin(signed signedRoot, p *Publisher) *groupCheck {
+	check := &groupCheck{signedRoot: signed, publisher: p}
+	if _, known := c.roots.get(signed); known || p.key == nil {
+		check.good = true
+		return check
+	}
+	var room [128]byte
+	if e := new(equation); e.set(p, appendGroupMessage(room[:0], &c.registry, &signed.group, &signed.root), &signed.group.Signature) {
+		check.equation = e
+	}
+	return check
+}

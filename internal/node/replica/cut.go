@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file works out what a run of batches comes to, if it is sealed as one cut:
+// which writes it has, and how each ends.
+
+// An idEntry is how one write ended.
+type idEntry struct {
+	id      wire.Fingerprint
+	outcome wire.Outcome // Refused stands for a failed condition
+}
+
+func compareID(e idEntry, id wire.Fingerprint) int {
+	if c := cmp.Compare(binary.LittleEndian.Uint64(e.id[:]), binary.LittleEndian.Uint64(id[:])); c != 0 {
+		return c
+	}
+	return cmp.Compare(binary.LittleEndian.Uint64(e.id[8:]), binary.LittleEndian.Uint64(id[8:]))
+}
+
+func (e idEntry) result(epoch uint64) wire.Result {
+	r := wire.Result{Outcome: e.outcome, Epoch: epoch}
+	if e.outcome == wire.Refused {
+		r.Reason = wire.ConditionFailed
+	}
+	return r
+}
+
+// entries are sorted by id.
+type entries []idEntry
+
+// find returns the entry of a write, or nil.
+func (es entries) find(id wire.Fingerprint) *idEntry {
+	if i, found := slices.BinarySearchFunc(es, id, compareID); found {
+		return &es[i]
+	}
+	return nil
+}
+
+// merge returns es with the sorted entries of more, and whether an id came twice.
+func (es entries) merge(more entries) (all entries, repeated bool) {
+	all = more
+	if len(es) > 0 {
+		all = make(entries, 0, len(es)+len(more))
+		for _, e := range more {
+			for len(es) > 0 && compareID(es[0], e.id) < 0 {
+				all, es = append(all, es[0]), es[1:]
+			}
+			all = append(all, e)
+		}
+		all = append(all, es...)
+	}
+	for i := 1; i < len(all); i++ {
+		repeated = repeated || all[i-1].id == all[i].id
+	}
+	return all, repeated
+}
+
+// A draft is the cut that would be sealed with the steps after base, up to head.
+// It grows a step at a time, as the steps are attested.
+type draft struct {
+	base, head wire.Position
+	entries    entries
+	repeated   bool                        // some write is in it twice
+	lastTo     map[string]wire.Fingerprint // the last applied write to each key
+}
+
+// draftOf returns the draft of the chain's first n steps, which must be computed.
+func (r *Replica) draftOf(n int) *draft {
+	d, steps := &r.draft, r.chain[:n]
+	done := slices.IndexFunc(steps, func(s *Step) bool { return s.Position == d.head }) + 1
+	if d.base != r.base.Position || done == 0 {
+		*d, done = draft{base: r.base.Position, lastTo: make(map[string]wire.Fingerprint, len(steps[0].Batch.Writes))}, 0
+	}
+	for _, s := range steps[done:] {
+		d.add(s)
+	}
+	return d
+}
+
+// add takes the next step. Of the applied writes to a key, only the last is Sealed.
+func (d *draft) add(s *Step) {
+	fresh := make(entries, len(s.Batch.Writes))
+	var superseded []wire.Fingerprint
+	for i := range s.Batch.Writes {
+		w := &s.Batch.Writes[i]
+		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
+		if s.Applied[i] {
+			key := unsafe.String(&w.Key[0], len(w.Key))
+			if earlier, ok := d.lastTo[key]; ok {
+				superseded = append(superseded, earlier)
+			}
+			d.lastTo[key], fresh[i].outcome = fresh[i].id, wire.Sealed
+		}
+	}
+	slices.SortFunc(fresh, func(a, b idEntry) int { return compareID(a, b.id) })
+	d.head = s.Position
+	d.entries, d.repeated = d.entries.merge(fresh)
+	for _, id := range superseded {
+		d.entries.find(id).outcome = wire.Superseded
+	}
+}

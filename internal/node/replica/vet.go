@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file holds what a backup requires of a batch before it attests it (R17).
+// A cut needs a backup's word, so a dishonest primary gets nothing else sealed.
+//
+// An honest primary tests the same things, by the same epoch, before it closes a
+// batch. So a batch that fails here shows a faulty primary, and never a faulty
+// publisher. A backup that cannot tell yet says nothing, and looks again later.
+
+var (
+	errOutOfRange = errors.New("it has a key outside the shard's range")
+	errEarlyID    = errors.New("a request id is newer than the batch")
+	errExpiredID  = errors.New("a write has expired")
+	errReplay     = errors.New("it repeats a write")
+)
+
+// An accusation says that the primary of a generation sent a bad batch at seq.
+type accusation struct {
+	generation, seq uint64
+	why             error
+}
+
+// Accuse notes that from sent a bad batch, if from is the primary. A seq of zero
+// stands for the next batch.
+func (r *Replica) Accuse(from wire.Peer, seq uint64, why error) {
+	if r.known && from == r.state.Primary && r.Accusation() == nil {
+		r.accusation = accusation{r.state.Generation, max(seq, r.state.Cut.Seq+1), why}
+	}
+}
+
+// Accusation returns what was wrong with a batch of the current primary, or nil. It
+// lapses if the shard is sealed past that batch. The other backup then got a good
+// one, and the fault may have been in this node's own memory.
+func (r *Replica) Accusation() error {
+	if a := &r.accusation; a.generation == r.state.Generation && a.seq > r.state.Cut.Seq && a.why != nil {
+		return fmt.Errorf("batch %d: %w", a.seq, a.why)
+	}
+	return nil
+}
+
+// fits reports whether a batch of the current generation can be applied to this
+// shard at all. One that cannot is kept away from the store.
+func (r *Replica) fits(s *Step) bool {
+	if s.least != nil && (!r.state.Covers(s.least) || !r.state.Covers(s.greatest)) ||
+		s.Batch.SplitTo != 0 && string(s.least) == string(r.state.Lo) {
+		r.Accuse(s.from, s.Seq, errOutOfRange)
+		return false
+	}
+	// The primary may have heard of the reservation first.
+	return s.Batch.SplitTo == 0 || s.Batch.SplitTo == r.state.SplitTo
+}
+
+// vet reports whether a computed step may be attested, given the draft that ends
+// with it. The replica must hold the sealed cut, so that its table has the newest
+// ids. A step's ancestors never change, so it needs to pass only once.
+func (r *Replica) vet(s *Step, d *draft) bool {
+	if s.vetted {
+		return true
+	}
+	known, err := r.judge(s, d)
+	if err != nil {
+		r.Accuse(s.from, s.Seq, err)
+	}
+	s.vetted = known && err == nil
+	return s.vetted
+}
+
+// judge returns what is wrong with a step, and whether the replica can tell.
+func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
+	b := &s.Batch
+	switch {
+	case s.Evidence.Fault != nil:
+		return true, s.Evidence.Fault
+	case !s.Evidence.Checked || b.Judged > r.epoch:
+		return false, nil
+	case d.repeated:
+		return true, errReplay
+	}
+	known = true
+	oldest := r.host.OldestID(b.Judged)
+	for i := range b.Writes {
+		w := &b.Writes[i]
+		switch _, sealed := r.ids.find(w.Fingerprint(), w.ID.Epoch); {
+		case w.ID.Epoch > b.Judged:
+			// It could be sealed no later than its id's epoch, where no lookup would find it.
+			return true, errEarlyID
+		case w.ID.Epoch < oldest:
+			return true, errExpiredID
+		case sealed:
+			return true, errReplay
+		case w.ID.Epoch < r.ids.from:
+			known = false // The primary's table reaches further back, and can fill this one.
+		}
+	}
+	return known, nil
+}

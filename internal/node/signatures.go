@@ -1,0 +1,143 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/signing"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file has a node see for itself who made each write (R17): as a primary
+// before it takes the write, and as a backup before it attests the batch.
+
+// checkBytesPerCore is the least of a check's bytes that are worth another core.
+const checkBytesPerCore = 256 << 10
+
+var (
+	errUnproven = errors.New("its writes come without their signatures")
+	errForged   = errors.New("a write is not signed by a publisher with a right to it")
+)
+
+// An arrival is a batch from a peer, and what its check found.
+type arrival struct {
+	wire.ProvenBatch
+	from wire.Peer
+	step *replica.Step
+	err  error // why there is no step
+}
+
+// signatures is the stage that parses and checks the batches of other nodes. One job
+// runs at a time and takes all that gathered during the one before. That keeps the
+// batches in order, and lets their signatures be verified together.
+type signatures struct {
+	*agenda
+	checker *signing.Checker
+	checked func(*arrival)
+
+	waiting []arrival
+	bytes   int64 // waiting or being checked
+	running bool
+}
+
+// screen hashes and checks writes that a publisher sent. It refuses those that no
+// backup would accept, and returns the indexes of the others. It may be called from
+// anywhere.
+func (c *signatures) screen(writes []wire.Write, refuse func(i int, why wire.Reason)) (good []uint32) {
+	valid, indexes := make([]*wire.Write, 0, len(writes)), make([]uint32, 0, len(writes))
+	for i := range writes {
+		switch w := &writes[i]; {
+		case w.Validate() != nil:
+			refuse(i, wire.BadInput)
+		case w.Proof.Group == nil:
+			refuse(i, wire.Forbidden)
+		default:
+			w.Hash()
+			valid, indexes = append(valid, w), append(indexes, uint32(i))
+		}
+	}
+	good = indexes[:0]
+	for i, publisher := range c.checker.Check(valid) {
+		if publisher != nil {
+			good = append(good, indexes[i])
+		} else {
+			refuse(int(indexes[i]), wire.Forbidden)
+		}
+	}
+	return good
+}
+
+func (c *signatures) add(from wire.Peer, b wire.ProvenBatch) {
+	c.waiting = append(c.waiting, arrival{ProvenBatch: b, from: from})
+	c.bytes += int64(len(b.Raw))
+}
+
+func (c *signatures) start() {
+	if c.running || len(c.waiting) == 0 {
+		return
+	}
+	arrivals, cores := c.waiting, min(c.env.Cores(), 1+int(c.bytes/checkBytesPerCore))
+	c.waiting, c.running = nil, true
+	c.env.Go(machine.Urgent, func() {
+		shares := slices.Collect(slices.Chunk(arrivals, (len(arrivals)+cores-1)/cores))
+		c.env.Parallel(len(shares), func(i int) { c.check(shares[i]) })
+	}, func() {
+		c.running = false
+		for i := range arrivals {
+			c.bytes -= int64(len(arrivals[i].Raw))
+			c.checked(&arrivals[i])
+		}
+		c.soon()
+	})
+}
+
+// check runs in a job. A batch whose proofs are false or missing still becomes a
+// step, since it needs none if it turns out to be sealed already.
+func (c *signatures) check(arrivals []arrival) {
+	var writes []*wire.Write
+	var proven []*replica.Step
+	for i := range arrivals {
+		a := &arrivals[i]
+		if a.step, a.err = replica.Parse(a.Raw, a.from); a.err != nil {
+			continue
+		}
+		a.step.Evidence.Checked = true
+		if len(a.Proofs) != len(a.step.Batch.Writes) {
+			a.step.Evidence.Fault = errUnproven
+			continue
+		}
+		for j := range a.Proofs {
+			w := &a.step.Batch.Writes[j]
+			w.Proof, writes = a.Proofs[j], append(writes, w)
+		}
+		proven = append(proven, a.step)
+	}
+	publishers := c.checker.Check(writes)
+	for _, step := range proven {
+		n := len(step.Batch.Writes)
+		if slices.Contains(publishers[:n], nil) {
+			step.Evidence.Fault = errForged
+		}
+		publishers = publishers[n:]
+	}
+}
+
+// onChecked gives a peer's batch to its shard.
+func (n *Node) onChecked(a *arrival) {
+	if a.err != nil {
+		// There is no telling which shard it was meant for.
+		for _, s := range n.routes {
+			s.Accuse(a.from, 0, a.err)
+		}
+		return
+	}
+	if s := n.shards[a.step.Batch.Shard]; s != nil && s.listed && s.chore != outrun {
+		n.heat.followed += uint64(len(a.step.Batch.Writes))
+		if s.Receive(a.step) && n.mirrors(s) {
+			n.feed(s, a.step)
+		}
+		n.touch(s)
+	}
+}
