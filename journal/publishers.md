@@ -51,3 +51,15 @@ run that also watched the raw prefix, a reader without the recipe did see part o
 The test of "a node cannot speak for shards it does not hold" would pass for any malformed attestation. So the same
 two stand-ins send the same kind of forgery for a shard that they do hold, and that one must be sealed. It is: two
 dishonest replicas own their shard, as the threat model says.
+
+## `revoke` returned before it worked
+
+In v0.1.0 it returned once the sealers had committed it, and nodes heard with the next epoch. A `put` begun after it had
+exited was sealed, four times of four. Waiting for that epoch is not enough, since one node may be late. The sealer now
+waits until each node that is up or leads a shard has reported that it knows. A primary that stays silent is waited out:
+without notices it refuses all writes after an epoch and 6 s. An operator's request first commits an empty entry, so a
+revoked operator finds no sealer that is behind.
+
+A mistyped name was revoked with success. The sealers cannot know names, because `issue` works offline, and a list
+of the names that nodes have seen would lack a stolen credential that is not yet in use. So `issue` keeps each certificate beside
+the operator's config, and `revoke` asks for `--unlisted` if the name is not there.

@@ -81,3 +81,21 @@ Each clause was removed in turn.
 `go test ./internal/sealer -run RandomFaults -seeds 400` passes. Each seed has 60 random steps of kills, wipes,
 restores, pauses, hung disks, one-way partitions and healing, with the nodes' roots withheld so that only the
 sealers' own rules protect them. At most one disk is forgetful at a time, which is all that R14 promises.
+
+## When every disk is old
+
+v0.1.0 listened to nodes for one epoch after a start. Sealers that were all restored, and started 25 s before the nodes,
+signed epochs 6 to 10 a second time. No wait is long enough, so the leader now calls a roll (`rollcall.go`).
+
+The first idea was a flag for "cold start", set when no sealer had kept running. It misses a sealer that kept running
+but was cut off, and is as far behind as the old disks of the other two (`TestLaggingSealerDoesNotVouchForOldDisks`).
+So the roll is called after *any* sealer's start. A majority of sealers that have been up to date since their own
+starts, and know no later epoch, settle it in one round trip: every root that was shown has the signature of one of
+them. A rolling restart therefore waits for no node. Otherwise most of the nodes must each show a root that the log has.
+A node without a root does not count, since it may have been wiped, unless all have answered or nothing was ever sealed.
+
+Until then the leader proposes nothing, not even a node's boot. When only seals waited, the nodes would register with the
+old log, and then ignore the true sealers' lower count of their boots. So the root now travels in `Hello`.
+
+It cannot be made airtight. If the nodes that answer are as old as the sealers, as when a whole site is restored from one
+snapshot, or if the last roots reached only the nodes that stay silent, those epochs are signed again.

@@ -76,8 +76,11 @@ func items(m wire.Relayed) int {
 
 // host takes a node's message.
 func (s *Sealer) host(from wire.Peer, m wire.Message) {
-	if r, ok := m.(*wire.Report); ok {
-		s.takeWitness(r.Witness)
+	switch m := m.(type) {
+	case *wire.Hello:
+		s.takeWitness(m.Witness)
+	case *wire.Report:
+		s.takeWitness(m.Witness)
 	}
 	if !s.current || s.ledger.Node(from) == nil {
 		return
@@ -90,7 +93,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.session(from)
-		s.outbox.add(wire.Relayed{Node: from, Hello: m})
+		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces}, Kept: keptEpoch(wire.NoEpoch, m.Witness)})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
@@ -153,7 +156,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 
 	relayed := *r
 	relayed.Witness = nil
-	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed})
+	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed, Kept: keptEpoch(r.Epoch, r.Witness)})
 }
 
 // assign tells nodes of the grants that have just committed.
@@ -217,7 +220,7 @@ func (s *Sealer) relay() {
 		if r := m.Report; r != nil && (len(r.Attestations) > 0 || r.HasHealth) {
 			lasting := *r
 			lasting.Complaints = nil
-			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting})
+			s.recent.add(wire.Relayed{Node: m.Node, Report: &lasting, Kept: wire.NoEpoch})
 		}
 	}
 	s.relayAll(outbox)

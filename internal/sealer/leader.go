@@ -63,11 +63,12 @@ func (s *Sealer) gather(r *wire.Relay) {
 		return
 	}
 	if r.Amendment != nil {
-		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: *r.Amendment}))
+		s.amend(*r.Amendment)
 	}
 	state := &s.ledger.State
 	for _, m := range r.Messages {
 		node := state.Node(m.Node)
+		s.hearKept(&m)
 		switch {
 		case node == nil:
 		case m.Hello != nil:
@@ -87,6 +88,14 @@ func (s *Sealer) gather(r *wire.Relay) {
 	}
 }
 
+// amend dates a change and proposes it. One that comes too early is offered again.
+func (s *Sealer) amend(a wire.Amendment) {
+	if now, ok := s.timeOfDay(); ok && s.group.Leading() != 0 && s.callRoll() {
+		a.UnixMilli = now.UnixMilli()
+		s.group.Propose(codec.Append(nil, &ledger.Entry{Amendment: a}))
+	}
+}
+
 // lead does the leader's work for one tick.
 func (s *Sealer) lead() {
 	now, term, pending := s.env.Now(), s.group.Leading(), s.pending
@@ -102,6 +111,10 @@ func (s *Sealer) lead() {
 		}
 	}
 	s.ledUntil = now
+	if !s.callRoll() {
+		s.pending.Registrations = pending.Registrations
+		return
+	}
 	if len(pending.Registrations)+len(pending.Grants) > 0 {
 		s.group.Propose(codec.Append(nil, &pending))
 	}
@@ -116,9 +129,7 @@ func (s *Sealer) pace() {
 	switch {
 	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch || s.ledger.Handover != nil:
 	case now >= max(s.sealAt, s.notBefore):
-		if !s.lacksWitness() {
-			s.check(s.seal)
-		}
+		s.check(s.seal)
 	default:
 		if now >= s.sealAt-interval/planAheadPart {
 			s.planAhead()
@@ -191,7 +202,8 @@ func (s *Sealer) misfits(claims []*claim, random *rand.ChaCha8) (failed []*claim
 
 // seal proposes the next epoch with whatever is checked. It waits for no shard (R3).
 func (s *Sealer) seal() {
-	if s.group.Leading() != s.term || s.lacksWitness() {
+	now, dated := s.timeOfDay()
+	if s.group.Leading() != s.term || !s.callRoll() || !dated {
 		return
 	}
 	state := &s.ledger.State
@@ -200,7 +212,8 @@ func (s *Sealer) seal() {
 	if late > s.interval()/latePart {
 		late = 0
 	}
-	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: s.env.Wall().Add(-max(late, 0)).UnixMilli(), Cuts: s.pool.cuts(state)}
+	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: now.Add(-max(late, 0)).UnixMilli(), Cuts: s.pool.cuts(state)}
+	seal.StepsBack = state.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
 	seal.Changes = s.plan(seal.Cuts)
 	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return

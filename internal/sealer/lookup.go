@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -23,6 +24,8 @@ type public struct {
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers, if informed
+
+	clockError time.Duration
 }
 
 type lookups struct {
@@ -37,7 +40,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled, clockError: s.clockError}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.group.Silent()
 	}
@@ -57,6 +60,23 @@ func (s *Sealer) Ready() bool {
 
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
+
+// Unaware returns how many nodes may still take writes without knowing the first so
+// many revocations. It blocks, and must not be called on the loop.
+func (s *Sealer) Unaware(revocations uint64) (int, error) {
+	ask, leader := s.env.Call, s.public.Load().leader
+	switch leader {
+	case 0:
+		return 0, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
+	case s.Self:
+		ask = s.Answer
+	}
+	reply, err := wire.As[*wire.Unaware](ask(leader, &wire.UnawareRequest{Revocations: revocations}))
+	if err != nil {
+		return 0, err
+	}
+	return int(reply.Nodes), nil
+}
 
 // Answer implements machine.Machine.
 func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
@@ -95,6 +115,11 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return nil, wire.Failf(wire.Denied, "a node may not send a %T to a sealer", request)
 	}
 	switch r := request.(type) {
+	case *wire.UnawareRequest:
+		if p.leader == s.Self {
+			return &wire.Unaware{Nodes: uint32(s.health.Unaware(p.state, r.Revocations))}, nil
+		}
+		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
 		return s.loggedRoots(r, p.state.Epoch+1), nil
 	case *wire.TableRequest:

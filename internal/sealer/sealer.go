@@ -67,6 +67,8 @@ type Sealer struct {
 	signing
 	notices
 	witnesses
+	rollCall
+	clocks
 	archiving
 	leadership
 	lookups
@@ -100,6 +102,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
+	s.checkIns = map[wire.Peer]checkIn{}
 	s.seats = config.Settings.Sealers
 	s.newestKey.Store(key)
 	s.public.Store(&public{})
@@ -161,6 +164,10 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.group.Receive(from, m)
 	case *wire.RootSignature:
 		s.takeSignature(from, m)
+	case *wire.CheckInRequest:
+		s.answerCheckIn(from, m)
+	case *wire.CheckIn:
+		s.takeCheckIn(from, m)
 	case *wire.Relay:
 		s.takeWitness(m.Witness)
 		s.learnSeats(m.Seats)
@@ -179,6 +186,7 @@ func (s *Sealer) PeerDown(p wire.Peer) {
 func (s *Sealer) Tick() {
 	s.group.Tick()
 	s.step()
+	s.checkIn()
 	if !s.current {
 		return
 	}
@@ -192,6 +200,7 @@ func (s *Sealer) Tick() {
 
 // step starts whatever the last event made possible.
 func (s *Sealer) step() {
+	s.watchBoots()
 	if !s.current && s.group.Current() {
 		s.current = true
 		s.awaitWitnesses()
@@ -253,6 +262,7 @@ func (r *replicated) Apply(data []byte) error {
 		}
 		return nil
 	}
+	s.whole = s.whole || s.group.Current()
 	s.rhythm(s.env.Now())
 	s.sealedEpoch()
 	s.build()
@@ -262,7 +272,7 @@ func (r *replicated) Apply(data []byte) error {
 // sealedEpoch starts to sign, show and archive the ledger's newest epoch, which
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() {
-	s.sealed = s.ledger.Freeze()
+	s.sealed, s.sealedAt = s.ledger.Freeze(), s.env.Now()
 	s.recent = queue{}
 	s.toArchive(s.sealed)
 	s.sign(&s.sealed.Head)

@@ -167,7 +167,7 @@ func (n *standIn) start() {
 func (n *standIn) report(full bool) {
 	home := wire.Sealer(n.home%len(n.sealers) + 1)
 	if n.known.Boot != n.boot {
-		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot})
+		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown()})
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}
@@ -192,6 +192,15 @@ func (n *standIn) report(full bool) {
 		n.tamper(r)
 	}
 	n.Send(n.id, home, r)
+}
+
+// shown returns the root that the node shows, after any tampering.
+func (n *standIn) shown() []byte {
+	r := &wire.Report{Witness: n.witness}
+	if n.tamper != nil {
+		n.tamper(r)
+	}
+	return r.Witness
 }
 
 func (n *standIn) receive(from wire.Peer, m wire.Message) {

@@ -12,14 +12,15 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file is the end of R14. If most sealers come back with old disks, only
-// the signed roots that nodes keep can show it.
+// If most sealers come back with old disks, only the signed roots that nodes keep
+// can show it (R14). This file checks those, and rollcall.go waits for them.
 
 const (
 	// maxSuspects bounds the shown roots that wait to be checked.
 	maxSuspects = 64
 	// A start listens to nodes for an epoch before it seals, and at least for
-	// minWitnessWait. An overridden one listens for overrideWait.
+	// minWitnessWait. An overridden one listens for overrideWait, and then goes on
+	// however few it has heard.
 	minWitnessWait = time.Second
 	overrideWait   = 10 * time.Second
 	// lostAfter is how long a leader lacks a shown root before it stops. A leader

@@ -35,6 +35,7 @@ type world struct {
 	followed   *verify.RegistryKey // with every succession that anyone was shown
 	signatures map[[2]uint64][64]byte
 	newest     uint64
+	newestRoot []byte
 	newestAt   time.Duration
 	longestGap time.Duration
 }
@@ -152,7 +153,7 @@ func (w *world) sawRoot(data []byte) *verify.SignedRoot {
 	w.roots[signed.Epoch] = signed.Leaf()
 	if signed.Epoch > w.newest {
 		w.longestGap = max(w.longestGap, w.Now()-w.newestAt)
-		w.newest, w.newestAt = signed.Epoch, w.Now()
+		w.newest, w.newestRoot, w.newestAt = signed.Epoch, data, w.Now()
 	}
 	return signed
 }
@@ -181,7 +182,9 @@ func (w *world) addSealer(id wire.Peer) *process {
 		p.Sealer, err = sealer.New(env, fs, dataDir, config)
 		return p.Sealer, err
 	})
-	p.Skew = -time.Duration(id.Number()) * time.Hour
+	if n := id.Number(); n <= len(w.genesis.Sealers)/2 { // As many clocks are wrong as may be.
+		p.Skew = time.Duration(2*n-3) * time.Hour
+	}
 	p.Exited = func(err error) {
 		if p.failure = err; err != nil && !p.mayFail {
 			w.Failf("%v failed: %v", id, err)

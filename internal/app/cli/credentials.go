@@ -11,13 +11,11 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 func init() {
 	register(groupOperate, issueCommand)
-	register(groupOperate, revokeCommand)
 	register(groupOperate, renewCommand)
 }
 
@@ -132,8 +130,16 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, lifetime time.Duration,
 	if id.Role == pki.Publisher {
 		config.Certificate, config.Key, file = string(pair.Certificate), string(pair.Key), registry.PublisherFile
 	}
+	own, err := a.configPath()
+	if err != nil {
+		return err
+	}
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		return err
+	}
+	cert := credential.Certificate()
+	if err := registry.RecordIssued(filepath.Dir(own), cert); err != nil {
+		return errors.Join(fmt.Errorf("record the credential beside the config: %w", err), os.Remove(dir))
 	}
 	path := filepath.Join(dir, registry.ClientFile)
 	err = errors.Join(config.Save(path),
@@ -142,60 +148,8 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, lifetime time.Duration,
 	if err != nil {
 		return err
 	}
-	cert := credential.Certificate()
 	return a.print(map[string]any{"role": id.Role, "name": id.Name, "config": path, "fingerprint": pki.Fingerprint(cert), "expires": cert.NotAfter},
 		"issued %s %s until %s\nfingerprint %x\nits holder runs: shardroot --config %s ...", id.Role, id.Name, cert.NotAfter.Format(time.DateOnly), pki.Fingerprint(cert), path)
-}
-
-func revokeCommand(a *app) *cobra.Command {
-	var file string
-	cmd := withOperator(&cobra.Command{
-		Use:   "revoke ((publisher | operator) NAME | --file FILE)",
-		Short: "End a publisher's or an operator's rights, for good",
-		Long: "Revoke every credential with a name, future ones too, or with --file only the one in a PEM file.\n" +
-			"Nodes refuse it from the next epoch on, also on connections that are open.",
-		RunE: func(cmd *cobra.Command, args []string) error {
-			id, fingerprint, err := revocationOf(args, file)
-			if err != nil {
-				return err
-			}
-			epoch, err := a.amend(cmd, wire.Amendment{Revoke: []wire.Hash{fingerprint}})
-			if err != nil {
-				return err
-			}
-			what := "every credential"
-			if file != "" {
-				what = "this credential"
-			}
-			return a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
-				"revoked %s of %s %s; each node refuses it once it has epoch %d", what, id.Role, id.Name, epoch+1)
-		},
-	})
-	cmd.Flags().StringVar(&file, "file", "", "a PEM `file` with the certificate to revoke")
-	return cmd
-}
-
-func revocationOf(args []string, file string) (id pki.Identity, fingerprint wire.Hash, err error) {
-	if file == "" && len(args) == 2 {
-		id, err = parseHolder(args)
-		return id, id.Fingerprint(), err
-	} else if file == "" || len(args) > 0 {
-		return id, fingerprint, usageErrorf("revoke takes a role and a name, or --file")
-	}
-	data, err := os.ReadFile(file)
-	if err != nil {
-		return id, fingerprint, err
-	}
-	cert, err := pki.ParseCertificate(data)
-	if err == nil {
-		id, err = pki.IdentityOf(cert)
-	}
-	if err != nil {
-		return id, fingerprint, fmt.Errorf("%s: %w", file, err)
-	} else if id.Peer() != 0 {
-		return id, fingerprint, usageErrorf("%s is the certificate of %v; a node is removed, and a sealer replaced", file, id)
-	}
-	return id, pki.Fingerprint(cert), nil
 }
 
 func renewCommand(a *app) *cobra.Command {

@@ -55,7 +55,8 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	if role == pki.Sealer {
 		flags.BoolVar(&options.TrustDisk, "trust-disk", false,
-			"start without enough other sealers to vouch for this disk; if it is an old copy, sealed writes can be lost")
+			"start without enough other sealers or nodes to vouch for this disk; if it is an old copy, sealed writes can be lost")
+		flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "add this `duration` to the time of day, for fault tests")
 	}
 	return cmd
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/net/pki"
@@ -31,6 +32,8 @@ type Options struct {
 	PeerProxy string
 	// ProfilePort, unless zero, serves pprof on loopback.
 	ProfilePort int
+	// ClockOffset is added to the time of day that the machine sees, for fault tests.
+	ClockOffset time.Duration
 	// TrustDisk lets a sealer start without its peers' word (R14).
 	TrustDisk bool
 }
@@ -73,7 +76,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}
 	p.env = newEnv(ctx, p.Resources, config)
-	p.env.gate = p.gate
+	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.env.Learn(p.Settings.Sealers)
 	go p.env.Serve(ports.peers)
 	var site lateHandler

@@ -30,6 +30,8 @@ type env struct {
 	self    wire.Peer
 	key     *keyshare.Holder
 	gate    *gate
+	// clockOffset is Options.ClockOffset.
+	clockOffset time.Duration
 	// A sealer paces its large replies to nodes.
 	keyPacer, mapPacer *pacer
 	// hosted is nil while the process fetches the manifest and opens its disk.
@@ -49,7 +51,7 @@ func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 }
 
 func (e *env) Now() time.Duration  { return time.Since(e.started) }
-func (e *env) Wall() time.Time     { return time.Now() }
+func (e *env) Wall() time.Time     { return time.Now().Add(e.clockOffset) }
 func (e *env) Rand() *rand.ChaCha8 { return e.random }
 func (e *env) Log() *slog.Logger   { return e.log }
 

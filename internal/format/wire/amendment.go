@@ -11,7 +11,7 @@ import (
 type Amendment struct {
 	// ID, unless zero, names it to the sealer that waits for the outcome.
 	ID        uint64
-	UnixMilli int64 // that sealer's clock
+	UnixMilli int64 // set by the leader
 
 	Nodes      []PeerInfo // new nodes, and new addresses of old ones
 	Pin, Unpin []uint64   // epochs

@@ -13,12 +13,16 @@ func init() { register(10, &Hello{}, &Report{}) }
 // Hello asks that Boot become the node's one current boot. The sealers commit
 // that only while their record of the node's boot is Replaces, so a delayed
 // Hello displaces nobody. Any other Hello is answered with a BootIs.
-type Hello struct{ Boot, Replaces Boot }
+type Hello struct {
+	Boot, Replaces Boot
+	Witness        []byte // as in Report
+}
 
 // Walk implements codec.Walker.
 func (h *Hello) Walk(c *codec.C) {
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Replaces)
+	c.Bytes(&h.Witness)
 }
 
 // A Report is everything that a registered node tells the sealers. One goes

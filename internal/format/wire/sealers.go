@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
@@ -9,7 +10,8 @@ import (
 // This file holds the messages among sealers.
 
 func init() {
-	register(80, &Consensus{}, &Relay{}, &RootSignature{}, &RootsRequest{}, &RootsReply{}, &TableRequest{}, &TableReply{})
+	register(80, &Consensus{}, &Relay{}, &RootSignature{}, &RootsRequest{}, &RootsReply{}, &TableRequest{}, &TableReply{},
+		&CheckInRequest{}, &CheckIn{}, &UnawareRequest{}, &Unaware{})
 }
 
 // A SealerBoot names one run of a sealer (R14). Count orders the runs, so that
@@ -86,6 +88,9 @@ type Relayed struct {
 	Node   Peer
 	Hello  *Hello
 	Report *Report
+	// Kept is the newest epoch of which the node has the root: zero if it has
+	// none, and NoEpoch if the message is too old to tell (R14).
+	Kept uint64
 }
 
 // Walk implements codec.Walker.
@@ -93,6 +98,7 @@ func (r *Relayed) Walk(c *codec.C) {
 	codec.Uint(c, &r.Node)
 	codec.Optional(c, &r.Hello)
 	codec.Optional(c, &r.Report)
+	codec.Uint(c, &r.Kept)
 }
 
 // A Relay carries nodes' messages from their home to the leading sealer.
@@ -183,3 +189,45 @@ type TableReply struct{ File []byte }
 
 // Walk implements codec.Walker.
 func (r *TableReply) Walk(c *codec.C) { c.Bytes(&r.File) }
+
+// A CheckInRequest asks another sealer for a CheckIn, at Asked on the sender's own timer.
+type CheckInRequest struct{ Asked time.Duration }
+
+// IsHeartbeat lets the request overtake the bulk that waits before it.
+func (*CheckInRequest) IsHeartbeat() bool { return true }
+
+// Walk implements codec.Walker.
+func (r *CheckInRequest) Walk(c *codec.C) { codec.Int(c, &r.Asked) }
+
+// A CheckIn gives a sealer's clock, and says how much of the log it can vouch for.
+type CheckIn struct {
+	Asked     time.Duration // as in the request
+	UnixMilli int64
+	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
+	Whole bool
+	Epoch uint64
+}
+
+// IsHeartbeat lets the answer overtake the bulk that waits before it.
+func (*CheckIn) IsHeartbeat() bool { return true }
+
+// Walk implements codec.Walker.
+func (m *CheckIn) Walk(c *codec.C) {
+	codec.Int(c, &m.Asked)
+	codec.Int(c, &m.UnixMilli)
+	c.Bool(&m.Whole)
+	codec.Uint(c, &m.Epoch)
+}
+
+// An UnawareRequest asks the leader which nodes may still take writes without
+// knowing the first Revocations of the list.
+type UnawareRequest struct{ Revocations uint64 }
+
+// Walk implements codec.Walker.
+func (r *UnawareRequest) Walk(c *codec.C) { codec.Uint(c, &r.Revocations) }
+
+// Unaware answers an UnawareRequest with the number of such nodes.
+type Unaware struct{ Nodes uint32 }
+
+// Walk implements codec.Walker.
+func (u *Unaware) Walk(c *codec.C) { codec.Uint(c, &u.Nodes) }

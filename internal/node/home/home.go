@@ -228,7 +228,7 @@ func (l *Link) Next(gathered *wire.Report, witness []byte, now time.Duration) (w
 	}
 	l.sentAt, l.urgent = now, false
 	if !l.registered {
-		return l.Home(), &wire.Hello{Boot: l.boot, Replaces: l.current.Boot}
+		return l.Home(), &wire.Hello{Boot: l.boot, Replaces: l.current.Boot, Witness: witness}
 	}
 	r := *gathered
 	*gathered, r.Boot = wire.Report{}, l.boot

@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	// changed, and at most maxOffers times.
 	offerInterval = time.Second
 	maxOffers     = 5
+	// A node refuses writes once its notice is lateNotice overdue, with a second to spare.
+	lateNotice = 7 * time.Second
+	// revocationPoll is how often the leader is asked whether the nodes know of a revocation.
+	revocationPoll = 50 * time.Millisecond
 )
 
 // A Sealer is what a Desk needs of a sealer.Sealer.
@@ -30,6 +35,8 @@ type Sealer interface {
 	Amend(wire.Amendment)
 	State() *ledger.State
 	Revocations() *pki.Revocations
+	Unaware(revocations uint64) (int, error)
+	ClockError() time.Duration
 	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 }
 
@@ -57,7 +64,7 @@ func (d *Desk) Amended(id uint64, state *ledger.State, refusal error) {
 
 // commit has the leader put a in the log, and returns the state just after it.
 func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, error) {
-	a.ID, a.UnixMilli = rand.Uint64()|1, time.Now().UnixMilli()
+	a.ID = rand.Uint64() | 1
 	applied := make(chan outcome, 1)
 	d.waiting.Store(a.ID, applied)
 	defer d.waiting.Delete(a.ID)
@@ -89,12 +96,9 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	if visitor == nil {
 		return nil, wire.Failf(wire.Denied, "this needs a certificate")
 	}
-	id, err := pki.IdentityOf(visitor)
-	switch {
-	case err != nil:
-		return nil, wire.Failf(wire.Denied, "%v", err)
-	case d.Sealer.Revocations().Covers(visitor):
-		return nil, wire.Failf(wire.Denied, "the certificate of %v was revoked", id)
+	id, err := d.identify(visitor)
+	if err != nil {
+		return nil, err
 	}
 	switch request.(type) {
 	case *wire.StandingRequest:
@@ -105,17 +109,32 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	if id.Role != pki.Operator {
 		return nil, wire.Failf(wire.Denied, "%v is not an operator", id)
 	}
+	// After an empty amendment this sealer has every earlier change, so that an operator
+	// who was revoked finds no sealer that has yet to hear of it.
+	if state, err = d.commit(ctx, wire.Amendment{}); err != nil {
+		return nil, err
+	}
+	if _, err := d.identify(visitor); err != nil {
+		return nil, err
+	}
 	switch r := request.(type) {
 	case *wire.Amendment:
 		return d.amend(ctx, state, id, r)
 	case *wire.RosterRequest:
-		// An empty amendment is enough to know that the state is not stale.
-		if state, err = d.commit(ctx, wire.Amendment{}); err != nil {
-			return nil, err
-		}
 		return roster(state, r.Node)
 	}
 	return nil, wire.Failf(wire.Invalid, "a sealer does not answer a visitor's %T", request)
+}
+
+func (d *Desk) identify(visitor *x509.Certificate) (pki.Identity, error) {
+	id, err := pki.IdentityOf(visitor)
+	switch {
+	case err != nil:
+		return id, wire.Failf(wire.Denied, "%v", err)
+	case d.Sealer.Revocations().Covers(visitor):
+		return id, wire.Failf(wire.Denied, "the certificate of %v was revoked", id)
+	}
+	return id, nil
 }
 
 func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment) (wire.Message, error) {
@@ -134,7 +153,28 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Lease == nil {
 		d.Log.Info("committed an operator's change", append([]any{"operator", operator.Name}, describe(a)...)...)
 	}
+	if len(a.Revoke) > 0 {
+		if err := d.awaitNodes(ctx, state); err != nil {
+			return nil, err
+		}
+	}
 	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
+}
+
+// awaitNodes returns once no node takes writes without knowing the revocations of state.
+// They go out with the next epoch, and a node that misses it soon refuses all writes.
+func (d *Desk) awaitNodes(ctx context.Context, state *ledger.State) error {
+	for lastUnaware := time.Now(); time.Since(lastUnaware) < d.Welcome.Settings.EpochInterval+lateNotice; {
+		if d.Sealer.State().Epoch == state.Epoch {
+			lastUnaware = time.Now() // Notices that lack them may still be sent.
+		} else if unaware, err := d.Sealer.Unaware(uint64(len(state.Revoked))); err == nil && unaware == 0 {
+			break
+		}
+		if !wait.For(ctx, revocationPoll) {
+			return wire.Failf(wire.Unavailable, "the revocation is committed, but not every node has heard of it yet")
+		}
+	}
+	return nil
 }
 
 // describe returns the parts that a has, as attributes for the log.

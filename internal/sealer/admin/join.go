@@ -17,8 +17,13 @@ import (
 // This file gives certificates to nodes and sealers. A certificate counts only
 // for the key that the ledger names, so signing one decides nothing.
 
-// handoverPoll is how often a joining sealer's seat is looked at.
-const handoverPoll = 20 * time.Millisecond
+const (
+	// handoverPoll is how often a joining sealer's seat is looked at.
+	handoverPoll = 20 * time.Millisecond
+	// A sealer whose clock is further out than maxClockError would misdate a
+	// certificate, and leaves that work to the others.
+	maxClockError = time.Hour
+)
 
 func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinRequest) (wire.Message, error) {
 	key, fingerprint, err := pki.CheckRequest(r.Request)
@@ -27,7 +32,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
 	// Anyone can come this far, and must not be able to add to the log.
-	invitation, err := state.Invitation(join, time.Now().UnixMilli())
+	invitation, err := state.Invitation(join, state.UnixMilli)
 	if errors.Is(err, ledger.ErrNoInvitation) {
 		return nil, wire.Failf(wire.NotHeld, "%v", err) // This sealer may be behind.
 	} else if err != nil {
@@ -107,6 +112,9 @@ func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 	}
 	if info.Key != fingerprint {
 		return info, nil, wire.Failf(wire.Denied, "%v is not known by that key", p)
+	}
+	if out := d.Sealer.ClockError().Abs(); out > maxClockError {
+		return info, nil, wire.Failf(wire.Unavailable, "this sealer's clock is %v out", out.Round(time.Minute))
 	}
 	deputy, err := pki.ParseAuthority(d.Welcome.Issuer)
 	if err != nil {

@@ -33,6 +33,9 @@ type admission struct {
 	nextPoll, nextWaitLog time.Duration
 }
 
+// Boots returns the newest known boot of each sealer. The list is never changed.
+func (g *Group) Boots() []wire.SealerBoot { return g.facts.Boots }
+
 func (g *Group) seat() int { return slices.Index(g.Sealers, g.Self) }
 
 func (g *Group) majority() int { return len(g.Sealers)/2 + 1 }

@@ -31,6 +31,7 @@ type node struct {
 	nodeBoot    ledger.NodeBoot
 	heard       time.Duration
 	steadySince time.Duration
+	revocations uint64
 
 	heat   []wire.Heat
 	heatAt time.Duration
@@ -69,6 +70,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	if n.nodeBoot != from || now-n.heard > t.silence {
 		n = node{nodeBoot: from, steadySince: now}
 	}
+	n.revocations = max(n.revocations, r.Revocations)
 	if n.heard = now; len(r.Heat) > 0 {
 		n.heat, n.heatAt = r.Heat, now
 	}
@@ -215,6 +217,22 @@ func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node
 			sum.Reads += load.Reads
 		}
 	}
+}
+
+// Unaware counts the nodes that are up or lead a shard, and have not said that they
+// know so many revocations. Any other node learns them before it is given a shard.
+func (t *Tracker) Unaware(s *ledger.State, revocations uint64) (count int) {
+	for _, record := range s.Nodes {
+		if record == nil {
+			continue
+		}
+		n, up := t.up(s, record.ID)
+		leads := slices.ContainsFunc(record.Holds, func(shard uint32) bool { return s.Shards[shard].Primary == record.ID })
+		if (up || leads) && n.revocations < revocations {
+			count++
+		}
+	}
+	return count
 }
 
 // Down returns the silent nodes. It visits every node, so it is for an operator's

@@ -7,9 +7,10 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// An entry has the second version if, and only if, it has Reliefs. The rules of Apply are
-// part of the format: a log that is replayed under others gives other roots.
-const entryVersion, reliefVersion = 1, 2
+// An entry has the lowest version that can hold it: the second for Reliefs, and the third
+// for a Seal that StepsBack. The rules of Apply are part of the format: a log that is
+// replayed under others gives other roots.
+const entryVersion, reliefVersion, stepBackVersion = 1, 2, 3
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -24,18 +25,24 @@ type Entry struct {
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
 	version := uint8(entryVersion)
-	if len(e.Reliefs) > 0 {
+	if e.Seal != nil && e.Seal.StepsBack {
+		version = stepBackVersion
+	} else if len(e.Reliefs) > 0 {
 		version = reliefVersion
 	}
-	c.Versions(&version, reliefVersion)
+	c.Versions(&version, stepBackVersion)
 	e.Amendment.Walk(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)
 	codec.Optional(c, &e.Seal)
-	if version == reliefVersion {
-		if codec.List(c, &e.Reliefs); len(e.Reliefs) == 0 {
-			c.Fail("it has the version of an entry with reliefs, and none")
-		}
+	if version >= reliefVersion {
+		codec.List(c, &e.Reliefs)
+	}
+	switch {
+	case version == reliefVersion && len(e.Reliefs) == 0, version == stepBackVersion && e.Seal == nil:
+		c.Fail("it lacks the part that its version is for")
+	case version == stepBackVersion && c.Decoding():
+		e.Seal.StepsBack = true
 	}
 }
 
@@ -51,7 +58,7 @@ func (r *FirstMirrors) Walk(c *codec.C) {
 	codec.Each(c, &r.Mirrors, codec.Uint[wire.Peer])
 }
 
-// A Registration is a node's wire.Hello.
+// A Registration is a node's wire.Hello. The log leaves out its Witness.
 type Registration struct {
 	Node wire.Peer
 	wire.Hello
@@ -60,7 +67,8 @@ type Registration struct {
 // Walk implements codec.Walker.
 func (r *Registration) Walk(c *codec.C) {
 	codec.Uint(c, &r.Node)
-	r.Hello.Walk(c)
+	codec.Uint(c, &r.Boot)
+	codec.Uint(c, &r.Replaces)
 }
 
 // A NodeBoot is one boot of a node, named by its Node.BootCount. What it said
@@ -97,7 +105,10 @@ func (g *Grant) Walk(c *codec.C) {
 // A Seal makes the next epoch: first its cuts, then its changes.
 type Seal struct {
 	Epoch     uint64
-	UnixMilli int64 // the proposer's clock
+	UnixMilli int64 // by the sealers' clocks together
+	// StepsBack says that the last root was misdated, so that UnixMilli counts even if
+	// it is earlier. Otherwise each root is dated after the last.
+	StepsBack bool
 	Cuts      []Cut
 	Changes   []Change
 }

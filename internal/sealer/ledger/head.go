@@ -52,12 +52,15 @@ func (h *Head) Checkpoint() verify.Checkpoint {
 	return c
 }
 
-// next returns the following Head, whose time is later whatever the clock says.
-func (h *Head) next(root verify.Root, unixMilli int64) Head {
-	epoch := h.Epoch + 1
+// next returns the Head that seal makes.
+func (h *Head) next(root verify.Root, seal *Seal) Head {
+	epoch, unixMilli := h.Epoch+1, seal.UnixMilli
+	if !seal.StepsBack {
+		unixMilli = max(unixMilli, h.UnixMilli+1)
+	}
 	inclusion, err := tlog.ProveRecord(int64(epoch+1), int64(epoch), h.Hashes())
 	edgeSuffices(err)
-	return Head{Epoch: epoch, Root: root, UnixMilli: max(unixMilli, h.UnixMilli+1), Inclusion: inclusion}
+	return Head{Epoch: epoch, Root: root, UnixMilli: unixMilli, Inclusion: inclusion}
 }
 
 func edgeSuffices(err error) {

@@ -44,7 +44,7 @@ func (l *Ledger) seal(e *Seal) {
 	var out [1]bn254.G1Affine
 	curve.SmallSums(out[:], []curve.SmallSum{sum})
 	l.Sum = out[0]
-	l.Head = before.next(l.Sum.Bytes(), e.UnixMilli)
+	l.Head = before.next(l.Sum.Bytes(), e)
 	for i := range e.Changes {
 		l.change(&e.Changes[i], &before)
 	}

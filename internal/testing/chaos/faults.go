@@ -35,6 +35,8 @@ var faults = slices.Concat(
 		{"lose-quorum", (*runner).loseQuorum},
 		{"lose-sealers", (*runner).loseSealers},
 		{"old-majority", (*runner).oldMajority},
+		{"old-sealers", (*runner).oldSealers},
+		{"wrong-clock", (*runner).wrongClock},
 		{"overload", (*runner).overload},
 		{"restart-all", (*runner).restartAll},
 		{"restart-apart", (*runner).restartApart},

@@ -39,6 +39,7 @@ type run struct {
 	unverified  []pendingRead
 	verifyAt    int // how many reads are unverified when the next batch is checked
 	audits      auditState
+	dates       dates
 	demands     []*demand
 	ended       bool
 }
@@ -57,6 +58,7 @@ func (c *checker) checkRun(history io.Reader) error {
 	r.verifyAudits()
 	r.checkKeys()
 	r.checkDemands()
+	r.checkDates()
 	// A recording that was cut short has not fetched all its evidence.
 	if !r.ended {
 		r.violatef(NoProgress, "the recording did not reach its end, so only its safety was checked")
@@ -79,6 +81,7 @@ func (r *run) take(e *Event) error {
 		r.takeRead(e.Read)
 	case e.Root != nil:
 		r.takeRoot(e.Root)
+		r.dates.seen(e.Root.Epoch, e.Ms)
 	case e.Audit != nil:
 		r.takeAudit(e.Audit)
 	case e.Pages != nil:
@@ -98,6 +101,7 @@ func (r *run) take(e *Event) error {
 }
 
 func (r *run) start(s *Start) error {
+	r.dates = dates{s.Time, map[uint64]int64{}, map[uint64]int64{}}
 	key, err := verify.ParseRegistryKey(s.RegistryKey)
 	switch {
 	case err != nil:

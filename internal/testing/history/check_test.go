@@ -188,6 +188,8 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 			*p = slices.DeleteFunc(*p, func(e *Event) bool { return e.Root != nil && (e.Root.Epoch == epoch || e.Root.OldSize > 0) })
 			*p = append(*p, twin(t, func(h *verify.Header) { h.Time = h.Time.Add(-time.Hour) }))
 		}},
+		{"roots that are all dated ahead", Misdated, func(_ *testing.T, p *tape) { (*p)[0].Start.Time = (*p)[0].Start.Time.Add(-time.Hour) }},
+		{"roots that are all dated behind", Misdated, func(_ *testing.T, p *tape) { (*p)[0].Start.Time = (*p)[0].Start.Time.Add(time.Hour) }},
 		{"a root log that does not extend", Fork, func(_ *testing.T, p *tape) {
 			for _, e := range *p {
 				if e.Root != nil && len(e.Root.Consistency) > 0 {

@@ -109,6 +109,7 @@ func (r *run) takeResult(result *Result, ms int64) error {
 	}
 	if fate == sealed {
 		r.MaxAckMs = max(r.MaxAckMs, ms-w.sentMs)
+		r.dates.sealed(w.epoch, w.sentMs)
 	}
 	// This ties the order of epochs to real time, so that the order of a key's
 	// writes can be judged by epochs alone.

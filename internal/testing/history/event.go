@@ -29,7 +29,7 @@ type Hex = httpwire.Hex
 //	{"ms":8,"sent":{"op":1,"key":"9f3c01","value":"MQ==","if_absent":true}}
 //	{"ms":1520,"result":{"op":1,"outcome":"sealed","epoch":7}}
 type Event struct {
-	Ms int64 `json:"ms"` // since the start; only for people and for figures
+	Ms int64 `json:"ms"` // since the start; for figures, and to judge the roots' dates
 
 	Start   *Start   `json:"start,omitempty"`
 	Sent    *Sent    `json:"sent,omitempty"`

@@ -17,6 +17,7 @@ const (
 	AppliedTwice    Kind = "applied_twice"    // one request id had two outcomes
 	Order           Kind = "order"            // no order of a key's writes explains the answers
 	Fork            Kind = "fork"             // an epoch had two roots, or the root log went back
+	Misdated        Kind = "misdated"         // a root did not have the time at which it was sealed
 	Gap             Kind = "gap"              // an epoch had no root
 	WrongSum        Kind = "wrong_sum"        // commitments or records did not add up
 	Guessed         Kind = "guessed"          // a shard without a quorum moved, or did not refuse

@@ -189,7 +189,7 @@ var faults = []fault{
 	func(_ *cluster, p *process) func() { p.stop(); return p.resume },
 	func(c *cluster, p *process) func() { p.Pause(c.UpTo(6 * time.Second)); return nil },
 	crashInsideAJob, crashAtAMessage, crashLoop, crashEverything,
-	partition, partition, loseMessages, skewClock,
+	partition, partition, loseMessages, skewClock, jumpClock,
 	func(c *cluster, p *process) func() {
 		c.Tell("%v's disk stalls", p.ID)
 		p.Disk.Stalled = true

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/big"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -23,6 +24,8 @@ type model struct {
 	// current has the shards of the newest epoch, with the grants made since.
 	current []*ledger.Shard
 	mapSeen uint64
+	// clocksOutvoted is set once most of the sealers' clocks have been wrong.
+	clocksOutvoted bool
 
 	batches    map[wire.Hash]*batch
 	signatures map[[2]uint64][64]byte
@@ -37,6 +40,7 @@ type sealedEpoch struct {
 	header  verify.Header
 	shards  []*ledger.Shard
 	records map[string][]byte
+	seenAt  time.Time // the true time at which it was first seen committed
 }
 
 type batch struct {
@@ -67,7 +71,7 @@ func (c *cluster) watch() {
 		current: shardsOf(&first.State), batches: map[wire.Hash]*batch{}, signatures: map[[2]uint64][64]byte{},
 		deeds: map[string]commitment.Point{}, miscomputes: map[wire.Peer]bool{},
 	}
-	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}}}
+	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}, c.TrueTime()}}
 	c.writes, c.twinned, c.checkedRoots = map[wire.Fingerprint]*write{}, map[wire.Peer]bool{}, map[string]bool{}
 	c.rotten = map[wire.Peer]bool{}
 	c.Sent = c.overhear
@@ -146,10 +150,8 @@ func (c *cluster) follow(s *ledger.State) {
 // seal adds the next epoch.
 func (c *cluster) seal(s *ledger.State) {
 	last := c.epochs[c.epoch()]
-	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records)}
-	if !e.header.Time.After(last.header.Time) {
-		c.Failf("epoch %d is no later than the one before", s.Epoch)
-	}
+	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records), c.TrueTime()}
+	c.checkDate(last, e)
 	for _, old := range c.current {
 		if now := s.Shard(old.Shard); now.Cut != old.Cut {
 			c.apply(e, c.chain(old, now))

@@ -19,6 +19,9 @@ import (
 // dawn is the true time of day at which a world begins.
 var dawn = time.Unix(1_800_000_000, 0)
 
+// TrueTime returns the time of day that a clock without Skew shows.
+func (w *World) TrueTime() time.Time { return dawn.Add(w.now) }
+
 // An Opener makes a machine from its disk. It runs in a job.
 type Opener func(machine.Env, vfs.FS) (machine.Machine, error)
 
@@ -212,7 +215,7 @@ func (b *boot) Now() time.Duration {
 	return elapsed + elapsed/100*time.Duration(b.drift)
 }
 
-func (b *boot) Wall() time.Time       { return dawn.Add(b.world.now + b.Skew) }
+func (b *boot) Wall() time.Time       { return b.world.TrueTime().Add(b.Skew) }
 func (b *boot) Rand() *rand.ChaCha8   { return b.rand }
 func (b *boot) Log() *slog.Logger     { return b.log }
 func (b *boot) Learn([]wire.PeerInfo) {}

@@ -95,11 +95,15 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 			c.After(min(c.UpTo(pick(c, []time.Duration{2, 6, 12})*c.interval), end-c.Now()), undo)
 		}
 	}
+	old := c.sealersDisks()
 	if c.Chance(40) {
 		disaster(c, nil)
 	}
 	c.heal()
 	c.settle()
+	if c.Chance(25) {
+		c.oldSealers(old)
+	}
 	if c.Chance(50) {
 		c.outlast(c.victim())
 	}

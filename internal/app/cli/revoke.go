@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+func init() { register(groupOperate, revokeCommand) }
+
+// maxNamesListed bounds the names that an error offers.
+const maxNamesListed = 20
+
+func revokeCommand(a *app) *cobra.Command {
+	var file string
+	var unlisted bool
+	cmd := withOperator(&cobra.Command{
+		Use:   "revoke ((publisher | operator) NAME | --file FILE)",
+		Short: "End a publisher's or an operator's rights, for good",
+		Long: "Revoke every credential with a name, future ones too, or with --file only the one in a PEM file.\n" +
+			"Once this has returned, no node takes a write of it, also on connections that are open.",
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			var id pki.Identity
+			var fingerprint wire.Hash
+			what := "every credential"
+			switch {
+			case file == "" && len(args) == 2:
+				if id, err = parseHolder(args); err == nil && !unlisted {
+					err = a.checkIssued(id)
+				}
+				fingerprint = id.Fingerprint()
+			case file != "" && len(args) == 0:
+				what = "this credential"
+				id, fingerprint, err = a.credentialIn(file)
+			default:
+				err = usageErrorf("revoke takes a role and a name, or --file")
+			}
+			if err != nil {
+				return err
+			}
+			epoch, err := a.amend(cmd, wire.Amendment{Revoke: []wire.Hash{fingerprint}})
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
+				"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch+1)
+		},
+	})
+	cmd.Flags().StringVar(&file, "file", "", "a PEM `file` with the certificate to revoke")
+	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "revoke a name that is not in "+registry.IssuedDir+"/ beside the config, as when it was issued elsewhere")
+	return cmd
+}
+
+// checkIssued refuses a name that may be mistyped, since revoking that would leave
+// the one that was meant at work.
+func (a *app) checkIssued(id pki.Identity) error {
+	config, err := a.configPath()
+	if err != nil {
+		return err
+	}
+	holders, err := registry.Holders(filepath.Dir(config))
+	if err != nil {
+		return err
+	}
+	var names []string
+	for _, holder := range holders {
+		if holder.Role == id.Role {
+			names = append(names, holder.Name)
+		}
+	}
+	if slices.Contains(names, id.Name) {
+		return nil
+	}
+	slices.Sort(names)
+	if names = slices.Compact(names); len(names) > maxNamesListed {
+		names = append(names[:maxNamesListed], "and more")
+	}
+	return usageErrorf("nothing was revoked: no %s called %q was issued with this config, only %s; if it was issued elsewhere, add --unlisted",
+		id.Role, id.Name, strings.Join(names, ", "))
+}
+
+// credentialIn returns the publisher or operator of this registry whose certificate is in file.
+func (a *app) credentialIn(file string) (id pki.Identity, fingerprint wire.Hash, err error) {
+	cert, id, err := registry.ReadHolder(file)
+	if err != nil {
+		return id, fingerprint, err
+	} else if id.Peer() != 0 {
+		return id, fingerprint, usageErrorf("%s is the certificate of %v; a node is removed, and a sealer replaced", file, id)
+	}
+	config, err := a.clientConfig()
+	if err != nil {
+		return id, fingerprint, err
+	}
+	authority, err := pki.ParseCertificate([]byte(config.CA))
+	if err == nil && cert.CheckSignatureFrom(authority) != nil {
+		err = usageErrorf("nothing was revoked: %s is a certificate of another registry", file)
+	}
+	return id, pki.Fingerprint(cert), err
+}

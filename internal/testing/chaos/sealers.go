@@ -1,0 +1,78 @@
+package chaos
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+)
+
+// This file holds the faults that only sealers can have.
+
+// wrongClock runs a sealer with its clock hours or days out, and restarts the
+// others in turn, so that it gets the chance to lead.
+func (r *runner) wrongClock() error {
+	sealers := r.shuffled(r.cluster.Sealers)
+	p, offset := sealers[0], r.between(time.Hour, 48*time.Hour).Round(time.Second)
+	if r.oneIn(2) {
+		offset = -offset
+	}
+	r.step(fmt.Sprintf("add %v to the clock of", offset), p)
+	command := p.Command
+	p.Command = append(command[:len(command):len(command)], "--clock-offset="+offset.String())
+	defer func() {
+		p.Command = command
+		r.kill(p)
+	}()
+	for _, next := range sealers {
+		r.kill(next)
+		if err := r.heal(); err != nil {
+			return err
+		}
+		if status, err := r.client.Status(r.ctx); err == nil && status.Leader == p.Name {
+			r.step("lead with the clock of", p)
+			break
+		}
+	}
+	r.hold()
+	return nil
+}
+
+// oldSealers starts every sealer from an old disk, some epochs before the nodes.
+// They must sign nothing. In the end they get their newer disks back.
+func (r *runner) oldSealers() error {
+	sealers, epoch := r.cluster.Sealers, r.Cluster.Spec.EpochInterval
+	var old []string
+	for _, p := range sealers {
+		copied, err := r.snapshot(p, p.DataDir)
+		if err != nil {
+			return err
+		}
+		old = append(old, copied)
+	}
+	// Each of these waits for a seal, so that the nodes have roots that the copies lack.
+	for range 3 {
+		if err := r.heal(); err != nil {
+			return err
+		}
+	}
+	r.kill(r.cluster.Processes()...)
+	for i, p := range sealers {
+		if err := errors.Join(os.Rename(p.DataDir, p.DataDir+".newer"), r.replaceDisk(p, old[i]), r.start(p)); err != nil {
+			return err
+		}
+		r.expectEnd(p, true) // A leader stops once a node has shown it a newer root.
+	}
+	r.sleep(maxHold/2 + 3*epoch)
+	if err := r.start(r.cluster.Nodes...); err != nil {
+		return err
+	}
+	r.sleep(r.between(maxHold/2, maxHold))
+	r.kill(sealers...)
+	for _, p := range sealers {
+		if err := r.replaceDisk(p, p.DataDir+".newer"); err != nil {
+			return err
+		}
+	}
+	return nil
+}
