@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"runtime"
 	"sync/atomic"
@@ -100,15 +99,8 @@ func New(config Config, options Options) (*Client, error) {
 	if err := c.log.start(verifier.Key(), options.KnownRoot, c.witnessing.policy); err != nil {
 		return nil, fmt.Errorf("known root: %w", err)
 	}
-	for _, seed := range config.Seeds {
-		n, err := c.directory.node(seed)
-		if err != nil {
-			return nil, fmt.Errorf("client config: seeds: %w", err)
-		}
-		c.seeds = append(c.seeds, n)
-	}
-	if len(c.seeds) == 0 {
-		return nil, errors.New("client config: it has no seeds")
+	if err := c.useSeeds(config); err != nil {
+		return nil, fmt.Errorf("client config: %w", err)
 	}
 	if err := c.useCredential(config); err != nil {
 		return nil, err

@@ -101,7 +101,9 @@ func (c *Client) Connect(ctx context.Context, start, end []byte) error {
 		group.Go(func() error {
 			limited, cancel := context.WithTimeout(ctx, 4*dialTimeout)
 			defer cancel()
-			_, _ = c.fetch(limited, r.holders[0], httpwire.PathLive, &httpwire.Query{}, nil)
+			if !c.behindFront() {
+				_, _ = c.fetch(limited, r.holders[0], httpwire.PathLive, &httpwire.Query{}, nil)
+			}
 			if c.writer != nil && strings.HasPrefix(r.writeURL, "https://") {
 				if resp, err := c.writer.request(limited, r.writeURL, httpwire.PathLive, nil); err == nil {
 					resp.Body.Close()

@@ -32,6 +32,9 @@ type Config struct {
 	RegistryKey []byte `json:"registry_key"`
 	// Seeds are the public URLs of some nodes. The client learns the rest.
 	Seeds []string `json:"seeds"`
+	// Front, unless empty, is the URL of a proxy or CDN with nodes behind it. Every
+	// read then goes there, and Seeds is not used.
+	Front string `json:"front,omitempty"`
 	// CA is the registry's certificate authority in PEM. Writes need it.
 	CA string `json:"ca,omitempty"`
 	// Certificate and Key are a publisher's credential in PEM. A client

@@ -112,7 +112,7 @@ func (g *manyRead) start(ctx context.Context, indexes []int) {
 
 // likelyHolder returns the first holder of key that has not failed lately, or nil.
 func (r *read) likelyHolder(key []byte) *node {
-	if r.only != nil {
+	if r.only != nil || r.client.behindFront() {
 		return r.only
 	}
 	for _, n := range r.client.router.current.Load().find(key).holders {

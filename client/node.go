@@ -54,8 +54,9 @@ func now() time.Duration { return time.Since(processStart) }
 
 // A node is what the client has learned about one server.
 type node struct {
-	url  string
-	host *http1.Host
+	url   string
+	host  *http1.Host
+	front *front // nil unless it stands for Config.Front
 
 	heardAt      atomic.Int64 // when it last replied to anything
 	shunnedUntil atomic.Int64
@@ -196,6 +197,9 @@ func failure(base string, status int, body []byte) error {
 // fetch returns the body of n's reply to a read. It ends with ctx, at Close or
 // after Options.ReadTimeout.
 func (c *Client) fetch(ctx context.Context, n *node, path string, q *httpwire.Query, body []byte) ([]byte, error) {
+	if n.front != nil {
+		path, q = n.front.path+path, n.front.query(*q)
+	}
 	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
 	status, reply, err := n.host.Do(ctx, &http1.Request{
 		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout),
@@ -206,7 +210,11 @@ func (c *Client) fetch(ctx context.Context, n *node, path string, q *httpwire.Qu
 	case err != nil:
 		return nil, fmt.Errorf("%s: %w", n.url, err)
 	case status != http.StatusOK:
-		return nil, failure(n.url, status, reply)
+		err := failure(n.url, status, reply)
+		if refusal, ok := errors.AsType[*Refusal](err); ok && n.front != nil {
+			refusal.others = nil // No read goes around a front.
+		}
+		return nil, err
 	}
 	n.heard()
 	return reply, nil

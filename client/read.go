@@ -216,8 +216,9 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 	if r.epoch.Set {
 		a.pace = c.oldKeyPace
 	}
-	// A read that may have to wait for its epoch would hold up a whole batch.
-	if a.sealed {
+	// A read that may have to wait for its epoch would hold up a whole batch, and
+	// a front can cache no batch.
+	if a.sealed && !c.behindFront() {
 		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
 			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, deliver: deliver})
 		}

@@ -260,6 +260,9 @@ func (t *table) anyNode(familiar bool) *node {
 
 // anyNodes returns first, then a few nodes of the map, then a few seeds.
 func (c *Client) anyNodes(first ...*node) []*node {
+	if c.behindFront() {
+		return slices.Clone(c.seeds)
+	}
 	nodes := slices.Clone(first)
 	if t := c.router.current.Load(); t != nil && len(t.nodes) > 0 {
 		for range spareNodes {
@@ -324,6 +327,9 @@ func (c *Client) sawMapVersion(n *node, version uint64) {
 func (r *read) holders(key []byte) func(round int) []*node {
 	return func(round int) []*node {
 		c := r.client
+		if c.behindFront() {
+			return c.anyNodes()
+		}
 		order := c.router.current.Load().find(key).orderAt(key, r.epoch)
 		if round == 0 && len(order) > 0 {
 			return order

@@ -61,7 +61,7 @@ export interface RangeOptions extends ReadOptions {
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
   registryKey: "bytes", signedRoot: "bytes", maxRootAgeMs: "number", witnesses: "object",
-  nodes: "object", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function",
+  nodes: "object", front: "string", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function",
 };
 const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "object" };
 const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes", start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean", descending: "boolean" };
@@ -129,10 +129,11 @@ export class Client {
     checkOptions(options, CLIENT_OPTIONS);
     const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
-    const nodes = new Nodes(options);
+    const verifier = await Verifier.create(registryKey, witnesses);
+    const nodes = new Nodes(options, verifier.fingerprint);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
     const relays = witnesses?.need ? new Relays(witnesses) : undefined;
-    return new Client(nodes, new Follower(await Verifier.create(registryKey, witnesses), known, relays), maxRootAgeMs);
+    return new Client(nodes, new Follower(verifier, known, relays), maxRootAgeMs);
   }
 
   /** The verifier, with every change of sealers seen so far. */

@@ -98,10 +98,21 @@ export class Connection {
     readonly url: string,
     private readonly timeoutMs: number,
     readonly signal: AbortSignal | undefined,
+    /** If the URL is a front's, what every query gains or loses. */
+    private readonly front?: Query,
   ) {}
 
   /** Fetches a path under /v1. It throws a RefusedError unless the status is 200. */
   async get(path: string, query: Query): Promise<Reply> {
+    // Readers have seen different epochs, so they share a cached answer only if they first ask without theirs.
+    if (this.front && typeof query.min_epoch === "number") {
+      const shared = await this.getJSON(path, { ...query, min_epoch: undefined });
+      if (shared.integer("epoch") >= query.min_epoch) return shared;
+    }
+    return this.getJSON(path, query);
+  }
+
+  private async getJSON(path: string, query: Query): Promise<Reply> {
     const body = await this.send(path, query, {});
     return new Reply(decoded("JSON", (): unknown => JSON.parse(textOf(body))));
   }
@@ -113,7 +124,7 @@ export class Connection {
 
   private async send(path: string, query: Query, init: RequestInit): Promise<Uint8Array> {
     const target = new URL(`${this.url}/v1/${path}`);
-    for (const [name, value] of Object.entries(query)) {
+    for (const [name, value] of Object.entries({ ...query, ...this.front })) {
       if (value !== undefined) target.searchParams.set(name, String(value));
     }
     const request = new AbortController();

@@ -1,17 +1,24 @@
 // Which node to ask next.
 
 import { type Failure, ForkError, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";
-import { Connection } from "./http.js";
+import { Connection, type Query } from "./http.js";
 
 /** Nodes that one seed may send a call on to. The limit is per seed, so that a liar cannot use up the others' turn. */
 const MAX_REFERRALS = 6;
 /** Failed nodes to remember. They are asked last, until they answer well again. */
 const MAX_SUSPECTS = 256;
 
+/** Ways to put a question to a front. Each has its own place in a cache, and goes to another holder first. */
+const FRONT_ATTEMPTS = 3;
+/** How much of a fingerprint names a registry in a URL. */
+const REGISTRY_DIGITS = 16;
+
 /** How the client reaches nodes. */
 export interface NodeOptions {
   /** The base URLs of some nodes. One honest, reachable node is enough to find the rest. */
-  nodes: readonly string[];
+  nodes?: readonly string[];
+  /** In place of `nodes`: the base URL of a proxy or CDN with nodes behind it. Every request goes there. */
+  front?: string;
   /** Decides whether to ask a node that another node names. By default, any HTTP or HTTPS origin is asked. */
   allowReferral?: (origin: string) => boolean;
   /** How long one request may take. The default is 10 seconds. */
@@ -35,39 +42,63 @@ export class Nodes {
   /** In order of their last failure, oldest first. */
   private readonly suspects = new Set<string>();
 
-  constructor(private readonly options: NodeOptions) {
-    this.seeds = options.nodes.map((text) => {
+  /** A front needs the registry key's fingerprint. */
+  constructor(
+    private readonly options: NodeOptions,
+    private readonly fingerprint = "",
+  ) {
+    if (options.front && options.nodes) throw new RangeError("give nodes or a front, not both");
+    this.seeds = (options.front ? [options.front] : (options.nodes ?? [])).map((text) => {
       const url = httpURL(text);
       if (!url) throw new RangeError(`${text} is not an HTTP or HTTPS URL`);
       return url.origin + url.pathname.replace(/\/+$/, "");
     });
-    if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node");
+    if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
   }
 
   /** Runs attempt, which must verify what it fetches, on one node after another until it succeeds. */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>): Promise<T> {
     const failures: Failure[] = [];
+    for (const node of this.options.front ? this.throughFront(signal) : this.direct(signal, failures)) {
+      try {
+        const result = await attempt(node);
+        this.suspects.delete(node.url);
+        return result;
+      } catch (error) {
+        signal?.throwIfAborted();
+        if (error instanceof ForkError) throw error;
+        const failure = { node: node.url, error: error as Error };
+        failures.push(failure);
+        if (!(error instanceof RefusedError)) this.suspect(failure);
+      }
+    }
+    throw new NoAnswerError(failures);
+  }
+
+  private connect(url: string, signal: AbortSignal | undefined, front?: Query): Connection {
+    return new Connection(url, this.options.timeoutMs ?? 10_000, signal, front);
+  }
+
+  private throughFront(signal: AbortSignal | undefined): Connection[] {
+    const registry = this.fingerprint.slice(0, REGISTRY_DIGITS);
+    return Array.from({ length: FRONT_ATTEMPTS }, (_, n) =>
+      this.connect(this.seeds[0] as string, signal, { local: undefined, forward: 1, registry, attempt: n || undefined }),
+    );
+  }
+
+  /** Yields each seed, and then the nodes that it names. The caller adds to failures before it takes the next. */
+  private *direct(signal: AbortSignal | undefined, failures: readonly Failure[]): Generator<Connection> {
     const untried = (url: string) => failures.every((failure) => failure.node !== url);
     for (const seed of this.trustiestFirst(this.seeds)) {
       let queue = [seed];
       for (let asked = 0; asked <= MAX_REFERRALS; asked++) {
         const node = queue.find(untried);
         if (node === undefined) break;
-        try {
-          const result = await attempt(new Connection(node, this.options.timeoutMs ?? 10_000, signal));
-          this.suspects.delete(node);
-          return result;
-        } catch (error) {
-          signal?.throwIfAborted();
-          if (error instanceof ForkError) throw error;
-          const failure = { node, error: error as Error };
-          failures.push(failure);
-          if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...this.referrals(error)]);
-          else this.suspect(failure);
-        }
+        yield this.connect(node, signal);
+        const error = failures.at(-1)?.error;
+        if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...this.referrals(error)]);
       }
     }
-    throw new NoAnswerError(failures);
   }
 
   private referrals(refusal: RefusedError): string[] {

@@ -1,6 +1,6 @@
 // Checks of the options that callers pass. JavaScript has no compiler to catch a misspelt one.
 
-type Kind = "boolean" | "number" | "function" | "object" | "bytes";
+type Kind = "boolean" | "number" | "string" | "function" | "object" | "bytes";
 
 /** The kind of value that each option of T takes. */
 export type Kinds<T> = Record<keyof T, Kind>;

@@ -9,6 +9,7 @@ import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
 import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
+import { noNginx, startNginx } from "./support/nginx.js";
 import { serve, serveLiar, serveWitness } from "./support/server.js";
 import { answerVectors } from "./support/vectors.js";
 
@@ -244,6 +245,41 @@ test("in Chromium", { skip: noBrowser }, async (t) => {
     }, [options, loaded]);
     assert.deepEqual(got, { value: "value 2", present: false, records: 2500, advanced: true, caught: [liar.url] });
   });
+});
+
+test("through nginx, from a page served over HTTPS", { skip: noBrowser || noNginx }, async (t) => {
+  const [browser, front] = await Promise.all([launchBrowser(), startNginx(cluster.urls)]);
+  t.after(() => Promise.all([browser.close(), front.close()]));
+  const page = await browser.newPage({ ignoreHTTPSErrors: true });
+  await page.goto(front.secureURL);
+  const replies = [];
+  page.on("response", (reply) => replies.push({ url: new URL(reply.url()), cache: reply.headers()["x-cache"] }));
+  const read = (keys) =>
+    page.evaluate(async ([options, keys, minEpoch]) => {
+      const client = await (await import("/shardroot.js")).Client.create(options);
+      const answers = [];
+      for (const key of keys) answers.push(await client.get(key, { minEpoch }));
+      answers.push(...(await client.getMany(keys)).answers, ...(await client.range({ end: "B", descending: true })).records);
+      return answers.map((answer) => new TextDecoder().decode(answer.value));
+    }, [{ registryKey: cluster.registryKey, front: front.secureURL }, keys, loaded]);
+
+  const values = (records) => [...records, ...records, ...RECORDS.slice(0, 6).reverse()].map((r) => r.value);
+  const [spread, crowd] = [RECORDS.slice(0, 12), Array(30).fill(RECORDS[100])];
+  assert.deepEqual(await read(spread.map((r) => r.key)), values(spread));
+  assert.deepEqual(replies.filter(({ url }) => url.origin !== front.secureURL), []);
+  replies.length = 0;
+  assert.deepEqual(await read(crowd.map((r) => r.key)), values(crowd));
+  const hits = replies.filter(({ url, cache }) => url.pathname === "/v1/key" && cache === "HIT");
+  assert.ok(hits.length >= crowd.length / 2, `${hits.length} reads came from the cache`);
+});
+
+test("behind a front, a false answer is asked for again under another URL", async (t) => {
+  const liar = await serveLiar(cluster.urls[1], { reply: (body, url) => url.searchParams.has("attempt") || LIES["a changed value"].reply(body) });
+  t.after(liar.close);
+  let caught = 0;
+  const client = await connect({ nodes: undefined, front: liar.url, onBadAnswer: () => caught++ });
+  assert.deepEqual([text((await client.get("A2", { epoch: loaded })).value), caught], ["value 2", 1]);
+  await assert.rejects(connect({ front: liar.url }), RangeError);
 });
 
 test("reads go on when a node dies", async () => {

@@ -17,7 +17,7 @@ import (
 
 func TestQueryRoundTrip(t *testing.T) {
 	want := Query{
-		Registry: "0123456789abcdef", Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true, Descending: true, Shared: true,
+		Registry: "0123456789abcdef", Key: []byte("a&b=\xff"), Start: []byte("s"), End: []byte("t"), Limit: 5, KeysOnly: true, Descending: true, Shared: true, Attempt: 2,
 		Epoch: Some(9), MinEpoch: 2, Have: Some(0), Signed: true, Local: true, Tried: []wire.Peer{3, 1}, Binary: true,
 		OldSize: 1, NewSize: 2, Since: 3, Shard: Some(0), Detail: true,
 		IfAbsent: true, IfValueHash: make([]byte, 32), ID: FormatID(wire.RequestID{Epoch: 7, Nonce: [16]byte{1}}), Wait: MaxWait,

@@ -12,9 +12,12 @@ var everyPath = []string{"registry", "local", "tried", "format"}
 
 func with(names ...string) []string { return slices.Concat(names, everyPath) }
 
+// reading adds the parameters of every read.
+func reading(names ...string) []string { return with(append(names, "forward", "attempt")...) }
+
 // withHead adds the parameters of a reply that has a Head.
 func withHead(names ...string) []string {
-	return with(append(names, "epoch", "min_epoch", "have", "signed")...)
+	return reading(append(names, "epoch", "min_epoch", "have", "signed")...)
 }
 
 var (
@@ -24,14 +27,14 @@ var (
 		PathKeys:        withHead("shared"),
 		PathRange:       withHead("start", "end", "prefix", "limit", "keys_only", "descending"),
 		PathRoot:        withHead(),
-		PathConsistency: with("old_size", "new_size"),
-		PathRegistryKey: with(),
-		PathMap:         with("since"),
+		PathConsistency: reading("old_size", "new_size"),
+		PathRegistryKey: reading(),
+		PathMap:         reading("since"),
 		PathCommitments: withHead(),
 		PathShard:       withHead("shard"),
 		PathChanges:     withHead("shard", "since"),
 		PathPages:       withHead("shard", "start", "keys_only"),
-		PathStatus:      with("detail"),
+		PathStatus:      reading("detail"),
 		PathStats:       with(),
 		PathWrites:      with("wait_ms"),
 		PathReady:       with(),

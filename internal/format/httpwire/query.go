@@ -53,6 +53,13 @@ type Query struct {
 	Tried  []wire.Peer // tried: the nodes that have redirected this request
 	Binary bool        // format=bin
 
+	// Forward is for readers behind a proxy, who can reach no node by its URL. A node
+	// fetches what it cannot answer, and lets caches keep even the latest for a moment.
+	Forward bool // forward
+	// Attempt counts the answers that the reader has found of no use. The node starts
+	// with another holder, and lets no cache keep the answer for long.
+	Attempt uint64 // attempt
+
 	OldSize, NewSize uint64   // old_size, new_size: two sizes of the root log
 	Since            uint64   // since: a version of the shard map, or the older epoch of changes
 	Shard            Optional // shard
@@ -95,6 +102,8 @@ func (q *Query) Append(dst []byte) []byte {
 	e.optional("have", q.Have)
 	e.flag("signed", q.Signed)
 	e.flag("local", q.Local)
+	e.flag("forward", q.Forward)
+	e.nonzero("attempt", q.Attempt)
 	e.nonzero("old_size", q.OldSize)
 	e.nonzero("new_size", q.NewSize)
 	e.nonzero("since", q.Since)
@@ -161,6 +170,9 @@ func (q *Query) Parse(raw string) error {
 		}
 	}
 	q.Start, q.End = page.Narrow(q.Start, q.End, prefix)
+	if q.Local && q.Forward {
+		return errors.New("give local or forward, but not both")
+	}
 	if q.Epoch.Set && q.MinEpoch > q.Epoch.N {
 		return errors.New("min_epoch is later than epoch")
 	}
@@ -202,6 +214,10 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 		q.Signed, err = parseFlag(value)
 	case "local":
 		q.Local, err = parseFlag(value)
+	case "forward":
+		q.Forward, err = parseFlag(value)
+	case "attempt":
+		q.Attempt, err = parseNumber(value, MaxTried)
 	case "tried":
 		if len(q.Tried) == MaxTried {
 			return fmt.Errorf("given more than %d times", MaxTried)

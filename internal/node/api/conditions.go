@@ -94,6 +94,15 @@ func (x *exchange) setCondition(w *wire.Write) error {
 
 var exposeETag = []string{"ETag"}
 
+func (x *exchange) setETag(etag string) {
+	x.w.Header()["Etag"], x.w.Header()["Access-Control-Expose-Headers"] = []string{etag}, exposeETag
+}
+
+func (x *exchange) sendNotModified() {
+	x.setCacheControl(true)
+	x.w.WriteHeader(http.StatusNotModified)
+}
+
 // tagRecord gives the reply to a read of one key its ETag, and evaluates the
 // request's preconditions. If it reports true, it has replied with 304.
 func (x *exchange) tagRecord(present bool, value []byte) (unchanged bool, err error) {
@@ -104,14 +113,13 @@ func (x *exchange) tagRecord(present bool, value []byte) (unchanged bool, err er
 	var etag string
 	if present {
 		etag = etagOf(value)
-		x.w.Header()["Etag"], x.w.Header()["Access-Control-Expose-Headers"] = []string{etag}, exposeETag
+		x.setETag(etag)
 	}
 	switch {
 	case match != nil && !listsTag(match, etag, false):
 		return false, httpwire.Errorf(httpwire.ConditionFailed, "the key has no record that If-Match names")
 	case listsTag(noneMatch, etag, true):
-		x.setCacheControl(x.immutable)
-		x.w.WriteHeader(http.StatusNotModified)
+		x.sendNotModified()
 		return true, nil
 	}
 	return false, nil

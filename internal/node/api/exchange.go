@@ -61,6 +61,7 @@ var (
 	typeJSON     = []string{httpwire.TypeJSON}
 	noSniff      = []string{"nosniff"}
 	cacheForEver = []string{"public, max-age=31536000, immutable"}
+	cacheBriefly = []string{"public, max-age=1, stale-while-revalidate=1"}
 	cacheNever   = []string{"no-store"}
 )
 
@@ -208,11 +209,16 @@ func (x *exchange) sendJSON(status int, reply any) error {
 	return x.send(status, typeJSON, append(body, '\n'))
 }
 
-func (x *exchange) setCacheControl(forEver bool) {
-	x.w.Header()["Cache-Control"] = cacheNever
-	if forEver {
-		x.w.Header()["Cache-Control"] = cacheForEver
+func (x *exchange) setCacheControl(answered bool) {
+	policy := cacheNever
+	switch {
+	case !answered || x.r.Method == http.MethodPost:
+	case x.immutable && x.q.Attempt == 0:
+		policy = cacheForEver
+	case x.q.Forward && x.q.Registry != "":
+		policy = cacheBriefly
 	}
+	x.w.Header()["Cache-Control"] = policy
 }
 
 // send writes a whole reply. A slow client keeps it in memory, so its connection
@@ -229,7 +235,7 @@ func (x *exchange) send(status int, contentType []string, body []byte) error {
 	h := x.w.Header()
 	h["Content-Type"] = contentType
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
-	x.setCacheControl(x.immutable && status == http.StatusOK)
+	x.setCacheControl(status == http.StatusOK)
 	x.w.WriteHeader(status)
 	for piece := range slices.Chunk(body, pieceBytes) {
 		if len(body) > pieceBytes {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -50,13 +51,73 @@ func (r *holderReply) refusal() error {
 	return httpwire.Errorf(e.Code, "%.300s", e.Message)
 }
 
+// inOrderOfAttempt turns a list of holders so that each attempt starts with another.
+func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
+	first := int(x.q.Attempt) % max(1, len(nodes))
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+// forward answers a GET with the reply of one of the nodes that this node's own refusal
+// names. If none gives one it returns a refusal, which names nobody. A POST's body is
+// gone by now, so its reader asks again and reaches another node.
+func (s *Server) forward(x *exchange, own httpwire.Error) error {
+	x.endTurn() // Two nodes that ask each other must not wait for each other's turns.
+	var failure error = httpwire.Errorf(own.Code, "%s", own.Message)
+	if x.r.Method == http.MethodPost {
+		return failure
+	}
+	for _, node := range x.inOrderOfAttempt(own.Nodes) {
+		reply, err := s.askHolder(x, node.URL, x.q, nil, func(bytes int64) error {
+			if bytes <= smallBytes {
+				return nil
+			}
+			return x.hold(s.limits.readBytes, bytes)
+		})
+		if err == nil && reply.status != http.StatusOK && reply.status != http.StatusNotModified {
+			err = reply.refusal()
+		}
+		switch code := codeOf(err); {
+		case err == nil:
+			return x.relay(reply)
+		case code == httpwire.ConditionFailed:
+			return err
+		case code != httpwire.NotHeld && (code != httpwire.Unavailable || codeOf(failure) == httpwire.NotHeld):
+			failure = err // It says more than the refusal so far.
+		}
+	}
+	return failure
+}
+
+func codeOf(err error) httpwire.Code {
+	if err == nil {
+		return ""
+	}
+	return asRefusal(err).Code
+}
+
+// relay sends a holder's answer on. How long caches may keep it is for this node to say.
+func (x *exchange) relay(reply *holderReply) error {
+	if etag := reply.header.Get("ETag"); etag != "" {
+		x.setETag(etag)
+	}
+	if reply.status == http.StatusNotModified {
+		x.sendNotModified()
+		return nil
+	}
+	x.w.Header()["X-Content-Type-Options"] = noSniff
+	if x.q.Binary {
+		return x.send(http.StatusOK, typeBinary, reply.body)
+	}
+	return x.send(http.StatusOK, typeJSON, reply.body)
+}
+
 // askHolder sends q to x's path on another node, with a body unless that is nil.
 // It calls admit with the size of the reply before it reads that into memory.
 func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byte, admit func(bytes int64) error) (*holderReply, error) {
 	if !s.liveness.up(url) {
 		return nil, errHolderFailed
 	}
-	q.Local, q.Registry = true, s.fingerprint()[:httpwire.RegistryDigits]
+	q.Local, q.Forward, q.Registry = true, false, s.fingerprint()[:httpwire.RegistryDigits]
 	method := http.MethodGet
 	if body != nil {
 		method = http.MethodPost
@@ -64,6 +125,9 @@ func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byt
 	request, err := http.NewRequestWithContext(x.r.Context(), method, url+x.r.URL.Path+"?"+q.Encode(), bytes.NewReader(body))
 	if err != nil {
 		return nil, errHolderFailed
+	}
+	for _, name := range []string{"If-Match", "If-None-Match"} {
+		request.Header[name] = x.r.Header[name]
 	}
 	response, err := s.forwarder.Do(request)
 	if err != nil {

@@ -121,7 +121,6 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	if g.epoch, err = s.epoch(x, keys[0]); err != nil {
 		return err
 	}
-	x.immutable = false // The URL does not name the keys.
 	if err := s.proveOwn(x, g); err != nil {
 		return err
 	}
@@ -151,6 +150,7 @@ func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	for i, key := range g.keys {
 		if one, err := s.answer(x, httpwire.Question{Key: key}, g.epoch); err != nil {
 			g.refusals[i] = new(asRefusal(err))
+			g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
 		} else {
 			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, key), append(proofs, one)
 		}

@@ -19,9 +19,15 @@ func asRefusal(err error) httpwire.Error {
 	return httpwire.Error{Code: httpwire.Unavailable, Message: err.Error()}
 }
 
-// refuse answers with err, as a redirect if another node may do better.
+// refuse answers with err, unless another node may do better: then it redirects or forwards.
 func (s *Server) refuse(x *exchange, err error) {
 	refusal := asRefusal(err)
+	if x.q.Forward && len(refusal.Nodes) > 0 {
+		if err = s.forward(x, refusal); err == nil {
+			return
+		}
+		refusal = asRefusal(err)
+	}
 	refusal.Epoch = s.cfg.Reads.Newest().Epoch
 	s.meters.refusals.WithLabelValues(string(refusal.Code)).Inc()
 	status := refusal.Code.HTTPStatus()

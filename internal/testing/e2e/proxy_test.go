@@ -25,7 +25,8 @@ func behindProxies(t *testing.T, c *Cluster, change lie) (shell, map[string]stri
 	var servers []*httptest.Server
 	for _, p := range c.Nodes {
 		server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			status, body := forward(r, p.URL+r.URL.RequestURI())
+			status, header, body := exchange(r, p.URL+r.URL.RequestURI())
+			w.Header()["Cache-Control"] = header["Cache-Control"]
 			if status == http.StatusOK {
 				if body = change(p.URL, r, body); body == nil {
 					status = http.StatusBadGateway
@@ -54,15 +55,20 @@ func behindProxies(t *testing.T, c *Cluster, change lie) (shell, map[string]stri
 
 // forward sends r's method and body to url.
 func forward(r *http.Request, url string) (status int, body []byte) {
+	status, _, body = exchange(r, url)
+	return status, body
+}
+
+func exchange(r *http.Request, url string) (status int, header http.Header, body []byte) {
 	sent, _ := io.ReadAll(r.Body)
 	req, _ := http.NewRequestWithContext(r.Context(), r.Method, url, bytes.NewReader(sent))
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {
-		return http.StatusBadGateway, nil
+		return http.StatusBadGateway, nil, nil
 	}
 	defer resp.Body.Close()
 	body, _ = io.ReadAll(resp.Body)
-	return resp.StatusCode, body
+	return resp.StatusCode, resp.Header, body
 }
 
 // editing returns a lie that decodes the replies to one path, and edits them.

@@ -17,7 +17,7 @@ const MAX_PORT_TRIES = 20;
 const [MIN_PORT, MAX_PORT] = [9000, 9999];
 
 /** Returns a loopback port that is free, as is the next. */
-async function freePortPair() {
+export async function freePortPair() {
   for (let tries = 1; ; tries++) {
     const [first, second] = [createServer(), createServer()];
     try {
