@@ -24,7 +24,6 @@ const computeRetry = 250 * time.Millisecond
 type pipeline struct {
 	writes     admission
 	signatures signatures
-	throttle   *pace.Throttle
 	rounds     batcher
 	log        writeAhead
 	computer   computer
@@ -34,7 +33,8 @@ type pipeline struct {
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.throttle = pace.NewThrottle(interval, cores)
+	n.writes.window = pace.NewWindow(interval, cores)
+	n.sizeWindow()
 	n.rounds = batcher{Rounds: pace.NewRounds(interval, cores)}
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda}
@@ -52,7 +52,8 @@ func (n *Node) startJobs() {
 	n.log.start()
 	n.computer.start()
 	n.rounds.Working(n.computer.holdsUpSeal(), now)
-	n.throttle.Running(n.computer.running, now)
+	n.writes.window.Running(n.computer.running, now)
+	n.sizeWindow()
 	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.commits.checkpointDue(n.memory(checkpointMemoryPercent)) {
 		n.checkpoint()
 	}
@@ -82,7 +83,7 @@ func (n *Node) standsBy(s *shard) bool {
 
 // finishTask takes what a job computed for a shard.
 func (n *Node) finishTask(t *task) {
-	n.throttle.Computed(t.writes, t.attests)
+	n.writes.window.Computed(t.writes, t.attests)
 	switch s := t.shard; {
 	case errors.Is(t.err, errNoKey):
 		s.retryAt = n.env.Now() + computeRetry

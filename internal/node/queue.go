@@ -17,8 +17,6 @@ const (
 	jobWrites = 768
 	// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
 	coldSlotsPerWrite = 3
-	// maxComputeDelay is the backlog of curve work at which writes are refused.
-	maxComputeDelay = 1200 * time.Millisecond
 	// maxYield is for how long spare work gives way to what a seal needs.
 	maxYield = 600 * time.Millisecond
 )
@@ -54,8 +52,7 @@ func (c *computer) enqueue(s *shard, needed bool) {
 	*queue = append(*queue, waitingShard{s, c.env.Now(), s.life != serving})
 }
 
-// delay returns for how long the oldest shard has been waiting for a core.
-// A replay is no reason to refuse writes to other shards.
+// delay returns for how long the oldest shard has been waiting for a core, replays aside.
 func (c *computer) delay() (delay time.Duration) {
 	for _, queue := range [][]waitingShard{c.needed, c.spare} {
 		for _, w := range queue {

@@ -169,7 +169,7 @@ func (n *Node) startRecovery() {
 // once more. If every shard lost batches alike, the sound ones would need repairs
 // too, and under a steady load the node would never catch up.
 func (n *Node) makeRoom() bool {
-	for n.writes.heldBytes+n.commits.bytes > n.followerLimit() {
+	for n.writes.heldBytes+n.commits.bytes > n.heldLimit() {
 		var largest *shard
 		var mostBytes int64
 		for _, s := range n.ordered {

@@ -46,7 +46,7 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computer.delay()
-	status.WriteLimit, status.ShortOfMemory = n.throttle.Limit(), n.short.Load() || n.outgrown != nil
+	status.WriteLimit, status.ShortOfMemory = n.writes.window.Limit(), n.short.Load() || n.outgrown != nil
 	n.status.Store(&status)
 }
 

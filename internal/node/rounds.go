@@ -10,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// A seal that more than one in missedPart of a node's batches missed is a surprise.
+// A seal that more than one in missedPart of a node's batches missed moves the main round.
 const missedPart = 50
 
 // A batcher picks the shards whose waiting writes are closed into batches.
@@ -31,8 +31,6 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval*2/5))
 	}
 	now := n.env.Now()
-	n.rounds.Sealed(now-age, now)
-	n.throttle.Sealed(now)
 
 	expected, missed := 0, 0
 	for _, s := range n.ordered {
@@ -46,8 +44,10 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 	n.counts.LateBatches += uint64(missed)
 	if missed*missedPart > expected {
-		n.rounds.ResetEstimate()
+		n.rounds.Missed()
 	}
+	n.rounds.Sealed(now-age, now)
+	n.writes.window.Sealed(now)
 }
 
 // due returns when tickRounds will have something to do.

@@ -6,25 +6,24 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
+// This file admits writes. Senders pace themselves by [Node.Window], which follows
+// what the node can compute and store, so overload makes them wait. A refusal for
+// lack of room is only the last guard of the node's memory.
+
 // Limits on taking writes.
 const (
-	// unsealedBytesPerCore is about twice what a core can seal in two epochs.
-	unsealedBytesPerCore = 16 << 20
-	minUnsealedBytes     = 32 << 20
-	// Writes that go to one page, as appends do, cost little curve work. They have
-	// narrowRoom times that limit to themselves, so they crowd out no other shard.
-	narrowRoom = 2
-	// maxUnsealedBytes keeps all that one commit can take under 4 GiB, at which
-	// a Pebble batch panics.
-	maxUnsealedBytes = 512 << 20
+	// A node leads no more unsealed writes than its memory has room for, nor more than
+	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
+	unsealedBytesPerCore = 64 << 20
+	maxUnsealedBytes     = 512 << 20
+	minWindowBytes       = 64 << 10
 	// A node that is short of memory takes one part in shortShare of that. If it took
 	// nothing, it might stay short for as long as it remembers request ids.
 	shortShare = 16
-	// followerRoom is how many times its own limit a node holds for other primaries.
-	followerRoom = 4
 	// A shard refuses writes once a batch has waited this long for its seal.
 	stallEpochs = 3
 	stallTime   = 4 * time.Second
@@ -52,11 +51,14 @@ type answer struct {
 
 // admission is what the node knows about its room for writes.
 type admission struct {
-	// ownBytes and narrowBytes are the unsealed writes that this node leads, and
-	// heldBytes all the batches it holds. They are counted afresh at each review.
-	ownBytes, narrowBytes, heldBytes int64
-	readmitted                       []readmission
-	answers                          []answer
+	window      *pace.Window
+	windowBytes atomic.Int64
+
+	// ownBytes is the unsealed writes that this node leads, and heldBytes all the
+	// batches it holds. They are counted afresh at each review and each seal.
+	ownBytes, heldBytes int64
+	readmitted          []readmission
+	answers             []answer
 
 	// early holds the writes whose ids name an epoch that this node has yet to hear of.
 	early      []readmission
@@ -65,38 +67,45 @@ type admission struct {
 	postedBytes atomic.Int64 // submitted, and waiting for the loop
 }
 
-// own returns the count that takes the writes of a shard that this node leads.
-func (a *admission) own(s *shard) *int64 {
-	if s.focus.narrow {
-		return &a.narrowBytes
-	}
-	return &a.ownBytes
-}
-
 func (n *Node) countHeld() {
 	a := &n.writes
-	a.ownBytes, a.narrowBytes, a.heldBytes = a.earlyBytes, 0, a.earlyBytes+n.signatures.bytes
-	backlog := 0
+	a.ownBytes, a.heldBytes = a.earlyBytes, a.earlyBytes+n.signatures.bytes
 	for _, s := range n.ordered {
 		held := int64(s.IntakeBytes())
 		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
 		if a.heldBytes += held; s.Leads() {
-			*a.own(s) += held
-			if !s.focus.narrow {
-				backlog += s.Backlog()
-			}
+			a.ownBytes += held
 		}
 	}
-	n.throttle.SetBacklog(backlog, n.env.Now())
 }
 
-// Window returns how many bytes of undecided writes, by Write.Size, the node wants
-// to hold now. Senders should wait for room in it. Any goroutine may call it.
-func (n *Node) Window() int64 {
+// ownLimit returns the most unsealed bytes that the node leads. Any goroutine may call it.
+func (n *Node) ownLimit() int64 {
 	if n.short.Load() {
 		return n.unsealedLimit() / shortShare
 	}
 	return n.unsealedLimit()
+}
+
+func (n *Node) unsealedLimit() int64 {
+	return max(replica.MaxBatchBytes, min(int64(n.env.Cores())*unsealedBytesPerCore, maxUnsealedBytes, n.memory(batchMemoryPercent)))
+}
+
+// heldLimit returns the most bytes of batches that the node holds in all roles,
+// from their arrival until the store has them.
+func (n *Node) heldLimit() int64 { return 2 * max(2*replica.MaxBatchBytes, n.unsealedLimit()) }
+
+// Window returns how many bytes of undecided writes, by Write.Size, the node wants
+// to hold now. Senders should wait for room in it, and may be refused when they hold
+// twice as much. Any goroutine may call it.
+func (n *Node) Window() int64 { return n.writes.windowBytes.Load() }
+
+// sizeWindow sets what Window returns. For each write that a node leads it follows
+// about two, so a quarter of the room for batches is a safe share for its own. A
+// store that falls behind takes from that room, and so slows the senders.
+func (n *Node) sizeWindow() {
+	room := min((n.heldLimit()-n.commits.bytes)/4, n.ownLimit()/2)
+	n.writes.windowBytes.Store(max(minWindowBytes, min(n.writes.window.Bytes(), room)))
 }
 
 // Submit offers writes to the shards that this node leads. It does not block,
@@ -109,7 +118,7 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 		size += int64(writes[i].Size())
 	}
 	// The loop applies every other limit, so this one must hold while it is late.
-	if n.writes.postedBytes.Add(size)-size >= 3*n.unsealedLimit() {
+	if n.writes.postedBytes.Add(size)-size >= 2*n.unsealedLimit() {
 		n.writes.postedBytes.Add(-size)
 		for _, i := range valid {
 			decided(int(i), wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded})
@@ -129,6 +138,7 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 		if 0 < len(taken) && len(taken) < len(writes)*3/4 {
 			detach(writes, taken)
 		}
+		n.sizeWindow()
 	})
 }
 
@@ -169,7 +179,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 		t.Request.(*request).decided(int(t.Index), wire.Result{Outcome: wire.Refused, Reason: reason})
 		return false
 	}
-	*n.writes.own(s) += int64(w.Size())
+	n.writes.ownBytes += int64(w.Size())
 	// A retry is looked for only in the cuts after its id's epoch (R7). A batch is
 	// sealed after the epoch in which it was closed, so the write waits for that epoch.
 	if w.ID.Epoch > n.epoch {
@@ -181,6 +191,7 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	s.writes++
 	n.heat.writes++
 	n.rounds.Took()
+	n.writes.window.Took(w.Size())
 	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
 		s.due = true
 		n.touch(s)
@@ -205,13 +216,10 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.Recovering
 	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+idSlackEpochs:
 		return wire.BadInput
-	case *n.writes.own(s) >= n.ownLimit(s):
+	case n.writes.ownBytes >= n.ownLimit():
 		return wire.Overloaded
 	}
 	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
-		return wire.Overloaded
-	}
-	if !s.focus.narrow && !n.throttle.Take(n.env.Now()) {
 		return wire.Overloaded
 	}
 	return wire.NoReason
@@ -225,29 +233,11 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.upkeep.diskFull || n.log.full:
 		return wire.DiskFull
-	case n.stuck(), n.computer.delay() > maxComputeDelay, n.commits.bytes > n.followerLimit()/2:
+	case n.stuck(), n.commits.bytes > n.heldLimit():
 		return wire.Overloaded
 	}
 	return wire.NoReason
 }
-
-func (n *Node) unsealedLimit() int64 {
-	byCores := max(minUnsealedBytes, int64(n.env.Cores())*unsealedBytesPerCore)
-	return max(replica.MaxBatchBytes, min(byCores, maxUnsealedBytes, n.memory(batchMemoryPercent)/2))
-}
-
-func (n *Node) ownLimit(s *shard) int64 {
-	limit := n.unsealedLimit()
-	if n.short.Load() {
-		return limit / shortShare
-	}
-	if s.focus.narrow {
-		return max(limit, min(narrowRoom*limit, n.memory(batchMemoryPercent)/2))
-	}
-	return limit
-}
-
-func (n *Node) followerLimit() int64 { return followerRoom * n.unsealedLimit() }
 
 func (n *Node) epochsIn(d time.Duration) uint64 { return uint64(d / n.config.Settings.EpochInterval) }
 
@@ -272,5 +262,6 @@ func (n *Node) releaseAnswers() {
 // published is called when more epochs are readable.
 func (n *Node) published() {
 	n.rounds.Answered(n.env.Now())
+	n.countHeld() // The answers make senders fill the window again.
 	n.releaseAnswers()
 }

@@ -1,5 +1,5 @@
 // Package pace decides when a node closes its batches, and how many writes it
-// takes, from what its curve work has lately cost. It does no I/O. Times are
+// holds, from what computing them has lately cost. It does no I/O. Times are
 // those of machine.Env.Now.
 package pace
 
@@ -12,40 +12,34 @@ import (
 // One batch an epoch costs least, but its work must fit between Main and the seal.
 type Round uint8
 
-// The rounds, in order.
+// The rounds, in order. The early ones close only the work that the later ones have
+// no time for.
 const (
-	First  Round = iota // used for the work that Second and Main have no time for
-	Second              // used for the work that Main has no time for
-	Main                // always used
-	Late                // used by a lightly loaded node, to answer sooner
+	First Round = iota
+	Second
+	Third
+	Main
 	none
 )
 
-// The schedule, in percent of an epoch.
+// The schedule, in percent of an epoch. A write that just misses Main is answered
+// an epoch, Main's lead on the seal and the notice's delay later.
 const (
-	// A write that just misses Main is answered an epoch and answerPercent later.
-	// What the notice's delay leaves of that is Main's lead on the seal.
-	answerPercent  = 40
-	minLeadPercent = 24
-	maxLeadPercent = 34
-	// First and Second come this long before Main, and Late this long before the seal.
-	firstPercent  = 58
-	secondPercent = 30
-	latePercent   = 10
+	// The lead grows with the work, from minLeadPercent until the answers take
+	// usualAnswerPercent. It grows further, up to maxAnswerPercent, to keep half of the
+	// work in Main, and after batches have missed their seal.
+	minLeadPercent     = 15
+	usualAnswerPercent = 21
+	maxAnswerPercent   = 40
+	// stepPercent is the time from one round to the next.
+	stepPercent = 21
 	// An attestation needs half a notice's delay to reach a seal, and minTransitPercent at least.
-	minTransitPercent = 6
-	// maxSpreadPercent bounds the time over which a round closes its batches.
-	maxSpreadPercent = 10
-	// The rounds begin again without a notice that is overduePercent late.
-	overduePercent = 25
+	minTransitPercent = 4
 )
 
 const (
 	// fillPercent is how much of the time for it the expected work may take.
-	fillPercent = 55
-	// lightWritesPerSecond is the most with which a node is lightly loaded. A
-	// round then costs mostly its pairing, fsyncs and messages.
-	lightWritesPerSecond = 256
+	fillPercent = 65
 	// assumedWriteCost is a core's time for a write and for following two others,
 	// until it has been measured at a like rate.
 	assumedWriteCost = 200 * time.Microsecond
@@ -54,17 +48,15 @@ const (
 	maxWriteGap = 40 * time.Microsecond
 	// The work is expected to be as dear as in the worst of memoryEpochs.
 	memoryEpochs = 4
-	// waryEpochs is how long after a surprise the work is spread as far as it can be.
-	waryEpochs = 5
-	// A delay counts for one part in delayMemory of the mean.
-	delayMemory = 4
+	// The lead that a missed seal adds shrinks by one part in cautionEpochs each epoch.
+	cautionEpochs = 16
 )
 
-// An effort is the writes that one epoch's rounds closed, and for how long after
-// Main work that the seal needed was under way.
+// An effort is the writes that one epoch's rounds closed, and for how long work
+// that a seal needed was under way.
 type effort struct {
-	writes, early int // early are those closed before Main
-	busy          time.Duration
+	writes int
+	busy   time.Duration
 }
 
 // Rounds is a node's clock for closing batches.
@@ -75,8 +67,9 @@ type Rounds struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
 	lead     time.Duration
+	caution  time.Duration // the part of the lead that misses have added
 	next     Round
-	wary     int // epochs
+	wary     int // for how many more epochs every round closes all that waits
 
 	writes, open int // taken since Main, and not yet closed
 	current      effort
@@ -86,7 +79,8 @@ type Rounds struct {
 
 // NewRounds returns the clock of a node that has heard of no seal.
 func NewRounds(interval time.Duration, cores int) *Rounds {
-	r := &Rounds{interval: interval, cores: cores, wary: waryEpochs}
+	r := &Rounds{interval: interval, cores: cores}
+	r.ResetEstimate()
 	r.begin(0)
 	return r
 }
@@ -98,18 +92,27 @@ func (r *Rounds) Sealed(sealedAt, now time.Duration) {
 	r.current.busy = r.busy.take(now)
 	copy(r.past[1:], r.past[:])
 	r.past[0], r.current = r.current, effort{}
-	r.wary = max(0, r.wary-1)
+	r.wary, r.caution = max(0, r.wary-1), r.caution-r.caution/cautionEpochs
 	r.begin(sealedAt)
 }
 
 func (r *Rounds) begin(sealedAt time.Duration) {
 	r.sealedAt, r.next = sealedAt, First
-	r.lead = min(max(r.percent(answerPercent)-r.delay, r.percent(minLeadPercent)), r.percent(maxLeadPercent))
+	writes := max(1, r.past[0].writes)
+	work := r.cost(writes) * time.Duration(writes) * 100 / fillPercent
+	lead := max(min(r.transit()+work, r.percent(usualAnswerPercent)-r.delay), r.transit()+work/2)
+	if r.wary > 0 {
+		lead = r.interval
+	}
+	least := r.transit() + r.percent(minLeadPercent-minTransitPercent)
+	r.lead = max(min(max(lead, least)+r.caution, r.percent(maxAnswerPercent)-r.delay), least)
 }
+
+func (r *Rounds) transit() time.Duration { return max(r.delay/2, r.percent(minTransitPercent)) }
 
 // Answered says that the writes of the last seal have their answers.
 func (r *Rounds) Answered(now time.Duration) {
-	r.delay += (min(now-r.sealedAt, r.percent(answerPercent)) - r.delay) / delayMemory
+	r.delay += (min(now-r.sealedAt, r.percent(maxAnswerPercent)) - r.delay) / memoryEpochs
 }
 
 // Took counts a write that waits for a round.
@@ -124,9 +127,15 @@ func (r *Rounds) Working(busy bool, now time.Duration) {
 	r.busy.set(level, now)
 }
 
-// ResetEstimate says that the past is no guide: batches missed their seal, or shards
-// have come to this node.
-func (r *Rounds) ResetEstimate() { r.wary = waryEpochs }
+// Missed says that batches missed their seal. The cause may be one that the node
+// cannot time, such as a slow backup, so Main comes earlier for a while.
+func (r *Rounds) Missed() {
+	r.caution = min(r.caution+r.percent(minLeadPercent)/2, r.percent(maxAnswerPercent-minLeadPercent))
+}
+
+// ResetEstimate says that the past is no guide, because shards have come to this node.
+// For the rest of this epoch and the next, the work is spread as far as it can be.
+func (r *Rounds) ResetEstimate() { r.wary = 2 }
 
 // Closing reports whether the epoch's Main round has begun.
 func (r *Rounds) Closing() bool { return r.next > Main }
@@ -134,13 +143,15 @@ func (r *Rounds) Closing() bool { return r.next > Main }
 // Due returns when Next will have something to do.
 func (r *Rounds) Due() time.Duration {
 	seal := r.sealedAt + r.interval
-	return [...]time.Duration{
-		First:  seal - r.lead - r.percent(firstPercent),
-		Second: seal - r.lead - r.percent(secondPercent),
-		Main:   seal - r.lead,
-		Late:   seal - r.percent(latePercent),
-		none:   seal + r.percent(overduePercent),
-	}[r.next]
+	if r.next == none {
+		return seal + r.percent(stepPercent) // The rounds begin again without the notice.
+	}
+	return seal - r.lead - r.beforeMain()
+}
+
+// beforeMain returns the time from the next round to Main.
+func (r *Rounds) beforeMain() time.Duration {
+	return r.percent(stepPercent) * time.Duration(Main-r.next)
 }
 
 // A Turn is a round that has come.
@@ -159,42 +170,32 @@ func (r *Rounds) Next(now time.Duration) (turn Turn, ok bool) {
 		return Turn{}, false
 	}
 	if r.next == none {
-		r.begin(now - r.percent(overduePercent))
+		r.begin(now - r.percent(stepPercent))
 		return Turn{}, false
 	}
 	// Writes are expected to go on as they have since Main, and as in the last epoch.
-	passed := [...]int{First: 100 - firstPercent, Second: 100 - secondPercent, Main: 100, Late: 100}[r.next]
+	passed := 100 - stepPercent*int(Main-r.next)
 	writes := max(1, r.writes*100/passed, r.current.writes, r.past[0].writes)
-	cost := r.cost(writes)
+	cost := r.cost(max(1, r.writes, r.past[0].writes))
 
-	turn = Turn{Round: r.next, Share: r.share(writes, writes*(100-passed)/100, cost)}
+	turn = Turn{Round: r.next, Share: r.share(writes*(100-passed)/100, cost)}
 	closed := int(turn.Share * float64(r.open))
-	turn.Spread = min(min(cost/2, maxWriteGap)*time.Duration(closed), r.percent(maxSpreadPercent))
+	turn.Spread = min(min(cost/2, maxWriteGap)*time.Duration(closed), r.lead/3)
 	r.current.writes, r.open = r.current.writes+closed, r.open-closed
-	if r.next < Main {
-		r.current.early += closed
-	} else if r.next == Main {
+	if r.next == Main {
 		r.writes = 0
-		r.busy.take(now)
 	}
 	r.next++
 	return turn, true
 }
 
-// share returns the next round's Share in an epoch of so many writes, some of
-// them still to come. An early round closes what the later ones have no time for.
-func (r *Rounds) share(writes, coming int, cost time.Duration) float64 {
-	light := float64(writes) <= lightWritesPerSecond*r.interval.Seconds()
-	switch {
-	case r.next == First && light, r.next == Late && !light:
-		return 0
-	case r.next >= Main, r.wary > 0:
+// share returns the next round's Share, given how many writes are still to come
+// before Main. An early round closes what the later ones have no time for.
+func (r *Rounds) share(coming int, cost time.Duration) float64 {
+	if r.next == Main || r.wary > 0 {
 		return 1
 	}
-	room := r.lead - max(r.delay/2, r.percent(minTransitPercent))
-	if r.next == First {
-		room += r.percent(secondPercent)
-	}
+	room := r.lead - r.transit() + r.beforeMain() - r.percent(stepPercent)
 	excess := cost*time.Duration(r.open+coming) - room*fillPercent/100
 	if excess <= 0 {
 		return 0
@@ -202,12 +203,12 @@ func (r *Rounds) share(writes, coming int, cost time.Duration) float64 {
 	return min(1, float64(excess)/float64(cost*time.Duration(r.open)))
 }
 
-// cost returns for how long one write keeps the node busy after Main, in an epoch
+// cost returns for how long one write keeps the node busy, in an epoch
 // of so many. An epoch with far fewer is no guide, since fixed costs weigh more in it.
 func (r *Rounds) cost(writes int) (most time.Duration) {
 	for _, e := range r.past {
-		if e.writes > e.early && 2*e.writes >= writes {
-			most = max(most, e.busy/time.Duration(e.writes-e.early))
+		if 2*e.writes >= writes {
+			most = max(most, e.busy/time.Duration(e.writes))
 		}
 	}
 	return cmp.Or(most, assumedWriteCost/time.Duration(r.cores))

@@ -51,17 +51,6 @@ func (r *Replica) Admit(w *wire.Write, t Ticket) {
 // IntakeBytes returns the size of the writes that wait for a batch.
 func (r *Replica) IntakeBytes() int { return r.intakeBytes }
 
-// Backlog returns how many writes wait for a batch, or for theirs to be computed.
-func (r *Replica) Backlog() int {
-	writes := len(r.intake)
-	for _, s := range r.chain {
-		if !s.computed() {
-			writes += len(s.Batch.Writes)
-		}
-	}
-	return writes
-}
-
 // Evict hands every write that waits for a batch back to the Host.
 func (r *Replica) Evict() {
 	intake := r.intake

@@ -152,8 +152,11 @@ func TestMembersRestTheirReadersUntilTheMirrorsHaveCopied(t *testing.T) {
 			}
 			expect(-time.Second, false)
 			c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
-			c.await("the grant", func() bool { return c.nodes[0].node().Reads().RationOf(keyName(0)) != nil })
-			c.Run(step.rests + c.MaxDelay)
+			// Each member hears of the grant from its own sealer.
+			c.await("the grant", func() bool {
+				return !slices.ContainsFunc(c.nodes[:3], func(p *process) bool { return p.node().Reads().RationOf(keyName(0)) == nil })
+			})
+			c.Run(step.rests)
 			expect(step.rests, true)
 			c.Run(step.resumes - step.rests)
 			expect(step.resumes, false)
