@@ -106,6 +106,8 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return s.answerEpoch(p, r)
 	case *wire.RootRequest:
 		return s.answerRoot(p, r)
+	case *wire.TileRequest:
+		return s.answerTile(p, r)
 	case *wire.MapRequest:
 		return s.answerMap(p.state, r.Since), nil
 	case *wire.StatusRequest:

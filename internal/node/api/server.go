@@ -89,6 +89,8 @@ func New(cfg Config) *Server {
 		httpwire.PathStatus:      {get: s.status, bulky: true, jsonOnly: true},
 		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites:      {post: s.writeBatch},
+		pathCheckpoint:           {get: s.checkpoint},
+		pathTiles:                {get: s.tile, bulky: true},
 		httpwire.PathReady:       {get: s.ready},
 	}
 	for path, r := range s.routes {
@@ -100,7 +102,9 @@ func New(cfg Config) *Server {
 // ServeHTTP implements http.Handler.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	route := s.routes[r.URL.Path]
-	if route == nil {
+	if route == nil && strings.HasPrefix(r.URL.Path, pathTiles) {
+		route = s.routes[pathTiles]
+	} else if route == nil {
 		s.serveOther(w, r)
 		return
 	}

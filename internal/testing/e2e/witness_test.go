@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/crypto/ssh"
 	"golang.org/x/crypto/ssh/agent"
@@ -21,7 +24,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 )
 
-const torchwood = "filippo.io/torchwood/cmd/%s@v0.9.0"
+const torchwoodTool = "filippo.io/torchwood/cmd/%s@v0.9.0"
 
 func runTool(t *testing.T, cmd *exec.Cmd) {
 	t.Helper()
@@ -86,6 +89,20 @@ func startWitness(t *testing.T, tools, name string, log []string) litewitness {
 	return w
 }
 
+// slowed returns the witness behind a proxy that delays each request.
+func (w litewitness) slowed(t *testing.T, delay time.Duration) litewitness {
+	target := w.url
+	proxy := httptest.NewServer(http.HandlerFunc(func(out http.ResponseWriter, r *http.Request) {
+		time.Sleep(delay)
+		status, body := forward(r, target+r.URL.Path)
+		out.WriteHeader(status)
+		_, _ = out.Write(body)
+	}))
+	t.Cleanup(proxy.Close)
+	w.url = proxy.URL
+	return w
+}
+
 func startRelay(t *testing.T, config string, witnesses ...litewitness) (relay *exec.Cmd, url string) {
 	t.Helper()
 	args := []string{Binary(t), "--config", config, "witness", "relay", "--listen=127.0.0.1:0"}
@@ -101,7 +118,7 @@ func startRelay(t *testing.T, config string, witnesses ...litewitness) (relay *e
 func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	t.Parallel()
 	c, tools := Start(t), t.TempDir()
-	install := exec.Command("go", "install", fmt.Sprintf(torchwood, "litewitness"), fmt.Sprintf(torchwood, "witnessctl"))
+	install := exec.Command("go", "install", fmt.Sprintf(torchwoodTool, "litewitness"), fmt.Sprintf(torchwoodTool, "witnessctl"))
 	install.Env = append(os.Environ(), "GOBIN="+tools)
 	runTool(t, install)
 	plain := shell{config: c.ConfigPath()}
@@ -136,6 +153,11 @@ func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	forked, _ := behindProxies(t, c, newFork(t, c, newest.Epoch).lie)
 	forked.text(t, 0, "root")
 	forked.text(t, 5, "root", "--witness", one.key, "--witness-relay", url)
+
+	// Two slow witnesses skip checkpoints, each at its own pace, and must still meet.
+	Check(t, relay.Process.Kill())
+	relay, url = startRelay(t, c.ConfigPath(), one.slowed(t, 4*time.Second), two.slowed(t, 2900*time.Millisecond))
+	require(2, url).last(t, 0, "get", "k").want(t, "value", "witnessed")
 
 	// A new relay learns from the witnesses where they are. With one of them gone,
 	// roots go on, and only clients that need it stop.

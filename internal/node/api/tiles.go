@@ -1,0 +1,40 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+
+	"filippo.io/torchwood"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file serves the root log as c2sp.org/tlog-tiles says.
+
+const (
+	pathCheckpoint = "/checkpoint"
+	pathTiles      = "/tile/" // and all below it
+)
+
+var typeText = []string{"text/plain; charset=utf-8"}
+
+func (s *Server) checkpoint(x *exchange) error {
+	note, err := s.cfg.Reads.Checkpoint()
+	if err != nil {
+		return err
+	}
+	return x.send(http.StatusOK, typeText, note)
+}
+
+// tile lets no cache keep its reply, since the path does not name the registry.
+func (s *Server) tile(x *exchange) error {
+	tile, err := torchwood.ParseTilePath(strings.TrimPrefix(x.r.URL.Path, "/"))
+	if err != nil {
+		return httpwire.Errorf(httpwire.NotFound, "that is not the path of a tile")
+	}
+	data, err := s.cfg.Reads.Tile(tile)
+	if err != nil {
+		return err
+	}
+	return x.send(http.StatusOK, typeBinary, data)
+}
