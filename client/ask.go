@@ -310,7 +310,8 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 		err = s.accept(ctx, r.from, r.answer)
 	}
 	if err != nil {
-		if ctx.Err() == nil {
+		// A node is not to blame when time runs out, but witnesses may be.
+		if ctx.Err() == nil || errors.Is(err, ErrNotWitnessed) {
 			s.fail(r.from, err)
 		}
 		return false

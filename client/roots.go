@@ -138,11 +138,9 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 	if s := c.log.get(head.Epoch); s != nil {
 		return s, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
-	defer cancel()
 	signed := head.SignedRoot
 	if len(signed) == 0 {
-		answer, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{Epoch: httpwire.Some(head.Epoch), Signed: true}, nil)
+		answer, err := followUp[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{Epoch: httpwire.Some(head.Epoch), Signed: true})
 		if err != nil {
 			return nil, err
 		}
@@ -193,7 +191,15 @@ func (c *Client) link(ctx context.Context, n *node, a, b verify.Checkpoint, offe
 }
 
 func fetchConsistency(ctx context.Context, c *Client, n *node, oldSize, newSize uint64) (*httpwire.Consistency, error) {
-	return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
+	return followUp[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize})
+}
+
+// followUp asks n for what its answer lacked. The time limit is on each request,
+// and not on the whole check of a root, which may rightly wait longer for witnesses.
+func followUp[T any, P walker[T]](ctx context.Context, c *Client, n *node, path string, q httpwire.Query) (*T, error) {
+	ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
+	defer cancel()
+	return fetchBinary[T, P](ctx, c, n, path, q, nil)
 }
 
 // Root returns the latest signed root, or the one that AtEpoch names. With

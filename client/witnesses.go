@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
 
@@ -25,6 +26,10 @@ type Witnesses struct {
 	// Relays are the URLs from which cosignatures are fetched. They are not trusted.
 	Relays []string `json:"relays,omitempty"`
 }
+
+// witnessPatience is added to the default ReadTimeout if witnesses are required. A
+// witness has 10 s to answer, and may just have begun on an older checkpoint.
+const witnessPatience = 20 * time.Second
 
 // A policy is a parsed Witnesses.
 type policy struct {
@@ -121,11 +126,15 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 	}
 	body := codec.Append(nil, &request)
 	var found *verify.SignedRoot
-	err := ask[verify.SignedRoot]{
+	var coming atomic.Bool // a relay has said that its witnesses are at work
+	question := ask[verify.SignedRoot]{
 		pace: c.slowPace, blameless: true,
 		nodes: func(int) []*node { return append([]*node(nil), w.relays...) },
 		fetch: func(ctx context.Context, relay *node) (*verify.SignedRoot, error) {
 			data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, body)
+			if codeOf(err) == httpwire.FutureEpoch {
+				coming.Store(true)
+			}
 			if err != nil {
 				return nil, err
 			}
@@ -143,7 +152,12 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 			found = s
 			return nil
 		},
-	}.run(ctx, c)
+	}
+	err := question.run(ctx, c)
+	for err != nil && coming.Swap(false) && ctx.Err() == nil {
+		time.Sleep(firstPause) // A relay waits before it refuses, unless it lies.
+		err = question.run(ctx, c)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
 	}
@@ -157,7 +171,7 @@ func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proo
 		pace: c.rootPace, sealed: true,
 		nodes: func(int) []*node { return c.anyNodes() },
 		fetch: func(ctx context.Context, n *node) (*httpwire.Consistency, error) {
-			return fetchConsistency(ctx, c, n, oldSize, newSize)
+			return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
 		},
 		accept: func(_ context.Context, _ *node, reply *httpwire.Consistency) error {
 			proof = reply.Proof

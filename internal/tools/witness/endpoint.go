@@ -51,8 +51,6 @@ func ParseEndpoint(key, address string) (Endpoint, error) {
 // cosign returns the witness's cosignature of s's checkpoint, checked. known is
 // the size that the witness is thought to have seen last, and is kept up to date.
 func (w Endpoint) cosign(ctx context.Context, c *client.Client, s *verify.SignedRoot, known *uint64) (none verify.Cosignature, err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
 	key, err := c.Verifier().Key().Follow(s.Successions)
 	if err != nil {
 		return none, err
@@ -84,6 +82,8 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, s *verify.Signed
 }
 
 func (w Endpoint) post(ctx context.Context, body []byte) (status int, reply []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
 	if err != nil {
 		return 0, nil, err

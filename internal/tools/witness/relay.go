@@ -38,8 +38,64 @@ type Relay struct {
 	log    *slog.Logger
 
 	mu      sync.Mutex
-	roots   []*verify.SignedRoot // by ascending size; replaced, never changed
-	changed chan struct{}        // closed when roots change
+	state   progress
+	changed chan struct{} // closed when state changes
+}
+
+// progress says which checkpoints the witnesses have cosigned. Its slices are
+// replaced and never changed, so a copy can be read without the lock.
+type progress struct {
+	roots []*verify.SignedRoot // by ascending size
+	feeds []feed
+	// common is the size of a checkpoint that every witness is to cosign. Slow ones
+	// skip checkpoints, and left to themselves two might never pick the same. It
+	// moves to the newest once every witness that works has reached it.
+	common uint64
+}
+
+// A feed is how one witness is doing.
+type feed struct {
+	keyHash  [4]byte
+	cosigned uint64 // the last size
+	failing  bool
+}
+
+// next returns the checkpoint to offer a witness that has cosigned a given size,
+// or nil. One that keeps up gets every checkpoint, and so waits for no other.
+func (p *progress) next(cosigned uint64) *verify.SignedRoot {
+	for i, s := range p.roots {
+		size := s.Checkpoint.Size
+		if size > cosigned && (p.common > cosigned && size >= p.common || size == cosigned+1 && i == len(p.roots)-1) {
+			return s
+		}
+	}
+	return nil
+}
+
+// answer returns the newest root that meets a request, or nil.
+func (p *progress) answer(asked *httpwire.CosignedRequest) *verify.SignedRoot {
+	for _, s := range slices.Backward(p.roots) {
+		lacking := asked.Need
+		for _, c := range s.Cosignatures {
+			if slices.Contains(asked.KeyHashes, c.KeyHash) {
+				lacking--
+			}
+		}
+		if lacking <= 0 && s.Checkpoint.Size >= asked.MinSize {
+			return s
+		}
+	}
+	return nil
+}
+
+// working returns how many of some witnesses are fed here, and did not fail at their last try.
+func (p *progress) working(keyHashes [][4]byte) (n int) {
+	for _, f := range p.feeds {
+		if !f.failing && slices.Contains(keyHashes, f.keyHash) {
+			n++
+		}
+	}
+	return n
 }
 
 // NewRelay returns a relay for c's registry. c must require no witnesses itself.
@@ -48,12 +104,17 @@ func NewRelay(c *client.Client, log *slog.Logger) *Relay {
 }
 
 // Run offers each new checkpoint to the witnesses until ctx ends. A witness that
-// is slow skips checkpoints, and delays no other.
+// is slow skips checkpoints, and delays none that keeps up.
 func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 	var feeding sync.WaitGroup
 	defer feeding.Wait()
-	for _, w := range witnesses {
-		feeding.Go(func() { r.feed(ctx, w) })
+	feeds := make([]feed, len(witnesses))
+	for i, w := range witnesses {
+		feeds[i].keyHash = w.KeyHash()
+	}
+	r.update(func(p *progress) { p.feeds = feeds })
+	for i, w := range witnesses {
+		feeding.Go(func() { r.feed(ctx, i, w) })
 	}
 	for next := uint64(0); ctx.Err() == nil; {
 		s, err := r.client.Root(ctx, client.MinEpoch(next))
@@ -64,21 +125,20 @@ func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 		// Only cosignatures that were checked here are passed on.
 		s = new(*s)
 		next, s.Cosignatures = s.Checkpoint.Size, nil
-		r.update(func() {
-			r.roots = append(r.roots[max(0, len(r.roots)+1-keptRoots):], s)
-		})
+		r.update(func(p *progress) { p.roots = append(p.roots[max(0, len(p.roots)+1-keptRoots):], s) })
 	}
 }
 
-func (r *Relay) feed(ctx context.Context, w Endpoint) {
+func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
 	var cosigned, known uint64 // the sizes that it has cosigned for us, and last saw
 	for {
-		s := r.await(ctx, func(s *verify.SignedRoot) bool { return s.Checkpoint.Size > cosigned })
+		s := r.await(ctx, func(p *progress) *verify.SignedRoot { return p.next(cosigned) })
 		if s == nil {
 			return
 		}
 		cosignature, err := w.cosign(ctx, r.client, s, &known)
 		if err != nil {
+			r.update(func(p *progress) { p.feeds[index].failing = true })
 			r.pause(ctx, "a witness did not cosign", "witness", w.Name(), "size", s.Checkpoint.Size, "error", err)
 			continue
 		}
@@ -86,11 +146,12 @@ func (r *Relay) feed(ctx context.Context, w Endpoint) {
 			r.log.Info("a witness is cosigning", "witness", w.Name(), "size", s.Checkpoint.Size)
 		}
 		cosigned = s.Checkpoint.Size
-		r.update(func() {
-			for i, kept := range r.roots {
+		r.update(func(p *progress) {
+			p.feeds[index].cosigned, p.feeds[index].failing = cosigned, false
+			for i, kept := range p.roots {
 				if kept.Checkpoint == s.Checkpoint {
-					r.roots[i] = new(*kept)
-					r.roots[i].Cosignatures = append(slices.Clip(kept.Cosignatures), cosignature)
+					p.roots[i] = new(*kept)
+					p.roots[i].Cosignatures = append(slices.Clip(kept.Cosignatures), cosignature)
 				}
 			}
 		})
@@ -103,24 +164,31 @@ func (r *Relay) pause(ctx context.Context, warning string, args ...any) {
 	}
 }
 
-func (r *Relay) update(change func()) {
+func (r *Relay) update(change func(*progress)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	change()
+	p := &r.state
+	p.roots, p.feeds = slices.Clone(p.roots), slices.Clone(p.feeds)
+	change(p)
+	if len(p.roots) > 0 && !slices.ContainsFunc(p.feeds, func(f feed) bool { return !f.failing && f.cosigned < p.common }) {
+		p.common = p.roots[len(p.roots)-1].Checkpoint.Size
+	}
 	close(r.changed)
 	r.changed = make(chan struct{})
 }
 
-// await returns the newest root that suits, or nil if ctx ends first.
-func (r *Relay) await(ctx context.Context, suits func(*verify.SignedRoot) bool) *verify.SignedRoot {
+func (r *Relay) current() (*progress, <-chan struct{}) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return new(r.state), r.changed
+}
+
+// await returns the first root that find comes up with, or nil if ctx ends first.
+func (r *Relay) await(ctx context.Context, find func(*progress) *verify.SignedRoot) *verify.SignedRoot {
 	for ctx.Err() == nil {
-		r.mu.Lock()
-		roots, changed := slices.Clone(r.roots), r.changed
-		r.mu.Unlock()
-		for _, s := range slices.Backward(roots) {
-			if suits(s) {
-				return s
-			}
+		p, changed := r.current()
+		if s := find(p); s != nil {
+			return s
 		}
 		select {
 		case <-changed:
@@ -141,17 +209,14 @@ func (r *Relay) ServeHTTP(w http.ResponseWriter, req *http.Request) {
 	}
 	ctx, cancel := context.WithTimeout(req.Context(), maxWait)
 	defer cancel()
-	s := r.await(ctx, func(s *verify.SignedRoot) bool {
-		lacking := asked.Need
-		for _, c := range s.Cosignatures {
-			if slices.Contains(asked.KeyHashes, c.KeyHash) {
-				lacking--
-			}
-		}
-		return lacking <= 0 && s.Checkpoint.Size >= asked.MinSize
-	})
+	s := r.await(ctx, func(p *progress) *verify.SignedRoot { return p.answer(&asked) })
 	if s == nil {
-		refuse(w, httpwire.Errorf(httpwire.Unavailable, "fewer than %d of those witnesses have cosigned a log of size %d", asked.Need, asked.MinSize))
+		// Clients go on asking only while the cosignatures are on their way.
+		code := httpwire.Unavailable
+		if p, _ := r.current(); p.working(asked.KeyHashes) >= asked.Need {
+			code = httpwire.FutureEpoch
+		}
+		refuse(w, httpwire.Errorf(code, "fewer than %d of those witnesses have cosigned a log of size %d", asked.Need, asked.MinSize))
 		return
 	}
 	w.Header().Set("Content-Type", httpwire.TypeBinary)
