@@ -37,6 +37,7 @@ type Options struct {
 	// returns it. The client then accepts only roots of the same log.
 	KnownRoot []byte
 	// ReadTimeout bounds one read, or one segment of a range, with its retries.
+	// Its default is 20 s longer if witnesses are required.
 	ReadTimeout time.Duration
 	// WritePatience is for how long a write is sent again after refusals that may
 	// pass, such as during a failover. One whose outcome is in doubt gets three
@@ -65,6 +66,7 @@ type Client struct {
 	router     router
 	log        rootLog
 	witnessing witnessing
+	rights     rights
 	writer     *writer             // nil without a credential
 	starting   *semaphore.Weighted // held to fetch the first map and root
 
@@ -87,6 +89,9 @@ func New(config Config, options Options) (*Client, error) {
 		return nil, err
 	}
 	options.MaxRootAge = cmp.Or(options.MaxRootAge, DefaultMaxRootAge)
+	if len(config.Witnesses.Keys) > 0 {
+		options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout+witnessPatience)
+	}
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
@@ -115,6 +120,12 @@ func New(config Config, options Options) (*Client, error) {
 func (c *Client) useCredential(config Config) error {
 	if config.Certificate == "" && config.Key == "" {
 		return nil
+	}
+	var err error
+	if c.rights, err = rightsOf(config.Certificate); err != nil {
+		return fmt.Errorf("client config: certificate: %w", err)
+	} else if c.rights.check() != nil {
+		return nil //nolint:nilerr // Reads need no credential, so one that has expired stops only writes.
 	}
 	// Reads need no TLS, so an https read URL is a proxy's, with a public certificate.
 	settings, err := config.TLS()

@@ -141,8 +141,8 @@ func (c *Client) Write(ctx context.Context, writes ...Write) ([]Result, error) {
 // Keys and values must not change until then. If ctx ends, the undecided
 // writes end at once: Refused if they cannot have been applied, else Unknown.
 func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r Result)) error {
-	if c.writer == nil {
-		return ErrReadOnly
+	if err := c.rights.check(); err != nil {
+		return err
 	}
 	epoch, err := c.recentEpoch(ctx)
 	if err != nil || len(writes) == 0 {
@@ -150,7 +150,7 @@ func (c *Client) Submit(ctx context.Context, writes []Write, done func(i int, r 
 	}
 	var nonce [16]byte
 	_, _ = rand.Read(nonce[:]) // It never fails.
-	s := &submission{ctx: ctx, done: done}
+	s := &submission{ctx: ctx, done: c.rights.explain(done)}
 	all := make([]pending, len(writes))
 	for i := range writes {
 		all[i].from, all[i].index = s, i

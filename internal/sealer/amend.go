@@ -44,7 +44,7 @@ func (s *Sealer) followLedger() error {
 	s.revoked.Extend(0, s.ledger.Revoked)
 	// A sealer that reads of its own retirement stays until another confirms it. If
 	// it led, it may be the only one that knows the entry to be committed.
-	s.learnSeats(slices.DeleteFunc(slices.Clone(s.ledger.Sealers), func(p wire.PeerInfo) bool { return p.ID == s.Self }))
+	s.learnSeats(slices.DeleteFunc(slices.Clone(s.ledger.Sealers), s.succeeds))
 	if bytes.Equal(s.keyBytes, s.ledger.RegistryKey) {
 		return nil
 	}
@@ -64,14 +64,19 @@ func (s *Sealer) followLedger() error {
 
 func (s *Sealer) key() *verify.RegistryKey { return s.newestKey.Load() }
 
+// succeeds reports whether p is another machine in this sealer's seat, and not
+// this one at another address.
+func (s *Sealer) succeeds(p wire.PeerInfo) bool {
+	return p.ID == s.Self && !slices.ContainsFunc(s.seats, func(seat wire.PeerInfo) bool { return seat.ID == p.ID && seat.Key == p.Key })
+}
+
 // learnSeats takes committed seats, from the log or from another sealer.
 func (s *Sealer) learnSeats(heard []wire.PeerInfo) {
 	seats, changed := wire.NewerSeats(s.seats, heard)
 	if !changed {
 		return
 	}
-	own := slices.IndexFunc(seats, func(p wire.PeerInfo) bool { return p.ID == s.Self })
-	if seats[own] != s.seats[own] {
+	if slices.ContainsFunc(seats, s.succeeds) {
 		s.env.Fail(ErrRetired)
 		return
 	}

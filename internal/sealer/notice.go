@@ -207,7 +207,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 		Boot: n.Boot, Epoch: e.state.Epoch, SignedRoot: e.signedRoot, Pins: e.state.Pins, MapVersion: e.state.MapVersion,
 		Shards: make([]wire.SealedShard, len(n.Holds)),
 	}
-	var peers []wire.Peer
+	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
 		peers = e.shards[shard].AppendHolders(peers)
@@ -216,9 +216,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 	peers = slices.Compact(peers)
 	notice.Peers = make([]wire.PeerInfo, 0, len(peers)+len(e.state.Sealers))
 	for _, p := range peers {
-		if p != n.ID {
-			notice.Peers = append(notice.Peers, e.state.Node(p).PeerInfo)
-		}
+		notice.Peers = append(notice.Peers, e.state.Node(p).PeerInfo)
 	}
 	notice.Peers = append(notice.Peers, e.state.Sealers...)
 	return notice

@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 func init() {
@@ -76,7 +77,7 @@ func issueCommand(a *app) *cobra.Command {
 	flags.BoolVar(&f.allKeys, "all-keys", false, "a publisher may write every key")
 	flags.Uint32Var(&f.rate, "rate", 0, "the most `writes` a second that each node takes from a publisher (default no limit)")
 	flags.IntVar(&f.days, "days", defaultCredentialDays, "how long it lasts")
-	flags.StringVar(&f.out, "out", "", "the `folder` to create")
+	flags.StringVar(&f.out, "out", "", "the `folder` to create; it must be empty or missing")
 	flags.String(authorityFlag, "", "the authority's key `file` (default "+registry.AuthorityFile+" beside the config)")
 	return cmd
 }
@@ -134,7 +135,7 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, lifetime time.Duration,
 	if err != nil {
 		return err
 	}
-	if err := os.Mkdir(dir, 0o700); err != nil {
+	if err := durable.MakeEmpty(dir); err != nil {
 		return err
 	}
 	cert := credential.Certificate()

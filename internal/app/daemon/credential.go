@@ -3,7 +3,10 @@ package daemon
 import (
 	"bytes"
 	"context"
+	"crypto/x509"
+	"errors"
 	"fmt"
+	"net"
 	"os"
 	"time"
 
@@ -29,6 +32,9 @@ func (p *process) loadCredential(ctx context.Context) error {
 		return err
 	}
 	if p.credential, err = pki.NewCredential([]byte(p.Authority), loaded); err != nil {
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			err = fmt.Errorf("%w; unless this machine's clock is wrong, run 'shardroot renew --authority FILE' on its folder", err)
+		}
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	if p.credential.Identity().Peer() != p.Self.ID || pki.Fingerprint(p.credential.Certificate()) != p.Self.Key {
@@ -54,11 +60,15 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 	}
 }
 
-// watchCredential takes up a new identity file, and asks the sealers for one when it is due.
+// watchCredential takes up a new identity file, and asks the sealers for one when
+// it is due or the process has moved.
 func (p *process) watchCredential(ctx context.Context, path string, loaded []byte) {
 	for wait.For(ctx, watchInterval) {
-		if time.Now().After(pki.RenewalDue(p.credential.Certificate())) {
-			if err := operator.Renew(ctx, p.gate.current(), nil); err != nil {
+		folder, cert := p.gate.current(), p.credential.Certificate()
+		// Only clients such as curl look at the host in a certificate.
+		host, _, _ := net.SplitHostPort(folder.Self.Addr)
+		if time.Now().After(pki.RenewalDue(cert)) || cert.VerifyHostname(host) != nil {
+			if err := operator.Renew(ctx, folder, nil); err != nil {
 				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)
 			}
 		}

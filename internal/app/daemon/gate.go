@@ -34,20 +34,28 @@ func newGate(folder *registry.Process, log *slog.Logger) *gate {
 }
 
 // learn records the keys of peers, and returns them with the newest of each
-// sealer. A new sealer goes into the process's folder, since after enough
-// changes none of the first would be there to name the others.
+// sealer, and without this node. A new address of its own goes into the process's
+// folder. So does a new sealer, since after enough changes
+// none of the first would be there to name the others.
 func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	seats, changed := wire.NewerSeats(g.folder.Settings.Sealers, peers)
+	self := &g.folder.Self
+	for _, p := range peers {
+		if p.ID == self.ID && p.Key == self.Key && p.Tenure >= self.Tenure && p.Addr != self.Addr {
+			g.log.Info("this process has a new address", "url", p.URL)
+			*self, changed = p, true
+		}
+	}
 	if g.folder.Settings.Sealers = seats; changed {
 		if err := g.folder.Save(); err != nil {
-			g.log.Error("cannot record a new sealer", "err", err)
+			g.log.Error("cannot record a new sealer or address", "err", err)
 		}
 	}
 	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
 	for _, p := range peers {
-		if !p.ID.IsSealer() {
+		if !p.ID.IsSealer() && p.ID != self.ID {
 			newest = append(newest, p)
 		}
 	}

@@ -5,10 +5,8 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"strconv"
-	"strings"
 
-	"github.com/prometheus/procfs"
+	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/node"
@@ -18,8 +16,6 @@ import (
 const (
 	// maxDefaultMemoryBytes is where larger caches stop paying for themselves.
 	maxDefaultMemoryBytes = 8 << 30
-	// assumedMemoryBytes is taken for the machine's where there is no /proc.
-	assumedMemoryBytes = 8 << 30
 	// gcPercent keeps the heap near twice its live size. Collections are cheap, since
 	// little of it has pointers, and fresh memory is not.
 	gcPercent = 100
@@ -52,20 +48,14 @@ func (r Resources) orShare(p *registry.Process, processes int) Resources {
 	return r
 }
 
-// machineMemoryBytes returns the machine's memory, or its container's if that is less.
+// machineMemoryBytes returns the machine's memory, or the limit of the process's
+// container or systemd unit if that is less. It is zero if neither is known.
 func machineMemoryBytes() int64 {
-	total := int64(assumedMemoryBytes)
-	if proc, err := procfs.NewDefaultFS(); err == nil {
-		if info, err := proc.Meminfo(); err == nil && info.MemTotalBytes != nil {
-			total = int64(*info.MemTotalBytes)
-		}
+	total, _ := memlimit.FromSystem()
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
 	}
-	if text, err := os.ReadFile("/sys/fs/cgroup/memory.max"); err == nil {
-		if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
-			total = min(total, limit)
-		}
-	}
-	return total
+	return int64(total)
 }
 
 // apply tunes the Go runtime, except where GOMEMLIMIT or GOGC already has.
@@ -82,7 +72,11 @@ func (r Resources) apply(sealer bool) {
 	if !sealer {
 		spare, offHeapBytes = 2*spare, node.OffHeapBytes(r.liveBytes())
 	}
-	runtime.GOMAXPROCS(r.Cores + spare)
+	// Threads beyond a container's CPU limit would only get the whole process throttled.
+	// The runtime follows that limit as it changes, unless it is given a number.
+	if allowed := runtime.GOMAXPROCS(0); allowed == runtime.NumCPU() || r.Cores+spare < allowed {
+		runtime.GOMAXPROCS(r.Cores + spare)
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(r.runtimeBytes() - offHeapBytes)
 	}

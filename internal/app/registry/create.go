@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -31,13 +32,8 @@ func Create(ctx context.Context, dir string, spec Spec, progress func(done, tota
 	if err != nil {
 		return nil, err
 	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := durable.MakeEmpty(dir); err != nil {
 		return nil, err
-	}
-	if entries, err := os.ReadDir(dir); err != nil {
-		return nil, err
-	} else if len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty, and a registry is never written over", dir)
 	}
 	f := &founding{dir: dir, spec: spec, plan: plan}
 	if err := f.write(ctx, progress); err != nil {
@@ -47,7 +43,7 @@ func Create(ctx context.Context, dir string, spec Spec, progress func(done, tota
 }
 
 func empty(dir string) error {
-	entries, err := os.ReadDir(dir)
+	entries, err := durable.Entries(dir)
 	for _, entry := range entries {
 		err = errors.Join(err, os.RemoveAll(filepath.Join(dir, entry.Name())))
 	}

@@ -51,6 +51,19 @@ func (m Machine) validate() error {
 	return nil
 }
 
+// Moved returns p as it is on another host, with the same ports.
+func Moved(p wire.PeerInfo, host string) (wire.PeerInfo, error) {
+	if err := (Machine{Host: host, Port: DefaultPort, Nodes: 1}).validate(); err != nil {
+		return p, err
+	}
+	for scheme, address := range map[string]*string{"": &p.Addr, "http://": &p.URL, "https://": &p.WriteURL} {
+		if _, port, err := net.SplitHostPort(strings.TrimPrefix(*address, scheme)); err == nil {
+			*address = scheme + net.JoinHostPort(host, port)
+		}
+	}
+	return p, nil
+}
+
 // peers returns the machine's processes, given how many of each kind earlier machines have.
 func (m Machine) peers(nodesBefore, sealersBefore int, domainPerProcess bool) []wire.PeerInfo {
 	port := m.Port - 1

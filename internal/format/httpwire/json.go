@@ -152,6 +152,7 @@ type PagesJSON struct {
 type WriteJSON struct {
 	Outcome string `json:"outcome"`
 	Reason  string `json:"reason,omitempty"`
+	Message string `json:"message,omitempty"` // for people
 	Epoch   uint64 `json:"epoch,omitempty"`
 	ID      Hex    `json:"id"` // retry an unknown outcome with this id
 }

@@ -45,7 +45,9 @@ type Host struct {
 	secure        bool
 	limits        Limits
 	life          context.Context
-	turns         chan struct{} // holds one for each request under way
+	turns         chan struct{}   // holds one for each request under way
+	proxied       *http.Transport // nil unless the environment names a proxy for the server
+	origin        string
 
 	mu   sync.Mutex
 	idle []*hostConn // the last used is last
@@ -66,12 +68,20 @@ func (c *hostConn) close() {
 }
 
 // NewHost returns the Host for an http or https URL, whose path is ignored. When
-// life ends, so do its connections and requests.
+// life ends, so do its connections and requests. It obeys HTTP_PROXY, HTTPS_PROXY
+// and NO_PROXY.
 func NewHost(life context.Context, u *url.URL, limits Limits) *Host {
-	return &Host{
+	h := &Host{
 		name: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)), secure: u.Scheme == "https",
-		limits: limits, life: life, turns: make(chan struct{}, limits.Connections),
+		limits: limits, life: life, turns: make(chan struct{}, limits.Connections), origin: u.Scheme + "://" + u.Host,
 	}
+	if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil || err != nil {
+		h.proxied = &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: limits.DialTimeout}).DialContext,
+			MaxIdleConnsPerHost: limits.Connections, IdleConnTimeout: limits.IdleTimeout,
+		}
+	}
+	return h
 }
 
 // A Request is a GET, or a POST if it has a body.
@@ -89,6 +99,9 @@ func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err
 		return 0, nil, err
 	}
 	defer func() { <-h.turns }()
+	if h.proxied != nil {
+		return h.doProxied(ctx, r)
+	}
 	if c := h.takeIdle(); c != nil {
 		status, body, err = h.exchange(ctx, c, r)
 		if _, unanswered := errors.AsType[silence](err); !unanswered || errors.Is(err, os.ErrDeadlineExceeded) {
@@ -101,6 +114,34 @@ func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err
 		return 0, nil, err
 	}
 	return h.exchange(ctx, c, r)
+}
+
+// doProxied leaves the exchange to net/http, which knows every kind of proxy.
+func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(h.life, cancel)()
+	if !r.Deadline.IsZero() {
+		defer time.AfterFunc(time.Until(r.Deadline), cancel).Stop()
+	}
+	method := http.MethodGet
+	if r.Body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, h.origin+string(r.Target), bytes.NewReader(r.Body))
+	if err != nil {
+		return 0, nil, err
+	}
+	if r.Body != nil {
+		request.Header.Set("Content-Type", r.ContentType)
+	}
+	reply, err := h.proxied.RoundTrip(request)
+	if err != nil {
+		return 0, nil, err
+	}
+	defer reply.Body.Close()
+	body, err := readBody(reply, h.limits.ReplyBytes)
+	return reply.StatusCode, body, err
 }
 
 func (h *Host) takeTurn(ctx context.Context, deadline time.Time) error {

@@ -146,9 +146,11 @@ func (s *Server) writeOne(x *exchange) error {
 		return err
 	}
 	reply := func(status int, r wire.Result) error {
-		return x.sendJSON(status, httpwire.WriteJSON{
-			Outcome: r.Outcome.String(), Reason: r.Reason.String(), Epoch: r.Epoch, ID: httpwire.FormatID(w.ID),
-		})
+		body := httpwire.WriteJSON{Outcome: r.Outcome.String(), Reason: r.Reason.String(), Epoch: r.Epoch, ID: httpwire.FormatID(w.ID)}
+		if r.Reason == wire.Forbidden {
+			body.Message = p.id.Rights()
+		}
+		return x.sendJSON(status, body)
 	}
 	if primary, ok := s.cfg.Reads.Primary(w.Key); ok && primary.ID != s.cfg.Self && s.redirect(x, []httpwire.Node{primary}) {
 		x.discardBody()

@@ -138,7 +138,12 @@ func (d *Desk) identify(visitor *x509.Certificate) (pki.Identity, error) {
 }
 
 func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment) (wire.Message, error) {
-	if a.Join != nil || a.Consent != nil || len(a.Nodes) > 0 {
+	isNew := func(p wire.PeerInfo) bool {
+		known, ok := state.Peer(p.ID)
+		known.Addr, known.URL, known.WriteURL, known.Tenure = p.Addr, p.URL, p.WriteURL, p.Tenure
+		return !ok || p != known || p.Addr == ""
+	}
+	if a.Join != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
 		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
 	if n := state.Node(a.Remove); n != nil && a.Force {
@@ -190,6 +195,9 @@ func describe(a *wire.Amendment) (attributes []any) {
 	add(a.Drain != 0, "drain", a.Drain.String())
 	add(a.Undrain != 0, "undrain", a.Undrain.String())
 	add(a.Remove != 0, "remove", a.Remove.String())
+	for _, p := range a.Nodes {
+		add(true, "readdress", p.ID.String()+" "+p.Addr)
+	}
 	if a.Invite != nil {
 		add(true, "invite", a.Invite.Place.Addr)
 	}

@@ -13,7 +13,11 @@ import (
 // amend applies a's parts in order, and returns why it stopped.
 func (l *Ledger) amend(a *wire.Amendment) error {
 	for _, info := range a.Nodes {
-		if !l.putNode(info) {
+		if known, ok := l.Peer(info.ID); ok && (info.ID.IsSealer() || known.Addr != info.Addr) {
+			if err := l.readdress(known, info); err != nil {
+				return err
+			}
+		} else if !l.putNode(info) {
 			return fmt.Errorf("%v cannot be given that place", info.ID)
 		}
 	}
@@ -48,6 +52,40 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 			}
 		}
 	}
+	return nil
+}
+
+// Peer returns a sealer, or a node that has not been removed.
+func (s *State) Peer(p wire.Peer) (wire.PeerInfo, bool) {
+	if seat := s.Seat(p); seat >= 0 {
+		return s.Sealers[seat], true
+	}
+	if n, err := s.Member(p); err == nil {
+		return n.PeerInfo, true
+	}
+	return wire.PeerInfo{}, false
+}
+
+// readdress gives p the addresses of to. It keeps its key and its failure domain,
+// so what it holds and what it may say do not change.
+func (l *Ledger) readdress(p, to wire.PeerInfo) error {
+	if to.Key != p.Key || to.Domain != p.Domain || l.Handover != nil {
+		return fmt.Errorf("%v is not as the request describes it, or a sealer is being replaced", p.ID)
+	}
+	if to.Addr == p.Addr {
+		return nil // The request was repeated.
+	}
+	if err := l.vacant(wire.PeerInfo{ID: p.ID, Addr: to.Addr, URL: to.URL, WriteURL: to.WriteURL}); err != nil {
+		return err
+	}
+	if p.Addr, p.URL, p.WriteURL = to.Addr, to.URL, to.WriteURL; !p.ID.IsSealer() {
+		l.putNode(p)
+		return nil
+	}
+	p.Tenure++ // Every process takes the seat with the highest.
+	l.MapVersion++
+	l.Sealers, l.SealersVersion = slices.Clone(l.Sealers), l.MapVersion
+	l.Sealers[l.Seat(p.ID)] = p
 	return nil
 }
 

@@ -3,6 +3,7 @@
 package lockfile
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -23,6 +24,10 @@ func Lock(dir string) (io.Closer, error) {
 		f.Close()
 		if pid := Holder(dir); pid != 0 {
 			return nil, fmt.Errorf("%s is in use by process %d", dir, pid)
+		}
+		// A holder in another container has no id here.
+		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
+			return nil, fmt.Errorf("%s is in use by another process, perhaps in another container", dir)
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}

@@ -20,7 +20,7 @@ import (
 // Begin starts an export of the epoch that when names, in a folder that is empty
 // or missing. The reader's config that it keeps there gets only config's public fields.
 func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
-	entries, err := os.ReadDir(dir)
+	entries, err := durable.Entries(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

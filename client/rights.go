@@ -1,0 +1,45 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/net/pki"
+)
+
+// rights are what the client's certificate allows. Nodes enforce them, and the
+// client knows them only to say why a write is refused. The zero value has none.
+type rights struct {
+	text    string
+	expires time.Time
+}
+
+func rightsOf(certificate string) (rights, error) {
+	cert, err := pki.ParseCertificate([]byte(certificate))
+	if err != nil {
+		return rights{}, err
+	}
+	id, err := pki.IdentityOf(cert)
+	return rights{id.Rights(), cert.NotAfter}, err
+}
+
+// check returns why the client cannot write at all, or nil.
+func (r rights) check() error {
+	switch {
+	case r.expires.IsZero():
+		return ErrReadOnly
+	case time.Now().After(r.expires):
+		return fmt.Errorf("%w: this one expired on %s, and an operator can issue another", ErrReadOnly, r.expires.Format(time.DateTime+" MST"))
+	}
+	return nil
+}
+
+// explain adds the rights to each refusal that they caused.
+func (r rights) explain(done func(int, Result)) func(int, Result) {
+	return func(i int, result Result) {
+		if result.Reason == Forbidden && result.Detail == "" {
+			result.Detail = r.text
+		}
+		done(i, result)
+	}
+}

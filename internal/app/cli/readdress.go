@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func init() { register(groupOperate, readdressCommand) }
+
+func readdressCommand(a *app) *cobra.Command {
+	return withOperator(&cobra.Command{
+		Use:   "readdress OLD NEW",
+		Short: "Tell the registry that a machine is reached at another host name or address",
+		Long: "Record the host NEW for every node and sealer at the host OLD, or for the one process that OLD names.\n" +
+			"They keep their ports, keys, data and failure domain.",
+		Example: "  shardroot readdress 10.0.0.3 10.0.0.9",
+		Args:    cobra.ExactArgs(2),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			roster, err := a.roster(cmd)
+			if err != nil {
+				return err
+			}
+			all := roster.Sealers
+			for _, m := range roster.Nodes {
+				all = append(all, m.PeerInfo)
+			}
+			var moved []wire.PeerInfo
+			for _, p := range all {
+				if host, _, _ := net.SplitHostPort(p.Addr); host == args[0] || p.ID.String() == args[0] {
+					if p, err = registry.Moved(p, args[1]); err != nil {
+						return withCode(exitUsage, err)
+					}
+					moved = append(moved, p)
+				}
+			}
+			if len(moved) == 0 {
+				return withCode(exitRefused, fmt.Errorf("no process is at %s or has that name; 'shardroot members' lists them", args[0]))
+			}
+			if _, err := a.amend(cmd, wire.Amendment{Nodes: moved}); err != nil {
+				return err
+			}
+			for _, p := range moved {
+				if err := a.print(map[string]any{"name": p.ID.String(), "url": p.URL}, "%v is now at %s", p.ID, p.URL); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
+	})
+}

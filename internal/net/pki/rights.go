@@ -1,0 +1,22 @@
+package pki
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Rights says what a publisher may write, to explain a refusal.
+func (id Identity) Rights() string {
+	verb, keys := "write", "any key"
+	if id.CreateOnly {
+		verb = "create, and not change or delete,"
+	}
+	if len(id.Prefixes) > 0 {
+		quoted := make([]string, len(id.Prefixes))
+		for i, prefix := range id.Prefixes {
+			quoted[i] = fmt.Sprintf("%q", prefix)
+		}
+		keys = "only keys that start with " + strings.Join(quoted, ", ")
+	}
+	return fmt.Sprintf("%s may %s %s", id.Name, verb, keys)
+}
