@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -8,18 +9,14 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file tells the sealers of much-read shards between the reports of each
-// epoch, so that mirrors come at once.
-
-// hotReadsPerSecond is the rate from which a shard's reads are told at each pulse,
-// even if it has no mirrors.
-const hotReadsPerSecond = 250
+// This file tells the sealers of hot shards between the reports of each epoch, so
+// that mirrors come at once, and has their readers give way to the node's own work.
 
 // overrunLogGap is the least time between two lines about an overrun.
 const overrunLogGap = 10 * time.Second
 
-// maxCopyPause is the longest that an overrun member's reads give way after a sign of a
-// copy: the grant of mirrors, or a request from one. Replies may queue for seconds.
+// maxCopyPause is the longest that reads give way after a sign of a copy: the grant
+// of mirrors, or a request from one. Replies may queue for seconds.
 const maxCopyPause = 6 * time.Second
 
 // heat is the node's traffic at the last pulse.
@@ -27,17 +24,18 @@ type heat struct {
 	at     time.Duration
 	writes uint64             // taken since then
 	epoch  map[uint32]uint64  // reads by shard since the last report of health
-	rates  map[uint32]float64 // reads a second of the shards that were hot
+	rates  map[uint32]float64 // reads a second of the shards that are hot or have mirrors
 
 	// The writes that came in batches, in this epoch and the last. They come in bursts.
 	followed, followedBefore uint64
 
+	overrun    *shard
 	quietUntil time.Duration // when an overrun may next be logged
 
-	rationed   *shard
-	computedAt time.Duration // the last pulse at which no rationed shard had batches to compute
-	copier     atomic.Uint32 // a node that has asked for a part of a shard since
-	yieldUntil time.Duration
+	computedSeq uint64        // of the overrun shard,
+	computedAt  time.Duration // and the last pulse at which it had advanced or had no batch left
+	copier      atomic.Uint32 // a node that has asked for a part of a shard since
+	copyUntil   time.Duration
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -47,96 +45,87 @@ func (h *heat) takeEpoch() (reads map[uint32]uint64) {
 	return reads
 }
 
+// expectCopy notes a sign that mirrors are copying a shard.
+func (h *heat) expectCopy(now time.Duration) { h.copyUntil = now + maxCopyPause }
+
 // reportHeat reports the shards that have been hot for two pulses in a row, and
-// rations the reads of one that overruns the node.
+// paces the readers of one that keeps the node from its work.
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
-	counts, seconds := n.reads.TakeReadCounts(), (now - h.at).Seconds()
+	elapsed := max(now-h.at, time.Millisecond)
+	counts := n.reads.TakeReadCounts(elapsed)
 	if h.epoch == nil {
 		h.epoch = map[uint32]uint64{}
 	}
-	var total uint64
+	work := float64(h.writes) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/n.config.Settings.EpochInterval.Seconds()
 	rates := map[uint32]float64{}
 	for shard, count := range counts {
-		h.epoch[shard], total = h.epoch[shard]+count, total+count
-		s := n.shards[shard]
-		if rate := float64(count) / seconds; rate >= hotReadsPerSecond || s != nil && (s == h.rationed || len(s.State().Mirrors) > 0) {
-			rates[shard] = rate
+		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
+		if s := n.shards[shard]; s != nil && (n.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
+			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
-	r := &n.session.report
-	r.Heat = nil
-	var overrun *shard
-	if now < h.yieldUntil {
-		overrun = h.rationed // Even if it has answered no read in this pulse.
-	}
-	if len(rates) > 0 {
-		crowded := n.config.Crowded != nil && n.config.Crowded()
-		queued, busy := n.reads.Queued(), 0.0
+	crowded := len(rates) > 0 && n.config.Crowded != nil && n.config.Crowded()
+	r, before := &n.session.report, h.overrun
+	r.Heat, h.overrun = nil, nil
+	for _, number := range slices.Sorted(maps.Keys(rates)) {
+		s, rate, last := n.shards[number], rates[number], h.rates[number]
+		if last == 0 {
+			continue
+		}
+		// Mirrors relieve a node only of a shard that makes most of its work. A
+		// pace may hold its reads below the node's writes.
+		if crowded && n.reads.Hot(number) && 2*float64(counts[number]) > work || s == before && n.reads.Paced() {
+			h.overrun = s
+		}
+		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), Overrun: h.overrun == s}
 		if n.config.Busy != nil {
-			busy = min(1, n.config.Busy())
+			report.BusyPercent = uint8(100 * min(1, n.config.Busy()))
 		}
-		writes := h.writes + uint64(float64(max(h.followed, h.followedBefore))*seconds/n.config.Settings.EpochInterval.Seconds())
-		for _, s := range n.ordered {
-			rate, before := rates[s.Shard()], h.rates[s.Shard()]
-			if rate == 0 || before == 0 {
-				continue
-			}
-			// Mirrors relieve a node only of a shard that makes most of its work. A
-			// short ration may hold its reads below the node's writes.
-			most := 2*counts[s.Shard()] > total+writes && rate >= hotReadsPerSecond
-			if crowded && most || queued && s == h.rationed {
-				overrun = s
-			}
-			r.Heat = append(r.Heat, wire.Heat{
-				Shard: s.Shard(), ReadsPerSecond: uint32((rate + before) / 2), Overrun: overrun == s, BusyPercent: uint8(100 * busy),
-			})
-		}
+		r.Heat = append(r.Heat, report)
 	}
-	if overrun != nil && overrun != h.rationed && now >= h.quietUntil {
-		n.env.Log().Info("a shard's reads overrun the node", "shard", overrun.Shard(), "reads_per_s", int(rates[overrun.Shard()]))
+	if h.overrun != nil && h.overrun != before && now >= h.quietUntil {
+		n.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun.Shard(), "reads_per_s", int(rates[h.overrun.Shard()]))
 		h.quietUntil = now + overrunLogGap
 	}
 	h.at, h.writes, h.rates = now, 0, rates
-	n.ration(overrun)
+	late, copying := n.batchesWait(h.overrun), n.copyWaits(h.overrun)
+	n.reads.Yield(late || crowded && copying)
 }
 
-// expectCopy has the reads of a shard that was overrun give way to its first mirrors.
-// Their handshakes would otherwise wait behind the readers.
-func (n *Node) expectCopy(s *shard) {
-	n.heat.yieldUntil = n.env.Now() + maxCopyPause
-	n.ration(s)
-}
-
-// ration has the reads of s take turns, and leave most of the time to a copy for a
-// new mirror or to batches that wait. Nil ends that.
-func (n *Node) ration(s *shard) {
-	h := &n.heat
-	h.rationed = s
-	copier, now := wire.Peer(h.copier.Swap(0)), n.env.Now()
-	if s == nil || s.Head() == nil || s.Head().Version != nil {
+// batchesWait reports whether s, unless it is nil, has had batches to compute for
+// too long without finishing one. It is called at each pulse.
+func (n *Node) batchesWait(s *shard) bool {
+	h, now := &n.heat, n.env.Now()
+	if s == nil || !s.ready() {
 		h.computedAt = now
+		return false
 	}
-	if s == nil {
-		n.reads.EndRation()
-		return
+	if computed, left := s.Uncomputed(); len(left) == 0 || computed.Seq != h.computedSeq {
+		if h.computedAt = now; computed != nil {
+			h.computedSeq = computed.Seq
+		}
 	}
 	// No seal waits for a mirror, and its readers take the epoch before meanwhile.
 	patience := pulseInterval * 3 / 2
 	if n.mirrors(s) {
 		patience = max(patience, n.config.Settings.EpochInterval/2)
 	}
-	if slices.Contains(s.State().Mirrors, copier) {
-		h.yieldUntil = now + maxCopyPause
-	}
-	if !slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool { return n.copies(id, s) }) {
-		h.yieldUntil = 0
-	}
-	n.reads.SetRation(s.Shard(), n.env.Cores(), now-h.computedAt > patience || now < h.yieldUntil)
+	return now-h.computedAt > patience
 }
 
-// copies reports whether a mirror is connected, and has not said that it holds s.
-func (n *Node) copies(mirror wire.Peer, s *shard) bool {
-	p := n.peers.byID[mirror]
-	return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
+// copyWaits reports whether a new mirror is copying s, unless that is nil. It is
+// called at each pulse.
+func (n *Node) copyWaits(s *shard) bool {
+	h, copier := &n.heat, wire.Peer(n.heat.copier.Swap(0))
+	if s == nil {
+		return false
+	}
+	if slices.Contains(s.State().Mirrors, copier) {
+		h.expectCopy(n.env.Now())
+	}
+	return n.env.Now() < h.copyUntil && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
+		p := n.peers.byID[id]
+		return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
+	})
 }

@@ -117,7 +117,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	}
 	n.reads, err = reads.New(reads.Config{
 		Self: config.Self, Settings: config.Settings, Store: n.store,
-		MemoryBytes: n.memory(readsMemoryPercent), Now: env.Wall,
+		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
 		Ask: n.Ask, Replica: n.readers.prover, Damaged: n.reportDamage,
 	})
 	if err == nil {
@@ -159,6 +159,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 			n.onWantIDs(from, m)
 		case *wire.IDs:
 			n.onIDs(from, m)
+		case *wire.Terms:
+			n.onTerms(from, m)
 		}
 		return
 	}

@@ -7,10 +7,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// warmReads is how many reads in an epoch make a backup keep its opening
-// terms ready, as a primary does.
-const warmReads = 64
-
 // onNotice moves the node to a sealed epoch.
 func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s := &n.session
@@ -71,7 +67,6 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 	}
 	n.env.Learn(m.Peers)
 	var newcomers []newcomer
-	var overrun *shard
 	changed := false
 	for i := range m.Shards {
 		state := &m.Shards[i]
@@ -79,7 +74,7 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		if listed := s != nil && s.listed; listed && supersedes(state, s.State()) || !listed && slices.Contains(state.Mirrors, n.config.Self) {
 			s = n.shard(state.Shard)
 			if s.Member() && len(state.Mirrors) > len(s.State().Mirrors) {
-				overrun = s
+				n.heat.expectCopy(n.env.Now())
 			}
 			newcomers = appendNewcomers(newcomers, s, state)
 			changed = n.setState(s, state) || changed
@@ -90,9 +85,6 @@ func (n *Node) onAssignment(m *wire.Assignment) {
 		n.meetPeers()
 		n.welcome(newcomers)
 		n.startMirrors()
-	}
-	if overrun != nil {
-		n.expectCopy(overrun)
 	}
 	n.reads.Assign(m)
 }
@@ -134,8 +126,6 @@ func (n *Node) reportHealth() {
 			continue
 		}
 		read := reads[s.Shard()]
-		// The preferred member is about to be handed the shard, if it does not lead.
-		s.warm = read >= warmReads || s.State().Members[0] == n.config.Self
 		if !s.ready() || !s.Linked() {
 			r.Unready = append(r.Unready, s.Shard())
 			continue

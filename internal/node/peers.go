@@ -36,6 +36,7 @@ type peer struct {
 	calm       bool          // the last pulse to it had nothing amiss
 	out        wire.Replicate
 	outSize    int
+	terms      outgoingTerms
 }
 
 type peers struct {
@@ -162,6 +163,7 @@ func (n *Node) sendTo(p *peer) {
 func (n *Node) sendToPeers() {
 	for _, p := range n.peers.ordered {
 		n.sendTo(p)
+		n.flushTerms(p)
 	}
 }
 

@@ -59,10 +59,10 @@ func (n *Node) startJobs() {
 	}
 }
 
-// keepsTerms reports whether s is computed with its opening terms. It does not
-// wait for the next notice to see that a shard has turned hot.
+// keepsTerms reports whether s is computed with its opening terms. Other
+// members are sent them, but the preferred one is about to be handed the shard.
 func (n *Node) keepsTerms(s *shard) bool {
-	return s.Leads() || s.warm || n.mirrors(s) || n.reads.Hot(s.Shard())
+	return s.Leads() || n.mirrors(s) || s.listed && s.State().Members[0] == n.config.Self
 }
 
 // standsBy reports whether another backup is the one to attest first. The shard's
@@ -93,6 +93,7 @@ func (n *Node) finishTask(t *task) {
 		for i, step := range t.steps {
 			step.Computed = t.results[i]
 		}
+		n.sendTerms(s, t.steps[len(t.steps)-1].Seq)
 		// So late in the epoch, this state will probably be the cut.
 		if n.rounds.Closing() {
 			n.readers.anticipate(s)

@@ -54,10 +54,10 @@ func (c *readControl) offer(s *shard) {
 	}
 }
 
-// anticipate readies a much-read shard's newest state for its readers.
+// anticipate readies a hot shard's newest state for its readers.
 func (c *readControl) anticipate(s *shard) {
 	if head := s.Head(); s.ready() && head.Version != nil {
-		for _, job := range c.service.Anticipate(head.Version, head.Data, c.env.Cores()) {
+		for _, job := range c.service.Anticipate(head.Version, head.Data) {
 			c.env.Go(machine.Bulk, job, nil)
 		}
 	}

@@ -66,7 +66,6 @@ type shard struct {
 	focus       focus
 	split       splitPlan
 
-	warm  bool    // it is read enough to keep opening terms ready
 	start *stages // of a mirror that does not serve yet
 
 	writes uint64      // since the last report

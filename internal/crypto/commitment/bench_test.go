@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
-	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +60,9 @@ type node struct {
 	slice  *commitment.Slice
 	budget *commitment.Budget
 	jobs   []commitment.Job
+	// Each epoch is copied to these backups, if any, on that stopwatch.
+	copyTo  []commitment.State
+	copying *stopwatch
 }
 
 func newNode(b *testing.B, l load) *node {
@@ -99,6 +102,18 @@ func (n *node) epoch(b *testing.B) (states []state) {
 	for range 4 {
 		n.write()
 		reports = n.prepare(b)
+	}
+	if n.copyTo != nil {
+		n.copying.time(len(n.jobs), func() {
+			for i, j := range n.jobs {
+				c, _ := j.Prover.Copy(j.Seq)
+				n.copyTo[i].Seq, n.copyTo[i].Data = j.Seq, reports[i].Data
+				n.copyTo[i].Prover.Receive(&c)
+			}
+			if err := commitment.Adopt(n.copyTo); err != nil {
+				b.Fatal(err)
+			}
+		})
 	}
 	for i, j := range n.jobs {
 		j.Prover.Sealed(j.Seq)
@@ -187,53 +202,52 @@ func BenchmarkColdStart(b *testing.B) {
 	watch.report(b, "shard")
 }
 
-// BenchmarkOpen reads each shard at the newest epoch, at an old one that its
-// primary kept, at an old one that nobody kept, and on a backup that keeps up.
+// BenchmarkOpen reads shards at the newest epoch, alone and eight together; at an old
+// one that the primary kept, and one that nobody kept; and on a backup that is sent
+// copies, and one that derives its terms. It also times sending and adopting a copy.
 func BenchmarkOpen(b *testing.B) {
-	for l, reads := range map[load]int{registryLoad: 6, hotLoad: 4096} {
+	const age, together = 40, 8
+	for _, l := range []load{registryLoad, {"full", 8, 4096, 250}} {
 		b.Run(l.name, func(b *testing.B) {
 			n := newNode(b, l)
-			var newest, kept, dropped, backup stopwatch
-			epochs := [][]state{n.epoch(b), n.epoch(b), n.epoch(b)}
-			follower := commitment.NewProver(n.slice, n.budget)
-			n.open(b, follower, epochs[2][0], 0)
+			var newest, gathered, kept, dropped, copying, copied, derived stopwatch
+			var epochs [][]state
+			follower, backups := commitment.NewProver(n.slice, n.budget), make([]commitment.State, l.shards)
+			for i := range backups {
+				backups[i].Prover = commitment.NewProver(n.slice, n.budget)
+			}
+			n.copyTo, n.copying = backups, &copying
+			for range age {
+				epochs = append(epochs, n.epoch(b))
+			}
+			n.open(b, follower, epochs[age-1][0], 0)
 			for b.Loop() {
 				epochs = append(epochs, n.epoch(b))
-				now := epochs[len(epochs)-1]
+				now, requests := epochs[len(epochs)-1], []commitment.Request(nil)
 				for i, j := range n.jobs {
-					newest.time(reads, func() {
-						for r := range reads {
-							n.open(b, j.Prover, now[i], (r*41+i)%l.used)
-						}
+					s := now[i]
+					newest.time(1, func() { n.open(b, j.Prover, s, n.anySlot()) })
+					kept.time(1, func() { n.open(b, j.Prover, epochs[len(epochs)-age][i], n.anySlot()) })
+					copied.time(1, func() { n.open(b, backups[i].Prover, s, n.anySlot()) })
+					requests = append(requests, commitment.Request{
+						State: commitment.State{Prover: j.Prover, Seq: s.seq, Data: s.Data}, Values: s.values, Slots: []uint32{uint32(n.anySlot())},
 					})
-					kept.time(1, func() { n.open(b, j.Prover, epochs[max(0, len(epochs)-6)][i], n.anySlot()) })
 				}
-				backup.time(1, func() { n.open(b, follower, now[0], n.anySlot()) })
+				for group := range slices.Chunk(requests, together) {
+					gathered.time(len(group), func() { commitment.OpenAll(group) })
+				}
+				derived.time(1, func() { n.open(b, follower, now[0], n.anySlot()) })
 				distant := state{seq: 1, values: filled(n.random, l.used)}
 				distant.Report = prepare(b, commitment.NewProver(n.slice, n.budget), 1, distant.values)
 				dropped.time(1, func() { n.open(b, n.jobs[0].Prover, distant, n.anySlot()) })
 			}
-			newest.report(b, "newest")
-			kept.report(b, "old")
-			dropped.report(b, "dropped")
-			backup.report(b, "backup")
+			for name, watch := range map[string]*stopwatch{
+				"newest": &newest, "gathered": &gathered, "old": &kept, "dropped": &dropped, "copy": &copying, "copied": &copied, "derived": &derived,
+			} {
+				watch.report(b, name)
+			}
 		})
 	}
-}
-
-func BenchmarkOpenCached(b *testing.B) {
-	n := newNode(b, hotLoad)
-	s, p := n.epoch(b)[0], n.jobs[0].Prover
-	for slot := range n.used {
-		n.open(b, p, s, slot)
-	}
-	var start atomic.Int64
-	b.ResetTimer()
-	b.RunParallel(func(pb *testing.PB) {
-		for slot := int(start.Add(977)); pb.Next(); slot += 41 {
-			n.open(b, p, s, slot%n.used)
-		}
-	})
 }
 
 func heapBytes() float64 {

@@ -13,6 +13,7 @@ func (p *Prover) CachedPoints() (points []*Point) {
 	for _, e := range *p.versions.Load() {
 		v := e.version
 		add(v.upper)
+		add(e.replaced.points)
 		if made := v.made.Load(); made != nil {
 			for i := range made.families {
 				if leaf := made.families[i].Load(); leaf != nil {
@@ -27,17 +28,9 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		for _, leaf := range v.live.leaves {
 			add(leaf)
 		}
-		for i := range v.live.shares {
-			if s := v.live.shares[i].Load(); s != nil {
-				points = append(points, &s.a, &s.minusB)
-			}
-		}
-		for i := range v.live.openings {
-			if o := v.live.openings[i].Load(); o != nil {
-				add(o.A)
-				points = append(points, &o.B)
-			}
-		}
+	}
+	for _, v := range p.copies.checked {
+		add(v.upper)
 	}
 	for i := range p.slice.chunks {
 		for part := range Parts {
@@ -64,13 +57,10 @@ func (p *Prover) Leaves() int {
 	return all[len(all)-1].version.live.heldLeaves()
 }
 
-// MadeLeaves returns how many leaves readers have made and each version has kept.
-func (p *Prover) MadeLeaves() (counts []int) {
+// ReplacedTerms returns how many replaced terms each version has kept.
+func (p *Prover) ReplacedTerms() (counts []int) {
 	for _, e := range *p.versions.Load() {
-		counts = append(counts, 0)
-		if made := e.version.made.Load(); made != nil {
-			counts[len(counts)-1] = int(made.count.Load())
-		}
+		counts = append(counts, len(e.replaced.marks))
 	}
 	return counts
 }
@@ -99,3 +89,6 @@ func (p *Prover) Held() (live, thin []uint64) {
 	}
 	return live, thin
 }
+
+// Unload makes s load its keys again.
+func (s *Slice) Unload() { s.unload() }

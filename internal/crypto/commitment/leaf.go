@@ -1,17 +1,14 @@
 package commitment
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
-// keepAfter is how many leaves a thin version's readers make before it keeps them.
-// Few old epochs are read twice, but an export reads every page of one.
-const keepAfter = 6
-
-// madeLeaves are those that a version's readers made for its bare families.
+// madeLeaves are those that a live version's readers made for its bare families.
 type madeLeaves struct {
 	families []atomic.Pointer[madeLeaf]
 	count    atomic.Int32
@@ -28,30 +25,34 @@ type madeLeaf struct {
 
 // leafFor returns the terms of a slot's family in v, whose values the caller holds.
 func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
-	family := slot / p.slice.checker.familySlots()
-	if v.live != nil && v.live.leaves[family] != nil {
-		return v.live.leaves[family], nil
-	}
-	made := p.madeLeaves(v)
-	if made == nil {
+	radix := p.slice.checker.familySlots()
+	family := slot / radix
+	if v.live == nil {
 		return p.makeLeaf(v, values, family)
 	}
+	if leaf := v.live.leaves[family]; leaf != nil {
+		return leaf, nil
+	}
+	if v.made.Load() == nil {
+		v.made.CompareAndSwap(nil, &madeLeaves{families: make([]atomic.Pointer[madeLeaf], len(v.live.leaves))})
+	}
+	made := v.made.Load()
 	cell := &made.families[family]
 	if cell.Load() == nil && cell.CompareAndSwap(nil, &madeLeaf{family: family}) {
 		made.count.Add(1)
 	}
 	leaf := cell.Load()
 	leaf.once.Do(func() {
-		if terms, err := p.makeLeaf(v, values, family); err == nil {
-			leaf.values, leaf.terms = values, terms
+		if terms, err := p.makeLeaf(v, v.live.values, family); err == nil {
+			leaf.values, leaf.terms = v.live.values, terms
 			leaf.good.Store(true)
 		}
 	})
-	if leaf.good.Load() && leaf.values.Get(uint32(slot)) == values.Get(uint32(slot)) {
-		return leaf.terms, nil
+	if !leaf.good.Load() {
+		// The fault may have passed, so each reader finds out for itself.
+		return p.makeLeaf(v, v.live.values, family)
 	}
-	// The fault may have been the first reader's alone, so each finds out for itself.
-	return p.makeLeaf(v, values, family)
+	return leaf.terms, nil
 }
 
 // toAdopt returns the leaves that readers of live versions have made for families
@@ -74,53 +75,36 @@ func (p *Prover) toAdopt(v *version) (leaves []*madeLeaf) {
 	return leaves
 }
 
-// madeLeaves returns where v keeps the leaves that its readers make, or nil if it
-// keeps none. Of a Prover's thin versions only the last to be much read does.
-func (p *Prover) madeLeaves(v *version) *madeLeaves {
-	if made := v.made.Load(); made != nil || v.live == nil && v.derived.Add(1) <= keepAfter {
-		return made
-	}
-	made := &madeLeaves{families: make([]atomic.Pointer[madeLeaf], ceilDiv(v.span, p.slice.checker.familySlots()))}
-	if v.made.CompareAndSwap(nil, made) && v.live == nil {
-		p.change(func(all []entry) []entry {
-			if i, found := search(all, p.muchRead); found && all[i].version != v {
-				all[i].version.made.Store(nil)
-				all[i].version.derived.Store(0)
-			}
-			p.muchRead = v.seq
-			return all
-		})
-	}
-	return v.made.Load()
-}
-
-// makeLeaf multiplies a family's values by keys that were checked. The values are
-// right if their U's add up to their parent's, which was checked too. Slots that
-// have not changed since take their terms from the newest version.
+// makeLeaf gathers a family's terms from wherever the Prover still has them for
+// these values, and multiplies the other values by their keys. The values are
+// right if their U's add up to their parent's, which was checked.
 func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error) {
 	c := p.slice.checker
-	radix := c.familySlots()
-	leaf := make([]Point, 2*radix)
-	var known Vector
-	if newest := p.nearest(math.MaxUint64); newest != nil && family < len(newest.live.leaves) && newest.live.leaves[family] != nil {
-		known = newest.live.values
-		copy(leaf, newest.live.leaves[family])
+	g := newGathering(values, family, c.familySlots())
+	g.search(*p.versions.Load(), v.seq)
+	if missing := g.missing(); len(missing.slots) > 0 {
+		b := batches.Get().(*sumSet)
+		d, err := b.keyed(p.slice, missing)
+		if err != nil {
+			return nil, err
+		}
+		b.moveLeaf(g.leaf, &d, 0, len(d.slots))
+		b.run()
+		batches.Put(b)
 	}
-	b := batches.Get().(*sumSet)
-	d, err := b.keyed(p.slice, diffWithin(known, values, family*radix, (family+1)*radix))
-	if err != nil {
-		return nil, err
-	}
-	b.moveLeaf(leaf, &d, 0, len(d.slots))
-	b.run()
-	var parent Point
-	b.total(&parent, split(leaf).u)
-	b.run()
-	batches.Put(b)
-	if parent != v.level(c, len(c.lower)-1).u[family] {
+	if !addsUp(split(g.leaf).u, &v.level(c, len(c.lower)-1).u[family]) {
 		return nil, ErrMismatch
 	}
-	return leaf, nil
+	return g.leaf, nil
+}
+
+// addsUp reports whether total is the sum of points. It needs no inversion.
+func addsUp(points []Point, total *Point) bool {
+	var sum, want curve.Jacobian
+	for i := range points {
+		sum.AddMixed(&points[i])
+	}
+	return sum.Equal(want.FromAffine(total))
 }
 
 // moveLeaf arranges for the slots of d from lo up to hi to move their leaf.

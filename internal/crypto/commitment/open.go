@@ -3,63 +3,115 @@ package commitment
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // ErrMismatch means that a replica's slot values are not those of the sealed
 // data. It must not answer for that state, and needs repair.
 var ErrMismatch = errors.New("the slot values do not match the sealed commitment")
 
-// ErrBusy means that too many reads wait for terms to be derived. Ask the
-// primary, which keeps them ready, or again soon.
-var ErrBusy = errors.New("too many reads are waiting for opening terms")
+// ErrNoTerms means that a Prover lacks a state's terms. OpenSlowly derives them.
+var ErrNoTerms = errors.New("the state's opening terms are not ready")
 
-// Open returns the lower levels' opening of a slot that is in use, in the sealed
-// state after batch seq. data is D_s as the sealers gave it, and the opening is
-// good only with a top opening that was checked for that data (R15).
-func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (opening Opening, err error) {
-	if value := values.Get(slot); value.IsZero() {
-		return Opening{}, fmt.Errorf("shard %d, seq %d: slot %d is not in use", p.slice.shard, seq, slot)
+// A State is a shard after the batch Seq. Data is its D_s.
+type State struct {
+	Prover *Prover
+	Seq    uint64
+	Data   Point
+}
+
+// A Request asks for the openings of some slots that are in use, and holds the answer.
+type Request struct {
+	State
+	Values Vector
+	// Top is the shard's top opening, which must have been checked for Data (R15).
+	// Without one, only the lower openings are of use.
+	Top   Opening
+	Slots []uint32 // neighbours share work, so sort them
+
+	Openings []SlotOpening // one for each slot, unless there is an error
+	Err      error
+}
+
+// A SlotOpening may be shared, and must not be changed.
+type SlotOpening struct {
+	Lower Opening // it stays good until the shard changes
+	Whole scheme.Opening
+}
+
+// OpenAll answers the requests, of one registry, whose terms are ready. They share
+// vector lanes and an inversion, so a slot costs half as much as it does alone.
+// A request with an error goes to OpenSlowly.
+func OpenAll(requests []Request) {
+	if len(requests) == 0 {
+		return
 	}
-	v := p.find(seq, data)
-	if v == nil {
-		v, err = p.derive(seq, values, data)
-	}
-	if err == nil {
-		opening, err = p.openSlot(v, values, int(slot))
-	}
-	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMismatch) {
-		if v, err = p.startAfresh(seq, values, data, v); err == nil {
-			opening, err = p.openSlot(v, values, int(slot))
+	o := slotOpeners.Get().(*slotOpener)
+	for i := range requests {
+		r := &requests[i]
+		r.Openings, r.Err = r.Openings[:0], ErrNoTerms
+		if v := r.Prover.find(r.Seq, r.Data); v != nil {
+			r.Err = o.arrange(r, v)
 		}
 	}
-	if err != nil {
-		return Opening{}, fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, seq, err)
-	}
-	return opening, nil
+	o.finish(requests[0].Prover.slice.checker, requests)
+	slotOpeners.Put(o)
 }
 
-// OpenAhead caches a slot's opening in the state after batch seq, which need not
-// be sealed yet. It does nothing unless that state was prepared.
-func (p *Prover) OpenAhead(seq uint64, data Point, slot uint32) {
-	if v := p.find(seq, data); v != nil && v.live != nil {
-		_, _ = p.openSlot(v, v.live.values, int(slot)) // A reader meets any error again.
+// OpenSlowly answers a request about a sealed state whatever the Prover holds. If
+// the terms are missing or damaged, that costs as much as a hundred openings.
+func OpenSlowly(r *Request) {
+	p := r.Prover
+	if i := slices.IndexFunc(r.Slots, func(slot uint32) bool { return r.Values.Get(slot) == Scalar{} }); i >= 0 {
+		r.Err = fmt.Errorf("shard %d, seq %d: slot %d is not in use", p.slice.shard, r.Seq, r.Slots[i])
+		return
+	}
+	v, err := p.derive(r.Seq, r.Values, r.Data)
+	if err == nil {
+		err = openIn(r, v)
+	}
+	if errors.Is(err, ErrDamaged) || errors.Is(err, ErrMismatch) {
+		if v, err = p.startAfresh(r.Seq, r.Values, r.Data, v); err == nil {
+			err = openIn(r, v)
+		}
+	}
+	if r.Err = nil; err != nil {
+		r.Err = fmt.Errorf("open shard %d, seq %d: %w", p.slice.shard, r.Seq, err)
 	}
 }
 
-// derive makes the missing version of a sealed state. It makes no leaf, so it
-// costs at most two long sums over the shard and a pairing.
+func openIn(r *Request, v *version) error {
+	o, one := slotOpeners.Get().(*slotOpener), []Request{*r}
+	defer slotOpeners.Put(o)
+	one[0].Openings, one[0].Err = nil, o.arrange(r, v)
+	o.finish(r.Prover.slice.checker, one)
+	r.Openings = one[0].Openings
+	return one[0].Err
+}
+
+// Open returns the lower levels' opening of one slot, as OpenSlowly does.
+func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Opening, error) {
+	r := Request{State: State{p, seq, data}, Values: values, Slots: []uint32{slot}}
+	if OpenSlowly(&r); r.Err != nil {
+		return Opening{}, r.Err
+	}
+	return r.Openings[0].Lower, nil
+}
+
+// derive returns the version of a sealed state, which it makes if need be. It makes
+// no leaf, so it costs at most two long sums over the shard and a pairing.
 func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error) {
-	defer p.budget.derivers.Add(-1)
-	if p.budget.derivers.Add(1) > maxDerivers {
-		return nil, ErrBusy
-	}
-	p.deriving.Lock()
-	defer p.deriving.Unlock()
 	if v := p.find(seq, data); v != nil {
 		return v, nil
 	}
-	p.budget.cores <- struct{}{}
-	defer func() { <-p.budget.cores }()
+	p.deriving.Lock()
+	defer p.deriving.Unlock()
+	_ = Adopt([]State{{p, seq, data}}) // A copy may have come after the seal. A bad one is dropped.
+	if v := p.find(seq, data); v != nil {
+		return v, nil
+	}
 	s := &versionUpdate{slice: p.slice, from: p.nearest(seq), seq: seq, values: values}
 	s.bare = s.from != nil && s.from.seq > seq
 	if err := s.reach(data); err != nil {
@@ -69,7 +121,8 @@ func (p *Prover) derive(seq uint64, values Vector, data Point) (*version, error)
 		s.to = s.to.thinned()
 	}
 	p.change(func(all []entry) []entry {
-		p.sealed, p.derived = max(p.sealed, seq), seq
+		p.sealed.Store(max(p.sealed.Load(), seq))
+		p.derived = seq
 		return insert(all, s.to)
 	})
 	return s.to, nil
@@ -84,15 +137,14 @@ func (p *Prover) startAfresh(seq uint64, values Vector, data Point, failed *vers
 	if v := p.find(seq, data); v != nil && v != failed && v.live != nil && v.live.values.Equal(values) {
 		return v, nil // Another reader has done it.
 	}
-	p.budget.cores <- struct{}{}
-	defer func() { <-p.budget.cores }()
 	p.slice.unload()
 	s := &versionUpdate{slice: p.slice, seq: seq, values: values}
 	if err := s.reach(data); err != nil {
 		return nil, err
 	}
+	p.editCopies(func(held *copies) { held.checked, held.unchecked = nil, nil })
 	p.change(func([]entry) []entry {
-		p.sealed = max(p.sealed, seq)
+		p.sealed.Store(max(p.sealed.Load(), seq))
 		return []entry{entryOf(s.to)}
 	})
 	return s.to, nil

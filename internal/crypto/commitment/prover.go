@@ -3,15 +3,10 @@ package commitment
 import (
 	"cmp"
 	"math"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 )
-
-// maxDerivers bounds the reads that wait for a missing version. They hold
-// connections, so a long queue would stop the cheap reads too.
-const maxDerivers = 24
 
 // Limits on the versions that one Prover keeps.
 const (
@@ -27,33 +22,26 @@ const (
 const (
 	pointBytes   = 64
 	versionBytes = 256 // with its entry, and what the allocator rounds up
-	openingBytes = 128 // beside its A's
 )
 
-// A Budget bounds the memory that Provers spend on opening terms and cached
-// openings. They meet it by dropping old versions, which a read then has to
-// derive. Each keeps its newest versions, and the last that it derived, regardless.
+// A Budget bounds the memory that Provers spend on opening terms. They meet it by
+// dropping what is oldest: first the terms that writes have replaced, which a read
+// then multiplies again, and then whole versions, which it has to derive. Each keeps
+// its newest versions, and the last that it derived, regardless.
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
-	// cores has a place for each read that may compute a missing version now. That
-	// costs as much as a hundred openings, so readers that stray to a backup could
-	// otherwise take all of a node's cores from its writes and its own readers.
-	cores    chan struct{}
-	derivers atomic.Int32 // the reads that compute a missing version or wait for one
 }
 
 // NewBudget returns a Budget for Provers to share.
-func NewBudget(limitBytes int64) *Budget {
-	return &Budget{limitBytes: limitBytes, cores: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))}
-}
+func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
 
 // A Prover opens the lower levels of one replica's slots. It is a cache: its
 // answers never depend on which versions it was told of, only their cost does.
-// It is safe for concurrent use, and only Prepare and Open compute or read a disk.
+// It is safe for concurrent use, and only Prepare and the opening calls read a disk.
 type Prover struct {
 	slice  *Slice
 	budget *Budget
@@ -63,13 +51,16 @@ type Prover struct {
 	// deriving is held by the one reader that is making a version.
 	deriving sync.Mutex
 
-	mu     sync.Mutex
-	sealed uint64 // the highest seq known to be sealed
-	// The versions that were last derived and last much read stay
-	// whatever the budget, or an export would derive its epoch for every page.
-	derived, muchRead uint64
-	chargedBytes      int64
-	closed            bool
+	copies copies
+
+	mu     sync.Mutex    // is held to change the rest
+	sealed atomic.Uint64 // the highest seq known to be sealed
+	seals  atomic.Uint64 // how many states Sealed has named
+	// The version that was last derived stays whatever the budget, or an export
+	// would derive its epoch for every page.
+	derived      uint64
+	chargedBytes int64
+	closed       bool
 }
 
 // An entry lists a version. It repeats what each change to the list looks at,
@@ -79,13 +70,16 @@ type entry struct {
 	upperPoints int32
 	isLive      bool
 	version     *version
+	replaced    replacedTerms // of a thin version, while the budget lasts
 }
 
-func entryOf(v *version) entry { return entry{v.seq, int32(len(v.upper)), v.live != nil, v} }
+func entryOf(v *version) entry {
+	return entry{seq: v.seq, upperPoints: int32(len(v.upper)), isLive: v.live != nil, version: v}
+}
 
 // NewProver returns a Prover that holds nothing yet.
 func NewProver(slice *Slice, budget *Budget) *Prover {
-	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64, muchRead: math.MaxUint64}
+	p := &Prover{slice: slice, budget: budget, derived: math.MaxUint64}
 	p.versions.Store(new([]entry))
 	return p
 }
@@ -134,12 +128,12 @@ func Prepare(jobs []Job) ([]Report, error) {
 // it and the last one sealed will be read.
 func (p *Prover) Sealed(seq uint64) {
 	p.change(func(all []entry) []entry {
-		if seq <= p.sealed {
+		if seq <= p.sealed.Load() {
 			return all
 		}
-		lo, _ := search(all, p.sealed+1)
+		lo, _ := search(all, p.sealed.Swap(seq)+1)
 		hi, _ := search(all, seq)
-		p.sealed = seq
+		p.seals.Add(1)
 		// The newest stays in any case, for the next to be moved from.
 		return slices.Delete(all, lo, max(lo, min(hi, len(all)-1)))
 	})
@@ -171,6 +165,7 @@ func (p *Prover) Close() {
 		p.closed = true
 		return all
 	})
+	p.editCopies(func(held *copies) { held.closed = true })
 }
 
 func search(all []entry, seq uint64) (int, bool) {
@@ -192,7 +187,7 @@ func (p *Prover) find(seq uint64, data Point) *version {
 	if i, found := search(all, seq); found && all[i].version.data() == data {
 		return all[i].version
 	}
-	return nil
+	return p.findCopy(seq, data)
 }
 
 // nearest returns the live version that is closest to seq, or nil.
@@ -219,27 +214,19 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	if p.closed {
 		all = nil
 	}
-	sealed, found := search(all, p.sealed)
+	sealed, found := search(all, p.sealed.Load())
 	if found {
 		sealed++
 	}
 	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
 	older := max(0, sealed-liveSealed)
-	for i, e := range all[:older] {
-		if e.isLive {
-			all[i] = entryOf(e.version.thinned())
+	for i := range all[:older] {
+		if all[i].isLive {
+			all[i] = thinned(all[i:])
 		}
 	}
 	if p.budget.UsedBytes() > p.budget.limitBytes {
-		drops := 0
-		kept := slices.DeleteFunc(all[:older], func(e entry) bool {
-			if e.seq == p.derived || e.seq == p.muchRead {
-				return false
-			}
-			drops++
-			return drops <= dropsPerChange
-		})
-		all = slices.Delete(all, len(kept), older)
+		all = slices.Delete(all, len(p.shed(all[:older])), older)
 	}
 	bytes := p.bytesOf(all)
 	p.budget.usedBytes.Add(bytes - p.chargedBytes)
@@ -247,17 +234,44 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	p.versions.Store(&all)
 }
 
+// thinned returns the first of all as a thin version, with the terms that the
+// next live one has replaced.
+func thinned(all []entry) entry {
+	v := all[0].version
+	e := entryOf(v.thinned())
+	if i := slices.IndexFunc(all[1:], func(e entry) bool { return e.isLive }); i >= 0 {
+		e.replaced = v.live.replacedBy(all[1+i].version.live)
+	}
+	return e
+}
+
+// shed frees the oldest replaced terms of some thin versions, or failing those the
+// oldest versions. It returns those that stay.
+func (p *Prover) shed(thin []entry) []entry {
+	left := dropsPerChange
+	for i := 0; i < len(thin) && left > 0; i++ {
+		if len(thin[i].replaced.marks) > 0 {
+			thin[i].replaced, left = replacedTerms{}, left-1
+		}
+	}
+	if left == 0 {
+		return thin
+	}
+	left = dropsPerChange
+	return slices.DeleteFunc(thin, func(e entry) bool {
+		if e.seq != p.derived {
+			left--
+		}
+		return e.seq != p.derived && left >= 0
+	})
+}
+
 // bytesOf estimates the memory that the versions hold.
 func (p *Prover) bytesOf(all []entry) int64 {
 	c := p.slice.checker
 	bytes, shares := 0, false
 	for _, e := range all {
-		bytes += versionBytes + int(e.upperPoints)*pointBytes
-		if e.isLive || e.seq == p.muchRead {
-			if made := e.version.made.Load(); made != nil {
-				bytes += int(made.count.Load()) * 2 * c.familySlots() * pointBytes
-			}
-		}
+		bytes += versionBytes + int(e.upperPoints)*pointBytes + len(e.replaced.marks)*replacedTermBytes
 		if !e.isLive {
 			shares = false
 			continue
@@ -267,9 +281,11 @@ func (p *Prover) bytesOf(all []entry) int64 {
 		if !shares {
 			leaves = v.live.heldLeaves()
 		}
+		if made := v.made.Load(); made != nil {
+			leaves += int(made.count.Load())
+		}
 		shares = true
 		bytes += leaves * 2 * c.familySlots() * pointBytes
-		bytes += int(v.live.opened.Load()) * (openingBytes + len(c.lower)*pointBytes)
 	}
 	return int64(bytes)
 }

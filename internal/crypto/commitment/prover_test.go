@@ -132,30 +132,56 @@ func TestVersionsAreThinnedAndDropped(t *testing.T) {
 	checkHeld(t, p, []uint64{4, 7}, []uint64{1, 3})
 }
 
-func TestTheLastMuchReadOldVersionKeepsItsLeaves(t *testing.T) {
+// keyless returns a Prover, and a function after which it can load no key, and so multiply nothing.
+func keyless(t *testing.T, setup *committest.Setup, budget *commitment.Budget) (p *commitment.Prover, loseKeys func()) {
+	t.Helper()
+	keys, err := setup.Folder.ShardKeys(testShard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var lost error
+	slice := commitment.NewSlice(setup.Checker, testShard, func(_ int, part commitment.Part) ([]Point, error) {
+		return [][]Point{keys.Bases, keys.Keys}[part], lost
+	})
+	return commitment.NewProver(slice, budget), func() {
+		lost = errors.New("the keys are gone")
+		slice.Unload()
+	}
+}
+
+func TestOldStatesOpenFromTheTermsThatWritesReplaced(t *testing.T) {
+	const used = 50
 	setup := committest.New(t, testShape)
-	p := setup.Prover(t, testShard)
-	states := history(t, p, 5, 50)
-	for _, c := range []struct {
-		seq, reads uint32
-		want       []int
-	}{{1, 6, []int{0, 0, 0, 0, 0}}, {1, 12, []int{0, 3, 0, 0, 0}}, {2, 16, []int{0, 0, 3, 0, 0}}} {
-		s := states[c.seq]
-		for slot := range c.reads {
-			checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
-		}
-		if got := p.MadeLeaves(); !slices.Equal(got, c.want) {
-			t.Errorf("after %d reads of seq %d, the versions keep %v leaves, want %v", c.reads, c.seq, got, c.want)
+	p, loseKeys := keyless(t, setup, commitment.NewBudget(1<<30))
+	states := history(t, p, 30, used)
+	loseKeys()
+	for _, s := range states {
+		for slot := uint32(s.seq % 7); slot < used; slot += 7 {
+			checkLikeFresh(t, p, setup.Slice(t, testShard), s, slot)
 		}
 	}
-	s := states[2]
-	for _, slot := range []uint32{15, 20} {
-		wrong := s.values.With([]commitment.Change{{Slot: slot, Value: number(1)}})
-		if _, err := p.Open(s.seq, wrong, s.Data, slot); !errors.Is(err, commitment.ErrMismatch) {
-			t.Errorf("slot %d: got %v, want ErrMismatch", slot, err)
-		}
-		checkOpen(t, setup, p, testShard, s.seq, s.values, s.Report, slot)
+	// Every term of these values is kept, but for another state.
+	mixed := commitment.Request{State: commitment.State{Prover: p, Data: states[0].Data}, Values: states[20].values}
+	for slot := range uint32(used) {
+		mixed.Slots = append(mixed.Slots, slot)
 	}
+	requests := []commitment.Request{mixed}
+	if commitment.OpenAll(requests); !errors.Is(requests[0].Err, commitment.ErrMismatch) {
+		t.Errorf("another state's values: got %v, want ErrMismatch", requests[0].Err)
+	}
+}
+
+func TestReplacedTermsGoBeforeVersionsDo(t *testing.T) {
+	const states, used = 40, 64
+	setup := committest.New(t, testShape)
+	ample := commitment.NewBudget(1 << 30)
+	history(t, commitment.NewProver(setup.Slice(t, testShard), ample), states, used)
+	p := commitment.NewProver(setup.Slice(t, testShard), commitment.NewBudget(ample.UsedBytes()-1000))
+	oldest := history(t, p, states, used)[0]
+	if kept := p.ReplacedTerms(); len(kept) != states || kept[0] != 0 || kept[states-3] == 0 {
+		t.Errorf("the versions keep %v replaced terms, want %d versions of which only the oldest have none", kept, states)
+	}
+	checkLikeFresh(t, p, setup.Slice(t, testShard), oldest, 9)
 }
 
 func TestProversStayWithinTheBudget(t *testing.T) {
@@ -357,13 +383,36 @@ func TestABackupThatKeptTermsForReadsCanReport(t *testing.T) {
 	}
 }
 
-// A much-read version opens a slot's neighbours too. The last family here is not full.
-func TestNeighboursOpenLikeSingleSlots(t *testing.T) {
+// The last family here is not full, and one request fails among the others.
+func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 	const used = 62
-	slice := committest.New(t, testShape).Slice(t, testShard)
-	p := commitment.NewProver(slice, commitment.NewBudget(1<<30))
-	s := history(t, p, 1, used)[0]
-	for slot := range uint32(used) {
-		checkLikeFresh(t, p, slice, s, slot)
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	states := history(t, p, 4, used)
+	top := commitment.Opening{A: []Point{states[0].Data}, B: states[1].Data}
+	var requests []commitment.Request
+	for i, s := range states {
+		r := commitment.Request{State: commitment.State{Prover: p, Seq: s.seq, Data: s.Data}, Values: s.values, Top: top}
+		for slot := uint32(i); slot < used; slot += uint32(1 + 2*i) {
+			r.Slots = append(r.Slots, slot)
+		}
+		failing := r
+		failing.Slots = []uint32{3, 4, used}
+		requests = append(requests, r, failing)
+	}
+	commitment.OpenAll(requests)
+	for i, r := range requests {
+		if (r.Err != nil) != (i%2 == 1) {
+			t.Fatalf("request %d: %v", i, r.Err)
+		}
+		for j, got := range r.Openings {
+			want, err := setup.Prover(t, testShard).Open(r.Seq, r.Values, r.Data, r.Slots[j])
+			if err != nil || !reflect.DeepEqual(got, commitment.SlotOpening{Lower: want, Whole: commitment.Join(top, want)}) {
+				t.Errorf("seq %d, slot %d: got %v; want %v, %v", r.Seq, r.Slots[j], got, want, err)
+			}
+		}
+		if r.Err == nil && len(r.Openings) != len(r.Slots) {
+			t.Errorf("request %d has %d openings for %d slots", i, len(r.Openings), len(r.Slots))
+		}
 	}
 }

@@ -1,143 +1,123 @@
 package commitment
 
 import (
+	"iter"
+	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
-// neighboursAfter is how many openings a live version gives, beside one for every two
-// families, before it also opens a slot's neighbours. Most will then be read.
-const neighboursAfter = 32
-
-// openSlot returns a slot's opening in v, whose values the caller holds.
-func (p *Prover) openSlot(v *version, values Vector, slot int) (Opening, error) {
-	if slot >= v.span || v.live != nil && v.live.values.Get(uint32(slot)) != values.Get(uint32(slot)) {
-		return Opening{}, ErrMismatch
-	}
-	opening := v.cachedOpening(slot)
-	if opening == nil {
-		leaf, err := p.leafFor(v, values, slot)
-		if err != nil {
-			return Opening{}, err
-		}
-		o := slotOpeners.Get().(*slotOpener)
-		o.begin(p.slice.checker, v, slot)
-		o.addLeaf(leaf, slot)
-		opening = o.finish()
-		slotOpeners.Put(o)
-	}
-	if !onCurve(opening.B) || !onCurve(opening.A...) {
-		return Opening{}, ErrDamaged
-	}
-	return *opening, nil
-}
-
-func (v *version) cachedOpening(slot int) *Opening {
-	l := v.live
-	if l == nil {
-		return nil
-	}
-	l.reading.Do(func() {
-		l.shares = make([]atomic.Pointer[share], len(v.upper)/2)
-		l.openings = make([]atomic.Pointer[Opening], v.span)
-	})
-	return l.openings[slot].Load()
-}
-
-// A slotOpener opens slots of one family, with one pass of the stencil and one inversion.
+// A slotOpener opens slots of any number of states, with one pass of the stencil
+// and one inversion. One opening has only four or six sums, for eight lanes.
 type slotOpener struct {
 	weighing
-	c *Checker
-	v *version
-	// upper has the share of each level above the slots. Those in missed are the
-	// first of the weighing, and then come those of the slots.
-	upper  []share
-	missed []int
-	slots  []int
+	// shares has an entry for each slot and lower level: the share that belongs
+	// there, or noShare.
+	shares []int
+	// results are the sums that become points: the A of each share, and then for
+	// each slot its lower B and its whole B.
+	results []curve.Jacobian
 }
+
+// noShare stands for the share of a node without siblings, which is the identity.
+const noShare = -1
 
 var slotOpeners = sync.Pool{New: func() any { return new(slotOpener) }}
 
-// begin finds or arranges the shares above a slot.
-func (o *slotOpener) begin(c *Checker, v *version, slot int) {
-	o.c, o.v, o.upper, o.missed = c, v, o.upper[:0], o.missed[:0]
-	o.slots = append(o.slots[:0], slot)
-	for i := range len(c.lower) - 1 {
-		o.upper = append(o.upper, share{})
-		if !c.hasSiblings(i+1, v.span) {
-			continue
+// arrange adds the shares of r's slots in v, or none if it fails. A slot reuses
+// what it has in common with the one before.
+func (o *slotOpener) arrange(r *Request, v *version) error {
+	c, rows, shares := r.Prover.slice.checker, len(o.rows), len(o.shares)
+	last, before := len(c.lower)-1, -1
+	var leaf []Point
+	for _, number := range r.Slots {
+		slot := int(number)
+		shared := func(under int) bool { return before >= 0 && before/under == slot/under }
+		err := v.checkValue(r.Values, slot)
+		if err == nil && !shared(c.familySlots()) {
+			leaf, err = r.Prover.leafFor(v, r.Values, slot)
 		}
-		if v.live != nil {
-			if cached := o.cell(i).Load(); cached != nil {
-				o.upper[i] = *cached
-				continue
+		if err != nil {
+			clear(o.rows[rows:])
+			o.rows, o.shares = o.rows[:rows], o.shares[:shares]
+			return err
+		}
+		for i, l := range c.lower[:last] {
+			switch {
+			case !c.hasSiblings(i+1, v.span):
+				o.shares = append(o.shares, noShare)
+			case shared(l.under):
+				o.shares = append(o.shares, o.shares[len(o.shares)-len(c.lower)])
+			default:
+				o.addShare(v.level(c, i+1), slot/l.under, l.radix)
 			}
 		}
-		l := &c.lower[i]
-		o.add(v.level(c, i+1), slot/l.under, l.radix)
-		o.missed = append(o.missed, i)
+		o.addShare(split(leaf), slot%c.familySlots(), c.familySlots())
+		before = slot
 	}
+	return nil
 }
 
-// cell returns where a live version caches the share of a level above the slots.
-func (o *slotOpener) cell(level int) *atomic.Pointer[share] {
-	return &o.v.live.shares[o.c.nodesAbove(level+1, o.v.span)+o.slots[0]/o.c.lower[level].under]
+func (o *slotOpener) addShare(level terms, node, radix int) {
+	o.shares = append(o.shares, len(o.rows)/2)
+	o.add(level, node, radix)
 }
 
-// addLeaf arranges a slot's share. In a much-read version, its neighbours take
-// the lanes that would be idle.
-func (o *slotOpener) addLeaf(leaf []Point, slot int) {
-	t, l := split(leaf), o.v.live
-	radix := len(t.u)
-	o.add(t, slot%radix, radix)
-	if l == nil || int(l.opened.Load()) <= neighboursAfter+len(l.leaves)/2 {
-		return
+// finish computes what was arranged, and fills in the requests that have no error.
+func (o *slotOpener) finish(c *Checker, requests []Request) {
+	o.run(c.stencil)
+	o.results = o.results[:0]
+	for n := 0; n < len(o.sums); n += 2 {
+		o.results = append(o.results, o.sums[n])
 	}
-	for digit := 0; digit < radix && len(o.rows)%curve.Lanes() != 0; digit++ {
-		if other := slot - slot%radix + digit; other != slot && other < o.v.span && !t.u[digit].IsInfinity() && l.openings[other].Load() == nil {
-			o.add(t, digit, radix)
-			o.slots = append(o.slots, other)
+	firstB, levels := len(o.results), len(c.lower)
+	for r, shares := range o.arranged(requests, levels) {
+		for path := range slices.Chunk(shares, levels) {
+			var b curve.Jacobian
+			for _, n := range path {
+				if n != noShare {
+					b.SubAssign(&o.sums[2*n+1])
+				}
+			}
+			whole := b
+			o.results = append(o.results, b, *whole.AddMixed(&r.Top.B))
 		}
 	}
+	o.points = slices.Grow(o.points[:0], len(o.results))[:len(o.results)]
+	curve.Affine(o.points, o.results)
+
+	bs := o.points[firstB:]
+	for r, shares := range o.arranged(requests, levels) {
+		for path := range slices.Chunk(shares, levels) {
+			a := append(make([]Point, 0, len(r.Top.A)+levels), r.Top.A...)[:len(r.Top.A)+levels]
+			opened := SlotOpening{Lower: Opening{A: a[len(r.Top.A):], B: bs[0]}}
+			opened.Whole.A, opened.Whole.B, bs = a, bs[1], bs[2:]
+			for i, n := range path {
+				if n != noShare {
+					opened.Lower.A[i] = o.points[n]
+				}
+			}
+			if !onCurve(opened.Lower.B) || !onCurve(opened.Lower.A...) {
+				r.Err = ErrDamaged
+			}
+			r.Openings = append(r.Openings, opened)
+		}
+	}
+	o.shares = o.shares[:0]
 }
 
-// finish returns the first slot's opening. A live version caches all that was made.
-func (o *slotOpener) finish() (first *Opening) {
-	o.run(o.c.stencil)
-	var minusB curve.Jacobian
-	for i := range o.upper {
-		minusB.AddMixed(&o.upper[i].minusB)
-	}
-	for n := range o.missed {
-		minusB.AddAssign(&o.sums[2*n+1])
-	}
-	for n := range o.slots {
-		o.sums[2*(len(o.missed)+n)+1].AddAssign(&minusB)
-	}
-	o.divide()
-
-	l := o.v.live
-	for n, i := range o.missed {
-		if o.upper[i] = o.share(n); l != nil {
-			o.cell(i).Store(new(o.upper[i]))
+// arranged yields each request that has no error, with the shares of its slots.
+func (o *slotOpener) arranged(requests []Request, levels int) iter.Seq2[*Request, []int] {
+	return func(yield func(*Request, []int) bool) {
+		rest := o.shares
+		for i := range requests {
+			if r := &requests[i]; r.Err == nil {
+				if !yield(r, rest[:len(r.Slots)*levels]) {
+					return
+				}
+				rest = rest[len(r.Slots)*levels:]
+			}
 		}
 	}
-	for n, slot := range o.slots {
-		last, opening := o.share(len(o.missed)+n), &Opening{A: make([]Point, 0, len(o.c.lower))}
-		for i := range o.upper {
-			opening.A = append(opening.A, o.upper[i].a)
-		}
-		opening.A = append(opening.A, last.a)
-		opening.B.Neg(&last.minusB)
-		if l != nil && l.openings[slot].Swap(opening) == nil {
-			l.opened.Add(1)
-		}
-		if n == 0 {
-			first = opening
-		}
-	}
-	o.v = nil // The pool must not keep it alive.
-	return first
 }

@@ -1,9 +1,6 @@
 package commitment
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync/atomic"
 
 // A version holds the opening terms of one state of a shard. Its terms do not
 // change once they have been checked.
@@ -21,8 +18,6 @@ type version struct {
 	upper []Point
 	live  *liveTerms // nil if thin
 	made  atomic.Pointer[madeLeaves]
-	// derived counts the leaves that readers made and it did not keep.
-	derived atomic.Int32
 }
 
 // liveTerms are what a version loses when it is thinned.
@@ -33,11 +28,6 @@ type liveTerms struct {
 	// share those that are equal.
 	leaves    [][]Point
 	ownLeaves int // how many this version made
-
-	reading  sync.Once // makes the two caches
-	shares   []atomic.Pointer[share]
-	openings []atomic.Pointer[Opening]
-	opened   atomic.Int32 // how many openings are cached
 }
 
 func (l *liveTerms) heldLeaves() (n int) {
@@ -83,6 +73,16 @@ func (c *Checker) nodesAbove(depth, span int) (n int) {
 // newVersion returns a thin version whose terms are all the identity.
 func (c *Checker) newVersion(seq uint64, span int) *version {
 	return &version{seq: seq, span: span, upper: make([]Point, 2*c.nodesAbove(len(c.lower), span))}
+}
+
+// checkValue compares a reader's value of a slot with v's. A thin version has no
+// values, and checks a family's when it makes its leaf.
+func (v *version) checkValue(values Vector, slot int) error {
+	value := values.Get(uint32(slot))
+	if slot >= v.span || value.IsZero() || v.live != nil && v.live.values.Get(uint32(slot)) != value {
+		return ErrMismatch
+	}
+	return nil
 }
 
 // data returns D_s.

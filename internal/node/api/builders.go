@@ -15,6 +15,7 @@ const (
 	builderBytes = 4 << 20
 	// After any other reply of over pieceBytes, every read needs a turn for largeMemory.
 	largeMemory = time.Second
+	maxTurnWait = 2 * time.Second
 )
 
 var errNoBuilder = httpwire.Errorf(httpwire.Overloaded, "too many large replies are being built; try again soon")

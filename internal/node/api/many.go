@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -145,14 +146,16 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	var part verify.Part
 	var keys, proofs [][]byte
-	turn := takeTurn(s.cfg.Reads.RationOf(g.keys[0]))
-	defer turn.give()
+	lookups := make([]reads.Lookup, len(g.keys))
 	for i, key := range g.keys {
-		if one, err := s.answer(x, httpwire.Question{Key: key}, g.epoch); err != nil {
-			g.refusals[i] = new(asRefusal(err))
-			g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
+		lookups[i] = reads.Lookup{Epoch: g.epoch, Key: key}
+	}
+	s.lookUp(x, lookups)
+	for i := range lookups {
+		if l := &lookups[i]; l.Err != nil {
+			g.refusals[i] = new(asRefusal(l.Err))
 		} else {
-			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, key), append(proofs, one)
+			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, l.Key), append(proofs, l.Proof)
 		}
 	}
 	if len(keys) > 0 {

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -135,10 +136,8 @@ func (s *Server) key(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	turn := takeTurn(s.cfg.Reads.RationOf(key))
-	defer turn.give()
 	found, err := s.cfg.Reads.Key(x.proof, epoch, key)
-	if turn.give(); err != nil {
+	if err != nil {
 		return err
 	}
 	x.proof = found.Proof
@@ -193,20 +192,23 @@ func (s *Server) keys(x *exchange) error {
 	}
 	x.immutable = false // The URL does not name the keys.
 	reply := httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
-	var firstErr error
-	turn := takeTurn(s.cfg.Reads.RationOf(questions[0].Key))
-	defer turn.give()
-	for i, question := range questions {
-		if reply.Items[i].Proof, err = s.answer(x, question, epoch); err != nil {
-			reply.Items[i].Code = asRefusal(err).Code
-			if i == 0 {
-				firstErr = err
-			}
+	lookups := make([]reads.Lookup, len(questions))
+	for i, q := range questions {
+		if lookups[i] = (reads.Lookup{Epoch: epoch, Key: q.Key}); q.Epoch.Set {
+			lookups[i].Epoch = q.Epoch.N
+		}
+		if len(q.Key) == 0 || len(q.Key) > wire.MaxKeyBytes {
+			lookups[i].Err = errNoKey
 		}
 	}
-	turn.give()
-	if len(x.proof) == 0 && !x.q.Local && len(asRefusal(firstErr).Nodes) > 0 {
-		return firstErr
+	s.lookUp(x, lookups)
+	for i := range lookups {
+		if reply.Items[i].Proof = lookups[i].Proof; lookups[i].Err != nil {
+			reply.Items[i].Code = asRefusal(lookups[i].Err).Code
+		}
+	}
+	if len(x.proof) == 0 && !x.q.Local && len(asRefusal(lookups[0].Err).Nodes) > 0 {
+		return lookups[0].Err
 	}
 	if reply.Head, err = s.head(x, epoch); err != nil {
 		return err
@@ -216,28 +218,18 @@ func (s *Server) keys(x *exchange) error {
 
 var errAnswersFull = httpwire.Errorf(httpwire.TooLarge, "the reply is full")
 
-// answer appends one question's proof to x.proof, and returns that part of it.
-func (s *Server) answer(x *exchange, question httpwire.Question, epoch uint64) ([]byte, error) {
-	start := len(x.proof)
-	switch {
-	case len(question.Key) == 0 || len(question.Key) > wire.MaxKeyBytes:
-		return nil, errNoKey
-	case start >= fullAnswersBytes:
-		return nil, errAnswersFull
-	case question.Epoch.Set:
-		epoch = question.Epoch.N
-	}
-	found, err := s.cfg.Reads.Key(x.proof, epoch, question.Key)
-	if err != nil {
-		return nil, err
-	}
-	if added := len(found.Proof) - start; added > smallBytes {
-		if err := x.hold(s.limits.readBytes, int64(added)); err != nil {
-			return nil, err
+// lookUp answers as many of the lookups as fit a reply. Their proofs are in x.proof.
+func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
+	total := 0
+	x.proof = s.cfg.Reads.Keys(x.proof, lookups, func(bytes int) error {
+		if total >= fullAnswersBytes {
+			return errAnswersFull
 		}
-	}
-	x.proof = found.Proof
-	return x.proof[start:], nil
+		if total += bytes; bytes > smallBytes {
+			return x.hold(s.limits.readBytes, int64(bytes))
+		}
+		return nil
+	})
 }
 
 func (s *Server) segment(x *exchange) error {

@@ -1,7 +1,7 @@
 package reads
 
 import (
-	"iter"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -12,85 +12,66 @@ import (
 // otherwise do. It only fills caches, whose entries serve no state but their own.
 // So a wrong guess costs time and nothing else, and errors are left for a reader to meet.
 
-// Hot reports whether a shard is read so often that its opened pages are kept.
-func (s *Service) Hot(shard uint32) bool { return s.view.Load().hotCache(shard) != nil }
+// slotsPerJob is how many slots earn a shard one more job of Anticipate's.
+const slotsPerJob = 2048
 
-func (v *view) hotCache(shard uint32) *hotCache {
-	if h := v.holdingOf(shard); h != nil {
-		return h.heat.cache.Load()
-	}
-	return nil
-}
-
-// readsPerJob is how many reads in an epoch earn a shard one more job of Anticipate's.
-const readsPerJob = 4096
-
-// Anticipate returns jobs, no more than cores, that ready a hot shard for a state
-// that the next epoch will probably seal: they open the slots that are being read,
-// and hash their new pages. Otherwise readers would do all that in the first
-// moments after the seal. The jobs for the shard's earlier states stop.
-func (s *Service) Anticipate(state *store.Version, data commitment.Point, cores int) (jobs []func()) {
+// Anticipate returns jobs that ready a hot shard for a state that the next epoch
+// will probably seal: they hash the new pages of the keys that are being read, and open
+// their slots. Otherwise readers would do all that in the first moments after the
+// seal. The jobs for the shard's earlier states stop.
+func (s *Service) Anticipate(state *store.Version, data commitment.Point) (jobs []func()) {
 	v, prover := s.view.Load(), s.cfg.Replica(state.Shard())
-	h, cache := v.holdingOf(state.Shard()), v.hotCache(state.Shard())
-	if cache == nil || prover == nil {
+	h := v.holdingOf(state.Shard())
+	if !h.isHot() || prover == nil {
 		return nil
 	}
-	src := source{cut: &cut{shardRange: shardRange{shard: h.shard}, epoch: v.epoch + 1, seq: state.Seq(), data: data}, state: state, prover: prover}
-	guess := cache.guesses.Add(1)
-	parts := min(cores, 1+int((h.reads.Load()-h.heat.readsBefore.Load())/readsPerJob))
+	next := source{cut: &cut{shardRange: shardRange{shard: h.shard}, epoch: wire.NoEpoch, seq: state.Seq(), data: data}, state: state, prover: prover}
+	guess := h.guesses.Add(1)
+	parts, family := min(s.cfg.Cores, 1+state.SlotsUsed()/slotsPerJob), s.params.Lower[len(s.params.Lower)-1]
 	for part := range parts {
 		jobs = append(jobs, func() {
-			for i, info := range cache.popularPages(state, v.epoch) {
-				if i%parts != part {
-					continue
-				}
-				if cache.guesses.Load() != guess {
-					return
-				}
-				if prover.OpenAhead(src.seq, data, info.Slot); s.loadAhead(src, info, cache) != nil {
-					return
-				}
+			if sealed := s.newestVersion(v, h); sealed != nil {
+				s.workAhead(sealed, next, func(slot uint32) bool { return int(slot)/family%parts == part }, func() bool { return h.guesses.Load() == guess })
 			}
 		})
 	}
 	return jobs
 }
 
-// popularPages yields the pages of state whose keys several readers wanted at
-// epoch, with their places in key order. A page may have split since.
-func (c *hotCache) popularPages(state *store.Version, epoch uint64) iter.Seq2[int, wire.PageInfo] {
-	return func(yield func(int, wire.PageInfo) bool) {
-		var last *opened
-		for i := range state.SlotsUsed() {
-			info := state.PageInfo(i)
-			if o := c.slots[info.Slot].popular(epoch); o != nil {
-				last = o
-			} else if last == nil || !last.covers(info.Lo) {
-				continue
-			}
-			if !yield(i, info) {
+// workAhead readies those of next's slots that are mine and are being read in the
+// sealed state, while it is still wanted.
+func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot uint32) bool, wanted func() bool) {
+	var slots []uint32
+	for i := range next.state.SlotsUsed() {
+		// A page is looked for by its keys, since it may have split.
+		info := next.state.PageInfo(i)
+		if !mine(info.Slot) || !s.pages.isFresh(sealed.Values().Get(sealed.Slot(info.Lo))) {
+			continue
+		}
+		if !wanted() {
+			return
+		}
+		if s.cachedPage(next, info.Slot) == nil && s.pages.hasRoom() {
+			if _, err := s.loadPage(next, info.Lo, true); err != nil {
 				return
 			}
 		}
+		if s.cachedOpening(next, info.Slot) == nil {
+			slots = append(slots, info.Slot)
+		}
 	}
-}
-
-// loadAhead caches a page of src without an opening, unless its slot has it. It
-// holds no lock while it works, since a background job may be kept waiting.
-func (s *Service) loadAhead(src source, info wire.PageInfo, cache *hotCache) error {
-	slot := &cache.slots[info.Slot]
-	if slot.withDigest(&info.Digest) != nil {
-		return nil
+	requests := []commitment.Request{next.request()}
+	if commitment.Adopt([]commitment.State{requests[0].State}) != nil {
+		return
 	}
-	o, err := s.loadPage(src, info.Lo)
-	if err != nil {
-		return err
+	slices.Sort(slots)
+	for requests[0].Slots = range slices.Chunk(slots, keysPerTurn) {
+		if !wanted() {
+			return
+		}
+		if commitment.OpenAll(requests); requests[0].Err != nil {
+			return // A backup's terms may be on their way, and it then guesses again.
+		}
+		s.keepOpenings(next.shard, next.epoch, &requests[0])
 	}
-	o.epoch, o.ahead = src.epoch, true
-	slot.mu.Lock()
-	defer slot.mu.Unlock()
-	if slot.at(src.epoch) == nil {
-		slot.keep(o, &s.hot, cache)
-	}
-	return nil
 }

@@ -3,6 +3,7 @@ package reads_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -11,7 +12,7 @@ import (
 )
 
 func anticipate(n *readstest.Node, state *store.Version, data commitment.Point) {
-	for _, job := range n.Reads.Anticipate(state, data, 2) {
+	for _, job := range n.Reads.Anticipate(state, data) {
 		job()
 	}
 }
@@ -26,22 +27,24 @@ func TestAnticipate(t *testing.T) {
 		}
 		return writes
 	}
-	// readAll keeps the shard hot, and returns how many pages its readers had to hash.
+	// readAll returns how many pages its readers had to hash, and how many slots to open.
 	readAll := func(epoch uint64, want string) uint64 {
-		before := n.Reads.Counts().PageMisses
+		before := n.Reads.Counts()
 		for i := range 160 {
 			wantRead(t, c, n, epoch, key(i%40), want)
 		}
-		return n.Reads.Counts().PageMisses - before
+		after := n.Reads.Counts()
+		return after.PageMisses - before.PageMisses + after.OpeningMisses - before.OpeningMisses
 	}
-	if readAll(c.Seal(setAll("first")...), "first"); !n.Reads.Hot(0) {
+	readAll(c.Seal(setAll("first")...), "first")
+	if n.Reads.TakeReadCounts(time.Second / 4); !n.Reads.Hot(0) {
 		t.Error("the shard is not hot")
 	}
 
 	c.Prepared = anticipate
 	epoch := c.Seal(setAll("second")...)
-	if hashed := readAll(epoch, "second"); hashed != 0 {
-		t.Errorf("readers hashed %d pages of an anticipated epoch", hashed)
+	if made := readAll(epoch, "second"); made != 0 {
+		t.Errorf("readers made %d pages and openings of an anticipated epoch", made)
 	}
 	readAll(epoch-1, "first")
 
@@ -51,8 +54,8 @@ func TestAnticipate(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	superseded, before := n.Reads.Anticipate(guess, commitment.Point{}, 1), n.Reads.Counts().PageMisses
-	n.Reads.Anticipate(guess, commitment.Point{}, 1)
+	superseded, before := n.Reads.Anticipate(guess, commitment.Point{}), n.Reads.Counts().PageMisses
+	n.Reads.Anticipate(guess, commitment.Point{})
 	if superseded[0](); n.Reads.Counts().PageMisses != before {
 		t.Error("a job went on after a newer guess")
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // This file serves what an auditor adds up.
@@ -63,10 +64,13 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 	if err != nil {
 		return nil, nil, err
 	}
-	if pages, next, err = s.listPages(src, start, keysOnly); err != nil {
-		return nil, nil, s.failed(src, start, err)
-	}
-	return pages, next, nil
+	err = s.inTurn(s.gate.slow, src, start, func(t *line.Turn) (err error) {
+		if err = s.checkState(t, src, start); err == nil {
+			pages, next, err = s.listPages(src, start, keysOnly)
+		}
+		return err
+	})
+	return pages, next, err
 }
 
 // shardSource returns a shard's source at epoch, and key or else its first key.
@@ -101,13 +105,9 @@ func (s *Service) firstKey(shard uint32) ([]byte, error) {
 }
 
 func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
-	// No opening is sent, but making one checks the state against the seal (R15).
-	if _, err := s.open(src, from, nil); err != nil {
-		return nil, nil, err
-	}
 	const overheadBytes = 48 // of a page or a record in memory
 	for size := 0; size < maxPagesBytes; {
-		o, err := s.loadPage(src, from)
+		o, err := s.loadPage(src, from, false)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -116,7 +116,7 @@ func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []htt
 		if err != nil {
 			return nil, nil, err
 		}
-		listed := httpwire.Page{Slot: o.Slot, Lo: o.Page.Lo, Hi: o.Page.Hi, Records: make([]httpwire.Record, len(values))}
+		listed := httpwire.Page{Slot: src.state.Slot(from), Lo: o.Lo, Hi: o.Hi, Records: make([]httpwire.Record, len(values))}
 		for i, value := range values {
 			listed.Records[i] = httpwire.Record{Key: records[i].Key, Value: value}
 		}

@@ -5,10 +5,12 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -74,9 +76,18 @@ func BenchmarkFullShard(b *testing.B) {
 			b.Fatal(err)
 		}
 	})
+	each("cold, 16 together", 2, func(*testing.B) {
+		lookups := make([]reads.Lookup, 16)
+		for i := range lookups {
+			lookups[i] = reads.Lookup{Epoch: epoch, Key: numberedKey(r.IntN(2 * records))}
+		}
+		buf = service.Keys(buf[:0], lookups, nil)
+	})
+	service.TakeReadCounts(time.Nanosecond) // From here on the shard is hot.
 	each("hot", 100_000, func(b *testing.B) { read(b, epoch) })
 	// These are the reads that meet a new epoch, each slot's first and its second.
 	each("after a seal", 8192, func(b *testing.B) { read(b, epoch) })
+	each("hot, over ten epochs", 100_000, func(b *testing.B) { read(b, epoch-uint64(r.IntN(10))) })
 	c.Prepared = anticipate
 	each("after an anticipated seal", 8192, func(b *testing.B) { read(b, epoch) })
 }

@@ -3,7 +3,7 @@ package reads
 import "sync"
 
 // A cache keeps what was used lately, within a number of bytes. When the newer
-// of its two generations is half that size, the older one is dropped.
+// of its two generations is half that size, or its owner ages it, the older one is dropped.
 type cache[K comparable, V any] struct {
 	mu                     sync.Mutex
 	newer, older           map[K]sized[V]
@@ -26,6 +26,8 @@ func (c *cache[K, V]) get(key K) (V, bool) {
 	entry, ok := c.newer[key]
 	if !ok {
 		if entry, ok = c.older[key]; ok {
+			delete(c.older, key)
+			c.olderBytes -= entry.bytes
 			c.add(key, entry)
 		}
 	}
@@ -40,11 +42,38 @@ func (c *cache[K, V]) put(key K, value V, bytes int64) {
 
 func (c *cache[K, V]) add(key K, entry sized[V]) {
 	if c.newerBytes+entry.bytes > c.limitBytes/2 {
-		c.older, c.olderBytes = c.newer, c.newerBytes
-		c.newer, c.newerBytes = map[K]sized[V]{}, 0
+		c.turn()
 	}
 	c.newerBytes += entry.bytes - c.newer[key].bytes
 	c.newer[key] = entry
+}
+
+func (c *cache[K, V]) turn() {
+	c.older, c.olderBytes = c.newer, c.newerBytes
+	c.newer, c.newerBytes = make(map[K]sized[V], len(c.older)), 0
+}
+
+// age drops what has not been used since the call before.
+func (c *cache[K, V]) age() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.turn()
+}
+
+// isFresh reports whether key has been used since the cache last aged.
+func (c *cache[K, V]) isFresh(key K) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.newer[key]
+	return ok
+}
+
+// hasRoom reports whether more can be put without pushing out what is in use. It
+// leaves a part for what get brings back from the older generation.
+func (c *cache[K, V]) hasRoom() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.newerBytes < c.limitBytes/8*3
 }
 
 func (c *cache[K, V]) bytes() int64 {

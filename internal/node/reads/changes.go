@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // Changes appends to dst the proof of which slots of a shard differ between two
@@ -21,10 +22,9 @@ func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 	if !bytes.Equal(older.hi, newer.hi) {
 		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d split after epoch %d", shard, since)
 	}
-	// No lower opening is sent, but making one checks each state against its seal (R15).
 	for _, src := range []source{older, newer} {
-		if _, err := s.open(src, key, nil); err != nil {
-			return nil, s.failed(src, key, err)
+		if err := s.inTurn(s.gate.usual, src, key, func(t *line.Turn) error { return s.checkState(t, src, key) }); err != nil {
+			return nil, err
 		}
 	}
 	changes := proof.Changes{Older: proof.AppendShard(nil, older.top.A, older.top.B), Newer: proof.AppendShard(nil, newer.top.A, newer.top.B)}

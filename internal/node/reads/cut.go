@@ -10,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // This file finds the state that answers for a key at an epoch.
@@ -202,6 +203,19 @@ func (s *Service) keepsUp(v *view, h *holding) bool {
 	return s.newestVersion(v, h) != nil || (s.cfg.Replica(h.shard) != nil && h.lastHeld.Load() >= max(1, v.epoch))
 }
 
+// inTurn runs work on src in a turn of a line, and returns the refusal for its error.
+func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.Turn) error) error {
+	var t line.Turn
+	err := t.Enter(l)
+	if err == nil {
+		err = work(&t)
+	}
+	if t.Leave(); err != nil {
+		return s.failed(src, key, err)
+	}
+	return nil
+}
+
 // failed returns the refusal for an error met in src. Only damage to the newest
 // cut is reported, because repair mends no other: otherwise anyone could keep a
 // replica in repair by asking for one old epoch.
@@ -210,13 +224,16 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	if gone := s.provable(v, src.epoch); gone != nil {
 		return gone // Pruning overtook the reader.
 	}
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
+		return refusal // It is the caller's own.
+	} else if errors.Is(err, line.ErrBusy) {
+		return s.elsewhere(key, src.former, httpwire.Overloaded, "%v", err)
+	}
 	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.
 	code := httpwire.Unavailable
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
 		return s.elsewhere(key, s.formerHolders(src.cut, key), httpwire.NotHeld, "this node lacks shard %d as of epoch %d", src.shard, src.epoch)
-	case errors.Is(err, commitment.ErrBusy), errors.Is(err, store.ErrBusy):
-		code = httpwire.Overloaded
 	case errors.Is(err, store.ErrDamaged), errors.Is(err, commitment.ErrMismatch):
 		code = httpwire.NotHeld
 		if newest := v.newestCut(src.shard); newest != nil && newest.seq == src.seq {

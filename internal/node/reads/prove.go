@@ -2,165 +2,153 @@ package reads
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
-	"sort"
 
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
+
+// This file proves records and absences.
 
 // A Found is the answer to a read of one key.
 type Found struct {
-	Proof   []byte // appended to the caller's buffer
+	Proof   []byte
 	Present bool
 	Value   []byte
 }
 
+// A Lookup asks for one key at one epoch, and holds the answer or the refusal.
+type Lookup struct {
+	Epoch uint64
+	Key   []byte
+
+	Found
+	Err error
+}
+
+// keysPerTurn fill the vector lanes, and take a millisecond or two.
+const keysPerTurn = 64
+
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
+// The Proof that it returns begins with dst.
 func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
-	src, err := s.source(epoch, key)
-	if err != nil {
-		return Found{}, err
+	one := []Lookup{{Epoch: epoch, Key: key}}
+	dst = s.Keys(dst, one, nil)
+	if one[0].Err != nil {
+		return Found{}, one[0].Err
 	}
-	var found Found
-	if cache := s.hot.count(src.holding, s.params.Slots()); cache != nil {
-		found, err = s.hotKey(dst, src, key, cache)
-	} else {
-		found, err = s.coldKey(dst, src, key)
-	}
-	if err != nil {
-		return Found{}, s.failed(src, key, err)
-	}
-	s.proofs.Add(1)
-	return found, nil
+	one[0].Proof = dst
+	return one[0].Found, nil
 }
 
-// hotKey proves key from its whole page, which the next reads will share.
-func (s *Service) hotKey(dst []byte, src source, key []byte, cache *hotCache) (found Found, err error) {
-	o, err := s.open(src, key, cache)
-	if err != nil {
-		return Found{}, err
+// Keys answers the lookups that have no error yet, and returns dst with their proofs
+// appended. Together they cost less than they do alone.
+//
+// Unless it is nil, admit is told the size of each proof as it is made, and must not
+// block. Its error refuses that lookup and all that follow.
+func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error) []byte {
+	b := keyBatch{service: s, proofs: dst, admit: admit}
+	for some := range slices.Chunk(lookups, keysPerTurn) {
+		b.answer(some)
 	}
-	if record := o.Page.Cell(o.Page.Find(key)).Record; bytes.Equal(record.Key, key) {
-		found.Present = true
-		if found.Value, err = s.cfg.Store.Value(src.state, record); err != nil {
-			return Found{}, err
+	return b.proofs
+}
+
+// A keyBatch is one call of Keys.
+type keyBatch struct {
+	service *Service
+	proofs  []byte
+	admit   func(bytes int) error
+	refusal error // of all the lookups that are left
+}
+
+// answer does some of the lookups in one turn. Finding a source and wording a
+// refusal may mean asking a sealer, so both are done outside it.
+func (b *keyBatch) answer(lookups []Lookup) {
+	s, wanted := b.service, make([]wantedSlot, len(lookups))
+	var queue *line.Line
+	for i := range lookups {
+		l, w := &lookups[i], &wanted[i]
+		if l.Err == nil {
+			w.source, l.Err = s.source(l.Epoch, l.Key)
+		}
+		if w.err = l.Err; l.Err == nil {
+			w.slot = w.state.Slot(l.Key)
+			if w.holding.countRead(); queue == nil {
+				queue = s.gate.lineOf(w.holding)
+			}
 		}
 	}
-	found.Proof = proof.AppendKey(dst, &o.Opened, key, found.Value)
-	return found, nil
+	if queue == nil {
+		return
+	}
+	t := line.Turn{Reads: len(lookups)}
+	if b.refusal == nil {
+		b.refusal = t.Enter(queue)
+	}
+	if b.refusal == nil {
+		s.openSlots(&t, wanted)
+	}
+	for i := range lookups {
+		if w := &wanted[i]; w.err == nil {
+			w.err = b.prove(&t, w, &lookups[i])
+		}
+	}
+	t.Leave()
+	for i := range lookups {
+		if l := &lookups[i]; l.Err == nil && wanted[i].err != nil {
+			l.Found, l.Err = Found{}, s.failed(wanted[i].source, l.Key, wanted[i].err)
+		}
+	}
 }
 
-// coldKey proves key from its cell alone.
-func (s *Service) coldKey(dst []byte, src source, key []byte) (found Found, err error) {
+// prove appends the proof for a lookup whose slot is open.
+func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, l *Lookup) error {
+	if b.refusal == nil && !t.Held() {
+		b.refusal = line.ErrBusy // It was given up for the slow line, in vain.
+	}
+	if b.refusal != nil {
+		return b.refusal
+	}
+	s := b.service
+	index, cell, tree, err := s.cellOf(w, l.Key)
+	if err != nil {
+		return err
+	}
+	if l.Present = bytes.Equal(cell.Key, l.Key); l.Present {
+		if l.Value, err = s.cfg.Store.Value(w.state, cell.Record); err != nil {
+			return err
+		}
+	}
+	opened := w.opened(nil, tree)
+	proofs := proof.AppendCell(b.proofs, &opened, index, cell, l.Key, l.Value)
+	if l.Proof = proofs[len(b.proofs):]; b.admit != nil {
+		if b.refusal = b.admit(len(l.Proof)); b.refusal != nil {
+			return b.refusal
+		}
+	}
+	b.proofs = proofs
+	s.proofs.Add(1)
+	return nil
+}
+
+// cellOf returns the cell that holds key, with its index and its page's tree. A slot's
+// first reader takes only that from the store. The second loads the page for the rest.
+func (s *Service) cellOf(w *wantedSlot, key []byte) (index int, cell page.Cell, tree page.Tree, err error) {
+	p := s.cachedPage(w.source, w.slot)
+	if p == nil && w.reread && s.pages.hasRoom() {
+		if p, err = s.loadPage(w.source, key, true); err != nil {
+			return 0, cell, nil, err
+		}
+	}
+	if p != nil {
+		index = p.Find(key)
+		return index, p.Cell(index), p.tree, nil
+	}
 	s.pageMisses.Add(1)
-	x, err := s.cfg.Store.Excerpt(src.state, key)
-	if err != nil {
-		return Found{}, err
-	}
-	o := proof.Opened{Shard: src.shard, Slot: x.Slot, Tree: x.Tree}
-	if err := s.openSlot(src, &o); err != nil {
-		return Found{}, err
-	}
-	if found.Present = bytes.Equal(x.Cell.Key, key); found.Present {
-		if found.Value, err = s.cfg.Store.Value(src.state, x.Cell.Record); err != nil {
-			return Found{}, err
-		}
-	}
-	found.Proof = proof.AppendCell(dst, &o, x.Index, x.Cell, key, found.Value)
-	return found, nil
-}
-
-// Limits on one segment of a range. The last record may pass the bytes.
-const (
-	maxSegmentPages = proof.MaxSegmentPages
-	maxSegmentBytes = 512 << 10
-)
-
-// Range appends to dst the first segment of the answer to q at epoch. It ends
-// with the shard that holds q.First(), or sooner. q.Limit is positive.
-func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
-	first := q.First()
-	src, err := s.source(epoch, first)
-	if err != nil {
-		return nil, err
-	}
-	if dst, err = s.appendSegment(dst, src, q); err != nil {
-		return nil, s.failed(src, first, err)
-	}
-	s.proofs.Add(1)
-	return dst, nil
-}
-
-func (s *Service) appendSegment(dst []byte, src source, q proof.Question) ([]byte, error) {
-	var pages []proof.Opened
-	var records []page.Record
-	cache := s.hot.count(src.holding, s.params.Slots())
-	// Pages are opened only for the records that will probably fit.
-	expected := q.Limit
-	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
-		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
-	}
-	for from := q.First(); len(pages) < maxSegmentPages && len(records) < expected; {
-		o, err := s.open(src, from, cache)
-		if err != nil {
-			return nil, err
-		}
-		pages = append(pages, o.Opened)
-		wanted := within(o.Page, q.Start, q.End)
-		if records = append(records, wanted...); q.Descending {
-			slices.Reverse(records[len(records)-len(wanted):])
-		}
-		if from = q.Beyond(o.Page); !q.GoesBeyond(o.Page.Lo, o.Page.Hi) || !page.Within(from, src.lo, src.hi) {
-			break
-		}
-	}
-	records = records[:min(len(records), q.Limit)]
-	values, _, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
-	if err != nil {
-		return nil, err
-	}
-	if len(values) < len(records) {
-		q.Limit = len(values)
-	}
-	return proof.AppendRange(dst, pages, q, func(r page.Record) ([]byte, error) {
-		if len(values) == 0 || !bytes.Equal(records[0].Key, r.Key) {
-			return nil, fmt.Errorf("the value of %q was not read", r.Key)
-		}
-		value := values[0]
-		records, values = records[1:], values[1:]
-		return value, nil
-	})
-}
-
-// within returns the records of p in [from, end).
-func within(p *page.Page, from, end []byte) []page.Record {
-	i := sort.Search(len(p.Records), func(i int) bool { return bytes.Compare(p.Records[i].Key, from) >= 0 })
-	j := sort.Search(len(p.Records), func(i int) bool { return !page.Below(p.Records[i].Key, end) })
-	return p.Records[i:max(i, j)]
-}
-
-// values returns the values of records, or with keysOnly their hashes, and the
-// size of the keys and values. It stops once that reaches maxBytes.
-func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBytes int) (values [][]byte, size int, err error) {
-	values = make([][]byte, 0, len(records))
-	add := func(value []byte) bool {
-		size += len(records[len(values)].Key) + len(value)
-		values = append(values, value)
-		return size < maxBytes
-	}
-	if !keysOnly {
-		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool { return add(bytes.Clone(lent)) })
-		return values, size, err
-	}
-	for i := range records {
-		if !add(records[i].ValueHash[:]) {
-			break
-		}
-	}
-	return values, size, nil
+	x, err := s.cfg.Store.Excerpt(w.state, key)
+	return x.Index, x.Cell, x.Tree, err
 }
 
 // Shard appends to dst the top opening of a shard at epoch. Two of them show
@@ -171,67 +159,4 @@ func (s *Service) Shard(dst []byte, epoch uint64, shard uint32) ([]byte, error) 
 		return nil, err
 	}
 	return proof.AppendShard(dst, src.top.A, src.top.B), nil
-}
-
-// open returns the page of src that holds key, through cache unless that is nil.
-func (s *Service) open(src source, key []byte, cache *hotCache) (*opened, error) {
-	if cache == nil {
-		return s.openAfresh(src, key, nil)
-	}
-	slot := src.state.Slot(key)
-	cached := &cache.slots[slot]
-	if o := cached.hit(src.epoch, key); o != nil {
-		return o, nil
-	}
-	digest := src.state.Values().Get(slot)
-	if src.epoch+recentEpochs <= s.view.Load().epoch {
-		return s.openAfresh(src, key, cached.withDigest(&digest))
-	}
-	cached.mu.Lock()
-	defer cached.mu.Unlock()
-	if o := cached.hit(src.epoch, key); o != nil {
-		return o, nil
-	}
-	o, err := s.openAfresh(src, key, cached.withDigest(&digest))
-	if err == nil {
-		cached.keep(o, &s.hot, cache)
-	}
-	return o, err
-}
-
-// openAfresh opens the page that holds key. same, unless nil, is that page as
-// opened for another epoch, and saves reading and hashing it.
-func (s *Service) openAfresh(src source, key []byte, same *opened) (o *opened, err error) {
-	if same != nil && same.covers(key) {
-		o = new(*same)
-		o.ahead = false
-	} else if o, err = s.loadPage(src, key); err != nil {
-		return nil, err
-	}
-	if err := s.openSlot(src, &o.Opened); err != nil {
-		return nil, err
-	}
-	o.epoch = src.epoch
-	return o, nil
-}
-
-// openSlot gives o its shard's deed and its slot's opening.
-func (s *Service) openSlot(src source, o *proof.Opened) error {
-	s.openingMisses.Add(1)
-	lower, err := src.prover.Open(src.seq, src.state.Values(), src.data, o.Slot)
-	if err == nil {
-		o.DeedLo, o.DeedHi, o.Opening = src.lo, src.hi, commitment.Join(src.top, lower)
-	}
-	return err
-}
-
-// loadPage returns the page that holds key, checked against its slot's value,
-// but without an opening.
-func (s *Service) loadPage(src source, key []byte) (*opened, error) {
-	s.pageMisses.Add(1)
-	slot, p, tree, err := s.cfg.Store.PageTree(src.state, key)
-	if err != nil {
-		return nil, err
-	}
-	return &opened{Opened: proof.Opened{Shard: src.shard, Slot: slot, Page: p, Tree: tree}, digest: src.state.Values().Get(slot)}, nil
 }

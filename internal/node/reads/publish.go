@@ -2,6 +2,7 @@ package reads
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -16,7 +17,8 @@ import (
 // nothing.
 //
 // If the top openings fail their check (R15), Publish reports that and publishes
-// the epoch without them. Readers then get them from a sealer.
+// the epoch without them. Readers then get them from a sealer. It also reports
+// copied terms that fail theirs, which readers then derive.
 func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	old := s.view.Load()
 	if !old.empty() && n.Epoch <= old.epoch {
@@ -53,13 +55,31 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		err = fmt.Errorf("reads: the top openings of epoch %d: %w", n.Epoch, err)
 	}
 	s.remember(v, old.epochs, state)
-	s.hot.rebalance(old, v, s.cfg.MemoryBytes/16*(16-oldCutsShare)-v.windowBytes)
+	err = errors.Join(err, s.adoptCopies(n))
+	s.openings.age()
+	s.pages.age()
 
 	v.published = s.cfg.Now()
 	s.view.Store(v)
 	s.Heard(n.Epoch)
 	close(old.replaced)
 	return err
+}
+
+// adoptCopies checks the terms that primaries have sent of a Notice's cuts, so that
+// a backup's first reader finds them ready.
+func (s *Service) adoptCopies(n *wire.Notice) error {
+	var states []commitment.State
+	for i := range n.Shards {
+		sealed := &n.Shards[i]
+		if prover := s.cfg.Replica(sealed.Shard); prover != nil && sealed.Primary != s.cfg.Self {
+			states = append(states, commitment.State{Prover: prover, Seq: sealed.Cut.Seq, Data: sealed.Data})
+		}
+	}
+	if err := commitment.Adopt(states); err != nil {
+		return fmt.Errorf("reads: epoch %d: %w", n.Epoch, err)
+	}
+	return nil
 }
 
 // layoutOf returns the layout of shards and each one's place in it. They are the

@@ -420,10 +420,10 @@ func TestHotShardUnderWrites(t *testing.T) {
 	if counts.OpeningMisses > total/4 || counts.CacheBytes > memoryBytes {
 		t.Errorf("%d of %d reads missed the cache, which holds %d bytes", counts.OpeningMisses, total, counts.CacheBytes)
 	}
-	if got := n.Reads.TakeReadCounts(); !maps.Equal(got, map[uint32]uint64{0: total}) {
+	if got := n.Reads.TakeReadCounts(time.Second); !maps.Equal(got, map[uint32]uint64{0: total}) {
 		t.Errorf("got the counts %v, want %d for shard 0", got, total)
 	}
-	if got := n.Reads.TakeReadCounts(); len(got) != 0 {
+	if got := n.Reads.TakeReadCounts(time.Second); len(got) != 0 {
 		t.Errorf("got the counts %v again", got)
 	}
 	c.Seal()

@@ -32,6 +32,7 @@ type Config struct {
 	Store    *store.Store
 	// MemoryBytes bounds the caches and the record of the window.
 	MemoryBytes int64
+	Cores       int // that the node computes on
 
 	// Ask sends a request to a sealer.
 	Ask func(wire.Message) (wire.Message, error)
@@ -56,27 +57,30 @@ type Service struct {
 
 	view      atomic.Pointer[view]
 	key       atomic.Pointer[verify.RegistryKey]
-	heard     atomic.Uint64          // the newest epoch known to be sealed
-	assigned  atomic.Uint64          // the newest map version of an Assignment
-	ration    atomic.Pointer[Ration] // nil unless one shard's reads overrun the node
+	heard     atomic.Uint64 // the newest epoch known to be sealed
+	assigned  atomic.Uint64 // the newest map version of an Assignment
 	refreshed atomic.Pointer[time.Time]
 
 	tail      *rootlog.Tail
 	directory directory
-	hot       hotBudget
+	gate      gate
+	heat      heat
+	openings  *cache[slotName, *opening]
+	pages     *cache[scheme.Scalar, *hashedPage] // by digest
 	oldCuts   *cache[cutName, *cut]
 	oldRoots  *cache[uint64, *Root]
 	listed    listing
 
-	asking                                            atomic.Int64
-	proofs, pageMisses, openingMisses, sealerRequests atomic.Uint64
+	asking                                                          atomic.Int64
+	proofs, pageMisses, openingMisses, slowOpenings, sealerRequests atomic.Uint64
 }
 
-// The most that the window and old cuts take of Config.MemoryBytes, in
-// sixteenths. Hot shards get what old cuts may not and the window does not.
+// The most that each cache takes of Config.MemoryBytes, in sixteenths.
 const (
-	windowShare   = 8
+	windowShare   = 5
 	oldCutsShare  = 2
+	openingsShare = 2
+	pagesShare    = 7
 	oldRootsBytes = 1 << 20
 )
 
@@ -90,6 +94,9 @@ func New(cfg Config) (*Service, error) {
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		lagEpochs: lagEpochs(cfg.Settings.EpochInterval),
 		tail:      rootlog.NewTail(tailEpochs),
+		gate:      newGate(cfg.Cores, cfg.MemoryBytes),
+		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
+		pages:     newCache[scheme.Scalar, *hashedPage](cfg.MemoryBytes / 16 * pagesShare),
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
 		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
 	}
@@ -119,28 +126,17 @@ func (s *Service) RegistryKey() *verify.RegistryKey { return s.key.Load() }
 // Counts are totals since the Service was made.
 type Counts struct {
 	Proofs, PageMisses, OpeningMisses, SealerRequests uint64
-	CacheBytes                                        int64 // now
+	SlowOpenings                                      uint64 // the reads that found no terms ready
+	CacheBytes                                        int64  // now
 }
 
 // Counts returns the Service's totals.
 func (s *Service) Counts() Counts {
 	return Counts{
 		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
-		OpeningMisses: s.openingMisses.Load(), SealerRequests: s.sealerRequests.Load(),
-		CacheBytes: s.hot.used.Load() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+		OpeningMisses: s.openingMisses.Load(), SlowOpenings: s.slowOpenings.Load(), SealerRequests: s.sealerRequests.Load(),
+		CacheBytes: s.openings.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
 	}
-}
-
-// TakeReadCounts returns, for each shard that was read, how many reads it has
-// had since the last call. Calls must not overlap.
-func (s *Service) TakeReadCounts() map[uint32]uint64 {
-	counts := map[uint32]uint64{}
-	for _, h := range s.view.Load().holdings {
-		if total := h.reads.Load(); total > h.reported {
-			counts[h.shard], h.reported = total-h.reported, total
-		}
-	}
-	return counts
 }
 
 // Replicas describes the node's replicas at the newest epoch, in key order.

@@ -107,7 +107,15 @@ type holding struct {
 
 	reads    atomic.Uint64 // ever
 	reported uint64        // reads at the last TakeReadCounts
-	heat     heat
+	hot      atomic.Bool
+	guesses  atomic.Uint64 // calls of Anticipate
+}
+
+// countRead counts a read of h, unless that is nil.
+func (h *holding) countRead() {
+	if h != nil {
+		h.reads.Add(1)
+	}
 }
 
 type holders struct {

@@ -76,6 +76,7 @@ type cluster struct {
 
 	nodes, sealers []*process
 	mover          wire.Peer // see move
+	crowded        bool      // what the nodes are told of their cores
 	model
 	writers
 	readers
@@ -196,6 +197,7 @@ func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
 		}
 		return node.New(env, fs, dataDir, node.Config{
 			Self: id, Settings: c.genesis.Settings, Keys: keys, Authority: signingtest.Authority(), MemoryBytes: c.memoryBytes,
+			Crowded: func() bool { return c.crowded },
 		})
 	}
 }

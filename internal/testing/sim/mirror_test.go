@@ -132,34 +132,64 @@ func TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches(t *testing.T) {
 	c.finish()
 }
 
-func TestMembersRestTheirReadersUntilTheMirrorsHaveCopied(t *testing.T) {
+func TestAMembersReadersGiveWayUntilTheMirrorsHaveCopied(t *testing.T) {
 	for name, step := range map[string]struct {
-		jobTime, rests, resumes time.Duration // of one mirror; from the grant
+		jobTime time.Duration // of one mirror
+		crowded bool
+		// From the grant, the readers are held back at paced, unless that is zero, and not at free.
+		paced, free time.Duration
 	}{
-		"quick mirrors":           {time.Millisecond, 0, 2 * time.Second},
-		"a mirror that is frozen": {time.Hour, 5 * time.Second, 8 * time.Second},
+		"cores to spare":          {time.Hour, false, 0, time.Second},
+		"quick mirrors":           {time.Millisecond, true, 0, 3 * time.Second},
+		"a mirror that is frozen": {time.Hour, true, 5 * time.Second, 9 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := unmirrored(t)
 			c.nodes[len(c.nodes)-1].JobTime = step.jobTime
-			expect := func(when time.Duration, want bool) {
-				for _, id := range c.shard().Members {
-					r := c.process(id).node().Reads().RationOf(keyName(0))
-					if got := r != nil && r.Short.Load(); got != want {
-						t.Errorf("after %v, the readers of %v rest: %v, want %v", when, id, got, want)
+			member := c.process(c.shard().Members[1]).node().Reads()
+			// Paced reads sleep in real time, so they are few.
+			readFor := func(d time.Duration) {
+				const gap = time.Second / 4
+				for ; d > 0; d -= gap {
+					for i := 0; i < 2 || i < 100 && !member.Paced(); i++ {
+						_, _ = member.Key(nil, member.Newest().Epoch-1, keyName(0)) // A refusal counts too.
 					}
+					c.Run(gap)
 				}
 			}
-			expect(-time.Second, false)
+			readFor(time.Second)
+			if c.crowded = step.crowded; !member.Hot(0) || member.Paced() {
+				t.Fatalf("before the grant, hot is %v and paced %v", member.Hot(0), member.Paced())
+			}
 			c.Send(c.shard().Primary, c.sealers[0].ID, c.overrunReport())
-			// Each member hears of the grant from its own sealer.
-			c.await("the grant", func() bool {
-				return !slices.ContainsFunc(c.nodes[:3], func(p *process) bool { return p.node().Reads().RationOf(keyName(0)) == nil })
-			})
-			c.Run(step.rests)
-			expect(step.rests, true)
-			c.Run(step.resumes - step.rests)
-			expect(step.resumes, false)
+			if readFor(step.paced); step.paced > 0 && !member.Paced() {
+				t.Errorf("after %v the readers do not give way", step.paced)
+			}
+			if readFor(step.free - step.paced); member.Paced() {
+				t.Errorf("after %v the readers still give way", step.free)
+			}
 		})
+	}
+}
+
+func TestBackupsAreSentTheirPrimarysTerms(t *testing.T) {
+	c, copies := scenario(t, oneShard), map[wire.Peer]uint64{}
+	c.onSend = func(_, to wire.Peer, m wire.Message) {
+		if terms, ok := m.(*wire.Terms); ok {
+			copies[to] = terms.Shards[0].Copy.Seq
+		}
+	}
+	for range 3 {
+		epoch := c.put(keyName(1), keyName(50))[0].answer.Epoch
+		c.Run(c.interval / 4)
+		for _, p := range c.nodes[1:] {
+			before := p.node().Reads().Counts().SlowOpenings
+			if err := c.ask(p, c.keyAt(epoch, keyName(50))); err != nil || copies[p.ID] != c.shard().Cut.Seq {
+				t.Errorf("%v got the terms of seq %d, want %d, and answered %v", p.ID, copies[p.ID], c.shard().Cut.Seq, err)
+			}
+			if p.node().Reads().Counts().SlowOpenings != before {
+				t.Errorf("%v had to derive the terms of epoch %d", p.ID, epoch)
+			}
+		}
 	}
 }

@@ -139,7 +139,7 @@ func (c *Cluster) must(err error) {
 func (c *Cluster) Restart(n *Node) {
 	var err error
 	n.Reads, err = reads.New(reads.Config{
-		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Ask: c.answer,
+		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.answer,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
 		Replica: func(shard uint32) *commitment.Prover {

@@ -1,0 +1,125 @@
+package commitment_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+)
+
+// A pair is a primary and a backup that is sent its terms.
+type pair struct {
+	t               *testing.T
+	setup           *committest.Setup
+	primary, backup *commitment.Prover
+	state
+}
+
+func newPair(t *testing.T, used int) *pair {
+	setup := committest.New(t, testShape)
+	return &pair{t, setup, setup.Prover(t, testShard), setup.Prover(t, testShard), state{values: filled(newRandom(1), used)}}
+}
+
+// write changes a slot, and returns the copy of the new state, which is then sealed.
+func (p *pair) write(slot uint32) commitment.Copy {
+	p.seq++
+	p.values = p.values.With([]commitment.Change{{Slot: slot, Value: number(1000 + int64(p.seq))}})
+	p.Report = prepare(p.t, p.primary, p.seq, p.values)
+	c, ok := p.primary.Copy(p.seq)
+	if !ok {
+		p.t.Fatalf("no copy of seq %d", p.seq)
+	}
+	p.primary.Sealed(p.seq)
+	return c
+}
+
+func (p *pair) adopt(c commitment.Copy) error {
+	p.backup.Receive(&c)
+	return commitment.Adopt([]commitment.State{{Prover: p.backup, Seq: p.seq, Data: p.Data}})
+}
+
+// ready reports whether the backup opens a slot without deriving, and checks the opening.
+func (p *pair) ready(slot uint32) bool {
+	requests := []commitment.Request{{State: commitment.State{Prover: p.backup, Seq: p.seq, Data: p.Data}, Values: p.values, Slots: []uint32{slot}}}
+	if commitment.OpenAll(requests); requests[0].Err != nil {
+		return false
+	}
+	checkOpen(p.t, p.setup, p.backup, testShard, p.seq, p.values, p.Report, slot)
+	return true
+}
+
+func TestABackupOpensWithCopiedTermsAsTheShardGrows(t *testing.T) {
+	p, points := newPair(t, 1), 0
+	for slot := uint32(1); slot < 40; slot++ {
+		c := p.write(slot)
+		if err := p.adopt(c); err != nil || !p.ready(slot/2) {
+			t.Fatalf("with %d slots the backup is not ready: %v", slot+1, err)
+		}
+		points = len(c.Points)
+	}
+	if points != 5 {
+		t.Errorf("the copy of one changed slot has %d points, want its data and two levels' terms", points)
+	}
+	if live, thin := p.backup.Held(); len(live)+len(thin) > 0 {
+		t.Errorf("the backup derived the versions %v and %v", live, thin)
+	}
+}
+
+func TestABackupThatMissesACopyCatchesUp(t *testing.T) {
+	p := newPair(t, 50)
+	_ = p.adopt(p.write(0))
+	p.write(1)
+	unready := 0
+	for range 20 {
+		if err := p.adopt(p.write(2)); err != nil {
+			t.Fatal(err)
+		} else if !p.ready(3) {
+			unready++
+		}
+	}
+	if unready == 0 || !p.ready(3) {
+		t.Errorf("the backup was not ready at %d states, and is now: %v; want a few, and true", unready, p.ready(3))
+	}
+}
+
+func TestACopyThatComesAfterTheSealIsUsed(t *testing.T) {
+	p := newPair(t, 50)
+	c := p.write(0)
+	p.backup.Receive(&c)
+	checkOpen(t, p.setup, p.backup, testShard, p.seq, p.values, p.Report, 20)
+	if live, _ := p.backup.Held(); len(live) > 0 {
+		t.Error("the backup derived its terms")
+	}
+}
+
+func TestAWrongCopyIsNeverServed(t *testing.T) {
+	first := newPair(t, 50).write(0)
+	for place := 1; place < len(first.Points); place++ { // With other data it is no copy of this state.
+		p := newPair(t, 50)
+		c := p.write(0)
+		c.Points[place].Double(&c.Points[place])
+		if err := p.adopt(c); !errors.Is(err, commitment.ErrBadCopy) || p.ready(7) {
+			t.Errorf("point %d doubled: got %v, want ErrBadCopy", place, err)
+		}
+	}
+	for name, spoil := range map[string]func(*commitment.Copy){
+		"no span":          func(c *commitment.Copy) { c.Span = 0 },
+		"too long a span":  func(c *commitment.Copy) { c.Span = 1 << 31 },
+		"too short a span": func(c *commitment.Copy) { c.Span-- },
+		"a missing point":  func(c *commitment.Copy) { c.Points = c.Points[1:] },
+		"a distant place":  func(c *commitment.Copy) { c.Places[3] = 1 << 31 },
+		"a wrong term":     func(c *commitment.Copy) { c.Points[4] = c.Points[3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPair(t, 50)
+			_ = p.adopt(p.write(0))
+			c := p.write(49)
+			spoil(&c)
+			if _ = p.adopt(c); p.ready(49) {
+				t.Error("the copy is in use")
+			}
+			checkOpen(t, p.setup, p.backup, testShard, p.seq, p.values, p.Report, 49)
+		})
+	}
+}

@@ -1,0 +1,35 @@
+package reads
+
+import "github.com/shardroot/shardroot/internal/sys/line"
+
+// This file is the one limit on the work of reads. A read waits in a line for a
+// turn, works, and gives the turn back. It holds none while it waits for an epoch,
+// a sealer or its client, so none of those can keep other readers out.
+
+const (
+	// turnsPerCore keeps the cores busy while some reads wait for the disk.
+	turnsPerCore = 4
+	// turnBytes is about the most that one turn holds: a large value, and its proof.
+	turnBytes = 2 << 20
+)
+
+// A gate has a line for each kind of read, so that no kind can starve another.
+type gate struct {
+	usual *line.Line
+	hot   *line.Line // reads of hot shards, which the node may pace
+	// slow has the reads that take milliseconds. It leaves nearly half of the cores to the rest.
+	slow *line.Line
+}
+
+func newGate(cores int, memoryBytes int64) gate {
+	turns := max(2, min(turnsPerCore*cores, int(memoryBytes/turnBytes)))
+	return gate{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1))}
+}
+
+// lineOf returns the line for a short read of h, which may be nil.
+func (g *gate) lineOf(h *holding) *line.Line {
+	if h.isHot() {
+		return g.hot
+	}
+	return g.usual
+}

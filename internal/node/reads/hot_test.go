@@ -1,0 +1,112 @@
+package reads_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+func TestKeysAnswersEachLookupAsKeyDoes(t *testing.T) {
+	c, r := readstest.New(t, readstest.Options{}), rand.New(rand.NewPCG(5, 6))
+	history := churn(c, r, []map[string]string{{}}, 8)
+	n, lookups := c.Nodes[0], make([]reads.Lookup, 150)
+	for i := range lookups {
+		lookups[i] = reads.Lookup{Epoch: uint64(r.IntN(len(history) + 1)), Key: []byte(randomKey(r))}
+	}
+	n.Reads.Keys(nil, lookups, nil)
+	for _, l := range lookups {
+		switch key := string(l.Key); {
+		case l.Epoch == uint64(len(history)):
+			wantRefusal(t, l.Err, httpwire.FutureEpoch)
+		case key >= "g" && key < "n":
+			wantRefusal(t, l.Err, httpwire.NotHeld, 2, 3, 4)
+		default:
+			answer, err := c.Verifier.CheckKey(c.Root(l.Epoch), l.Key, l.Proof)
+			want, present := history[l.Epoch][key]
+			if err = errors.Join(l.Err, err); err != nil || answer.Present != present || l.Present != present || string(answer.Value) != want {
+				t.Errorf("epoch %d, key %s: got %+v, %v; want %q", l.Epoch, key, answer, err, want)
+			}
+		}
+	}
+
+	for i := range lookups {
+		lookups[i] = reads.Lookup{Epoch: 1, Key: []byte("a")}
+	}
+	room := 70
+	n.Reads.Keys(nil, lookups, func(int) error {
+		if room--; room < 0 {
+			return httpwire.Errorf(httpwire.TooLarge, "full")
+		}
+		return nil
+	})
+	if lookups[69].Err != nil || room != -1 {
+		t.Errorf("the last lookup with room got %v, and %d more proofs were made", lookups[69].Err, -room)
+	}
+	wantRefusal(t, lookups[70].Err, httpwire.TooLarge)
+	wantRefusal(t, lookups[149].Err, httpwire.TooLarge)
+}
+
+// Phones hold roots of every age.
+func TestAKeyReadOverManyEpochsIsOpenedOnceForEach(t *testing.T) {
+	const epochs = 10
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	for i := 1; i <= epochs+3; i++ {
+		c.Seal(put("a", fmt.Sprint(i)))
+	}
+	n := c.Nodes[0]
+	for i := range 10 * epochs {
+		wantRead(t, c, n, uint64(1+i%epochs), "a", fmt.Sprint(1+i%epochs))
+	}
+	if got := n.Reads.Counts(); got.OpeningMisses != epochs || got.PageMisses > 2*epochs {
+		t.Errorf("got %d openings and %d pages, want %d and at most twice that", got.OpeningMisses, got.PageMisses, epochs)
+	}
+}
+
+func TestWhichShardsAreHot(t *testing.T) {
+	var starts []string
+	for i := range 10 {
+		starts = append(starts, "abcdefghij"[i : i+1][:min(i, 1)])
+	}
+	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: starts})
+	service := c.Nodes[0].Reads
+	// pulse reads the first shards, each at the given rate, and reports whether the first is then hot.
+	pulse := func(perSecond ...int) bool {
+		for shard, rate := range perSecond {
+			for range rate / 10 {
+				if _, err := service.Key(nil, 0, []byte{'a' + byte(shard)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		service.TakeReadCounts(time.Second / 10)
+		return service.Hot(0)
+	}
+	for i, step := range []struct {
+		rates []int
+		want  bool
+	}{
+		{[]int{200}, false},
+		{[]int{300, 300, 300, 300, 300, 300, 300, 300, 300, 300}, false},
+		{[]int{300, 300}, true},
+		{[]int{200}, true},
+		{[]int{100}, false},
+	} {
+		if got := pulse(step.rates...); got != step.want {
+			t.Errorf("step %d, at %v reads a second: hot is %v", i, step.rates, got)
+		}
+	}
+
+	pulse(1000)
+	if service.Yield(true); !service.Paced() || !pulse() {
+		t.Error("a shard whose readers are held back does not stay hot")
+	}
+	if service.Yield(false); service.Paced() || pulse() {
+		t.Error("the pace outlasts the readers")
+	}
+}

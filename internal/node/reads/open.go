@@ -1,0 +1,196 @@
+package reads
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// This file opens slots and loads pages, and keeps both for an epoch or two. An
+// opening is found by its state and a page by its digest, so neither can go stale.
+
+type slotName struct {
+	shard, slot uint32
+	seq         uint64
+}
+
+// An opening is that of one slot in one state. It is immutable.
+type opening struct {
+	commitment.SlotOpening
+	epoch uint64 // for which Whole is good; NoEpoch if it was made ahead of the seal
+	// What it was checked against (R15). Two states may have one seq.
+	data  commitment.Point
+	value scheme.Scalar
+}
+
+// openingBytes is what an opening of six levels takes, with its place in the cache.
+const openingBytes = 768
+
+// A wantedSlot asks for the opening of a slot in a source, and holds the answer.
+type wantedSlot struct {
+	source
+	slot uint32
+
+	opening *opening
+	reread  bool // another reader had it opened
+	err     error
+}
+
+// opened returns what shows a page in w's slot under the root.
+func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
+	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Opening: w.opening.Whole}
+}
+
+// openSlots answers all of wanted that have no error yet, with one batch of curve
+// work. If terms have to be derived, it moves t to the slow line.
+func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
+	var missing []*wantedSlot
+	for i := range wanted {
+		if w := &wanted[i]; w.err == nil {
+			if w.opening = s.cachedOpening(w.source, w.slot); w.opening == nil {
+				missing = append(missing, w)
+			}
+			w.reread = w.opening != nil
+		}
+	}
+	if len(missing) == 0 {
+		return
+	}
+	slices.SortFunc(missing, func(a, b *wantedSlot) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.slot, b.slot))
+	})
+	var requests []commitment.Request
+	var groups [][]*wantedSlot
+	for len(missing) > 0 {
+		n := 1
+		for n < len(missing) && missing[n].source == missing[0].source {
+			n++
+		}
+		requests, groups, missing = append(requests, s.requestFor(missing[:n])), append(groups, missing[:n]), missing[n:]
+	}
+	commitment.OpenAll(requests)
+	var refusal error
+	for i, group := range groups {
+		r := &requests[i]
+		if r.Err != nil && refusal == nil {
+			if refusal = t.Enter(s.gate.slow); refusal == nil {
+				s.slowOpenings.Add(1)
+				commitment.OpenSlowly(r)
+			}
+		}
+		if r.Err != nil {
+			for _, w := range group {
+				w.err = cmp.Or(refusal, r.Err)
+			}
+			continue
+		}
+		openings := s.keepOpenings(group[0].shard, group[0].epoch, r)
+		for _, w := range group {
+			at, _ := slices.BinarySearch(r.Slots, w.slot)
+			w.opening = openings[at]
+		}
+	}
+}
+
+// requestFor returns the request for some ascending slots of one source. A hot
+// shard's come with their whole families, which share most of the work.
+func (s *Service) requestFor(group []*wantedSlot) commitment.Request {
+	r, width := group[0].request(), uint32(1)
+	if group[0].holding.isHot() && s.openings.hasRoom() {
+		width = uint32(s.params.Lower[len(s.params.Lower)-1])
+	}
+	next := uint32(0)
+	for _, w := range group {
+		first := w.slot - w.slot%width
+		for slot := max(first, next); slot < first+width; slot++ {
+			if slot == w.slot || r.Values.Get(slot) != (scheme.Scalar{}) {
+				r.Slots = append(r.Slots, slot)
+			}
+		}
+		next = first + width
+	}
+	return r
+}
+
+func (src source) request() commitment.Request {
+	return commitment.Request{State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Values: src.state.Values(), Top: src.top}
+}
+
+// keepOpenings caches the answers to r, and returns them.
+func (s *Service) keepOpenings(shard uint32, epoch uint64, r *commitment.Request) []*opening {
+	s.openingMisses.Add(uint64(len(r.Slots)))
+	openings := make([]*opening, len(r.Slots))
+	for i, slot := range r.Slots {
+		openings[i] = &opening{r.Openings[i], epoch, r.Data, r.Values.Get(slot)}
+		s.openings.put(slotName{shard, slot, r.Seq}, openings[i], openingBytes)
+	}
+	return openings
+}
+
+// cachedOpening returns a slot's opening in src, or nil.
+func (s *Service) cachedOpening(src source, slot uint32) *opening {
+	name := slotName{src.shard, slot, src.seq}
+	o, ok := s.openings.get(name)
+	if !ok || o.data != src.data || o.value != src.state.Values().Get(slot) {
+		return nil
+	}
+	if o.epoch == src.epoch {
+		return o
+	}
+	// The shard is the same in both epochs, so only the top levels differ.
+	joined := &opening{commitment.SlotOpening{Lower: o.Lower, Whole: commitment.Join(src.top, o.Lower)}, src.epoch, o.data, o.value}
+	if o.epoch < src.epoch || o.epoch == wire.NoEpoch {
+		s.openings.put(name, joined, openingBytes)
+	}
+	return joined
+}
+
+// checkState returns an error unless the slot values around key in src are the
+// sealed ones (R15). It is for answers that carry no opening, and makes one.
+func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
+	wanted := []wantedSlot{{source: src, slot: src.state.Slot(key)}}
+	s.openSlots(t, wanted)
+	return wanted[0].err
+}
+
+// A hashedPage is a page with its tree. It is immutable.
+type hashedPage struct {
+	*page.Page
+	tree page.Tree
+}
+
+func (p *hashedPage) bytes() int64 {
+	const pageBytes, recordBytes = 256, 56 + 52 // a record is in the page, and in its tree
+	n := pageBytes + len(p.Lo) + len(p.Hi) + recordBytes*p.Cells()
+	for i := range p.Records {
+		n += len(p.Records[i].Key)
+	}
+	return int64(n)
+}
+
+// cachedPage returns the page in a slot of src, or nil.
+func (s *Service) cachedPage(src source, slot uint32) *hashedPage {
+	p, _ := s.pages.get(src.state.Values().Get(slot))
+	return p
+}
+
+// loadPage returns the page that holds key, checked against its slot's value. With
+// keep, it caches the page if there is room.
+func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, error) {
+	s.pageMisses.Add(1)
+	slot, p, tree, err := s.cfg.Store.PageTree(src.state, key)
+	if err != nil {
+		return nil, err
+	}
+	loaded := &hashedPage{p, tree}
+	if keep && s.pages.hasRoom() {
+		s.pages.put(src.state.Values().Get(slot), loaded, loaded.bytes())
+	}
+	return loaded, nil
+}

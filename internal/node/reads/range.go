@@ -1,0 +1,127 @@
+package reads
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// This file proves ranges.
+
+// Limits on one segment of a range. The last record may pass the bytes.
+const (
+	maxSegmentPages = proof.MaxSegmentPages
+	maxSegmentBytes = 512 << 10
+	// A range of more than maxShortRange records waits in the slow line.
+	maxShortRange = 1000
+)
+
+// Range appends to dst the first segment of the answer to q at epoch. It ends
+// with the shard that holds q.First(), or sooner. q.Limit is positive.
+func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, error) {
+	first := q.First()
+	src, err := s.source(epoch, first)
+	if err != nil {
+		return nil, err
+	}
+	src.holding.countRead()
+	queue := s.gate.lineOf(src.holding)
+	if q.Limit > maxShortRange {
+		queue = s.gate.slow
+	}
+	err = s.inTurn(queue, src, first, func(t *line.Turn) error {
+		dst, err = s.appendSegment(t, dst, src, q)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.proofs.Add(1)
+	return dst, nil
+}
+
+func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Question) ([]byte, error) {
+	var hashed []*hashedPage
+	var slots []wantedSlot
+	var records []page.Record
+	// Pages are opened only for the records that will probably fit.
+	expected := q.Limit
+	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
+		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
+	}
+	for from := q.First(); len(slots) < maxSegmentPages && len(records) < expected; {
+		slot := src.state.Slot(from)
+		o := s.cachedPage(src, slot)
+		if o == nil {
+			var err error
+			if o, err = s.loadPage(src, from, src.holding.isHot()); err != nil {
+				return nil, err
+			}
+		}
+		hashed, slots = append(hashed, o), append(slots, wantedSlot{source: src, slot: slot})
+		wanted := within(o.Page, q.Start, q.End)
+		if records = append(records, wanted...); q.Descending {
+			slices.Reverse(records[len(records)-len(wanted):])
+		}
+		if from = q.Beyond(o.Page); !q.GoesBeyond(o.Lo, o.Hi) || !page.Within(from, src.lo, src.hi) {
+			break
+		}
+	}
+	s.openSlots(t, slots)
+	pages := make([]proof.Opened, len(slots))
+	for i := range slots {
+		if slots[i].err != nil {
+			return nil, slots[i].err
+		}
+		pages[i] = slots[i].opened(hashed[i].Page, hashed[i].tree)
+	}
+	records = records[:min(len(records), q.Limit)]
+	values, _, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(values) < len(records) {
+		q.Limit = len(values)
+	}
+	return proof.AppendRange(dst, pages, q, func(r page.Record) ([]byte, error) {
+		if len(values) == 0 || !bytes.Equal(records[0].Key, r.Key) {
+			return nil, fmt.Errorf("the value of %q was not read", r.Key)
+		}
+		value := values[0]
+		records, values = records[1:], values[1:]
+		return value, nil
+	})
+}
+
+// within returns the records of p in [from, end).
+func within(p *page.Page, from, end []byte) []page.Record {
+	i := sort.Search(len(p.Records), func(i int) bool { return bytes.Compare(p.Records[i].Key, from) >= 0 })
+	j := sort.Search(len(p.Records), func(i int) bool { return !page.Below(p.Records[i].Key, end) })
+	return p.Records[i:max(i, j)]
+}
+
+// values returns the values of records, or with keysOnly their hashes, and the
+// size of the keys and values. It stops once that reaches maxBytes.
+func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBytes int) (values [][]byte, size int, err error) {
+	values = make([][]byte, 0, len(records))
+	add := func(value []byte) bool {
+		size += len(records[len(values)].Key) + len(value)
+		values = append(values, value)
+		return size < maxBytes
+	}
+	if !keysOnly {
+		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool { return add(bytes.Clone(lent)) })
+		return values, size, err
+	}
+	for i := range records {
+		if !add(records[i].ValueHash[:]) {
+			break
+		}
+	}
+	return values, size, nil
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file passes a primary's opening terms to the other members, so that a reader
+// who turns to one of them is answered about as quickly.
+
+// maxTermsPoints is the size at which a message takes no further shard's terms.
+const maxTermsPoints = maxReplicateBytes / 64
+
+// An outgoingTerms gathers the terms for one peer until the end of the loop's pass.
+type outgoingTerms struct {
+	wire.Terms
+	points int
+}
+
+// sendTerms follows the computing of a shard's batches.
+func (n *Node) sendTerms(s *shard, seq uint64) {
+	if !s.Leads() {
+		return
+	}
+	c, prepared := s.prover.Copy(seq)
+	for _, id := range s.State().Members {
+		if p := n.peers.byID[id]; prepared && p != nil && !n.silent(p) {
+			p.terms.Shards = append(p.terms.Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
+			if p.terms.points += len(c.Points); p.terms.points >= maxTermsPoints {
+				n.flushTerms(p)
+			}
+		}
+	}
+}
+
+func (n *Node) flushTerms(p *peer) {
+	if m := p.terms.Terms; len(m.Shards) > 0 {
+		p.terms = outgoingTerms{}
+		n.env.Send(p.id, &m)
+	}
+}
+
+// onTerms keeps what a shard's primary sends. Nothing is served from it until the
+// read path has checked it (R15).
+func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
+	for i := range m.Shards {
+		t := &m.Shards[i]
+		if s := n.shards[t.Shard]; s != nil && s.ready() && s.State().Primary == from {
+			s.prover.Receive((*commitment.Copy)(&t.Copy))
+			if n.rounds.Closing() {
+				n.readers.anticipate(s)
+			}
+		}
+	}
+}

@@ -1,0 +1,90 @@
+// Package line makes requests take turns, at a pace that can be set.
+package line
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// MaxWait is how long a request waits for a turn before it is refused.
+	MaxWait = time.Second
+	// minRest is the least that a paced request sleeps. Shorter rests add up until then.
+	minRest = time.Millisecond
+)
+
+// ErrBusy means that no turn came within MaxWait.
+var ErrBusy = errors.New("too many reads are waiting for a turn")
+
+// A Line gives out turns in the order of arrival.
+type Line struct {
+	free chan time.Time // for each turn that nobody has, when it may next begin
+	rest atomic.Int64   // the time that each read adds to that
+}
+
+// New returns a Line in which so many turns can be under way.
+func New(turns int) *Line {
+	l := &Line{free: make(chan time.Time, turns)}
+	for range turns {
+		l.free <- time.Time{}
+	}
+	return l
+}
+
+// Pace lets about perSecond reads a second through the line, or with zero any number.
+func (l *Line) Pace(perSecond float64) {
+	var rest float64
+	if perSecond > 0 {
+		rest = float64(cap(l.free)) * float64(time.Second) / perSecond
+	}
+	l.rest.Store(int64(rest))
+}
+
+// A Turn is a request's right to work. The zero Turn is in no line.
+type Turn struct {
+	Reads int // how many the request makes, for a line's pace
+
+	line *Line
+	due  time.Time // zero unless the line is paced
+}
+
+// Enter gives up t's place in any other line, and waits for one in l.
+func (t *Turn) Enter(l *Line) error {
+	if t.line == l {
+		return nil
+	}
+	t.Leave()
+	select {
+	case t.due = <-l.free:
+	default:
+		timeout := time.NewTimer(MaxWait)
+		defer timeout.Stop()
+		select {
+		case t.due = <-l.free:
+		case <-timeout.C:
+			return ErrBusy
+		}
+	}
+	if t.line = l; l.rest.Load() == 0 {
+		t.due = time.Time{}
+	} else if early := time.Until(t.due); early >= minRest {
+		time.Sleep(early)
+	} else if early < -minRest {
+		t.due = time.Now() // An idle line saves nothing up.
+	}
+	return nil
+}
+
+// Held reports whether t has a place in a line.
+func (t *Turn) Held() bool { return t.line != nil }
+
+// Leave ends the turn, if there is one.
+func (t *Turn) Leave() {
+	if l := t.line; l != nil {
+		if t.line = nil; !t.due.IsZero() {
+			t.due = t.due.Add(min(time.Duration(l.rest.Load())*time.Duration(max(1, t.Reads)), MaxWait/4))
+		}
+		l.free <- t.due
+	}
+}
