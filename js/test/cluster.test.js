@@ -44,7 +44,7 @@ test("records and absences, through one seed", async () => {
 });
 
 test("required witnesses, through a relay", async (t) => {
-  const [witness, stranger] = await Promise.all([serveWitness("witness.example"), serveWitness("stranger.example")]);
+  const [witness, stranger] = await Promise.all([serveWitness("witness.example", 1500), serveWitness("stranger.example")]);
   t.after(witness.close);
   stranger.close();
   const relays = [await cluster.startRelay(witness.key, witness.url)];
