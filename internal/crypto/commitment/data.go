@@ -72,6 +72,8 @@ func diffWithin(from, to Vector, lo, hi int) difference {
 type keyedDifference struct {
 	difference
 	bases, keys []Point
+	slice       *Slice
+	combBudget  *Budget // pays for the combs that are missing; nil to make none
 }
 
 // key returns each slot's W of a level, counted from 1, or its tag for 0.
@@ -81,7 +83,7 @@ func (d *keyedDifference) key(level int) []Point { return d.keys[level*len(d.slo
 func (d *keyedDifference) lastKey() []Point { return d.keys[len(d.keys)-len(d.slots):] }
 
 func (b *sumSet) keyed(s *Slice, d difference) (k keyedDifference, err error) {
-	k.difference = d
+	k.difference, k.slice = d, s
 	if k.bases, err = b.columns(s, Bases, d.slots); err == nil {
 		k.keys, err = b.columns(s, Keys, d.slots)
 	}

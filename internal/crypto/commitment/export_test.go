@@ -33,6 +33,13 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		add(v.upper)
 	}
 	for i := range p.slice.chunks {
+		if combs := p.slice.combs.chunks[i].Load(); combs != nil {
+			for j := range *combs {
+				if comb := (*combs)[j].Load(); comb != nil {
+					add(comb[:])
+				}
+			}
+		}
 		for part := range Parts {
 			if chunk := p.slice.chunks[i][part].Load(); chunk != nil {
 				add(*chunk)
@@ -92,3 +99,6 @@ func (p *Prover) Held() (live, thin []uint64) {
 
 // Unload makes s load its keys again.
 func (s *Slice) Unload() { s.unload() }
+
+// CombBytes returns how much of the budget combs take.
+func (b *Budget) CombBytes() int64 { return b.combBytes.Load() }

@@ -109,10 +109,10 @@ func addsUp(points []Point, total *Point) bool {
 
 // moveLeaf arranges for the slots of d from lo up to hi to move their leaf.
 func (b *sumSet) moveLeaf(leaf []Point, d *keyedDifference, lo, hi int) {
-	t, keys := split(leaf), d.lastKey()
+	t, last := split(leaf), len(d.slice.checker.lower)
 	for i := lo; i < hi; i++ {
 		digit := int(d.slots[i]) % len(t.u)
-		b.move(&t.u[digit], d.bases[i:i+1], d.deltas[i:i+1])
-		b.move(&t.p[digit], keys[i:i+1], d.deltas[i:i+1])
+		b.moveLower(&t.u[digit], d, baseColumn, i, i+1)
+		b.moveLower(&t.p[digit], d, last, i, i+1)
 	}
 }

@@ -31,6 +31,7 @@ const (
 type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
+	combBytes  atomic.Int64 // the part of usedBytes that is combs
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -112,6 +113,7 @@ func Prepare(jobs []Job) ([]Report, error) {
 	for i, j := range jobs {
 		from := j.Prover.nearest(j.Seq)
 		steps[i] = &versionUpdate{slice: j.Prover.slice, from: from, seq: j.Seq, values: j.Values, report: !j.ForReads, adopt: j.Prover.toAdopt(from)}
+		steps[i].combBudget = j.Prover.budget
 	}
 	if err := advance(steps); err != nil {
 		return nil, err
@@ -161,6 +163,7 @@ func (p *Prover) Forget(before uint64) {
 
 // Close gives the Prover's memory back to the budget. Later calls work, but cache nothing.
 func (p *Prover) Close() {
+	p.slice.DropCombs()
 	p.change(func(all []entry) []entry {
 		p.closed = true
 		return all

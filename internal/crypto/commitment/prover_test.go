@@ -416,3 +416,31 @@ func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 		}
 	}
 }
+
+func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
+	const used, limitBytes, batchBytes = 64, 32 << 10, 8 << 10
+	setup, random := committest.New(t, testShape), newRandom(9)
+	slice, err := setup.Folder.Slice(testShard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	budget := commitment.NewBudget(limitBytes)
+	p, values := commitment.NewProver(slice, budget), filled(random, used)
+	if prepare(t, p, 1, values); budget.CombBytes() != 0 || p.ReadAll() != nil {
+		t.Errorf("a cold start made %d bytes of combs", budget.CombBytes())
+	}
+	for seq := uint64(2); seq < 40; seq++ {
+		values = dirtied(random, values, 3, used)
+		s := state{seq, values, prepare(t, p, seq, values)}
+		if p.Sealed(seq); s.Data != recompute(setup.Params, testShard, values) {
+			t.Fatalf("batch %d has the wrong data", seq)
+		}
+		checkOpen(t, setup, p, testShard, seq, values, s.Report, uint32(random.Uint64()%used))
+	}
+	if got := budget.CombBytes(); got < limitBytes/2 || got > limitBytes/2+batchBytes {
+		t.Errorf("combs take %d bytes of %d", got, limitBytes)
+	}
+	if p.Close(); budget.UsedBytes() != 0 {
+		t.Errorf("%d bytes are left after Close", budget.UsedBytes())
+	}
+}

@@ -3,6 +3,8 @@ package commitment
 import (
 	"sync"
 	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 )
 
 // ChunkSlots is how many slots' keys are loaded together.
@@ -28,13 +30,16 @@ type Slice struct {
 
 	loading sync.Mutex
 	chunks  [][Parts]atomic.Pointer[[]Point]
+	combs   combCache
 }
 
 // NewSlice returns a shard's slice. load must return only points that it has
 // checked against the registry's manifest.
 func NewSlice(checker *Checker, shard uint32, load func(chunk int, part Part) ([]Point, error)) *Slice {
 	chunks := make([][Parts]atomic.Pointer[[]Point], ceilDiv(checker.slots(), ChunkSlots))
-	return &Slice{checker: checker, shard: shard, load: load, chunks: chunks}
+	s := &Slice{checker: checker, shard: shard, load: load, chunks: chunks}
+	s.combs.chunks = make([]atomic.Pointer[[]atomic.Pointer[curve.Comb]], len(chunks))
+	return s
 }
 
 // Shard returns the number of the shard that s belongs to.
@@ -59,6 +64,7 @@ func (s *Slice) chunk(i int, part Part) ([]Point, error) {
 
 // unload forgets what was loaded, because memory may have damaged it.
 func (s *Slice) unload() {
+	s.DropCombs()
 	for i := range s.chunks {
 		for part := range Parts {
 			s.chunks[i][part].Store(nil)

@@ -15,6 +15,7 @@ type sumSet struct {
 	sumsTo   []*Point
 	smalls   []curve.SmallSum
 	smallsTo []*Point
+	combed   combSums
 	arena    []Point // what room has given out
 	ones     []int64
 	out      []Point
@@ -66,8 +67,9 @@ func (b *sumSet) room(n int) []Point {
 
 // run computes what was arranged, and leaves b empty.
 func (b *sumSet) run() {
-	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls)))
+	b.out = slices.Grow(b.out[:0], max(len(b.sums), len(b.smalls), len(b.combed.sums)))
 	out := b.out[:cap(b.out)]
+	b.combed.run(out)
 	if len(b.sums) > 0 {
 		curve.Sums(out[:len(b.sums)], b.sums)
 		for i, to := range b.sumsTo {
@@ -80,13 +82,14 @@ func (b *sumSet) run() {
 			*to = out[i]
 		}
 	}
-	// A pooled set must not keep old versions alive.
-	clear(b.sums)
-	clear(b.sumsTo)
-	clear(b.smalls)
-	clear(b.smallsTo)
 	b.arena = b.arena[:0]
-	b.sums, b.sumsTo, b.smalls, b.smallsTo = b.sums[:0], b.sumsTo[:0], b.smalls[:0], b.smallsTo[:0]
+	b.sums, b.sumsTo, b.smalls, b.smallsTo = emptied(b.sums), emptied(b.sumsTo), emptied(b.smalls), emptied(b.smallsTo)
+}
+
+// emptied clears s, since a pooled set must not keep old versions alive.
+func emptied[T any](s []T) []T {
+	clear(s)
+	return s[:0]
 }
 
 // onCurve reports whether all points lie on the curve. A point with a flipped

@@ -15,6 +15,8 @@ type versionUpdate struct {
 	report bool        // the report's terms are needed
 	adopt  []*madeLeaf // leaves for bare families, which are checked as if they had moved
 	bare   bool        // no leaves are kept
+	// combBudget, unless nil, pays for combs of the slots that have changed since from.
+	combBudget *Budget
 
 	to *version
 	// The terms that moved are those of these slots, and those above these
@@ -79,6 +81,9 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 	dirty, err := b.keyed(s.slice, diff(from.live.values, s.values))
 	if err != nil {
 		return err
+	}
+	if s.from != nil {
+		dirty.combBudget = s.combBudget
 	}
 	span := from.span
 	if n := len(dirty.slots); n > 0 {
@@ -172,16 +177,16 @@ func (s *versionUpdate) moveUpper(b *sumSet, d *keyedDifference) {
 		if !c.hasSiblings(depth, s.to.span) {
 			continue
 		}
-		under, keys, ps := c.under(depth), d.key(len(c.top)+depth), s.to.level(c, depth).p
+		under, ps := c.under(depth), s.to.level(c, depth).p
 		for lo, hi := range runs(d.slots, under) {
-			b.move(&ps[int(d.slots[lo])/under], keys[lo:hi], d.deltas[lo:hi])
+			b.moveLower(&ps[int(d.slots[lo])/under], d, depth, lo, hi)
 		}
 	}
 	radix, us := c.familySlots(), s.to.level(c, last).u
 	for lo, hi := range runs(d.slots, radix) {
 		family := int(d.slots[lo]) / radix
 		if s.to.live.leaves[family] == nil {
-			b.move(&us[family], d.bases[lo:hi], d.deltas[lo:hi])
+			b.moveLower(&us[family], d, baseColumn, lo, hi)
 			for i := lo; i < hi; i++ {
 				s.bareKeys = append(s.bareKeys, slotKey{int(d.slots[i]) % radix, d.bases[i], d.lastKey()[i]})
 			}

@@ -82,6 +82,13 @@ func (a *arena) addPairs() {
 	}
 }
 
+// rotateLast appends the last count points of the pool times ω, and then times ω².
+func (a *arena) rotateLast(count int) {
+	end := len(a.pool)
+	a.pool = resized(a.pool, end+2*count)
+	a.kernel.rotate(a.pool[end:end+count], a.pool[end+count:], a.pool[end-count:end])
+}
+
 // collapse halves the lists from index first on, round after round, for as
 // long as a round has minPairs additions to share its inversion. With 1, every
 // list ends with at most one member.

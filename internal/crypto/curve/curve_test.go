@@ -110,6 +110,24 @@ func (s *source) checkSums(t *testing.T, w *workspace, sums []Sum) {
 	got = slices.Repeat(got, len(sums)) // Stale outputs must be overwritten.
 	w.sums(got, sums)
 	s.check(t, got, sums)
+
+	// Combs must give the same for the sums that are short enough to be quick.
+	var short []Sum
+	var combed []CombSum
+	for _, sum := range sums {
+		if len(sum.Points) > 8 {
+			continue
+		}
+		combs := make([]*Comb, len(sum.Points))
+		for i, p := range sum.Points {
+			combs[i] = &Comb{p}
+		}
+		w.fillCombs(combs)
+		short, combed = append(short, sum), append(combed, CombSum{sum.Start, combs, sum.Scalars})
+	}
+	got = slices.Repeat(s.points(1), len(short))
+	w.combSums(got, combed)
+	s.check(t, got, short)
 }
 
 // edgeScalars lie around zero, the powers of two, the cube roots of one and

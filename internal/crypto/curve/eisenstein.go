@@ -110,17 +110,16 @@ func (b *evaluation) buildTables() (byResidue [64]ref) {
 	find := func(m multiple) ref { return rows[m.orbit][m.rotation] | m.sign }
 
 	orbit := 0
-	rotateLast := func(orbits int) {
+	addRows := func(orbits int) {
 		count, end := orbits*terms, len(b.pool)
-		b.pool = resized(b.pool, end+2*count)
-		b.kernel.rotate(b.pool[end:end+count], b.pool[end+count:], b.pool[end-count:end])
+		b.rotateLast(count)
 		for i := range orbits {
 			at := end - count + i*terms
 			rows[orbit] = [3]ref{refTo(at), refTo(at + count), refTo(at + 2*count)}
 			orbit++
 		}
 	}
-	rotateLast(1)
+	addRows(1)
 	for _, round := range plan.rounds {
 		b.pairs = resized(b.pairs, len(round)*terms)
 		for i, step := range round {
@@ -130,7 +129,7 @@ func (b *evaluation) buildTables() (byResidue [64]ref) {
 			}
 		}
 		b.addPairs()
-		rotateLast(len(round))
+		addRows(len(round))
 	}
 	for residue, m := range plan.multiples {
 		byResidue[residue] = find(m)
@@ -157,7 +156,7 @@ func spreadEisenstein(b *evaluation) {
 	}
 	for i := range b.jobs {
 		j := &b.jobs[i]
-		lists, remainders := b.openJob(j, maxDigits), b.remainders[j.from:j.to]
+		lists, remainders := b.openJob(j, maxDigits, 1), b.remainders[j.from:j.to]
 		for position := range lists {
 			if position%pieceDigits == 0 {
 				for term := range remainders {
@@ -169,7 +168,8 @@ func spreadEisenstein(b *evaluation) {
 			taken, more := takeDigits(b.refs[l.start+l.length:], remainders, &table)
 			l.length += taken
 			if !more && position >= maxDigits-pieceDigits {
-				j.listCount, b.lists = position+1, b.lists[:j.firstList+position+1]
+				j.listCount = position + 1
+				b.trimJob(j)
 				break
 			}
 		}

@@ -49,6 +49,11 @@ func (b *evaluation) add(index int, start *Point, points []Point, weights []weig
 			b.pool, b.weights = append(b.pool, points[i]), append(b.weights, weights[i])
 		}
 	}
+	b.addJob(index, start, from, weightBits)
+}
+
+// addJob makes a job of the terms from the given one on.
+func (b *evaluation) addJob(index int, start *Point, from, weightBits int) {
 	b.jobs = append(b.jobs, job{index: index, start: *start, from: from, to: len(b.weights), weightBits: weightBits})
 	b.additions += (len(b.weights) - from + 1) * b.recoding.additions(weightBits)
 }
@@ -58,14 +63,22 @@ func (b *evaluation) full() bool {
 	return b.additions >= batchAdditions && len(b.jobs)%b.kernel.width() == 0
 }
 
-// openJob gives j count lists, and puts its start in the first.
-func (b *evaluation) openJob(j *job, count int) []list {
+// openJob gives j count lists with room for so many members of each term, and puts
+// its start in the first.
+func (b *evaluation) openJob(j *job, count, perTerm int) []list {
 	j.firstList, j.listCount = len(b.lists), count
-	lists := b.open(count, j.to-j.from+1)
+	lists := b.open(count, (j.to-j.from)*perTerm+1)
 	if !j.start.X.IsZero() {
 		b.push(&lists[0], b.put(&j.start))
 	}
 	return lists
+}
+
+// trimJob gives back the lists beyond j.listCount of the job that was opened last.
+func (b *evaluation) trimJob(j *job) {
+	if end := j.firstList + j.listCount; end < len(b.lists) {
+		b.refs, b.lists = b.refs[:b.lists[end].start], b.lists[:end]
+	}
 }
 
 func (a *arena) listsOf(j *job) []list { return a.lists[j.firstList : j.firstList+j.listCount] }
@@ -107,7 +120,7 @@ var binaryRecoding = recoding{
 func spreadBinary(b *evaluation) {
 	for i := range b.jobs {
 		j := &b.jobs[i]
-		lists := b.openJob(j, j.weightBits+1)
+		lists := b.openJob(j, j.weightBits+1, 1)
 		for term := j.from; term < j.to; term++ {
 			w := &b.weights[term]
 			point := refTo(1+term) | w.sign

@@ -18,6 +18,14 @@ func (x wrapped) minus(y wrapped) wrapped {
 	return wrapped{lo, x.hi - y.hi - borrow}
 }
 
+func wrap(x int64) wrapped { return wrapped{uint64(x), uint64(x >> 63)} }
+
+// halved returns x, read as signed, divided by 2^times for times below 64.
+func (x wrapped) halved(times int) wrapped {
+	times &= 63
+	return wrapped{x.lo>>times | x.hi<<1<<(63-times), uint64(int64(x.hi) >> times)}
+}
+
 // pieces returns x, read as signed, in base 2^45 with a signed last digit.
 func (x wrapped) pieces() (low, middle, high int64) {
 	const mask = 1<<pieceBits - 1

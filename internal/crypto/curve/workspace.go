@@ -8,6 +8,7 @@ type workspace struct {
 	weights []weight
 	binary  evaluation // Sums with short or sparse weights.
 	tabled  evaluation // Sums with few terms and long weights.
+	combed  evaluation // Sums of combs.
 	buckets buckets
 	mapper  mapper
 	divider divider
@@ -24,6 +25,7 @@ func newWorkspace(k kernel) *workspace {
 	return &workspace{
 		binary:  evaluation{arena: newArena(k), recoding: &binaryRecoding},
 		tabled:  evaluation{arena: newArena(k), recoding: &eisensteinRecoding},
+		combed:  evaluation{arena: newArena(k), recoding: &combRecoding},
 		buckets: buckets{arena: newArena(k)},
 		mapper:  mapper{arena: newArena(k)},
 	}
