@@ -12,7 +12,7 @@ v0.1.0 had run only on bare machines with fixed addresses. Going through what ho
 | A machine gets another address | There was no way to say so | `readdress` |
 
 **GOMAXPROCS.** Leaving it wholly to the runtime would be simpler. But without a limit a node runs a few more threads than
-it computes on, so that the kernel and not Go's scheduler puts a read ahead of curve work ([read-path.md](read-path.md)).
+it computes on, so that the kernel and not Go's scheduler puts a read ahead of curve work ([speed.md](speed.md)).
 That stays. Under a limit the spare threads would get the whole process throttled, so they go. This is reasoned and not measured,
 and a limit that is first imposed after the start is not followed.
 

@@ -1,5 +1,7 @@
 // The cluster as this page's own node describes it. None of it is proven.
 
+import { RefusedError } from "../src/index.js";
+
 const TIMEOUT_MS = 20_000;
 const QUORUM = 2;
 const REPLICAS = 3;
@@ -55,8 +57,9 @@ export type Snapshot = Status & { shards: Shard[] };
 export async function getJSON<T>(path: string): Promise<T> {
   const response = await fetch(NODE_URL + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const body: unknown = await response.json();
-  if (!response.ok) throw new Error((body as { message: string }).message);
-  return body as T;
+  if (response.ok) return body as T;
+  const { error, message } = body as { error: string; message: string };
+  throw new RefusedError(error, message, []);
 }
 
 function healthOf({ healthy, led }: ShardStatus): Health {
@@ -69,9 +72,12 @@ export class Cluster {
   private readonly routes = new Map<number, Route>();
   private version = 0;
 
+  /** The node refuses with wrong_registry once it serves another registry than the one with this fingerprint. */
+  constructor(private readonly fingerprint: string) {}
+
   async snapshot(): Promise<Snapshot> {
-    const status = await getJSON<Status>("v1/status?detail=1");
-    const map = await getJSON<{ version: number; routes: Route[] }>(`v1/map?since=${this.version}`);
+    const status = await getJSON<Status>(`v1/status?detail=1&registry=${this.fingerprint}`);
+    const map = await getJSON<{ version: number; routes: Route[] }>(`v1/map?since=${this.version}&registry=${this.fingerprint}`);
     for (const route of map.routes) this.routes.set(route.shard, route);
     this.version = map.version;
     const shards = (status.detail ?? []).flatMap((shard) => {

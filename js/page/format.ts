@@ -1,6 +1,4 @@
-import { toHex } from "../src/index.js";
-
-const MAX_SHOWN_CHARS = 4000;
+import { fromHex } from "../src/index.js";
 
 export const count = (n: number) => n.toLocaleString("en");
 export const shortCount = (n: number) => n.toLocaleString("en", { notation: "compact" });
@@ -24,12 +22,26 @@ export function ago(timeMs: number): string {
   return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min ago` : `${(seconds / 3600).toFixed(0)} h ago`;
 }
 
-/** Shows bytes as text if that hides nothing, and otherwise as hex. `remark` says which, and whether they were cut. */
-export function readable(bytes: Uint8Array): { text: string; remark: string } {
-  const decoded = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  // U+FFFD stands for bytes that are not UTF-8. Format characters are invisible, and can reorder their neighbours.
-  const inHex = /[\p{Cf}\uFFFD]|[^\P{Cc}\t\n]/u.test(decoded);
-  const text = inHex ? toHex(bytes) : decoded;
-  const remarks = [plural(bytes.length, "byte"), inHex && "in hex", text.length > MAX_SHOWN_CHARS && "cut short"];
-  return { text: text.slice(0, MAX_SHOWN_CHARS), remark: remarks.filter(Boolean).join(", ") };
+/** Characters that show as nothing or as a plain space, or that can reorder their neighbours. */
+const INVISIBLE = /((?![\t\n ])[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}\u2800\uFFFC])/u;
+
+/** Splits UTF-8 into visible text, at even indexes, and single invisible characters. Other bytes give undefined. */
+export function textParts(bytes: Uint8Array): string[] | undefined {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes).split(INVISIBLE);
+  } catch {
+    return undefined;
+  }
 }
+
+/** Names a character, as in "U+200D". */
+export const codePoint = (character: string) => `U+${(character.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(4, "0")}`;
+
+/** Reads a whole number as `count` writes it, or without separators. */
+export function parseCount(text: string): number {
+  if (!/^(\d+|\d{1,3}([, ]\d{3})+)$/.test(text)) throw new RangeError(`"${text}" is not an epoch, such as 1003 or 1,003`);
+  return Number(text.replace(/\D/g, ""));
+}
+
+/** Reads hex in either case, with or without 0x and spaces. */
+export const parseHex = (text: string) => fromHex(text.replace(/\s/g, "").toLowerCase().replace(/^0x/, ""));

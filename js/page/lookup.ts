@@ -1,17 +1,34 @@
 // The box that proves a key's record or absence.
 
-import { type Client, fromHex, type KeyAnswer, type Proven, toHex } from "../src/index.js";
+import { type Client, type KeyAnswer, type Proven, toHex } from "../src/index.js";
 import { byId, element, show } from "./dom.js";
-import { ago, clockTime, count, messageOf, readable } from "./format.js";
+import { ago, clockTime, codePoint, count, messageOf, parseCount, parseHex, plural, textParts } from "./format.js";
 
+/** Beyond this many invisible characters, bytes are taken to be binary. */
+const MAX_MARKS = 20_000;
+
+/** Shows UTF-8 as text, with a mark for each invisible character, and other bytes in hex. */
 function bytesField(bytes: Uint8Array): Node[] {
-  const { text, remark } = readable(bytes);
-  return [element("code", "", text), element("span", "note", remark)];
+  const parts = textParts(bytes);
+  const size = plural(bytes.length, "byte");
+  if (!parts || parts.length > 2 * MAX_MARKS) return [element("code", "", toHex(bytes)), element("span", "note", `${size}, in hex`)];
+  const marked = parts.map((part, i) => (i % 2 === 0 ? part : element("mark", "", codePoint(part))));
+  return [element("code", "", ...marked), element("span", "note", size)];
 }
 
-function present(answer: KeyAnswer & Proven, receiptURL: string): Node[] {
+/** The files that the last answer offers, which stay in memory until they are revoked. */
+const offered: string[] = [];
+
+function saveLink(text: string, name: string, bytes: Uint8Array): Node {
+  const href = URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
+  offered.push(href);
+  return Object.assign(element("a", "", text), { href, download: name });
+}
+
+function present(answer: KeyAnswer & Proven): Node[] {
+  for (const url of offered.splice(0)) URL.revokeObjectURL(url);
   const { epoch, root, timeMs } = answer.header;
-  const save = Object.assign(element("a", "", "Save the receipt"), { href: receiptURL, download: `epoch-${epoch}.receipt` });
+  const save = saveLink("Save the receipt", `epoch-${epoch}.receipt`, answer.receipt());
   const field = (name: string, ...contents: (Node | string)[]) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
   return [
     element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
@@ -19,7 +36,7 @@ function present(answer: KeyAnswer & Proven, receiptURL: string): Node[] {
       "dl",
       "",
       ...field("Key", ...bytesField(answer.key)),
-      ...(answer.present ? field("Value", ...bytesField(answer.value)) : []),
+      ...(answer.present ? field("Value", ...bytesField(answer.value), " ", saveLink("Save the value", "value", answer.value)) : []),
       ...field("Epoch", `${count(epoch)}, sealed at ${clockTime(timeMs)}, ${ago(timeMs)} when checked`),
       ...field("Root", element("code", "", toHex(root))),
       ...field("Proof", `${count(answer.proofBytes)} bytes. `, save),
@@ -31,17 +48,14 @@ function present(answer: KeyAnswer & Proven, receiptURL: string): Node[] {
 export function enableLookup(client: Client, onKey: (key: Uint8Array) => void): void {
   const input = (id: string) => byId(id, HTMLInputElement);
   let running = new AbortController();
-  let receiptURL = "";
 
   const lookUp = async (signal: AbortSignal) => {
     show("result", element("p", "badge", "Checking"));
     try {
-      const [key, epoch] = [input("key").value, input("at-epoch").value];
-      const answer = await client.get(input("hex").checked ? fromHex(key) : key, { epoch: epoch ? Number(epoch) : undefined, signal });
+      const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
+      const answer = await client.get(input("hex").checked ? parseHex(key) : key, { epoch: epoch ? parseCount(epoch) : undefined, signal });
       signal.throwIfAborted();
-      URL.revokeObjectURL(receiptURL);
-      receiptURL = URL.createObjectURL(new Blob([answer.receipt().slice()], { type: "application/octet-stream" }));
-      show("result", ...present(answer, receiptURL));
+      show("result", ...present(answer));
       onKey(answer.key);
     } catch (error) {
       if (!signal.aborted) show("result", element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));

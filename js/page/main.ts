@@ -1,34 +1,47 @@
 // A node's status page. Its markup and style are in internal/app/webui/static.
 
-import { Client } from "../src/index.js";
+import { Client, RefusedError } from "../src/index.js";
 import { Cluster, getJSON, NODE_URL } from "./cluster.js";
 import { byId, pause, show } from "./dom.js";
 import { messageOf } from "./format.js";
 import { enableLookup } from "./lookup.js";
-import { followRoots } from "./roots.js";
+import { followRoots, stuckRootAgeMs } from "./roots.js";
 import { ShardMap } from "./shardmap.js";
-import { showSummary, showVerdict } from "./summary.js";
+import { showNoSummary, showSummary, showVerdict } from "./summary.js";
 
 const POLL_MS = 2000;
 
 const map = new ShardMap();
 
-async function followCluster(): Promise<never> {
-  const cluster = new Cluster();
+/** Keeps the summary and the map up to date. It returns if the node comes to serve another registry. */
+async function followCluster(fingerprint: string): Promise<void> {
+  const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
-  for (let shards = 0; ; ) {
+  const outdate = (problem: string) => {
+    showNoSummary(problem, stuckRootAgeMs());
+    main.classList.add("outdated");
+  };
+  // A report takes about 100 bytes a shard, so a millisecond for each holds a page to 100 kB a second.
+  for (let pollMs = POLL_MS; ; ) {
+    // A frozen node keeps its connections open, so a request may hang for long before it fails.
+    const overdue = setInterval(outdate, pollMs, "the node is not answering");
     try {
       const snapshot = await cluster.snapshot();
       showSummary(snapshot);
       map.update(snapshot);
       main.classList.remove("outdated");
-      shards = snapshot.shards.length;
+      pollMs = Math.max(POLL_MS, snapshot.shards.length);
     } catch (error) {
-      showVerdict("bad", `No report of the cluster's health: ${messageOf(error)}`);
-      main.classList.add("outdated");
+      if (error instanceof RefusedError && error.code === "wrong_registry") {
+        showVerdict("bad", "This node now serves another registry. Reload the page to see that one");
+        main.hidden = true;
+        return;
+      }
+      outdate(messageOf(error));
+    } finally {
+      clearInterval(overdue);
     }
-    // A report takes about 100 bytes a shard, so a millisecond for each holds a page to 100 kB a second.
-    await pause(Math.max(POLL_MS, shards));
+    await pause(pollMs);
   }
 }
 
@@ -39,14 +52,14 @@ async function connect(): Promise<Client> {
       // A stalled registry is what an operator most needs to see, so old roots are shown with their age.
       return await Client.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
     } catch (error) {
-      show("fingerprint", `Not loaded: ${messageOf(error)}`);
+      showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS);
     }
   }
 }
 
-void followCluster();
 const client = await connect();
+void followCluster(client.verifier.fingerprint);
 show("fingerprint", client.verifier.fingerprint.replace(/.{4}(?=.)/g, "$& "));
 enableLookup(client, (key) => {
   map.pointAt(key);

@@ -18,6 +18,12 @@ function notSealedYet(error: unknown): boolean {
   return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError && f.error.code === "future_epoch");
 }
 
+/** When the newest root was sealed, while the node answers that it has no later one. */
+let stuckAtMs: number | undefined;
+
+/** Returns the age of the newest root if the node is up and has no later one, and otherwise 0. */
+export const stuckRootAgeMs = () => (stuckAtMs === undefined ? 0 : Date.now() - stuckAtMs);
+
 /** Shows each new root once it is checked. It returns only if the log forks. */
 export async function followRoots(client: Client): Promise<void> {
   const problem = byId("roots-problem", HTMLElement);
@@ -34,10 +40,13 @@ export async function followRoots(client: Client): Promise<void> {
       show("roots", ...headers.map(row));
       showAge();
       problem.hidden = true;
+      stuckAtMs = undefined;
       await pause(POLL_MS);
     } catch (error) {
       problem.textContent = messageOf(error);
       problem.hidden = notSealedYet(error);
+      const refused = error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError);
+      stuckAtMs = refused ? headers[0]?.timeMs : undefined;
       if (error instanceof ForkError) return;
       await pause(RETRY_MS);
     }

@@ -2,8 +2,8 @@
 
 import { fromHex, toHex } from "../src/index.js";
 import type { Shard, Snapshot } from "./cluster.js";
-import { byId, show } from "./dom.js";
-import { count, plural, readable, shortCount, size } from "./format.js";
+import { byId, element, show } from "./dom.js";
+import { count, plural, shortCount, size, textParts } from "./format.js";
 
 const TARGET_HEIGHT_PX = 300;
 const MIN_CELL_PX = 3;
@@ -11,6 +11,7 @@ const MAX_CELL_HEIGHT_PX = 76;
 /** Cells at least this wide are labelled. */
 const LABEL_PX = 56;
 const MAX_BOUND_CHARS = 48;
+const MAX_DOWN_SHOWN = 20;
 
 type Measure = "writes" | "reads" | "records";
 
@@ -27,8 +28,8 @@ function layout(shards: number, widthPx: number) {
 
 function bound(hex: string, open: string): string {
   if (hex === "") return open;
-  const { text } = readable(fromHex(hex));
-  const shown = text === hex ? `0x${hex}` : JSON.stringify(text);
+  const parts = textParts(fromHex(hex));
+  const shown = parts?.length === 1 ? JSON.stringify(parts[0]) : `0x${hex}`;
   return shown.length > MAX_BOUND_CHARS ? `${shown.slice(0, MAX_BOUND_CHARS)}…` : shown;
 }
 
@@ -86,6 +87,11 @@ export class ShardMap {
     for (const health of ["good", "warn", "bad"]) {
       show(`count-${health}`, count(snapshot.shards.filter((shard) => shard.health === health).length));
     }
+    const down = snapshot.shards.filter((shard) => shard.health === "bad" || !shard.led);
+    const lines = down.slice(0, MAX_DOWN_SHOWN).map((shard) => describe(shard, snapshot));
+    if (down.length > MAX_DOWN_SHOWN) lines.push(`and ${count(down.length - MAX_DOWN_SHOWN)} more`);
+    show("down-list", ...lines.map((line) => element("li", "", line)));
+    byId("down", HTMLElement).hidden = down.length === 0;
     this.draw();
   }
 

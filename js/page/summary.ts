@@ -14,10 +14,17 @@ export function showVerdict(health: Health, text: string): void {
   show("verdict", text);
 }
 
+const sealingStopped = (rootAgeMs: number) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1000)} s`;
+
+/** Says that there is no snapshot. Only a leading sealer gives one, so the cause may be that sealing has stopped. */
+export function showNoSummary(problem: string, stuckRootAgeMs: number): void {
+  showVerdict("bad", stuckRootAgeMs > LATE_ROOT_MS ? sealingStopped(stuckRootAgeMs) : `No report of the cluster's health: ${problem}`);
+}
+
 function verdictOf({ shards, nodes, sealers, root_age_ms }: Snapshot): [Health, string] {
   const inState = (health: Health) => shards.filter((shard) => shard.health === health).length;
   const down = [...nodes, ...sealers].filter((p) => !p.up).length;
-  if (root_age_ms > LATE_ROOT_MS) return ["bad", `No new root for ${Math.round(root_age_ms / 1000)} s`];
+  if (root_age_ms > LATE_ROOT_MS) return ["bad", sealingStopped(root_age_ms)];
   if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
   if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
   return down ? ["warn", `All shards healthy, ${count(down)} down`] : ["good", "All shards healthy"];

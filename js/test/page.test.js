@@ -17,6 +17,8 @@ test("the committed scripts are those that the source builds", () => {
 
 const MARKUP = `<img src=x onerror="document.title='owned'"><b>bold</b>`;
 
+const LONG = "0123456789 ".repeat(20_000) + "the end";
+
 describe("the status page", { skip: noBrowser }, () => {
   let cluster, browser, loaded;
 
@@ -26,6 +28,8 @@ describe("the status page", { skip: noBrowser }, () => {
       { key: "plain", value: "a value" },
       { key: MARKUP, value: MARKUP },
       { key: "reversed", value: "a\u202etxt.exe" },
+      { key: "unseen", value: "می\u200cخواهم\r\na\u3164\u00a0\ufe0f\u2028 \ufffd" },
+      { key: "long", value: LONG },
       { key_hex: "ff00", value_hex: "c328" },
     ]);
     // The page never reads from before its first root, so every lookup sees the records.
@@ -64,7 +68,7 @@ describe("the status page", { skip: noBrowser }, () => {
     assert.equal(root, (await cluster.command(["root", "--epoch", epoch])).root);
     assert.equal((await page.textContent("#fingerprint")).replaceAll(" ", ""), (await cluster.command(["status"])).key_fingerprint);
     await shows("#verdict", /^All shards healthy$/);
-    await shows("#records", /^4$/);
+    await shows("#records", /^6$/);
     await shows("#count-good", /^16$/);
   });
 
@@ -76,11 +80,12 @@ describe("the status page", { skip: noBrowser }, () => {
     assert.equal((await cluster.command(["verify", await download.path()])).value, "a value");
     assert.deepEqual(await lookUp("plai"), ["Absence proven"]);
 
-    await page.fill("#at-epoch", "99999999");
+    await page.fill("#at-epoch", "99,999,999");
     assert.match((await lookUp("plain")).join(), /^Nothing was proven,.*future_epoch/s);
     await page.fill("#at-epoch", `${loaded}`);
     await page.check("#hex");
     assert.deepEqual(await lookUp("ff00"), ["Record proven", "c328"]);
+    assert.deepEqual(await lookUp("0xFF00"), ["Record proven", "c328"]);
     assert.equal((await lookUp("not hex"))[0], "Nothing was proven");
   });
 
@@ -88,7 +93,37 @@ describe("the status page", { skip: noBrowser }, () => {
     const { page, lookUp } = await open(t);
     assert.deepEqual(await lookUp(MARKUP), ["Record proven", MARKUP]);
     assert.equal(await page.locator("#result :is(img, b)").count(), 0);
-    assert.deepEqual(await lookUp("reversed"), ["Record proven", Buffer.from("a\u202etxt.exe").toString("hex")]);
+    assert.deepEqual(await lookUp("reversed"), ["Record proven", "aU+202Etxt.exe"]);
+    assert.deepEqual(await page.locator("#result mark").allTextContents(), ["U+202E"]);
+    assert.deepEqual(await lookUp("unseen"), ["Record proven", "میU+200CخواهمU+000D\naU+3164U+00A0U+FE0FU+2028 \ufffd"]);
+  });
+
+  test("a long value can be read to its end, and saved", async (t) => {
+    const { page, lookUp } = await open(t);
+    assert.deepEqual(await lookUp("long"), ["Record proven", LONG]);
+    const [download] = await Promise.all([page.waitForEvent("download"), page.click("text=Save the value")]);
+    assert.equal(readFileSync(await download.path(), "utf8"), LONG);
+  });
+
+  test("says when its node freezes, stops sealing, or serves another registry", async (t) => {
+    let status = (route) => route.continue();
+    let root = status;
+    const { page, shows } = await open(t, { routes: { "/v1/status": (route) => status(route), "/v1/root": (route) => root(route) } });
+    await shows("#verdict", /healthy/);
+    const hanging = [];
+    status = (route) => hanging.push(route);
+    await shows("#verdict", /the node is not answering/);
+
+    const refuse = (error) => (route) => route.fulfill({ status: 503, json: { error, message: "refused", epoch: 1 } });
+    [status, root] = [refuse("unavailable"), refuse("future_epoch")];
+    await Promise.all(hanging.map(status));
+    await page.clock.setFixedTime(Date.now() + 60_000);
+    await shows("#verdict", /^Sealing has stopped/);
+
+    // The node itself judges the name, which is changed here as if the registry had been.
+    status = (route) => route.continue({ url: route.request().url().replace(/registry=\w+/, `registry=${"0".repeat(64)}`) });
+    await shows("#verdict", /another registry/);
+    assert.ok(await page.isHidden("#records"));
   });
 
   test("a forged answer is not shown", async (t) => {
@@ -114,6 +149,7 @@ describe("the status page", { skip: noBrowser }, () => {
     for (const width of [1280, 360]) {
       const { page, shows } = await open(t, { routes, viewport: { width, height: 800 } });
       await shows("#verdict", /^1 shard cannot take writes$/);
+      await shows("#down li", /^Shard 5000: 0x9c40 to 0x9c48 /);
       const red = await page.locator("#map").evaluate((canvas) => {
         const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
         const pixel = data.findIndex((level, i) => i % 4 === 0 && level > 200 && data[i + 2] < 100) / 4;

@@ -1,9 +1,10 @@
 // Code generated from js/page by `npm run page`. DO NOT EDIT.
 
 // page/main.ts
-import { Client } from "./shardroot.js";
+import { Client, RefusedError as RefusedError3 } from "./shardroot.js";
 
 // page/cluster.ts
+import { RefusedError } from "./shardroot.js";
 var TIMEOUT_MS = 2e4;
 var QUORUM = 2;
 var REPLICAS = 3;
@@ -11,19 +12,25 @@ var NODE_URL = new URL(".", location.href).href;
 async function getJSON(path) {
   const response = await fetch(NODE_URL + path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const body = await response.json();
-  if (!response.ok) throw new Error(body.message);
-  return body;
+  if (response.ok) return body;
+  const { error, message } = body;
+  throw new RefusedError(error, message, []);
 }
 function healthOf({ healthy, led }) {
   if (healthy < QUORUM) return "bad";
   return healthy < REPLICAS || !led ? "warn" : "good";
 }
 var Cluster = class {
+  /** The node refuses with wrong_registry once it serves another registry than the one with this fingerprint. */
+  constructor(fingerprint) {
+    this.fingerprint = fingerprint;
+  }
+  fingerprint;
   routes = /* @__PURE__ */ new Map();
   version = 0;
   async snapshot() {
-    const status = await getJSON("v1/status?detail=1");
-    const map2 = await getJSON(`v1/map?since=${this.version}`);
+    const status = await getJSON(`v1/status?detail=1&registry=${this.fingerprint}`);
+    const map2 = await getJSON(`v1/map?since=${this.version}&registry=${this.fingerprint}`);
     for (const route of map2.routes) this.routes.set(route.shard, route);
     this.version = map2.version;
     const shards = (status.detail ?? []).flatMap((shard) => {
@@ -59,8 +66,7 @@ async function pause(ms) {
 }
 
 // page/format.ts
-import { toHex } from "./shardroot.js";
-var MAX_SHOWN_CHARS = 4e3;
+import { fromHex } from "./shardroot.js";
 var count = (n) => n.toLocaleString("en");
 var shortCount = (n) => n.toLocaleString("en", { notation: "compact" });
 var clockTime = (timeMs) => new Date(timeMs).toLocaleTimeString("en-GB");
@@ -76,23 +82,41 @@ function ago(timeMs) {
   if (seconds < 120) return `${seconds.toFixed(0)} s ago`;
   return seconds < 7200 ? `${(seconds / 60).toFixed(0)} min ago` : `${(seconds / 3600).toFixed(0)} h ago`;
 }
-function readable(bytes) {
-  const decoded = new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
-  const inHex = /[\p{Cf}\uFFFD]|[^\P{Cc}\t\n]/u.test(decoded);
-  const text = inHex ? toHex(bytes) : decoded;
-  const remarks = [plural(bytes.length, "byte"), inHex && "in hex", text.length > MAX_SHOWN_CHARS && "cut short"];
-  return { text: text.slice(0, MAX_SHOWN_CHARS), remark: remarks.filter(Boolean).join(", ") };
+var INVISIBLE = /((?![\t\n ])[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}\u2800\uFFFC])/u;
+function textParts(bytes) {
+  try {
+    return new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes).split(INVISIBLE);
+  } catch {
+    return void 0;
+  }
 }
+var codePoint = (character) => `U+${(character.codePointAt(0) ?? 0).toString(16).toUpperCase().padStart(4, "0")}`;
+function parseCount(text) {
+  if (!/^(\d+|\d{1,3}([, ]\d{3})+)$/.test(text)) throw new RangeError(`"${text}" is not an epoch, such as 1003 or 1,003`);
+  return Number(text.replace(/\D/g, ""));
+}
+var parseHex = (text) => fromHex(text.replace(/\s/g, "").toLowerCase().replace(/^0x/, ""));
 
 // page/lookup.ts
-import { fromHex, toHex as toHex2 } from "./shardroot.js";
+import { toHex } from "./shardroot.js";
+var MAX_MARKS = 2e4;
 function bytesField(bytes) {
-  const { text, remark } = readable(bytes);
-  return [element("code", "", text), element("span", "note", remark)];
+  const parts = textParts(bytes);
+  const size2 = plural(bytes.length, "byte");
+  if (!parts || parts.length > 2 * MAX_MARKS) return [element("code", "", toHex(bytes)), element("span", "note", `${size2}, in hex`)];
+  const marked = parts.map((part, i) => i % 2 === 0 ? part : element("mark", "", codePoint(part)));
+  return [element("code", "", ...marked), element("span", "note", size2)];
 }
-function present(answer, receiptURL) {
+var offered = [];
+function saveLink(text, name, bytes) {
+  const href = URL.createObjectURL(new Blob([bytes.slice()], { type: "application/octet-stream" }));
+  offered.push(href);
+  return Object.assign(element("a", "", text), { href, download: name });
+}
+function present(answer) {
+  for (const url of offered.splice(0)) URL.revokeObjectURL(url);
   const { epoch, root, timeMs } = answer.header;
-  const save = Object.assign(element("a", "", "Save the receipt"), { href: receiptURL, download: `epoch-${epoch}.receipt` });
+  const save = saveLink("Save the receipt", `epoch-${epoch}.receipt`, answer.receipt());
   const field = (name, ...contents) => [element("dt", "", name), element("dd", name.toLowerCase(), ...contents)];
   return [
     element("p", "badge good", answer.present ? "Record proven" : "Absence proven"),
@@ -100,9 +124,9 @@ function present(answer, receiptURL) {
       "dl",
       "",
       ...field("Key", ...bytesField(answer.key)),
-      ...answer.present ? field("Value", ...bytesField(answer.value)) : [],
+      ...answer.present ? field("Value", ...bytesField(answer.value), " ", saveLink("Save the value", "value", answer.value)) : [],
       ...field("Epoch", `${count(epoch)}, sealed at ${clockTime(timeMs)}, ${ago(timeMs)} when checked`),
-      ...field("Root", element("code", "", toHex2(root))),
+      ...field("Root", element("code", "", toHex(root))),
       ...field("Proof", `${count(answer.proofBytes)} bytes. `, save)
     )
   ];
@@ -110,16 +134,13 @@ function present(answer, receiptURL) {
 function enableLookup(client2, onKey) {
   const input = (id) => byId(id, HTMLInputElement);
   let running = new AbortController();
-  let receiptURL = "";
   const lookUp = async (signal) => {
     show("result", element("p", "badge", "Checking"));
     try {
-      const [key, epoch] = [input("key").value, input("at-epoch").value];
-      const answer = await client2.get(input("hex").checked ? fromHex(key) : key, { epoch: epoch ? Number(epoch) : void 0, signal });
+      const [key, epoch] = [input("key").value, input("at-epoch").value.trim()];
+      const answer = await client2.get(input("hex").checked ? parseHex(key) : key, { epoch: epoch ? parseCount(epoch) : void 0, signal });
       signal.throwIfAborted();
-      URL.revokeObjectURL(receiptURL);
-      receiptURL = URL.createObjectURL(new Blob([answer.receipt().slice()], { type: "application/octet-stream" }));
-      show("result", ...present(answer, receiptURL));
+      show("result", ...present(answer));
       onKey(answer.key);
     } catch (error) {
       if (!signal.aborted) show("result", element("p", "badge bad", "Nothing was proven"), element("p", "problem", messageOf(error)));
@@ -135,17 +156,19 @@ function enableLookup(client2, onKey) {
 }
 
 // page/roots.ts
-import { ForkError, NoAnswerError, RefusedError, toHex as toHex3 } from "./shardroot.js";
+import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex2 } from "./shardroot.js";
 var ROOTS_SHOWN = 7;
 var POLL_MS = 250;
 var RETRY_MS = 2e3;
 function row({ epoch, root, timeMs }) {
-  const cells = [count(epoch), element("code", "", toHex3(root)), clockTime(timeMs)];
+  const cells = [count(epoch), element("code", "", toHex2(root)), clockTime(timeMs)];
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
 function notSealedYet(error) {
-  return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError && f.error.code === "future_epoch");
+  return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError2 && f.error.code === "future_epoch");
 }
+var stuckAtMs;
+var stuckRootAgeMs = () => stuckAtMs === void 0 ? 0 : Date.now() - stuckAtMs;
 async function followRoots(client2) {
   const problem = byId("roots-problem", HTMLElement);
   let headers = [];
@@ -161,10 +184,13 @@ async function followRoots(client2) {
       show("roots", ...headers.map(row));
       showAge();
       problem.hidden = true;
+      stuckAtMs = void 0;
       await pause(POLL_MS);
     } catch (error) {
       problem.textContent = messageOf(error);
       problem.hidden = notSealedYet(error);
+      const refused = error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError2);
+      stuckAtMs = refused ? headers[0]?.timeMs : void 0;
       if (error instanceof ForkError) return;
       await pause(RETRY_MS);
     }
@@ -172,12 +198,13 @@ async function followRoots(client2) {
 }
 
 // page/shardmap.ts
-import { fromHex as fromHex2, toHex as toHex4 } from "./shardroot.js";
+import { fromHex as fromHex2, toHex as toHex3 } from "./shardroot.js";
 var TARGET_HEIGHT_PX = 300;
 var MIN_CELL_PX = 3;
 var MAX_CELL_HEIGHT_PX = 76;
 var LABEL_PX = 56;
 var MAX_BOUND_CHARS = 48;
+var MAX_DOWN_SHOWN = 20;
 function layout(shards, widthPx) {
   const ideal = Math.max(Math.sqrt(shards * widthPx / TARGET_HEIGHT_PX), 1);
   const columns = 2 ** Math.min(Math.round(Math.log2(ideal)), Math.floor(Math.log2(widthPx / MIN_CELL_PX)));
@@ -189,8 +216,8 @@ function layout(shards, widthPx) {
 }
 function bound(hex, open) {
   if (hex === "") return open;
-  const { text } = readable(fromHex2(hex));
-  const shown = text === hex ? `0x${hex}` : JSON.stringify(text);
+  const parts = textParts(fromHex2(hex));
+  const shown = parts?.length === 1 ? JSON.stringify(parts[0]) : `0x${hex}`;
   return shown.length > MAX_BOUND_CHARS ? `${shown.slice(0, MAX_BOUND_CHARS)}\u2026` : shown;
 }
 function describe(shard, { nodes }) {
@@ -242,11 +269,16 @@ var ShardMap = class {
     for (const health of ["good", "warn", "bad"]) {
       show(`count-${health}`, count(snapshot.shards.filter((shard) => shard.health === health).length));
     }
+    const down = snapshot.shards.filter((shard) => shard.health === "bad" || !shard.led);
+    const lines = down.slice(0, MAX_DOWN_SHOWN).map((shard) => describe(shard, snapshot));
+    if (down.length > MAX_DOWN_SHOWN) lines.push(`and ${count(down.length - MAX_DOWN_SHOWN)} more`);
+    show("down-list", ...lines.map((line) => element("li", "", line)));
+    byId("down", HTMLElement).hidden = down.length === 0;
     this.draw();
   }
   /** Marks the shard that holds key. */
   pointAt(key) {
-    this.chosenHex = toHex4(key);
+    this.chosenHex = toHex3(key);
     this.mark();
   }
   get shards() {
@@ -333,10 +365,14 @@ function showVerdict(health, text) {
   byId("verdict", HTMLElement).className = `badge ${health}`;
   show("verdict", text);
 }
+var sealingStopped = (rootAgeMs) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1e3)} s`;
+function showNoSummary(problem, stuckRootAgeMs2) {
+  showVerdict("bad", stuckRootAgeMs2 > LATE_ROOT_MS ? sealingStopped(stuckRootAgeMs2) : `No report of the cluster's health: ${problem}`);
+}
 function verdictOf({ shards, nodes, sealers, root_age_ms }) {
   const inState = (health) => shards.filter((shard) => shard.health === health).length;
   const down = [...nodes, ...sealers].filter((p) => !p.up).length;
-  if (root_age_ms > LATE_ROOT_MS) return ["bad", `No new root for ${Math.round(root_age_ms / 1e3)} s`];
+  if (root_age_ms > LATE_ROOT_MS) return ["bad", sealingStopped(root_age_ms)];
   if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
   if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
   return down ? ["warn", `All shards healthy, ${count(down)} down`] : ["good", "All shards healthy"];
@@ -368,21 +404,32 @@ function showSummary(snapshot) {
 // page/main.ts
 var POLL_MS2 = 2e3;
 var map = new ShardMap();
-async function followCluster() {
-  const cluster = new Cluster();
+async function followCluster(fingerprint) {
+  const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
-  for (let shards = 0; ; ) {
+  const outdate = (problem) => {
+    showNoSummary(problem, stuckRootAgeMs());
+    main.classList.add("outdated");
+  };
+  for (let pollMs = POLL_MS2; ; ) {
+    const overdue = setInterval(outdate, pollMs, "the node is not answering");
     try {
       const snapshot = await cluster.snapshot();
       showSummary(snapshot);
       map.update(snapshot);
       main.classList.remove("outdated");
-      shards = snapshot.shards.length;
+      pollMs = Math.max(POLL_MS2, snapshot.shards.length);
     } catch (error) {
-      showVerdict("bad", `No report of the cluster's health: ${messageOf(error)}`);
-      main.classList.add("outdated");
+      if (error instanceof RefusedError3 && error.code === "wrong_registry") {
+        showVerdict("bad", "This node now serves another registry. Reload the page to see that one");
+        main.hidden = true;
+        return;
+      }
+      outdate(messageOf(error));
+    } finally {
+      clearInterval(overdue);
     }
-    await pause(Math.max(POLL_MS2, shards));
+    await pause(pollMs);
   }
 }
 async function connect() {
@@ -391,13 +438,13 @@ async function connect() {
       const { registry_key: registryKey } = await getJSON("v1/registry-key");
       return await Client.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
     } catch (error) {
-      show("fingerprint", `Not loaded: ${messageOf(error)}`);
+      showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS2);
     }
   }
 }
-void followCluster();
 var client = await connect();
+void followCluster(client.verifier.fingerprint);
 show("fingerprint", client.verifier.fingerprint.replace(/.{4}(?=.)/g, "$& "));
 enableLookup(client, (key) => {
   map.pointAt(key);
