@@ -248,3 +248,19 @@ that exact size, and run one client that only read.
 **The hot shard's writes collapsed at the power loss and stayed down.** A one-core primary that is full refuses writes, and clients
 kept sending it as many requests. The [mend](mirrors.md#what-the-mirrors-waited-for) came minutes after the run's build. Even before the faults,
 7.5% of that shard's writes took over 3 s. On 71 machines such a primary was 74% busy and its backups 26 to 29%, mostly by the cost of each request.
+
+## The limits that a sealer puts on crowds
+
+
+Sealing goes ahead of everything that nodes ask of a sealer, however many ask at once.
+
+| What | Limit on each sealer | Past it |
+|---|---|---|
+| Nodes' reports | 256 at a time, between other sealers' messages and its own work | 64 MiB wait, or a 32nd of its memory budget, and then it stops reading |
+| TLS handshakes | Half its cores; other sealers do not queue | Refused after 2 s |
+| The opening key | 48 MiB a second | Refused after 5 s, or at once if 1,024 requests wait. The node waits up to 4 s, and asks the same sealer. |
+| Whole shard maps, audits and `status` | 24 MiB a second | The same; the client hears `overloaded` |
+| Connections from nodes | Two thirds of its limit on open files | Refused |
+| Other connections | A sixteenth of that limit each: HTTP (4,096 at most), unfinished handshakes (4,096) and operators or joining machines (1,024) | The longest unused is closed; a visit is refused |
+
+Those shares leave over an eighth of the limit for its disk and the other sealers, even if all are full at once.

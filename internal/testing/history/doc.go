@@ -5,5 +5,5 @@
 // several can run on different machines, beside any other load. [Check] is
 // offline: it trusts the registry key and the order of each file's lines, and no
 // node or clock. Both know the system only by its public client, its verifier and
-// its HTTP API. docs/faults.md lists what is checked.
+// its HTTP API. docs/testing.md lists what is checked.
 package history
