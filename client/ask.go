@@ -15,8 +15,10 @@ import (
 const (
 	// A read asks a second node after hedgeFactor times the usual latency, kept
 	// between minHedgeDelay and maxHedgeDelay, or maxBulkHedgeDelay if its reply
-	// may be large.
+	// may be large. Any member answers for a key at the latest epoch about as quickly,
+	// so such a read waits as little as minKeyHedgeDelay.
 	hedgeFactor       = 3
+	minKeyHedgeDelay  = 10 * time.Millisecond
 	minHedgeDelay     = 200 * time.Millisecond
 	maxHedgeDelay     = 400 * time.Millisecond
 	maxBulkHedgeDelay = 2 * time.Second
@@ -27,7 +29,7 @@ const (
 	overrunSilence = 1500 * time.Millisecond
 	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
 	// they cannot double the load on a cluster that is slow because of load.
-	hedgeCost  = 20
+	hedgeCost  = 5
 	hedgeBurst = 50
 
 	// A read goes through its nodes at most maxRounds times, with pauses that
@@ -42,13 +44,14 @@ const (
 // A pace tracks the latency of one kind of request, to decide when to hedge.
 // Racing updates may be lost, which does no harm.
 type pace struct {
-	longest time.Duration // the delay after which a read hedges in any case
-	usual   atomic.Int64
-	debt    atomic.Int64
+	shortest time.Duration // the delay before which no read hedges
+	longest  time.Duration // the delay after which one does in any case
+	usual    atomic.Int64
+	debt     atomic.Int64
 }
 
 func newPace(usual, longest time.Duration) *pace {
-	p := &pace{longest: longest}
+	p := &pace{shortest: minHedgeDelay, longest: longest}
 	p.usual.Store(int64(usual))
 	return p
 }
@@ -62,8 +65,11 @@ func (p *pace) observe(latency time.Duration) {
 }
 
 func (p *pace) delay() time.Duration {
-	return min(max(hedgeFactor*time.Duration(p.usual.Load()), minHedgeDelay), p.longest)
+	return min(max(hedgeFactor*time.Duration(p.usual.Load()), p.shortest), p.longest)
 }
+
+// silence returns how long a node may answer nobody before it counts as stalled.
+func (p *pace) silence() time.Duration { return min(p.delay(), minHedgeDelay) }
 
 func (p *pace) mayHedge() bool {
 	if p.debt.Load() >= hedgeCost*hedgeBurst {
@@ -83,13 +89,18 @@ type ask[T any] struct {
 	// fetch gets one node's answer. If start is set it is used instead, and must
 	// not block. It has deliver called at most once, from another goroutine.
 	fetch func(ctx context.Context, n *node) (*T, error)
-	start func(ctx context.Context, n *node, deliver func(reply[T])) *ticket
+	// The question may wait for others to travel with, if it is patient.
+	start func(ctx context.Context, n *node, patient bool, deliver func(reply[T])) *ticket
 	// relief, unless nil, returns the node for which a question that is still in
 	// from's queue should wait, which may be from. If it returns nil, the question may be hedged.
 	relief func(from *node) *node
 	// accept checks an answer. Calls do not overlap.
 	accept func(ctx context.Context, n *node, answer *T) error
 
+	// anyHolder says that the nodes are about equally quick, so a slow one is passed over.
+	anyHolder bool
+	// patient says that the caller has many questions under way, and waits for none.
+	patient bool
 	// sealed says that the epoch asked for exists, so a node that lacks it lags.
 	sealed bool
 	// blameless says that a slow or bad answer may be the question's fault.
@@ -192,9 +203,18 @@ func (s *asking[T]) beginRound() {
 		return
 	}
 	s.queue = s.nodes(s.round)
-	for i, end := 0, len(s.queue); i < end; {
-		if n := s.queue[i]; n.shunned() {
-			s.queue = append(slices.Delete(s.queue, i, i+1), n)
+	if s.anyHolder {
+		at, silence := now(), s.pace.silence()
+		putLast(s.queue, func(n *node) bool { return n.slow(at, silence) })
+	}
+	putLast(s.queue, (*node).shunned)
+}
+
+// putLast moves some nodes behind the others, and keeps the order of each lot.
+func putLast(nodes []*node, last func(*node) bool) {
+	for i, end := 0, len(nodes); i < end; {
+		if n := nodes[i]; last(n) {
+			nodes = append(slices.Delete(nodes, i, i+1), n)
 			end--
 		} else {
 			i++
@@ -219,7 +239,7 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 		}
 		s.waiting = append(s.waiting, attempt{to: n, sentAt: now()})
 		if s.start != nil {
-			s.waiting[len(s.waiting)-1].ticket = s.start(ctx, n, s.deliver)
+			s.waiting[len(s.waiting)-1].ticket = s.start(ctx, n, s.patient && s.round == 0 && s.next == 1, s.deliver)
 			return true
 		}
 		go func() {
@@ -255,7 +275,7 @@ func (s *asking[T]) move(ctx context.Context) bool {
 		return n != nil
 	}
 	s.transient = true // The node that it leaves has not failed, and is worth another round.
-	*last = attempt{n, now(), s.start(ctx, n, s.deliver)}
+	*last = attempt{n, now(), s.start(ctx, n, false, s.deliver)}
 	return true
 }
 
@@ -263,15 +283,21 @@ func (s *asking[T]) waitingFor(n *node) int {
 	return slices.IndexFunc(s.waiting, func(a attempt) bool { return a.to == n })
 }
 
-// onlyBusy reports whether the node last asked is worth waiting for. One that
-// answers others is only busy, and its backups are colder: a first read there
-// costs as much as a hundred on the primary.
-func (s *asking[T]) onlyBusy() bool {
+// busyFor returns how much longer the node last asked is worth waiting for. One that
+// answers others is only busy, and hedges would make the next as busy.
+func (s *asking[T]) busyFor() time.Duration {
+	if len(s.waiting) == 0 {
+		return 0
+	}
 	last := s.waiting[len(s.waiting)-1]
 	silent := now() - time.Duration(last.to.heardAt.Load())
-	// A queue grows so long only under overload, to which hedges would add.
-	return silent < minHedgeDelay && now()-last.sentAt < busyPatience ||
-		silent < overrunSilence && last.to.latestReads.length.Load() > longQueue
+	switch {
+	case silent < overrunSilence && last.to.latestReads.length.Load() > longQueue:
+		return minHedgeDelay // A queue grows so long only under overload.
+	case now()-last.sentAt < busyPatience:
+		return max(0, s.pace.silence()-silent)
+	}
+	return 0
 }
 
 // onSilence hedges or begins another round, and returns how long to wait next.
@@ -279,8 +305,8 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.move(ctx) {
 		return s.pace.delay()
 	}
-	if len(s.waiting) > 0 && s.onlyBusy() && (s.next < len(s.queue) || s.waiting[0].to.latestReads.length.Load() > longQueue) {
-		return minHedgeDelay
+	if busy := s.busyFor(); busy > 0 && (s.next < len(s.queue) || s.waiting[0].to.latestReads.length.Load() > longQueue) {
+		return busy
 	}
 	if s.next < len(s.queue) && len(s.waiting) > 0 {
 		waited := now() - s.waiting[len(s.waiting)-1].sentAt

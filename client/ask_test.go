@@ -14,7 +14,7 @@ func TestRunningOutOfTimeIsAnError(t *testing.T) {
 	err := ask[int]{
 		pace:  newPace(time.Second, time.Second),
 		nodes: func(int) []*node { return []*node{{}} },
-		start: func(_ context.Context, n *node, deliver func(reply[int])) *ticket {
+		start: func(_ context.Context, n *node, _ bool, deliver func(reply[int])) *ticket {
 			deliver(reply[int]{from: n})
 			return nil
 		},

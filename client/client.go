@@ -113,6 +113,7 @@ func New(config Config, options Options) (*Client, error) {
 	for _, p := range []**pace{&c.keyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
 		*p = newPace(firstLatency, maxHedgeDelay)
 	}
+	c.keyPace.shortest = minKeyHedgeDelay
 	c.slowPace, c.bulkPace = newPace(maxHedgeDelay, maxHedgeDelay), newPace(maxHedgeDelay/2, maxBulkHedgeDelay)
 	return c, nil
 }

@@ -173,7 +173,8 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 
 // StartGet is Get that returns at once, for callers with thousands of reads
 // under way. It calls done once, from another goroutine, and done must not block.
-// The key must not change until then.
+// The key must not change until then. When such reads follow each other closely, they
+// wait a few milliseconds to share a request, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
 	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.life.Err() == nil && ctx.Err() == nil {
 		if a, answer, err := r.keyAsk(key); err == nil && a.start != nil {
@@ -213,14 +214,14 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 			}
 			return nil
 		})
-	if r.epoch.Set {
+	if a.anyHolder = !r.epoch.Set; r.epoch.Set {
 		a.pace = c.oldKeyPace
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch, and
 	// a front can cache no batch.
 	if a.sealed && !c.behindFront() {
-		a.start = func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
-			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, deliver: deliver})
+		a.start = func(ctx context.Context, n *node, patient bool, deliver func(reply[httpwire.Answer])) *ticket {
+			return c.enqueueRead(n, keyRead{ctx: ctx, query: &q, patient: patient, deliver: deliver})
 		}
 		if r.only == nil && !r.epoch.Set {
 			a.relief = func(from *node) *node { return c.router.current.Load().find(key).relief(key, from) }

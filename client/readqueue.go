@@ -32,6 +32,14 @@ const (
 	windowSlack = 50 * time.Millisecond
 	// The quickest latency rises by quickestCreep with each reply, since paths change.
 	quickestCreep = 10 * time.Microsecond
+
+	// A request costs a node more than the proof in it. So a patient read that comes
+	// within twice gatherDelay of the last request waits that long for company. Reads
+	// of named epochs are rarer and less urgent, and wait namedGatherDelay.
+	gatherDelay      = 4 * time.Millisecond
+	namedGatherDelay = 4 * gatherDelay
+	// A node that has stalled is passed over for slowFactor times as long again.
+	slowFactor = 4
 )
 
 // A readQueue holds the reads of single keys that wait for one node.
@@ -43,6 +51,39 @@ type readQueue struct {
 
 	widened  int // the requests beyond minWindow that the node has earned
 	quickest time.Duration
+
+	gathering bool          // a sender is waiting for more reads
+	sentAt    time.Duration // the last request
+	requests  int           // on their way
+	// awaitedSince is the later of the last reply and the oldest request that lacks one, or zero.
+	awaitedSince, slowUntil atomic.Int64
+}
+
+// slow reports whether n is keeping readers of the latest epoch waiting, or has just done so.
+func (n *node) slow(at, silence time.Duration) bool {
+	since := n.latestReads.awaitedSince.Load()
+	return int64(at) < n.latestReads.slowUntil.Load() || since != 0 && at-time.Duration(max(since, n.heardAt.Load())) > silence
+}
+
+// begin notes a request. The caller holds q.mu.
+func (q *readQueue) begin() {
+	if q.sentAt, q.requests = now(), q.requests+1; q.requests == 1 {
+		q.awaitedSince.Store(int64(q.sentAt))
+	}
+}
+
+// end notes the end of a request. A node that was silent for longer than it may be
+// is probably short of CPU, and will be silent again.
+func (q *readQueue) end(silence time.Duration) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	at := now()
+	if late := at - time.Duration(q.awaitedSince.Swap(int64(at))) - silence; late > 0 {
+		q.slowUntil.Store(int64(at + min(slowFactor*late, minShun)))
+	}
+	if q.requests--; q.requests == 0 {
+		q.awaitedSince.Store(0)
+	}
 }
 
 // window returns how many requests may be on their way when read is sent.
@@ -82,6 +123,7 @@ func (q *readQueue) unlock() {
 type keyRead struct {
 	ctx     context.Context // The queue skips reads that nobody waits for any more.
 	query   *httpwire.Query
+	patient bool
 	deliver func(reply[httpwire.Answer])
 	ticket  *ticket
 }
@@ -98,16 +140,31 @@ func (c *Client) readLimits() (requests, keys int) {
 
 // enqueueRead never blocks, and delivers at most one reply.
 func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
-	q := &n.latestReads
+	q, delay := &n.latestReads, gatherDelay
 	if read.query.Epoch.Set {
-		q = &n.namedReads
+		q, delay = &n.namedReads, namedGatherDelay
 	}
 	q.mu.Lock()
 	defer q.unlock()
-	if most, _ := c.readLimits(); q.senders < q.window(&read, most) {
+	most, keys := c.readLimits()
+	switch gathers := read.patient && keys > 1 && (q.gathering || q.sentAt != 0 && now()-q.sentAt < 2*delay); {
+	case q.senders >= q.window(&read, most):
+	case !gathers:
 		q.senders++
+		q.begin()
 		go c.sendReads(n, q, []keyRead{read})
 		return nil
+	case !q.gathering:
+		q.senders, q.gathering = q.senders+1, true
+		time.AfterFunc(delay, func() {
+			q.mu.Lock()
+			q.gathering = false
+			q.mu.Unlock()
+			c.sendReads(n, q, q.take(most, keys))
+		})
+	case len(q.reads)%keys == keys-1:
+		q.senders++
+		go func() { c.sendReads(n, q, q.take(most, keys)) }()
 	}
 	for len(q.reads) > 0 && !q.reads[0].wanted() {
 		q.reads = q.reads[1:]
@@ -121,7 +178,7 @@ func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
 func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 	q.mu.Lock()
 	defer q.unlock()
-	if len(q.reads) > 0 && q.senders > q.window(&q.reads[0], requests) {
+	if len(q.reads) > 0 && q.senders > q.window(&q.reads[0], requests) || q.gathering && len(q.reads) < keys {
 		q.senders--
 		return nil
 	}
@@ -133,6 +190,8 @@ func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 	if len(batch) == 0 {
 		q.reads = nil
 		q.senders--
+	} else {
+		q.begin()
 	}
 	return batch
 }
@@ -147,6 +206,7 @@ func (c *Client) sendReads(n *node, q *readQueue, batch []keyRead) {
 		} else {
 			c.sendReadBatch(ctx, n, batch)
 		}
+		q.end(c.keyPace.silence())
 		q.observe(now()-began, requests)
 	}
 }

@@ -88,7 +88,7 @@ func queuedAsk(c *Client, n *node) ask[httpwire.Answer] {
 	return ask[httpwire.Answer]{
 		pace:  newPace(firstLatency, maxHedgeDelay),
 		nodes: func(int) []*node { return []*node{n} },
-		start: func(ctx context.Context, n *node, deliver func(reply[httpwire.Answer])) *ticket {
+		start: func(ctx context.Context, n *node, _ bool, deliver func(reply[httpwire.Answer])) *ticket {
 			return c.enqueueRead(n, keyRead{ctx: ctx, query: new(httpwire.Query), deliver: deliver})
 		},
 		accept: func(context.Context, *node, *httpwire.Answer) error { return nil },
@@ -110,4 +110,55 @@ func TestTheWindowOfLatestReadsFollowsLatency(t *testing.T) {
 			t.Errorf("after %d replies in %v: got a window of %d, want %d, and %d for named epochs", step.replies, step.took, got, step.want, most)
 		}
 	}
+}
+
+func TestPatientReadsOfABusyQueueTravelTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n := new(Client), new(node)
+		q := &n.latestReads
+		q.sentAt, q.senders = now(), 1
+		var tickets []*ticket
+		for range 3 {
+			tickets = append(tickets, c.enqueueRead(n, keyRead{ctx: t.Context(), query: new(httpwire.Query), patient: true}))
+			time.Sleep(gatherDelay / 4)
+		}
+		if batch := q.take(c.readLimits()); len(batch) > 0 || q.senders != 1 {
+			t.Errorf("the end of another request sent %d reads early and left %d senders, want 0 and 1", len(batch), q.senders)
+		}
+		for i, ticket := range tickets {
+			if !ticket.claim() {
+				t.Errorf("read %d did not wait", i)
+			}
+		}
+		if time.Sleep(gatherDelay); q.length.Load() != 0 {
+			t.Errorf("after the delay %d reads and senders are left", q.length.Load())
+		}
+	})
+}
+
+func TestANodeThatStallsIsPassedOverInProportion(t *testing.T) {
+	const silence = minKeyHedgeDelay
+	synctest.Test(t, func(t *testing.T) {
+		n, other := new(node), new(node)
+		n.heardAt.Store(int64(now()))
+		n.latestReads.slowUntil.Store(int64(now()))
+		other.latestReads.slowUntil.Store(int64(now()))
+		s := asking[int]{ask: ask[int]{pace: &pace{shortest: silence, longest: time.Second}, anyHolder: true}}
+		s.nodes = func(int) []*node { return []*node{n, other} }
+		expect := func(after time.Duration, want *node, when string) {
+			t.Helper()
+			time.Sleep(after)
+			n.shunnedUntil.Store(int64(now()))
+			other.shunnedUntil.Store(int64(now()))
+			if s.beginRound(); s.queue[0] != want {
+				t.Errorf("%s, the primary is asked first: %v", when, s.queue[0] == n)
+			}
+		}
+		n.latestReads.begin()
+		expect(silence/2, n, "while its reply is not late")
+		expect(silence, other, "while it is silent")
+		n.latestReads.end(silence)
+		expect(silence, other, "just after its late reply")
+		expect(2*silence, n, "once the stall is long past")
+	})
 }

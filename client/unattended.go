@@ -27,7 +27,7 @@ type unattended[T any] struct {
 // That ctx has ended may be noticed only at the time for a hedge.
 func (a ask[T]) launch(ctx context.Context, c *Client, quick func(*T) bool, done func(error)) {
 	u := &unattended[T]{asking: asking[T]{ask: a, client: c}, ctx: ctx, began: now(), quick: quick, done: done}
-	u.deliver = u.onReply
+	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.beginRound()
@@ -58,11 +58,18 @@ func (u *unattended[T]) onReply(r reply[T]) {
 func (u *unattended[T]) onTimer() {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	switch {
-	case u.ended || u.replies != nil:
-	case u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout && (u.move(u.ctx) || u.onlyBusy()):
-		u.timer.Reset(minHedgeDelay)
-	default:
+	if u.ended || u.replies != nil {
+		return
+	}
+	var wait time.Duration
+	if u.ctx.Err() == nil && now()-u.began < u.client.options.ReadTimeout {
+		if wait = minHedgeDelay; !u.move(u.ctx) {
+			wait = u.busyFor()
+		}
+	}
+	if wait > 0 {
+		u.timer.Reset(wait)
+	} else {
 		u.attend(0)
 	}
 }

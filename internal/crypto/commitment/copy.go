@@ -181,6 +181,21 @@ func Adopt(states []State) error {
 	return nil
 }
 
+// KeepCopy keeps the copy of a sealed state, if one was adopted, as long as a primary
+// keeps its own terms. Other copies go after a few epochs, since few are ever read.
+func (p *Prover) KeepCopy(seq uint64, data Point) {
+	v := p.findCopy(seq, data)
+	if v == nil {
+		return
+	}
+	p.change(func(all []entry) []entry {
+		if _, found := search(all, seq); found {
+			return all
+		}
+		return insert(all, v)
+	})
+}
+
 // An adoption is a copy to be checked, but for the terms that it shares with known.
 type adoption struct {
 	prover         *Prover
