@@ -73,11 +73,11 @@ func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
 // oldestID returns the oldest epoch that a request id may name, in a batch that is
 // judged by the given one. An older write has expired.
 func (n *Node) oldestID(judged uint64) uint64 {
-	return judged - min(judged, n.epochsIn(idMemory), n.config.Settings.WindowEpochs)
+	return judged - min(judged, n.epochsIn(idMemory))
 }
 
 // oldestKeptID returns from which epoch on a table keeps ids. That is a little further
 // back than oldestID, since a backup may vet a batch some epochs after it was judged.
 func (n *Node) oldestKeptID(epoch uint64) uint64 {
-	return n.oldestID(epoch - min(epoch, max(hopelessEpochs, n.epochsIn(hopelessTime))))
+	return n.oldestID(epoch - min(epoch, n.config.Settings.JudgedLag()))
 }

@@ -24,6 +24,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s.report.Attestations = nil
 	n.epoch, n.pins = m.Epoch, m.Pins
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)
+	n.signatures.unsigned.Store(new(m.Unsigned))
 	n.reads.Heard(m.Epoch)
 	n.env.Learn(m.Peers)
 

@@ -41,7 +41,7 @@ func (n *Node) review() {
 		if s.Member() && n.suspects(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
-				Able: s.ready() && s.Holds() && !status.Stuck && s.quorum, Holds: s.State().Cut,
+				Able: s.ready() && s.Holds() && !status.Stuck && s.quorum, Holds: s.State().Cut, Accuses: s.Accusation() != nil,
 			})
 		}
 	}
@@ -61,7 +61,7 @@ func (n *Node) suspects(s *shard) bool {
 	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
 		return true
 	}
-	if s.Accusation() != nil {
+	if s.Accusation() != nil || s.Stale(n.config.Settings.JudgedLag()) {
 		return true
 	}
 	if state.Primary == n.config.Self {

@@ -3,6 +3,8 @@ package node
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
@@ -15,6 +17,10 @@ import (
 
 // checkBytesPerCore is the least of a check's bytes that are worth another core.
 const checkBytesPerCore = 256 << 10
+
+// expiryGrace is for how long backups still accept a certificate that has expired.
+// Their newest roots differ, and they must not refuse what an honest primary took.
+const expiryGrace = 10 * time.Minute
 
 var (
 	errUnproven = errors.New("its writes come without their signatures")
@@ -40,6 +46,13 @@ type signatures struct {
 	waiting []arrival
 	bytes   int64 // waiting or being checked
 	running bool
+
+	unsigned atomic.Pointer[[]wire.Hash] // as in the newest notice
+	// last is the signer that was looked up last. Most writes follow one of the same.
+	last struct {
+		signer    *wire.Signer
+		publisher *signing.Publisher
+	}
 }
 
 // screen hashes and checks writes that a publisher sent. It refuses those that no
@@ -114,11 +127,18 @@ func (c *signatures) check(arrivals []arrival) {
 		}
 		proven = append(proven, a.step)
 	}
-	publishers := c.checker.Check(writes)
+	publishers, seen := c.checker.Check(writes), map[*signing.Publisher]bool{}
 	for _, step := range proven {
 		n := len(step.Batch.Writes)
 		if slices.Contains(publishers[:n], nil) {
 			step.Evidence.Fault = errForged
+		} else {
+			clear(seen)
+			for i, p := range publishers[:n] {
+				if !seen[p] {
+					seen[p], step.Evidence.Signers = true, append(step.Evidence.Signers, step.Batch.Writes[i].Proof.Group.Signer)
+				}
+			}
 		}
 		publishers = publishers[n:]
 	}
@@ -140,4 +160,31 @@ func (n *Node) onChecked(a *arrival) {
 		}
 		n.touch(s)
 	}
+}
+
+// MustSign reports whether the node knows that the sealers do not list a certificate,
+// given by its SHA-256, for unsigned writes. It may be called from anywhere.
+func (n *Node) MustSign(certificate wire.Hash) bool {
+	list := n.signatures.unsigned.Load()
+	return list != nil && !slices.Contains(*list, certificate)
+}
+
+// Standing goes by the time of the newest root, since this node's own clock may be wrong.
+func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
+	n, last := h.n, &h.n.signatures.last
+	if last.signer != signer {
+		last.signer, last.publisher = signer, n.signatures.checker.Publisher(signer)
+	}
+	p := last.publisher
+	if p == nil || !p.Signs() && (!n.session.informed || n.MustSign(p.CertificateHash)) ||
+		n.revoked.Had(p.Fingerprints[0], judged) || n.revoked.Had(p.Fingerprints[1], judged) {
+		return replica.Barred
+	}
+	switch over := n.reads.Newest().Time.Sub(p.Expires); {
+	case over > expiryGrace:
+		return replica.Expired
+	case over > 0:
+		return replica.Expiring
+	}
+	return replica.InForce
 }

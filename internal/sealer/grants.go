@@ -53,19 +53,20 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	if chosen < 0 {
 		return
 	}
-	to := g.complaints[chosen]
+	to, supporter := g.complaints[chosen], g.complaints[(chosen+1)%len(g.complaints)]
 	if shard.Primary == 0 && to.by.Node != shard.Members[0] && now-g.since < foundingWait {
 		return
 	}
 	g.notBefore = now + regrantAfter
 	s.pending.Grants = append(s.pending.Grants, ledger.Grant{
 		Shard: c.Shard, Generation: c.Generation, Holds: to.Holds,
-		To: to.by, Supporter: g.complaints[(chosen+1)%len(g.complaints)].by,
+		To: to.by, Supporter: supporter.by, Accused: to.Accuses && supporter.Accuses,
 	})
 }
 
 // successor returns the index of the complaint whose sender should lead, or -1.
-// Members are taken in order, but the boot that has just failed to lead comes last.
+// Members are taken in order, but faulty ones and the boot that has just failed to lead
+// come last.
 func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
 	chosen := -1
 	for _, member := range shard.Members {
@@ -73,8 +74,11 @@ func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
 		if i < 0 {
 			continue
 		}
-		if chosen = i; member != shard.Primary || s.ledger.Node(member).Boot != shard.PrimaryBoot {
-			break
+		faulty := s.ledger.IsFaulty(member)
+		if !faulty && (member != shard.Primary || s.ledger.Node(member).Boot != shard.PrimaryBoot) {
+			return i
+		} else if !faulty || chosen < 0 {
+			chosen = i
 		}
 	}
 	return chosen

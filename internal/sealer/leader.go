@@ -30,7 +30,7 @@ const (
 	// A seal that is late by over 1/latePart of an epoch starts a new rhythm.
 	latePart = 4
 	// usualCutBytes sizes the buffer of a seal entry.
-	usualCutBytes = 320
+	usualCutBytes = 352
 	// maxPending bounds the registrations that wait for one entry.
 	maxPending = 1 << 16
 )
@@ -78,7 +78,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
-				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i])
+				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.Settings.JudgedLag())
 			}
 			s.hearHeat(m.Report.Heat)
 			for _, c := range m.Report.Complaints {

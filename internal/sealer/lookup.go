@@ -2,6 +2,7 @@ package sealer
 
 import (
 	"bytes"
+	"crypto/x509"
 	"errors"
 	"slices"
 	"sync"
@@ -61,9 +62,9 @@ func (s *Sealer) Ready() bool {
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
 
-// Unaware returns how many nodes may still take writes without knowing the first so
-// many revocations. It blocks, and must not be called on the loop.
-func (s *Sealer) Unaware(revocations uint64) (int, error) {
+// Unaware returns how many nodes may still take writes without having heard of an
+// epoch. It blocks, and must not be called on the loop.
+func (s *Sealer) Unaware(epoch uint64) (int, error) {
 	ask, leader := s.env.Call, s.public.Load().leader
 	switch leader {
 	case 0:
@@ -71,7 +72,7 @@ func (s *Sealer) Unaware(revocations uint64) (int, error) {
 	case s.Self:
 		ask = s.Answer
 	}
-	reply, err := wire.As[*wire.Unaware](ask(leader, &wire.UnawareRequest{Revocations: revocations}))
+	reply, err := wire.As[*wire.Unaware](ask(leader, &wire.UnawareRequest{Epoch: epoch}))
 	if err != nil {
 		return 0, err
 	}
@@ -119,7 +120,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 	switch r := request.(type) {
 	case *wire.UnawareRequest:
 		if p.leader == s.Self {
-			return &wire.Unaware{Nodes: uint32(s.health.Unaware(p.state, r.Revocations))}, nil
+			return &wire.Unaware{Nodes: uint32(s.health.Unaware(p.state, r.Epoch))}, nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
@@ -235,9 +236,20 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 		return &wire.Status{
 			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
+			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
 		}, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
 	}
 	return s.env.Call(p.leader, &wire.StatusRequest{})
+}
+
+// unsignedInForce returns the certificates for unsigned writes that are neither revoked nor expired.
+func (s *Sealer) unsignedInForce(state *ledger.State) (certificates [][]byte) {
+	for _, u := range state.Unsigned {
+		if cert, err := x509.ParseCertificate(u.Certificate); err == nil && !s.revoked.Covers(cert) && cert.NotAfter.UnixMilli() > state.UnixMilli {
+			certificates = append(certificates, u.Certificate)
+		}
+	}
+	return certificates
 }

@@ -212,6 +212,9 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])
 		peers = e.shards[shard].AppendHolders(peers)
 	}
+	for _, u := range e.state.Unsigned {
+		notice.Unsigned = append(notice.Unsigned, u.Hash)
+	}
 	slices.Sort(peers)
 	peers = slices.Compact(peers)
 	notice.Peers = make([]wire.PeerInfo, 0, len(peers)+len(e.state.Sealers))

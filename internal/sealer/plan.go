@@ -106,7 +106,11 @@ func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
 		if shard == nil {
 			continue
 		}
-		if shard.Primary != 0 && shard.Primary != shard.Members[0] && len(handbacks) < maxChanges {
+		switch {
+		case len(handbacks) >= maxChanges:
+		case s.ledger.IsFaulty(shard.Members[0]):
+			handbacks = s.preferAnother(handbacks, shard)
+		case shard.Primary != 0 && shard.Primary != shard.Members[0]:
 			handbacks = s.handBack(handbacks, shard, cuts)
 		}
 		if len(shard.Leaving) > 0 && len(releases) < maxChanges {
@@ -114,6 +118,17 @@ func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
 		}
 	}
 	return slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases)
+}
+
+// preferAnother appends the change that puts a member who is not faulty first, so that
+// a faulty node loses all its shards and gets none back. It keeps a primary who is not.
+func (s *Sealer) preferAnother(changes []ledger.Change, shard *ledger.Shard) []ledger.Change {
+	for _, member := range append([]wire.Peer{shard.Primary}, shard.Members...) {
+		if member != 0 && !s.ledger.IsFaulty(member) {
+			return append(changes, ledger.Change{Kind: ledger.Prefer, Shard: shard.Shard, Generation: shard.Generation, Node: member})
+		}
+	}
+	return changes
 }
 
 // handBack appends the change that makes the preferred member primary, if that

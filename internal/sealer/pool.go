@@ -25,6 +25,7 @@ type claim struct {
 	*wire.Attestation
 	by      ledger.NodeBoot
 	verdict verdict
+	until   uint64 // the last epoch that a seal of it may follow (R17)
 }
 
 // A pool holds the claims of each shard number.
@@ -50,7 +51,7 @@ func (p pool) reject(c *claim) { c.verdict, p[c.Shard].seen = bad, false }
 
 // live reports whether c can be sealed now or after entries not yet applied here.
 func (c *claim) live(s *ledger.State, shard *ledger.Shard) bool {
-	return c.Generation >= shard.Generation && c.Base.Seq >= shard.Cut.Seq && c.Head.Seq > c.Base.Seq &&
+	return c.Generation >= shard.Generation && c.Base.Seq >= shard.Cut.Seq && c.Head.Seq > c.Base.Seq && s.Epoch <= c.until &&
 		s.IsCurrent(c.by) && slices.Contains(shard.Members, c.by.Node)
 }
 
@@ -61,14 +62,15 @@ func (c *claim) fits(shard *ledger.Shard) bool {
 
 // agrees reports whether two claims name the same state.
 func (c *claim) agrees(d *claim) bool {
-	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data || (c.Split == nil) != (d.Split == nil) {
+	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data ||
+		c.Judged != d.Judged || c.IDs != d.IDs || (c.Split == nil) != (d.Split == nil) {
 		return false
 	}
 	return c.Split == nil || c.Split.Child == d.Split.Child && bytes.Equal(c.Split.At, d.Split.At) && c.Split.Data == d.Split.Data
 }
 
-func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation) {
-	c, shard := &claim{Attestation: a, by: by}, s.Shard(a.Shard)
+func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judgedLag uint64) {
+	c, shard := &claim{Attestation: a, by: by, until: a.Judged + judgedLag}, s.Shard(a.Shard)
 	if shard == nil || !c.live(s, shard) {
 		return
 	}
@@ -146,7 +148,7 @@ func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
 		}
 		cut := ledger.Cut{
 			Shard: c.Shard, Generation: c.Generation, BaseSeq: c.Base.Seq, Head: c.Head,
-			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment),
+			Primary: c.by, Backup: backup.by, Sums: sums(&c.Commitment), IDs: c.IDs,
 		}
 		if c.Split != nil {
 			cut.Split = &ledger.Split{Child: c.Split.Child, At: c.Split.At, Sums: sums(&c.Split.Commitment)}

@@ -94,10 +94,10 @@ func (r *registry) commitment(shard uint32, seq uint64, withTerms bool) wire.Com
 }
 
 // attest returns what a member says of the batch after the shard's cut.
-func (r *registry) attest(s *wire.ShardState, primary bool) wire.Attestation {
+func (r *registry) attest(s *wire.ShardState, epoch uint64, primary bool) wire.Attestation {
 	seq := s.Cut.Seq + 1
 	a := wire.Attestation{
-		Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Commitment: r.commitment(s.Shard, seq, primary),
+		Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Commitment: r.commitment(s.Shard, seq, primary), Judged: epoch,
 		Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Cut, s.Generation))},
 	}
 	if s.SplitTo != 0 {
@@ -182,7 +182,7 @@ func (n *standIn) report(full bool) {
 		if s.Primary == 0 || n.nodes[s.Primary-1].down || n.nodes[s.Primary-1].boot != s.PrimaryBoot {
 			r.Complaints = append(r.Complaints, wire.Complaint{Shard: s.Shard, Generation: s.Generation, Able: true, Holds: s.Cut})
 		} else if full && n.writing {
-			r.Attestations = append(r.Attestations, n.attest(s, s.Primary == n.id))
+			r.Attestations = append(r.Attestations, n.attest(s, n.epoch, s.Primary == n.id))
 		}
 		if full && s.Primary == n.id {
 			r.Loads = append(r.Loads, wire.Load{Shard: s.Shard, SlotsUsed: 1, Writes: 7})

@@ -128,7 +128,7 @@ func (n *standIn) attest() {
 		seq := s.Cut.Seq + uint64(n.round)
 		a := wire.Attestation{
 			Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Commitment: n.states[s.Shard][seq%stateCount],
-			Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Shard, seq))},
+			Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Shard, seq))}, Judged: n.epoch,
 		}
 		if s.Primary != n.id {
 			a.Terms = nil

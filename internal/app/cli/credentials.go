@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"os"
@@ -9,8 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -48,11 +51,13 @@ func (a *app) authority(cmd *cobra.Command) (*pki.Authority, error) {
 }
 
 type issueFlags struct {
-	prefixes []string
-	allKeys  bool
-	rate     uint32
-	days     int
-	out      string
+	prefixes             []string
+	allKeys              bool
+	rate                 uint32
+	days                 int
+	out                  string
+	request              string
+	createOnly, unsigned bool
 }
 
 func issueCommand(a *app) *cobra.Command {
@@ -61,7 +66,8 @@ func issueCommand(a *app) *cobra.Command {
 		Use:   "issue (publisher | operator) NAME --out FOLDER",
 		Short: "Make a credential for a publisher or an operator",
 		Long: "Make a credential, and write it to a new folder with a client.json that uses it. It works at once.\n" +
-			"This needs the authority's key, and no connection to the registry.",
+			"This needs the authority's key, and no connection to the registry unless it is --unsigned. With --request\n" +
+			"the publisher keeps its own key, and the folder holds no secret.",
 		Example: "  shardroot issue publisher acme --prefix acme/ --rate 1000 --out acme",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -69,17 +75,20 @@ func issueCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.issue(cmd, id, time.Duration(f.days)*24*time.Hour, f.out)
+			return a.issue(cmd, id, &f)
 		},
 	}
 	flags := cmd.Flags()
 	flags.StringArrayVar(&f.prefixes, "prefix", nil, "a publisher may write the keys that start with this; repeat it for more")
 	flags.BoolVar(&f.allKeys, "all-keys", false, "a publisher may write every key")
 	flags.Uint32Var(&f.rate, "rate", 0, "the most `writes` a second that each node takes from a publisher (default no limit)")
+	flags.BoolVar(&f.createOnly, "create-only", false, "a publisher may add records, but never change or delete one")
+	flags.BoolVar(&f.unsigned, "unsigned", false, "a publisher may write without signing, as curl does; any primary can then forge its writes")
+	flags.StringVar(&f.request, "request", "", "certify the key in this `file` from 'credential request', in place of making one")
 	flags.IntVar(&f.days, "days", defaultCredentialDays, "how long it lasts")
 	flags.StringVar(&f.out, "out", "", "the `folder` to create; it must be empty or missing")
 	flags.String(authorityFlag, "", "the authority's key `file` (default "+registry.AuthorityFile+" beside the config)")
-	return cmd
+	return withOperator(cmd)
 }
 
 func (f *issueFlags) identity(a *app, args []string) (pki.Identity, error) {
@@ -91,12 +100,12 @@ func (f *issueFlags) identity(a *app, args []string) (pki.Identity, error) {
 		return id, usageErrorf("--out must name the folder to create")
 	case f.days < 1 || f.days > maxCredentialDays:
 		return id, usageErrorf("--days is from 1 to %d", maxCredentialDays)
-	case id.Role == pki.Operator && (f.allKeys || f.rate > 0 || len(f.prefixes) > 0):
-		return id, usageErrorf("an operator writes no records, so --prefix, --all-keys and --rate do not apply")
+	case id.Role == pki.Operator && (f.allKeys || f.rate > 0 || len(f.prefixes) > 0 || f.createOnly || f.unsigned || f.request != ""):
+		return id, usageErrorf("an operator writes no records, so --prefix, --all-keys, --rate, --create-only, --unsigned and --request do not apply")
 	case id.Role == pki.Publisher && f.allKeys == (len(f.prefixes) > 0):
 		return id, usageErrorf("a publisher needs either --prefix or --all-keys")
 	}
-	id.WritesPerSecond = f.rate
+	id.WritesPerSecond, id.CreateOnly = f.rate, f.createOnly
 	for _, text := range f.prefixes {
 		prefix, err := a.key(text)
 		if err != nil {
@@ -109,8 +118,30 @@ func (f *issueFlags) identity(a *app, args []string) (pki.Identity, error) {
 	return id, nil
 }
 
-func (a *app) issue(cmd *cobra.Command, id pki.Identity, lifetime time.Duration, dir string) error {
+// certify makes the credential. With a request the pair has no key.
+func (f *issueFlags) certify(authority *pki.Authority, id pki.Identity) (pair pki.KeyPair, _ error) {
+	lifetime := time.Duration(f.days) * 24 * time.Hour
+	if f.request == "" {
+		return authority.Issue(id, lifetime)
+	}
+	data, err := os.ReadFile(f.request)
+	if err != nil {
+		return pair, err
+	}
+	key, _, err := pki.CheckRequest(pki.RequestIn(data))
+	if err != nil {
+		return pair, fmt.Errorf("%s is not a request for a certificate: %w", f.request, err)
+	}
+	pair.Certificate, err = authority.Certify(id, key, lifetime)
+	return pair, err
+}
+
+func (a *app) issue(cmd *cobra.Command, id pki.Identity, f *issueFlags) error {
 	config, err := a.clientConfig()
+	if err != nil {
+		return err
+	}
+	own, err := a.configPath()
 	if err != nil {
 		return err
 	}
@@ -118,39 +149,57 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, lifetime time.Duration,
 	if err != nil {
 		return err
 	}
-	pair, err := authority.Issue(id, lifetime)
+	pair, err := f.certify(authority, id)
 	if err != nil {
 		return err
 	}
-	credential, err := pki.NewCredential([]byte(config.CA), pair.PEM())
-	if err != nil {
-		return fmt.Errorf("that is not this registry's authority: %w", err)
-	}
-	config.Certificate, config.Key = "", ""
-	file := registry.OperatorFile
-	if id.Role == pki.Publisher {
-		config.Certificate, config.Key, file = string(pair.Certificate), string(pair.Key), registry.PublisherFile
-	}
-	own, err := a.configPath()
+	cert, err := pki.ParseCertificate(pair.Certificate)
 	if err != nil {
 		return err
 	}
-	if err := durable.MakeEmpty(dir); err != nil {
+	if !issuedBy(config, cert) {
+		return errors.New("that is not this registry's authority")
+	}
+	if err := durable.MakeEmpty(f.out); err != nil {
 		return err
 	}
-	cert := credential.Certificate()
-	if err := registry.RecordIssued(filepath.Dir(own), cert); err != nil {
-		return errors.Join(fmt.Errorf("record the credential beside the config: %w", err), os.Remove(dir))
+	// The record comes first, so that no credential works without being listed.
+	if err = registry.RecordIssued(filepath.Dir(own), cert); err != nil {
+		err = fmt.Errorf("record the credential beside the config: %w", err)
+	} else if f.unsigned {
+		_, err = a.amend(cmd, wire.Amendment{Unsigned: [][]byte{cert.Raw}})
 	}
-	path := filepath.Join(dir, registry.ClientFile)
-	err = errors.Join(config.Save(path),
-		os.WriteFile(filepath.Join(dir, file), pair.PEM(), 0o600),
-		os.WriteFile(filepath.Join(dir, registry.CAFile), []byte(config.CA), 0o644))
+	if err != nil {
+		return errors.Join(err, os.Remove(f.out))
+	}
+	path, err := saveCredential(f.out, config, id.Role, pair)
 	if err != nil {
 		return err
+	}
+	next := fmt.Sprintf("its holder runs: shardroot --config %s ...", path)
+	if f.request != "" {
+		next = fmt.Sprintf("send %s to its holder, who runs: shardroot credential accept FOLDER %s", path, registry.ClientFile)
 	}
 	return a.print(map[string]any{"role": id.Role, "name": id.Name, "config": path, "fingerprint": pki.Fingerprint(cert), "expires": cert.NotAfter},
-		"issued %s %s until %s\nfingerprint %x\nits holder runs: shardroot --config %s ...", id.Role, id.Name, cert.NotAfter.Format(time.DateOnly), pki.Fingerprint(cert), path)
+		"issued %s %s until %s\nfingerprint %x\n%s", id.Role, id.Name, cert.NotAfter.Format(time.DateOnly), pki.Fingerprint(cert), next)
+}
+
+// issuedBy reports whether the authority that config names has signed cert.
+func issuedBy(config client.Config, cert *x509.Certificate) bool {
+	authority, err := pki.ParseCertificate([]byte(config.CA))
+	return err == nil && cert.CheckSignatureFrom(authority) == nil
+}
+
+// saveCredential writes a holder's files into dir, and returns the path of its config.
+func saveCredential(dir string, config client.Config, role pki.Role, pair pki.KeyPair) (string, error) {
+	config.Certificate, config.Key = "", ""
+	file, path := registry.OperatorFile, filepath.Join(dir, registry.ClientFile)
+	if role == pki.Publisher {
+		config.Certificate, config.Key, file = string(pair.Certificate), string(pair.Key), registry.PublisherFile
+	}
+	return path, errors.Join(config.Save(path),
+		os.WriteFile(filepath.Join(dir, file), pair.PEM(), 0o600),
+		os.WriteFile(filepath.Join(dir, registry.CAFile), []byte(config.CA), 0o644))
 }
 
 func renewCommand(a *app) *cobra.Command {

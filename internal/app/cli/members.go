@@ -112,7 +112,7 @@ func drainCommand(a *app) *cobra.Command {
 			return operatorError(a.drain(cmd, nodes, undo, !noWait))
 		},
 	})
-	cmd.Flags().BoolVar(&undo, "undo", false, "let the nodes hold shards again")
+	cmd.Flags().BoolVar(&undo, "undo", false, "let the nodes hold shards again, and lead them if they were found faulty")
 	cmd.Flags().BoolVar(&noWait, "no-wait", false, "return once the draining has begun")
 	return cmd
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"crypto/x509"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -37,7 +38,10 @@ func revokeCommand(a *app) *cobra.Command {
 				fingerprint = id.Fingerprint()
 			case file != "" && len(args) == 0:
 				what = "this credential"
-				id, fingerprint, err = a.credentialIn(file)
+				var cert *x509.Certificate
+				if cert, id, err = a.credentialIn(file); err == nil {
+					fingerprint = pki.Fingerprint(cert)
+				}
 			default:
 				err = usageErrorf("revoke takes a role and a name, or --file")
 			}
@@ -85,21 +89,18 @@ func (a *app) checkIssued(id pki.Identity) error {
 		id.Role, id.Name, strings.Join(names, ", "))
 }
 
-// credentialIn returns the publisher or operator of this registry whose certificate is in file.
-func (a *app) credentialIn(file string) (id pki.Identity, fingerprint wire.Hash, err error) {
+// credentialIn returns the certificate in file, which must be that of a publisher or
+// an operator of this registry.
+func (a *app) credentialIn(file string) (*x509.Certificate, pki.Identity, error) {
 	cert, id, err := registry.ReadHolder(file)
 	if err != nil {
-		return id, fingerprint, err
+		return nil, id, err
 	} else if id.Peer() != 0 {
-		return id, fingerprint, usageErrorf("%s is the certificate of %v; a node is removed, and a sealer replaced", file, id)
+		return nil, id, usageErrorf("%s is the certificate of %v; a node is removed, and a sealer replaced", file, id)
 	}
 	config, err := a.clientConfig()
-	if err != nil {
-		return id, fingerprint, err
+	if err == nil && !issuedBy(config, cert) {
+		err = usageErrorf("nothing was changed: %s is a certificate of another registry", file)
 	}
-	authority, err := pki.ParseCertificate([]byte(config.CA))
-	if err == nil && cert.CheckSignatureFrom(authority) != nil {
-		err = usageErrorf("nothing was revoked: %s is a certificate of another registry", file)
-	}
-	return id, pki.Fingerprint(cert), err
+	return cert, id, err
 }

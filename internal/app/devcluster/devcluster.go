@@ -24,7 +24,10 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
 	"github.com/shardroot/shardroot/internal/testing/netfault"
@@ -53,7 +56,9 @@ type Options struct {
 	// and a zero Port means any free ones.
 	Spec                 registry.Spec
 	Nodes, Sealers, Port int
-	Progress             func(done, total int) // of the opening key; may be nil
+	// Signed leaves out what lets curl write with the first publisher's credential.
+	Signed   bool
+	Progress func(done, total int) // of the opening key; may be nil
 
 	// Resources are each process's, in place of an equal share of the machine.
 	daemon.Resources
@@ -126,7 +131,32 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 	if err := c.writeProcesses(); err != nil {
 		return err
 	}
-	return c.WaitReady(ctx)
+	if err := c.WaitReady(ctx); err != nil || c.Spec.UnsignedFounder || o.Signed {
+		return err
+	}
+	return c.allowCurl(ctx)
+}
+
+// allowCurl lets the first publisher write without signing, in a cluster that was
+// made without that, as v0.1.0 made them.
+func (c *Cluster) allowCurl(ctx context.Context) error {
+	config, err := client.LoadConfig(c.ConfigPath())
+	if err != nil {
+		return err
+	}
+	cert, err := pki.ParseCertificate([]byte(config.Certificate))
+	if err != nil {
+		return err
+	}
+	credential, err := os.ReadFile(filepath.Join(c.RegistryDir(), registry.OperatorFile))
+	if err != nil {
+		return err
+	}
+	op, err := operator.Open(ctx, config, credential)
+	if err == nil {
+		_, err = op.Amend(ctx, wire.Amendment{Unsigned: [][]byte{cert.Raw}})
+	}
+	return err
 }
 
 // Validate returns why no new cluster can be made as o says, or nil.
@@ -141,7 +171,7 @@ func (o *Options) newSpec() registry.Spec {
 	if m.Port == 0 {
 		m.Port = FreePorts(m.Ports())
 	}
-	spec.Machines, spec.DomainPerProcess = []registry.Machine{m}, true
+	spec.Machines, spec.DomainPerProcess, spec.UnsignedFounder = []registry.Machine{m}, true, !o.Signed
 	return spec
 }
 

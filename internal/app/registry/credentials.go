@@ -39,6 +39,13 @@ func (f *founding) writeCredentials() error {
 	if err != nil {
 		return err
 	}
+	if f.spec.UnsignedFounder {
+		cert, err := pki.ParseCertificate(publisher.Certificate)
+		if err != nil {
+			return err
+		}
+		f.genesis.Unsigned = [][]byte{cert.Raw}
+	}
 	operator, err := authority.Issue(pki.Identity{Role: pki.Operator, Name: founderName}, pki.DefaultLifetime)
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"crypto/sha256"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -21,28 +22,50 @@ func RecordIssued(dir string, cert *x509.Certificate) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, fmt.Sprintf("%x.pem", pki.Fingerprint(cert)))
+	path := filepath.Join(dir, fmt.Sprintf("%x.pem", sha256.Sum256(cert.Raw)))
 	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o644)
+}
+
+// An Issued is a certificate that was issued, and where it is kept.
+type Issued struct {
+	*x509.Certificate
+	Holder pki.Identity
+	Path   string
+}
+
+// ListIssued returns the certificates in the IssuedDir in dir, and the founders' if
+// they lie in dir.
+func ListIssued(dir string) (all []Issued, _ error) {
+	files, err := os.ReadDir(filepath.Join(dir, IssuedDir))
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	paths := []string{filepath.Join(dir, PublisherFile), filepath.Join(dir, OperatorFile)}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == ".pem" {
+			paths = append(paths, filepath.Join(dir, IssuedDir, file.Name()))
+		}
+	}
+	for _, path := range paths {
+		cert, id, err := ReadHolder(path)
+		if errors.Is(err, os.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		all = append(all, Issued{cert, id, path})
+	}
+	return all, nil
 }
 
 // Holders returns the founders, and those whose certificates are in the IssuedDir in dir.
 func Holders(dir string) ([]pki.Identity, error) {
 	holders := []pki.Identity{{Role: pki.Publisher, Name: founderName}, {Role: pki.Operator, Name: founderName}}
-	files, err := os.ReadDir(filepath.Join(dir, IssuedDir))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+	all, err := ListIssued(dir)
+	for _, issued := range all {
+		holders = append(holders, issued.Holder)
 	}
-	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".pem" {
-			continue
-		}
-		_, id, err := ReadHolder(filepath.Join(dir, IssuedDir, file.Name()))
-		if err != nil {
-			return nil, err
-		}
-		holders = append(holders, id)
-	}
-	return holders, nil
+	return holders, err
 }
 
 // ReadHolder returns the first certificate in a PEM file, and whose it is.

@@ -62,6 +62,9 @@ type Spec struct {
 	// DomainPerProcess lets one machine hold all of a shard's replicas.
 	DomainPerProcess bool `json:"domain_per_process,omitempty"`
 
+	// UnsignedFounder lets the first publisher write without signing, and so trusts every node.
+	UnsignedFounder bool `json:"unsigned_founder,omitempty"`
+
 	// Sample, unless nil, holds keys from which the shards' ranges are drawn.
 	Sample [][]byte `json:"-"`
 	// Key, unless nil, is the opening key to use, in place of a new one.

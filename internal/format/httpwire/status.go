@@ -32,21 +32,39 @@ type DownShard struct {
 	Members []string `json:"members"`
 }
 
+// A FaultyNode lost Shard after Epoch, because both of that shard's backups got a
+// batch from it that no honest primary would send.
+type FaultyNode struct {
+	Name     string   `json:"name"`
+	Shard    uint32   `json:"shard"`
+	Epoch    uint64   `json:"epoch"`
+	Accusers []string `json:"accusers"`
+}
+
+// An UnsignedPublisher has a credential whose writes any primary could forge.
+type UnsignedPublisher struct {
+	Name       string `json:"name"`
+	Prefixes   []Hex  `json:"prefixes_hex"` // none stands for every key
+	CreateOnly bool   `json:"create_only"`
+}
+
 // Status is the cluster's health as the leading sealer sees it. It is not proven.
 type Status struct {
-	Epoch                 uint64        `json:"epoch"`
-	Root                  Hex           `json:"root"`
-	RootAgeMs             int64         `json:"root_age_ms"`
-	Leader                string        `json:"leader"`
-	Nodes                 []Process     `json:"nodes"`
-	Sealers               []Process     `json:"sealers"`
-	Records               uint64        `json:"records"`
-	ShardsUncounted       int           `json:"shards_uncounted"` // no replica has reported their size, so Records leaves them out
-	Shards                int           `json:"shards"`
-	ShardsWithoutQuorum   int           `json:"shards_without_quorum"`
-	ShardsUnderReplicated int           `json:"shards_under_replicated"` // includes those without a quorum
-	ShardsWithoutPrimary  int           `json:"shards_without_primary"`
-	SpareShards           uint32        `json:"spare_shards"`
-	Down                  []DownShard   `json:"shards_down"`      // the first, in key order
-	Detail                []ShardStatus `json:"detail,omitempty"` // with Query.Detail
+	Epoch                 uint64              `json:"epoch"`
+	Root                  Hex                 `json:"root"`
+	RootAgeMs             int64               `json:"root_age_ms"`
+	Leader                string              `json:"leader"`
+	Nodes                 []Process           `json:"nodes"`
+	Sealers               []Process           `json:"sealers"`
+	Records               uint64              `json:"records"`
+	ShardsUncounted       int                 `json:"shards_uncounted"` // no replica has reported their size, so Records leaves them out
+	Shards                int                 `json:"shards"`
+	ShardsWithoutQuorum   int                 `json:"shards_without_quorum"`
+	ShardsUnderReplicated int                 `json:"shards_under_replicated"` // includes those without a quorum
+	ShardsWithoutPrimary  int                 `json:"shards_without_primary"`
+	SpareShards           uint32              `json:"spare_shards"`
+	Down                  []DownShard         `json:"shards_down"` // the first, in key order
+	Faulty                []FaultyNode        `json:"faulty_nodes"`
+	Unsigned              []UnsignedPublisher `json:"unsigned"`
+	Detail                []ShardStatus       `json:"detail,omitempty"` // with Query.Detail
 }

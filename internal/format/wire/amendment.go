@@ -24,10 +24,19 @@ type Amendment struct {
 	Invite  *Invite
 	Join    *Join
 	Consent *Signature // a sealer's, to the handover under way
+	// Unsigned has publishers' certificates, in DER, whose writes are to need no
+	// signature. Any primary can then forge those writes, until they are revoked.
+	Unsigned [][]byte
 }
 
 // Walk implements codec.Walker.
 func (a *Amendment) Walk(c *codec.C) {
+	a.WalkFirst(c)
+	codec.Each(c, &a.Unsigned, (*codec.C).Bytes)
+}
+
+// WalkFirst walks the parts that every version of a log entry starts with.
+func (a *Amendment) WalkFirst(c *codec.C) {
 	codec.Uint(c, &a.ID)
 	codec.Int(c, &a.UnixMilli)
 	codec.List(c, &a.Nodes)
@@ -42,6 +51,19 @@ func (a *Amendment) Walk(c *codec.C) {
 	codec.Optional(c, &a.Invite)
 	codec.Optional(c, &a.Join)
 	codec.Optional(c, &a.Consent)
+}
+
+// A Revocation ends the rights of a key or a name, in the batches that are judged
+// by Epoch or a later one.
+type Revocation struct {
+	Fingerprint Hash
+	Epoch       uint64
+}
+
+// Walk implements codec.Walker.
+func (r *Revocation) Walk(c *codec.C) {
+	r.Fingerprint.Walk(c)
+	codec.Uint(c, &r.Epoch)
 }
 
 // A Lease keeps Epoch provable for Epochs more, in place of any earlier Lease

@@ -174,10 +174,18 @@ type ShardState struct {
 	Data     bn254.G1Affine // D_s at Cut
 	CutEpoch uint64         // the epoch that sealed Cut
 	Earlier  []Mark         // the cuts just before it, oldest first
+	// IDs is the IDChain.Hash of the cuts so far. Both halves of a split inherit it.
+	IDs Hash
 }
 
 // Walk implements codec.Walker.
 func (s *ShardState) Walk(c *codec.C) {
+	s.WalkStored(c)
+	s.IDs.Walk(c)
+}
+
+// WalkStored walks what the sealers' archive keeps, which is all but IDs.
+func (s *ShardState) WalkStored(c *codec.C) {
 	codec.Uint(c, &s.Shard)
 	c.Bytes(&s.Lo)
 	c.Bytes(&s.Hi)
@@ -193,6 +201,9 @@ func (s *ShardState) Walk(c *codec.C) {
 	codec.Uint(c, &s.CutEpoch)
 	codec.List(c, &s.Earlier)
 }
+
+// IDChain returns the chain of request ids up to the sealed cut.
+func (s *ShardState) IDChain() IDChain { return IDChain{s.IDs, s.CutEpoch} }
 
 // Covers reports whether key lies in the shard's range.
 func (s *ShardState) Covers(key []byte) bool {
@@ -258,6 +269,11 @@ func (s *Settings) Walk(c *codec.C) {
 	codec.List(c, &s.Sealers)
 }
 
+// JudgedLag returns by how many epochs a cut's Judged epoch may be older than the
+// newest one when it is sealed: eight seconds' worth, and at least four. It bounds
+// for how long a dishonest primary can ignore a revocation (R17).
+func (s *Settings) JudgedLag() uint64 { return max(4, uint64(8*time.Second/s.EpochInterval)) }
+
 // Genesis is a registry at epoch 0. Only the founding sealers need more of it
 // than its Settings.
 type Genesis struct {
@@ -266,12 +282,6 @@ type Genesis struct {
 	Shards []ShardState // numbered from 0 in key order, with range, Members and Data
 	// Terms has each shard's Commitment.Terms for that Data.
 	Terms [][]bn254.G1Affine
-}
-
-// Walk implements codec.Walker.
-func (g *Genesis) Walk(c *codec.C) {
-	g.Settings.Walk(c)
-	codec.List(c, &g.Nodes)
-	codec.List(c, &g.Shards)
-	codec.Each(c, &g.Terms, func(c *codec.C, terms *[]bn254.G1Affine) { codec.Each(c, terms, (*codec.C).Point) })
+	// Unsigned is as in Amendment.
+	Unsigned [][]byte
 }

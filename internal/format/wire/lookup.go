@@ -164,6 +164,24 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	c.Bool(&s.Led)
 }
 
+// A Fault says that both backups of Shard accused its primary, Node, of a bad batch,
+// and that it lost the shard for that after Epoch.
+type Fault struct {
+	Node     Peer
+	Shard    uint32
+	Epoch    uint64
+	Accusers [2]Peer
+}
+
+// Walk implements codec.Walker.
+func (f *Fault) Walk(c *codec.C) {
+	codec.Uint(c, &f.Node)
+	codec.Uint(c, &f.Shard)
+	codec.Uint(c, &f.Epoch)
+	codec.Uint(c, &f.Accusers[0])
+	codec.Uint(c, &f.Accusers[1])
+}
+
 // Status answers a StatusRequest.
 type Status struct {
 	Epoch       uint64
@@ -171,6 +189,8 @@ type Status struct {
 	Down        []Peer // nodes and sealers that are silent
 	Shards      []ShardStatus
 	SpareShards uint32
+	Faulty      []Fault
+	Unsigned    [][]byte // as in Amendment, without those that are revoked
 }
 
 // Walk implements codec.Walker.
@@ -180,6 +200,8 @@ func (s *Status) Walk(c *codec.C) {
 	codec.Each(c, &s.Down, codec.Uint[Peer])
 	codec.List(c, &s.Shards)
 	codec.Uint(c, &s.SpareShards)
+	codec.List(c, &s.Faulty)
+	codec.Each(c, &s.Unsigned, (*codec.C).Bytes)
 }
 
 // A SliceRequest asks any peer for a piece of a shard's slice of the opening key.

@@ -57,7 +57,9 @@ type Notice struct {
 	// Revoked is the list of revocations from index RevokedFrom on, which is at
 	// most what this boot last gave as Report.Revocations.
 	RevokedFrom uint64
-	Revoked     []Hash
+	Revoked     []Revocation
+	// Unsigned has the SHA-256 of each certificate whose writes need no signature.
+	Unsigned []Hash
 }
 
 // Walk implements codec.Walker.
@@ -71,6 +73,7 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.MapVersion)
 	codec.Uint(c, &n.RevokedFrom)
 	codec.List(c, &n.Revoked)
+	codec.List(c, &n.Unsigned)
 }
 
 // An Assignment tells a node of primaries and mirrors granted between two seals. A node

@@ -134,15 +134,40 @@ func (w *WantIDs) Walk(c *codec.C) {
 	codec.Uint(c, &w.Through)
 }
 
-// IDs answers a WantIDs with every cut in the epochs that it names, which may be
-// only the newest of those asked for.
+// An IDChain binds the request ids and outcomes of all a shard's cuts, up to the one
+// that was sealed in Epoch. The sealers keep its end, and a replica checks by it the
+// ids that it gets from a peer.
+type IDChain struct {
+	Hash  Hash
+	Epoch uint64
+}
+
+// Next returns the chain after a cut with the given Attestation.IDs is sealed in epoch.
+func (l IDChain) Next(epoch uint64, ids Hash) IDChain {
+	var room [2 * (8 + sha256.Size)]byte
+	in := binary.BigEndian.AppendUint64(append(room[:0], l.Hash[:]...), l.Epoch)
+	return IDChain{sha256.Sum256(binary.BigEndian.AppendUint64(append(in, ids[:]...), epoch)), epoch}
+}
+
+// Walk implements codec.Walker.
+func (l *IDChain) Walk(c *codec.C) {
+	l.Hash.Walk(c)
+	codec.Uint(c, &l.Epoch)
+}
+
+// IDs answers a WantIDs with every cut after Before, up to the epoch Through. Those
+// may be only the newest of the cuts that were asked for.
 type IDs struct {
-	WantIDs
-	Cuts [][]byte // as the store keeps them, oldest first
+	Shard   uint32
+	Before  IDChain
+	Through uint64
+	Cuts    [][]byte // as the store keeps them, oldest first
 }
 
 // Walk implements codec.Walker.
 func (m *IDs) Walk(c *codec.C) {
-	m.WantIDs.Walk(c)
+	codec.Uint(c, &m.Shard)
+	m.Before.Walk(c)
+	codec.Uint(c, &m.Through)
 	codec.Each(c, &m.Cuts, (*codec.C).Bytes)
 }

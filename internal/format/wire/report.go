@@ -94,6 +94,10 @@ type Attestation struct {
 	Head       Position
 	Commitment
 	Split *Split
+	// Judged is the oldest Batch.Judged after Base, and IDs is the hash of those
+	// batches' request ids and outcomes.
+	Judged uint64
+	IDs    Hash
 }
 
 // Walk implements codec.Walker.
@@ -104,6 +108,8 @@ func (a *Attestation) Walk(c *codec.C) {
 	a.Head.Walk(c)
 	a.Commitment.Walk(c)
 	codec.Optional(c, &a.Split)
+	codec.Uint(c, &a.Judged)
+	a.IDs.Walk(c)
 }
 
 // A Split is the upper half of a shard whose last batch split it.
@@ -131,6 +137,7 @@ type Complaint struct {
 	Generation uint64
 	Able       bool     // the member is ready to lead
 	Holds      Position // with Able, the sealed cut that it has recovered
+	Accuses    bool     // the primary has sent it a batch that no honest one would (R17)
 }
 
 // Walk implements codec.Walker.
@@ -139,6 +146,7 @@ func (m *Complaint) Walk(c *codec.C) {
 	codec.Uint(c, &m.Generation)
 	c.Bool(&m.Able)
 	m.Holds.Walk(c)
+	c.Bool(&m.Accuses)
 }
 
 // Heat says that a replica is much read at this moment. It is repeated several

@@ -220,11 +220,11 @@ func (m *CheckIn) Walk(c *codec.C) {
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without
-// knowing the first Revocations of the list.
-type UnawareRequest struct{ Revocations uint64 }
+// having heard of Epoch.
+type UnawareRequest struct{ Epoch uint64 }
 
 // Walk implements codec.Walker.
-func (r *UnawareRequest) Walk(c *codec.C) { codec.Uint(c, &r.Revocations) }
+func (r *UnawareRequest) Walk(c *codec.C) { codec.Uint(c, &r.Epoch) }
 
 // Unaware answers an UnawareRequest with the number of such nodes.
 type Unaware struct{ Nodes uint32 }

@@ -62,11 +62,12 @@ func (p *Pin) Walk(c *codec.C) {
 
 // A Roster answers a RosterRequest, with every change committed before it.
 type Roster struct {
-	Epoch   uint64
-	Nodes   []Member
-	Sealers []PeerInfo
-	Pins    []Pin
-	Revoked []Hash // only when all nodes were asked for
+	Epoch    uint64
+	Nodes    []Member
+	Sealers  []PeerInfo
+	Pins     []Pin
+	Revoked  []Revocation // only when all nodes were asked for, as is Unsigned
+	Unsigned [][]byte     // as in Amendment
 }
 
 // Walk implements codec.Walker.
@@ -76,6 +77,7 @@ func (r *Roster) Walk(c *codec.C) {
 	codec.List(c, &r.Sealers)
 	codec.List(c, &r.Pins)
 	codec.List(c, &r.Revoked)
+	codec.Each(c, &r.Unsigned, (*codec.C).Bytes)
 }
 
 // A JoinRequest is the one request that needs no certificate.

@@ -18,6 +18,7 @@ import (
 const (
 	keyBlock         = "PRIVATE KEY"
 	certificateBlock = "CERTIFICATE"
+	requestBlock     = "CERTIFICATE REQUEST"
 )
 
 // A Key is a certificate's private key.
@@ -90,6 +91,14 @@ func (k *Key) Sign(message []byte) ([]byte, error) {
 func (k *Key) Request() ([]byte, error) {
 	return x509.CreateCertificateRequest(rand.Reader, &x509.CertificateRequest{}, k.signer)
 }
+
+// RequestPEM encodes a Request as openssl does.
+func RequestPEM(der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: requestBlock, Bytes: der})
+}
+
+// RequestIn returns the Request in PEM data, or nil.
+func RequestIn(data []byte) []byte { return firstBlock(data, requestBlock) }
 
 // CheckRequest returns the key that signed a Request, and its Fingerprint.
 func CheckRequest(der []byte) (crypto.PublicKey, wire.Hash, error) {

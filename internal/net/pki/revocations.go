@@ -20,7 +20,7 @@ func (id Identity) Fingerprint() wire.Hash { return sha256.Sum256([]byte("name "
 // only grows. The zero value is empty. It is safe for concurrent use.
 type Revocations struct {
 	mu  sync.RWMutex
-	set map[wire.Hash]struct{}
+	set map[wire.Hash]uint64 // the epoch from which each counts
 	len uint64
 }
 
@@ -32,23 +32,29 @@ func (r *Revocations) Len() uint64 {
 }
 
 // Extend takes the list's entries from index first on. It ignores them if that would leave a gap.
-func (r *Revocations) Extend(first uint64, fingerprints []wire.Hash) {
+func (r *Revocations) Extend(first uint64, list []wire.Revocation) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.set == nil {
-		r.set = map[wire.Hash]struct{}{}
+		r.set = map[wire.Hash]uint64{}
 	}
-	for ; r.len >= first && r.len-first < uint64(len(fingerprints)); r.len++ {
-		r.set[fingerprints[r.len-first]] = struct{}{}
+	for ; r.len >= first && r.len-first < uint64(len(list)); r.len++ {
+		entry := list[r.len-first]
+		if _, again := r.set[entry.Fingerprint]; !again {
+			r.set[entry.Fingerprint] = entry.Epoch
+		}
 	}
 }
 
 // Has reports whether a fingerprint is revoked.
-func (r *Revocations) Has(fingerprint wire.Hash) bool {
+func (r *Revocations) Has(fingerprint wire.Hash) bool { return r.Had(fingerprint, wire.NoEpoch) }
+
+// Had reports whether a fingerprint was revoked by the given epoch.
+func (r *Revocations) Had(fingerprint wire.Hash, epoch uint64) bool {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	_, found := r.set[fingerprint]
-	return found
+	since, found := r.set[fingerprint]
+	return found && since <= epoch
 }
 
 // Covers reports whether a certificate's key or name is revoked.

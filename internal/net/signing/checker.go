@@ -2,6 +2,7 @@ package signing
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/x509"
 	"hash/maphash"
 	"time"
@@ -25,10 +26,18 @@ const (
 type Publisher struct {
 	pki.Identity
 	Expires time.Time
+	// Fingerprints are those of its key and of its name, either of which may be revoked.
+	Fingerprints [2]wire.Hash
+	// CertificateHash names it in the list of those who need not sign.
+	CertificateHash wire.Hash
 
 	signer wire.Signer
 	key    *edwards25519.Point // nil if its writes are unsigned
 }
+
+// Signs reports whether the publisher's writes were signed. If not, they show only
+// that somebody has seen its certificate.
+func (p *Publisher) Signs() bool { return p.key != nil }
 
 // A Checker finds out who made writes. Its verdict on a write depends only on that
 // write and its proof, so all replicas agree. It is safe for concurrent use.
@@ -83,7 +92,8 @@ func (c *Checker) certify(s *wire.Signer) *Publisher {
 	if p.Identity, err = pki.IdentityOf(cert); err != nil || p.Role != pki.Publisher {
 		return nil
 	}
-	p.Expires = cert.NotAfter
+	p.Expires, p.CertificateHash = cert.NotAfter, sha256.Sum256(cert.Raw)
+	p.Fingerprints = [2]wire.Hash{pki.Fingerprint(cert), p.Fingerprint()}
 	if len(s.Voucher) == 0 {
 		return p
 	}

@@ -2,12 +2,14 @@ package api
 
 import (
 	"bytes"
+	"crypto/x509"
 	"net/http"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 // This file describes the cluster: who holds what, and how healthy it is.
@@ -96,9 +98,37 @@ func downShards(status *wire.Status, m *wire.Map) []httpwire.DownShard {
 	return down[:min(len(down), httpwire.MaxDownShards)]
 }
 
+func faultyNodes(status *wire.Status) []httpwire.FaultyNode {
+	all := []httpwire.FaultyNode{}
+	for _, f := range status.Faulty {
+		accusers := []string{f.Accusers[0].String(), f.Accusers[1].String()}
+		all = append(all, httpwire.FaultyNode{Name: f.Node.String(), Shard: f.Shard, Epoch: f.Epoch, Accusers: accusers})
+	}
+	return all
+}
+
+func unsignedPublishers(status *wire.Status) []httpwire.UnsignedPublisher {
+	all := []httpwire.UnsignedPublisher{}
+	for _, der := range status.Unsigned {
+		cert, err := x509.ParseCertificate(der)
+		if err != nil {
+			continue
+		}
+		if id, err := pki.IdentityOf(cert); err == nil && id.Role == pki.Publisher {
+			u := httpwire.UnsignedPublisher{Name: id.Name, Prefixes: []httpwire.Hex{}, CreateOnly: id.CreateOnly}
+			for _, prefix := range id.Prefixes {
+				u.Prefixes = append(u.Prefixes, prefix)
+			}
+			all = append(all, u)
+		}
+	}
+	return all
+}
+
 func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	sum := CountShards(status)
 	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
+	sum.Faulty, sum.Unsigned = faultyNodes(status), unsignedPublishers(status)
 	down := slices.Sorted(slices.Values(status.Down))
 	for _, p := range m.Peers {
 		_, isDown := slices.BinarySearch(down, p.ID)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 	"unsafe"
@@ -44,6 +45,12 @@ func (es entries) find(id wire.Fingerprint) *idEntry {
 	return nil
 }
 
+// sum returns the hash of the entries, which members attest.
+func (es entries) sum() wire.Hash {
+	// An entry is an array of bytes and one more, so it has no padding.
+	return sha256.Sum256(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(es))), len(es)*int(unsafe.Sizeof(idEntry{}))))
+}
+
 // merge returns es with the sorted entries of more, and whether an id came twice.
 func (es entries) merge(more entries) (all entries, repeated bool) {
 	all = more
@@ -68,6 +75,8 @@ func (es entries) merge(more entries) (all entries, repeated bool) {
 type draft struct {
 	base, head wire.Position
 	entries    entries
+	sum        wire.Hash                   // of the entries
+	judged     uint64                      // the oldest of its batches'
 	repeated   bool                        // some write is in it twice
 	lastTo     map[string]wire.Fingerprint // the last applied write to each key
 }
@@ -77,10 +86,13 @@ func (r *Replica) draftOf(n int) *draft {
 	d, steps := &r.draft, r.chain[:n]
 	done := slices.IndexFunc(steps, func(s *Step) bool { return s.Position == d.head }) + 1
 	if d.base != r.base.Position || done == 0 {
-		*d, done = draft{base: r.base.Position, lastTo: make(map[string]wire.Fingerprint, len(steps[0].Batch.Writes))}, 0
+		*d, done = draft{base: r.base.Position, judged: wire.NoEpoch, lastTo: make(map[string]wire.Fingerprint, len(steps[0].Batch.Writes))}, 0
 	}
 	for _, s := range steps[done:] {
 		d.add(s)
+	}
+	if done < n {
+		d.sum = d.entries.sum()
 	}
 	return d
 }
@@ -101,7 +113,7 @@ func (d *draft) add(s *Step) {
 		}
 	}
 	slices.SortFunc(fresh, func(a, b idEntry) int { return compareID(a, b.id) })
-	d.head = s.Position
+	d.head, d.judged = s.Position, min(d.judged, s.Batch.Judged)
 	d.entries, d.repeated = d.entries.merge(fresh)
 	for _, id := range superseded {
 		d.entries.find(id).outcome = wire.Superseded

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -20,6 +19,9 @@ type IDs struct {
 	// after storedFrom, which is later if a parent or a peer gave it some.
 	from, storedFrom uint64
 	cuts             []*cutIDs // ascending by epoch
+	// chain binds the cuts up to the replica's base. It is nil after a gap in them,
+	// until the replica holds the sealed cut again and has it from the sealers.
+	chain *wire.IDChain
 }
 
 // NoIDs returns a table that knows nothing of epochs up to the given one.
@@ -29,6 +31,7 @@ func NoIDs(epoch uint64) IDs { return IDs{from: epoch, storedFrom: epoch} }
 // cuts from the epoch since on.
 func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 	t := NoIDs(max(meta.IDsFrom, max(since, 1)-1))
+	t.chain = meta.IDChain
 	for _, note := range notes {
 		if len(note) == 0 {
 			continue
@@ -51,6 +54,8 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 type cutIDs struct {
 	epoch   uint64
 	entries entries
+	sum     wire.Hash     // of the entries
+	before  *wire.IDChain // up to the cut before it; nil if not known
 	// obsolete marks a note of version 1, whose fingerprints were made another way.
 	obsolete bool
 }
@@ -68,11 +73,31 @@ func (cut *cutIDs) Walk(c *codec.C) {
 		c.Fixed(e.id[:])
 		codec.Uint(c, &e.outcome)
 	})
+	if !cut.obsolete {
+		codec.Optional(c, &cut.before)
+	}
+	if c.Decoding() {
+		cut.sum = cut.entries.sum()
+	}
 }
 
 func (cut *cutIDs) encode() []byte {
-	const headerBytes, entryBytes = 16, 17
+	const headerBytes, entryBytes = 64, 17
 	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
+}
+
+// add takes the next sealed cut.
+func (t *IDs) add(cut *cutIDs) {
+	if cut.before, t.cuts = t.chain, append(t.cuts, cut); t.chain != nil {
+		t.chain = new(t.chain.Next(cut.epoch, cut.sum))
+	}
+}
+
+// learnChain takes the sealers' chain, for a replica whose base is the sealed cut.
+func (r *Replica) learnChain() {
+	if chain := r.state.IDChain(); r.ids.chain == nil || *r.ids.chain != chain {
+		r.ids.chain = new(chain)
+	}
 }
 
 // find returns how a write ended, if the table has it. Absence shows that the write
@@ -110,22 +135,31 @@ func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
 	if !r.Holds() || r.epoch < want.Through {
 		return nil
 	}
-	reply, count := &wire.IDs{WantIDs: *want}, 0
-	reply.After = max(want.After, r.ids.from)
+	// The reply starts after the oldest point in the chain that this replica knows.
+	before, count := new(r.state.IDChain()), 0
+	var cuts []*cutIDs
+	var bound int // how many of them follow before
 	for _, cut := range slices.Backward(r.ids.cuts) {
-		if cut.epoch > want.Through || cut.epoch <= reply.After {
-			continue
-		}
-		if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
-			reply.After = cut.epoch
+		if cut.epoch <= max(want.After, r.ids.from) {
 			break
 		}
-		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+len(cut.entries)
+		if cut.epoch <= want.Through {
+			if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
+				break
+			}
+			cuts, count = append(cuts, cut), count+len(cut.entries)
+		}
+		if cut.before != nil {
+			before, bound = cut.before, len(cuts)
+		}
 	}
-	if reply.After >= reply.Through {
+	if before.Epoch >= want.Through {
 		return nil
 	}
-	slices.Reverse(reply.Cuts)
+	reply := &wire.IDs{Shard: want.Shard, Before: *before, Through: want.Through}
+	for _, cut := range slices.Backward(cuts[:bound]) {
+		reply.Cuts = append(reply.Cuts, cut.encode())
+	}
 	return reply
 }
 
@@ -143,7 +177,7 @@ func (p *IDPool) share(cut *cutIDs) *cutIDs {
 	if p.byEpoch[cut.epoch] == nil {
 		p.byEpoch[cut.epoch] = map[wire.Hash]*cutIDs{}
 	}
-	cuts, name := p.byEpoch[cut.epoch], wire.Hash(sha256.Sum256(cut.encode()))
+	cuts, name := p.byEpoch[cut.epoch], cut.before.Next(cut.epoch, cut.sum).Hash
 	if cuts[name] == nil {
 		cuts[name] = cut
 	}
@@ -157,25 +191,38 @@ func (p *IDPool) Forget(before uint64) {
 
 // TakeIDs extends the table into the past, and reports whether m let it. The
 // disk does not get these ids, so a restart asks for them again.
+//
+// The peer is not believed. Its cuts, and then the table's own, must lead to the
+// chain that the sealers keep. So it can neither hide a write, to have it replayed,
+// nor make one up, to have it answered without being applied.
 func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
 	t := &r.ids
-	if m.Through != t.from || m.After >= t.from {
+	if !r.Holds() || m.Through != t.from || m.Before.Epoch >= t.from {
 		return false
 	}
-	var cuts []*cutIDs
-	epoch := m.After
-	for _, raw := range m.Cuts {
-		cut := new(cutIDs)
-		if codec.Decode(raw, cut) != nil || cut.epoch <= epoch || cut.epoch > m.Through {
+	cuts := make([]*cutIDs, len(m.Cuts))
+	for i, raw := range m.Cuts {
+		if cuts[i] = new(cutIDs); codec.Decode(raw, cuts[i]) != nil {
 			return false
 		}
-		cuts, epoch = append(cuts, pool.share(cut)), cut.epoch
 	}
 	for _, cut := range t.cuts {
 		if cut.epoch > t.from {
 			cuts = append(cuts, cut)
 		}
 	}
-	t.from, t.cuts = m.After, cuts
+	chains := []wire.IDChain{m.Before}
+	for i, cut := range cuts {
+		chains = append(chains, chains[i].Next(cut.epoch, cut.sum))
+	}
+	if chains[len(cuts)] != r.state.IDChain() {
+		return false
+	}
+	for i, cut := range cuts {
+		if cut.before = &chains[i]; i < len(m.Cuts) {
+			cuts[i] = pool.share(cut)
+		}
+	}
+	t.from, t.cuts = m.Before.Epoch, cuts
 	return true
 }

@@ -85,6 +85,8 @@ func (r *Replica) Close() *Step {
 			at.step.waiters = append(at.step.waiters, waiter{at.index, t})
 		} else if result, ok := r.ids.find(id, w.ID.Epoch); ok {
 			r.host.Decide(t, result)
+		} else if r.host.Standing(w.Proof.Group.Signer, r.epoch) != InForce {
+			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
 		} else if w.ID.Epoch < oldest {
 			// It may have been sealed before the table begins (R7).
 			r.host.Decide(t, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})

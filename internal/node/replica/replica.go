@@ -25,6 +25,8 @@ type Host interface {
 	// OldestID returns the oldest epoch that a request id may name, in a batch that
 	// is judged by the given one.
 	OldestID(judged uint64) uint64
+	// Standing returns what the writes of a signer are worth, in such a batch.
+	Standing(s *wire.Signer, judged uint64) Standing
 }
 
 // A Replica is one node's copy of one shard.
@@ -191,13 +193,14 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 		if s.attested {
 			continue
 		}
-		if !r.vet(s, r.draftOf(i+1)) {
+		d := r.draftOf(i + 1)
+		if !r.vet(s, d) {
 			break
 		}
 		s.attested = true
 		a := wire.Attestation{
 			Shard: r.Shard(), Generation: s.Batch.Generation,
-			Base: r.state.Cut, Head: s.Position, Commitment: s.Commitment,
+			Base: r.state.Cut, Head: s.Position, Commitment: s.Commitment, Judged: d.judged, IDs: d.sum,
 		}
 		if s.Child != nil {
 			a.Split = &wire.Split{Child: s.Batch.SplitTo, At: s.Batch.SplitAt, Commitment: s.Child.Commitment}

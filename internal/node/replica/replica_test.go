@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ type bench struct {
 	epoch      uint64
 	results    map[uint32]wire.Result
 	readmitted []uint32
+	standing   Standing // of every signer
+	oldestID   uint64
 }
 
 const boot = 7
@@ -35,16 +38,17 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 	return b
 }
 
-func (b *bench) Now() time.Duration               { return time.Second }
-func (b *bench) OldestID(uint64) uint64           { return 0 }
-func (b *bench) Log(*Replica, *Step)              {}
-func (b *bench) Decide(t Ticket, r wire.Result)   { b.results[t.Index] = r }
-func (b *bench) Readmit(t Ticket, _ *wire.Write)  { b.readmitted = append(b.readmitted, t.Index) }
-func (b *bench) attestations() []wire.Attestation { return b.Attest(nil) }
+func (b *bench) Now() time.Duration                     { return time.Second }
+func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
+func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
+func (b *bench) Log(*Replica, *Step)                    {}
+func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
+func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
+func (b *bench) attestations() []wire.Attestation       { return b.Attest(nil) }
 
 // put admits a write whose request id is id, under ticket.
 func (b *bench) put(ticket uint32, id byte, key string) {
-	w := &wire.Write{ID: wire.RequestID{Nonce: [16]byte{id}}, Key: []byte(key)}
+	w := &wire.Write{ID: wire.RequestID{Nonce: [16]byte{id}}, Key: []byte(key), Proof: wire.WriteProof{Group: new(wire.Group)}}
 	if key == "taken" {
 		w.Condition = wire.IfAbsent
 	}
@@ -83,6 +87,27 @@ func (b *bench) advance(cut wire.Position) {
 	b.state.Earlier = append(b.state.Earlier, wire.Mark{Seq: b.state.Cut.Seq, Epoch: b.state.CutEpoch})
 	b.state.Earlier = b.state.Earlier[max(0, len(b.state.Earlier)-wire.MaxEarlier):]
 	b.state.Cut, b.state.CutEpoch = cut, b.epoch
+}
+
+// seal has the replica close, attest and retire a cut, as it is sealed.
+func (b *bench) seal(s *Step) {
+	b.hear()
+	s.Durable = true
+	attested := b.attestations()
+	chain := b.state.IDChain()
+	b.advance(s.Position)
+	b.state.IDs = chain.Next(b.epoch, attested[len(attested)-1].IDs).Hash
+	b.hear()
+}
+
+// repaired returns another member that holds b's sealed cut, leads, and knows no ids.
+func (b *bench) repaired() *bench {
+	r := newBench(b.t, 2)
+	r.state, r.epoch = b.state, b.epoch
+	r.state.Generation, r.state.Primary = 2, 2
+	r.SetBase(b.Base(), NoIDs(b.epoch))
+	r.hear()
+	return r
 }
 
 // hear gives the replica the sealers' state, and returns how many steps it retires.
@@ -196,20 +221,18 @@ func TestR7MissedCutsLeaveIDsUnknown(t *testing.T) {
 }
 
 func TestR7AMemberFillsAnothersTable(t *testing.T) {
-	source, repaired := newBench(t, 1), newBench(t, 2)
+	source := newBench(t, 1)
 	for id := range byte(3) {
-		source.advance(source.batch(id).Position)
-		source.hear()
+		// The second cut is large enough to end a reply.
+		for i := 0; id == 1 && i < sharedIDs; i++ {
+			source.put(100, 100, fmt.Sprint(i))
+		}
+		source.seal(source.batch(id))
 	}
-	// The second cut is large enough to end a reply.
-	source.ids.cuts[1].entries = append(make(entries, sharedIDs), source.ids.cuts[1].entries...)
-	repaired.state, repaired.epoch = source.state, source.epoch
-	repaired.state.Generation, repaired.state.Primary = 2, 2
-	repaired.SetBase(source.Base(), NoIDs(source.epoch))
-	repaired.hear()
+	repaired := source.repaired()
 
 	if got := source.ShareIDs(&wire.WantIDs{Through: source.epoch + 1}); got != nil {
-		t.Errorf("the source vouched for an epoch that it has not heard of: %+v", got.WantIDs)
+		t.Errorf("the source vouched for an epoch that it has not heard of: %+v", got.Before)
 	}
 	if repaired.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch - 1}), new(IDPool)) {
 		t.Error("the table took ids that leave a gap")
@@ -217,7 +240,7 @@ func TestR7AMemberFillsAnothersTable(t *testing.T) {
 	for _, want := range []uint64{1, 0} {
 		reply := source.ShareIDs(&wire.WantIDs{Through: repaired.IDsFrom()})
 		if !repaired.TakeIDs(reply, new(IDPool)) || repaired.IDsFrom() != want || repaired.TakeIDs(reply, new(IDPool)) {
-			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of %+v", repaired.IDsFrom(), want, reply.WantIDs)
+			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of %+v", repaired.IDsFrom(), want, reply.Before)
 		}
 	}
 	for id := range byte(3) {
@@ -231,11 +254,9 @@ func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
 	for id := range byte(100) {
 		source.put(uint32(id), id, string([]byte{id}))
 	}
-	source.advance(source.batch(100).Position)
-	source.hear()
+	source.seal(source.batch(100))
 	take := func() *cutIDs {
-		half := newBench(t, 2)
-		half.SetBase(source.Base(), NoIDs(source.epoch))
+		half := source.repaired()
 		if !half.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch}), pool) {
 			t.Fatal("the ids were not taken")
 		}
@@ -245,7 +266,8 @@ func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
 	if take() != first {
 		t.Error("two replicas hold a copy each of one cut")
 	}
-	source.ids.cuts[0].entries[0].outcome = wire.Superseded
+	source = newBench(t, 1)
+	source.seal(source.batch(101))
 	if take() == first {
 		t.Error("different cuts of one epoch were taken for the same")
 	}

@@ -33,16 +33,22 @@ type Meta struct {
 	wire.Position
 	Epoch   uint64 // by which Position was sealed
 	IDsFrom uint64
+	// IDChain, unless nil, is the chain of request ids up to Position.
+	IDChain *wire.IDChain
 }
 
-const metaVersion = 1
+// Version 1 lacks the IDChain.
+const metaVersion = 2
 
 // Walk implements codec.Walker.
 func (m *Meta) Walk(c *codec.C) {
-	c.Version(metaVersion)
+	version := uint8(metaVersion)
+	c.Versions(&version, metaVersion)
 	m.Position.Walk(c)
 	codec.Uint(c, &m.Epoch)
-	codec.Uint(c, &m.IDsFrom)
+	if codec.Uint(c, &m.IDsFrom); version == metaVersion {
+		codec.Optional(c, &m.IDChain)
+	}
 }
 
 // addMarks notes the cuts that the state lists.
@@ -117,6 +123,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		if r.base.Data != r.state.Data {
 			return nil, ErrDiverged
 		}
+		r.learnChain()
 		return nil, nil
 	}
 
@@ -141,7 +148,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	var note []byte
 	if exact {
 		cut := r.decide(steps, mark.Epoch)
-		r.ids.cuts = append(r.ids.cuts, cut)
+		r.ids.add(cut)
 		note = cut.encode()
 	} else {
 		r.release(last, false)
@@ -151,10 +158,13 @@ func (r *Replica) Retire() (*Retirement, error) {
 		out.Bytes += len(s.Raw)
 	}
 	r.base = &Step{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
+	if r.known && r.base.Position == r.state.Cut {
+		r.learnChain()
+	}
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
 		out.Child = &Step{Position: wire.ChildPosition(last.Position, last.Batch.SplitTo), Computed: *last.Child}
-		out.ChildIDs = IDs{from: r.ids.from, storedFrom: mark.Epoch, cuts: slices.Clone(r.ids.cuts)}
+		out.ChildIDs = IDs{from: r.ids.from, storedFrom: mark.Epoch, cuts: slices.Clone(r.ids.cuts), chain: r.ids.chain}
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
 	r.chain = slices.Delete(r.chain, 0, len(steps))
@@ -162,13 +172,14 @@ func (r *Replica) Retire() (*Retirement, error) {
 }
 
 func storeStep(s *Step, ids *IDs, epoch uint64, note []byte) store.Step {
-	meta := Meta{Position: s.Position, Epoch: epoch, IDsFrom: ids.storedFrom}
+	meta := Meta{Position: s.Position, Epoch: epoch, IDsFrom: ids.storedFrom, IDChain: ids.chain}
 	return store.Step{To: s.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
 }
 
 // decide answers the writes in one cut that are waited for, and returns its ids.
 func (r *Replica) decide(steps []*Step, epoch uint64) *cutIDs {
-	cut := &cutIDs{epoch: epoch, entries: r.draftOf(len(steps)).entries}
+	d := r.draftOf(len(steps))
+	cut := &cutIDs{epoch: epoch, entries: d.entries, sum: d.sum}
 	r.draft = draft{}
 	for _, s := range steps {
 		r.answer(s, func(w waiter) {

@@ -41,6 +41,7 @@ type Evidence struct {
 	// Checked says that a backup has followed the proofs, and Fault what it found wrong.
 	Checked bool
 	Fault   error
+	Signers []*wire.Signer // with Checked and no Fault, each of the writes' signers once
 }
 
 // Computed is the result of applying a batch to the state before it.

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -14,7 +15,20 @@ import (
 // batch. So a batch that fails here shows a faulty primary, and never a faulty
 // publisher. A backup that cannot tell yet says nothing, and looks again later.
 
+// A Standing says whether a credential is in force.
+type Standing uint8
+
+// The standings. Only Barred depends on nothing but the judged epoch. Expiry goes by
+// each node's newest root, so backups allow for some minutes and blame nobody for it.
+const (
+	InForce  Standing = iota
+	Expiring          // a primary refuses its writes, and a backup still accepts them
+	Expired
+	Barred // it is revoked, or has not signed and must
+)
+
 var (
+	errBarred     = errors.New("a write is revoked, or lacks the signature that it needs")
 	errOutOfRange = errors.New("it has a key outside the shard's range")
 	errEarlyID    = errors.New("a request id is newer than the batch")
 	errExpiredID  = errors.New("a write has expired")
@@ -84,6 +98,14 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 		return true, errReplay
 	}
 	known = true
+	for _, signer := range s.Evidence.Signers {
+		switch r.host.Standing(signer, b.Judged) {
+		case Barred:
+			return true, errBarred
+		case Expired:
+			known = false
+		}
+	}
 	oldest := r.host.OldestID(b.Judged)
 	for i := range b.Writes {
 		w := &b.Writes[i]
@@ -100,4 +122,10 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 		}
 	}
 	return known, nil
+}
+
+// Stale reports whether an unsealed batch was judged more than lag epochs ago. The
+// sealers will not take it, so only a new generation lets the shard go on.
+func (r *Replica) Stale(lag uint64) bool {
+	return r.linked && slices.ContainsFunc(r.After(r.state.Cut.Seq), func(s *Step) bool { return s.Batch.Judged < r.epoch-min(r.epoch, lag) })
 }

@@ -35,7 +35,7 @@ type Sealer interface {
 	Amend(wire.Amendment)
 	State() *ledger.State
 	Revocations() *pki.Revocations
-	Unaware(revocations uint64) (int, error)
+	Unaware(epoch uint64) (int, error)
 	ClockError() time.Duration
 	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 }
@@ -158,7 +158,7 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Lease == nil {
 		d.Log.Info("committed an operator's change", append([]any{"operator", operator.Name}, describe(a)...)...)
 	}
-	if len(a.Revoke) > 0 {
+	if len(a.Revoke)+len(a.Unsigned) > 0 {
 		if err := d.awaitNodes(ctx, state); err != nil {
 			return nil, err
 		}
@@ -166,17 +166,17 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
 }
 
-// awaitNodes returns once no node takes writes without knowing the revocations of state.
-// They go out with the next epoch, and a node that misses it soon refuses all writes.
+// awaitNodes returns once no node takes writes without knowing the credentials of state.
+// Changes to them go out with the next epoch, and a node that misses it soon refuses all writes.
 func (d *Desk) awaitNodes(ctx context.Context, state *ledger.State) error {
 	for lastUnaware := time.Now(); time.Since(lastUnaware) < d.Welcome.Settings.EpochInterval+lateNotice; {
 		if d.Sealer.State().Epoch == state.Epoch {
 			lastUnaware = time.Now() // Notices that lack them may still be sent.
-		} else if unaware, err := d.Sealer.Unaware(uint64(len(state.Revoked))); err == nil && unaware == 0 {
+		} else if unaware, err := d.Sealer.Unaware(state.Epoch + 1); err == nil && unaware == 0 {
 			break
 		}
 		if !wait.For(ctx, revocationPoll) {
-			return wire.Failf(wire.Unavailable, "the revocation is committed, but not every node has heard of it yet")
+			return wire.Failf(wire.Unavailable, "the change is committed, but not every node has heard of it yet")
 		}
 	}
 	return nil
@@ -192,6 +192,7 @@ func describe(a *wire.Amendment) (attributes []any) {
 	add(len(a.Pin) > 0, "pin", a.Pin)
 	add(len(a.Unpin) > 0, "unpin", a.Unpin)
 	add(len(a.Revoke) > 0, "revoke", fmt.Sprintf("%x", a.Revoke))
+	add(len(a.Unsigned) > 0, "unsigned_credentials", len(a.Unsigned))
 	add(a.Drain != 0, "drain", a.Drain.String())
 	add(a.Undrain != 0, "undrain", a.Undrain.String())
 	add(a.Remove != 0, "remove", a.Remove.String())
@@ -236,6 +237,10 @@ func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 			return nil, wire.Failf(wire.Invalid, "%v", err)
 		}
 		nodes, r.Revoked = []*ledger.Node{n}, nil
+	} else {
+		for _, u := range state.Unsigned {
+			r.Unsigned = append(r.Unsigned, u.Certificate)
+		}
 	}
 	for _, n := range nodes {
 		if n == nil || n.Standing == ledger.Gone {

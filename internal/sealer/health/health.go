@@ -31,7 +31,7 @@ type node struct {
 	nodeBoot    ledger.NodeBoot
 	heard       time.Duration
 	steadySince time.Duration
-	revocations uint64
+	newest      uint64 // the epoch of its newest notice
 
 	heat   []wire.Heat
 	heatAt time.Duration
@@ -70,7 +70,9 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	if n.nodeBoot != from || now-n.heard > t.silence {
 		n = node{nodeBoot: from, steadySince: now}
 	}
-	n.revocations = max(n.revocations, r.Revocations)
+	if r.Epoch != wire.NoEpoch {
+		n.newest = max(n.newest, r.Epoch)
+	}
 	if n.heard = now; len(r.Heat) > 0 {
 		n.heat, n.heatAt = r.Heat, now
 	}
@@ -220,15 +222,15 @@ func addLoads(all []wire.ShardStatus, sizedAt []uint64, s *ledger.State, n *node
 }
 
 // Unaware counts the nodes that are up or lead a shard, and have not said that they
-// know so many revocations. Any other node learns them before it is given a shard.
-func (t *Tracker) Unaware(s *ledger.State, revocations uint64) (count int) {
+// have heard of an epoch. Any other node does before it is given a shard.
+func (t *Tracker) Unaware(s *ledger.State, epoch uint64) (count int) {
 	for _, record := range s.Nodes {
 		if record == nil {
 			continue
 		}
 		n, up := t.up(s, record.ID)
 		leads := slices.ContainsFunc(record.Holds, func(shard uint32) bool { return s.Shards[shard].Primary == record.ID })
-		if (up || leads) && n.revocations < revocations {
+		if (up || leads) && n.newest < epoch {
 			count++
 		}
 	}

@@ -38,6 +38,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		present bool
 		apply   func() error
 	}{
+		{len(a.Unsigned) > 0, func() error { return l.allowUnsigned(a.Unsigned) }},
 		{a.Lease != nil, func() error { return l.lease(a.Lease) }},
 		{a.Drain != 0, func() error { return l.setStanding(a.Drain, Draining) }},
 		{a.Undrain != 0, func() error { return l.setStanding(a.Undrain, Active) }},
@@ -142,17 +143,6 @@ func (l *Ledger) expire() {
 	}
 }
 
-func (l *Ledger) revoke(fingerprint wire.Hash) error {
-	switch {
-	case slices.Contains(l.Revoked, fingerprint):
-	case len(l.Revoked) >= MaxRevocations:
-		return fmt.Errorf("a registry has at most %d revocations", MaxRevocations)
-	default:
-		l.Revoked = with(l.Revoked, fingerprint)
-	}
-	return nil
-}
-
 // Member returns a node that has not been removed, or why there is none.
 func (s *State) Member(p wire.Peer) (*Node, error) {
 	switch n := s.Node(p); {
@@ -174,7 +164,9 @@ func (l *Ledger) setStanding(p wire.Peer, standing Standing) error {
 		return err
 	}
 	next := *n
-	next.Standing = standing
+	if next.Standing = standing; standing == Active {
+		l.forgive(p)
+	}
 	l.setNode(&next)
 	return nil
 }
@@ -227,6 +219,7 @@ func (l *Ledger) remove(p wire.Peer, force bool) error {
 	if err := l.revoke(n.Key); err != nil {
 		return err
 	}
+	l.forgive(p)
 	l.MapVersion++
 	next := *n
 	next.Addr, next.URL, next.WriteURL, next.MapVersion = "", "", "", l.MapVersion

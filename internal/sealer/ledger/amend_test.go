@@ -129,7 +129,7 @@ func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if l.Epoch != 1 || !next.Sealers(0)[1].Equal(public[1]) || !next.Sealers(1)[1].Equal(public[3]) || !slices.Equal(l.Revoked, []wire.Hash{{1, 1}}) {
+	if l.Epoch != 1 || !next.Sealers(0)[1].Equal(public[1]) || !next.Sealers(1)[1].Equal(public[3]) || !slices.Equal(l.Revoked, []wire.Revocation{{Fingerprint: wire.Hash{1, 1}, Epoch: 1}}) {
 		t.Errorf("got epoch %d, successions %+v and revocations %x", l.Epoch, next.Successions(), l.Revoked)
 	}
 }

@@ -39,7 +39,7 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 	case Swap:
 		ok = h.HoldsSeq >= was.Cut.Seq && l.swap(&next, h)
 	case Prefer:
-		if ok = slices.Index(next.Members, h.Node) > 0; ok {
+		if ok = slices.Index(next.Members, h.Node) > 0 && !l.IsFaulty(h.Node); ok {
 			next.Members = append([]wire.Peer{h.Node}, without(next.Members, h.Node)...)
 		}
 	case HandBack:
@@ -113,7 +113,7 @@ func (l *Ledger) swap(s *Shard, h *Change) bool {
 }
 
 func (l *Ledger) handBack(s *Shard, h *Change) bool {
-	if len(h.Holders) != 1 || !l.speaks(h.Holders[0], s.Members[:1]) || h.HoldsSeq != s.Cut.Seq || s.Primary == s.Members[0] {
+	if len(h.Holders) != 1 || !l.speaks(h.Holders[0], s.Members[:1]) || h.HoldsSeq != s.Cut.Seq || s.Primary == s.Members[0] || l.IsFaulty(s.Members[0]) {
 		return false
 	}
 	s.Primary, s.PrimaryBoot = s.Members[0], l.Node(s.Members[0]).Boot

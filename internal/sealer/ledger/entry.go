@@ -7,10 +7,10 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// An entry has the lowest version that can hold it: the second for Reliefs, and the third
-// for a Seal that StepsBack. The rules of Apply are part of the format: a log that is
-// replayed under others gives other roots.
-const entryVersion, reliefVersion, stepBackVersion = 1, 2, 3
+// The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
+// the fourth has the rest at its end. The rules of Apply are part of the format: a log
+// that is replayed under others gives other roots.
+const reliefVersion, stepBackVersion, entryVersion = 2, 3, 4
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -25,24 +25,29 @@ type Entry struct {
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
 	version := uint8(entryVersion)
-	if e.Seal != nil && e.Seal.StepsBack {
-		version = stepBackVersion
-	} else if len(e.Reliefs) > 0 {
-		version = reliefVersion
-	}
-	c.Versions(&version, stepBackVersion)
-	e.Amendment.Walk(c)
+	c.Versions(&version, entryVersion)
+	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)
 	codec.Optional(c, &e.Seal)
 	if version >= reliefVersion {
 		codec.List(c, &e.Reliefs)
 	}
-	switch {
-	case version == reliefVersion && len(e.Reliefs) == 0, version == stepBackVersion && e.Seal == nil:
-		c.Fail("it lacks the part that its version is for")
-	case version == stepBackVersion && c.Decoding():
+	if version == stepBackVersion && e.Seal != nil {
 		e.Seal.StepsBack = true
+	}
+	if version < entryVersion {
+		return
+	}
+	codec.Each(c, &e.Unsigned, (*codec.C).Bytes)
+	for i := range e.Grants {
+		c.Bool(&e.Grants[i].Accused)
+	}
+	if e.Seal != nil {
+		c.Bool(&e.Seal.StepsBack)
+		for i := range e.Seal.Cuts {
+			e.Seal.Cuts[i].IDs.Walk(c)
+		}
 	}
 }
 
@@ -91,6 +96,8 @@ type Grant struct {
 	Generation    uint64
 	To, Supporter NodeBoot
 	Holds         wire.Position // the cut that To holds
+	// Accused says that To and Supporter each got a bad batch from the primary.
+	Accused bool
 }
 
 // Walk implements codec.Walker.
@@ -143,6 +150,7 @@ type Cut struct {
 	Primary, Backup NodeBoot
 	Sums
 	Split *Split
+	IDs   wire.Hash // as in wire.Attestation; zero in an entry from before they were attested
 }
 
 // Walk implements codec.Walker.

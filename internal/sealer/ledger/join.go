@@ -84,7 +84,7 @@ func (l *Ledger) vacant(place wire.PeerInfo) error {
 			peers = append(peers, n.PeerInfo)
 		}
 	}
-	if slices.Contains(l.Revoked, place.Key) && place.Key != (wire.Hash{}) {
+	if l.IsRevoked(place.Key) && place.Key != (wire.Hash{}) {
 		return errors.New("that key was revoked")
 	}
 	wanted := place.Addresses()
@@ -194,7 +194,7 @@ func (l *Ledger) consent(signature wire.Signature) error {
 	if key, err = key.Succeed(next); err != nil {
 		return err
 	}
-	l.Revoked = with(l.Revoked, l.Sealers[l.Seat(h.To.ID)].Key) // Past MaxRevocations, if need be.
+	l.addRevocation(l.Sealers[l.Seat(h.To.ID)].Key) // Past MaxRevocations, if need be.
 	l.MapVersion++
 	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), slices.Clone(l.Sealers), l.MapVersion, nil
 	l.Sealers[l.Seat(h.To.ID)] = h.To

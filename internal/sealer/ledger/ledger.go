@@ -19,6 +19,8 @@ const (
 	MaxPins        = 64
 	MaxInvitations = 4096
 	MaxRevocations = 1 << 18
+	// MaxUnsigned is low because every notice lists them.
+	MaxUnsigned = 1024
 )
 
 // A Ledger is a State that entries can be applied to.
@@ -65,7 +67,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		l.Spare = append(l.Spare, uint32(i))
 	}
 	l.Root = l.Sum.FromJacobian(&root).Bytes()
-	return l, l.index()
+	return l, errors.Join(l.allowUnsigned(g.Unsigned), l.index())
 }
 
 // Restore returns the ledger whose State encodes as snapshot.
@@ -186,6 +188,9 @@ func (l *Ledger) grant(g *Grant) bool {
 	s := l.Shard(g.Shard)
 	if s == nil || s.Generation != g.Generation || s.Cut != g.Holds || !l.twoMembers(s, g.To, g.Supporter) {
 		return false
+	}
+	if g.Accused {
+		l.convict(s.Primary, g)
 	}
 	next := *s
 	next.Generation++

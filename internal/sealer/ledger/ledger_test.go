@@ -331,7 +331,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if !bytes.Equal(codec.Append(nil, &l.State), data) {
+		if data[0] == snapshotVersion && !bytes.Equal(codec.Append(nil, &l.State), data) {
 			t.Error("a snapshot has two encodings")
 		}
 		l.Apply(&Entry{Seal: &Seal{Epoch: l.Epoch + 1, Changes: []Change{{Kind: ReserveSplit, Generation: 1}}}})

@@ -29,6 +29,9 @@ func (l *Ledger) seal(e *Seal) {
 		next := *old
 		next.Earlier = with(old.Earlier[max(0, len(old.Earlier)+1-wire.MaxEarlier):], wire.Mark{Seq: old.Cut.Seq, Epoch: old.CutEpoch})
 		next.Cut, next.CutEpoch, next.Data, next.Top = cut.Head, l.Epoch, cut.Data, cut.Top
+		if cut.IDs != (wire.Hash{}) {
+			next.IDs = old.IDChain().Next(l.Epoch, cut.IDs).Hash
+		}
 		add(old.Data, -1)
 		add(next.Data, 1)
 		if cut.Split == nil {

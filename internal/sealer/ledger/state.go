@@ -26,9 +26,9 @@ type Shard struct {
 	MapVersion   uint64 // when its route last changed
 }
 
-// Walk implements codec.Walker.
+// Walk implements codec.Walker. It leaves out IDs, which only a State keeps.
 func (s *Shard) Walk(c *codec.C) {
-	s.ShardState.Walk(c)
+	s.WalkStored(c)
 	codec.Each(c, &s.Top, (*codec.C).Point)
 	codec.List(c, &s.Left)
 	codec.Uint(c, &s.ChangedEpoch)
@@ -103,7 +103,9 @@ type State struct {
 	SealersVersion uint64 // the MapVersion when Sealers last changed
 	Handover       *Handover
 	Invitations    []Invitation
-	Revoked        []wire.Hash // it only grows, so a node's knowledge of it is a length
+	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
+	Unsigned       []Unsigned
+	Faults         []wire.Fault // at most one for each node
 }
 
 // Shard returns a shard's record, or nil.
@@ -143,11 +145,13 @@ func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 
-const snapshotVersion = 1
+const snapshotVersion = 2
 
-// Walk implements codec.Walker; the encoding is the log's snapshot.
+// Walk implements codec.Walker; the encoding is the log's snapshot. Version 1 ends
+// with the revocations, and lacks their epochs.
 func (s *State) Walk(c *codec.C) {
-	c.Version(snapshotVersion)
+	version := uint8(snapshotVersion)
+	c.Versions(&version, snapshotVersion)
 	s.Head.Walk(c)
 	c.Point(&s.Sum)
 	codec.Uint(c, &s.WindowEpochs)
@@ -161,5 +165,16 @@ func (s *State) Walk(c *codec.C) {
 	codec.Uint(c, &s.SealersVersion)
 	codec.Optional(c, &s.Handover)
 	codec.List(c, &s.Invitations)
+	if version < snapshotVersion {
+		codec.Each(c, &s.Revoked, func(c *codec.C, r *wire.Revocation) { r.Fingerprint.Walk(c) })
+		return
+	}
 	codec.List(c, &s.Revoked)
+	codec.List(c, &s.Unsigned)
+	codec.List(c, &s.Faults)
+	for _, shard := range s.Shards {
+		if shard != nil {
+			shard.IDs.Walk(c)
+		}
+	}
 }

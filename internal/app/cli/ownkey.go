@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file holds the publisher's side of a credential whose key the operator never sees.
+
+// The files that 'credential request' makes.
+const ownKeyFile, requestFile = "key.pem", "request.pem"
+
+func requestCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "request FOLDER",
+		Short: "Make a publisher's own key, and a request to have it certified",
+		Long: "Make a key in a new folder, and a request to send to the registry's operator, who answers with\n" +
+			"'issue --request'. The key never leaves the folder. This needs no config and no connection.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			key, err := pki.NewKey()
+			if err != nil {
+				return err
+			}
+			request, err := key.Request()
+			if err != nil {
+				return err
+			}
+			_, fingerprint, err := pki.CheckRequest(request)
+			if err != nil {
+				return err
+			}
+			if err := durable.MakeEmpty(args[0]); err != nil {
+				return err
+			}
+			path := filepath.Join(args[0], requestFile)
+			err = errors.Join(os.WriteFile(filepath.Join(args[0], ownKeyFile), key.PEM(), 0o600), os.WriteFile(path, pki.RequestPEM(request), 0o644))
+			if err != nil {
+				return err
+			}
+			return a.print(map[string]any{"request": path, "fingerprint": fingerprint}, "fingerprint %x\nsend %s to the registry's operator", fingerprint, path)
+		},
+	}
+}
+
+func acceptCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "accept FOLDER ANSWER",
+		Short: "Complete a requested credential with the operator's answer",
+		Long: "Join the key in a folder that 'credential request' made with the client.json that the operator sent\n" +
+			"back. The folder then holds a credential like any other. A renewed one is accepted the same way.",
+		Args: cobra.ExactArgs(2),
+		RunE: func(_ *cobra.Command, args []string) error {
+			key, err := os.ReadFile(filepath.Join(args[0], ownKeyFile))
+			if err != nil {
+				return err
+			}
+			config, err := client.LoadConfig(args[1])
+			if err != nil {
+				return err
+			}
+			pair := pki.KeyPair{Certificate: []byte(config.Certificate), Key: key}
+			credential, err := pki.NewCredential([]byte(config.CA), pair.PEM())
+			if err != nil {
+				return fmt.Errorf("%s does not answer the request in %s: %w", args[1], args[0], err)
+			}
+			path, err := saveCredential(args[0], config, pki.Publisher, pair)
+			if err != nil {
+				return err
+			}
+			id, expires := credential.Identity(), credential.Certificate().NotAfter
+			return a.print(map[string]any{"name": id.Name, "config": path, "expires": expires}, "publisher %s may write %s until %s\nrun: shardroot --config %s ...",
+				id.Name, a.describeRights(id), expires.Format(time.DateOnly), path)
+		},
+	}
+}

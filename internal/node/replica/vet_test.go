@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// offer has a backup check, log and compute its primary's next batch, and reports
+// whether it then attests that.
+func (b *bench) offer(batch wire.Batch, evidence Evidence) bool {
+	head := b.Head()
+	batch.Generation, batch.Seq, batch.Previous = b.state.Generation, head.Seq+1, head.Hash
+	s, err := Parse(codec.Append(nil, &batch), b.state.Primary)
+	if err != nil {
+		b.t.Fatal(err)
+	}
+	s.Durable, s.Evidence = true, evidence
+	b.Receive(s)
+	b.compute()
+	return b.attests(s.Position)
+}
+
+func (b *bench) attests(head wire.Position) bool {
+	b.Reattest()
+	return slices.ContainsFunc(b.attestations(), func(a wire.Attestation) bool { return a.Head == head })
+}
+
+var signed = Evidence{Checked: true, Signers: []*wire.Signer{{}}}
+
+func writeOf(key string, epoch uint64) wire.Write {
+	return wire.Write{ID: wire.RequestID{Epoch: epoch}, Key: []byte(key)}
+}
+
+func TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend(t *testing.T) {
+	errSignature := errors.New("bad signature")
+	sealed, unsealed, fresh := writeOf("sealed", 4), writeOf("unsealed", 5), writeOf("fresh", 5)
+	for name, test := range map[string]struct {
+		writes   []wire.Write
+		change   func(*bench, *wire.Batch, *Evidence)
+		attests  bool
+		accusing error
+	}{
+		"a good batch":          {attests: true},
+		"a certificate's last":  {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Expiring }, attests: true},
+		"a false signature":     {change: func(_ *bench, _ *wire.Batch, e *Evidence) { e.Fault = errSignature }, accusing: errSignature},
+		"a revoked signer":      {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Barred }, accusing: errBarred},
+		"a sealed write":        {writes: []wire.Write{sealed}, accusing: errReplay},
+		"an unsealed write":     {writes: []wire.Write{unsealed}, accusing: errReplay},
+		"one write twice":       {writes: []wire.Write{fresh}, accusing: errReplay},
+		"an expired write":      {writes: []wire.Write{writeOf("old", 1)}, accusing: errExpiredID},
+		"an id from the future": {writes: []wire.Write{writeOf("early", 6)}, accusing: errEarlyID},
+		"another shard's key":   {writes: []wire.Write{writeOf("z", 5)}, accusing: errOutOfRange},
+		"a split outside": {change: func(_ *bench, batch *wire.Batch, _ *Evidence) {
+			*batch = wire.Batch{Judged: 5, SplitTo: 1, SplitAt: []byte("z")}
+		}, accusing: errOutOfRange},
+		// A backup cannot tell yet, or cannot blame anyone.
+		"an expired certificate": {change: func(b *bench, _ *wire.Batch, _ *Evidence) { b.standing = Expired }},
+		"a batch from the WAL":   {change: func(_ *bench, _ *wire.Batch, e *Evidence) { *e = Evidence{} }},
+		"a later epoch":          {change: func(_ *bench, batch *wire.Batch, _ *Evidence) { batch.Judged++ }},
+		"an id before the table": {writes: []wire.Write{writeOf("old", 2)}},
+		"an unreserved split": {change: func(_ *bench, batch *wire.Batch, _ *Evidence) {
+			*batch = wire.Batch{Judged: 5, SplitTo: 1, SplitAt: []byte("m")}
+		}},
+	} {
+		b := newBench(t, 2)
+		b.state.Hi, b.epoch, b.oldestID = []byte("y"), 4, 2
+		b.SetBase(b.Base(), NoIDs(3))
+		b.hear()
+		b.offer(wire.Batch{Judged: 4, Writes: []wire.Write{sealed}}, signed)
+		b.seal(b.Head())
+		b.offer(wire.Batch{Judged: 5, Writes: []wire.Write{unsealed}}, signed)
+
+		batch, evidence := wire.Batch{Judged: 5, Writes: append(test.writes, fresh)}, signed
+		if test.change != nil {
+			test.change(b, &batch, &evidence)
+		}
+		if got, why := b.offer(batch, evidence), b.Accusation(); got != test.attests || !errors.Is(why, test.accusing) {
+			t.Errorf("%s: attested: %v, and accused of %v; want %v and %v", name, got, why, test.attests, test.accusing)
+		}
+	}
+}
+
+func TestR17APrimaryLeavesOutWhatABackupWouldRefuse(t *testing.T) {
+	b := newBench(t, 1)
+	for ticket, standing := range []Standing{Expiring, Expired, Barred} {
+		b.put(uint32(ticket), 0, "a")
+		if b.standing = standing; b.Close() != nil {
+			t.Errorf("a signer of standing %d got into a batch", standing)
+		}
+		b.want(uint32(ticket), wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
+	}
+	b.standing, b.oldestID = InForce, 1
+	b.batch(9)
+	b.want(9, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
+}
+
+func TestR17ABackupCannotSpoilThePrimarysBatch(t *testing.T) {
+	good, b := newBench(t, 1).batch(0), newBench(t, 2)
+	for _, from := range []wire.Peer{3, 1} {
+		s, err := Parse(good.Raw, from)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.Durable, s.Evidence = true, signed; from == 3 {
+			s.Evidence.Fault = errors.New("bad signature")
+		}
+		b.Receive(s)
+		b.Accuse(3, 0, errReplay)
+		b.compute()
+		if got, why := b.attests(good.Position), b.Accusation(); got != (from == 1) || why != nil {
+			t.Errorf("with a copy from %v: attested: %v, and accused of %v", from, got, why)
+		}
+	}
+}
+
+func TestR17AnAccusationLapsesIfTheShardGoesOn(t *testing.T) {
+	b := newBench(t, 2)
+	b.Accuse(1, 1, errReplay)
+	b.advance(wire.Position{Seq: 1})
+	if b.hear(); b.Accusation() != nil {
+		t.Errorf("it still accuses the primary of %v", b.Accusation())
+	}
+}
+
+func TestR7FalseIDsAreNotTaken(t *testing.T) {
+	source := newBench(t, 1)
+	for id := range byte(3) {
+		source.seal(source.batch(id))
+	}
+	changeCut := func(change func(*cutIDs)) func(*wire.IDs) {
+		return func(m *wire.IDs) {
+			cut := new(cutIDs)
+			if err := codec.Decode(m.Cuts[1], cut); err != nil {
+				t.Fatal(err)
+			}
+			change(cut)
+			m.Cuts[1] = cut.encode()
+		}
+	}
+	for name, lie := range map[string]func(*wire.IDs){
+		"":                    func(*wire.IDs) {},
+		"a write left out":    changeCut(func(cut *cutIDs) { cut.entries = nil }),
+		"a write made up":     changeCut(func(cut *cutIDs) { cut.entries = append(cut.entries, idEntry{}) }),
+		"another outcome":     changeCut(func(cut *cutIDs) { cut.entries[0].outcome = wire.Superseded }),
+		"another epoch":       changeCut(func(cut *cutIDs) { cut.epoch-- }),
+		"a cut left out":      func(m *wire.IDs) { m.Cuts = slices.Delete(m.Cuts, 1, 2) },
+		"no cuts at all":      func(m *wire.IDs) { m.Cuts = nil },
+		"the oldest left out": func(m *wire.IDs) { m.Cuts, m.Before.Hash = m.Cuts[1:], source.ids.cuts[1].before.Hash },
+	} {
+		reply := source.ShareIDs(&wire.WantIDs{Through: source.epoch})
+		lie(reply)
+		if got := source.repaired().TakeIDs(reply, new(IDPool)); got != (name == "") {
+			t.Errorf("%q: taken: %v", name, got)
+		}
+	}
+}
