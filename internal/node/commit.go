@@ -9,7 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A checkpoint flushes the store and trims the WAL. It comes when the log has
+// A checkpoint trims the WAL. It comes when the log has
 // grown by a share of the memory budget, which a restart must replay, or after
 // checkpointInterval.
 const (
@@ -28,6 +28,7 @@ type retired struct {
 type committer struct {
 	*agenda
 	store  *store.Store
+	tidier tidier
 	log    *writeAhead
 	failed func(error)
 
@@ -90,7 +91,7 @@ func (c *committer) start() (drained bool) {
 		return false
 	}
 	if len(c.queue) == 0 {
-		c.flush()
+		c.trim()
 		return !c.checkpointing
 	}
 	queue := c.queue
@@ -102,8 +103,8 @@ func (c *committer) start() (drained bool) {
 			steps = append(steps, q.Steps...)
 			q.prover.Sealed(q.Steps[0].To.Seq())
 		}
-		// A crash before the next flush loses this commit, position included,
-		// and the WAL still has its batches (R9).
+		// A crash in here leaves each shard at one of its cuts, position included,
+		// and the WAL still has the batches after it (R9).
 		err = c.store.Commit(steps)
 	}, func() {
 		c.running = false
@@ -112,6 +113,7 @@ func (c *committer) start() (drained bool) {
 			c.failed(err)
 			return
 		}
+		c.tidier.start()
 		for _, q := range queue {
 			c.bytes -= int64(q.Bytes)
 			for _, s := range []*shard{q.shard, q.child} {
@@ -125,28 +127,18 @@ func (c *committer) start() (drained bool) {
 	return false
 }
 
-// flush ends a checkpoint whose records are durable.
-func (c *committer) flush() {
+// trim ends a checkpoint whose records are durable.
+func (c *committer) trim() {
 	remove := c.log.removeOld
 	if remove == nil {
 		return
 	}
 	c.log.removeOld = nil
-	var flushErr, removeErr error
-	c.env.Go(machine.Urgent, func() {
-		// A crash before the flush ends finds the old segments. A crash after it
-		// finds some of them, whose batches the store has and the replay skips.
-		if flushErr = c.store.Flush(); flushErr == nil {
-			removeErr = remove()
-		}
-	}, func() {
-		if flushErr != nil {
-			c.log.removeOld, c.retryAt = remove, c.env.Now()+fullRetry
-			c.failed(flushErr)
-			return
-		}
-		if removeErr != nil {
-			c.env.Log().Warn("an old WAL segment stays until the next start", "error", removeErr)
+	var err error
+	// A crash in here leaves some old segments, whose batches the store has and the replay skips.
+	c.env.Go(machine.Urgent, func() { err = remove() }, func() {
+		if err != nil {
+			c.env.Log().Warn("an old WAL segment stays until the next start", "error", err)
 		}
 		c.checkpointing = false
 	})

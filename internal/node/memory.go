@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file keeps a node within its memory. Caches and queues have fixed parts of
@@ -27,11 +26,6 @@ const (
 	pageBytes  = 320
 	pointBytes = 64
 )
-
-// OffHeapBytes returns how much of Config.MemoryBytes the Go runtime does not see.
-func OffHeapBytes(memoryBytes int64) int64 {
-	return store.OffHeapBytes(memoryBytes * storeMemoryPercent / 100)
-}
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 

@@ -30,6 +30,9 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
+// StoreDir is the folder of the store, inside that of the node.
+const StoreDir = "pages"
+
 // Config describes a node.
 type Config struct {
 	Self        wire.Peer
@@ -105,11 +108,12 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.store, err = store.Open(fs, fs.PathJoin(dir, "store"), store.Options{
+	n.store, err = store.Open(fs, fs.PathJoin(dir, StoreDir), store.Options{
 		Params:      config.Keys.Manifest().Params,
 		PageRecords: config.Settings.PageRecords,
 		MemoryBytes: n.memory(storeMemoryPercent),
 		Log:         env.Log(),
+		Damaged:     n.reportDamage,
 		Failed:      env.Fail,
 	})
 	if err != nil {

@@ -42,7 +42,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, finished: n.finishTask,
 	}
-	n.commits = committer{agenda: &n.agenda, store: n.store, log: &n.log, failed: n.storeFailed}
+	n.commits = committer{agenda: &n.agenda, store: n.store, tidier: tidier{env: n.env, store: n.store}, log: &n.log, failed: n.storeFailed}
 }
 
 // startJobs has each stage start on what has gathered for it.

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// recoveryGroup is how many shards share a job, and so a flush.
+	// recoveryGroup is how many shards share a job, and so an fsync if they are new.
 	recoveryGroup = 32
 	// recoveryRetry is the wait after a failed attempt.
 	recoveryRetry = 300 * time.Millisecond
@@ -205,26 +205,24 @@ func (n *Node) newAttempt(s *shard) *attempt {
 	return a
 }
 
-// recover runs in a job. What it builds is flushed before anything can be
-// attested on top of it (R1).
+// recover runs in a job. What it builds is durable before anything can be attested
+// on top of it (R1).
 func (n *Node) recover(attempts []*attempt) error {
-	wrote := false
+	var founded []store.Step
 	for _, a := range attempts {
 		a.stages.end("wait")
 		switch {
 		case a.load:
 			a.err = n.load(a)
-		case a.state.Cut.Seq == 0:
-			a.err = n.found(a)
-		default:
+		case a.state.Cut.Seq > 0:
 			a.err = n.repair(a)
+		default:
+			if a.err = n.found(a); a.err == nil {
+				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &replica.Meta{})})
+			}
 		}
-		wrote = wrote || !a.load && a.err == nil
 	}
-	if !wrote {
-		return nil
-	}
-	return n.store.Flush()
+	return n.store.Commit(founded)
 }
 
 // load recomputes a shard's commitment from its stored keys and value hashes.
@@ -254,7 +252,7 @@ func (n *Node) load(a *attempt) error {
 	return err
 }
 
-// found stores the empty state of a shard that has never been written.
+// found makes the empty state of a shard that has never been written.
 func (n *Node) found(a *attempt) error {
 	if err := n.fetchKey(a); err != nil {
 		return err
@@ -265,7 +263,7 @@ func (n *Node) found(a *attempt) error {
 		return err
 	}
 	a.base = newBase(wire.Position{}, version, data, a.slice)
-	return n.store.Commit([]store.Step{{To: version, Meta: codec.Append(nil, &replica.Meta{})}})
+	return nil
 }
 
 func newBase(at wire.Position, version *store.Version, data commitment.Point, slice *commitment.Slice) *replica.Step {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -18,9 +19,10 @@ const (
 	scrubInterval = 2 * time.Second
 	// scrubRest is the least time from one pass over the store to the next.
 	scrubRest = 30 * time.Second
-	// A node takes no batches with less than reserveBytes free, which leaves the
-	// store room to flush and compact, and takes them again at twice that.
-	reserveBytes  = 128 << 20
+	// A node takes no batches with less than reserveBytes free beyond the room that the
+	// store needs to free its garbage, and takes them again at resumeBytes.
+	reserveBytes  = 64 << 20
+	resumeBytes   = 192 << 20
 	spaceInterval = 500 * time.Millisecond
 )
 
@@ -52,6 +54,7 @@ func (n *Node) ageShards() {
 	n.relay.Age()
 	n.ids.Forget(n.oldestKeptID(n.epoch))
 	n.reviewFit()
+	n.commits.tidier.start()
 	if n.upkeep.pruning {
 		return
 	}
@@ -76,7 +79,7 @@ func (n *Node) ageShards() {
 	pins := n.pins
 	n.env.Go(machine.Bulk, func() {
 		for _, number := range due {
-			n.noteUpkeepError(number, n.store.Prune(number, oldest, pins))
+			n.store.Prune(number, oldest, pins)
 		}
 	}, func() { n.upkeep.pruning = false })
 }
@@ -91,8 +94,8 @@ func (n *Node) noteUpkeepError(shard uint32, err error) {
 }
 
 // dropShards deletes the shards that committed state no longer gives this node
-// in any role (R12). A shard shares rows with the halves split from it, so no
-// repair runs beside this.
+// in any role (R12). A split's upper half is read from its parent until it is
+// committed, so nothing is recovering meanwhile.
 func (n *Node) dropShards() {
 	gone := func(s *shard) bool {
 		return !s.listed && s.atRest() && (s.Splits() == nil || !n.replays(s))
@@ -184,15 +187,14 @@ func (n *Node) measureSpace() {
 		return
 	}
 	u.measuring, u.measureAt = true, now+spaceInterval
-	free, storeFull := ^uint64(0), false
+	free := int64(math.MaxInt64)
 	n.env.Go(machine.Urgent, func() {
 		// A file system that cannot say is full when a write says so.
 		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
-			free = usage.AvailBytes
+			free = int64(usage.AvailBytes) - n.store.ReserveBytes()
 		}
-		storeFull = n.store.Full()
 	}, func() {
-		full := free < reserveBytes || u.diskFull && free < 2*reserveBytes || storeFull
+		full := free < reserveBytes || u.diskFull && free < resumeBytes
 		if full != u.diskFull {
 			n.env.Log().Warn("the disk's free space crossed the reserve", "full", full, "free_bytes", free)
 		}

@@ -102,10 +102,15 @@ func oneIf(b bool) float64 {
 func storeMetrics(s store.Stats) []api.Metric {
 	return []api.Metric{
 		{Name: "store_disk_bytes", Help: "Room that the store takes on disk.", Value: float64(s.DiskBytes)},
-		{Name: "store_compaction_debt_bytes", Help: "Bytes flushed and not yet compacted. About 16 flushes are let gather.", Value: float64(s.CompactionDebtBytes)},
+		{Name: "store_table_bytes", Help: "The part of that which tables take.", Value: float64(s.TableBytes)},
+		{Name: "store_pending_bytes", Help: "Writes that are in the store's log, and not yet folded into its tables.", Value: float64(s.PendingBytes)},
+		{Name: "store_pending_memory_bytes", Help: "Memory that those writes take.", Value: float64(s.PendingMemoryBytes)},
 		{Name: "store_page_cache_bytes", Help: "Pages held in memory.", Value: float64(s.PageCacheBytes)},
-		{Name: "store_page_reads_total", Help: "Pages that memory lacked, each read from disk.", Counter: true, Value: float64(s.PageReads)},
-		{Name: "store_value_seeks_total", Help: "Values sought in every level because their place on disk was not known.", Counter: true, Value: float64(s.ValueSeeks)},
+		{Name: "store_page_reads_total", Help: "Pages that memory lacked.", Counter: true, Value: float64(s.PageReads)},
+		{Name: "store_value_reads_total", Help: "Values that memory lacked.", Counter: true, Value: float64(s.ValueReads)},
+		{Name: "store_disk_reads_total", Help: "The store's requests to read the disk.", Counter: true, Value: float64(s.DiskReads)},
+		{Name: "store_read_bytes_total", Help: "Bytes that the store has read.", Counter: true, Value: float64(s.ReadBytes)},
+		{Name: "store_written_bytes_total", Help: "Bytes that the store has written.", Counter: true, Value: float64(s.WrittenBytes)},
 	}
 }
 

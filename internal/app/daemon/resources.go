@@ -9,7 +9,6 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
-	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
@@ -32,7 +31,7 @@ type Resources struct {
 }
 
 // orShare fills r's zero fields with p's part of this machine, when it runs so
-// many processes in all. Half of the memory is left to the file cache. Cores
+// many processes in all. Half of the memory is left to the rest of the machine. Cores
 // are given out twice over, since processes are seldom busy at the same moment.
 func (r Resources) orShare(p *registry.Process, processes int) Resources {
 	machineCores := runtime.GOMAXPROCS(0)
@@ -62,15 +61,15 @@ func machineMemoryBytes() int64 {
 //
 // Bulk jobs run on at most Cores threads and the runtime has more, so a read
 // never waits out a bulk job's time slice in Go's scheduler: the kernel runs
-// the thread that has just woken. A node's compactions take threads too.
+// the thread that has just woken. A node's folds take threads too.
 func (r Resources) apply(sealer bool) {
 	priority.Enable()
 	if r.MemoryBytes >= minHugePageBytes {
 		adviseHugePages(r.MemoryBytes)
 	}
-	spare, offHeapBytes := 1+r.Cores/4, int64(0)
+	spare := 1 + r.Cores/4
 	if !sealer {
-		spare, offHeapBytes = 2*spare, node.OffHeapBytes(r.liveBytes())
+		spare *= 2
 	}
 	// Threads beyond a container's CPU limit would only get the whole process throttled.
 	// The runtime follows that limit as it changes, unless it is given a number.
@@ -78,7 +77,7 @@ func (r Resources) apply(sealer bool) {
 		runtime.GOMAXPROCS(r.Cores + spare)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(r.runtimeBytes() - offHeapBytes)
+		debug.SetMemoryLimit(r.runtimeBytes())
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -214,9 +214,7 @@ func TestWindowAndPins(t *testing.T) {
 	for i := 1; i <= 12; i++ {
 		c.Seal(put("a", fmt.Sprint(i)))
 	}
-	if err := n.Store.Prune(0, 7, []uint64{2}); err != nil {
-		t.Fatal(err)
-	}
+	n.Store.Prune(0, 7, []uint64{2})
 	wantRead(t, c, n, 7, "a", "7")
 	wantRead(t, c, n, 2, "a", "2")
 	wantRefusal(t, refusal(c, n, 6, "a"), httpwire.OutsideWindow)

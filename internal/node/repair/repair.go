@@ -48,8 +48,8 @@ type Target struct {
 // throttle the repair.
 type Call = func(wire.Message) (wire.Message, error)
 
-// Run commits the target as the shard's next step, and returns it; it is durable
-// after the store's next Flush. check must accept only the slot values that give
+// Run commits the target as the shard's next step, and returns it, durably.
+// check must accept only the slot values that give
 // the sealed commitment. After an error the shard is where it was, and another
 // Run, toward any later cut and with any peer, reuses what this one fetched.
 func Run(s *store.Store, t Target, check func(commitment.Vector) error, call Call) (*store.Version, error) {

@@ -17,6 +17,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 func must(tb testing.TB, err error) {
@@ -34,21 +35,21 @@ type node struct {
 	fs *vfs.MemFS
 }
 
-func newNode(tb testing.TB, fs *vfs.MemFS) node { return newNodeOf(tb, fs, []int{8, 8}, 16) }
+func newNode(tb testing.TB, fs *vfs.MemFS) node { return newNodeOf(tb, fs, []int{8, 8}, 16, 1<<20) }
 
-func newNodeOf(tb testing.TB, fs *vfs.MemFS, lower []int, pageRecords int) node {
+func newNodeOf(tb testing.TB, fs *vfs.MemFS, lower []int, pageRecords int, memoryBytes int64) node {
 	if fs == nil {
 		fs = vfs.NewCrashableMem()
 	}
 	params := scheme.Params{Shape: scheme.Shape{Top: []int{32}, Lower: lower}}
-	s, err := store.Open(fs, "store", store.Options{Params: params, PageRecords: pageRecords, MemoryBytes: 32 << 20})
+	s, err := store.Open(fs, "store", store.Options{Params: params, PageRecords: pageRecords, MemoryBytes: memoryBytes})
 	must(tb, err)
 	tb.Cleanup(func() { must(tb, s.Close()) })
 	return node{tb, s, fs}
 }
 
 func (n node) restart() node {
-	must(n, errors.Join(n.Flush(), n.Close()))
+	must(n, n.Close())
 	return newNode(n.TB, n.fs)
 }
 
@@ -240,9 +241,8 @@ func TestCrashAtEveryReply(t *testing.T) {
 	sealed := source.seal(0, puts(0, 0, 20, ""), puts(0, 50, 150, big))
 	var crashes []*vfs.MemFS
 	must(t, n.repair(sealed, source.peer(func(wire.Message) error {
-		err := n.Flush()
 		crashes = append(crashes, n.fs.CrashClone(vfs.CrashCloneCfg{}))
-		return err
+		return nil
 	})))
 	fetched := 0
 	for _, fs := range crashes {
@@ -262,7 +262,8 @@ func TestRepairOutlastsTheWindow(t *testing.T) {
 	want := source.contents(sealed)
 	must(t, n.repair(sealed, source.peer(func(wire.Message) (err error) {
 		for i := 0; i < 20 && err == nil; i++ {
-			err = source.Prune(0, source.seal(0, puts(0, 0, 100, fmt.Sprint(i))).Seq(), nil)
+			source.Prune(0, source.seal(0, puts(0, 0, 100, fmt.Sprint(i))).Seq(), nil)
+			_, err = source.Tidy()
 		}
 		return err
 	})))
@@ -271,18 +272,15 @@ func TestRepairOutlastsTheWindow(t *testing.T) {
 
 // rot flips a bit in each of a run of bytes in one of n's files, and restarts it.
 func (n node) rot(rng *rand.Rand, rottenBytes int) node {
-	must(n, errors.Join(n.Flush(), n.Close()))
-	names, err := n.fs.List("store/live")
+	must(n, n.Close())
+	names, err := n.fs.List("store")
 	must(n, err)
 	slices.Sort(names)
-	names = slices.DeleteFunc(names, func(name string) bool {
-		return !strings.HasSuffix(name, ".sst") && !strings.HasPrefix(name, "MANIFEST")
-	})
-	f, err := n.fs.OpenReadWrite("store/live/"+names[rng.IntN(len(names))], vfs.WriteCategoryUnspecified)
+	f, err := n.fs.OpenReadWrite("store/"+names[rng.IntN(len(names))], vfs.WriteCategoryUnspecified)
 	must(n, err)
 	data, err := io.ReadAll(f)
 	must(n, err)
-	// Half of the flips fall near the end, on the blocks that describe a table.
+	// Half of the flips fall near the end, where a table has its index.
 	at := len(data) - 1 - rng.IntN([]int{len(data), min(len(data), 1500)}[rng.IntN(2)])
 	for i := at; i < min(at+rottenBytes, len(data)); i++ {
 		data[i] ^= 1 << rng.IntN(8)
@@ -294,32 +292,45 @@ func (n node) rot(rng *rand.Rand, rottenBytes int) node {
 
 const rottenShards = 16
 
-// twoTables returns a node whose shards all share two tables.
-func twoTables(t *testing.T) (node, []*store.Version) {
+// twoRounds returns a node whose shards have rows both in tables and in the log.
+func twoRounds(t *testing.T) (node, []*store.Version) {
 	const records = 300
 	n, sealed := newNode(t, nil), make([]*store.Version, rottenShards)
 	for round := range 2 {
 		for shard := range uint32(rottenShards) {
 			sealed[shard] = n.seal(shard, puts(shard, round*records/3, records, strings.Repeat(fmt.Sprint(round), 100)))
 		}
-		must(t, n.Flush())
+		n.tidy()
 	}
 	return n, sealed
 }
 
-// salvagedCopy returns a copy of n that has rotted, met the damage and salvaged.
-func (n node) salvagedCopy(rng *rand.Rand, rottenBytes int, sealed []*store.Version) node {
+// tidy does all the store's background work, so that no crash can undo it.
+func (n node) tidy() {
+	for more := true; more; {
+		var err error
+		more, err = n.Tidy()
+		must(n, err)
+	}
+	must(n, durable.SyncDir(n.fs, "store"))
+}
+
+// rottenCopy returns a copy of n that has rotted, met the damage and started again.
+func (n node) rottenCopy(rng *rand.Rand, rottenBytes int, sealed []*store.Version) node {
 	n = newNode(n.TB, n.fs.CrashClone(vfs.CrashCloneCfg{})).rot(rng, rottenBytes)
 	n.hurt(sealed)
 	return n.restart()
 }
 
-func TestAFlippedBitLosesNothing(t *testing.T) {
-	original, sealed := twoTables(t)
+func TestAFlippedBitCostsAtMostOnePage(t *testing.T) {
+	original, sealed := twoRounds(t)
 	for seed := range uint64(24) {
-		n := original.salvagedCopy(rand.New(rand.NewPCG(seed, 0)), 1, sealed)
-		if hurt := n.hurt(sealed); hurt != nil {
-			t.Errorf("seed %d: one bit damaged the shards %v", seed, hurt)
+		n, fetched := original.rottenCopy(rand.New(rand.NewPCG(seed, 0)), 1, sealed), 0
+		for _, shard := range n.hurt(sealed) {
+			must(t, n.repair(sealed[shard], original.peer(countValues(&fetched))))
+		}
+		if hurt := n.hurt(sealed); hurt != nil || fetched > 16 {
+			t.Errorf("seed %d: one bit cost %d values, and left the shards %v damaged", seed, fetched, hurt)
 		}
 		must(t, n.Close())
 	}
@@ -327,11 +338,11 @@ func TestAFlippedBitLosesNothing(t *testing.T) {
 
 // There is no third replica, so only a shard that was hit on both may be lost.
 func TestTwoRottenReplicasMendEachOther(t *testing.T) {
-	original, sealed := twoTables(t)
+	original, sealed := twoRounds(t)
 	mended := 0
 	for seed := range uint64(8) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		nodes := [2]node{original.salvagedCopy(rng, 16, sealed), original.salvagedCopy(rng, 16, sealed)}
+		nodes := [2]node{original.rottenCopy(rng, 16, sealed), original.rottenCopy(rng, 16, sealed)}
 		hurt := [2][]uint32{nodes[0].hurt(sealed), nodes[1].hurt(sealed)}
 		for i := range nodes {
 			for _, shard := range hurt[i] {
@@ -349,10 +360,13 @@ func TestTwoRottenReplicasMendEachOther(t *testing.T) {
 	}
 }
 
-// hurt returns the shards that do not load as they were sealed.
+// hurt returns the shards that do not load as they were sealed, or have a wrong value.
 func (n node) hurt(sealed []*store.Version) (shards []uint32) {
 	for _, want := range sealed {
 		v, _, err := n.Load(want.Shard())
+		if err == nil {
+			_, err = n.Scrub(v, nil, 1<<30)
+		}
 		if err != nil && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrNotFound) {
 			n.Fatal(err)
 		}
@@ -363,12 +377,12 @@ func (n node) hurt(sealed []*store.Version) (shards []uint32) {
 	return shards
 }
 
-func TestRepairSalvagesByItself(t *testing.T) {
+func TestARottenBlockCostsFewValues(t *testing.T) {
 	source, n := newNode(t, nil), newNode(t, nil)
 	writes := puts(0, 0, 900, strings.Repeat("v", 200))
 	sealed, fetched := source.seal(0, writes), 0
 	n.seal(0, writes)
-	must(t, n.Flush())
+	n.tidy()
 	for seed, sound := uint64(0), n.fs; ; seed++ {
 		n = newNode(t, sound.CrashClone(vfs.CrashCloneCfg{})).rot(rand.New(rand.NewPCG(seed, 1)), 16)
 		if _, err := n.Scrub(sealed, nil, 1<<30); errors.Is(err, store.ErrDamaged) {
@@ -384,16 +398,16 @@ func TestRepairSalvagesByItself(t *testing.T) {
 // BenchmarkWipe counts both ends, on disks in memory, with pages of 128 records.
 func BenchmarkWipe(b *testing.B) {
 	const records = 100_000
-	open := func() node { return newNodeOf(b, nil, []int{32, 32}, 128) }
+	open := func() node { return newNodeOf(b, nil, []int{32, 32}, 128, 256<<20) }
 	s := newSwarm(b)
 	s.source = open()
 	sealed := s.source.seal(0, puts(0, 0, records, strings.Repeat("v", 200)))
-	must(b, s.source.Flush())
+	s.source.tidy()
 	for name, supply := range map[string]Supply{"rounds": nil, "whole": s.relays[sharers[0]].Supply(sharers[0], holders, nil)} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				n := open()
-				must(b, errors.Join(n.repairWith(sealed, supply, s.source.peer(nil)), n.Flush(), n.Close()))
+				must(b, errors.Join(n.repairWith(sealed, supply, s.source.peer(nil)), n.Close()))
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*records), "us/record")
 		})

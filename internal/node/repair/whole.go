@@ -61,7 +61,7 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 		kept = append(kept, lent...)
 		return kept[len(kept)-len(lent):]
 	}
-	err := s.Dump(v, first, func(key, value []byte) {
+	err := s.Dump(v, first, min(first+chunkPages, v.SlotsUsed()), func(key, value []byte) {
 		if size += len(key) + len(value) + lengthsBytes; size <= ChunkBytes {
 			records = append(records, store.Pair{Key: keep(key), Value: keep(value)})
 		}
@@ -69,7 +69,7 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 		if size <= ChunkBytes {
 			pages, records = append(pages, records), make([]store.Pair, 0, len(records))
 		}
-		return size <= ChunkBytes && len(pages) < chunkPages
+		return size <= ChunkBytes
 	})
 	if err != nil {
 		return nil, err

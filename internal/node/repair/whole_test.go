@@ -154,21 +154,22 @@ func (s interrupted) Ask(request wire.RepairRequest, failures int) Pending {
 	}
 }
 
-func TestACopyNoticesWhatASalvageTookFromIt(t *testing.T) {
-	s, n := newSwarm(t), newNode(t, nil)
+func TestACopyNoticesWhatAFoldLostOfIt(t *testing.T) {
+	s, n := newSwarm(t), newNodeOf(t, nil, []int{8, 8}, 16, 32<<10)
 	sealed, replies := s.source.seal(0, puts(0, 0, 900, "value")), 0
 	supply := s.relays[4].Supply(4, holders[:1], nil)
 	err := n.repairWith(sealed, interrupted{supply, func() {
 		if replies++; replies != 2 {
 			return
 		}
-		must(t, n.Flush())
-		names, err := n.fs.List("store/live")
+		n.tidy()
+		names, err := n.fs.List("store")
 		must(t, err)
-		table := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
-		f, err := n.fs.OpenReadWrite("store/live/"+table, vfs.WriteCategoryUnspecified)
+		// The last table takes the next chunk's rows.
+		table := slices.Max(slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".table") }))
+		f, err := n.fs.OpenReadWrite("store/"+table, vfs.WriteCategoryUnspecified)
 		must(t, err)
-		_, err = f.WriteAt(make([]byte, 4096), 100)
+		_, err = f.WriteAt(make([]byte, 64), 100)
 		must(t, errors.Join(err, f.Close()))
 	}}, s.source.peer(nil))
 	if !errors.Is(err, store.ErrDamaged) {

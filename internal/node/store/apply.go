@@ -3,13 +3,13 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // Apply returns the version after a batch of writes, and for each write whether
@@ -17,7 +17,7 @@ import (
 // only on v's pages and the writes, and refers to their keys and values until it
 // is committed. A version that is never committed needs no clean-up.
 func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []bool, error) {
-	if seq <= v.Seq() {
+	if seq <= v.Seq() || seq > rows.MaxSeq {
 		return nil, nil, v.errorf("batch %d does not follow it", seq)
 	}
 	v.dir.touch(len(writes))
@@ -25,81 +25,76 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	if err != nil {
 		return nil, nil, err
 	}
-	b := s.newBatch(v, seq)
+	b := s.newApplication(v, seq)
 	defer b.end()
-	b.writes, b.applied, b.changes = writes, make([]bool, len(writes)), make([]change, 0, len(writes))
+	b.writes, b.applied, b.changes = writes, make([]bool, len(writes)), make([]rows.Change, 0, len(writes))
 	for len(order) > 0 {
 		var group pageGroup
 		order = group.take(v, writes, order)
-		first := len(b.dirty)
-		if err := b.fetch(group.pages[:group.n]); err != nil {
+		if err := b.editGroup(&group); err != nil {
 			return nil, nil, err
 		}
-		fetched := b.dirty[first:]
-		b.dirty = b.dirty[:first]
-		for k := range fetched {
-			if b.edit(&fetched[k], group.orders[k]) {
-				b.dirty = append(b.dirty, fetched[k])
-			}
-		}
 	}
-	next, err := b.arrange(&delta{seq: seq, below: v.top, changes: b.changes})
+	next, err := b.arrange()
 	if err != nil {
 		return nil, nil, err
 	}
 	next.totals = b.totals
+	next.top = newLayer(v.shard, &delta{seq: seq, below: v.top, changes: b.changes, garbageBytes: b.garbageBytes})
 	return next, b.applied, nil
 }
 
-// A batch is the work of one Apply.
-type batch struct {
+// An application is the work of one Apply.
+type application struct {
 	store  *Store
 	binder *binder
 	from   *Version
-	seq    stamp
-	// Replaced records are kept if seq is after horizon.
-	horizon stamp
+	seq    uint64
+	// Replaced records are kept in the sheets if seq is after horizon.
+	horizon uint64
 
-	writes  []wire.Write
-	applied []bool
-	changes []change
+	writes       []wire.Write
+	applied      []bool
+	changes      []rows.Change
+	garbageBytes int64
 	totals
 
 	scratch
 }
 
-// scratch is the room that one batch leaves to the next.
+// scratch is the room that one Apply leaves to the next.
 type scratch struct {
 	hasher *hasher
 	dirty  []draft
-	fresh  []sheet   // given to the hasher, and not filed yet
-	beside []entries // next to a key that comes or goes
+	fresh  []sheet // given to the hasher, and not filed yet
+	pages  []wire.PageInfo
+	// read and edited hold a group's pages that are not cached, before and after its writes.
+	read, edited entries
 }
 
-var batches = sync.Pool{New: func() any { return &batch{scratch: scratch{hasher: newHasher()}} }}
+var applications = sync.Pool{New: func() any { return &application{scratch: scratch{hasher: newHasher()}} }}
 
-func (s *Store) newBatch(v *Version, seq uint64) *batch {
-	b := batches.Get().(*batch)
-	b.store, b.binder, b.from, b.seq, b.totals = s, s.shelf.binder(v.shard), v, stamp(seq), v.totals
+func (s *Store) newApplication(v *Version, seq uint64) *application {
+	b := applications.Get().(*application)
+	b.store, b.binder, b.from, b.seq, b.totals = s, s.shelf.binder(v.shard), v, seq, v.totals
 	b.horizon = b.binder.pastHorizon(seq)
 	b.binder.applying.Lock()
 	return b
 }
 
-func (b *batch) end() {
+func (b *application) end() {
 	b.binder.applying.Unlock()
 	b.store.shelf.evict()
-	b.hasher.reset()
+	b.hasher.Reset()
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
-	*b = batch{scratch: scratch{b.hasher, b.dirty[:0], b.fresh, b.beside}}
-	batches.Put(b)
+	clear(b.pages)
+	clear(b.fresh)
+	*b = application{scratch: scratch{b.hasher, b.dirty[:0], b.fresh[:0], b.pages[:0], b.read, b.edited}}
+	applications.Put(b)
 }
 
-// groupPages is how many pages are fetched from memory side by side. One after
-// another, the waits took a third of Apply's time.
-const groupPages = 32
-
-// A pageGroup is some pages of a version, and the writes to each.
+// A pageGroup is some pages of a version, and the writes to each. They are fetched side by
+// side, from memory as from the disk: one after another, the waits took a third of Apply's time.
 type pageGroup struct {
 	n      int
 	pages  [groupPages]int
@@ -118,25 +113,110 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32
 	return order
 }
 
-// fetch appends to b.dirty a draft of each of the pages.
-func (b *batch) fetch(pages []int) error {
+// editGroup applies the writes to a group's pages, and adds those that change to b.dirty.
+//
+// A page that will probably keep its fences is hashed at once, while it is in the
+// processor's cache. One without a sheet is then forgotten, so that a batch needs
+// memory for only one group of them.
+func (b *application) editGroup(g *pageGroup) error {
 	first, v := len(b.dirty), b.from
-	for _, i := range pages {
+	for _, i := range g.pages[:g.n] {
 		b.dirty = append(b.dirty, newDraft(v, i))
 	}
-	drafts := b.dirty[first:]
+	fetched := b.dirty[first:]
+	if err := b.fetch(fetched); err != nil {
+		return err
+	}
+	b.dirty, b.edited = b.dirty[:first], b.edited[:0]
+	b.hasher.Reset()
+	for k := range fetched {
+		d := &fetched[k]
+		if !b.edit(d, g.orders[k]) {
+			continue
+		}
+		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
+			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
+		} else if !d.present {
+			d.entries, d.present = slices.Clone(d.entries), true
+		}
+		b.dirty = append(b.dirty, *d)
+	}
+	digests := b.hasher.Digests(&b.store.params, v.shard)
+	b.binder.mu.Lock()
+	defer b.binder.mu.Unlock()
+	b.hasher.GiveLeaves()
+	for k := first; k < len(b.dirty); k++ {
+		if d := &b.dirty[k]; d.hashed {
+			if d.digest, digests = digests[0], digests[1:]; d.present {
+				b.binder.set(d.slot, &d.sheet)
+			} else {
+				d.entries = nil
+			}
+		}
+	}
+	return nil
+}
+
+// fetch gives each draft its entries. Those that get no sheet are valid until the next call.
+func (b *application) fetch(drafts []draft) error {
+	var room [groupPages]*draft
+	missing := room[:0]
 	b.binder.mu.Lock()
 	for k := range drafts {
 		drafts[k].find(b.binder)
 	}
 	b.binder.mu.Unlock()
 	for k := range drafts {
-		if err := b.complete(&drafts[k]); err != nil {
-			return err
+		d := &drafts[k]
+		if d.present {
+			rows.Touch(d.entries)
+		} else if b.store.recall(b.binder, b.hasher, b.from, d.from, entries.DropLeaves) {
+			d.sheet = newSheet(d.digest, b.hasher.spare, b.from.Seq())
+		} else {
+			missing = append(missing, d)
 		}
 	}
-	for k := range drafts {
-		touch(drafts[k].entries)
+	if len(missing) == 0 {
+		return nil
+	}
+	g := b.store.newGatherer(b.from)
+	defer g.Release()
+	return g.explain(b.readPages(&g, missing))
+}
+
+// readPages gives drafts their entries from the disk, checked against their slots.
+func (b *application) readPages(g *gatherer, drafts []*draft) error {
+	s, v, h := b.store, b.from, b.hasher
+	s.pageReads.Add(uint64(len(drafts)))
+	for _, d := range drafts {
+		g.want(d.from, rows.Heads)
+	}
+	if err := g.Run(); err != nil {
+		return err
+	}
+	b.read = b.read[:0]
+	h.Reset()
+	for k, d := range drafts {
+		// If b.read moves as it grows, the earlier pages stay whole where they were.
+		start, cells := len(b.read), h.Forest.Cells()
+		b.read = g.page(b.read, h, d.from, g.Rows(k))
+		d.entries = slices.Clip(b.read[start:])
+		if h.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries); len(d.entries) > 0 {
+			d.count = int32(h.Forest.Cells() - cells)
+		}
+	}
+	var digests [groupPages]scheme.Scalar
+	copy(digests[:], h.Digests(&s.params, v.shard))
+	h.GiveLeaves()
+	for k, d := range drafts {
+		if digests[k] != d.digest {
+			if err := h.check(&s.params, v, d.from, d.entries); err != nil {
+				return err
+			}
+		}
+		if b.binder.admits(d.slot, len(d.entries)) {
+			d.sheet = newSheet(d.digest, d.entries, v.Seq())
+		}
 	}
 	return nil
 }
@@ -148,26 +228,25 @@ func (d *draft) find(b *binder) {
 	}
 }
 
-// complete gives d a sheet of its own if find gave it none.
-func (b *batch) complete(d *draft) error {
+// loadDraft returns a draft of one more page, with entries of its own.
+func (b *application) loadDraft(i int) (draft, error) {
+	drafts := []draft{newDraft(b.from, i)}
+	err := b.fetch(drafts)
+	if d := &drafts[0]; !d.present {
+		d.entries, d.present = slices.Clone(d.entries), true
+	}
+	return drafts[0], err
+}
+
+// restore gives a draft that was hashed and forgotten its entries again.
+func (b *application) restore(d *draft) error {
 	if d.present {
 		return nil
 	}
-	e, err := b.store.entriesOf(b.binder, b.hasher, b.from, d.from, nil, entries.dropLeaves)
-	if err == nil {
-		d.sheet = newSheet(d.digest, e, b.from.Seq())
-	}
+	old, err := b.loadDraft(d.from)
+	changes := within(b.changes, b.from.dir.fence(d.from), b.from.dir.fence(d.to))
+	d.entries, d.present = entries(nil).AddChanged(slices.Clone(old.entries), changes), true
 	return err
-}
-
-// loadDraft returns a draft of one more page.
-func (b *batch) loadDraft(i int) (draft, error) {
-	d := newDraft(b.from, i)
-	b.binder.mu.Lock()
-	d.find(b.binder)
-	b.binder.mu.Unlock()
-	err := b.complete(&d)
-	return d, err
 }
 
 // keyOrder returns the indexes of writes by key, and for one key as given.
@@ -188,90 +267,81 @@ func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 }
 
 // edit applies to d the writes listed in order, and reports whether d changed.
-func (b *batch) edit(d *draft, order []int32) bool {
+func (b *application) edit(d *draft, order []int32) bool {
 	first, oldRecords := len(b.changes), b.records
-	old, firstAt, growthBytes := cursor{from: d.entries}, 0, 0
+	old, firstAt, growthBytes := rows.Cursor{From: d.entries}, 0, 0
 	d.appended = d.count > 0
 	for len(order) > 0 {
 		key, n := b.writes[order[0]].Key, 1
 		for n < len(order) && bytes.Equal(b.writes[order[n]].Key, key) {
 			n++
 		}
-		before, found := change{Record: page.Record{Key: key}, deleted: true}, old.seek(key)
+		before, found := rows.Change{Record: page.Record{Key: key}, Deleted: true}, old.Seek(key)
 		if found {
-			before.ValueHash, before.deleted = *old.from.hash(), false
+			before.ValueHash, before.Deleted = *old.From.Row().Hash(), false
 		}
 		after := b.decide(before, order[:n])
 		order = order[n:]
-		if after.deleted == before.deleted && after.ValueHash == before.ValueHash {
+		if after.Deleted == before.Deleted && after.ValueHash == before.ValueHash {
 			continue
 		}
-		if len(b.changes) == first {
-			firstAt = len(d.entries) - len(old.from)
+		if len(b.changes) == first && old.Previous != nil {
+			firstAt = len(d.entries) - len(old.Previous) // That entry's leaf may change too.
 		}
+		after.Replaces = found
 		b.changes = append(b.changes, after)
-		following := old.from
 		if found {
-			b.retire(d, old.from)
-			following, growthBytes = following.rest(), growthBytes-old.from.size()
-		} else if len(following) > 0 {
+			b.retire(d, old.From)
+			growthBytes -= old.From.Size()
+		} else if len(old.From) > 0 {
 			d.appended = false
 		}
-		if !after.deleted {
-			b.records++
-			b.bytes += int64(len(key) + len(after.value))
-			growthBytes += entryKeyAt + len(key)
-		}
-		if !found || after.deleted {
-			b.beside = append(b.beside, old.previous, following)
+		if !after.Deleted {
+			b.add(1, int64(len(key)+len(after.Value)))
+			growthBytes += rows.EntryBytes + len(key)
 		}
 	}
 	if len(b.changes) == first {
 		return false
 	}
 	d.count += int32(b.records - oldRecords)
-	d.shrunk = b.records < oldRecords
+	d.shrunk, d.asOf = b.records < oldRecords, b.seq
+	if !d.present {
+		start := len(b.edited)
+		b.edited = append(b.edited, d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
+		d.entries = slices.Clip(b.edited[start:])
+		return true
+	}
 	b.binder.mu.Lock()
 	defer b.binder.mu.Unlock()
-	for _, e := range b.beside {
-		e.dropLeaf()
-	}
-	clear(b.beside)
-	b.beside = b.beside[:0]
 	d.edit(firstAt, b.changes[first:], growthBytes, b.seq, &b.hasher.spare)
 	b.binder.set(d.slot, &d.sheet)
 	return true
 }
 
 // retire notes that the first of e leaves d.
-func (b *batch) retire(d *draft, e entries) {
-	b.records--
-	b.bytes -= e.recordBytes()
-	b.garbageBytes += e.recordBytes() + rowOverheadBytes
-	if b.seq > b.horizon {
+func (b *application) retire(d *draft, e entries) {
+	b.add(-1, -e.RecordBytes())
+	b.garbageBytes += int64(e.Size() + e.Row().ValueBytes())
+	if d.present && b.seq > b.horizon {
 		d.past, d.pastEnd = d.past.push(e, b.seq, b.horizon), b.seq
 	}
 }
 
 // decide returns a key's state after the writes listed in order.
-func (b *batch) decide(state change, order []int32) change {
+func (b *application) decide(state rows.Change, order []int32) rows.Change {
 	for _, i := range order {
 		w := &b.writes[i]
 		switch {
-		case w.Condition == wire.IfAbsent && !state.deleted,
-			w.Condition == wire.IfValueHash && (state.deleted || state.ValueHash != w.ValueHash):
+		case w.Condition == wire.IfAbsent && !state.Deleted,
+			w.Condition == wire.IfValueHash && (state.Deleted || state.ValueHash != w.ValueHash):
 			continue
 		case w.Delete:
-			state = change{Record: page.Record{Key: w.Key}, deleted: true}
+			state = rows.Change{Record: page.Record{Key: w.Key}, Seq: b.seq, Deleted: true}
 		default:
-			state = change{Record: page.Record{Key: w.Key, ValueHash: sha256.Sum256(w.Value)}, value: w.Value}
+			state = rows.Change{Record: page.Record{Key: w.Key, ValueHash: w.ValueSum()}, Value: w.Value, Seq: b.seq}
 		}
 		b.applied[i] = true
 	}
 	return state
-}
-
-// errorf returns an error that names v.
-func (v *Version) errorf(format string, args ...any) error {
-	return fmt.Errorf("store: shard %d at batch %d: %w", v.shard, v.Seq(), fmt.Errorf(format, args...))
 }

@@ -15,6 +15,8 @@ type draft struct {
 	from, to int
 	slot     uint32
 	sheet
+	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
+	hashed   bool
 	shrunk   bool // it has fewer records than before
 	appended bool // all its new keys come after all its old ones
 	claim    int  // the free slots that are set aside for it
@@ -30,9 +32,8 @@ func newDraft(v *Version, i int) draft {
 // page, so that the next write does not split it again.
 func (s *Store) roomyRecords() int { return max(1, s.pageRecords*3/4) }
 
-// arrange returns the version with the dirty pages merged, split and hashed, and
-// completes d with the slots that changed.
-func (b *batch) arrange(d *delta) (*Version, error) {
+// arrange returns the version with the dirty pages merged, split and hashed.
+func (b *application) arrange() (*Version, error) {
 	v, slots := b.from, b.store.params.Slots()
 	dirty, freed, err := b.mergeSparse(b.dirty)
 	if err != nil {
@@ -43,9 +44,8 @@ func (b *batch) arrange(d *delta) (*Version, error) {
 		return nil, err
 	}
 	freed = append(freed, alsoFreed...)
-	d.pages = make([]wire.PageInfo, 0, len(freed)+len(dirty)+len(dirty)/4+1)
 	for _, slot := range freed {
-		d.pages = append(d.pages, wire.PageInfo{Slot: slot})
+		b.pages = append(b.pages, wire.PageInfo{Slot: slot})
 		b.binder.put(slot, sheet{})
 	}
 	free := freeSlots{dir: v.dir, freed: freed, left: slots - v.dir.len() + len(freed)}
@@ -53,15 +53,16 @@ func (b *batch) arrange(d *delta) (*Version, error) {
 		dirty[i].claim = min(dirty[i].claim, free.left)
 		free.left -= dirty[i].claim
 	}
-	b.hasher.reset()
+	b.hasher.Reset()
 	for i := range dirty {
-		if d.pages = b.cut(d.pages, &dirty[i], &free); len(b.fresh) >= groupPages || i == len(dirty)-1 {
-			b.file(d.pages[len(d.pages)-len(b.fresh):])
+		if err := b.cut(&dirty[i], &free); err != nil {
+			return nil, err
 		}
 	}
-	next := &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, d.pages), top: newLayer(d)}
-	if len(d.pages) != len(dirty) {
-		next.dir = v.dir.replace(dirty, d.pages[len(freed):])
+	b.file()
+	next := &Version{shard: v.shard, dir: v.dir, values: withPages(v.values, b.pages)}
+	if len(b.pages) != len(dirty) {
+		next.dir = v.dir.replace(dirty, b.pages[len(freed):])
 	}
 	return next, nil
 }
@@ -69,7 +70,7 @@ func (b *batch) arrange(d *delta) (*Version, error) {
 // mergeSparse joins each page that has shrunk to a quarter or less with its left
 // neighbour or else its right, for as long as one of the two is empty or the
 // result is roomy. The result keeps the lower slot.
-func (b *batch) mergeSparse(dirty []draft) (merged []draft, freed []uint32, err error) {
+func (b *application) mergeSparse(dirty []draft) (merged []draft, freed []uint32, err error) {
 	s, v := b.store, b.from
 	merged = dirty[:0]
 	// join merges d with page i, which is the last of done or the first of todo if it is dirty.
@@ -97,8 +98,9 @@ func (b *batch) mergeSparse(dirty []draft) (merged []draft, freed []uint32, err 
 			left, right = right, left
 		}
 		merged, dirty, freed = done, todo, append(freed, max(left.slot, right.slot))
-		*d = b.join(left, right)
-		return true, nil
+		var err error
+		*d, err = b.join(left, right)
+		return err == nil, err
 	}
 	for len(dirty) > 0 {
 		d := dirty[0]
@@ -116,10 +118,10 @@ func (b *batch) mergeSparse(dirty []draft) (merged []draft, freed []uint32, err 
 	return merged, freed, nil
 }
 
-// cut appends to pages those that d becomes, without their digests. An overfull
+// cut adds to b.pages those that d becomes, whose digests file may have to give. An overfull
 // draft is cut evenly into roomy pages, or into full ones and a rest if its keys
 // were appended, or evenly into as many as there are slots for.
-func (b *batch) cut(pages []wire.PageInfo, d *draft, free *freeSlots) []wire.PageInfo {
+func (b *application) cut(d *draft, free *freeSlots) error {
 	s, v := b.store, b.from
 	count, pieces, packed := int(d.count), 1, false
 	free.left += d.claim
@@ -132,6 +134,19 @@ func (b *batch) cut(pages []wire.PageInfo, d *draft, free *freeSlots) []wire.Pag
 			pieces, packed = free.left+1, false
 		}
 	}
+	if d.hashed && pieces == 1 {
+		b.pages = append(b.pages, wire.PageInfo{Slot: d.slot, Lo: v.dir.fence(d.from), Digest: d.digest})
+		return nil
+	}
+	if !d.present {
+		b.file() // The hasher is about to check a page.
+	}
+	if err := b.restore(d); err != nil {
+		return err
+	}
+	if len(b.fresh) == 0 {
+		b.hasher.Reset()
+	}
 	rest, lo, slot := d.entries, v.dir.fence(d.from), d.slot
 	for i := range pieces {
 		p, hi := d.sheet, v.dir.fence(d.to)
@@ -142,34 +157,44 @@ func (b *batch) cut(pages []wire.PageInfo, d *draft, free *freeSlots) []wire.Pag
 			}
 			var last []byte
 			for p.entries = rest; n > 0; n-- {
-				last, rest = rest.key(), rest.rest()
+				last, rest = rest.Key(), rest.Rest()
 			}
-			p.entries, hi = p.entries[:len(p.entries)-len(rest)], slices.Clone(page.Fence(last, rest.key()))
+			p.entries, hi = p.entries[:len(p.entries)-len(rest)], slices.Clone(page.Fence(last, rest.Key()))
 			p.next, p.cutIn = free.take(), b.seq
 		} else {
 			p.entries = rest
 		}
 		if pieces > 1 {
-			p.entries, p.count, p.past = slices.Clone(p.entries), int32(p.entries.totals().records), d.past.within(lo, hi)
+			records, _ := p.entries.Totals()
+			p.entries, p.count, p.past = slices.Clone(p.entries), int32(records), d.past.within(lo, hi)
 		}
-		b.hasher.add(slot, lo, hi, p.entries)
-		b.fresh, pages = append(b.fresh, p), append(pages, wire.PageInfo{Slot: slot, Lo: lo})
+		b.hasher.Add(slot, lo, hi, p.entries)
+		b.fresh, b.pages = append(b.fresh, p), append(b.pages, wire.PageInfo{Slot: slot, Lo: lo})
 		lo, slot = hi, p.next
 	}
-	return pages
+	if len(b.fresh) >= groupPages {
+		b.file()
+	}
+	return nil
 }
 
-// file gives the fresh sheets and their pages their digests, and puts them in the binder.
-func (b *batch) file(pages []wire.PageInfo) {
-	digests := b.hasher.digests(&b.store.params, b.from.shard)
+// file gives the fresh sheets their digests, and with them the last pages that lack
+// one, and puts them in the binder.
+func (b *application) file() {
+	if len(b.fresh) == 0 {
+		return
+	}
+	digests := b.hasher.Digests(&b.store.params, b.from.shard)
 	b.binder.mu.Lock()
-	b.hasher.giveLeaves()
-	for i := range pages {
-		pages[i].Digest, b.fresh[i].digest = digests[i], digests[i]
-		b.binder.set(pages[i].Slot, &b.fresh[i])
+	b.hasher.GiveLeaves()
+	for i, k := len(b.pages)-1, len(b.fresh)-1; k >= 0; i-- {
+		if p := &b.pages[i]; p.Digest.IsZero() {
+			p.Digest, b.fresh[k].digest = digests[k], digests[k]
+			b.binder.set(p.Slot, &b.fresh[k])
+			k--
+		}
 	}
 	b.binder.mu.Unlock()
-	b.hasher.reset()
 	clear(b.fresh)
 	b.fresh = b.fresh[:0]
 }

@@ -102,20 +102,14 @@ func (l *registryLoad) epoch(b *testing.B, s *Store, epoch uint64, n, insertPerc
 	check(b, s.Commit(steps))
 	const pruneEpochs = 16
 	for shard := int(epoch % pruneEpochs); shard < len(l.versions); shard += pruneEpochs {
-		check(b, s.Prune(uint32(shard), epoch-min(epoch, *benchWindow), nil))
+		s.Prune(uint32(shard), epoch-min(epoch, *benchWindow), nil)
 	}
+	tidy(b, s)
 	return making
 }
 
-func settle(b *testing.B, s *Store) {
-	check(b, s.Flush())
-	for s.db.Metrics().Compact.NumInProgress > 0 {
-		time.Sleep(50 * time.Millisecond)
-	}
-}
-
 // BenchmarkRegistryLoad measures the CPU time of the whole process, so that
-// flushes, compactions and garbage collection count. Run it with -benchtime 1x.
+// folds and garbage collection count. Run it with -benchtime 1x.
 func BenchmarkRegistryLoad(b *testing.B) {
 	dir := b.TempDir()
 	options := Options{
@@ -138,24 +132,25 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	for ; epoch <= preloadEpochs; epoch++ {
 		start += l.epoch(b, s, epoch, *benchRecords / *benchShards / preloadEpochs, 100)
 	}
-	settle(b, s)
 	report(*benchRecords, "us/preloaded")
 
+	before := s.Stats()
 	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "writes")))
 	for ; epoch <= preloadEpochs+*benchEpochs; epoch++ {
 		start += l.epoch(b, s, epoch, *benchWrites, 70)
 	}
-	settle(b, s)
 	report(int(*benchEpochs)**benchShards**benchWrites, "us/write")
 	pprof.SetGoroutineLabels(b.Context())
-	total, records := s.db.Metrics().Total(), 0
+	after, records, writes := s.Stats(), 0, float64(int(*benchEpochs)**benchShards**benchWrites)
 	for _, v := range l.versions {
 		records += int(v.Records())
 	}
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(total.TableBytesCompacted+total.TableBytesFlushed)/float64(total.TableBytesFlushed), "times-written")
+	b.ReportMetric(float64(after.WrittenBytes-before.WrittenBytes)/writes, "written-B/write")
+	b.ReportMetric(float64(after.ReadBytes-before.ReadBytes)/writes, "read-B/write")
+	b.ReportMetric(float64(after.DiskReads-before.DiskReads)/writes, "disk-reads/write")
 	b.ReportMetric(float64(s.Stats().DiskBytes)/float64(records), "disk-B/record")
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
 	b.ReportMetric(float64(records / *benchShards)/float64(l.versions[0].SlotsUsed()), "records/page")
@@ -193,7 +188,7 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	}
 	report(ranges, "us/range")
 	b.ReportMetric(float64(s.Stats().PageReads), "pages-from-disk")
-	b.ReportMetric(float64(s.Stats().ValueSeeks), "values-sought")
+	b.ReportMetric(float64(s.Stats().ValueReads), "values-from-disk")
 
 	check(b, s.Close())
 	start = cpuTime()

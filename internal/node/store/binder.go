@@ -5,9 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-// A shelf holds the sheets of all shards, within a budget.
+// A shelf holds the sheets of all shards, in what the rest of the store leaves of a budget.
 type shelf struct {
 	fullBytes  int64
 	limitBytes atomic.Int64 // fullBytes, less what Squeeze has taken
@@ -16,6 +18,10 @@ type shelf struct {
 	// the steps that histories keep.
 	history           meter
 	historyLimitBytes int64
+	// steps and db cannot give way.
+	steps  meter
+	db     *rows.DB
+	misses atomic.Uint32
 
 	mu      sync.RWMutex
 	byShard map[uint32]*binder
@@ -60,15 +66,34 @@ const (
 	maxRecalledSheets = 64
 	// evictBytes is how far under its budget an eviction takes the shelf, at most.
 	evictBytes = 1 << 20
+	// A page is missed again soon if the pages missed since would fill one part in missShare of the sheets.
+	missShare  = 4
 	sheetBytes = int(unsafe.Sizeof(sheet{}))
 )
 
-func (s *shelf) bytes() int64 { return s.sheets.Load() + s.history.Load() }
+func (s *shelf) init(fullBytes, historyLimitBytes int64, db *rows.DB) {
+	s.fullBytes, s.historyLimitBytes, s.db, s.byShard = fullBytes, historyLimitBytes, db, map[uint32]*binder{}
+	s.limitBytes.Store(fullBytes)
+}
 
-// shortOfHistory reports whether history must shrink. It gives way before any
-// sheet is evicted, since a write whose page is missing costs ten times as much.
-func (s *shelf) shortOfHistory() bool {
-	return s.history.Load() > s.historyLimitBytes || s.bytes() > s.limitBytes.Load()/16*15
+// bytes returns all that counts against the budget.
+func (s *shelf) bytes() int64 {
+	pendingBytes, indexBytes := s.db.MemoryBytes()
+	return s.sheets.Load() + s.history.Load() + s.steps.Load() + pendingBytes + indexBytes
+}
+
+// hasRoom reports whether a sheet would fit, and leave room for those that there are to grow.
+func (s *shelf) hasRoom(sizeBytes int) bool {
+	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15
+}
+
+// shortOfHistory reports whether the kept steps must shrink.
+func (s *shelf) shortOfHistory() bool { return s.history.Load() > s.historyLimitBytes }
+
+// shortOfPasts reports whether the sheets' pasts must. They give way before any sheet is
+// evicted, since the disk has them at the cost of one read.
+func (s *shelf) shortOfPasts() bool {
+	return s.history.Load() > s.historyLimitBytes/4*3 || s.bytes() > s.limitBytes.Load()/8*7
 }
 
 func (s *shelf) binder(shard uint32) *binder {
@@ -111,16 +136,20 @@ func (s *shelf) evict() {
 
 // set replaces a slot's sheet. The caller holds mu, and evicts afterwards.
 func (b *binder) set(slot uint32, p *sheet) {
-	if n := int(slot) + 1; n > len(b.sheets) {
-		before := cap(b.sheets)
-		b.sheets = slices.Grow(b.sheets, n-len(b.sheets))[:n]
-		b.shelf.sheets.add((cap(b.sheets) - before) * sheetBytes)
-	}
+	b.grow(slot)
 	old := &b.sheets[slot]
 	b.shelf.sheets.add(cap(p.entries) - cap(old.entries))
 	b.shelf.history.add(cap(p.past) - cap(old.past))
 	*old = *p
 	old.used = p.present
+}
+
+func (b *binder) grow(slot uint32) {
+	if n := int(slot) + 1; n > len(b.sheets) {
+		before := cap(b.sheets)
+		b.sheets = slices.Grow(b.sheets, n-len(b.sheets))[:n]
+		b.shelf.sheets.add((cap(b.sheets) - before) * sheetBytes)
+	}
 }
 
 // at returns a slot's sheet, or nil. The caller holds mu.
@@ -170,9 +199,9 @@ func (b *binder) remove(unwanted func(slot uint32, p *sheet) bool) {
 // empty lets go of everything.
 func (b *binder) empty() { b.remove(func(uint32, *sheet) bool { return true }) }
 
-// each calls f with the sheets that a slot's page after a batch has become, until
-// it returns false, and reports whether memory had them.
-func (b *binder) each(slot uint32, after stamp, f func(*sheet) bool) bool {
+// recall appends to dst what a slot's page probably held after a batch, from the sheets
+// that it has become, and reports whether memory had them.
+func (b *binder) recall(dst entries, slot uint32, after uint64) (_ entries, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for range maxRecalledSheets {
@@ -180,30 +209,31 @@ func (b *binder) each(slot uint32, after stamp, f func(*sheet) bool) bool {
 		if p == nil {
 			break
 		}
-		touch(p.entries)
-		if slot = p.next; !f(p) || p.cutIn <= after {
-			return true
+		rows.Touch(p.entries)
+		if dst, slot = p.recall(dst, after), p.next; p.cutIn <= after {
+			return dst, true
 		}
 	}
-	return false
+	return dst, false
 }
 
-// recall appends to dst what a slot's page probably held after a batch.
-func (b *binder) recall(dst entries, slot uint32, after stamp) (_ entries, ok bool) {
-	ok = b.each(slot, after, func(p *sheet) bool {
-		dst = p.recall(dst, after)
+// admits is told that a slot's page was read from disk, and reports whether to keep it.
+// A full shelf takes only a page that is missed again soon, since under even traffic
+// each new sheet would push out one that is as good, and cost an allocation.
+func (b *binder) admits(slot uint32, sizeBytes int) bool {
+	s := b.shelf
+	if s.hasRoom(sizeBytes) {
 		return true
-	})
-	return dst, ok
-}
-
-// born guesses which batch wrote the record that key had after a batch.
-func (b *binder) born(slot uint32, key []byte, after stamp) (born stamp, ok bool) {
-	b.each(slot, after, func(p *sheet) bool {
-		born, ok = p.born(key, after)
-		return !ok
-	})
-	return born, ok
+	}
+	now := s.misses.Add(1)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.grow(slot)
+	p := &b.sheets[slot]
+	since := now - p.missedAt
+	soon := p.missedAt != 0 && int64(since)*int64(sizeBytes) < s.sheets.Load()/missShare
+	p.missedAt = now
+	return soon || p.present
 }
 
 func (b *binder) noteRead(seq uint64) {
@@ -219,14 +249,14 @@ func (b *binder) isRead(seq uint64) bool {
 }
 
 // pastHorizon returns the batch up to which pasts are not worth keeping at seq.
-func (b *binder) pastHorizon(seq uint64) stamp {
+func (b *binder) pastHorizon(seq uint64) uint64 {
 	switch {
 	case !b.isRead(seq):
-		return stamp(seq)
-	case b.shelf.shortOfHistory():
-		return stamp(max(b.horizon.Load(), seq-min(seq, recentBatches)))
+		return seq
+	case b.shelf.shortOfPasts():
+		return max(b.horizon.Load(), seq-min(seq, recentBatches))
 	}
-	return stamp(b.horizon.Load())
+	return b.horizon.Load()
 }
 
 // age moves the start of the window, and frees the pasts that end before it.

@@ -1,14 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // A Step brings a shard's stored state to a sealed version.
@@ -23,157 +22,266 @@ type Step struct {
 }
 
 const (
-	// stepEdits is what reading one more step row costs, counted in slot changes.
-	stepEdits = 4
-	// The whole page list is stored again once the changes are listEdits times as
-	// long. That weighs what At reads against what Commit writes.
-	listEdits = 2
+	// The whole page list is stored again once the edits since are listEdits times as
+	// long, or after maxChainSteps. That weighs what At reads against what Commit writes.
+	listEdits     = 3
+	maxChainSteps = 64
 )
 
 // A plan is a Step ready to be written.
 type plan struct {
 	to        *Version
-	row       storedStep
+	history   *history
+	record    storedStep
 	served    bool
 	editsLeft int
-	unsaved   []*delta // the batches whose rows it needs
+	// splitOff says that the shard's rows are still its parent's.
+	splitOff bool
+	unsaved  []*delta // the batches whose rows it needs
 }
 
-// Commit stores, atomically, everything from each shard's last committed version
-// to its step's. A shard's steps are given in order, and a step to where the
-// shard already is does nothing. Commit does not sync: a crash before the next
-// Flush may undo it, together with all later calls. After an error nothing has
-// changed.
+// Commit durably stores everything from each shard's last committed version to its step's.
+// A shard's steps are given in order, and a step to where the shard already is does
+// nothing. After an error or a crash, each shard is at one of its steps, and a split's
+// parent has passed the split only if its upper half is stored. The call may be repeated.
 func (s *Store) Commit(steps []Step) error {
-	var (
-		plans     = make([]plan, 0, len(steps))
-		last      = make(map[uint32]*plan, len(steps))
-		seen      = make(map[*delta]bool, len(steps))
-		deltas    []*delta
-		later     []span
-		sizeBytes int
-	)
+	plans := make([]plan, 0, len(steps))
+	last := make(map[uint32]*plan, len(steps))
 	for _, st := range steps {
 		p, err := s.plan(st, last[st.To.shard])
 		if err != nil {
 			return err
 		}
-		if p.to == nil {
-			continue
-		}
-		if last[p.to.shard] == nil {
-			later = append(later, s.overtakingHead(p.to)...)
-		}
-		plans = append(plans, p)
-		last[p.to.shard] = &plans[len(plans)-1]
-		sizeBytes += len(p.row.pages) + len(st.Meta) + len(st.Note) + 2*rowOverheadBytes
-		for _, d := range p.unsaved {
-			if !seen[d] {
-				seen[d], deltas = true, append(deltas, d)
-			}
+		if p.to != nil {
+			plans = append(plans, p)
+			last[p.to.shard] = &plans[len(plans)-1]
 		}
 	}
-	err := s.writeRows(deltas, later, sizeBytes, func(b *pebble.Batch) error {
-		for i := range plans {
-			if err := plans[i].put(b); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
+	if err := s.commit(plans); err != nil {
 		return fmt.Errorf("store: committing: %w", err)
 	}
-	// A reader that finds a layer cleared looks on disk, so the rows went first.
+	return s.catchUp()
+}
+
+func (s *Store) commit(plans []plan) error {
+	var runs []rows.Run
+	var halves, others []*plan
 	for i := range plans {
-		s.record(&plans[i])
+		p := &plans[i]
+		if p.splitOff {
+			halves = append(halves, p)
+			continue
+		}
+		others = append(others, p)
+		for _, d := range p.unsaved {
+			if len(d.changes) > 0 {
+				runs = append(runs, rows.Run{Set: p.history.set, Changes: d.changes, GarbageBytes: d.garbageBytes})
+			}
+		}
 	}
-	return nil
+	for _, p := range halves {
+		if err := s.copyRows(p); err != nil {
+			return err
+		}
+		s.noteSaved([]*plan{p})
+	}
+	if err := s.db.Put(runs); err != nil {
+		return err
+	}
+	s.noteSaved(others)
+	// A crash here leaves rows of batches that their shard has not reached. They are sealed
+	// history, so they do no harm, and the WAL still has the batches (R9).
+	if err := s.writeSteps(halves); err != nil {
+		return err
+	}
+	// A crash here leaves a split's upper half stored, and its parent before the split.
+	return s.writeSteps(others)
+}
+
+// noteSaved keeps a Commit that is repeated from storing its rows again.
+func (s *Store) noteSaved(plans []*plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range plans {
+		p.history.savedSeq = max(p.history.savedSeq, p.to.Seq())
+	}
 }
 
 // plan prepares a step that follows the plan previous, or if that is nil the
 // shard's stored state.
 func (s *Store) plan(st Step, previous *plan) (plan, error) {
 	v := st.To
-	p := plan{to: v, served: st.Served, row: storedStep{epoch: st.Epoch, totals: v.totals, meta: st.Meta, note: st.Note}}
-	p.row.lo, p.row.hi = v.Range()
+	p := s.newPlan(v, st.Epoch, st.Meta)
+	p.record.note, p.served = st.Note, st.Served
+	var before *Version
+	var savedSeq uint64
 	if previous != nil {
-		p.row.link, p.row.previousSeq, p.editsLeft = applied, previous.to.Seq(), previous.editsLeft
-	} else if head, ok := s.head(v.shard); ok {
-		p.row.link, p.row.previousSeq = applied, head.seq
-		s.withHistory(v.shard, func(h *history) { p.editsLeft = h.editsLeft })
+		before, savedSeq, p.editsLeft = previous.to, previous.to.Seq(), previous.editsLeft
+		p.record.link, p.record.previousSeq = Applied, previous.to.Seq()
 	}
-	if p.row.link == applied && v.Seq() == p.row.previousSeq {
+	s.viewHistory(v.shard, func(h *history) {
+		if savedSeq = max(savedSeq, h.savedSeq); previous == nil && len(h.steps) > 0 {
+			before, p.editsLeft = h.newest, h.editsLeft
+			p.record.link, p.record.previousSeq = Applied, h.steps[len(h.steps)-1].seq
+		}
+	})
+	stored := p.record.link == Applied
+	if stored && v.Seq() == p.record.previousSeq {
 		return plan{}, nil
 	}
-	if v.Seq() < p.row.previousSeq {
-		return plan{}, v.errorf("batch %d is already committed", p.row.previousSeq)
+	if v.Seq() < p.record.previousSeq {
+		return plan{}, v.errorf("batch %d is already committed", p.record.previousSeq)
 	}
-
-	baseSeq, unsaved := v.unsaved()
-	follows := p.row.link == applied && baseSeq == p.row.previousSeq
-	if !follows && baseSeq > 0 && !s.keeps(v, baseSeq) {
-		return plan{}, v.errorf("it builds on batch %d: %w", baseSeq, ErrNotKept)
+	base, unsaved := v.unsaved()
+	inherits := v.top.inherits()
+	if !stored && !inherits && base.seq > 0 || stored && base.shard == v.shard && base.seq > p.record.previousSeq || !stored && !s.keeps(base) {
+		return plan{}, v.errorf("it builds on batch %d: %w", base.seq, ErrNotKept)
 	}
-	var edits []wire.PageInfo
-	whole := !follows
-	for _, d := range unsaved {
-		if d.seq == p.row.previousSeq {
-			edits, whole = nil, p.row.link != applied
-			continue
-		}
-		if whole = whole || d.split; len(edits) == 0 {
-			edits = slices.Clip(d.pages)
-		} else {
-			edits = append(edits, d.pages...)
-		}
-	}
-	if p.editsLeft -= len(edits) + stepEdits; whole || p.editsLeft < 0 {
-		p.setWhole()
-	} else {
-		p.row.setPages(len(edits), func(i int) wire.PageInfo { return edits[i] })
-	}
-	p.unsaved = unsaved
+	p.splitOff = !stored && inherits
+	p.unsaved = slices.DeleteFunc(unsaved, func(d *delta) bool { return d.seq <= max(savedSeq, p.record.previousSeq) })
+	p.setPages(before)
 	return p, nil
 }
 
-// setWhole gives the step its version's whole page list.
-func (p *plan) setWhole() {
-	p.row.whole, p.editsLeft = true, listEdits*p.to.dir.len()
-	p.row.setPages(p.to.dir.len(), p.to.PageInfo)
+// inherits reports whether the chain of unsaved layers leads into another shard's.
+func (l *layer) inherits() bool {
+	for d := l.unsaved.Load(); d != nil; d = d.below.unsaved.Load() {
+		if d.below.shard != l.shard {
+			return true
+		}
+	}
+	return false
 }
 
-var stepBuffers = sync.Pool{New: func() any { return new([]byte) }}
+func sameRange(a, b *Version) bool {
+	lo, hi := a.Range()
+	otherLo, otherHi := b.Range()
+	return bytes.Equal(lo, otherLo) && bytes.Equal(hi, otherHi)
+}
 
-func (p *plan) put(b *pebble.Batch) error {
-	buf := stepBuffers.Get().(*[]byte)
-	defer stepBuffers.Put(buf)
-	*buf = codec.Append((*buf)[:0], &p.row)
-	return b.Set(stepKey(p.to.shard, p.to.Seq()), *buf, nil)
+func (s *Store) newPlan(v *Version, epoch uint64, meta []byte) plan {
+	p := plan{to: v, history: s.historyOf(v.shard)}
+	p.record = storedStep{set: p.history.set.ID, seq: v.Seq(), epoch: epoch, totals: v.totals, meta: meta}
+	p.record.lo, p.record.hi = v.Range()
+	return p
+}
+
+func wholeBytes(v *Version) int { return v.dir.len()*(slotDigestBytes+4) + len(v.dir.fences) }
+
+// setPages gives the step its edits of the version before, or else, and if that is nil, its whole page list.
+func (p *plan) setPages(before *Version) {
+	v := p.to
+	if before != nil && sameRange(before, v) {
+		p.record.pages = appendEdits(make([]byte, 0, 1024), before, v)
+		p.editsLeft -= max(len(p.record.pages), listEdits*wholeBytes(v)/maxChainSteps)
+	}
+	if p.record.pages == nil || p.editsLeft < 0 {
+		p.record.whole, p.record.pages, p.editsLeft = true, wholeList(v), listEdits*wholeBytes(v)
+	}
+}
+
+// copyRows gives a split's upper half rows of its own. It checks nothing: Split has
+// just checked the pages, and a value that has rotted is found as it would be in the parent.
+func (s *Store) copyRows(p *plan) error {
+	v, g := p.to, s.newGatherer(p.to)
+	defer g.Release()
+	saved := false
+	s.viewHistory(v.shard, func(h *history) { saved = h.savedSeq >= v.Seq() })
+	if saved {
+		return nil
+	}
+	s.withHistory(v.shard, func(h *history) { h.rebuilding = v })
+	var changes []rows.Change
+	var kept []byte
+	var failure error
+	flush := func() {
+		if failure == nil {
+			failure = s.putRows(p.history, changes)
+		}
+		changes, kept = changes[:0], kept[:0]
+	}
+	err := g.eachRecord(0, v.dir.len(), func(row rows.Row, value []byte) {
+		start := len(kept)
+		kept = append(append(kept, row.Key()...), value...)
+		c := rows.Change{Value: kept[start+len(row.Key()):], Seq: row.Seq()}
+		c.Key, c.ValueHash = kept[start:start+len(row.Key())], *row.Hash()
+		if changes = append(changes, c); int64(len(kept)) >= s.db.FoldRoomBytes()/8 {
+			flush()
+		}
+	}, func() bool { return failure == nil })
+	lo, hi := v.Range()
+	for _, d := range g.deltas {
+		changes = append(changes, within(d.changes, lo, hi)...)
+	}
+	flush()
+	return errors.Join(err, failure)
+}
+
+// putRows stores changes outside a Commit's own batches.
+func (s *Store) putRows(h *history, changes []rows.Change) error {
+	if err := s.db.Put([]rows.Run{{Set: h.set, Changes: changes}}); err != nil {
+		return err
+	}
+	return s.catchUp()
+}
+
+// writeSteps durably stores the plans' steps, whose rows are durable, and records them in memory.
+func (s *Store) writeSteps(plans []*plan) error {
+	if len(plans) == 0 {
+		return nil
+	}
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	written := make([]step, len(plans))
+	err := s.steps.Append(func() {
+		var body []byte
+		for i, p := range plans {
+			body = codec.Append(body[:0], &p.record)
+			written[i] = p.record.step(s.steps.Put(body, 0), len(body))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for i, p := range plans {
+		s.record(p, written[i])
+	}
+	return nil
 }
 
 // record notes in memory that p has been written.
-func (s *Store) record(p *plan) {
-	b := s.shelf.binder(p.to.shard)
+func (s *Store) record(p *plan, written step) {
+	v, h, b := p.to, p.history, s.shelf.binder(p.to.shard)
 	if p.served {
-		b.noteRead(p.to.Seq())
+		b.noteRead(v.Seq())
 	}
-	read := b.isRead(p.to.Seq())
+	read := b.isRead(v.Seq())
 	s.mu.Lock()
-	h := s.historyOf(p.to.shard)
-	h.add(p.to.Seq(), &p.row)
-	h.keep(&s.shelf, p.to.Seq(), &p.row, read)
-	h.newest, h.editsLeft, h.rebuilding = p.to, p.editsLeft, nil
+	before := h.newest
+	s.addStep(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
+	h.keep(&s.shelf, &p.record, read)
+	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
 	s.mu.Unlock()
+	if before != nil && !sameRange(before, v) {
+		b.remove(func(slot uint32, sh *sheet) bool {
+			digest := v.values.Get(slot)
+			return digest.IsZero() && sh.asOf <= v.Seq()
+		})
+	}
 	for _, d := range p.unsaved {
-		if d.split {
-			b.remove(func(slot uint32, sh *sheet) bool {
-				digest := p.to.values.Get(slot)
-				return digest.IsZero() && sh.asOf <= stamp(p.to.Seq())
-			})
+		// A key that is written again is likely to be read again too.
+		for i := 0; read && i < len(d.changes); i++ {
+			if c := &d.changes[i]; c.Replaces {
+				s.values.put(&c.ValueHash, c.Value)
+			}
 		}
 	}
-	for d := p.to.top.pending.Swap(nil); d != nil; {
-		d = d.below.pending.Swap(nil)
+	// A reader that finds a layer cleared looks on disk, so the rows went first.
+	for l := v.top; l.shard == v.shard; {
+		d := l.unsaved.Swap(nil)
+		if d == nil {
+			break
+		}
+		l = d.below
 	}
 }

@@ -1,6 +1,9 @@
 package store
 
-import "slices"
+import (
+	"errors"
+	"slices"
+)
 
 // This file keeps pages even in a shard that has run out of slots. Without it,
 // appends would all go to one page, and each would cost as much as that page.
@@ -15,7 +18,7 @@ const (
 
 // relieve gives each crowded draft a claim to the slots that it needs. Where
 // too few are free, it joins other pages, from the left, to free more.
-func (b *batch) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err error) {
+func (b *application) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err error) {
 	s, v := b.store, b.from
 	limit := max(crowdedPages*s.pageRecords, int(crowdedMeans*b.records/int64(s.params.Slots())))
 	roomy, lacking := limit*3/4, -free
@@ -42,7 +45,10 @@ func (b *batch) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err
 			return nil, nil, err
 		}
 		if i > 0 && int(run.count+next.count) <= roomy {
-			run, changed, freed = b.join(run, next), true, append(freed, max(run.slot, next.slot))
+			changed, freed = true, append(freed, max(run.slot, next.slot))
+			if run, err = b.join(run, next); err != nil {
+				return nil, nil, err
+			}
 			continue
 		}
 		if changed {
@@ -57,11 +63,14 @@ func (b *batch) relieve(dirty []draft, free int) (_ []draft, freed []uint32, err
 }
 
 // join makes one page of two neighbours, in the lower slot. It has no past.
-func (b *batch) join(left, right draft) draft {
+func (b *application) join(left, right draft) (draft, error) {
+	if err := errors.Join(b.restore(&left), b.restore(&right)); err != nil {
+		return draft{}, err
+	}
 	e := slices.Concat(left.entries, right.entries)
-	e.dropLeaves()
+	e.DropLeaves()
 	return draft{
 		from: left.from, to: right.to, slot: min(left.slot, right.slot),
 		sheet: sheet{entries: e, count: left.count + right.count, asOf: b.seq, present: true},
-	}
+	}, nil
 }

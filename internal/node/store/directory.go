@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"sort"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // A directory lists a shard's pages in key order. Page i covers the keys from
@@ -35,13 +37,24 @@ func (d *directory) find(key []byte) int {
 	return sort.Search(d.len()-1, func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 })
 }
 
+// fenceAfter returns the first fence above key, which may lie outside the shard, or nil.
+func (d *directory) fenceAfter(key []byte) []byte {
+	if bytes.Compare(key, d.fence(0)) < 0 {
+		return d.fence(0)
+	}
+	if fence := d.fence(d.find(key) + 1); bytes.Compare(key, fence) < 0 {
+		return fence
+	}
+	return nil
+}
+
 // touch brings d into the processor's cache if so many searches would miss more lines.
 func (d *directory) touch(searches int) {
 	const pagesForEachSearch = 128
 	if searches*pagesForEachSearch >= d.len() {
-		touch(d.ends)
-		touch(d.fences)
-		touch(d.slots)
+		rows.Touch(d.ends)
+		rows.Touch(d.fences)
+		rows.Touch(d.slots)
 	}
 }
 

@@ -3,43 +3,53 @@ package store
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
+	"unsafe"
 
-	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// A history is what memory holds of one shard's steps. Store.mu guards it.
+// A history is what memory holds of one life of a shard: from its first row here until
+// it is dropped. Files name the life, so what is left of an earlier one is never read.
+// Store.mu guards it.
 type history struct {
+	set    *rows.Set
 	steps  []step // oldest first
 	ranges []era  // the key range of the steps, oldest first
 	newest *Version
 	kept   []keptStep // the latest steps of a shard that is read
-	// editsLeft is how many more slot changes may be stored before the whole
-	// page list is stored again.
+	// editsLeft is how many more bytes of edits may be stored before the whole page list is again.
 	editsLeft int
-	// sweptBytes is the garbage count up to which rows have been removed.
-	sweptBytes int64
-	// oldestEpoch is the start of the window at the last Prune.
-	oldestEpoch uint64
-	holds       []hold
-	// rebuilding covers the rows that an unfinished repair relies on.
-	rebuilding *span
-	// leads says that no other shard is known to be further on with these keys.
-	leads bool
+	// floor is the seq of the step in force when the window starts.
+	floor uint64
+	holds []hold
+	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
+	savedSeq uint64
+	// rebuilding is the target of an unfinished repair.
+	rebuilding *Version
+	// idleSince is where the window started when a shard without a step was first seen not to be written.
+	idleSince uint64
 }
 
+func setID(life, shard uint32) rows.SetID { return rows.SetID(life)<<32 | rows.SetID(shard) }
+func lifeOf(id rows.SetID) uint32         { return uint32(id >> 32) }
+func shardOf(id rows.SetID) uint32        { return uint32(id) }
+
+// A step is where a storedStep lies, and what must be known of it without reading it.
 type step struct {
-	seq, epoch   uint64
-	liveBytes    int64
-	garbageBytes int64
-	// adjacent says that the step before it in the history is the one that it
-	// was applied to, so that the versions between them are whole too.
+	seq, epoch uint64
+	at         seglog.Position
+	length     uint32
+	link       Link
+	// adjacent says that the step before it in the history is the one that it was applied to.
 	adjacent bool
-	whole    bool // its row has the whole page list
+	whole    bool // it has the whole page list
+	// pruned says that it stays only because a later step's page list builds on it.
+	pruned bool
 }
+
+const stepMemoryBytes = int(unsafe.Sizeof(step{})) * 3 / 2
 
 // An era is a shard's range from one seq until the next era.
 type era struct {
@@ -53,31 +63,33 @@ type hold struct {
 	untilEpoch uint64
 }
 
-// A span says that the keys in [lo, hi) must be readable as of every batch from
-// firstSeq to lastSeq.
-type span struct {
-	lo, hi            []byte
-	firstSeq, lastSeq uint64
-}
-
-func overlap(lo, hi, otherLo, otherHi []byte) bool {
-	return page.Below(lo, otherHi) && page.Below(otherLo, hi)
-}
-
-// add records a step, which is the shard's newest or replaces that.
-func (h *history) add(seq uint64, r *storedStep) {
-	if n := len(h.steps); n > 0 && h.steps[n-1].seq == seq {
-		h.steps = h.steps[:n-1]
+// addStep records a step, which is the shard's newest or replaces that. The caller holds mu.
+func (s *Store) addStep(h *history, st step, previousSeq uint64, lo, hi []byte) {
+	if n := len(h.steps) - 1; n >= 0 && h.steps[n].seq == st.seq {
+		s.release(&h.steps[n])
+		h.steps = h.steps[:n]
 	}
 	n := len(h.steps)
-	h.steps = append(h.steps, step{
-		seq: seq, epoch: r.epoch, whole: r.whole,
-		liveBytes: r.bytes + r.records*rowOverheadBytes, garbageBytes: r.garbageBytes,
-		adjacent: n > 0 && r.link == applied && r.previousSeq == h.steps[n-1].seq,
-	})
-	if n := len(h.ranges); n == 0 || !bytes.Equal(h.ranges[n-1].lo, r.lo) || !bytes.Equal(h.ranges[n-1].hi, r.hi) {
-		h.ranges = append(h.ranges, era{seq, slices.Clone(r.lo), slices.Clone(r.hi)})
+	st.adjacent = n > 0 && st.link == Applied && previousSeq == h.steps[n-1].seq
+	h.steps, s.epoch = append(h.steps, st), max(s.epoch, st.epoch)
+	s.account(&st, 1)
+	if n := len(h.ranges); n == 0 || !bytes.Equal(h.ranges[n-1].lo, lo) || !bytes.Equal(h.ranges[n-1].hi, hi) {
+		h.ranges = append(h.ranges, era{st.seq, slices.Clone(lo), slices.Clone(hi)})
 	}
+}
+
+// account counts a step in, or with a sign of -1 out. The caller holds mu.
+func (s *Store) account(st *step, sign int) {
+	s.shelf.steps.add(sign * stepMemoryBytes)
+	if s.stepBytes[st.at.Segment()] += int64(sign) * int64(st.length); s.stepBytes[st.at.Segment()] == 0 {
+		delete(s.stepBytes, st.at.Segment())
+	}
+}
+
+// release lets go of a step for good. The caller holds mu.
+func (s *Store) release(st *step) {
+	s.account(st, -1)
+	s.cleanThrough = s.steps.Last().Segment()
 }
 
 // eraOf returns the index of the era that a step lies in.
@@ -89,47 +101,58 @@ func (h *history) eraOf(seq uint64) int {
 	return i
 }
 
-// appendSpans appends what the steps need of the keys in [lo, hi).
-func (h *history) appendSpans(spans []span, lo, hi []byte) []span {
-	if !slices.ContainsFunc(h.ranges, func(e era) bool { return overlap(lo, hi, e.lo, e.hi) }) {
-		return spans
+// needs implements rows.Options.Needs. All steps are durable, so the floor's is too.
+func (s *Store) needs(id rows.SetID) rows.Needs {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if h := s.shards[shardOf(id)]; h != nil && h.set.ID == id {
+		return h.needs()
 	}
-	for i, st := range h.steps {
-		e := &h.ranges[h.eraOf(st.seq)]
-		if st.adjacent {
-			spans[len(spans)-1].lastSeq = st.seq
-		}
-		if !st.adjacent || e.seq == st.seq {
-			spans = append(spans, span{e.lo, e.hi, st.seq, st.seq})
-		}
-		if i == len(h.steps)-1 {
-			spans[len(spans)-1].lastSeq = math.MaxUint64
-		}
-	}
-	return spans
+	return new(history).needs()
 }
 
-// spans returns what all the shards need of the keys in [lo, hi), in no
-// particular order. The halves of a split share the rows from before it.
-func (s *Store) spans(lo, hi []byte) (spans []span) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, h := range s.shards {
-		spans = h.appendSpans(spans, lo, hi)
-		if b := h.rebuilding; b != nil && overlap(lo, hi, b.lo, b.hi) {
-			spans = append(spans, *b)
+func (h *history) needs() (n rows.Needs) {
+	if v := cmp.Or(h.rebuilding, h.newest); v != nil {
+		n.FenceAfter = v.dir.fenceAfter
+	}
+	if len(h.steps) == 0 {
+		n.Spans = []rows.Span{{Last: rows.MaxSeq}}
+		return n
+	}
+	for _, st := range h.steps {
+		if st.seq >= h.floor {
+			break
+		}
+		if e := &h.ranges[h.eraOf(st.seq)]; !st.pruned {
+			n.Spans = append(n.Spans, rows.Span{Lo: e.lo, Hi: e.hi, First: st.seq, Last: st.seq})
 		}
 	}
-	return spans
+	if v := h.rebuilding; v != nil {
+		lo, hi := v.Range()
+		n.Spans = append(n.Spans, rows.Span{Lo: lo, Hi: hi, First: v.Seq(), Last: rows.MaxSeq})
+	}
+	for i := h.eraOf(h.floor); i < len(h.ranges); i++ {
+		e, last := &h.ranges[i], uint64(rows.MaxSeq)
+		if i+1 < len(h.ranges) {
+			last = h.ranges[i+1].seq
+		}
+		n.Spans = append(n.Spans, rows.Span{Lo: e.lo, Hi: e.hi, First: max(e.seq, h.floor), Last: last})
+	}
+	n.Floor = h.floor
+	return n
 }
 
-// keeps reports whether the rows of v's range as of baseSeq should be on disk.
-func (s *Store) keeps(v *Version, baseSeq uint64) bool {
-	lo, hi := v.Range()
-	return slices.ContainsFunc(s.spans(lo, hi), func(p span) bool {
-		return p.firstSeq <= baseSeq && baseSeq <= p.lastSeq &&
-			bytes.Compare(p.lo, lo) <= 0 && bytes.Equal(page.MinBound(p.hi, hi), hi)
+// keeps reports whether the rows of a layer should be on disk.
+func (s *Store) keeps(base *layer) (yes bool) {
+	s.viewHistory(base.shard, func(h *history) {
+		if h.rebuilding != nil && h.rebuilding.Seq() == base.seq {
+			yes = true
+			return
+		}
+		i, found := h.search(base.seq)
+		yes = base.seq >= h.floor && i < len(h.steps) && (found || h.steps[i].adjacent)
 	})
+	return yes || base.seq == 0
 }
 
 // withHistory calls f with a shard's history, if it has one, under the lock.
@@ -141,16 +164,29 @@ func (s *Store) withHistory(shard uint32, f func(*history)) {
 	}
 }
 
-// historyOf returns a shard's history, which it may create. The caller holds mu.
-func (s *Store) historyOf(shard uint32) *history {
-	if s.shards[shard] == nil {
-		s.shards[shard] = new(history)
+// viewHistory is withHistory for an f that changes nothing.
+func (s *Store) viewHistory(shard uint32, f func(*history)) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if h := s.shards[shard]; h != nil {
+		f(h)
 	}
+}
+
+// historyOf returns a shard's history, and begins a life if it has none.
+func (s *Store) historyOf(shard uint32) *history {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shards[shard] == nil {
+		s.lastLife++
+		s.shards[shard] = &history{set: s.db.NewSet(setID(s.lastLife, shard))}
+	}
+	s.shards[shard].idleSince = 0
 	return s.shards[shard]
 }
 
 func (s *Store) head(shard uint32) (head step, ok bool) {
-	s.withHistory(shard, func(h *history) {
+	s.viewHistory(shard, func(h *history) {
 		if ok = len(h.steps) > 0; ok {
 			head = h.steps[len(h.steps)-1]
 		}
@@ -158,29 +194,18 @@ func (s *Store) head(shard uint32) (head step, ok bool) {
 	return head, ok
 }
 
+func (h *history) search(seq uint64) (int, bool) {
+	return slices.BinarySearchFunc(h.steps, seq, func(st step, seq uint64) int { return cmp.Compare(st.seq, seq) })
+}
+
 func (h *history) hasStep(seq uint64) bool {
-	_, ok := slices.BinarySearchFunc(h.steps, seq, func(st step, seq uint64) int { return cmp.Compare(st.seq, seq) })
-	return ok
-}
-
-func (s *Store) hasStep(shard uint32, seq uint64) (ok bool) {
-	s.withHistory(shard, func(h *history) { ok = h.hasStep(seq) })
-	return ok
-}
-
-// seqBefore returns the seq of the last step before an epoch, or else 0.
-func (s *Store) seqBefore(shard uint32, epoch uint64) (seq uint64) {
-	s.withHistory(shard, func(h *history) {
-		for i := 0; i < len(h.steps) && h.steps[i].epoch < epoch; i++ {
-			seq = h.steps[i].seq
-		}
-	})
-	return seq
+	i, ok := h.search(seq)
+	return ok && !h.steps[i].pruned
 }
 
 // inMemory returns a committed version that needs no reading, or nil.
 func (s *Store) inMemory(shard uint32, seq uint64) (v *Version) {
-	s.withHistory(shard, func(h *history) {
+	s.viewHistory(shard, func(h *history) {
 		if h.newest != nil && h.newest.Seq() == seq {
 			v = h.newest
 		} else if i := h.holdOf(seq); i >= 0 {
@@ -192,17 +217,4 @@ func (s *Store) inMemory(shard uint32, seq uint64) (v *Version) {
 
 func (h *history) holdOf(seq uint64) int {
 	return slices.IndexFunc(h.holds, func(x hold) bool { return x.version.Seq() == seq })
-}
-
-func (s *Store) readHistories() error {
-	s.shards = map[uint32]*history{}
-	return s.db.Read([]byte{stepRow}, []byte{stepRow + 1}, func(it *pebble.Iterator) error {
-		for it.First(); it.Valid(); it.Next() {
-			// A malformed step is like a lost one: reading through it fails.
-			if shard, seq, r, err := parseStep(it.Key(), it.Value()); err == nil {
-				s.historyOf(shard).add(seq, &r)
-			}
-		}
-		return nil
-	})
 }

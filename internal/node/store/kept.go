@@ -6,10 +6,10 @@ import (
 	"unsafe"
 )
 
-// This file keeps the step rows of shards that are read in memory too, so that
-// At need not seek in every level of the engine.
+// This file keeps the steps of shards that are read in memory too, so that
+// At need not read them from the disk.
 
-// A keptStep is a step row without its meta and note. A history's kept steps
+// A keptStep is a storedStep without its meta and note. A history's kept steps
 // follow each other, and the first has a whole page list.
 type keptStep struct {
 	seq uint64
@@ -19,9 +19,9 @@ type keptStep struct {
 func (k *keptStep) bytes() int { return int(unsafe.Sizeof(*k)) + cap(k.row.pages) }
 
 // keep is told of each step that the shard stores, and whether it is being read.
-func (h *history) keep(s *shelf, seq uint64, r *storedStep, read bool) {
+func (h *history) keep(s *shelf, r *storedStep, read bool) {
 	room := &s.history
-	if n := len(h.kept); n > 0 && (!read || r.link != applied || r.previousSeq != h.kept[n-1].seq) {
+	if n := len(h.kept); n > 0 && (!read || r.link != Applied || r.previousSeq != h.kept[n-1].seq) {
 		h.forget(room, n)
 	}
 	if s.shortOfHistory() && len(h.kept) > 0 {
@@ -34,10 +34,7 @@ func (h *history) keep(s *shelf, seq uint64, r *storedStep, read bool) {
 	if !read || len(h.kept) == 0 && !r.whole {
 		return
 	}
-	k := keptStep{seq, storedStep{totals: r.totals, whole: r.whole, pages: r.pages}}
-	if r.whole {
-		k.row.lo, k.row.hi = slices.Clone(r.lo), slices.Clone(r.hi) // or they would keep a directory
-	}
+	k := keptStep{r.seq, storedStep{totals: r.totals, whole: r.whole, pages: slices.Clone(r.pages)}}
 	h.kept = append(h.kept, k)
 	room.add(k.bytes())
 }
@@ -61,9 +58,9 @@ func (h *history) forgetBefore(room *meter, seq uint64) {
 	h.forget(room, n)
 }
 
-// keptChain returns the steps from seq back to a whole page list, or nil.
+// keptChain returns the steps from a whole page list up to seq, or nil.
 func (s *Store) keptChain(shard uint32, seq uint64) (chain []storedStep) {
-	s.withHistory(shard, func(h *history) {
+	s.viewHistory(shard, func(h *history) {
 		last, ok := slices.BinarySearchFunc(h.kept, seq, func(k keptStep, seq uint64) int { return cmp.Compare(k.seq, seq) })
 		if !ok || !h.hasStep(seq) {
 			return
@@ -73,10 +70,9 @@ func (s *Store) keptChain(shard uint32, seq uint64) (chain []storedStep) {
 			first--
 		}
 		chain = make([]storedStep, 0, last-first+1)
-		for i := last; i >= first; i-- {
+		for i := first; i <= last; i++ {
 			chain = append(chain, h.kept[i].row)
 		}
-		chain[0].lo, chain[0].hi = h.kept[first].row.lo, h.kept[first].row.hi
 	})
 	return chain
 }

@@ -33,18 +33,13 @@ func contents(s *Store, v *Version) (map[string]string, error) {
 		if err := checkExcerpts(s, v, slot, p); err != nil {
 			return nil, err
 		}
+		if err := checkValues(s, v, p.Records); err != nil {
+			return nil, err
+		}
 		for _, r := range p.Records {
 			value, err := s.Value(v, r)
 			if err != nil {
 				return nil, err
-			}
-			// Value may have found another record's row, which would hide a lost one.
-			reader := s.newValueReader(v)
-			stored, err := reader.seek(&r)
-			if err != nil {
-				return nil, s.explain(v, reader.baseSeq, err)
-			} else if !bytes.Equal(value, stored) {
-				return nil, fmt.Errorf("the key %q has the values %q and %q", r.Key, value, stored)
 			}
 			got[string(r.Key)], size = string(value), size+len(r.Key)+len(value)
 		}
@@ -59,6 +54,19 @@ func contents(s *Store, v *Version) (map[string]string, error) {
 		return nil, fmt.Errorf("%d slots have no page, or %d records of %d bytes are counted as %v", -1-slots, len(got), size, v.totals)
 	}
 	return got, nil
+}
+
+// checkValues asks for the values of records together.
+func checkValues(s *Store, v *Version, records []page.Record) error {
+	var got []page.Record
+	err := s.EachValue(v, records, func(value []byte) bool {
+		got = append(got, page.Record{ValueHash: sha256.Sum256(value)})
+		return true
+	})
+	if err == nil && !slices.EqualFunc(got, records, func(a, b page.Record) bool { return a.ValueHash == b.ValueHash }) {
+		err = fmt.Errorf("EachValue gave %d values for %d records, or other ones", len(got), len(records))
+	}
+	return err
 }
 
 // checkExcerpts asks for each cell of p by its first key or by its record's.
@@ -101,18 +109,18 @@ type replica struct {
 
 // The model has two stores. The leader only ever applies, in memory, and is
 // checked against maps. The follower has a tiny cache, lags, commits, repairs,
-// prunes, drops and crashes, and must agree with the leader slot by slot.
+// prunes, folds, drops and loses power, and must agree with the leader slot by slot.
 type model struct {
 	options          Options
 	leader, follower *Store
-	fs               *vfs.MemFS
 
 	epoch, oldest uint64
 	pins          []uint64
 	cuts          [][]*cut // by shard
 	replicas      map[uint32]replica
-	// durable lists what the follower had after each change since the last flush.
-	durable []map[uint32]replica
+	// before is what the follower had before the present action.
+	before map[uint32]replica
+	disk   *crashingDisk
 }
 
 func ok(t *rapid.T, err error) {
@@ -124,9 +132,9 @@ func ok(t *rapid.T, err error) {
 
 var (
 	// Keys are drawn from few bytes, so that they collide, are prefixes of each
-	// other, and meet the escaping of row keys.
+	// other, and are padded alike.
 	genKey   = rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 'a', 0xff}), 1, 3)
-	genValue = rapid.SampledFrom([]string{"", "x", "y", "a longer value"})
+	genValue = rapid.SampledFrom([]string{"", "x", "y", "a longer value", strings.Repeat("long", 100)})
 )
 
 func (m *model) anyShard(t *rapid.T) uint32 {
@@ -227,8 +235,6 @@ func agree(t *rapid.T, s *Store, v *Version, want *cut) {
 	}
 }
 
-func (m *model) changed() { m.durable = append(m.durable, maps.Clone(m.replicas)) }
-
 func (m *model) advance(v *Version, c *cut) {
 	kept := slices.DeleteFunc(slices.Clone(m.replicas[v.shard].kept), func(old *cut) bool { return old == c })
 	m.replicas[v.shard] = replica{v, append(kept, c)}
@@ -270,7 +276,6 @@ func (m *model) follow(t *rapid.T, shard uint32) {
 		}
 	}
 	ok(t, m.follower.Commit(steps))
-	m.changed()
 }
 
 func (m *model) repair(t *rapid.T) {
@@ -297,7 +302,6 @@ func (m *model) repair(t *rapid.T) {
 	v, err = r.Finish(c.epoch, metaOf(c))
 	ok(t, err)
 	m.advance(v, c)
-	m.changed()
 }
 
 func (m *model) prune(t *rapid.T) {
@@ -308,7 +312,7 @@ func (m *model) prune(t *rapid.T) {
 	if rapid.IntRange(0, 2).Draw(t, "pin") == 2 {
 		m.pins = append(m.pins, m.epoch)
 	}
-	ok(t, m.follower.Prune(m.anyShard(t), m.oldest, m.pins))
+	m.follower.Prune(m.anyShard(t), m.oldest, m.pins)
 }
 
 func (m *model) drop(t *rapid.T) {
@@ -318,67 +322,77 @@ func (m *model) drop(t *rapid.T) {
 	shard := m.anyShard(t)
 	ok(t, m.follower.Drop(shard))
 	delete(m.replicas, shard)
-	m.changed()
 }
 
-func (m *model) flush(t *rapid.T) {
-	ok(t, m.follower.Flush())
-	m.durable = m.durable[len(m.durable)-1:]
-}
-
-// crash checks that the follower comes back as it was at one moment since its
-// last flush.
-func (m *model) crash(t *rapid.T) {
-	rng := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-	m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rng})
-	ok(t, m.follower.Close())
-	var err error
-	m.follower, err = Open(m.fs, "store", m.options)
-	ok(t, err)
-	heads, metas := map[uint32]*Version{}, map[uint32][]byte{}
-	for _, shard := range m.follower.Shards() {
-		heads[shard], metas[shard], err = m.follower.Load(shard)
+func (m *model) tidy(t *rapid.T) {
+	for more := true; more; {
+		var err error
+		more, err = m.follower.Tidy()
 		ok(t, err)
 	}
-	matching := slices.DeleteFunc(m.durable, func(state map[uint32]replica) bool {
-		return !maps.EqualFunc(metas, state, func(meta []byte, r replica) bool { return bytes.Equal(meta, metaOf(r.kept[len(r.kept)-1])) })
-	})
-	if len(matching) == 0 {
-		t.Fatalf("the store came back at the epochs %v, where it was not since its last flush", metas)
-	}
-	m.replicas, m.durable = map[uint32]replica{}, nil
-	for shard, v := range heads {
-		// A shard that was dropped and repaired to the same cut may come back either way.
-		kept := slices.DeleteFunc(slices.Clone(matching[0][shard].kept), func(c *cut) bool {
-			return slices.ContainsFunc(matching, func(state map[uint32]replica) bool { return !slices.Contains(state[shard].kept, c) })
-		})
-		m.replicas[shard] = replica{v, kept}
-	}
-	m.changed()
 }
 
-// loseManifest checks that a salvage of sound tables loses nothing.
-func (m *model) loseManifest(t *rapid.T) {
-	m.flush(t)
-	ok(t, m.follower.Close())
-	names, err := m.fs.List("store/live")
+func (m *model) armCrash(t *rapid.T) {
+	m.disk.crashIn(rapid.IntRange(1, 24).Draw(t, "changes"), rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)))
+}
+
+func (m *model) open(t *rapid.T, fs *vfs.MemFS) {
+	var err error
+	m.disk = newCrashingDisk(fs)
+	m.follower, err = Open(m.disk, "store", m.options)
 	ok(t, err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST") {
-			ok(t, m.fs.Remove("store/live/"+name))
+}
+
+// recover checks that, after a power cut in the last action, each shard comes back as it was
+// before that or at one of its steps, and that no split has lost its upper half.
+func (m *model) recover(t *rapid.T) {
+	ok(t, m.follower.Close())
+	m.open(t, m.disk.crashed)
+	after := m.replicas
+	m.replicas = map[uint32]replica{}
+	for _, shard := range m.follower.Shards() {
+		v, meta, err := m.follower.Load(shard)
+		r, held := after[shard]
+		if !held {
+			r = m.before[shard]
+		}
+		ok(t, err)
+		i := slices.IndexFunc(r.kept, func(c *cut) bool { return bytes.Equal(meta, metaOf(c)) })
+		if was := m.before[shard].head; i < 0 || was != nil && v.Seq() < was.Seq() {
+			t.Fatalf("shard %d came back at batch %d, where it was neither before nor during the action", shard, v.Seq())
+		}
+		m.replicas[shard] = replica{v, r.kept[:i+1]}
+	}
+	for shard, r := range after {
+		got, held := m.replicas[shard]
+		if !held && m.before[shard].head != nil {
+			t.Fatalf("shard %d is lost", shard)
+		}
+		for _, c := range got.kept {
+			if c.child != nil && !slices.Contains(m.before[shard].kept, c) && slices.Contains(r.kept, c) {
+				if child := c.child.version.shard; after[child].head != nil && m.replicas[child].head == nil {
+					t.Fatalf("shard %d has split, and its upper half is lost", shard)
+				}
+			}
 		}
 	}
-	m.follower, err = Open(m.fs, "store", m.options)
-	ok(t, err)
 }
 
 // verify reads every version that the follower must have, and any other that it
 // still offers.
 func (m *model) verify(t *rapid.T) {
+	if m.disk.crashed != nil {
+		m.recover(t)
+	}
+	m.before = maps.Clone(m.replicas)
 	for shard, r := range m.replicas {
 		for i, c := range r.kept {
 			inForce := func(epoch uint64) bool { return i == len(r.kept)-1 || c.epoch <= epoch && epoch < r.kept[i+1].epoch }
 			v, err := m.follower.At(shard, c.version.Seq())
+			if err == nil {
+				// A restart forgets what was pruned, so that may show only in the reading.
+				_, err = contents(m.follower, v)
+			}
 			if errors.Is(err, ErrNotKept) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
 				continue
 			}
@@ -394,29 +408,25 @@ func (m *model) verify(t *rapid.T) {
 
 func TestAgainstAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{fs: vfs.NewCrashableMem(), replicas: map[uint32]replica{}}
+		m := &model{replicas: map[uint32]replica{}}
 		m.options = testOptions(rapid.SampledFrom([]int{4, 1, 8}).Draw(t, "page records"), rapid.SampledFrom([]int{32, 4}).Draw(t, "slots"))
 		var err error
 		m.leader, err = Open(vfs.NewMem(), "store", m.options)
 		ok(t, err)
 		defer m.leader.Close()
-		m.options.MemoryBytes = rapid.SampledFrom([]int64{1, 64 << 10, 1 << 20}).Draw(t, "memory")
-		m.follower, err = Open(m.fs, "store", m.options)
-		ok(t, err)
+		m.options.MemoryBytes = rapid.SampledFrom([]int64{1, 4 << 10, 64 << 10, 1 << 20}).Draw(t, "memory")
+		m.open(t, vfs.NewCrashableMem())
 		defer func() { ok(t, m.follower.Close()) }()
 
 		first := &cut{records: map[string]string{}, version: m.leader.Empty(0, nil, nil)}
 		m.cuts = [][]*cut{{first}}
-		m.changed()
 		m.advance(m.follower.Empty(0, nil, nil), first)
 		ok(t, m.follower.Commit([]Step{{To: m.replicas[0].head, Meta: metaOf(first)}}))
-		m.changed()
-		m.flush(t)
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
 			"repair": m.repair, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
-			"flush": m.flush, "crash": m.crash, "lose manifest": m.loseManifest, "": m.verify,
+			"tidy": m.tidy, "crash": m.armCrash, "": m.verify,
 		})
 	})
 }

@@ -2,141 +2,193 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
-	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
-
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// A storedPage is an entry of a step's page list. A zero digest frees the slot.
-type storedPage struct {
-	slot   uint32
-	lo     []byte
-	digest [fr.Bytes]byte
+// This file is the encoding of a step's pages. A read of an old epoch replays thousands of
+// entries, so they have fixed sizes, and digests are their four words in Montgomery form.
+//
+//	a whole list: the count of pages (4 bytes), each page's slot (4) and digest (32),
+//	              where each fence ends (4), and the fences
+//	edits:        a count (4), each changed slot (4) and its digest, which is zero if it was
+//	              freed; and for each page with a new lower fence, its slot (4), the fence's length (2) and the fence
+//
+// All numbers are little-endian.
+
+const slotDigestBytes = 4 + 32
+
+var (
+	le = binary.LittleEndian
+
+	errBadStep = fmt.Errorf("%w: a step is missing or malformed", ErrDamaged)
+)
+
+func appendSlotDigest(dst []byte, slot uint32, digest *scheme.Scalar) []byte {
+	dst = le.AppendUint32(dst, slot)
+	for _, word := range digest {
+		dst = le.AppendUint64(dst, word)
+	}
+	return dst
 }
 
-// Walk implements codec.Walker.
-func (p *storedPage) Walk(c *codec.C) {
-	codec.Uint(c, &p.slot)
-	c.Bytes(&p.lo)
-	c.Fixed(p.digest[:])
+// wholeList encodes all of v's pages.
+func wholeList(v *Version) []byte {
+	d := v.dir
+	dst := le.AppendUint32(make([]byte, 0, 8+d.len()*(slotDigestBytes+4)+len(d.fences)), uint32(d.len()))
+	for _, slot := range d.slots {
+		digest := v.values.Get(slot)
+		dst = appendSlotDigest(dst, slot, &digest)
+	}
+	for _, end := range d.ends {
+		dst = le.AppendUint32(dst, end)
+	}
+	return append(dst, d.fences...)
 }
 
-// What a storedPage takes: at least, and with a short fence.
-const minStoredPageBytes, storedPageBytes = 2 + fr.Bytes, 40
-
-// setPages stores a count and then each page.
-func (r *storedStep) setPages(count int, at func(i int) wire.PageInfo) {
-	r.pages = codec.Append(make([]byte, 0, count*storedPageBytes), codec.Func(func(c *codec.C) {
-		codec.Uint(c, new(uint64(count)))
-		for i := range count {
-			info := at(i)
-			p := storedPage{info.Slot, info.Lo, info.Digest.Bytes()}
-			p.Walk(c)
+// appendEdits encodes how v differs from an earlier version with the same range.
+func appendEdits(dst []byte, before, v *Version) []byte {
+	start := len(dst)
+	dst = le.AppendUint32(dst, 0)
+	for slot, digest := range before.values.Diff(v.values) {
+		dst = appendSlotDigest(dst, slot, &digest)
+	}
+	le.PutUint32(dst[start:], uint32((len(dst)-start)/slotDigestBytes))
+	old, d := before.dir, v.dir
+	for i, k := 0, 0; old != d && i < d.len(); i++ {
+		lo, order := d.fence(i), 1
+		for ; k < old.len(); k++ {
+			if order = bytes.Compare(old.fence(k), lo); order >= 0 {
+				break
+			}
 		}
-	}))
+		if order != 0 || old.slots[k] != d.slots[i] {
+			dst = append(le.AppendUint16(le.AppendUint32(dst, d.slots[i]), uint16(len(lo))), lo...)
+		}
+		if order == 0 {
+			k++
+		}
+	}
+	return dst
 }
 
-// A replayer follows a page list through steps. Most entries are superseded, so
-// it converts only the digests that remain.
+// A replayer follows a page list through steps.
 type replayer struct {
-	pages []storedPage // the whole list, then the pages that steps have added
-	index []int32      // by slot: one more than its place in pages
-	list  []wire.PageInfo
+	slots  int
+	values []scheme.Scalar // by slot
+	dir    directory       // of the whole list
+	moved  map[uint32][]byte
 }
 
-var replayers = sync.Pool{New: func() any { return new(replayer) }}
-
-// replay returns the version after a chain of steps, given newest first.
+// replay returns the version after a chain of steps, the first of which has a whole list.
 func (s *Store) replay(shard uint32, seq uint64, chain []storedStep) (*Version, error) {
-	r := replayers.Get().(*replayer)
-	defer r.release()
-	sorted := 0
-	for i := len(chain) - 1; i >= 0; i-- {
-		if r.follow(chain[i].pages, s.params.Slots()) != nil {
-			return nil, errBadRow
-		}
-		if i == len(chain)-1 {
-			sorted = len(r.pages)
-		}
+	r := replayer{slots: s.params.Slots()}
+	ok := r.start(chain[0].pages)
+	for i := 1; i < len(chain); i++ {
+		ok = ok && r.follow(chain[i].pages)
 	}
-	if r.merge(r.pages[:sorted], r.pages[sorted:]) != nil {
-		return nil, errBadRow
+	if !ok {
+		return nil, errBadStep
 	}
-	if err := s.checkList(chain[0].lo, chain[0].hi, r.list); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	v := &Version{shard: shard, dir: r.directory(), totals: chain[len(chain)-1].totals, top: &layer{shard: shard, seq: seq}}
+	if v.values = commitment.VectorOf(r.values); v.dir.len() == 0 {
+		return nil, errBadStep
 	}
-	v := fromList(shard, seq, chain[0].hi, r.list)
-	v.totals = chain[0].totals
 	return v, nil
 }
 
-func (r *replayer) release() {
-	clear(r.pages)
-	clear(r.list)
-	r.pages, r.index, r.list = r.pages[:0], r.index[:0], r.list[:0]
-	replayers.Put(r)
-}
-
-// follow applies one step's encoded pages.
-func (r *replayer) follow(encoded []byte, slots int) error {
-	touch(encoded)
-	return codec.Decode(encoded, codec.Func(func(c *codec.C) {
-		var count uint64
-		if codec.Uint(c, &count); count > uint64(len(encoded)/minStoredPageBytes) {
-			c.Fail("list longer than its input")
-			return
-		}
-		for range count {
-			var p storedPage
-			if p.Walk(c); uint64(p.slot) >= uint64(slots) {
-				c.Fail("slot out of range")
-				return
-			}
-			r.set(&p)
-		}
-	}))
-}
-
-func (r *replayer) set(p *storedPage) {
-	r.index = append(r.index, make([]int32, max(0, int(p.slot)+1-len(r.index)))...)
-	if at := r.index[p.slot]; at > 0 {
-		old := &r.pages[at-1]
-		if bytes.Equal(old.lo, p.lo) {
-			old.digest = p.digest
-			return
-		}
-		clear(old.digest[:])
+// takeDigests reads a count and as many slots and digests, and returns those and what follows.
+func (r *replayer) takeDigests(data []byte) (list, rest []byte, ok bool) {
+	if len(data) < 4 || uint64(le.Uint32(data))*slotDigestBytes > uint64(len(data)-4) {
+		return nil, nil, false
 	}
-	r.pages = append(r.pages, *p)
-	r.index[p.slot] = int32(len(r.pages))
+	end := 4 + int(le.Uint32(data))*slotDigestBytes
+	if r.values == nil {
+		// Slots are taken lowest first, so a few more than there are pages will usually do.
+		r.values = make([]scheme.Scalar, 0, min(r.slots, end/slotDigestBytes*5/4+8))
+	}
+	for e := data[4:end]; len(e) > 0; e = e[slotDigestBytes:] {
+		slot := int(le.Uint32(e))
+		if slot >= r.slots || slot < 0 {
+			return nil, nil, false
+		}
+		if slot >= len(r.values) {
+			r.values = append(r.values, make([]scheme.Scalar, slot+1-len(r.values))...)
+		}
+		r.values[slot] = scheme.Scalar{le.Uint64(e[4:]), le.Uint64(e[12:]), le.Uint64(e[20:]), le.Uint64(e[28:])}
+	}
+	return data[4:end], data[end:], true
 }
 
-// merge makes r.list of the pages that remain, in key order.
-func (r *replayer) merge(sorted, added []storedPage) error {
-	slices.SortFunc(added, func(a, b storedPage) int { return bytes.Compare(a.lo, b.lo) })
-	for len(sorted)+len(added) > 0 {
-		next := &sorted
-		if len(sorted) == 0 || len(added) > 0 && bytes.Compare(added[0].lo, sorted[0].lo) < 0 {
-			next = &added
+func (r *replayer) start(data []byte) bool {
+	list, rest, ok := r.takeDigests(data)
+	count := len(list) / slotDigestBytes
+	if !ok || len(rest) < 4*(count+1) {
+		return false
+	}
+	numbers := make([]uint32, 2*count+1)
+	r.dir = directory{slots: numbers[:count:count], ends: numbers[count:], fences: bytes.Clone(rest[4*(count+1):])}
+	for i := range r.dir.slots {
+		r.dir.slots[i] = le.Uint32(list[i*slotDigestBytes:])
+	}
+	for i := range r.dir.ends {
+		r.dir.ends[i] = le.Uint32(rest[4*i:])
+	}
+	return slices.IsSorted(r.dir.ends) && int(r.dir.ends[count]) == len(r.dir.fences)
+}
+
+func (r *replayer) follow(data []byte) bool {
+	_, rest, ok := r.takeDigests(data)
+	for ok && len(rest) > 0 {
+		if len(rest) < 6 || len(rest) < 6+int(le.Uint16(rest[4:])) || uint64(le.Uint32(rest)) >= uint64(len(r.values)) {
+			return false
 		}
-		p := &(*next)[0]
-		if *next = (*next)[1:]; p.digest == [fr.Bytes]byte{} {
+		if r.moved == nil {
+			r.moved = map[uint32][]byte{}
+		}
+		end := 6 + int(le.Uint16(rest[4:]))
+		r.moved[le.Uint32(rest)], rest = rest[6:end], rest[end:]
+	}
+	return ok
+}
+
+// directory returns the pages that remain of the whole list, with those that steps have added.
+func (r *replayer) directory() *directory {
+	old := &r.dir
+	freed := func(slot uint32) bool { return r.values[slot].IsZero() }
+	if r.moved == nil && !slices.ContainsFunc(old.slots, freed) {
+		return old
+	}
+	added, isMoved, fenceBytes := make([]wire.PageInfo, 0, len(r.moved)), make([]bool, len(r.values)), len(old.fences)
+	for slot, lo := range r.moved {
+		if isMoved[slot] = true; !freed(slot) {
+			added, fenceBytes = append(added, wire.PageInfo{Slot: slot, Lo: lo}), fenceBytes+len(lo)
+		}
+	}
+	slices.SortFunc(added, func(a, b wire.PageInfo) int { return bytes.Compare(a.Lo, b.Lo) })
+	most := old.len() + len(added)
+	d := &directory{make([]uint32, 0, most), make([]uint32, 0, most+1), make([]byte, 0, fenceBytes)}
+	for i, slot := range old.slots {
+		if isMoved[slot] || freed(slot) {
 			continue
 		}
-		digest, err := fr.BigEndian.Element(&p.digest)
-		if err != nil {
-			return err
+		for ; len(added) > 0 && bytes.Compare(added[0].Lo, old.fence(i)) < 0; added = added[1:] {
+			d.add(added[0].Slot, added[0].Lo)
 		}
-		r.list = append(r.list, wire.PageInfo{Slot: p.slot, Lo: p.lo, Digest: digest})
+		d.add(slot, old.fence(i))
 	}
-	return nil
+	for _, p := range added {
+		d.add(p.Slot, p.Lo)
+	}
+	d.addFence(old.fence(old.len()))
+	return d
 }
 
 // checkList returns why list cannot be the pages of a shard that owns [lo, hi).

@@ -1,11 +1,12 @@
 package store
 
 import (
+	"bytes"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // Page returns the page of v that holds key, and its slot.
@@ -33,21 +34,16 @@ func (s *Store) pageOf(v *Version, key []byte, tree *page.Tree) (slot uint32, p 
 func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(v, i, nil) }
 
 func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
-	b, h := s.shelf.binder(v.shard), newHasher()
+	h := newHasher()
 	defer h.release()
-	b.noteRead(v.Seq())
-	var queue *readerQueue
-	if keep != nil { // Only proofs need the tree. Repairs and splits are few, and must not be refused.
-		queue = &s.readers
-	}
-	e, err := s.entriesOf(b, h, v, i, queue, entries.dropLeaves)
+	e, err := s.entriesOf(h, v, i, nil, entries.DropLeaves)
 	if err != nil {
 		return nil, err
 	}
 	if keep != nil {
-		*keep = slices.Clone(h.forest.Tree(0))
+		*keep = slices.Clone(h.Forest.Tree(0))
 	}
-	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: e.records(h.forest.Cells())}, nil
+	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: e.Records(h.Forest.Cells())}, nil
 }
 
 // An Excerpt is what a proof about one key needs of a page.
@@ -65,28 +61,27 @@ func (s *Store) Excerpt(v *Version, key []byte) (x Excerpt, err error) {
 	if err != nil {
 		return x, err
 	}
-	b, h := s.shelf.binder(v.shard), newHasher()
+	h := newHasher()
 	defer h.release()
-	b.noteRead(v.Seq())
-	e, err := s.entriesOf(b, h, v, i, &s.readers, func(e entries) {
-		_, _, from := e.locate(key)
-		from.dropLeaf()
+	e, err := s.entriesOf(h, v, i, key, func(e entries) {
+		_, at := e.Locate(key)
+		at.From.DropLeaf()
 	})
 	if err != nil {
 		return x, err
 	}
-	x = Excerpt{Slot: v.dir.slots[i], Cell: page.Cell{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1)}, Tree: slices.Clone(h.forest.Tree(0))}
+	x = Excerpt{Slot: v.dir.slots[i], Cell: page.Cell{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1)}, Tree: slices.Clone(h.Forest.Tree(0))}
 	if len(e) == 0 {
 		return x, nil
 	}
-	var previous entries
-	x.Index, previous, e = e.locate(key)
-	x.Cell.Record = page.Record{Key: slices.Clone(e.key()), ValueHash: *e.hash()}
-	if previous != nil {
-		x.Cell.Lo = page.Fence(previous.key(), x.Cell.Key)
+	index, at := e.Locate(key)
+	x.Index, e = index, at.From
+	x.Cell.Record = page.Record{Key: slices.Clone(e.Key()), ValueHash: *e.Row().Hash()}
+	if at.Previous != nil {
+		x.Cell.Lo = page.Fence(at.Previous.Key(), x.Cell.Key)
 	}
-	if next := e.rest(); len(next) > 0 {
-		x.Cell.Hi = slices.Clone(page.Fence(x.Cell.Key, next.key()))
+	if next := e.Rest(); len(next) > 0 {
+		x.Cell.Hi = slices.Clone(page.Fence(x.Cell.Key, next.Key()))
 	}
 	return x, nil
 }
@@ -99,109 +94,113 @@ func (v *Version) find(key []byte) (int, error) {
 	return v.dir.find(key), nil
 }
 
-// entriesOf returns page i of v in h.spare, checked against its slot, and leaves
-// its tree in h.forest. Of a page from memory, distrust drops the leaves of the
-// cells that the caller will rely on, so that they are checked too. Reading the
-// disk takes a turn in queue, unless that is nil.
-func (s *Store) entriesOf(b *binder, h *hasher, v *Version, i int, queue *readerQueue, distrust func(entries)) (entries, error) {
-	slot, ok := v.dir.slots[i], false
-	if h.spare, ok = b.recall(h.spare[:0], slot, stamp(v.Seq())); ok {
-		if distrust(h.spare); h.matches(&s.params, v, i, h.spare) {
-			return h.spare, nil
-		}
+// recall puts page i of v in h.spare if memory has it, checked against its slot, and
+// leaves its tree in h.Forest. distrust drops the leaves of the cells that the caller
+// will rely on, so that they are checked too.
+func (s *Store) recall(b *binder, h *hasher, v *Version, i int, distrust func(entries)) (ok bool) {
+	if h.spare, ok = b.recall(h.spare[:0], v.dir.slots[i], v.Seq()); !ok {
+		return false
 	}
-	if queue != nil {
-		if !queue.enter() {
-			return nil, v.errorf("%w", ErrBusy)
-		}
-		defer queue.leave()
+	distrust(h.spare)
+	return h.matches(&s.params, v, i, h.spare)
+}
+
+// entriesOf is recall that goes to the disk if it must. It then caches the value of key
+// too, unless that is nil.
+func (s *Store) entriesOf(h *hasher, v *Version, i int, key []byte, distrust func(entries)) (entries, error) {
+	b := s.shelf.binder(v.shard)
+	if b.noteRead(v.Seq()); s.recall(b, h, v, i, distrust) {
+		return h.spare, nil
 	}
 	s.pageReads.Add(1)
-	err := s.readPages(h, v, i, i+1, false, func(_ *scanner, _ int, e entries) bool {
-		h.spare = append(h.spare[:0], e...)
-		return true
-	})
-	if err == nil && !s.superseded(v, slot) {
+	g, depth := s.newGatherer(v), rows.Heads
+	defer g.Release()
+	if key != nil {
+		depth = rows.Values
+	}
+	g.want(i, depth)
+	if err := g.Run(); err != nil {
+		return nil, g.explain(err)
+	}
+	items := g.Rows(0)
+	h.spare = g.page(h.spare[:0], h, i, items)
+	distrust(h.spare)
+	if err := h.check(&s.params, v, i, h.spare); err != nil {
+		return nil, g.explain(err)
+	}
+	if k, ok := findItem(items, key); ok {
+		s.values.put(items[k].Row.Hash(), g.AtHand(&items[k]))
+	}
+	if slot := v.dir.slots[i]; !s.superseded(v, slot) && b.admits(slot, len(h.spare)) {
 		b.offer(slot, newSheet(v.values.Get(slot), h.spare, v.Seq()))
 	}
-	return h.spare, err
+	return h.spare, nil
+}
+
+func findItem(items []rows.Item, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(items, key, func(item rows.Item, key []byte) int { return bytes.Compare(item.Row.Key(), key) })
 }
 
 // superseded reports whether a later committed version has another page in the
 // slot. Caching such pages would push out the ones that writes need.
 func (s *Store) superseded(v *Version, slot uint32) (yes bool) {
-	s.withHistory(v.shard, func(h *history) {
+	s.viewHistory(v.shard, func(h *history) {
 		yes = h.newest != nil && h.newest.Seq() > v.Seq() && h.newest.values.Get(slot) != v.values.Get(slot)
 	})
 	return yes
 }
 
-// readPages reads the pages [from, to) of v from disk, checks each against its
-// slot, and lends it to yield until that returns false.
-func (s *Store) readPages(h *hasher, v *Version, from, to int, checkValues bool, yield func(sc *scanner, i int, e entries) bool) error {
-	baseSeq, deltas := v.unsaved()
-	err := s.scan(v.dir.fence(from), v.dir.fence(to), baseSeq, func(sc *scanner) error {
-		sc.checkValues = checkValues
-		for i := from; i < to; i++ {
-			slot, lo, hi := v.dir.slots[i], v.dir.fence(i), v.dir.fence(i+1)
-			withUnsaved := func(e entries) entries {
-				for _, d := range deltas {
-					if changes := within(d.changes, lo, hi); len(changes) > 0 {
-						e = entries(nil).addChanged(e, changes, stamp(d.seq))
-					}
-				}
-				return e
-			}
-			if to == from+1 && !checkValues {
-				sc.whole = func(e entries) bool { return h.matches(&s.params, v, i, withUnsaved(slices.Clone(e))) }
-			}
-			e, err := sc.next(hi)
-			if err != nil {
-				return err
-			}
-			if e = withUnsaved(e); !h.matches(&s.params, v, i, e) {
-				return fmt.Errorf("%w: the page in slot %d does not match its digest", ErrDamaged, slot)
-			}
-			if !yield(sc, i, e) {
-				break
-			}
-		}
-		return nil
-	})
-	return s.explain(v, baseSeq, err)
-}
-
-// Dump lends record the keys and values of a committed version, from page from on,
-// and calls endPage after each page, until that returns false. It is far cheaper
-// than EachValue, and checks nothing: it is for a repair, whose other end does.
-func (s *Store) Dump(v *Version, from int, record func(key, value []byte), endPage func() bool) error {
-	baseSeq, deltas := v.unsaved()
-	if len(deltas) > 0 {
+// Dump lends record the keys and values of a committed version's pages [from, to), and
+// calls endPage after each page, until that returns false. It is far cheaper than
+// EachValue, and checks nothing: it is for a repair, whose other end does.
+func (s *Store) Dump(v *Version, from, to int, record func(key, value []byte), endPage func() bool) error {
+	g := s.newGatherer(v)
+	defer g.Release()
+	if len(g.deltas) > 0 {
 		return v.errorf("%w", ErrNotKept)
 	}
-	_, hi := v.Range()
-	err := s.scan(v.dir.fence(from), hi, baseSeq, func(sc *scanner) error {
-		sc.lend = record
-		for i := from; i < v.dir.len(); i++ {
-			if _, err := sc.next(v.dir.fence(i + 1)); err != nil || !endPage() {
-				return err
-			}
-		}
-		return nil
-	})
-	return s.explain(v, baseSeq, err)
+	return g.explain(g.eachRecord(from, to, func(row rows.Row, value []byte) { record(row.Key(), value) }, endPage))
 }
 
-// explain completes an error from reading v's rows. Rows that are missing
-// because their version was pruned are no damage.
-func (s *Store) explain(v *Version, baseSeq uint64, err error) error {
-	if err == nil {
-		return nil
+// eachRecord lends record the rows that the disk has of the pages [from, to), with their
+// values, and calls endPage after each page, until that returns false.
+func (g *gatherer) eachRecord(from, to int, record func(row rows.Row, value []byte), endPage func() bool) error {
+	var items []rows.Item
+	var ends []int
+	for more := true; more && from < to; g.Reset() {
+		count := 0
+		for sizeBytes := int64(0); from < to && count < 2*groupPages && sizeBytes < groupBytes; from, count = from+1, count+1 {
+			_, pageBytes := g.want(from, rows.Values)
+			sizeBytes += pageBytes
+		}
+		if err := g.Run(); err != nil {
+			return err
+		}
+		// The values of all these pages that lie in the log are read together.
+		items, ends = items[:0], ends[:0]
+		for k := range count {
+			items = append(items, g.Rows(k)...)
+			ends = append(ends, len(items))
+		}
+		left := ends
+		reach := func(item int) bool {
+			for ; more && len(left) > 0 && left[0] <= item; left = left[1:] {
+				more = endPage()
+			}
+			return more
+		}
+		err := g.EachValue(items, func(i int, value []byte) bool {
+			if reach(i) {
+				record(items[i].Row, value)
+			}
+			return more
+		})
+		if err != nil {
+			return err
+		}
+		reach(len(items))
 	}
-	if errors.Is(err, ErrDamaged) && !s.keeps(v, baseSeq) {
-		err = ErrNotKept
-	}
-	return v.errorf("%w", err)
+	return nil
 }
 
 // Scrub checks what the disk holds of v, values included, from the page that
@@ -215,13 +214,33 @@ func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, e
 			return nil, err
 		}
 	}
-	h := newHasher()
+	h, g := newHasher(), s.newGatherer(v)
 	defer h.release()
-	err = s.readPages(h, v, first, v.dir.len(), true, func(sc *scanner, i int, _ entries) bool {
-		if sc.readBytes >= budgetBytes && i+1 < v.dir.len() {
-			next = slices.Clone(v.dir.fence(i + 1))
+	defer g.Release()
+	err = g.eachPage(h, first, v.dir.len(), rows.Values, true, func(i int, e entries, items []rows.Item) error {
+		if sound, err := g.soundItems(items); err != nil {
+			return err
+		} else if len(sound) < len(items) {
+			return errBadValue
 		}
-		return next == nil
+		_, sizeBytes := e.Totals()
+		if budgetBytes -= len(e) + int(sizeBytes); budgetBytes > 0 || i+1 == v.dir.len() {
+			return nil
+		}
+		next = slices.Clone(v.dir.fence(i + 1))
+		return errEnough
 	})
 	return next, err
+}
+
+// soundItems returns the items whose values match their hashes, in the same memory.
+func (g *gatherer) soundItems(items []rows.Item) ([]rows.Item, error) {
+	sound := items[:0]
+	err := g.EachValue(items, func(i int, value []byte) bool {
+		if holds(value, items[i].Row.Hash()) {
+			sound = append(sound, items[i])
+		}
+		return true
+	})
+	return sound, err
 }

@@ -5,13 +5,10 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // A Rebuild brings a shard to a sealed version of which only the page list is
@@ -24,13 +21,12 @@ import (
 type Rebuild struct {
 	store *Store
 	to    *Version
-	head  step
-	// alone says that no other shard here had any of its keys when it began.
-	alone    bool
-	salvages uint64 // of the database, before it began
-	// whole has the totals of the pages that PutPages has stored, by their indexes.
-	whole   map[uint32]totals
-	changes []change // room to work in
+	// known has the totals of the pages that are known to be right, by their indexes.
+	known map[uint32]totals
+	// bare says that the disk had no record of the shard, so that none can be stale.
+	bare    bool
+	losses  uint64        // of the store, before it began
+	changes []rows.Change // room to work in
 }
 
 // Describe returns the version with the given pages, after checking that they
@@ -49,62 +45,58 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	if head.seq > to.Seq() {
 		return nil, to.errorf("batch %d is already committed (R11)", head.seq)
 	}
-	// A scan misses damage that only the reads of single rows meet, as in a filter.
-	if err := s.Salvage(); err != nil {
-		return nil, to.errorf("%w", err)
-	}
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
+	h := s.historyOf(to.shard)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	lo, hi := to.Range()
-	s.historyOf(to.shard).rebuilding = &span{lo, hi, to.Seq(), math.MaxUint64}
-	return &Rebuild{store: s, to: to, head: head, alone: s.aloneLocked(to), salvages: s.db.Salvages(), whole: map[uint32]totals{}}, nil
+	h.rebuilding = to
+	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, losses: s.losses.Load()}, nil
 }
 
-// aloneLocked reports whether no other shard has rows in v's range, or is about to.
-func (s *Store) aloneLocked(v *Version) bool {
-	lo, hi := v.Range()
-	for shard, h := range s.shards {
-		if b := h.rebuilding; shard != v.shard && (len(h.appendSpans(nil, lo, hi)) > 0 || b != nil && overlap(lo, hi, b.lo, b.hi)) {
-			return false
+// eachStored lends yield the rows that the disk has of each of the pages, which ascend, and
+// those of them whose values are sound.
+func (r *Rebuild) eachStored(pages []uint32, yield func(k int, stored, sound []rows.Item)) error {
+	g := r.store.newGatherer(r.to)
+	defer g.Release()
+	var sound []rows.Item
+	var failure error
+	err := g.each(len(pages), func(k int) int { return int(pages[k]) }, rows.Values, func(k int, items []rows.Item) bool {
+		if sound, failure = g.soundItems(append(sound[:0], items...)); failure == nil {
+			yield(k, items, sound)
 		}
-	}
-	return true
+		return failure == nil
+	})
+	return g.explain(errors.Join(err, failure))
 }
 
 // Differing reads the whole shard from disk, values included, and returns the
 // indexes of the pages that are not yet as they should be.
 func (r *Rebuild) Differing() (pages []uint32, err error) {
-	s, v := r.store, r.to
-	lo, hi := v.Range()
-	h := newHasher()
+	all, h := make([]uint32, r.to.dir.len()), newHasher()
 	defer h.release()
-	err = s.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
-		pages = pages[:0]
-		for i := range v.dir.len() {
-			e, err := sc.next(v.dir.fence(i + 1))
-			if err != nil {
-				return err
-			}
-			if !h.matches(&s.params, v, i, e) {
-				pages = append(pages, uint32(i))
-			}
+	for i := range all {
+		all[i] = uint32(i)
+	}
+	r.bare = true
+	err = r.eachStored(all, func(i int, stored, sound []rows.Item) {
+		r.bare, h.spare = r.bare && len(stored) == 0, rows.AppendEntries(h.spare[:0], stored)
+		if h.spare.DropLeaves(); len(sound) == len(stored) && h.matches(&r.store.params, r.to, i, h.spare) {
+			r.know(uint32(i), h.spare)
+		} else {
+			pages = append(pages, uint32(i))
 		}
-		return nil
 	})
 	return pages, err
 }
 
-// scanSalvaging is scan with values checked. If it meets an unreadable file, it
-// salvages the database and calls f again.
-func (s *Store) scanSalvaging(lo, hi []byte, seq uint64, f func(*scanner) error) error {
-	return s.readSalvaging(func() error {
-		return s.scan(lo, hi, seq, func(sc *scanner) error {
-			sc.checkValues = true
-			return f(sc)
-		})
-	})
+// know notes that page i is stored, and keeps it in memory for its readers if there is room.
+func (r *Rebuild) know(i uint32, e entries) {
+	var t totals
+	t.add(e.Totals())
+	r.known[i] = t
+	s, v, slot := r.store, r.to, r.to.dir.slots[i]
+	if s.shelf.hasRoom(len(e)) {
+		s.shelf.binder(v.shard).put(slot, newSheet(v.values.Get(slot), e, v.Seq()))
+	}
 }
 
 // SetPages checks that records[k] are the records of page pages[k], where pages
@@ -127,22 +119,23 @@ func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []p
 
 // compare returns the records that the disk lacks of the given pages, and the
 // deletions of those that it has and they lack.
-func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missing []page.Record, deletions []change, err error) {
-	v := r.to
-	lo, hi := v.Range()
-	err = r.store.scanSalvaging(lo, hi, v.Seq(), func(sc *scanner) error {
-		missing, deletions = missing[:0], deletions[:0]
-		for k, i := range pages {
-			if k == 0 || pages[k-1]+1 != i {
-				sc.it.SeekGE(appendLower(nil, v.dir.fence(int(i))))
+func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missing []page.Record, deletions []rows.Change, err error) {
+	err = r.eachStored(pages, func(k int, stored, sound []rows.Item) {
+		wanted := want(k)
+		for _, record := range wanted {
+			if i, ok := findItem(sound, record.Key); !ok || *sound[i].Row.Hash() != record.ValueHash {
+				missing = append(missing, record)
 			}
-			stored, err := sc.next(v.dir.fence(int(i) + 1))
-			if err != nil {
-				return err
-			}
-			missing, deletions = compare(stored, want(k), missing, deletions)
 		}
-		return nil
+		for _, item := range stored {
+			key := item.Row.Key()
+			for len(wanted) > 0 && bytes.Compare(wanted[0].Key, key) < 0 {
+				wanted = wanted[1:]
+			}
+			if len(wanted) == 0 || !bytes.Equal(wanted[0].Key, key) {
+				deletions = append(deletions, rows.Change{Record: page.Record{Key: bytes.Clone(key)}, Seq: r.to.Seq(), Deleted: true})
+			}
+		}
 	})
 	return missing, deletions, err
 }
@@ -155,43 +148,42 @@ type Pair struct{ Key, Value []byte }
 func (r *Rebuild) PutPages(pages []uint32, pairs [][]Pair) error {
 	s, v, h := r.store, r.to, newHasher()
 	defer h.release()
-	changes, sheets := r.changes[:0], make([]sheet, len(pages))
-	var p page.Page
+	changes, records, ends := r.changes[:0], make([][]page.Record, len(pages)), make([]int, len(pages))
+	h.spare = h.spare[:0]
 	for k, i := range pages {
-		p.Lo, p.Hi, p.Records, h.spare = v.dir.fence(int(i)), v.dir.fence(int(i)+1), p.Records[:0], h.spare[:0]
-		for _, pair := range pairs[k] {
-			p.Records = append(p.Records, page.Record{Key: pair.Key, ValueHash: sha256.Sum256(pair.Value)})
+		p, start := page.Page{Lo: v.dir.fence(int(i)), Hi: v.dir.fence(int(i) + 1), Records: make([]page.Record, len(pairs[k]))}, len(h.spare)
+		for j, pair := range pairs[k] {
+			if p.Records[j] = (page.Record{Key: pair.Key, ValueHash: sha256.Sum256(pair.Value)}); len(pair.Value) > wire.MaxValueBytes {
+				return r.mismatch(i)
+			}
 		}
 		if !wellFormed(&p) {
 			return r.mismatch(i)
 		}
-		for j := range p.Records {
-			record, value := &p.Records[j], pairs[k][j].Value
-			h.spare = h.spare.add(record.Key, &record.ValueHash, len(value), stamp(v.Seq()))
-			changes = append(changes, change{Record: *record, value: value})
+		for j, record := range p.Records {
+			changes = append(changes, rows.Change{Record: record, Value: pairs[k][j].Value, Seq: v.Seq()})
+			h.spare = h.spare.AddChange(&changes[len(changes)-1])
 		}
-		if !h.matches(&s.params, v, int(i), h.spare) {
+		if records[k], ends[k] = p.Records, len(h.spare); !h.matches(&s.params, v, int(i), h.spare[start:]) {
 			return r.mismatch(i)
 		}
-		sheets[k] = newSheet(v.values.Get(v.dir.slots[i]), h.spare, v.Seq())
+	}
+	if !r.bare {
+		// The disk may have records of these pages that they lack.
+		_, stale, err := r.compare(pages, func(k int) []page.Record { return records[k] })
+		if err != nil {
+			return err
+		}
+		changes = append(changes, stale...)
 	}
 	r.changes = changes
-	// The disk may have records of these pages that they lack.
-	_, stale, err := r.compare(pages, func(int) []page.Record { return nil })
-	if err != nil {
+	if err := r.put(changes); err != nil {
 		return err
 	}
-	stale = slices.DeleteFunc(stale, func(c change) bool {
-		kept := from(changes, c.Key)
-		return len(kept) > 0 && bytes.Equal(kept[0].Key, c.Key)
-	})
-	if err := errors.Join(r.put(stale), r.put(changes)); err != nil {
-		return err
-	}
-	b := s.shelf.binder(v.shard)
+	start := 0
 	for k, i := range pages {
-		r.whole[i] = sheets[k].entries.totals()
-		b.put(v.dir.slots[i], sheets[k])
+		r.know(i, h.spare[start:ends[k]])
+		start = ends[k]
 	}
 	return nil
 }
@@ -212,94 +204,64 @@ func wellFormed(p *page.Page) bool {
 	return true
 }
 
-// compare appends to missing the wanted records that are not stored, and to
-// deletions the stored keys that are not wanted.
-func compare(stored entries, want, missing []page.Record, deletions []change) ([]page.Record, []change) {
-	for ; len(stored) > 0; stored = stored.rest() {
-		for len(want) > 0 && bytes.Compare(want[0].Key, stored.key()) < 0 {
-			missing, want = append(missing, want[0]), want[1:]
-		}
-		if len(want) == 0 || !bytes.Equal(want[0].Key, stored.key()) {
-			deletions = append(deletions, change{Record: page.Record{Key: bytes.Clone(stored.key())}, deleted: true})
-		} else if want[0].ValueHash == *stored.hash() {
-			want = want[1:]
-		}
-	}
-	return append(missing, want...), deletions
-}
-
 // PutValues checks and stores values[k] as the value of records[k], which came
 // from SetPages.
 func (r *Rebuild) PutValues(records []page.Record, values [][]byte) error {
-	changes := make([]change, len(values))
+	changes := make([]rows.Change, len(values))
 	for k, value := range values {
-		if sha256.Sum256(value) != records[k].ValueHash {
+		if len(value) > wire.MaxValueBytes || sha256.Sum256(value) != records[k].ValueHash {
 			return r.to.errorf("a value offered does not match its hash")
 		}
-		changes[k] = change{Record: records[k], value: value}
+		changes[k] = rows.Change{Record: records[k], Value: value, Seq: r.to.Seq()}
 	}
 	return r.put(changes)
 }
 
-func (r *Rebuild) put(changes []change) error {
-	if len(changes) == 0 {
-		return nil
+func (r *Rebuild) put(changes []rows.Change) error {
+	s := r.store
+	h := s.historyOf(r.to.shard)
+	current := false
+	s.viewHistory(r.to.shard, func(h *history) { current = h.rebuilding == r.to })
+	if !current {
+		return r.to.errorf("the repair was overtaken: %w", ErrNotKept)
 	}
-	lo, hi := r.to.Range()
-	later := r.store.overtaking(r.to.shard, lo, hi, r.to.Seq())
-	return r.store.writeRows([]*delta{{seq: r.to.Seq(), changes: changes}}, later, 0, func(*pebble.Batch) error { return nil })
+	return s.putRows(h, changes)
 }
 
-// check returns the version's totals once its rows are known to be right. It reads
-// them back, as Load would, unless PutPages wrote them all, nobody else wrote any,
-// and no damage has been met since.
+// check returns the version's totals once its rows are known to be right. It reads them
+// back, as Load would, unless every page was found right or written whole, and no fold
+// has lost a block since.
 func (r *Rebuild) check() (found totals, err error) {
-	s := r.store
-	if err := s.Salvage(); err != nil {
-		return totals{}, r.to.errorf("%w", err)
+	if err := r.put(nil); err != nil {
+		return totals{}, err
 	}
-	s.mu.Lock()
-	alone := r.alone && s.aloneLocked(r.to)
-	s.mu.Unlock()
-	if !alone || s.db.Salvages() != r.salvages || len(r.whole) < r.to.dir.len() {
-		return s.verify(r.to)
+	if len(r.known) < r.to.dir.len() || r.store.losses.Load() != r.losses {
+		return r.store.verify(r.to)
 	}
-	for _, t := range r.whole {
-		found.add(t)
+	for _, t := range r.known {
+		found.add(t.records, t.bytes)
 	}
 	return found, nil
 }
 
-// Finish checks the version's rows, and commits it as one step. Like Commit, it does not sync.
-func (r *Rebuild) Finish(epoch uint64, meta []byte) (*Version, error) {
-	s, v := r.store, new(*r.to)
-	found, err := r.check()
-	if err != nil {
+// Finish checks the version's rows, and durably commits it as one step.
+func (r *Rebuild) Finish(epoch uint64, meta []byte) (v *Version, err error) {
+	s := r.store
+	v = new(*r.to)
+	if v.totals, err = r.check(); err != nil {
 		return nil, err
 	}
-	v.totals = totals{found.records, found.bytes, r.head.garbageBytes}
-	p := plan{to: v, row: storedStep{epoch: epoch, link: rebuilt, totals: v.totals, meta: meta}}
-	p.row.lo, p.row.hi = v.Range()
-	p.setWhole()
-
-	s.tidying.Lock()
-	defer s.tidying.Unlock()
+	p := s.newPlan(v, epoch, meta)
+	p.record.link = Rebuilt
+	p.setPages(nil)
 	// A step that is only being mended keeps its place in the history.
 	if _, old, err := s.readVersion(v.shard, v.Seq()); err == nil {
-		p.row.epoch, p.row.link, p.row.previousSeq, p.row.note = old.epoch, old.link, old.previousSeq, old.note
-	} else if s.hasStep(v.shard, v.Seq()) {
-		p.row.epoch = r.head.epoch
+		p.record.epoch, p.record.link, p.record.previousSeq, p.record.note = old.epoch, old.link, old.previousSeq, old.note
+	} else if head, ok := s.head(v.shard); ok && head.seq == v.Seq() {
+		p.record.epoch = head.epoch
 	}
-	if err := s.db.Write(len(p.row.pages), p.put); err != nil {
+	if err := s.writeSteps([]*plan{&p}); err != nil {
 		return nil, v.errorf("%w", err)
-	}
-	s.record(&p)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, h := range s.shards {
-		if n := len(h.ranges); n > 0 && overlap(p.row.lo, p.row.hi, h.ranges[n-1].lo, h.ranges[n-1].hi) {
-			h.leads = false
-		}
 	}
 	return v, nil
 }

@@ -8,7 +8,10 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
+
+type entries = rows.Entries
 
 // A sheet is the newest page that memory has for a slot. Writes change it in
 // place, and it keeps the records that they replace, so that the slot's earlier
@@ -22,18 +25,21 @@ type sheet struct {
 	entries entries
 	past    past
 	count   int32
-	asOf    stamp
+	asOf    uint64
 	// The keys above the sheet's went to the slot next in the batch cutIn, if any.
 	next  uint32
-	cutIn stamp
+	cutIn uint64
 	// pastEnd is the batch that last added to past.
-	pastEnd stamp
+	pastEnd uint64
+	// missedAt is the shelf's count of misses when the slot's page was last read from disk.
+	missedAt uint32
 	// used says that the sheet has been asked for since the clock hand passed.
 	present, used bool
 }
 
 func newSheet(digest scheme.Scalar, e entries, seq uint64) sheet {
-	return sheet{digest: digest, entries: slices.Clone(e), count: int32(e.totals().records), asOf: stamp(seq), present: true}
+	records, _ := e.Totals()
+	return sheet{digest: digest, entries: slices.Clone(e), count: int32(records), asOf: seq, present: true}
 }
 
 const (
@@ -44,23 +50,23 @@ const (
 	maxPastBytes = 64 << 10
 )
 
-// edit makes the changes of one batch, of which the first is at the offset at.
+// edit makes the changes of one batch, which leave the entries before the offset at alone.
 // They add growthBytes. spare is room to work in.
-func (p *sheet) edit(at int, changes []change, growthBytes int, batch stamp, spare *entries) {
+func (p *sheet) edit(at int, changes []rows.Change, growthBytes int, batch uint64, spare *entries) {
 	head, tail := p.entries[:at], p.entries[at:]
 	if size := len(p.entries) + growthBytes; size > cap(p.entries) || size < cap(p.entries)/4 {
-		slack := max(size/growthShare, growthEntries*(entryKeyAt+len(changes[0].Key)))
+		slack := max(size/growthShare, growthEntries*(rows.EntryBytes+len(changes[0].Key)))
 		head = append(slices.Grow(entries(nil), size+slack), head...)
 	} else {
 		*spare = append((*spare)[:0], tail...)
 		tail = *spare
 	}
-	p.entries, p.digest, p.asOf = head.addChanged(tail, changes, batch), scheme.Scalar{}, batch
+	p.entries, p.digest, p.asOf = head.AddChanged(tail, changes), scheme.Scalar{}, batch
 }
 
 // recall appends to dst the sheet's records as they were after a batch. A
 // record keeps its leaf if it had the same two neighbours on the sheet then.
-func (p *sheet) recall(dst entries, after stamp) entries {
+func (p *sheet) recall(dst entries, after uint64) entries {
 	if p.asOf <= after {
 		return append(dst, p.entries...)
 	}
@@ -68,69 +74,56 @@ func (p *sheet) recall(dst entries, after stamp) entries {
 	for e := range p.past.aliveAfter(after) {
 		gone = append(gone, e)
 	}
-	slices.SortFunc(gone, func(a, b entries) int { return bytes.Compare(a.key(), b.key()) })
+	slices.SortFunc(gone, func(a, b entries) int { return bytes.Compare(a.Key(), b.Key()) })
 	last, adjacent := -1, false // where dst's last record from the sheet is, and whether e follows it
 	interrupt := func() {
 		if adjacent {
-			dst[last:].dropLeaf()
+			dst[last:].DropLeaf()
 		}
 		adjacent = false
 	}
-	for e := p.entries; len(e) > 0; e = e.rest() {
-		if e.born() > after {
+	for e := p.entries; len(e) > 0; e = e.Rest() {
+		if e.Row().Seq() > after {
 			interrupt()
 			continue
 		}
-		for ; len(gone) > 0 && bytes.Compare(gone[0].key(), e.key()) < 0; gone = gone[1:] {
+		for ; len(gone) > 0 && bytes.Compare(gone[0].Key(), e.Key()) < 0; gone = gone[1:] {
 			interrupt()
-			dst = dst.addBare(gone[0])
+			dst = dst.Add(gone[0].Row())
 		}
 		last = len(dst)
 		if adjacent {
-			dst = append(dst, e[:e.size()]...)
+			dst = append(dst, e[:e.Size()]...)
 		} else {
-			dst, adjacent = dst.addBare(e), true
+			dst, adjacent = dst.Add(e.Row()), true
 		}
 	}
 	interrupt()
 	for _, e := range gone {
-		dst = dst.addBare(e)
+		dst = dst.Add(e.Row())
 	}
 	return dst
 }
 
-// born returns the batch that wrote the record that key had after a batch.
-func (p *sheet) born(key []byte, after stamp) (stamp, bool) {
-	if _, e, found := p.entries.cutAt(key); found && e.born() <= after {
-		return e.born(), true
-	}
-	for e := range p.past.aliveAfter(after) {
-		if bytes.Equal(e.key(), key) {
-			return e.born(), true
-		}
-	}
-	return 0, false
-}
-
 // A past is the records that have left a sheet, oldest first. Each is an entry,
-// the stamp of the batch that replaced it, and the entry's size (2 bytes), so
+// the batch that replaced it, and the entry's size (2 bytes), so
 // that it is read from its end.
 type past []byte
 
-const pastTrailerBytes = 4 + 2
+const pastTrailerBytes = 8 + 2
 
-func (p past) pop() (rest past, e entries, died stamp) {
+func (p past) pop() (rest past, e entries, died uint64) {
 	end := len(p) - pastTrailerBytes
-	start := end - int(binary.LittleEndian.Uint16(p[end+4:]))
-	return p[:start], entries(p[start:end]), stamp(binary.LittleEndian.Uint32(p[end:]))
+	start := end - int(binary.LittleEndian.Uint16(p[end+8:]))
+	return p[:start], entries(p[start:end]), binary.LittleEndian.Uint64(p[end:])
 }
 
 // aliveAfter yields the records that were on the sheet after a batch.
-func (p past) aliveAfter(batch stamp) iter.Seq[entries] {
+func (p past) aliveAfter(batch uint64) iter.Seq[entries] {
 	return func(yield func(entries) bool) {
 		for len(p) > 0 {
 			rest, e, died := p.pop()
-			if p = rest; died <= batch || e.born() <= batch && !yield(e) {
+			if p = rest; died <= batch || e.Row().Seq() <= batch && !yield(e) {
 				return
 			}
 		}
@@ -138,7 +131,7 @@ func (p past) aliveAfter(batch stamp) iter.Seq[entries] {
 }
 
 // since returns at most maxBytes from the end of p, and only what left after a batch.
-func (p past) since(batch stamp, maxBytes int) past {
+func (p past) since(batch uint64, maxBytes int) past {
 	older := p
 	for len(older) > 0 {
 		rest, _, died := older.pop()
@@ -151,13 +144,13 @@ func (p past) since(batch stamp, maxBytes int) past {
 }
 
 // push adds the first of e. When it needs room, it forgets what left by the batch horizon.
-func (p past) push(e entries, died, horizon stamp) past {
-	size := e.size()
+func (p past) push(e entries, died, horizon uint64) past {
+	size := e.Size()
 	if need := size + pastTrailerBytes; len(p)+need > cap(p) {
 		kept := p.since(horizon, maxPastBytes*2/3)
 		p = append(slices.Grow(past(nil), len(kept)*3/2+need), kept...)
 	}
-	p = binary.LittleEndian.AppendUint32(append(p, e[:size]...), uint32(died))
+	p = binary.LittleEndian.AppendUint64(append(p, e[:size]...), died)
 	return binary.LittleEndian.AppendUint16(p, uint16(size))
 }
 
@@ -165,8 +158,8 @@ func (p past) push(e entries, died, horizon stamp) past {
 func (p past) within(lo, hi []byte) (part past) {
 	for len(p) > 0 {
 		e := entries(p)
-		size := e.size() + pastTrailerBytes
-		if page.Within(e.key(), lo, hi) {
+		size := e.Size() + pastTrailerBytes
+		if page.Within(e.Key(), lo, hi) {
 			part = append(part, p[:size]...)
 		}
 		p = p[size:]

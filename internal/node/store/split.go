@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // SplitKey returns a key that divides v's records about evenly, or nil if there
@@ -57,7 +58,8 @@ func (s *Store) count(v *Version, i int) (int, error) {
 
 // Split returns the two shards that v becomes when batch seq gives the keys from
 // at onward to the shard child. The left keeps its slots, and the right numbers
-// its own from 0 in key order. Both are committed in one call.
+// its own from 0 in key order. Until the right is committed, it is read
+// from the rows of v.
 func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, right *Version, err error) {
 	lo, hi := v.Range()
 	if seq <= v.Seq() || child == v.shard || int(child) >= s.params.Shards() ||
@@ -65,42 +67,39 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 		return nil, nil, v.errorf("batch %d cannot give the keys from %x to shard %d", seq, at, child)
 	}
 	first := v.dir.find(at)
-	kept, d := v.pageList()[:first], &delta{seq: seq, below: v.top, split: true}
+	kept := v.pageList()[:first]
 	var given []wire.PageInfo
 	var moved totals
-	b, h := s.shelf.binder(v.shard), newHasher()
+	h, g := newHasher(), s.newGatherer(v)
 	defer h.release()
+	defer g.Release()
 	file := func(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
 		digest := h.digest(&s.params, shard, slot, lo, hi, e)
-		s.shelf.binder(shard).put(slot, newSheet(digest, e, seq))
+		if b := s.shelf.binder(shard); b.admits(slot, len(e)) {
+			b.put(slot, newSheet(digest, e, seq))
+		}
 		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
 	}
-	for i := first; i < v.dir.len(); i++ {
-		e, err := s.entriesOf(b, h, v, i, nil, entries.dropLeaves)
-		if err != nil {
-			return nil, nil, err
-		}
+	err = g.eachPage(h, first, v.dir.len(), rows.Heads, false, func(i int, e entries, _ []rows.Item) error {
 		p := v.PageInfo(i)
 		if bytes.Compare(p.Lo, at) < 0 {
-			c := cursor{from: e}
-			c.seek(at)
-			c.previous.dropLeaf()
-			c.from.dropLeaf()
-			kept = append(kept, file(v.shard, p.Slot, p.Lo, at, e[:len(e)-len(c.from)]))
-			e, p.Lo = c.from, at
+			c := rows.Cursor{From: e}
+			c.Seek(at)
+			c.Previous.DropLeaf()
+			c.From.DropLeaf()
+			kept = append(kept, file(v.shard, p.Slot, p.Lo, at, e[:len(e)-len(c.From)]))
+			e, p.Lo = c.From, at
 		}
 		given = append(given, file(child, uint32(i-first), p.Lo, v.dir.fence(i+1), e))
-		moved.add(e.totals())
+		moved.add(e.Totals())
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
 	}
 	left, right = fromList(v.shard, seq, at, kept), fromList(child, seq, hi, given)
-	left.totals = totals{v.records - moved.records, v.bytes - moved.bytes, v.garbageBytes}
-	right.totals = moved
-	left.top = newLayer(d)
-	right.top = left.top
+	left.totals, right.totals = totals{v.records - moved.records, v.bytes - moved.bytes}, moved
+	d := &delta{seq: seq, below: v.top}
+	left.top, right.top = newLayer(v.shard, d), newLayer(child, d)
 	return left, right, nil
-}
-
-func (t *totals) add(u totals) {
-	t.records += u.records
-	t.bytes += u.bytes
 }

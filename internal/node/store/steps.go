@@ -1,43 +1,46 @@
 package store
 
 import (
-	"encoding/binary"
-	"errors"
+	"cmp"
 	"fmt"
-	"math"
+	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// A link says how a step came after the one before it.
-type link uint8
+// A Link says how a step came after the one before it.
+type Link uint8
 
+// The Links.
 const (
-	origin  link = iota // it is the shard's first: empty, or split off
-	applied             // by batches applied to the step previousSeq
-	rebuilt             // by a repair, which skips the batches between
+	Origin  Link = iota // it is the shard's first: empty, or split off
+	Applied             // by batches applied to the step before
+	Rebuilt             // by a repair, which skips the batches between
+	dropped             // it is no step, but the end of the shard's life here
 )
 
-// A storedStep is the value of a step row.
+// A storedStep is a record of the log of steps.
 type storedStep struct {
-	epoch       uint64
-	link        link
+	set         rows.SetID
+	seq, epoch  uint64
+	link        Link
 	previousSeq uint64
 	lo, hi      []byte
 	totals
 	meta, note []byte
-	// pages is a list of storedPage: all the pages if whole, and otherwise the
-	// slots that changed since the step previousSeq.
+	// pages has all the pages if whole, and otherwise what changed since the step previousSeq.
 	whole bool
 	pages []byte
 }
 
 // Walk implements codec.Walker.
 func (r *storedStep) Walk(c *codec.C) {
-	c.Version(formatVersion)
+	codec.Uint(c, &r.set)
+	codec.Uint(c, &r.seq)
 	codec.Uint(c, &r.epoch)
 	codec.Uint(c, &r.link)
 	codec.Uint(c, &r.previousSeq)
@@ -45,60 +48,135 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.hi)
 	codec.Int(c, &r.records)
 	codec.Int(c, &r.bytes)
-	codec.Int(c, &r.garbageBytes)
 	c.Bytes(&r.meta)
 	c.Bytes(&r.note)
 	c.Bool(&r.whole)
 	c.Bytes(&r.pages)
 }
 
-const stepKeyBytes = 1 + 4 + seqBytes
-
-func stepKey(shard uint32, seq uint64) []byte {
-	key := binary.BigEndian.AppendUint32(append(make([]byte, 0, stepKeyBytes), stepRow), shard)
-	return binary.BigEndian.AppendUint64(key, seq)
+func (r *storedStep) step(at seglog.Position, length int) step {
+	return step{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
 }
 
-// parseStep decodes a step row. The result aliases value.
-func parseStep(key, value []byte) (shard uint32, seq uint64, r storedStep, err error) {
-	if len(key) != stepKeyBytes || codec.Decode(value, &r) != nil {
-		return 0, 0, r, errBadRow
-	}
-	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint64(key[5:]), r, nil
+// A life is what the log of steps says of a shard's latest life.
+type life struct {
+	id      rows.SetID
+	dropped bool
+	steps   []foundStep
 }
 
-// readVersion returns a committed version and its step, without reading records.
-func (s *Store) readVersion(shard uint32, seq uint64) (*Version, storedStep, error) {
-	// Asked before reading as well as after, or a step committed in between would seem damaged.
-	had := s.hasStep(shard, seq)
-	var chain []storedStep // from seq back to a step with a whole page list
-	err := s.db.Read(stepKey(shard, 0), stepKey(shard, seq+1), func(it *pebble.Iterator) error {
-		want := seq
-		for it.Last(); it.Valid(); it.Prev() {
-			_, got, r, err := parseStep(it.Key(), slices.Clone(it.Value()))
-			if err != nil {
-				return err
-			}
-			if got != want {
-				break
-			}
-			if chain, want = append(chain, r), r.previousSeq; r.whole {
-				return nil
-			}
+type foundStep struct {
+	step
+	previousSeq uint64
+	lo, hi      []byte
+}
+
+func (s *Store) replaySteps() (map[uint32]*life, error) {
+	lives := map[uint32]*life{}
+	return lives, s.steps.Replay(func(at seglog.Position, body []byte) {
+		var r storedStep
+		if codec.Decode(body, &r) != nil || int(shardOf(r.set)) >= s.params.Shards() {
+			return // It is like a lost one.
 		}
-		return fmt.Errorf("%w: step %d is missing", ErrDamaged, want)
+		l := lives[shardOf(r.set)]
+		if l == nil || l.id < r.set {
+			l = &life{id: r.set}
+			lives[shardOf(r.set)], s.lastLife = l, max(s.lastLife, lifeOf(r.set))
+		}
+		if l.id == r.set {
+			l.dropped = l.dropped || r.link == dropped
+			l.steps = append(l.steps, foundStep{r.step(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
+		}
 	})
-	var v *Version
-	if err == nil {
-		v, err = s.replay(shard, seq, chain)
-	}
-	if err != nil {
-		if errors.Is(err, ErrDamaged) && (!had || !s.hasStep(shard, seq)) {
-			err = ErrNotKept
+}
+
+// adopt makes the histories from what both logs and the tables hold.
+func (s *Store) adopt(lives map[uint32]*life) {
+	// A life that has rows and no step yet is an unfinished repair, and ends any earlier one.
+	for _, set := range s.db.Sets() {
+		shard := shardOf(set.ID)
+		if h := s.shards[shard]; h != nil && h.set.ID > set.ID {
+			set.Drop()
+			continue
+		} else if h != nil {
+			h.set.Drop()
 		}
+		s.shards[shard] = &history{set: set}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(lives)) {
+		l := lives[shard]
+		if s.shards[shard] == nil && !l.dropped {
+			s.shards[shard] = &history{set: s.db.NewSet(l.id)}
+		}
+		h := s.shards[shard]
+		if h == nil || h.set.ID != l.id {
+			continue
+		}
+		// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend.
+		slices.SortStableFunc(l.steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })
+		for i, st := range l.steps {
+			n := len(h.steps) - 1
+			if (i+1 == len(l.steps) || l.steps[i+1].seq != st.seq) && (st.whole || n >= 0 && h.steps[n].seq == st.previousSeq) {
+				s.addStep(h, st.step, st.previousSeq, st.lo, st.hi)
+				// A restart forgets what was pruned, but not what folds have thrown away.
+				h.floor = min(h.set.Floor(), st.seq)
+			}
+		}
+	}
+}
+
+// readSteps reads the steps that choose returns of a shard's history, and lends them to use.
+func (s *Store) readSteps(shard uint32, choose func(*history) []step, use func(steps []step, stored []*storedStep) error) error {
+	defer s.dir.Leave(s.dir.Visit())
+	var steps []step
+	s.viewHistory(shard, func(h *history) { steps = slices.Clone(choose(h)) })
+	batch := disk.NewBatch()
+	defer batch.Release()
+	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	if err != nil {
+		return err
+	}
+	stored := make([]*storedStep, len(steps))
+	for i, body := range bodies {
+		if r := new(storedStep); body != nil && codec.Decode(body, r) == nil {
+			stored[i] = r
+		}
+	}
+	return use(steps, stored)
+}
+
+// readVersion returns a committed version and its step without the pages. It reads no records.
+func (s *Store) readVersion(shard uint32, seq uint64) (v *Version, last storedStep, err error) {
+	err = s.readSteps(shard, func(h *history) []step {
+		end, ok := h.search(seq)
+		if !ok || h.steps[end].pruned {
+			return nil
+		}
+		first := end
+		for !h.steps[first].whole {
+			first--
+		}
+		return h.steps[first : end+1]
+	}, func(steps []step, stored []*storedStep) (err error) {
+		if len(steps) == 0 {
+			return ErrNotKept
+		}
+		chain := make([]storedStep, len(stored))
+		for i, r := range stored {
+			if r == nil {
+				return errBadStep
+			}
+			chain[i] = *r
+		}
+		last = chain[len(chain)-1]
+		last.lo, last.hi, last.pages, last.meta, last.note = nil, nil, nil, slices.Clone(last.meta), slices.Clone(last.note)
+		v, err = s.replay(shard, seq, chain)
+		return err
+	})
+	if err != nil {
 		return nil, storedStep{}, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, err)
 	}
-	return v, chain[0], nil
+	return v, last, nil
 }
 
 // At returns the version that a Commit or a repair brought the shard to, or
@@ -107,10 +185,6 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	if v := s.inMemory(shard, seq); v != nil {
 		return v, nil
 	}
-	// Each reader of a replica that is late asks for a cut that it has yet to commit.
-	if head, _ := s.head(shard); seq > head.seq {
-		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, ErrNotKept)
-	}
 	if chain := s.keptChain(shard, seq); chain != nil {
 		return s.replay(shard, seq, chain)
 	}
@@ -118,35 +192,44 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	return v, err
 }
 
-// Load returns a shard's last committed version and the Meta of that step. It
-// recomputes every page's digest from the stored keys and value hashes (R10).
+// Load returns a shard's last committed version and the Meta of that step. It recomputes
+// every page's digest from the stored keys and value hashes, and trusts no stored leaf (R10).
 func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
 		return nil, nil, fmt.Errorf("store: shard %d: %w", shard, ErrNotFound)
 	}
-	var step storedStep
-	err = s.readSalvaging(func() (err error) {
-		if v, step, err = s.readVersion(shard, head.seq); err == nil {
-			_, err = s.verify(v)
-		}
-		return err
-	})
+	v, step, err := s.readVersion(shard, head.seq)
 	if err != nil {
 		return nil, nil, err
 	}
-	return v, slices.Clone(step.meta), nil
+	lo, hi := v.Range()
+	if err := s.checkList(lo, hi, v.pageList()); err != nil {
+		return nil, nil, v.errorf("%w: %w", ErrDamaged, err)
+	}
+	if _, err := s.verify(v); err != nil {
+		return nil, nil, err
+	}
+	s.withHistory(shard, func(h *history) {
+		if h.newest == nil && h.steps[len(h.steps)-1].seq == v.Seq() {
+			h.newest = v
+		}
+	})
+	return v, step.meta, nil
 }
 
-// verify reads, checks, counts and caches all the pages of v.
+// verify reads, checks and counts all the pages of v, and caches those that there is room for.
 func (s *Store) verify(v *Version) (found totals, err error) {
-	b, h := s.shelf.binder(v.shard), newHasher()
+	b, h, g := s.shelf.binder(v.shard), newHasher(), s.newGatherer(v)
 	defer h.release()
+	defer g.Release()
 	b.empty()
-	err = s.readPages(h, v, 0, v.dir.len(), false, func(_ *scanner, i int, e entries) bool {
-		b.put(v.dir.slots[i], newSheet(v.values.Get(v.dir.slots[i]), e, v.Seq()))
-		found.add(e.totals())
-		return true
+	err = g.eachPage(h, 0, v.dir.len(), rows.Heads, true, func(i int, e entries, _ []rows.Item) error {
+		if slot := v.dir.slots[i]; s.shelf.hasRoom(len(e)) {
+			b.put(slot, newSheet(v.values.Get(slot), e, v.Seq()))
+		}
+		found.add(e.Totals())
+		return nil
 	})
 	return found, err
 }
@@ -156,18 +239,16 @@ func (s *Store) verify(v *Version) (found totals, err error) {
 // missing from the epoch completeFrom on, which is at least sinceEpoch.
 func (s *Store) Notes(shard uint32, sinceEpoch uint64) (notes [][]byte, completeFrom uint64, err error) {
 	completeFrom = sinceEpoch
-	err = s.db.Read(stepKey(shard, s.seqBefore(shard, sinceEpoch)), stepKey(shard+1, 0), func(it *pebble.Iterator) error {
-		previousSeq := uint64(math.MaxUint64)
-		for it.First(); it.Valid(); it.Next() {
-			_, seq, r, err := parseStep(it.Key(), it.Value())
-			if err != nil {
-				return err
+	err = s.readSteps(shard, func(h *history) []step {
+		first, _ := slices.BinarySearchFunc(h.steps, sinceEpoch, func(st step, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
+		return h.steps[first:]
+	}, func(steps []step, stored []*storedStep) error {
+		for i, st := range steps {
+			if stored[i] == nil || st.link != Origin && !st.adjacent {
+				completeFrom = max(completeFrom, st.epoch+1)
 			}
-			if r.link == rebuilt || r.link == applied && r.previousSeq != previousSeq {
-				completeFrom = max(completeFrom, r.epoch+1)
-			}
-			if previousSeq = seq; r.epoch >= sinceEpoch && len(r.note) > 0 {
-				notes = append(notes, slices.Clone(r.note))
+			if stored[i] != nil && len(stored[i].note) > 0 {
+				notes = append(notes, slices.Clone(stored[i].note))
 			}
 		}
 		return nil

@@ -2,25 +2,26 @@
 // history over the proof window.
 //
 // A Version is the immutable state of one shard after one batch. Apply makes
-// the next Version in memory, and Commit moves a sealed one to disk. Pages
-// exist only in memory. The disk holds two kinds of row:
+// the next Version in memory, and Commit moves a sealed one to disk, as
 //
-//   - A record row says what a key's value was after a batch. It does not name
-//     the shard, so a split moves nothing. Only sealed history is written, so a
-//     row may be missing but is never false.
-//   - A step row says how a Commit changed a shard's page list.
+//   - rows, which say what each changed key's record was from that batch on (package rows), and
+//   - a step, which says how the shard's page list changed.
 //
-// Memory has one sheet for each slot, from which recent versions of its page can
+// Only sealed history is written, so a row may be missing but is never false. Rows
+// are durable before their step is written, so a crash leaves each shard at one of
+// its steps, with at worst some rows to spare (R9).
+//
+// Memory caches one sheet for each slot, from which recent versions of its page can
 // be recalled. Every page that is read, from there or from disk, is hashed and
 // compared with its slot, and every value with its hash, so that no fault of the
 // disk and no wrong guess gives a wrong answer.
 //
-// All methods are safe for concurrent use, except that one shard's Commit, Drop
-// and Rebuild calls must follow each other.
+// The store starts no goroutine. Any method of a Store may wait for the disk, and none
+// of a Version does. All are safe for concurrent use, except that one shard's Commit,
+// Drop and Rebuild calls must follow each other.
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -30,11 +31,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
-	"github.com/shardroot/shardroot/internal/node/store/engine"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
 )
 
 var (
@@ -43,25 +46,25 @@ var (
 	// ErrNotKept means that the version was never committed here, or has been
 	// pruned. Ask another replica.
 	ErrNotKept = errors.New("that version of the shard is not kept")
-	// ErrBusy means that too many proofs are waiting for the disk. Ask another replica.
-	ErrBusy = errors.New("too many reads are waiting for the disk")
 	// ErrDamaged means that stored data is unreadable or wrong. Repair the
 	// shard from a peer.
-	ErrDamaged = engine.ErrDamaged
-	// ErrDiskFull means that the call changed nothing for lack of room. Repeat
-	// it later.
-	ErrDiskFull = engine.ErrDiskFull
+	ErrDamaged = errors.New("stored data is damaged")
+	// ErrDiskFull means that the call lacked room. Repeat it later.
+	ErrDiskFull = disk.ErrFull
 )
 
 const (
-	formatVersion      = 1
+	// label starts every file, before the registry's id. Its last byte is the format's version.
+	label              = "shardroot store\x02"
+	stepsSuffix        = ".steps"
 	defaultMemoryBytes = 256 << 20
-	// The shares of Options.MemoryBytes. Sheets get the rest, and what they leave
-	// of it goes to history, up to its share.
-	enginePercent  = 20
-	maxEngineBytes = 1536 << 20
-	placesPercent  = 7
-	historyPercent = 15
+	// The most of Options.MemoryBytes that each of these may take. Sheets get what they leave.
+	pendingPercent = 45
+	historyPercent = 20
+	valuesPercent  = 10
+	// Folds and reads keep buffers of about scratchPercent, and at most maxScratchBytes.
+	scratchPercent  = 10
+	maxScratchBytes = 96 << 20
 )
 
 // Options configure a Store.
@@ -70,15 +73,15 @@ type Options struct {
 	// PageRecords is how many records a page holds before it splits. It must be
 	// the same on every replica.
 	PageRecords int
-	// MemoryBytes bounds caches and write buffers; garbage that awaits the
-	// collector comes on top. Zero means 256 MiB. Writes are fastest when it
-	// has 130 bytes and one and a half times the key's length for each record.
+	// MemoryBytes bounds caches, indexes and buffers; garbage that awaits the
+	// collector comes on top. Zero means 256 MiB.
 	MemoryBytes int64
-	// Log, if not nil, is told of damage and of a full disk.
+	// Log, if not nil, is told of damaged files.
 	Log *slog.Logger
+	// Damaged, if not nil, is told of a shard in which Tidy has met damage.
+	Damaged func(shard uint32, err error)
 	// Failed, if not nil, is called once, from any goroutine, when a write or
-	// fsync fails for any reason but lack of room (R13). Every later Commit and
-	// Flush returns that error.
+	// fsync fails for any reason but lack of room (R13). Every later write returns that error.
 	Failed func(error)
 }
 
@@ -86,29 +89,34 @@ type Options struct {
 type Store struct {
 	params      scheme.Params
 	pageRecords int
-	db          *engine.DB
+	dir         *disk.Dir
+	db          *rows.DB
+	steps       *seglog.Log
 	shelf       shelf
-	pageReads   atomic.Uint64
-	valueSeeks  atomic.Uint64
-	readers     readerQueue
+	values      valueCache
+
+	pageReads, valueReads atomic.Uint64
+	// losses counts the folds that met damage.
+	losses atomic.Uint64
 
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
-	// tidying is held while rows are removed or replaced, so that what must be
-	// kept does not grow meanwhile. It is taken before mu.
-	tidying sync.Mutex
-	mu      sync.Mutex
+	mu      sync.RWMutex
 	shards  map[uint32]*history
+	// lastLife is the number of the newest life of any shard.
+	lastLife uint32
+	// stepBytes is how much of each segment of the log of steps is still needed.
+	stepBytes map[uint32]int64
+	// cleanThrough is its last segment when steps were last let go. Cleaning its own copies would gain nothing.
+	cleanThrough uint32
+	// epoch is the latest of any step, and oldestEpoch the start of the window.
+	epoch, oldestEpoch uint64
+	// searchedEpoch is the oldestEpoch at the last search for abandoned repairs.
+	searchedEpoch uint64
 }
 
-func engineBytes(memoryBytes int64) int64 { return min(memoryBytes*enginePercent/100, maxEngineBytes) }
-
-// OffHeapBytes returns how much of Options.MemoryBytes the Go runtime does not
-// see, and so does not count towards its memory limit.
-func OffHeapBytes(memoryBytes int64) int64 { return engine.OffHeapBytes(engineBytes(memoryBytes)) }
-
-// Open opens or creates the store in dir. Of a damaged store it keeps what is
-// readable; Load finds out which shards have lost something.
+// Open opens or creates the store in dir, which needs no room if it exists. Of a damaged
+// store it keeps what is readable; Load finds out which shards have lost something.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if err := options.Params.Validate(); err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -119,87 +127,69 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if options.Failed == nil {
 		options.Failed = func(error) {}
 	}
-	memoryBytes := cmp.Or(options.MemoryBytes, defaultMemoryBytes)
-	db, err := engine.Open(fs, dir, engine.Options{
-		MemoryBytes: engineBytes(memoryBytes),
-		Prefix:      rowPrefix,
-		Tag:         rowTag,
-		PlacesBytes: memoryBytes * placesPercent / 100,
-		Log:         cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
-		Failed:      options.Failed,
+	if options.Damaged == nil {
+		options.Damaged = func(uint32, error) {}
+	}
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	s := &Store{
+		params: options.Params, pageRecords: options.PageRecords,
+		shards: map[uint32]*history{}, stepBytes: map[uint32]int64{},
+	}
+	var err error
+	s.dir, err = disk.Open(fs, dir, disk.Options{
+		Label:    append([]byte(label), s.params.ID[:]...),
+		Suffixes: []string{stepsSuffix, rows.LogSuffix, rows.TableSuffix},
+		MaxOpen:  openfiles.Node().StoreFiles, Failed: options.Failed,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
 	}
-	s := &Store{
-		params: options.Params, pageRecords: options.PageRecords,
-		db: db, readers: newReaderQueue(memoryBytes),
-		shelf: shelf{
-			fullBytes:         memoryBytes*(100-placesPercent)/100 - engineBytes(memoryBytes),
-			historyLimitBytes: memoryBytes * historyPercent / 100,
-			byShard:           map[uint32]*binder{},
-		},
-	}
-	s.shelf.limitBytes.Store(s.shelf.fullBytes)
-	if err := s.readSalvaging(s.start); err != nil {
-		return nil, fmt.Errorf("store: %w", errors.Join(err, db.Close()))
+	if err := s.start(options); err != nil {
+		return nil, fmt.Errorf("store: %w", errors.Join(err, s.dir.Close()))
 	}
 	return s, nil
 }
 
-func (s *Store) start() error {
-	if err := s.checkFormat(); err != nil {
+func (s *Store) start(options Options) (err error) {
+	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
+	s.values.init(share(valuesPercent))
+	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(pendingPercent))/2)
+	lives, err := s.replaySteps()
+	if err != nil {
 		return err
 	}
-	return s.readHistories()
-}
-
-// checkFormat refuses a store of another format or registry, which would
-// otherwise look damaged and be overwritten, and labels a new one.
-func (s *Store) checkFormat() error {
-	want, found := append([]byte{formatVersion}, s.params.ID[:]...), false
-	err := s.db.Read([]byte{formatRow}, []byte{formatRow + 1}, func(it *pebble.Iterator) error {
-		if found = it.First(); found && !bytes.Equal(it.Value(), want) {
-			return fmt.Errorf("its format and registry are %x, want %x", it.Value(), want)
-		}
-		return nil
+	s.db, err = rows.Open(s.dir, rows.Options{
+		MemoryBytes: share(pendingPercent), Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
+		Dropped: func(id rows.SetID) bool {
+			s.lastLife = max(s.lastLife, lifeOf(id))
+			l := lives[shardOf(id)]
+			return l != nil && (id < l.id || id == l.id && l.dropped)
+		},
+		Lost: func(id rows.SetID) {
+			s.losses.Add(1)
+			options.Damaged(shardOf(id), fmt.Errorf("store: %w: a fold could not read a block", ErrDamaged))
+		},
 	})
-	if err != nil || found {
+	if err != nil {
 		return err
 	}
-	return s.db.Write(0, func(b *pebble.Batch) error { return b.Set([]byte{formatRow}, want, nil) })
+	s.shelf.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
+	s.adopt(lives)
+	s.cleanThrough = s.steps.Last().Segment()
+	return s.dir.Sweep()
 }
 
-// Close releases the store. Commits since the last Flush may be lost.
-func (s *Store) Close() error { return s.db.Close() }
-
-// Flush makes all earlier Commits durable.
-func (s *Store) Flush() error { return s.db.Flush() }
-
-// Full reports whether Commit and Flush are being refused for lack of room. It
-// turns false by itself once there is room.
-func (s *Store) Full() bool { return s.db.Full() }
-
-// Salvage rewrites the database without its unreadable parts if any have been
-// met, and otherwise does nothing. All other calls wait meanwhile. Load, Prune
-// and Rebuild call it, so a running node need not.
-func (s *Store) Salvage() error { return s.db.Salvage() }
-
-// readSalvaging calls read, and if that meets damage, again after a salvage.
-func (s *Store) readSalvaging(read func() error) error {
-	err := read()
-	if errors.Is(err, ErrDamaged) {
-		if err = s.Salvage(); err == nil {
-			err = read()
-		}
-	}
-	return err
+// Close releases the store. All that was committed is durable already.
+func (s *Store) Close() error {
+	s.db.Close()
+	s.steps.Roll()
+	return s.dir.Close()
 }
 
 // Shards returns the shards that have a committed version, in ascending order.
 func (s *Store) Shards() []uint32 {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
 		return len(s.shards[shard].steps) == 0
 	})
@@ -216,32 +206,39 @@ func (s *Store) Pages(shard uint32) int {
 	return v.SlotsUsed()
 }
 
-// Squeeze has the page cache give up bytes, or if that is negative lets it grow by as
-// many, within its share. It keeps a third of that, and returns what it could not give.
+// Squeeze has the store give up bytes of memory, or if that is negative lets it grow by
+// as many, within its budget. It keeps a third of that, and returns what it could not give.
 func (s *Store) Squeeze(bytes int64) (unmetBytes int64) {
 	heldBytes := s.shelf.bytes()
 	limitBytes := min(max(heldBytes-bytes, s.shelf.fullBytes/3), s.shelf.fullBytes)
 	s.shelf.limitBytes.Store(limitBytes)
+	s.db.Limit(limitBytes * 2 / 3)
 	s.shelf.evict()
 	return max(0, bytes-max(0, heldBytes-limitBytes))
 }
 
+// ReserveBytes returns the free room that the store needs to get rid of all its
+// garbage: each table may grow by its pending rows before the log can go.
+func (s *Store) ReserveBytes() int64 { return s.db.Stats().PendingBytes + 2*s.db.FoldRoomBytes() }
+
 // Stats describes a store's use of its machine.
 type Stats struct {
+	// DiskBytes has all files. Those that are neither tables nor the log of rows hold steps.
 	DiskBytes int64
-	// CompactionDebtBytes has been flushed and not compacted yet. Pebble's own
-	// estimate adds all that it will be merged with, which is often the whole store.
-	CompactionDebtBytes int64
-	PageCacheBytes      int64
-	PageReads           uint64 // pages that memory lacked
-	ValueSeeks          uint64 // values whose place on disk was not known
+	rows.Stats
+	PageCacheBytes, PendingMemoryBytes int64
+	// PageReads and ValueReads count what memory lacked.
+	PageReads, ValueReads              uint64
+	DiskReads, ReadBytes, WrittenBytes uint64
 }
 
-// Stats returns current figures.
+// Stats returns current figures. It never waits for the disk.
 func (s *Store) Stats() Stats {
-	stats := Stats{PageCacheBytes: s.shelf.bytes(), PageReads: s.pageReads.Load(), ValueSeeks: s.valueSeeks.Load()}
-	if m := s.db.Metrics(); m != nil {
-		stats.DiskBytes, stats.CompactionDebtBytes = int64(m.DiskSpaceUsage()), m.Levels[0].TablesSize
+	pendingBytes, _ := s.db.MemoryBytes()
+	return Stats{
+		DiskBytes: s.dir.Bytes.Load(), Stats: s.db.Stats(),
+		PageCacheBytes: s.shelf.sheets.Load() + s.shelf.history.Load(), PendingMemoryBytes: pendingBytes,
+		PageReads: s.pageReads.Load(), ValueReads: s.valueReads.Load(),
+		DiskReads: s.dir.Reads.Load(), ReadBytes: s.dir.ReadBytes.Load(), WrittenBytes: s.dir.WrittenBytes.Load(),
 	}
-	return stats
 }

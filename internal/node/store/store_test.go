@@ -1,8 +1,6 @@
 package store
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -11,16 +9,12 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"weak"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
@@ -77,14 +71,13 @@ func pageSizes(tb testing.TB, s *Store, v *Version) (sizes []int) {
 	return sizes
 }
 
-func countRows(tb testing.TB, s *Store, kind byte) (n int) {
-	check(tb, s.db.Read([]byte{kind}, []byte{kind + 1}, func(it *pebble.Iterator) error {
-		for it.First(); it.Valid(); it.Next() {
-			n++
-		}
-		return nil
-	}))
-	return n
+// tidy does all the background work that there is.
+func tidy(tb testing.TB, s *Store) {
+	for more := true; more; {
+		var err error
+		more, err = s.Tidy()
+		check(tb, err)
+	}
 }
 
 // Replicas of different builds must agree on these, so they are pinned.
@@ -146,7 +139,7 @@ func TestBadCallsAreRefused(t *testing.T) {
 	if _, _, err := s.Load(1); !errors.Is(err, ErrNotFound) {
 		t.Errorf("Load of another shard gave %v, want ErrNotFound", err)
 	}
-	check(t, errors.Join(s.Flush(), s.Close()))
+	check(t, s.Close())
 	other := testOptions(8, 4)
 	other.Params.ID[0]++
 	if _, err := Open(fs, "store", other); err == nil || errors.Is(err, ErrDamaged) {
@@ -176,7 +169,9 @@ func TestCommittedChangesAreFreed(t *testing.T) {
 
 func TestDiskUseLevelsOff(t *testing.T) {
 	for _, pins := range [][]uint64{nil, {3}} {
-		s := openStore(t, vfs.NewMem(), testOptions(16, 16))
+		options := testOptions(16, 16)
+		options.MemoryBytes = 1 << 20
+		s := openStore(t, vfs.NewMem(), options)
 		v, rng := s.Empty(0, nil, nil), rand.New(rand.NewPCG(1, 1))
 		const records, perEpoch, window, epochs, valueBytes = 200, 50, 10, 1000, 1000
 		v = seal(t, s, v, puts(0, records, []byte("x")))
@@ -184,17 +179,15 @@ func TestDiskUseLevelsOff(t *testing.T) {
 		for range epochs {
 			first := rng.IntN(records - perEpoch)
 			v = seal(t, s, v, puts(first, first+perEpoch, binaryValue(rng, valueBytes)))
-			check(t, s.Prune(0, v.Seq()-min(v.Seq(), window), pins))
-			peak = max(peak, s.db.Metrics().Total().TablesSize)
+			peak = max(peak, s.Stats().DiskBytes)
+			s.Prune(0, v.Seq()-min(v.Seq(), window), pins)
+			tidy(t, s)
 		}
-		if got, most := countRows(t, s, recordRow), 2*(2*records+window*perEpoch); got > most {
-			t.Errorf("pins %v: %d record rows remain, want at most %d", pins, got, most)
-		}
-		if got, most := countRows(t, s, stepRow), window+maxExpiredSteps+2; got > most {
+		if got, most := len(s.shards[0].steps), window+2*maxChainSteps; got > most {
 			t.Errorf("pins %v: %d steps remain, want at most %d", pins, got, most)
 		}
-		if written := int64(epochs * perEpoch * valueBytes); peak > written/5 {
-			t.Errorf("pins %v: tables grew to %d bytes of the %d written", pins, peak, written)
+		if most := int64(2 * (2*records + window*perEpoch) * valueBytes); peak > most {
+			t.Errorf("pins %v: the files grew to %d bytes, want at most %d", pins, peak, most)
 		}
 	}
 }
@@ -211,14 +204,17 @@ func TestAnIdleStoreGivesRoomBack(t *testing.T) {
 	for name, remove := range map[string]func(*Store, *Version) error{
 		"drop": func(s *Store, _ *Version) error { return s.Drop(0) },
 		"delete": func(s *Store, v *Version) error {
-			return s.Prune(0, seal(t, s, v, puts(0, 4000, nil)).Seq(), nil)
+			s.Prune(0, seal(t, s, v, puts(0, 4000, nil)).Seq(), nil)
+			return nil
 		},
 	} {
 		s := openStore(t, vfs.NewMem(), testOptions(16, 16))
 		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 4000, make([]byte, 1000)))
-		check(t, errors.Join(s.Flush(), remove(s, v)))
-		if got := s.db.Metrics().Total().TablesSize; got > 100<<10 {
-			t.Errorf("%s: tables still take %d bytes", name, got)
+		tidy(t, s)
+		check(t, remove(s, v))
+		tidy(t, s)
+		if got := s.Stats().DiskBytes; got > 100<<10 {
+			t.Errorf("%s: the files still take %d bytes", name, got)
 		}
 	}
 }
@@ -232,11 +228,13 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 	if _, err := s.Hold(old.Shard(), old.Seq()); err != nil {
 		t.Fatal(err)
 	}
-	check(t, s.Prune(0, 2, nil))
+	s.Prune(0, 2, nil)
+	tidy(t, s)
 	if _, err := contents(s, old); err != nil {
 		t.Errorf("a held version gave %v", err)
 	}
-	check(t, s.Prune(0, 3+holdEpochs, nil))
+	s.Prune(0, 3+holdEpochs, nil)
+	tidy(t, s)
 	_, atErr := s.At(0, 1)
 	_, readErr := contents(s, old)
 	check(t, s.Drop(0))
@@ -245,86 +243,6 @@ func TestPrunedVersionIsNotDamage(t *testing.T) {
 		if !errors.Is(err, ErrNotKept) {
 			t.Errorf("got %v, want ErrNotKept", err)
 		}
-	}
-}
-
-func deleteRow(tb testing.TB, s *Store, key []byte) {
-	check(tb, s.db.Write(0, func(b *pebble.Batch) error { return b.Delete(key, nil) }))
-}
-
-func TestNotesTellOfLostSteps(t *testing.T) {
-	s := openStore(t, vfs.NewMem(), testOptions(8, 16))
-	v := s.Empty(0, nil, nil)
-	for range 6 {
-		v = seal(t, s, v, nil)
-	}
-	if notes, from, err := s.Notes(0, 3); err != nil || from != 3 || !bytes.Equal(slices.Concat(notes...), []byte{3, 4, 5, 6}) {
-		t.Errorf("got notes %v, complete from %d (%v); want 3 to 6, from 3", notes, from, err)
-	}
-	deleteRow(t, s, stepKey(0, 4))
-	if _, from, err := s.Notes(0, 3); err != nil || from <= 4 {
-		t.Errorf("got notes complete from %d (%v), though epoch 4's is lost", from, err)
-	}
-}
-
-// These faults pass Pebble's checksums, as a flipped bit in memory would.
-func TestWrongRowsAreFound(t *testing.T) {
-	hash := sha256.Sum256([]byte("x"))
-	for name, tc := range map[string]struct {
-		key, value []byte
-		loads      bool
-	}{
-		"lost record":  {key: appendRowKey(nil, numbered(30), 1), value: []byte{}},
-		"extra record": {key: appendRowKey(nil, []byte("stray"), 1), value: append(hash[:], 'x')},
-		"wrong hash":   {key: appendRowKey(nil, numbered(30), 1), value: make([]byte, 33)},
-		"wrong value":  {key: appendRowKey(nil, numbered(30), 1), value: append(hash[:], 'y'), loads: true},
-		"short key":    {key: []byte("rk")},
-		"wrong step":   {key: stepKey(0, 1), value: []byte("junk")},
-	} {
-		s := openStore(t, vfs.NewMem(), testOptions(8, 16))
-		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 50, []byte("x")))
-		check(t, s.db.Write(0, func(b *pebble.Batch) error { return b.Set(tc.key, tc.value, nil) }))
-		if _, _, err := s.Load(0); errors.Is(err, ErrDamaged) == tc.loads {
-			t.Errorf("%s: Load gave %v", name, err)
-		}
-		next, err := s.Scrub(v, nil, 100)
-		for next != nil && err == nil {
-			next, err = s.Scrub(v, next, 100)
-		}
-		if !errors.Is(err, ErrDamaged) {
-			t.Errorf("%s: Scrub gave %v, want ErrDamaged", name, err)
-		}
-		if got, err := contents(s, v); !errors.Is(err, ErrDamaged) && (len(got) != 50 || got[string(numbered(30))] != "x") {
-			t.Errorf("%s: reading gave %d records (%v)", name, len(got), err)
-		}
-	}
-}
-
-func TestCallsOnAFullDiskChangeNothing(t *testing.T) {
-	var full atomic.Bool
-	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if full.Load() && op.Kind == errorfs.OpFileWrite {
-			return syscall.ENOSPC
-		}
-		return nil
-	})), testOptions(8, 16))
-	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 20, []byte("old")))
-	step := []Step{{To: apply(t, s, seal(t, s, old, puts(0, 20, []byte("new"))), puts(20, 30, []byte("x"))), Epoch: 3}}
-	full.Store(true)
-	for _, err := range []error{s.Flush(), s.Commit(step), s.Prune(0, 2, nil), s.Drop(0)} {
-		if !errors.Is(err, ErrDiskFull) {
-			t.Errorf("got %v, want ErrDiskFull", err)
-		}
-	}
-	if !s.hasStep(0, 1) || !s.hasStep(0, 2) || s.hasStep(0, 3) {
-		t.Error("a refused call changed the history")
-	}
-	for full.Store(false); s.Full(); {
-		runtime.Gosched()
-	}
-	check(t, errors.Join(s.Commit(step), s.Prune(0, 2, nil), s.Flush()))
-	if v, _, err := s.Load(0); err != nil || !v.Values().Equal(step[0].To.Values()) || s.hasStep(0, 1) {
-		t.Errorf("the repeated calls did not take effect (%v)", err)
 	}
 }
 
@@ -339,12 +257,21 @@ func TestReadsAndAppliesDuringCommits(t *testing.T) {
 	var wg sync.WaitGroup
 	wg.Go(func() {
 		for v := range sealed {
-			if err := errors.Join(s.Commit([]Step{{To: v, Epoch: v.Seq()}}), s.Prune(0, v.Seq()-min(v.Seq(), 9), nil)); err != nil {
+			if err := s.Commit([]Step{{To: v, Epoch: v.Seq()}}); err != nil {
 				t.Error(err)
 			}
+			s.Prune(0, v.Seq()-min(v.Seq(), 9), nil)
 		}
 	})
 	for range 2 {
+		wg.Go(func() {
+			for newest.Load().Seq() < batches {
+				if _, err := s.Tidy(); err != nil {
+					t.Error(err)
+				}
+				runtime.Gosched()
+			}
+		})
 		wg.Go(func() {
 			for v := newest.Load(); v.Seq() < batches; v = newest.Load() {
 				got, err := contents(s, v)
@@ -364,40 +291,4 @@ func TestReadsAndAppliesDuringCommits(t *testing.T) {
 	}
 	close(sealed)
 	wg.Wait()
-}
-
-func FuzzStepRow(f *testing.F) {
-	s := openStore(f, vfs.NewMem(), testOptions(4, 16))
-	p := plan{to: apply(f, s, s.Empty(0, nil, nil), puts(0, 9, []byte("x"))), row: storedStep{meta: []byte("meta")}}
-	p.setWhole()
-	f.Add(codec.Append(nil, &p.row))
-	f.Fuzz(func(t *testing.T, value []byte) {
-		_, _, row, err := parseStep(stepKey(0, 1), value)
-		if err != nil {
-			return
-		}
-		if !bytes.Equal(codec.Append(nil, &row), value) {
-			t.Error("the row has a second encoding")
-		}
-		if v, err := s.replay(0, 1, []storedStep{row}); err == nil {
-			v.Slot(row.lo)
-		}
-	})
-}
-
-func FuzzRowKeys(f *testing.F) {
-	f.Add([]byte("a"), []byte("a\x00"), uint64(0))
-	f.Add([]byte("\x00\xff"), []byte("\x00\x01"), uint64(1<<63))
-	f.Fuzz(func(t *testing.T, a, b []byte, seq uint64) {
-		if len(a) == 0 {
-			return
-		}
-		row := appendRowKey(nil, a, seq)
-		if name, got, err := splitRowKey(row); err != nil || got != seq || !bytes.Equal(unescape(name), a) {
-			t.Errorf("the row of %q at %d reads as %q at %d (%v)", a, seq, name, got, err)
-		}
-		if got, want := bytes.Compare(row, appendLower(nil, b)) < 0, bytes.Compare(a, b) < 0; got != want {
-			t.Errorf("the row of %q is on the wrong side of the bound %q", a, b)
-		}
-	})
 }

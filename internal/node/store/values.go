@@ -5,115 +5,158 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
-// Value returns the value of a record from one of v's pages, checked against
-// its hash.
-func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
-	err = s.EachValue(v, []page.Record{r}, func(b []byte) bool {
-		value = append([]byte{}, b...)
-		return true
-	})
-	return value, err
+var errBadValue = fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)
+
+func holds(value []byte, hash *[sha256.Size]byte) bool {
+	return value != nil && sha256.Sum256(value) == *hash
 }
 
-// EachValue lends yield the values of records in turn, until it returns false.
-func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
-	reader := s.newValueReader(v)
-	defer reader.release()
-	for i := range records {
-		value, err := reader.read(&records[i])
-		if err != nil {
-			return s.explain(v, reader.baseSeq, err)
+// Value returns the value of a record from one of v's pages, checked against its hash.
+func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
+	if value = s.values.get(nil, &r.ValueHash); value != nil {
+		return value, nil
+	}
+	g := s.newGatherer(v)
+	defer g.Release()
+	if value = g.unsavedValue(r.Key); holds(value, &r.ValueHash) {
+		return bytes.Clone(value), nil
+	}
+	s.valueReads.Add(1)
+	// A pending row is in memory, so its value takes no look at a table.
+	keep := func(_ int, lent []byte) bool { value = bytes.Clone(lent); return true }
+	g.Want(g.set, r.Key, append(slices.Clip(r.Key), 0), g.base.seq, rows.Pending)
+	if err = g.EachValue(g.Rows(0), keep); err == nil && !holds(value, &r.ValueHash) {
+		err = g.tableValue(r.Key, keep)
+	}
+	if err == nil && !holds(value, &r.ValueHash) {
+		err = errBadValue
+	}
+	if err != nil {
+		return nil, g.explain(err)
+	}
+	s.values.put(&r.ValueHash, value)
+	return value, nil
+}
+
+// tableValue reads the value of key with its page, and caches its neighbours if they may be wanted.
+func (g *gatherer) tableValue(key []byte, yield func(int, []byte) bool) error {
+	v := g.version
+	number, _ := g.want(v.dir.find(key), rows.Values)
+	if err := g.Run(); err != nil {
+		return err
+	}
+	items := g.Rows(number)
+	if cache := &g.store.values; cache.wantsNeighbours(v.shard) {
+		for i := range items {
+			cache.put(items[i].Row.Hash(), g.AtHand(&items[i]))
 		}
-		if !yield(value) {
-			break
+	}
+	k, ok := findItem(items, key)
+	if !ok {
+		return nil
+	}
+	return g.EachValue(items[k:k+1], yield)
+}
+
+// unsavedValue returns the value that an unsaved batch last gave key, or nil.
+func (g *gatherer) unsavedValue(key []byte) []byte {
+	for _, d := range slices.Backward(g.deltas) {
+		if c := from(d.changes, key); len(c) > 0 && bytes.Equal(c[0].Key, key) {
+			if c[0].Value == nil && !c[0].Deleted {
+				return []byte{}
+			}
+			return c[0].Value
 		}
 	}
 	return nil
 }
 
-// A valueReader finds values of one version. Each is valid until the next call.
-type valueReader struct {
-	store   *Store
-	version *Version
-	baseSeq uint64
-	deltas  []*delta
-	row     []byte
-	key     []byte
-}
-
-var valueReaders = sync.Pool{New: func() any { return new(valueReader) }}
-
-func (s *Store) newValueReader(v *Version) *valueReader {
-	r := valueReaders.Get().(*valueReader)
-	r.store, r.version = s, v
-	r.baseSeq, r.deltas = v.unsaved()
-	return r
-}
-
-func (r *valueReader) release() {
-	*r = valueReader{row: r.row, key: r.key}
-	valueReaders.Put(r)
-}
-
-// read tries the cheapest ways first. Any of them is right if the hash is.
-func (r *valueReader) read(record *page.Record) ([]byte, error) {
-	r.key = appendRowKey(r.key[:0], record.Key, 0)
-	var row []byte
-	accept := func(guess []byte) bool { row = guess; return holds(guess, record) }
-	if r.store.db.Peek(r.key[:len(r.key)-seqBytes], hashTag(&record.ValueHash), &r.row, accept) {
-		return row[sha256.Size:], nil
-	}
-	// A row that is in no table yet is new, so the engine finds its key at once.
-	if seq, ok := r.rowSeq(record.Key); ok {
-		var err error
-		r.key = appendRowKey(r.key[:0], record.Key, seq)
-		if r.row, err = r.store.db.Get(r.row[:0], r.key); err != nil {
-			return nil, err
-		} else if holds(r.row, record) {
-			return r.row[sha256.Size:], nil
+// EachValue lends yield the values of records in turn, each checked against its hash,
+// until it returns false. It is quickest for records in key order.
+func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []byte) bool) error {
+	g := s.newGatherer(v)
+	defer g.Release()
+	for more := true; more && len(records) > 0; g.Reset() {
+		n, err := g.someValues(records, func(value []byte) bool { more = yield(value); return more })
+		if err != nil {
+			return g.explain(err)
 		}
+		records = records[n:]
 	}
-	return r.seek(record)
+	return nil
 }
 
-func holds(row []byte, record *page.Record) bool {
-	return len(row) >= sha256.Size && sha256.Sum256(row[sha256.Size:]) == record.ValueHash
-}
-
-// rowSeq guesses which committed batch wrote key's record.
-func (r *valueReader) rowSeq(key []byte) (seq uint64, ok bool) {
-	v := r.version
-	born, ok := r.store.shelf.binder(v.shard).born(v.Slot(key), key, stamp(v.Seq()))
-	seq = v.Seq() - uint64(stamp(v.Seq())-born)
-	return seq, ok && seq <= r.baseSeq
-}
-
-// seek needs no guess.
-func (r *valueReader) seek(record *page.Record) (value []byte, err error) {
-	for _, d := range slices.Backward(r.deltas) {
-		if c := from(d.changes, record.Key); len(c) > 0 && bytes.Equal(c[0].Key, record.Key) {
-			if sha256.Sum256(c[0].value) != record.ValueHash {
-				return nil, errBadValue
+// someValues is EachValue for the records of the first few pages, and returns how many those are.
+func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bool) (int, error) {
+	dir, cache := g.version.dir, &g.store.values
+	// Memory has some of the values. For the others, numbers has their pages in the Reader.
+	var known [][]byte
+	var numbers []int
+	var cached []byte
+	number, last := -1, -1
+	for sizeBytes := int64(0); len(known) < len(records) && sizeBytes < groupBytes && number < 2*groupPages; {
+		r := &records[len(known)]
+		value := g.unsavedValue(r.Key)
+		if value == nil {
+			if grown := cache.get(cached, &r.ValueHash); grown != nil {
+				value, cached, sizeBytes = grown[len(cached):], grown, sizeBytes+int64(len(grown)-len(cached))
 			}
-			return c[0].value, nil
+		} else if !holds(value, &r.ValueHash) {
+			value = nil
+		}
+		if value == nil && (last < 0 || !page.Within(r.Key, dir.fence(last), dir.fence(last+1))) {
+			var pageBytes int64
+			last = dir.find(r.Key)
+			number, pageBytes = g.want(last, rows.Values)
+			sizeBytes += pageBytes
+		}
+		known, numbers = append(known, value), append(numbers, number)
+	}
+	if err := g.Run(); err != nil {
+		return 0, err
+	}
+	var wanted, items []rows.Item
+	end := len(known)
+	number = -1
+	for i := 0; i < end; i++ {
+		if known[i] != nil {
+			continue
+		}
+		if numbers[i] != number {
+			number, items = numbers[i], g.Rows(numbers[i])
+		}
+		if k, ok := findItem(items, records[i].Key); ok {
+			wanted = append(wanted, items[k])
+		} else {
+			end = i
 		}
 	}
-	r.store.valueSeeks.Add(1)
-	err = r.store.db.Read([]byte{recordRow}, []byte{recordRow + 1}, func(it *pebble.Iterator) error {
-		if r.row = append(r.row[:0], seekRow(it, record.Key, r.baseSeq)...); !holds(r.row, record) {
-			return errBadValue
+	g.store.valueReads.Add(uint64(len(wanted)))
+	next, more := 0, true
+	yieldKnown := func() {
+		for ; more && next < end && known[next] != nil; next++ {
+			more = yield(known[next])
 		}
-		value = r.row[sha256.Size:]
-		return nil
+	}
+	yieldKnown()
+	err := g.EachValue(wanted, func(_ int, value []byte) bool {
+		if !more || !holds(value, &records[next].ValueHash) {
+			return false
+		}
+		if cache.roomy() {
+			cache.put(&records[next].ValueHash, value)
+		}
+		more, next = yield(value), next+1
+		yieldKnown()
+		return more
 	})
-	return value, err
+	if err == nil && more && next < len(known) {
+		err = errBadValue
+	}
+	return len(known), err
 }
-
-var errBadValue = fmt.Errorf("%w: a value is missing or does not match its hash", ErrDamaged)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"sort"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // A Version is the state of one shard after one batch. It never changes, and
@@ -21,11 +23,11 @@ type Version struct {
 	top *layer
 }
 
-type totals struct {
-	records, bytes int64
-	// garbageBytes counts all the rows that have ever been superseded. Unlike
-	// the rest of a Version, it differs between replicas.
-	garbageBytes int64
+type totals struct{ records, bytes int64 }
+
+func (t *totals) add(records, bytes int64) {
+	t.records += records
+	t.bytes += bytes
 }
 
 // Shard returns the shard's number.
@@ -82,7 +84,7 @@ func fromList(shard uint32, seq uint64, hi []byte, list []wire.PageInfo) *Versio
 		dir.add(p.Slot, p.Lo)
 	}
 	dir.addFence(hi)
-	return &Version{shard: shard, dir: dir, values: withPages(commitment.Vector{}, list), top: &layer{seq: seq}}
+	return &Version{shard: shard, dir: dir, values: withPages(commitment.Vector{}, list), top: &layer{shard: shard, seq: seq}}
 }
 
 func withPages(values commitment.Vector, pages []wire.PageInfo) commitment.Vector {
@@ -93,54 +95,54 @@ func withPages(values commitment.Vector, pages []wire.PageInfo) commitment.Vecto
 	return values.With(changes)
 }
 
-// A layer is one batch's link in a chain of versions.
+// A layer is one batch's link in a chain of versions. The chain of a split's upper
+// half leads into its parent's.
 type layer struct {
-	seq uint64
-	// pending is nil once the batch's rows are on disk, which frees them and
-	// all the layers below.
-	pending atomic.Pointer[delta]
+	shard uint32
+	seq   uint64
+	// unsaved is nil once the shard's rows up to this batch are on disk, which frees
+	// them and all the layers below.
+	unsaved atomic.Pointer[delta]
 }
 
 // A delta is what one batch changed.
 type delta struct {
 	seq     uint64
 	below   *layer
-	changes []change        // in key order
-	pages   []wire.PageInfo // the slots changed; later entries win
-	split   bool            // the range changed, and pages is not kept
+	changes []rows.Change // in key order
+	// garbageBytes is the size of the records that they replace.
+	garbageBytes int64
 }
 
-func newLayer(d *delta) *layer {
-	l := &layer{seq: d.seq}
-	l.pending.Store(d)
+func newLayer(shard uint32, d *delta) *layer {
+	l := &layer{shard: shard, seq: d.seq}
+	l.unsaved.Store(d)
 	return l
 }
 
 // unsaved returns, oldest first, the batches of v that are not on disk, and the
-// seq of the version on disk that they build on.
-func (v *Version) unsaved() (baseSeq uint64, deltas []*delta) {
-	l := v.top
-	for d := l.pending.Load(); d != nil; d = l.pending.Load() {
-		deltas, l = append(deltas, d), d.below
+// layer on disk that they build on.
+func (v *Version) unsaved() (base *layer, deltas []*delta) {
+	base = v.top
+	for d := base.unsaved.Load(); d != nil; d = base.unsaved.Load() {
+		deltas, base = append(deltas, d), d.below
 	}
 	slices.Reverse(deltas)
-	return l.seq, deltas
+	return base, deltas
 }
 
-// A change gives a key a new record, or none.
-type change struct {
-	page.Record
-	value   []byte
-	deleted bool
+// errorf returns an error that names v.
+func (v *Version) errorf(format string, args ...any) error {
+	return fmt.Errorf("store: shard %d at batch %d: %w", v.shard, v.Seq(), fmt.Errorf(format, args...))
 }
 
 // from returns the changes to key and all later keys.
-func from(changes []change, key []byte) []change {
+func from(changes []rows.Change, key []byte) []rows.Change {
 	return changes[sort.Search(len(changes), func(i int) bool { return bytes.Compare(changes[i].Key, key) >= 0 }):]
 }
 
 // within returns the changes to keys in [lo, hi).
-func within(changes []change, lo, hi []byte) []change {
+func within(changes []rows.Change, lo, hi []byte) []rows.Change {
 	changes = from(changes, lo)
 	if len(hi) == 0 {
 		return changes

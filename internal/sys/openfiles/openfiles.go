@@ -16,8 +16,8 @@ type Shares struct {
 	// A connection to the peer port is one of the Handshakes until it is known to be
 	// a node's or a visit. Those of sealers, and those that the process dials, are few.
 	Handshakes, Nodes, Visits int
-	// The tables of a store are opened by its engine, and by the index beside it.
-	EngineTables, LocatedTables int
+	// StoreFiles are those that the store keeps open for reading.
+	StoreFiles int
 }
 
 // Node returns the shares of a process that is a node.
@@ -35,7 +35,7 @@ func nodeShares(files int) Shares {
 	return Shares{
 		PublicPort: min(files/4, 32768), PublisherPort: min(files/4, 32768),
 		Handshakes: min(files/16, 4096), Nodes: files / 8,
-		EngineTables: min(files/16, 1000), LocatedTables: min(files/16, 4096),
+		StoreFiles: min(files/8, 16384),
 	}
 }
 

@@ -2,15 +2,12 @@ package sim_test
 
 import (
 	"fmt"
-	"log/slog"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
-	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -160,30 +157,6 @@ func TestBatchWhoseFsyncFailedIsWrittenAgain(t *testing.T) {
 		t.Error("the batch was replayed, and is not durable")
 	}
 	c.finish()
-}
-
-// TestTornWitnessIsNoDamage tears the store's one unsynced file at every point. To
-// take that for damage would rewrite the whole store after an ordinary power cut.
-func TestTornWitnessIsNoDamage(t *testing.T) {
-	c := scenario(t, checkpointing())
-	p := c.nodes[0]
-	p.Kill()
-	const name = dataDir + "/store/live/SYNCED"
-	witness, err := durable.ReadFile(p.Disk.Files.FS(), name)
-	c.must(err)
-	for length := range witness {
-		fs := p.Disk.Files.Clone().FS()
-		_, err := durable.Rewrite(fs, name, slices.Clone(witness[:length]))
-		c.must(err)
-		var log strings.Builder
-		s, err := store.Open(fs, dataDir+"/store", store.Options{
-			Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes, Log: slog.New(slog.NewTextHandler(&log, nil)),
-		})
-		c.must(err)
-		if c.must(s.Close()); strings.Contains(log.String(), "damaged") {
-			t.Errorf("with %q: %s", witness[:length], &log)
-		}
-	}
 }
 
 func TestCrashLoopCostsOnlyTime(t *testing.T) {

@@ -24,7 +24,7 @@ type Disk struct {
 	// An fsync takes SyncTime and up to SyncJitter more. None ends while Stalled is set.
 	SyncTime, SyncJitter time.Duration
 	Stalled              bool
-	// Full leaves no room for anything but the store, which has the node's reserve.
+	// Full leaves no room for anything.
 	Full bool
 	// FailSync makes the next fsync fail. As on Linux, its bytes stay readable
 	// until the power fails, and no later fsync writes them.
@@ -40,7 +40,7 @@ func (d *Disk) CrashAfter(n int, crash func()) { d.crashIn, d.crash = n, crash }
 
 // Files is a tree of files that knows which of its changes are durable.
 type Files struct {
-	mu   sync.Mutex // Pebble works on goroutines of its own.
+	mu   sync.Mutex
 	root *inode
 }
 

@@ -15,7 +15,7 @@ import (
 func (c *cluster) eachDamage(p *process, check func()) {
 	for _, spoil := range []func(*sim.Files, string){c.flipBit, c.truncate} {
 		for _, part := range map[bool][]string{
-			false: {".sst", ".wal", "MANIFEST", "OPTIONS", "SYNCED"},
+			false: {".table", ".wal", ".rows", ".steps", ".steps"},
 			true:  {"log", "tables/", "roots/", "roots/", "roots/"},
 		}[p.ID.IsSealer()] {
 			c.put(keys(0, keyCount)...)
@@ -59,7 +59,7 @@ func TestScrubFindsRotThatNobodyReads(t *testing.T) {
 	c.put(keys(0, keyCount)...)
 	c.seals(1)
 	for range 20 {
-		c.rot(p, ".sst", c.flipBit)
+		c.rot(p, ".table", c.flipBit)
 	}
 	c.await("the scrub and a repair", func() bool { return p.node().Status().Repairs > 0 })
 	c.finish()

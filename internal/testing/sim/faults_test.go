@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -98,7 +99,7 @@ func (c *cluster) truncate(f *sim.Files, path string) { f.Truncate(path, c.Rand)
 // position, but in which a shard has one wrong record in place of all its own.
 // Only recomputing the commitment can tell (R10).
 func (c *cluster) forge(p *process) {
-	s, err := store.Open(p.Disk.Files.FS(), dataDir+"/store", store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes})
+	s, err := store.Open(p.Disk.Files.FS(), dataDir+"/"+node.StoreDir, store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes})
 	c.must(err)
 	defer func() { c.must(s.Close()) }()
 	p.harmedAt, c.rotten[p.ID] = c.Now(), true
@@ -111,7 +112,7 @@ func (c *cluster) forge(p *process) {
 		lo, hi := v.Range()
 		forged, _, err := s.Apply(s.Empty(shard, lo, hi), v.Seq(), []wire.Write{{Key: append(slices.Clone(lo), 1)}})
 		c.must(errors.Join(err, s.Drop(shard)))
-		c.must(errors.Join(s.Commit([]store.Step{{To: forged, Epoch: c.epoch(), Meta: meta}}), s.Flush()))
+		c.must(s.Commit([]store.Step{{To: forged, Epoch: c.epoch(), Meta: meta}}))
 		return
 	}
 }
@@ -366,7 +367,7 @@ func restoreOldDisk(c *cluster, p *process) func() {
 
 func damageFile(c *cluster, p *process) func() {
 	p = c.harm(p)
-	part := pick(c, []string{"", ".sst", "wal", "log"})
+	part := pick(c, []string{"", ".table", "wal", "log"})
 	if c.Chance(70) {
 		c.rot(p, part, c.flipBit)
 		return pick(c, []func(){nil, p.Kill})

@@ -18,9 +18,8 @@ type job struct {
 
 	boot       *boot
 	work, done func()
-	// storeSynced says that Pebble synced a file for this job, which could not give
-	// way then. syncFailed says that one of its own fsyncs failed.
-	storeSynced, syncFailed bool
+	// syncFailed says that one of its fsyncs failed.
+	syncFailed bool
 }
 
 // Go implements machine.Env.
@@ -32,7 +31,7 @@ func (b *boot) Go(_ machine.Class, work, done func()) {
 	w.After(w.UpTo(b.JobTime), func() {
 		b.loop(func() {
 			j := w.idleJob()
-			j.boot, j.work, j.done, j.storeSynced, j.syncFailed = b, work, done, false, false
+			j.boot, j.work, j.done, j.syncFailed = b, work, done, false
 			b.jobs = append(b.jobs, j)
 			j.resume()
 		})
@@ -58,9 +57,6 @@ func (w *World) idleJob() *job {
 
 func (j *job) finish() {
 	b, w := j.boot, j.boot.world
-	if j.storeSynced {
-		j.awaitSync()
-	}
 	b.jobs = slices.DeleteFunc(b.jobs, func(other *job) bool { return other == j })
 	w.idle = append(w.idle, j)
 	if b.ended.Load() || j.done == nil {

@@ -8,6 +8,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -15,9 +16,6 @@ import (
 )
 
 const (
-	// storeDir is the name of the folder that Pebble works in. It does so under
-	// locks and on its own goroutines, where a job cannot give way.
-	storeDir = "store"
 	// writeTime bounds how long a change other than an fsync takes.
 	writeTime = 200 * time.Microsecond
 	diskBytes = 1 << 40
@@ -29,30 +27,34 @@ type mount struct {
 	boot  *boot
 }
 
-// Lockstep implements engine.Lockstep.
-func (*mount) Lockstep() {}
+// NewLock implements disk.Scheduler.
+func (m *mount) NewLock() sync.Locker { return &jobLock{mount: m} }
+
+// A jobLock is a lock whose waiters give way, so that its holder can run.
+type jobLock struct {
+	mount *mount
+	held  bool
+}
+
+func (l *jobLock) Lock() {
+	// The jobs of a boot that has ended run to their ends one by one, unseen.
+	for l.held && l.mount.live() {
+		l.mount.boot.world.running.sleep(writeTime + l.mount.boot.Disk.SyncTime)
+	}
+	l.held = true
+}
+
+func (l *jobLock) Unlock() { l.held = false }
 
 func (m *mount) live() bool { return m.boot != nil && !m.boot.ended.Load() }
-
-func inStore(name string) bool { return strings.Contains(name+"/", "/"+storeDir+"/") }
-
-// aboveStore reports whether name is the folder around the store, which a salvage
-// syncs under its lock.
-func (m *mount) aboveStore(name string) bool {
-	_, err := m.Stat(path.Join(name, storeDir))
-	return err == nil
-}
 
 // change runs an operation that changes the disk. Other jobs run before it, and
 // the process may die there.
 func (m *mount) change(name string, isSync bool, op func() error) error {
 	if m.live() && m.boot.world.running != nil {
-		switch j := m.boot.world.running; {
-		case inStore(name) || m.aboveStore(name):
-			j.storeSynced = j.storeSynced || isSync
-		case isSync:
+		if j := m.boot.world.running; isSync {
 			j.awaitSync()
-		default:
+		} else {
 			j.sleep(m.boot.world.UpTo(writeTime))
 		}
 	}
@@ -67,7 +69,7 @@ func (m *mount) change(name string, isSync bool, op func() error) error {
 	return op()
 }
 
-func (m *mount) full(name string) bool { return m.live() && m.boot.Disk.Full && !inStore(name) }
+func (m *mount) full() bool { return m.live() && m.boot.Disk.Full }
 
 func failed(op, name string, errno syscall.Errno) error {
 	return &fs.PathError{Op: op, Path: name, Err: errno}
@@ -90,7 +92,7 @@ func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 		dir := m.lookup(path.Dir(name))
 		if dir == nil {
 			return failed("create", name, syscall.ENOENT)
-		} else if m.full(name) {
+		} else if m.full() {
 			return failed("create", name, syscall.ENOSPC)
 		}
 		dir.edit(edit{add: path.Base(name), inode: f.inode})
@@ -121,12 +123,7 @@ func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...
 
 func (m *mount) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
 
-// Remove leaves Pebble's logs, which are empty. It removes them beside its other
-// work, in an order that no seed controls.
 func (m *mount) Remove(name string) error {
-	if inStore(name) && path.Ext(name) == ".log" {
-		return nil
-	}
 	return m.change(name, false, func() error {
 		if m.lookup(name) == nil {
 			return failed("remove", name, syscall.ENOENT)
@@ -193,8 +190,8 @@ func (m *mount) Stat(name string) (vfs.FileInfo, error) {
 	return f.Stat()
 }
 
-func (m *mount) GetDiskUsage(name string) (vfs.DiskUsage, error) {
-	if m.full(name) {
+func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if m.full() {
 		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
@@ -245,7 +242,7 @@ func (f *file) Read(p []byte) (int, error) {
 // WriteAt writes half of what it is given if the disk is full.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	err := f.mount.change(f.name, false, func() (err error) {
-		if f.mount.full(f.name) && int(offset)+len(p) > len(f.inode.data) {
+		if f.mount.full() && int(offset)+len(p) > len(f.inode.data) {
 			p, err = p[:len(p)/2], failed("write", f.name, syscall.ENOSPC)
 		}
 		f.inode.write(int(offset), p)
@@ -269,11 +266,7 @@ func (f *file) Sync() error {
 		}
 		b.world.Tell("%v fails to sync %s", b.ID, f.name)
 		b.Disk.FailSync, f.inode.writes = false, nil
-		if inStore(f.name) || f.inode.names[storeDir] != nil {
-			// Pebble reports this at a moment that no seed controls.
-			b.storeSyncFailed = true
-			b.exit(ErrSync)
-		} else if j := b.world.running; j != nil {
+		if j := b.world.running; j != nil {
 			j.syncFailed = true
 		}
 		return ErrSync

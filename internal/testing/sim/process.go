@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -70,7 +69,7 @@ func (p *Process) Start() {
 	w.Tell("%v starts", p.ID)
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], w.Rand.Uint64())
-	b := &boot{Process: p, started: w.now, drift: p.DriftPercent, rand: rand.NewChaCha8(seed), failed: make(chan struct{})}
+	b := &boot{Process: p, started: w.now, drift: p.DriftPercent, rand: rand.NewChaCha8(seed)}
 	b.log = slog.New(slog.DiscardHandler)
 	if w.Story != nil {
 		b.log = slog.New(slog.NewTextHandler(storyWriter{p}, &slog.HandlerOptions{Level: slog.LevelDebug}))
@@ -139,11 +138,6 @@ type boot struct {
 
 	ended atomic.Bool
 	cause error
-	// storeSyncFailed says that the boot was ended with an fsync of Pebble's, and
-	// that it must yet call Fail, which closes failed.
-	storeSyncFailed bool
-	failed          chan struct{}
-	failOnce        sync.Once
 }
 
 // loop runs f now, or after a pause, or never if the boot has ended.
@@ -183,9 +177,6 @@ func (b *boot) end(cause error) {
 	b.world.corpses = append(b.world.corpses, b)
 }
 
-// failPatience is how much real time Pebble's goroutines get to report an error.
-const failPatience = 30 * time.Second
-
 // bury finishes the jobs of the boots that have ended, and closes their machines.
 func (w *World) bury() {
 	for len(w.corpses) > 0 {
@@ -193,13 +184,6 @@ func (w *World) bury() {
 		w.corpses = w.corpses[1:]
 		for len(b.jobs) > 0 {
 			b.jobs[0].resume()
-		}
-		if b.storeSyncFailed && b.machine != nil {
-			select {
-			case <-b.failed:
-			case <-time.After(failPatience):
-				w.Failf("%v went on after a failed fsync of its store (R13)", b.ID)
-			}
 		}
 		if c, ok := b.machine.(io.Closer); ok {
 			_ = c.Close() // Nobody will read that copy of the disk.
@@ -243,7 +227,6 @@ func (b *boot) Fail(err error) {
 	if !b.ended.Load() {
 		b.exit(err)
 	}
-	b.failOnce.Do(func() { close(b.failed) })
 }
 
 func (b *boot) exit(err error) {

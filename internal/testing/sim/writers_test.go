@@ -157,10 +157,13 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 // harmed on purpose, or if later cuts may have replaced it there.
 func (c *cluster) checkDurable(w *write) {
 	replaced := shardOf(c.current, w.Key).CutEpoch > w.fate.Epoch
+	// The WAL has the write with its nonce. The store has its fingerprint, in the step that follows its rows.
+	stored := w.Fingerprint()
 	var holders []wire.Peer
 	for _, p := range c.nodes {
 		_, attested := w.sealedBy.attested[p.ID]
-		if attested && (replaced || p.harmedAt >= w.bornAt || c.rots(p.ID)) || c.holdsDurably(p.ID, w.ID.Nonce[:tagBytes]) {
+		if attested && (replaced || p.harmedAt >= w.bornAt || c.rots(p.ID)) ||
+			c.holdsDurably(p.ID, w.ID.Nonce[:tagBytes]) || c.holdsDurably(p.ID, stored[:tagBytes]) {
 			holders = append(holders, p.ID)
 		}
 	}

@@ -1,16 +1,16 @@
-package store
+package rows
 
 import (
 	"runtime"
 	"unsafe"
 )
 
-// touch brings the start of data into the processor's cache, all lines at once.
+// Touch brings the start of data into the processor's cache, all lines at once.
 // A walk or a search of cold data would wait for each line in turn, because each
 // says which one is next. It uses nothing that it reads.
 //
 //go:norace
-func touch[T byte | uint32](data []T) {
+func Touch[T byte | uint32](data []T) {
 	const lineBytes, mostLines = 64, 256
 	var sum T
 	perLine := lineBytes / int(unsafe.Sizeof(sum))

@@ -1,0 +1,178 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"os"
+	"sync"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// blockBytes is an alignment that suits every disk.
+	blockBytes = 4096
+	// Reads at most gapBytes apart become one, of at most spanBytes. A request costs
+	// about as much as moving that gap.
+	gapBytes  = 12 << 10
+	spanBytes = 1 << 20
+	// queueDepth is how many requests one batch has with the device at once.
+	queueDepth = 64
+	// A released batch keeps its memory up to keptBytes.
+	keptBytes = 16 << 20
+)
+
+// A Batch gathers reads and issues them together, which costs a fifth of the CPU
+// time that they would take one by one. It is for one goroutine.
+type Batch struct {
+	reads []read
+	spans []span
+	done  int // spans that have been run
+	arena []byte
+	taken int // of arena
+}
+
+// A Ticket names one read of a Batch.
+type Ticket int32
+
+type read struct {
+	at     int64
+	length int
+	span   int
+}
+
+// A span is one request to the device.
+type span struct {
+	file     *File
+	from, to int64
+	data     []byte // what came, starting at from
+	err      error
+}
+
+var batches = sync.Pool{New: func() any { return new(Batch) }}
+
+// NewBatch returns an empty Batch.
+func NewBatch() *Batch { return batches.Get().(*Batch) }
+
+// Reset empties b. What Bytes returned is no longer valid.
+func (b *Batch) Reset() {
+	clear(b.spans)
+	b.reads, b.spans, b.done, b.taken = b.reads[:0], b.spans[:0], 0, 0
+}
+
+// Release lets b be reused.
+func (b *Batch) Release() {
+	if b.Reset(); len(b.arena) <= keptBytes {
+		batches.Put(b)
+	}
+}
+
+// Add asks for length bytes of f. Reads of one file are best added in ascending order.
+func (b *Batch) Add(f *File, at int64, length int) Ticket {
+	end := at + int64(length)
+	if n := len(b.spans) - 1; n >= b.done && b.spans[n].file == f &&
+		b.spans[n].from <= at && at <= b.spans[n].to+gapBytes && end-b.spans[n].from <= spanBytes {
+		b.spans[n].to = max(b.spans[n].to, end)
+	} else {
+		b.spans = append(b.spans, span{file: f, from: at, to: end})
+	}
+	b.reads = append(b.reads, read{at, length, len(b.spans) - 1})
+	return Ticket(len(b.reads) - 1)
+}
+
+// Bytes returns the result of a read after Run, or nil if the disk has lost any of it.
+func (b *Batch) Bytes(t Ticket) []byte {
+	r := &b.reads[t]
+	s := &b.spans[r.span]
+	from := int(r.at - s.from)
+	if from+r.length > len(s.data) {
+		return nil
+	}
+	return s.data[from : from+r.length : from+r.length]
+}
+
+// Run does the reads that were added since the last Run. Bytes that are missing or
+// unreadable are no error: the error is one that may pass, such as a lack of descriptors.
+func (b *Batch) Run() error {
+	first := b.done
+	if err := b.runAll(); err != nil {
+		return err
+	}
+	// One bad sector must not cost the reads that only shared its request.
+	for t := len(b.reads) - 1; t >= 0 && b.reads[t].span >= first; t-- {
+		if r := &b.reads[t]; b.spans[r.span].err != nil {
+			b.spans = append(b.spans, span{file: b.spans[r.span].file, from: r.at, to: r.at + int64(r.length)})
+			r.span = len(b.spans) - 1
+		}
+	}
+	return b.runAll()
+}
+
+func (b *Batch) runAll() error {
+	for b.done < len(b.spans) {
+		group := b.spans[b.done:min(b.done+queueDepth, len(b.spans))]
+		b.done += len(group)
+		b.run(group)
+		for i := range group {
+			if err := group[i].err; err != nil && !durable.IsUnreadable(err) && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *Batch) run(group []span) {
+	var held [queueDepth]*File
+	var queue [queueDepth]*span
+	holding, queued := held[:0], queue[:0]
+	for i := range group {
+		s := &group[i]
+		f := s.file
+		if len(holding) == 0 || holding[len(holding)-1] != f {
+			if s.err = f.dir.acquire(f); s.err != nil {
+				continue
+			}
+			holding = append(holding, f)
+		}
+		align := f.direct.alignment()
+		s.from -= s.from % int64(align)
+		s.data = b.room(roundUp(int(s.to-s.from), align), align)
+		f.dir.Reads.Add(1)
+		f.dir.ReadBytes.Add(uint64(len(s.data)))
+		if f.direct.on() {
+			queued = append(queued, s)
+		} else {
+			s.finish(f.handle.ReadAt(s.data, s.from))
+		}
+	}
+	readDirect(queued)
+	for _, f := range holding {
+		f.dir.release(f)
+	}
+}
+
+func (s *span) finish(n int, err error) {
+	if s.data = s.data[:max(n, 0)]; !errors.Is(err, io.EOF) {
+		s.err = err
+	}
+}
+
+// room returns length bytes that stay b's until its Reset.
+func (b *Batch) room(length, align int) []byte {
+	if b.taken = roundUp(b.taken, align); b.taken+length > len(b.arena) {
+		b.arena, b.taken = aligned(max(length, len(b.arena)*3/2, 64<<10)), 0
+	}
+	b.taken += length
+	return b.arena[b.taken-length : b.taken]
+}
+
+func roundUp(n, to int) int { return (n + to - 1) / to * to }
+
+// aligned returns memory that starts on a block. The collector never moves it.
+func aligned(length int) []byte {
+	b := make([]byte, length+blockBytes)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % blockBytes)
+	return b[skip : skip+length]
+}

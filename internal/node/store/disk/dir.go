@@ -1,0 +1,296 @@
+// Package disk is the store's view of a folder: files that are written once, from
+// start to end, and read in batches.
+//
+// On Linux both go around the kernel's file cache, so that the store's own caches
+// are all the memory that it uses. Elsewhere, on file systems without direct I/O
+// and in the simulation, a plain twin does the same through the vfs.FS.
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// ErrFull means that a write found no room. It may be repeated later.
+var ErrFull = errors.New("the disk is full")
+
+// Options configure a Dir.
+type Options struct {
+	// Label starts every file, in a frame. It names the format and the registry, and
+	// later formats must keep that frame, so that this program refuses their files.
+	Label []byte
+	// Suffixes end the names of the files that are the store's.
+	Suffixes []string
+	// MaxOpen bounds the files that stay open between reads.
+	MaxOpen int
+	// Failed is called once, when a write or sync fails for any reason but lack of
+	// room (R13). Every later one returns that error.
+	Failed func(error)
+}
+
+// A Dir is a folder of files. It is safe for concurrent use.
+type Dir struct {
+	fs      vfs.FS
+	path    string
+	options Options
+	label   []byte // framed
+	failure atomic.Pointer[error]
+
+	// Reads counts requests to the device, and the others what they and the writes moved.
+	Reads, ReadBytes, WrittenBytes atomic.Uint64
+	// Bytes is the size of all the files.
+	Bytes atomic.Int64
+
+	mu    sync.Mutex
+	found []*File // by Open
+	open  []*File
+	hand  int
+	// A file that is retired waits in retired[era] until the visits that began in
+	// that era, and in the one before, have ended.
+	era     int
+	visits  [2]int
+	retired [2][]*File
+}
+
+// A File is one file of a Dir.
+type File struct {
+	dir  *Dir
+	name string
+	size atomic.Int64
+	gone atomic.Bool
+
+	// The rest is guarded by dir.mu.
+	handle vfs.File // nil while it is closed
+	direct direct
+	users  int
+	used   bool
+}
+
+// Name returns the file's name within its folder.
+func (f *File) Name() string { return f.name }
+
+// Size returns how many bytes have reached the file.
+func (f *File) Size() int64 { return f.size.Load() }
+
+// Gone reports whether Sweep has deleted the file.
+func (f *File) Gone() bool { return f.gone.Load() }
+
+func (f *File) path() string { return f.dir.fs.PathJoin(f.dir.path, f.name) }
+
+// Open opens or creates a folder. It changes no file, and refuses the folder if
+// any has an intact label other than its own, which would otherwise pass for damage.
+func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
+	d := &Dir{fs: fs, path: path, options: options}
+	d.label = frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(options.Label) }))
+	if err := durable.MakeDir(fs, path); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(path)
+	if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		bare := strings.TrimSuffix(name, durable.TempSuffix)
+		if !slices.ContainsFunc(options.Suffixes, func(suffix string) bool { return strings.HasSuffix(bare, suffix) }) {
+			continue
+		}
+		f := &File{dir: d, name: name}
+		if err := f.inspect(); err != nil {
+			return nil, errors.Join(fmt.Errorf("%s: %w", f.path(), err), d.Close())
+		}
+		if bare == name {
+			d.found = append(d.found, f)
+		} else {
+			d.Retire(f)
+		}
+	}
+	// The process that named these files may have died before it synced the folder.
+	return d, durable.SyncDir(fs, path)
+}
+
+func (f *File) inspect() error {
+	const mostLabelBytes = 512
+	info, err := f.dir.fs.Stat(f.path())
+	if err != nil {
+		return err
+	}
+	f.grew(info.Size())
+	b := NewBatch()
+	defer b.Release()
+	start := b.Add(f, 0, int(min(info.Size(), mostLabelBytes)))
+	if err := b.Run(); err != nil {
+		return err
+	}
+	if label, _, err := frame.Cut(b.Bytes(start)); err == nil && !bytes.Equal(label, f.dir.options.Label) {
+		return fmt.Errorf("it was written by a later release, or for another registry: %w", codec.ErrVersion)
+	}
+	return nil
+}
+
+func (f *File) grew(bytes int64) {
+	f.size.Add(bytes)
+	f.dir.Bytes.Add(bytes)
+}
+
+// Found returns the files with a suffix that were there at Open, by name. Each
+// suffix can be asked for once.
+func (d *Dir) Found(suffix string) (files []*File) {
+	d.found = slices.DeleteFunc(d.found, func(f *File) bool {
+		wanted := strings.HasSuffix(f.name, suffix)
+		if wanted {
+			files = append(files, f)
+		}
+		return wanted
+	})
+	return files
+}
+
+// Start returns the offset at which a file's content follows its label.
+func (d *Dir) Start() int64 { return int64(len(d.label)) }
+
+// FreeBytes returns the room that is left on the disk. A file system that cannot
+// say has room until a write finds otherwise.
+func (d *Dir) FreeBytes() int64 {
+	const ample = 1 << 60
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil {
+		return ample
+	}
+	return int64(min(usage.AvailBytes, ample))
+}
+
+// A Scheduler is a vfs.FS whose callers take turns, as in the simulation, and so
+// must not block on a lock that is held across a write.
+type Scheduler interface{ NewLock() sync.Locker }
+
+// NewLock returns a lock that may be held while writing.
+func (d *Dir) NewLock() sync.Locker {
+	if s, ok := d.fs.(Scheduler); ok {
+		return s.NewLock()
+	}
+	return new(sync.Mutex)
+}
+
+// A Visit keeps every file that is not yet retired readable until it ends.
+type Visit int
+
+// Visit begins a Visit. Readers do so before they look up which files they need.
+func (d *Dir) Visit() Visit {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.visits[d.era]++
+	return Visit(d.era)
+}
+
+// Leave ends a Visit.
+func (d *Dir) Leave(v Visit) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.visits[v]--
+}
+
+// Retire gives a file to Sweep. No later Visit may read it.
+func (d *Dir) Retire(f *File) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.retired[d.era] = append(d.retired[d.era], f)
+}
+
+// Sweep deletes the retired files that no Visit can still read. The deletions are
+// not synced, so a crash may bring any of them back.
+func (d *Dir) Sweep() (err error) {
+	var doomed []*File
+	var handles []vfs.File
+	d.mu.Lock()
+	for range 2 {
+		if before := 1 - d.era; d.visits[before] == 0 {
+			doomed, d.retired[before], d.era = append(doomed, d.retired[before]...), nil, before
+		}
+	}
+	for _, f := range doomed {
+		if f.handle != nil {
+			handles = append(handles, d.shut(slices.Index(d.open, f)))
+		}
+	}
+	d.mu.Unlock()
+	for _, h := range handles {
+		err = errors.Join(err, h.Close())
+	}
+	for _, f := range doomed {
+		if failure := d.fs.Remove(f.path()); failure != nil && !errors.Is(failure, os.ErrNotExist) {
+			err = errors.Join(err, failure)
+			d.Retire(f)
+		} else {
+			f.grew(-f.Size())
+			f.gone.Store(true)
+		}
+	}
+	return err
+}
+
+// acquire opens f if need be, and keeps it open until release.
+func (d *Dir) acquire(f *File) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if f.handle == nil {
+		d.closeIdle()
+		handle, err := d.fs.Open(f.path())
+		if err != nil {
+			return err
+		}
+		f.handle, f.direct, d.open = handle, goDirect(handle), append(d.open, f)
+	}
+	f.users++
+	f.used = true
+	return nil
+}
+
+func (d *Dir) release(f *File) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f.users--
+}
+
+// closeIdle makes room for one more open file, by the clock rule.
+func (d *Dir) closeIdle() {
+	for turns := 2 * len(d.open); turns > 0 && len(d.open) >= max(1, d.options.MaxOpen); turns-- {
+		d.hand = (d.hand + 1) % len(d.open)
+		if f := d.open[d.hand]; f.used || f.users > 0 {
+			f.used = false
+		} else {
+			_ = d.shut(d.hand).Close() // It was only read.
+		}
+	}
+}
+
+// shut takes the i'th open file's handle from it. The caller holds mu.
+func (d *Dir) shut(i int) vfs.File {
+	f, last := d.open[i], len(d.open)-1
+	d.open[i], d.open[last] = d.open[last], nil
+	handle := f.handle
+	d.open, f.handle = d.open[:last], nil
+	return handle
+}
+
+// Close closes the files that are open for reading.
+func (d *Dir) Close() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for len(d.open) > 0 {
+		err = errors.Join(err, d.shut(0).Close())
+	}
+	return err
+}

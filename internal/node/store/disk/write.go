@@ -1,0 +1,174 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// writeBytes is how much is gathered for one write call.
+	writeBytes = 1 << 20
+	// PaddingBytes bounds the zeros that a Sync adds.
+	PaddingBytes = blockBytes
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new(aligned(writeBytes)) }}
+
+// A Writer appends to a new file. After an error it writes nothing more, and Sync
+// returns the error.
+type Writer struct {
+	File   *File
+	handle vfs.File
+	direct direct
+	buf    *[]byte // nil between a Sync and the next Write
+	filled int
+	named  bool // the folder has been synced since the file got its name
+	err    error
+}
+
+// Create starts a file with the folder's label. A name that ends in
+// durable.TempSuffix is for a file that counts only once it is published.
+func (d *Dir) Create(name string) (*Writer, error) {
+	if failure := d.failure.Load(); failure != nil {
+		return nil, *failure
+	}
+	w := &Writer{File: &File{dir: d, name: name}}
+	var err error
+	if w.handle, err = d.fs.Create(w.File.path(), vfs.WriteCategoryUnspecified); err != nil {
+		return nil, d.writeFailed(err)
+	}
+	w.direct = goDirect(w.handle)
+	w.Write(d.label)
+	return w, nil
+}
+
+func (d *Dir) writeFailed(err error) error {
+	if durable.IsFull(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return d.fail(err)
+}
+
+// fail ends all writing. After a failed sync the disk's content is unknown, and a
+// second sync could report success without having written anything (R13).
+func (d *Dir) fail(err error) error {
+	if d.failure.CompareAndSwap(nil, &err) {
+		d.options.Failed(err)
+	}
+	return err
+}
+
+// Offset returns where the next Write will go.
+func (w *Writer) Offset() int64 { return w.File.Size() + int64(w.filled) }
+
+// Write appends p.
+func (w *Writer) Write(p []byte) {
+	if w.buf == nil {
+		w.buf = writeBuffers.Get().(*[]byte)
+	}
+	for w.filled+len(p) >= writeBytes {
+		p = p[copy((*w.buf)[w.filled:], p):]
+		w.filled = writeBytes
+		w.flush()
+	}
+	w.filled += copy((*w.buf)[w.filled:], p)
+}
+
+func (w *Writer) flush() {
+	d, data := w.File.dir, (*w.buf)[:w.filled]
+	if failure := d.failure.Load(); failure != nil {
+		w.err = *failure
+	}
+	if w.filled = 0; w.err != nil || len(data) == 0 {
+		return
+	}
+	n, err := w.handle.Write(data)
+	w.File.grew(int64(n))
+	d.WrittenBytes.Add(uint64(n))
+	if err != nil {
+		w.err = d.writeFailed(err)
+	}
+}
+
+// drain writes what has gathered. Direct I/O takes whole blocks, so zeros may follow it.
+func (w *Writer) drain() {
+	if w.buf == nil {
+		return
+	}
+	if w.direct.on() {
+		end := roundUp(w.filled, blockBytes)
+		clear((*w.buf)[w.filled:end])
+		w.filled = end
+	}
+	w.flush()
+	writeBuffers.Put(w.buf)
+	w.buf = nil
+}
+
+func (w *Writer) syncData() error {
+	if w.drain(); w.err == nil {
+		if err := w.handle.SyncData(); err != nil {
+			w.err = w.File.dir.fail(fmt.Errorf("fsync %s: %w", w.File.path(), err))
+		}
+	}
+	return w.err
+}
+
+// Sync makes all that was written durable, with the file's name. It may leave
+// zeros before the next Write.
+func (w *Writer) Sync() error {
+	if w.syncData() == nil && !w.named {
+		w.syncName()
+	}
+	return w.err
+}
+
+func (w *Writer) syncName() {
+	d := w.File.dir
+	if err := durable.SyncDir(d.fs, d.path); err != nil {
+		w.err = d.fail(fmt.Errorf("fsync %s: %w", d.path, err))
+	}
+	w.named = true
+}
+
+// Publish gives a temporary file its name, durably, and closes it. A crash leaves
+// either the whole file under that name or none.
+func (w *Writer) Publish(name string) error {
+	f := w.File
+	if w.syncData() == nil {
+		if err := f.dir.fs.Rename(f.path(), f.dir.fs.PathJoin(f.dir.path, name)); err != nil {
+			w.err = f.dir.writeFailed(err)
+		} else {
+			f.name = name
+			w.syncName()
+		}
+	}
+	return errors.Join(w.err, w.Close())
+}
+
+// Close ends the writing. What was not synced may be lost.
+func (w *Writer) Close() error { return w.handle.Close() }
+
+// Rewrite writes the end of a file again in place, from an offset on, and syncs
+// it. A process may have died with those bytes in the kernel's cache only. If their
+// sync had failed, the kernel takes them for clean, and no later sync writes them.
+func (f *File) Rewrite(from int64) error {
+	handle, err := f.dir.fs.OpenReadWrite(f.path(), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	buf := make([]byte, min(writeBytes, f.Size()-from))
+	for ; from < f.Size() && err == nil; from += writeBytes {
+		n, _ := handle.ReadAt(buf, from) // What cannot be read was not relied on.
+		_, err = handle.WriteAt(buf[:n], from)
+	}
+	if err == nil {
+		err = handle.SyncData()
+	}
+	return errors.Join(err, handle.Close())
+}

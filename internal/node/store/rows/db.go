@@ -1,0 +1,260 @@
+// Package rows keeps every key's recent records on disk, so that a shard can be read
+// as it was after any batch that is still needed.
+//
+// A new row goes, with its value, to a log that all shards share. Memory keeps the
+// row without the value as pending, until a fold merges it into the immutable table
+// for its range of keys. Tables keep replaced rows for as long as a needed version
+// can see them, so old and new versions are read alike: one block, merged with the
+// pending rows of its range.
+//
+// No file lists the others. Open reads every table's index, and then the log.
+//
+// The package checks checksums, but not digests. What it cannot read it leaves out,
+// so its user must compare each page that it puts together with that page's digest.
+package rows
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// Options configure a DB.
+type Options struct {
+	// MemoryBytes bounds the pending rows, and sets the sizes of files and buffers.
+	MemoryBytes int64
+	// Dropped reports whether what Open finds of a Set is left over from a Drop.
+	Dropped func(SetID) bool
+	// Needs says what a fold must keep of a Set.
+	Needs func(SetID) Needs
+	// Lost is told when a fold has met a block that cannot be read.
+	Lost func(SetID)
+	Log  *slog.Logger
+}
+
+// A DB is safe for concurrent use, except that one Set's rows are put by one call at a time.
+type DB struct {
+	dir     *disk.Dir
+	log     *seglog.Log
+	options Options
+	// tableBytes is the size above which a fold makes several tables.
+	tableBytes int64
+	body       []byte // guarded by the log's lock
+
+	lastTable atomic.Uint64
+	// The pending rows' memory and their bytes in the log; the tables' bytes on disk and in memory.
+	pendingMemoryBytes, pendingLogBytes, tablesBytes, indexBytes atomic.Int64
+	memoryLimitBytes                                             atomic.Int64
+	// foldDue says that some part may be due, and trimDue that some segment may be free.
+	foldDue, trimDue atomic.Bool
+	// expired is the first segment of the log that has rows from inside the proof window.
+	expired atomic.Uint32
+	folds   atomic.Uint64
+
+	mu   sync.Mutex
+	sets []*Set // replaced, never changed in place
+	// marks say how far the log had come at some epochs, in ascending order.
+	marks []epochMark
+}
+
+type epochMark struct {
+	epoch uint64
+	at    seglog.Position
+}
+
+const (
+	// A table's size is one part in tableShare of the memory, within these limits. A
+	// fold holds one in memory, and reads the log once for each batch that touched it.
+	tableShare    = 24
+	minTableBytes = 1 << 10
+	maxTableBytes = 8 << 20
+	// A segment of the log is as large as segmentTables.
+	segmentTables = 4
+	// A record of the log is a SetID, the size of the records that its rows replace, and Rows.
+	recordRowsAt = 16
+)
+
+// SegmentBytes returns the size of a log's files that suits a memory budget.
+func SegmentBytes(memoryBytes int64) int64 { return segmentTables * tableBytesFor(memoryBytes) }
+
+func tableBytesFor(memoryBytes int64) int64 {
+	return min(max(memoryBytes/tableShare, minTableBytes), maxTableBytes)
+}
+
+// Open reads the tables and the log in dir. It needs no room on the disk.
+func Open(dir *disk.Dir, options Options) (*DB, error) {
+	db := &DB{
+		dir: dir, options: options, tableBytes: tableBytesFor(options.MemoryBytes),
+		log: seglog.New(dir, LogSuffix, SegmentBytes(options.MemoryBytes)),
+	}
+	db.memoryLimitBytes.Store(options.MemoryBytes)
+	db.trimDue.Store(true)
+	byID := map[SetID]*Set{}
+	setOf := func(id SetID) *Set {
+		if byID[id] == nil && !options.Dropped(id) {
+			byID[id] = db.NewSet(id)
+		}
+		return byID[id]
+	}
+	for _, f := range slices.Backward(dir.Found(TableSuffix)) {
+		t, err := readTable(dir, f)
+		if err != nil {
+			return nil, err
+		}
+		if t == nil {
+			options.Log.Warn("a table is damaged, and its pages will be fetched again", "file", f.Name())
+			dir.Retire(f)
+			continue
+		}
+		db.lastTable.Store(max(db.lastTable.Load(), t.number))
+		db.log.Pass(t.folded)
+		if s := setOf(t.set); s != nil {
+			s.cover(t)
+		}
+		if t.users == 0 {
+			dir.Retire(f)
+		}
+	}
+	err := db.log.Replay(func(at seglog.Position, body []byte) {
+		if len(body) < recordRowsAt {
+			return
+		}
+		if s := setOf(SetID(binary.LittleEndian.Uint64(body))); s != nil {
+			s.takeRecord(at, body)
+		}
+	})
+	return db, err
+}
+
+func (s *Set) takeRecord(at seglog.Position, body []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.take(body[recordRowsAt:], at+seglog.Position(len(body)), int64(binary.LittleEndian.Uint64(body[8:])))
+}
+
+// NewSet returns an empty Set.
+func (db *DB) NewSet(id SetID) *Set {
+	s := &Set{ID: id, db: db, parts: []*part{{}}}
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	db.sets = append(db.sets, s)
+	return s
+}
+
+// Sets returns all the Sets. The caller must not change the list.
+func (db *DB) Sets() []*Set {
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	return db.sets
+}
+
+// A Run is some changes to one Set, and the size of the records that they replace.
+type Run struct {
+	Set          *Set
+	Changes      []Change
+	GarbageBytes int64
+}
+
+// Put stores changes durably. A row that repeats the key and seq of another takes its
+// place. After an error no reader sees any of them, but a restart may.
+func (db *DB) Put(runs []Run) error {
+	var sizeBytes int64
+	for _, run := range runs {
+		for i := range run.Changes {
+			sizeBytes += int64(KeyAt + len(run.Changes[i].Key) + len(run.Changes[i].Value))
+		}
+	}
+	if sizeBytes == 0 {
+		return nil
+	}
+	// An append that ran out of room would take with it the room that folds need to make more.
+	if db.dir.FreeBytes() < sizeBytes+db.FoldRoomBytes() {
+		return disk.ErrFull
+	}
+	db.log.Lock()
+	defer db.log.Unlock()
+	type record struct {
+		at  seglog.Position
+		end int
+	}
+	records, bodies := make([]record, len(runs)), db.body[:0]
+	err := db.log.Append(func() {
+		for k, run := range runs {
+			start, valueBytes := len(bodies), int64(0)
+			bodies = binary.LittleEndian.AppendUint64(bodies, uint64(run.Set.ID))
+			bodies = binary.LittleEndian.AppendUint64(bodies, uint64(run.GarbageBytes))
+			for i := range run.Changes {
+				bodies, valueBytes = run.Changes[i].AppendRow(bodies), valueBytes+int64(len(run.Changes[i].Value))
+			}
+			records[k] = record{db.log.Put(bodies[start:], valueBytes), len(bodies)}
+			for i := range run.Changes {
+				db.log.Tail(run.Changes[i].Value)
+			}
+		}
+	})
+	if int64(cap(bodies)) <= 2*db.tableBytes {
+		db.body = bodies
+	}
+	if err != nil {
+		db.trimDue.Store(true)
+		return err
+	}
+	// The log's lock is still held, so no trim can miss these rows.
+	start := 0
+	for k, r := range records {
+		runs[k].Set.takeRecord(r.at, bodies[start:r.end])
+		start = r.end
+	}
+	return nil
+}
+
+// Age says that the log has everything up to an epoch, and where the proof window starts.
+func (db *DB) Age(epoch, oldestEpoch uint64) {
+	last := db.log.Last()
+	db.mu.Lock()
+	defer db.mu.Unlock()
+	if n := len(db.marks); n == 0 || db.marks[n-1].epoch < epoch {
+		db.marks = append(db.marks, epochMark{epoch, last})
+	}
+	n, _ := slices.BinarySearchFunc(db.marks, oldestEpoch, func(m epochMark, epoch uint64) int { return cmp.Compare(m.epoch, epoch+1) })
+	if n > 0 {
+		db.expired.Store(db.marks[n-1].at.Segment() + 1)
+		db.marks = slices.Delete(db.marks, 0, n)
+	}
+}
+
+// Limit changes the bound on the pending rows' memory, up to that of the Options.
+func (db *DB) Limit(memoryBytes int64) {
+	db.memoryLimitBytes.Store(min(memoryBytes, db.options.MemoryBytes))
+}
+
+// MemoryBytes returns what the pending rows take, and what the tables' indexes do.
+func (db *DB) MemoryBytes() (pending, indexes int64) {
+	return db.pendingMemoryBytes.Load(), db.indexBytes.Load()
+}
+
+// Stats describes a DB's files.
+type Stats struct {
+	TableBytes, LogBytes int64
+	// PendingBytes is the part of the log that is not folded yet.
+	PendingBytes int64
+	Folds        uint64
+}
+
+// Stats returns current figures.
+func (db *DB) Stats() Stats {
+	_, logBytes := db.log.Oldest()
+	return Stats{db.tablesBytes.Load(), logBytes, db.pendingLogBytes.Load(), db.folds.Load()}
+}
+
+// Close ends the log. Nothing needs saving.
+func (db *DB) Close() { db.log.Roll() }
+
+var errDropped = errors.New("the shard has been dropped")

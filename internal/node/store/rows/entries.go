@@ -1,0 +1,144 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+)
+
+// Entries are a page's records in key order, as both memory and tables hold them.
+// Each is a Row and then its leaf: the hash of its cell, or else zeros.
+//
+// The methods from Row to Rest concern the first entry.
+type Entries []byte
+
+// EntryBytes is the length of an entry without its key.
+const EntryBytes = KeyAt + page.HashBytes
+
+// Row returns the record.
+func (e Entries) Row() Row { return Row(e) }
+
+// Size returns the length of the entry.
+func (e Entries) Size() int { return Row(e).Size() + page.HashBytes }
+
+// Key returns the record's key.
+func (e Entries) Key() []byte { return Row(e).Key() }
+
+// Leaf returns the hash of the record's cell.
+func (e Entries) Leaf() *page.Hash { return (*page.Hash)(e[Row(e).Size():]) }
+
+// HasLeaf may rarely be false of a true leaf, which is then computed again.
+func (e Entries) HasLeaf() bool { return binary.LittleEndian.Uint64(e[Row(e).Size():]) != 0 }
+
+// DropLeaf must be called when either fence of the cell moves. e may be empty.
+func (e Entries) DropLeaf() {
+	if len(e) > 0 {
+		binary.LittleEndian.PutUint64(e[Row(e).Size():], 0)
+	}
+}
+
+// RecordBytes returns the length of the key and the value.
+func (e Entries) RecordBytes() int64 { return int64(len(e.Key()) + Row(e).ValueBytes()) }
+
+// Rest returns the entries after the first.
+func (e Entries) Rest() Entries { return e[e.Size():] }
+
+// DropLeaves has every cell hashed again.
+func (e Entries) DropLeaves() {
+	for ; len(e) > 0; e = e.Rest() {
+		e.DropLeaf()
+	}
+}
+
+// Totals counts the records, and the bytes of their keys and values.
+func (e Entries) Totals() (records, bytes int64) {
+	for ; len(e) > 0; e = e.Rest() {
+		records++
+		bytes += e.RecordBytes()
+	}
+	return records, bytes
+}
+
+// Add appends a record without a leaf.
+func (e Entries) Add(r Row) Entries { return withoutLeaf(append(e, r[:r.Size()]...)) }
+
+// AddChange appends the record that c gives its key, without a leaf.
+func (e Entries) AddChange(c *Change) Entries { return withoutLeaf(c.AppendRow(e)) }
+
+func withoutLeaf(e Entries) Entries {
+	e = slices.Grow(e, page.HashBytes)[:len(e)+page.HashBytes]
+	*(*page.Hash)(e[len(e)-page.HashBytes:]) = page.Hash{}
+	return e
+}
+
+// A Cursor moves through entries in key order.
+type Cursor struct {
+	// From starts at the cursor, and Previous one entry before, unless that is the start.
+	Previous, From Entries
+}
+
+// Seek moves on to key or the first key after it, and reports whether key is there.
+func (c *Cursor) Seek(key []byte) bool {
+	prefix, previous, from := prefixOf(key), c.Previous, c.From
+	found := false
+	for ; len(from) > 0; previous, from = from, from.Rest() {
+		if other := from.Key(); prefixOf(other) >= prefix {
+			if order := bytes.Compare(other, key); order >= 0 {
+				found = order == 0
+				break
+			}
+		}
+	}
+	c.Previous, c.From = previous, from
+	return found
+}
+
+// AddChanged appends old after changes, which are in key order. It drops, in old
+// too, the leaves that the changes make wrong.
+func (e Entries) AddChanged(old Entries, changes []Change) Entries {
+	last := -1 // where the last entry of e starts
+	for i := range changes {
+		c, at := &changes[i], Cursor{From: old}
+		found := at.Seek(c.Key)
+		if at.Previous != nil {
+			last = len(e) + len(old) - len(at.Previous)
+		}
+		if e, old = append(e, old[:len(old)-len(at.From)]...), at.From; found {
+			old = old.Rest()
+		}
+		if !found || c.Deleted {
+			if old.DropLeaf(); last >= 0 {
+				e[last:].DropLeaf()
+			}
+		}
+		if !c.Deleted {
+			last, e = len(e), e.AddChange(c)
+		}
+	}
+	return append(e, old...)
+}
+
+// Locate returns the index of the cell that holds key, and a cursor at that cell.
+func (e Entries) Locate(key []byte) (i int, at Cursor) {
+	for at.From = e; len(at.From) > 0; i++ {
+		next := at.From.Rest()
+		if len(next) == 0 || bytes.Compare(key, next.Key()) < 0 && bytes.Compare(key, page.Fence(at.From.Key(), next.Key())) < 0 {
+			break
+		}
+		at = Cursor{at.From, next}
+	}
+	return i, at
+}
+
+// Records returns a copy of the records, which make count cells.
+func (e Entries) Records(count int) []page.Record {
+	records, keys := make([]page.Record, 0, count), make([]byte, 0, max(0, len(e)-count*EntryBytes))
+	for ; len(e) > 0; e = e.Rest() {
+		at := len(keys)
+		keys = append(keys, e.Key()...)
+		records = append(records, page.Record{Key: keys[at:len(keys):len(keys)], ValueHash: *e.Row().Hash()})
+	}
+	return records
+}

@@ -1,0 +1,348 @@
+package rows
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// A Span says that the keys in [Lo, Hi) must be readable as of every batch from First to Last.
+type Span struct {
+	Lo, Hi      []byte
+	First, Last uint64
+}
+
+// Needs says which rows of a Set are not garbage, and where its pages lie.
+type Needs struct {
+	// Spans ends with the one for the newest version, whose Last is MaxSeq.
+	Spans []Span
+	// Floor is the batch at which the proof window starts. A step at or after it is
+	// durable, so no restart can need an earlier version.
+	Floor uint64
+	// FenceAfter, unless nil, returns the first page fence above key, or nil.
+	FenceAfter func(key []byte) []byte
+}
+
+// sum changes whenever anything but the passing of the window turns rows into garbage.
+func (n *Needs) sum() uint32 {
+	var data []byte
+	for _, s := range n.Spans {
+		data = append(append(data, s.Lo...), s.Hi...)
+		if s.Last != MaxSeq {
+			data = binary.AppendUvarint(data, s.First)
+		}
+	}
+	return disk.Sum(data)
+}
+
+const (
+	// A block ends at the next key once it has blockRowBytes of rows, or a table's worth of values.
+	blockRowBytes = 32 << 10
+	// A fold takes a page in pieces of at most stepBlocks old blocks and stepBuckets buckets.
+	stepBlocks  = 16
+	stepBuckets = 64
+)
+
+// A fold merges some neighbouring parts with their pending rows into new tables.
+type fold struct {
+	db     *DB
+	set    *Set
+	parts  []*part
+	lo, hi []byte
+	// folded is where the log stood for the Set at the start. Later rows stay pending,
+	// even if the fold takes them too.
+	folded seglog.Position
+	needs  Needs
+	// targetBytes is the size at which a table ends.
+	targetBytes int64
+
+	writer *disk.Writer
+	tables []*table // the last is being written, unless writer is nil
+	err    error
+
+	*foldScratch
+}
+
+type foldScratch struct {
+	hasher Hasher
+	spans  []Span
+	// items has the rows of the planned blocks, each head before its past.
+	items, past []Item
+	planned     []plannedBlock
+	rows        []byte
+}
+
+type plannedBlock struct {
+	lo, hi      []byte
+	pastAt, end int // in items
+}
+
+var foldScratches = sync.Pool{New: func() any { return &foldScratch{hasher: NewHasher()} }}
+
+// run writes the new tables and puts them in the parts' place.
+//
+// A crash at any point is safe. Each table is whole before it has its name, and
+// outranks the older ones in its range. The older ones, and the log's segments, are
+// retired only after all the new ones are durable.
+func (f *fold) run() error {
+	f.foldScratch = foldScratches.Get().(*foldScratch)
+	defer foldScratches.Put(f.foldScratch)
+	f.needs = f.db.options.Needs(f.set.ID)
+	r, lost := f.db.NewReader(), false
+	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
+		// Each round holds about a table in memory.
+		for sizeBytes := int64(0); !done && sizeBytes < f.db.tableBytes*5/4; {
+			hi, pendingBytes := f.stepEnd(lo)
+			_, blockBytes := r.Want(f.set, lo, hi, MaxSeq, everything)
+			lo, done, sizeBytes = hi, bytes.Equal(hi, f.hi), sizeBytes+blockBytes+pendingBytes
+		}
+		if f.err = r.Run(); f.err == nil {
+			f.writeRound(r)
+		}
+		lost = lost || r.Lost
+	}
+	r.Release()
+	if f.writer != nil {
+		f.publish()
+	}
+	if f.install(); lost && f.err == nil {
+		f.db.options.Lost(f.set.ID)
+	}
+	if errors.Is(f.err, errDropped) {
+		return nil
+	}
+	return f.err
+}
+
+// stepEnd returns where the piece that starts at lo ends, and the size of its buckets.
+func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
+	if hi = f.hi; f.needs.FenceAfter != nil {
+		hi = page.MinBound(hi, f.needs.FenceAfter(lo))
+	}
+	s := f.set
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.parts) == 0 {
+		return f.hi, 0
+	}
+	at := s.find(prefixOf(lo), lo)
+	if t := s.parts[at].table; t != nil {
+		i, sizeBytes := t.find(lo), int64(0)
+		for end := min(i+stepBlocks, len(t.blocks)); i < end && sizeBytes < f.db.tableBytes; i++ {
+			sizeBytes += t.blocks[i].bytes()
+		}
+		if i < len(t.blocks) {
+			hi = page.MinBound(hi, t.fence(i))
+		}
+	}
+	rest := intervalOf(lo, hi)
+	buckets := s.parts[at].overlapping(&rest, stepBuckets+1)
+	if len(buckets) > stepBuckets {
+		hi = buckets[stepBuckets].key
+	}
+	// The first bucket is shared with the piece before.
+	for _, b := range buckets[min(1, len(buckets)):] {
+		pendingBytes += int64(len(b.rows))
+	}
+	return hi, pendingBytes
+}
+
+// writeRound writes the blocks for all that r has read.
+func (f *fold) writeRound(r *Reader) {
+	f.items, f.planned = f.items[:0], f.planned[:0]
+	for i := range r.wants {
+		f.plan(r.wants[i].lo.key, r.wants[i].hi.key, r.all(i))
+	}
+	next, start := 0, 0
+	// begin writes the rows of every block that starts at or before an item.
+	begin := func(item int) {
+		for ; next < len(f.planned) && start <= item && f.err == nil; next++ {
+			p := &f.planned[next]
+			f.beginBlock(p.lo, p.hi, f.items[start:p.pastAt], f.items[p.pastAt:p.end])
+			start = p.end
+		}
+	}
+	err := r.EachValue(f.items, func(i int, value []byte) bool {
+		if begin(i); value == nil {
+			value, r.Lost = make([]byte, f.items[i].Row.ValueBytes()), true
+		}
+		if f.err == nil {
+			f.writer.Write(value)
+		}
+		return f.err == nil
+	})
+	if f.err == nil {
+		f.err = err
+	}
+	begin(len(f.items))
+}
+
+// plan cuts the rows of [lo, hi) that are not garbage into blocks.
+func (f *fold) plan(lo, hi []byte, items []Item) {
+	f.spans = f.spans[:0]
+	for _, s := range f.needs.Spans {
+		if within(lo, hi, s.Lo, s.Hi) {
+			f.spans = append(f.spans, Span{First: s.First, Last: s.Last})
+		} else if page.Below(lo, s.Hi) && page.Below(s.Lo, hi) {
+			f.spans = append(f.spans, s)
+		}
+	}
+	var rowBytes, valueBytes int64
+	start, whole := len(f.items), true
+	endBlock := func(at []byte) {
+		// A range that is cut has other edges than those that its leaves were found for.
+		whole = whole && bytes.Equal(at, hi)
+		for k := start; !whole && k < len(f.items); k++ {
+			f.items[k].atLo, f.items[k].atHi = false, false
+		}
+		f.planned = append(f.planned, plannedBlock{lo, at, len(f.items), len(f.items) + len(f.past)})
+		f.items, f.past = append(f.items, f.past...), f.past[:0]
+		lo, start, rowBytes, valueBytes = at, len(f.items), 0, 0
+	}
+	for i := 0; i < len(items); {
+		end := i + 1
+		for end < len(items) && sameKey(&items[end], &items[i]) {
+			end++
+		}
+		if rowBytes >= blockRowBytes || valueBytes >= f.db.tableBytes/2 {
+			endBlock(page.Fence(items[i-1].Row.Key(), items[i].Row.Key()))
+		}
+		// The versions that see a row are those before the next row of its key.
+		until, firstItem, firstPast := uint64(MaxSeq+1), len(f.items), len(f.past)
+		for k := i; k < end; k++ {
+			row := items[k].Row
+			if row.Seq() < until && f.needed(row, until) {
+				if len(f.items) == firstItem && len(f.past) == firstPast && !row.Deleted() {
+					f.items = append(f.items, items[k])
+				} else {
+					f.past = append(f.past, items[k])
+				}
+				rowBytes, valueBytes = rowBytes+int64(row.Size()), valueBytes+int64(row.ValueBytes())
+			}
+			until = row.Seq()
+		}
+		// A deletion with nothing under it says nothing, unless an older row may still come.
+		for n := len(f.past); n > firstPast && f.past[n-1].Row.Deleted() && f.past[n-1].Row.Seq() <= f.needs.Floor; n-- {
+			f.past = f.past[:n-1]
+		}
+		i = end
+	}
+	endBlock(hi)
+}
+
+// needed reports whether any version that must be readable sees a row.
+func (f *fold) needed(row Row, until uint64) bool {
+	for i := len(f.spans) - 1; i >= 0; i-- {
+		if s := &f.spans[i]; s.First < until && row.Seq() <= s.Last && (s.Lo == nil && s.Hi == nil || page.Within(row.Key(), s.Lo, s.Hi)) {
+			return true
+		}
+	}
+	return false
+}
+
+// beginBlock writes a block's rows. Its values must follow.
+func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
+	if f.writer != nil && f.writer.Offset() >= f.targetBytes && len(head)+len(past) > 0 {
+		f.publish()
+	}
+	if f.writer == nil && f.err == nil {
+		f.create(lo)
+	}
+	if f.err != nil {
+		return
+	}
+	t := f.tables[len(f.tables)-1]
+	rows := AppendEntries(f.rows[:0], head)
+	f.hasher.fillLeaves(lo, hi, rows)
+	b := block{at: f.writer.Offset(), headBytes: uint32(len(rows)), headSum: disk.Sum(rows), minSeq: MaxSeq}
+	for _, items := range [][]Item{head, past} {
+		for i := range items {
+			row := items[i].Row
+			b.minSeq, b.maxSeq, b.valueBytes = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq()), b.valueBytes+int64(row.ValueBytes())
+		}
+	}
+	for i := range past {
+		row := past[i].Row
+		rows, t.pastBytes = append(rows, row[:row.Size()]...), t.pastBytes+int64(row.Size()+row.ValueBytes())
+	}
+	b.pastBytes, b.pastSum, f.rows = uint32(len(rows))-b.headBytes, disk.Sum(rows[b.headBytes:]), rows
+	f.writer.Write(rows)
+	// Empty neighbours become one block, so that a range that was emptied costs no memory.
+	if n := len(t.blocks) - 1; n >= 0 && len(rows) == 0 && t.blocks[n].rowBytes() == 0 {
+		t.fences, t.blocks = t.fences[:len(t.fences)-len(lo)], t.blocks[:n]
+	}
+	t.fences = append(t.fences, hi...)
+	b.fenceEnd = uint32(len(t.fences))
+	t.blocks, t.maxSeq = append(t.blocks, b), max(t.maxSeq, b.maxSeq)
+}
+
+func (f *fold) create(lo []byte) {
+	t := &table{
+		number: f.db.lastTable.Add(1), set: f.set.ID, folded: f.folded, floor: f.needs.Floor, spansSum: f.needs.sum(),
+		fences: slices.Clone(lo), firstEnd: uint32(len(lo)),
+	}
+	if f.writer, f.err = f.db.dir.Create(fmt.Sprintf("%016x", t.number) + TableSuffix + durable.TempSuffix); f.err == nil {
+		t.file, f.tables = f.writer.File, append(f.tables, t)
+	}
+}
+
+// publish ends the table that is being written.
+func (f *fold) publish() {
+	w, t := f.writer, f.tables[len(f.tables)-1]
+	if f.writer = nil; f.err != nil {
+		f.err = errors.Join(f.err, w.Close())
+		return
+	}
+	t.blocks, t.fences = slices.Clone(t.blocks), slices.Clone(t.fences)
+	f.rows = codec.Append(f.rows[:0], t)
+	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows)) + TableSuffix
+	w.Write(f.rows)
+	f.err = w.Publish(name)
+}
+
+// install puts the new tables in the place of the parts, or after an error discards them.
+func (f *fold) install() {
+	s := f.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := slices.Index(s.parts, f.parts[0])
+	if first < 0 {
+		f.err = errDropped
+	}
+	if f.err != nil {
+		for _, p := range f.parts {
+			p.folding = false
+		}
+		for _, t := range f.tables {
+			f.db.dir.Retire(t.file)
+		}
+		return
+	}
+	fresh := make([]*part, len(f.tables))
+	for i, t := range f.tables {
+		fresh[i] = &part{bound: boundOf(t.fence(0))}
+		s.hold(fresh[i], t)
+	}
+	s.parts = slices.Replace(s.parts, first, first+len(f.parts), fresh...)
+	for _, p := range f.parts {
+		s.discard(p)
+		for i := 0; s.logged > f.folded && i < len(p.buckets); i++ {
+			for row := Row(p.buckets[i].rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
+				if at := positionOf(row); at >= f.folded {
+					s.take(row[:row.Size()], at, 0)
+				}
+			}
+		}
+	}
+	f.db.folds.Add(1)
+	f.db.trimDue.Store(true)
+}

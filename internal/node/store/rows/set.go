@@ -1,0 +1,152 @@
+package rows
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// A SetID names a Set. Its user never gives two the same one.
+type SetID uint64
+
+// A Set is the rows of one shard.
+type Set struct {
+	ID SetID
+	db *DB
+
+	mu sync.RWMutex
+	// parts tile all keys, in order. There are none once the Set is dropped.
+	parts []*part
+	// logged is past every row that the log has of the Set.
+	logged seglog.Position
+	floor  uint64
+}
+
+// A part is the keys from its bound up to the next part's: at most one table, and
+// the rows that have come since that was made.
+type part struct {
+	bound
+	table *table // which may reach beyond the part, after a crash in a fold
+	pending
+	folding bool
+	// due says that the part is worth folding, however much room there is.
+	due bool
+}
+
+func (p *part) tableBytes() int64 {
+	if p.table == nil {
+		return 0
+	}
+	return p.table.file.Size()
+}
+
+// Floor returns the newest batch before which some version is known to have lost rows as garbage.
+func (s *Set) Floor() uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.floor
+}
+
+// find returns the index of the part that holds a key.
+func (s *Set) find(prefix uint64, key []byte) int {
+	lo, hi := 1, len(s.parts)
+	for lo < hi {
+		if middle := (lo + hi) / 2; s.parts[middle].reaches(prefix, key) {
+			lo = middle + 1
+		} else {
+			hi = middle
+		}
+	}
+	return lo - 1
+}
+
+// end returns the key at which part i ends.
+func (s *Set) end(i int) []byte {
+	if i+1 == len(s.parts) {
+		return nil
+	}
+	return s.parts[i+1].key
+}
+
+// take makes pending the rows of one record of the log, whose values start at a
+// Position. It leaves out those that a table already has. The caller holds mu.
+func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
+	var memoryBytes, logBytes int64
+	start, size := at, int64(len(rows))
+	for ; len(s.parts) > 0 && rows.sound(0); rows = rows[rows.Size():] {
+		p := s.parts[s.find(prefixOf(rows.Key()), rows.Key())]
+		if p.table == nil || start >= p.table.folded {
+			memoryBytes, logBytes = memoryBytes-p.memoryBytes, logBytes-p.logBytes
+			p.add(rows, at)
+			memoryBytes, logBytes = memoryBytes+p.memoryBytes, logBytes+p.logBytes
+			p.garbageBytes += garbageBytes * int64(rows.Size()) / size
+			if p.logBytes >= dueTables*s.db.tableBytes {
+				s.db.markDue(p)
+			}
+		}
+		at += seglog.Position(rows.ValueBytes())
+	}
+	s.logged = max(s.logged, at+1)
+	s.db.pendingMemoryBytes.Add(memoryBytes)
+	s.db.pendingLogBytes.Add(logBytes)
+}
+
+// cover gives t the parts of its range that have no table yet. Open calls it for
+// the newest table first, since a fold's tables replace those that it read.
+func (s *Set) cover(t *table) {
+	lo, hi := t.fence(0), t.fence(len(t.blocks))
+	for _, key := range [][]byte{lo, hi} {
+		if i := s.find(prefixOf(key), key); !bytes.Equal(s.parts[i].key, key) {
+			s.parts = slices.Insert(s.parts, i+1, &part{bound: boundOf(key)})
+			s.hold(s.parts[i+1], s.parts[i].table)
+		}
+	}
+	for i := s.find(prefixOf(lo), lo); i < len(s.parts) && page.Below(s.parts[i].key, hi); i++ {
+		if s.parts[i].table == nil {
+			s.hold(s.parts[i], t)
+		}
+	}
+	s.logged = max(s.logged, t.folded)
+}
+
+// hold gives p its table, which may be nil.
+func (s *Set) hold(p *part, t *table) {
+	if p.table = t; t == nil {
+		return
+	}
+	if t.users++; t.users == 1 {
+		s.db.tablesBytes.Add(t.file.Size())
+		s.db.indexBytes.Add(t.memoryBytes())
+	}
+	s.floor = max(s.floor, t.floor)
+}
+
+// discard lets go of what a part holds, once it is no longer among s.parts.
+func (s *Set) discard(p *part) {
+	s.db.pendingMemoryBytes.Add(-p.memoryBytes)
+	s.db.pendingLogBytes.Add(-p.logBytes)
+	if t := p.table; t != nil {
+		if t.users--; t.users == 0 {
+			s.db.tablesBytes.Add(-t.file.Size())
+			s.db.indexBytes.Add(-t.memoryBytes())
+			s.db.dir.Retire(t.file)
+		}
+	}
+}
+
+// Drop deletes the Set. A crash may bring any of it back.
+func (s *Set) Drop() {
+	s.mu.Lock()
+	for _, p := range s.parts {
+		s.discard(p)
+	}
+	s.parts = nil
+	s.mu.Unlock()
+	s.db.mu.Lock()
+	defer s.db.mu.Unlock()
+	s.db.sets = slices.DeleteFunc(slices.Clone(s.db.sets), func(other *Set) bool { return other == s })
+	s.db.trimDue.Store(true)
+}

@@ -1,0 +1,148 @@
+package rows
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// A table is an immutable file with the rows of one Set in one range of keys. It is
+// a label, its blocks in key order, and an index. A block, usually one page, is
+//
+//   - its head: the Entries of the keys whose newest row is a record;
+//   - its past: all its other Rows, by key and then newest first;
+//   - the values of the head, and then of the past.
+//
+// A write or an absence thus reads only a head. The file's name is its number, and
+// then the offset, length and CRC-32C of its index, so no other file describes it.
+type table struct {
+	number uint64
+	file   *disk.File
+	users  int // parts; guarded by the Set's lock
+
+	set SetID
+	// folded is where the log stood for the Set when the table was made. Earlier
+	// rows in its range are in it, or were garbage.
+	folded seglog.Position
+	// floor and spansSum are those of the Needs by which garbage was told.
+	floor    uint64
+	spansSum uint32
+	maxSeq   uint64
+	// pastBytes counts the rows and values of all the pasts.
+	pastBytes int64
+	blocks    []block
+	fences    []byte // the first, and then where each block ends
+	firstEnd  uint32 // of the first fence
+}
+
+type block struct {
+	at                   int64
+	headBytes, pastBytes uint32
+	headSum, pastSum     uint32
+	minSeq, maxSeq       uint64
+	valueBytes           int64
+	fenceEnd             uint32
+}
+
+// TableSuffix and LogSuffix end the names of a DB's files.
+const (
+	TableSuffix = ".table"
+	LogSuffix   = ".rows"
+
+	tableNameFormat = "%016x-%x-%x-%08x"
+)
+
+func (b *block) rowBytes() int64 { return int64(b.headBytes) + int64(b.pastBytes) }
+
+func (b *block) bytes() int64 { return b.rowBytes() + b.valueBytes }
+
+// fence returns the key at which block i starts, or after the last block the table's end.
+func (t *table) fence(i int) []byte {
+	start, end := uint32(0), t.firstEnd
+	if i > 0 {
+		start, end = end, t.blocks[i-1].fenceEnd
+	}
+	if i > 1 {
+		start = t.blocks[i-2].fenceEnd
+	}
+	return t.fences[start:end:end]
+}
+
+// find returns the block that holds key, which lies in the table's range.
+func (t *table) find(key []byte) int {
+	return sort.Search(len(t.blocks)-1, func(i int) bool { return bytes.Compare(key, t.fence(i+1)) < 0 })
+}
+
+func (t *table) memoryBytes() int64 {
+	return int64(int(unsafe.Sizeof(*t)) + cap(t.blocks)*int(unsafe.Sizeof(block{})) + cap(t.fences))
+}
+
+// Walk implements codec.Walker for the index. Blocks follow each other, so their
+// offsets are not stored.
+func (t *table) Walk(c *codec.C) {
+	codec.Uint(c, &t.set)
+	codec.Uint(c, &t.folded)
+	codec.Uint(c, &t.floor)
+	codec.Uint(c, &t.spansSum)
+	codec.Uint(c, &t.maxSeq)
+	codec.Int(c, &t.pastBytes)
+	c.Bytes(&t.fences)
+	codec.Uint(c, &t.firstEnd)
+	codec.Each(c, &t.blocks, func(c *codec.C, b *block) {
+		codec.Uint(c, &b.fenceEnd)
+		codec.Uint(c, &b.headBytes)
+		codec.Uint(c, &b.pastBytes)
+		codec.Int(c, &b.valueBytes)
+		codec.Uint(c, &b.headSum)
+		codec.Uint(c, &b.pastSum)
+		codec.Uint(c, &b.minSeq)
+		codec.Uint(c, &b.maxSeq)
+	})
+}
+
+// parseIndex returns the table whose blocks fill [start, end) of its file, or nil.
+func parseIndex(index []byte, start, end int64) *table {
+	t := new(table)
+	if codec.Decode(index, t) != nil || len(t.blocks) == 0 {
+		return nil
+	}
+	t.fences = bytes.Clone(t.fences)
+	fenceEnd := t.firstEnd
+	for i := range t.blocks {
+		b := &t.blocks[i]
+		if b.fenceEnd < fenceEnd || int(b.fenceEnd) > len(t.fences) || b.valueBytes < 0 || b.valueBytes > end || b.bytes() > end-start ||
+			!page.Below(t.fence(i), t.fence(i+1)) || i > 0 && len(t.fence(i)) == 0 {
+			return nil
+		}
+		b.at, start, fenceEnd = start, start+b.bytes(), b.fenceEnd
+	}
+	return t
+}
+
+// readTable returns the table in a file, or nil if its index is lost.
+func readTable(dir *disk.Dir, f *disk.File) (*table, error) {
+	var number uint64
+	var at, length int64
+	var sum uint32
+	if _, err := fmt.Sscanf(f.Name(), tableNameFormat, &number, &at, &length, &sum); err != nil || //nolint:nilerr // A wrong name is damage.
+		at < 0 || length <= 0 || length > f.Size()-at {
+		return nil, nil
+	}
+	b := disk.NewBatch()
+	defer b.Release()
+	ticket := b.Add(f, at, int(length))
+	if err := b.Run(); err != nil || b.Bytes(ticket) == nil || !disk.Mend(b.Bytes(ticket), sum) {
+		return nil, err
+	}
+	t := parseIndex(b.Bytes(ticket), dir.Start(), at)
+	if t != nil {
+		t.number, t.file = number, f
+	}
+	return t, nil
+}

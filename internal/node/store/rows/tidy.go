@@ -1,0 +1,221 @@
+package rows
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+)
+
+// This file decides what to fold. Each fold rewrites a table for the sake of its pending
+// rows, so the more rows may wait, the less is written. Memory and the disk's room bound that.
+
+const (
+	// Pending rows may take one part in pendingShare of the tables' bytes, or as many
+	// bytes as they have memory. Parts are folded in turn, each at about twice that share.
+	pendingShare = 10
+	// The log also holds rows that have been folded. At logFactor times the limit on
+	// pending rows, the parts that hold its oldest segment are folded however few they have.
+	logFactor = 3
+	// The limit on pending rows is at most one part in roomShare of the room for the log.
+	roomShare = 8
+	// A part is due once its pending rows would fill dueTables by themselves, or
+	// once one byte in garbageShare of its table is garbage.
+	dueTables    = 2
+	garbageShare = 8
+)
+
+// FoldRoomBytes is the room that one fold needs, unless one key's history is larger.
+func (db *DB) FoldRoomBytes() int64 { return (dueTables + 2) * db.tableBytes }
+
+func (db *DB) markDue(p *part) {
+	p.due = true
+	db.foldDue.Store(true)
+}
+
+// Review marks the parts that hold enough garbage, now that the Set's needs have shrunk.
+func (s *Set) Review(needs Needs) {
+	newest, sum := needs.Spans[len(needs.Spans)-1], needs.sum()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, p := range s.parts {
+		var garbageBytes int64
+		if p.buckets != nil && p.minSeq <= needs.Floor {
+			garbageBytes = p.garbageBytes / 2 // Some may have been replaced inside the window.
+		}
+		// A table is reviewed once all its rows have left the window, and again when a pin or a range goes.
+		if t := p.table; t != nil && max(t.maxSeq, newest.First) <= needs.Floor && (t.floor < t.maxSeq || t.spansSum != sum) {
+			garbageBytes += t.pastBytes + t.bytesOutside(newest.Lo, newest.Hi)
+		}
+		gone := !page.Below(p.key, newest.Hi) || !page.Below(newest.Lo, s.end(i))
+		if garbageBytes > 0 && garbageBytes*garbageShare >= p.tableBytes() || gone && p.buckets != nil && newest.First <= needs.Floor {
+			s.db.markDue(p)
+		}
+	}
+}
+
+// bytesOutside returns the size of the blocks that reach out of [lo, hi).
+func (t *table) bytesOutside(lo, hi []byte) (sizeBytes int64) {
+	if within(t.fence(0), t.fence(len(t.blocks)), lo, hi) {
+		return 0
+	}
+	for i := range t.blocks {
+		if !within(t.fence(i), t.fence(i+1), lo, hi) {
+			sizeBytes += t.blocks[i].bytes()
+		}
+	}
+	return sizeBytes
+}
+
+// pressure says how full each of the limits is, where 1 is full.
+type pressure struct {
+	memory, pending, log float64
+	oldestSegment        uint32
+}
+
+func (db *DB) pressure() pressure {
+	oldest, logBytes := db.log.Oldest()
+	tablesBytes := db.tablesBytes.Load()
+	pendingLimit := max(tablesBytes/pendingShare, db.options.MemoryBytes, db.tableBytes)
+	pendingLimit = max(min(pendingLimit, (db.dir.FreeBytes()+logBytes)/roomShare), 1)
+	logLimit := logFactor * pendingLimit
+	if oldest.Number < db.expired.Load() {
+		// Only the window's history may take more than its share of the disk.
+		logLimit = min(logLimit, max(logFactor*tablesBytes/pendingShare, db.tableBytes))
+	}
+	return pressure{
+		memory:  float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryLimitBytes.Load(), 1)),
+		pending: float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
+		log:     float64(logBytes) / float64(logLimit), oldestSegment: oldest.Number,
+	}
+}
+
+// Behind reports whether folds have fallen so far behind that writers must help.
+func (db *DB) Behind() bool {
+	p := db.pressure()
+	return p.memory > 1.125 || p.pending > 1.5
+}
+
+// Tidy makes one fold, if any is called for, and frees the files that it can. It reports
+// whether it folded. Several calls may run side by side.
+func (db *DB) Tidy() (folded bool, err error) {
+	db.trim()
+	now := db.pressure()
+	if now.log > 1 && db.log.Last().Segment() == now.oldestSegment {
+		// A segment cannot be freed while it takes new rows.
+		db.log.Lock()
+		db.log.Roll()
+		db.log.Unlock()
+	}
+	if f := db.choose(now); f != nil {
+		// A fold that ran out of room would have to start again, so it gets all there is.
+		err = errors.Join(db.dir.Sweep(), f.run())
+		folded = err == nil
+		db.trim()
+	}
+	return folded, errors.Join(err, db.dir.Sweep())
+}
+
+// choose claims the parts for the next fold, or returns nil.
+func (db *DB) choose(now pressure) *fold {
+	if due := db.foldDue.Swap(false); !due && now.memory <= 1 && now.pending <= 1 && now.log <= 1 {
+		return nil
+	}
+	for {
+		var best *part
+		var bestSet *Set
+		var bestWorth float64
+		for _, s := range db.Sets() {
+			s.mu.RLock()
+			for _, p := range s.parts {
+				if p.due {
+					db.foldDue.Store(true)
+				}
+				if worth := db.worth(p, now); worth > bestWorth {
+					best, bestSet, bestWorth = p, s, worth
+				}
+			}
+			s.mu.RUnlock()
+		}
+		if best == nil {
+			return nil
+		}
+		if f := bestSet.claim(best); f != nil {
+			return f
+		}
+	}
+}
+
+// worth ranks a part by what its fold frees for each byte that it writes. Zero is not at all.
+func (db *DB) worth(p *part, now pressure) float64 {
+	// Making and deleting a file costs about as much as moving this many bytes.
+	fileBytes := db.tableBytes / 16
+	const first = 1 << 20
+	cost := float64(p.tableBytes() + p.logBytes + fileBytes)
+	switch {
+	case p.folding || p.buckets == nil && !p.due:
+		return 0
+	case now.memory > 1 && p.buckets != nil:
+		return first * float64(p.memoryBytes) / cost
+	case p.due:
+		return 2 + float64(p.logBytes)/cost
+	case now.log > 1 && p.oldest.Segment() <= now.oldestSegment:
+		return 1 + float64(p.logBytes)/cost
+	case now.pending > 1:
+		return float64(p.logBytes) / cost
+	}
+	return 0
+}
+
+// claim returns the fold of p and of its small neighbours, or nil if p has been taken meanwhile.
+func (s *Set) claim(p *part) *fold {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	first := slices.Index(s.parts, p)
+	if first < 0 || p.folding {
+		return nil
+	}
+	end, sizeBytes := first+1, p.tableBytes()+p.logBytes
+	joins := func(other *part) bool {
+		more := other.tableBytes() + other.logBytes
+		if other.folding || more > s.db.tableBytes/8 && sizeBytes+more > s.db.tableBytes/2 {
+			return false
+		}
+		sizeBytes += more
+		return true
+	}
+	for first > 0 && joins(s.parts[first-1]) {
+		first--
+	}
+	for end < len(s.parts) && joins(s.parts[end]) {
+		end++
+	}
+	f := &fold{db: s.db, set: s, parts: slices.Clone(s.parts[first:end]), lo: s.parts[first].key, hi: s.end(end - 1), folded: s.logged}
+	// Leaves make rows a little larger in a table than in the log.
+	sizeBytes += sizeBytes / 16
+	f.targetBytes = sizeBytes / (sizeBytes/s.db.tableBytes + 1)
+	for _, p := range f.parts {
+		p.folding = true
+	}
+	return f
+}
+
+// trim retires the segments of the log in which no row is pending.
+func (db *DB) trim() {
+	if !db.trimDue.Swap(false) {
+		return
+	}
+	db.log.Lock()
+	defer db.log.Unlock()
+	oldest := db.log.End()
+	for _, s := range db.Sets() {
+		s.mu.RLock()
+		for _, p := range s.parts {
+			if p.buckets != nil {
+				oldest = min(oldest, p.oldest)
+			}
+		}
+		s.mu.RUnlock()
+	}
+	db.log.Trim(oldest)
+}

@@ -1,0 +1,113 @@
+package seglog
+
+import (
+	"encoding/binary"
+
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// A replay reads windowBytes at once, in pieces, so that a bad sector costs one.
+	windowBytes = 4 << 20
+	pieceBytes  = 64 << 10
+)
+
+type header struct {
+	first                bool
+	bodyBytes, tailBytes int64
+	bodySum              uint32
+}
+
+// parseHeader reads the header at an offset. Its checksum includes the offset, so
+// a copy of a record inside some value is not taken for one.
+func parseHeader(data []byte, offset int64, mend bool) (h header, ok bool) {
+	summed := [summedBytes]byte(data)
+	want := binary.LittleEndian.Uint32(data[summedBytes:]) ^ uint32(offset)
+	ok = disk.Sum(summed[:]) == want || mend && disk.Mend(summed[:], want)
+	return header{
+		first:     summed[1]&firstFlag != 0,
+		bodyBytes: int64(binary.LittleEndian.Uint32(summed[2:])),
+		tailBytes: int64(binary.LittleEndian.Uint64(summed[6:]) & (1<<48 - 1)),
+		bodySum:   binary.LittleEndian.Uint32(summed[12:]),
+	}, ok && summed[0] == marker
+}
+
+// A window is the part of a file that a replay has in memory.
+type window struct {
+	file  *disk.File
+	batch *disk.Batch
+	from  int64
+	data  []byte
+}
+
+// at returns the bytes from an offset on: at least length, which the file has.
+// Those that cannot be read are zeros.
+func (w *window) at(offset, length int64) ([]byte, error) {
+	if offset < w.from || offset+length > w.from+int64(len(w.data)) {
+		end := min(offset+max(length, windowBytes), w.file.Size())
+		w.batch.Reset()
+		for at := offset; at < end; at += pieceBytes {
+			w.batch.Add(w.file, at, int(min(pieceBytes, end-at)))
+		}
+		if err := w.batch.Run(); err != nil {
+			return nil, err
+		}
+		w.from, w.data = offset, w.data[:0]
+		for at, t := offset, disk.Ticket(0); at < end; at, t = at+pieceBytes, t+1 {
+			piece := w.batch.Bytes(t)
+			if piece == nil {
+				piece = make([]byte, min(pieceBytes, end-at))
+			}
+			w.data = append(w.data, piece...)
+		}
+	}
+	return w.data[offset-w.from:], nil
+}
+
+// Replay lends yield the body of each intact record, in order, with the Position of
+// that body. Its tail follows it, and may be cut short. Everything replayed is durable.
+func (l *Log) Replay(yield func(at Position, body []byte)) error {
+	w := window{batch: disk.NewBatch()}
+	defer w.batch.Release()
+	var lastAppend int64
+	for _, s := range l.segments {
+		w.file, w.data, lastAppend = s.File, w.data[:0], 0
+		// After damage, a header is looked for at every byte.
+		for offset, lost := l.dir.Start(), false; offset+headerBytes <= s.File.Size(); {
+			data, err := w.at(offset, headerBytes)
+			if err != nil {
+				return err
+			}
+			if data[0] != marker && (lost || data[0] == 0) {
+				offset++
+				continue
+			}
+			h, ok := parseHeader(data, offset, !lost)
+			if lost = !ok || offset+headerBytes+h.bodyBytes > s.File.Size(); lost {
+				offset++
+				continue
+			}
+			if h.first && offset > l.dir.Start() {
+				lastAppend = offset
+			}
+			offset += headerBytes
+			if data, err = w.at(offset, h.bodyBytes); err != nil {
+				return err
+			}
+			if body := data[:h.bodyBytes]; disk.Mend(body, h.bodySum) {
+				yield(Start(s.Number)+Position(offset), body)
+			}
+			offset += h.bodyBytes + h.tailBytes
+		}
+	}
+	if w.file == nil {
+		return nil
+	}
+	// Only the last Append can have missed its sync. A disk that is too full to
+	// take it again must not keep the node from starting, and from making room.
+	if err := w.file.Rewrite(lastAppend); err != nil && !durable.IsFull(err) {
+		return err
+	}
+	return nil
+}

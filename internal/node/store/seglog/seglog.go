@@ -1,0 +1,245 @@
+// Package seglog is a log of records in numbered files, which are deleted oldest
+// first. The store has two: one of rows, and one of steps.
+//
+// A record is a header, a body and a tail:
+//
+//	0xa5, flags (1 byte), the lengths of the body (4) and the tail (6),
+//	the body's CRC-32C (4), and the CRC-32C of those 16 bytes xor the record's offset (4)
+//
+// No checksum covers the tail. It holds values, which are checked against their
+// hashes, so that damage to one costs nothing else. Zeros may follow an Append.
+package seglog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+)
+
+const (
+	marker      = 0xa5
+	firstFlag   = 1 // the record is the first of its Append
+	summedBytes = 16
+	headerBytes = summedBytes + 4
+	offsetBits  = 36
+	nameFormat  = "%08x"
+)
+
+// A Position is a place in a log. Later records have greater ones, across restarts too.
+type Position uint64
+
+// Segment returns the number of the file that p lies in.
+func (p Position) Segment() uint32 { return uint32(p >> offsetBits) }
+
+// Offset returns where in that file it lies.
+func (p Position) Offset() int64 { return int64(p & (1<<offsetBits - 1)) }
+
+// Start returns the first Position in a segment.
+func Start(segment uint32) Position { return Position(segment) << offsetBits }
+
+// A Segment is one file of a Log.
+type Segment struct {
+	Number uint32
+	File   *disk.File
+}
+
+// A Log is safe for concurrent use.
+type Log struct {
+	dir          *disk.Dir
+	suffix       string
+	segmentBytes int64
+
+	// Locker is held by whoever appends or trims. It is the caller's to take, so that
+	// it can bring its own view of the log up to date before the next one does either.
+	sync.Locker
+	writer *disk.Writer // of the last segment, unless the next Append starts one
+	fresh  bool         // nothing in that segment has been synced
+	next   uint32
+	flags  byte
+	header [headerBytes]byte
+	err    error // of the Append under way
+
+	mu       sync.RWMutex
+	segments []Segment // ascending
+	// trimmed has the segments that a reader who began before their Trim may still ask for.
+	trimmed []Segment
+}
+
+// New returns the log whose files in dir have a suffix. It must be replayed before use.
+func New(dir *disk.Dir, suffix string, segmentBytes int64) *Log {
+	l := &Log{dir: dir, suffix: suffix, segmentBytes: segmentBytes, Locker: dir.NewLock(), next: 1}
+	for _, f := range dir.Found(suffix) {
+		var n uint32
+		if _, err := fmt.Sscanf(f.Name(), nameFormat, &n); err == nil && f.Name() == l.name(n) {
+			l.segments, l.next = append(l.segments, Segment{n, f}), n+1
+		}
+	}
+	return l
+}
+
+func (l *Log) name(segment uint32) string { return fmt.Sprintf(nameFormat, segment) + l.suffix }
+
+// Pass makes sure that new records come after p, which something outside the log
+// remembers of segments that may all be gone.
+func (l *Log) Pass(p Position) { l.next = max(l.next, p.Segment()+1) }
+
+// Append writes the records that write gives to Put, and returns once they are
+// durable. After an error, a restart may find any of them. The caller holds the lock.
+func (l *Log) Append(write func()) error {
+	l.flags, l.err = firstFlag, nil
+	write()
+	if l.err == nil && l.flags != firstFlag {
+		l.sync()
+	}
+	return l.err
+}
+
+func (l *Log) sync() {
+	w := l.writer
+	if l.err = w.Sync(); l.err == nil {
+		l.fresh = false
+		return
+	}
+	// The file may end in part of a record, so nothing more goes in it.
+	l.Roll()
+	if l.fresh { // Otherwise each retry would leave a file, and take whatever room was freed.
+		l.mu.Lock()
+		l.segments = l.segments[:len(l.segments)-1]
+		l.mu.Unlock()
+		l.dir.Retire(w.File)
+		_ = l.dir.Sweep() // The next one reports what this one leaves.
+	}
+}
+
+// Put adds a record to the Append under way, and returns where its body starts.
+// Calls of Tail must then supply tailBytes.
+func (l *Log) Put(body []byte, tailBytes int64) Position {
+	if l.err == nil && l.writer != nil && l.writer.Offset() >= l.segmentBytes {
+		if l.flags != firstFlag {
+			l.sync()
+		}
+		l.Roll()
+	}
+	if l.err == nil && l.writer == nil {
+		l.create()
+	}
+	if l.err != nil {
+		return 0
+	}
+	h, at := l.header[:], l.writer.Offset()
+	h[0], h[1], l.flags = marker, l.flags, 0
+	binary.LittleEndian.PutUint32(h[2:], uint32(len(body)))
+	binary.LittleEndian.PutUint64(h[6:], uint64(tailBytes))
+	binary.LittleEndian.PutUint32(h[12:], disk.Sum(body))
+	binary.LittleEndian.PutUint32(h[summedBytes:], disk.Sum(h[:summedBytes])^uint32(at))
+	l.writer.Write(h)
+	l.writer.Write(body)
+	return Start(l.next-1) + Position(at+headerBytes)
+}
+
+// Tail adds to the tail of the last record.
+func (l *Log) Tail(data []byte) {
+	if l.err == nil {
+		l.writer.Write(data)
+	}
+}
+
+func (l *Log) create() {
+	if l.writer, l.err = l.dir.Create(l.name(l.next)); l.err != nil {
+		return
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, Segment{l.next, l.writer.File})
+	l.next, l.fresh = l.next+1, true
+}
+
+// Roll closes the last segment, so that the next record starts one. The caller holds the lock.
+func (l *Log) Roll() {
+	if l.writer != nil {
+		_ = l.writer.Close() // All that counts has been synced.
+		l.writer = nil
+	}
+}
+
+// End returns a Position that no record has reached. The caller holds the lock.
+func (l *Log) End() Position { return Start(l.next) }
+
+// Trim retires the segments that lie wholly before p. The caller holds the lock.
+func (l *Log) Trim(p Position) {
+	if p >= l.End() {
+		l.Roll()
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.trimmed = slices.DeleteFunc(l.trimmed, func(s Segment) bool { return s.File.Gone() })
+	for len(l.segments) > 0 && l.segments[0].Number < p.Segment() {
+		l.dir.Retire(l.segments[0].File)
+		l.trimmed = append(l.trimmed, l.segments[0])
+		l.segments = slices.Delete(l.segments, 0, 1)
+	}
+}
+
+// File returns the file that p lies in, or nil. The caller was already visiting the
+// folder when it learned of p.
+func (l *Log) File(p Position) *disk.File {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, list := range [][]Segment{l.segments, l.trimmed} {
+		if i, ok := slices.BinarySearchFunc(list, p.Segment(), func(s Segment, n uint32) int { return cmp.Compare(s.Number, n) }); ok {
+			return list[i].File
+		}
+	}
+	return nil
+}
+
+// Oldest returns the first segment, which is zero if there is none, and the size of them all.
+func (l *Log) Oldest() (first Segment, totalBytes int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for _, s := range slices.Backward(l.segments) {
+		first, totalBytes = s, totalBytes+s.File.Size()
+	}
+	return first, totalBytes
+}
+
+// Bodies reads the bodies of records again, and returns nil for those that are
+// damaged or trimmed. They are valid until b is reset. The caller is visiting the folder.
+func (l *Log) Bodies(b *disk.Batch, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
+	tickets, bodies := make([]disk.Ticket, count), make([][]byte, count)
+	for i := range count {
+		at, length := record(i)
+		tickets[i] = -1
+		if f := l.File(at); f != nil {
+			tickets[i] = b.Add(f, at.Offset()-headerBytes, headerBytes+length)
+		}
+	}
+	if err := b.Run(); err != nil {
+		return nil, err
+	}
+	for i, t := range tickets {
+		if t < 0 || b.Bytes(t) == nil {
+			continue
+		}
+		at, _ := record(i)
+		data := b.Bytes(t)
+		if h, ok := parseHeader(data, at.Offset()-headerBytes, true); ok && disk.Mend(data[headerBytes:], h.bodySum) {
+			bodies[i] = data[headerBytes:]
+		}
+	}
+	return bodies, nil
+}
+
+// Last returns the start of the newest segment, or zero if there is none.
+func (l *Log) Last() Position {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	if len(l.segments) == 0 {
+		return 0
+	}
+	return Start(l.segments[len(l.segments)-1].Number)
+}

@@ -1,0 +1,147 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// Tidy does one piece of the store's background work, and reports whether there may be more.
+// Call it after commits and prunes. Calls may run side by side, and beside any other.
+func (s *Store) Tidy() (more bool, err error) {
+	s.mu.RLock()
+	epoch, oldestEpoch := s.epoch, s.oldestEpoch
+	s.mu.RUnlock()
+	s.db.Age(epoch, oldestEpoch)
+	// Each of these may make the room that another lacks.
+	cleaned, cleanErr := s.cleanSteps()
+	dropErr := s.dropAbandoned()
+	folded, err := s.db.Tidy()
+	if err = errors.Join(cleanErr, dropErr, err); err != nil {
+		return false, fmt.Errorf("store: tidying: %w", err)
+	}
+	return cleaned || folded, nil
+}
+
+// catchUp has a writer fold when Tidy has not kept up, which holds pending rows to their
+// limits and slows the writer down.
+func (s *Store) catchUp() error {
+	for s.db.Behind() {
+		folded, err := s.db.Tidy()
+		if err != nil && !errors.Is(err, ErrDiskFull) {
+			return fmt.Errorf("store: tidying: %w", err)
+		}
+		if !folded {
+			break
+		}
+	}
+	return nil
+}
+
+// dropAbandoned deletes the rows of first repairs that nobody has gone on with for a long time.
+func (s *Store) dropAbandoned() (err error) {
+	var abandoned []uint32
+	s.mu.Lock()
+	if s.oldestEpoch >= s.searchedEpoch+holdEpochs {
+		s.searchedEpoch = s.oldestEpoch
+		for shard, h := range s.shards {
+			if len(h.steps) > 0 {
+				continue
+			}
+			if h.idleSince == 0 {
+				h.idleSince = s.oldestEpoch
+			} else if s.oldestEpoch >= h.idleSince+abandonEpochs {
+				abandoned = append(abandoned, shard)
+			}
+		}
+	}
+	s.mu.Unlock()
+	for _, shard := range slices.Sorted(slices.Values(abandoned)) {
+		err = errors.Join(err, s.drop(shard, func(h *history) bool { return h.idleSince > 0 }))
+	}
+	return err
+}
+
+// abandonEpochs is how long a first repair may pause and still find its rows.
+const abandonEpochs = 150
+
+// cleanSteps deletes the oldest segment of the log of steps if little of it is needed, or
+// little of the whole log. Those steps, which are pinned or of idle shards, are first appended again.
+func (s *Store) cleanSteps() (cleaned bool, err error) {
+	if !s.worthCleaning() {
+		return false, nil
+	}
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	if !s.worthCleaning() {
+		return false, nil
+	}
+	oldest, _ := s.steps.Oldest()
+	if s.steps.Last().Segment() == oldest.Number {
+		s.steps.Roll()
+	}
+	var shards []uint32
+	var steps []step
+	s.mu.RLock()
+	for _, shard := range slices.Sorted(maps.Keys(s.shards)) {
+		for _, st := range s.shards[shard].steps {
+			if st.at.Segment() == oldest.Number {
+				shards, steps = append(shards, shard), append(steps, st)
+			}
+		}
+	}
+	s.mu.RUnlock()
+	// Only this function deletes segments, so they need no Visit.
+	batch := disk.NewBatch()
+	defer batch.Release()
+	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	if err != nil {
+		return false, err
+	}
+	err = s.steps.Append(func() {
+		for i, body := range bodies {
+			if body != nil { // A step that is lost stays so, and reading it reports the damage.
+				steps[i].at = s.steps.Put(body, 0)
+			}
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	// A crash here leaves each of those steps twice.
+	for i, moved := range steps {
+		s.withHistory(shards[i], func(h *history) {
+			if k, ok := h.search(moved.seq); ok {
+				s.account(&h.steps[k], -1)
+				h.steps[k].at = moved.at
+				s.account(&h.steps[k], 1)
+			}
+		})
+	}
+	s.steps.Trim(seglog.Start(oldest.Number + 1))
+	return true, nil
+}
+
+func (s *Store) worthCleaning() bool {
+	oldest, totalBytes := s.steps.Oldest()
+	if totalBytes < s.db.FoldRoomBytes()/4 {
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if oldest.Number > s.cleanThrough {
+		return false
+	}
+	var neededBytes int64
+	for _, sizeBytes := range s.stepBytes {
+		neededBytes += sizeBytes
+	}
+	// Headers and padding make a segment of small steps larger than they are, however clean it is.
+	neededBytes += s.shelf.steps.Load()
+	return totalBytes > 2*neededBytes+s.db.FoldRoomBytes()/4+disk.PaddingBytes ||
+		4*s.stepBytes[oldest.Number] < oldest.File.Size() && s.steps.Last().Segment() != oldest.Number
+}
