@@ -59,6 +59,9 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
 	p.apply(p.Self.ID.IsSealer())
+	if err := p.upgradeFolder(); err != nil {
+		return err
+	}
 	p.gate = newGate(folder, p.Log)
 	if err := p.loadCredential(ctx); err != nil {
 		return err

@@ -28,6 +28,9 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := p.convertStore(ctx, keys.Manifest().Params); err != nil {
+		return nil, nil, err
+	}
 	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	n, err := node.New(p.env, disk, data, node.Config{

@@ -88,7 +88,7 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 	if err := syncTree(f.dir); err != nil {
 		return err
 	}
-	f.spec.Version = formatVersion
+	f.spec.Version = specVersion
 	path := filepath.Join(f.dir, specFile)
 	return errors.Join(writeJSON(path, f.spec), syncPath(path), syncPath(f.dir))
 }

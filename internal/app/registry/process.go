@@ -35,8 +35,9 @@ const (
 	RestoreDir = "restore"
 )
 
-// formatVersion is the version of process.json and registry.json.
-const formatVersion = 1
+// The versions of registry.json and process.json. The second stands for the whole folder of
+// a process: v0.1.0 would take today's data for damage, but it starts only on version 1.
+const specVersion, folderVersion = 1, 2
 
 // A Process is the content of a process.json: what a node or sealer is told
 // before it has heard from any other.
@@ -56,7 +57,7 @@ type Process struct {
 // ReadProcess reads the folder of a node or a sealer.
 func ReadProcess(dir string) (*Process, error) {
 	p := &Process{Dir: dir}
-	if err := readJSON(p.Path(processFile), p, &p.Version); err != nil {
+	if err := readJSON(p.Path(processFile), p, &p.Version, folderVersion); err != nil {
 		return nil, fmt.Errorf("%s is not the folder of a node or sealer: %w", dir, err)
 	}
 	if err := checkSettings(&p.Settings); err != nil {
@@ -104,7 +105,7 @@ func (p *Process) Role() pki.Role { return pki.PeerIdentity(p.Self.ID).Role }
 
 // Write creates the process's folder, with its certificate and private key.
 func (p *Process) Write(identity pki.KeyPair) error {
-	p.Version = formatVersion
+	p.Version = folderVersion
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
@@ -126,6 +127,16 @@ func (p *Process) Save() error {
 		return err
 	}
 	return replaceFile(p.Path(processFile), data)
+}
+
+// Upgrade gives a folder of an earlier release today's version, after which that release
+// refuses it. It must come before any change to the folder's data.
+func (p *Process) Upgrade() error {
+	if p.Version == folderVersion {
+		return nil
+	}
+	p.Version = folderVersion
+	return p.Save()
 }
 
 // replaceFile writes a private file. A reader, or a crash, finds it whole, old or new.
@@ -154,7 +165,7 @@ func keepOwner(f *os.File, path string) error {
 }
 
 // readJSON fills v from a file, and checks the version that is one of v's fields.
-func readJSON(path string, v any, version *int) error {
+func readJSON(path string, v any, version *int, newest int) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -162,8 +173,8 @@ func readJSON(path string, v any, version *int) error {
 	if err := json.Unmarshal(data, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if *version != formatVersion {
-		return fmt.Errorf("%s has format version %d, want %d", path, *version, formatVersion)
+	if *version < 1 || *version > newest {
+		return fmt.Errorf("%s has format version %d, want 1 to %d", path, *version, newest)
 	}
 	return nil
 }

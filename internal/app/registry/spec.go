@@ -79,7 +79,7 @@ func DefaultSpec() Spec {
 // ReadSpec returns how the registry in dir was created.
 func ReadSpec(dir string) (Spec, error) {
 	var s Spec
-	err := readJSON(filepath.Join(dir, specFile), &s, &s.Version)
+	err := readJSON(filepath.Join(dir, specFile), &s, &s.Version, specVersion)
 	return s, err
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -36,21 +35,6 @@ func laterManifest(data []byte) []byte {
 	return append(body, sum[:]...)
 }
 
-// filesUnder returns the files under dir, by path.
-func filesUnder(t *testing.T, dir string) map[string]string {
-	t.Helper()
-	files := map[string]string{}
-	Check(t, filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		files[path] = string(data)
-		return err
-	}))
-	return files
-}
-
 func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
@@ -70,10 +54,10 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 		kept            string // the part of the folder that must not change; empty for all of it
 		later           func([]byte) []byte
 	}{
-		{node.Folder.Dir, "process.json", "", replacing(`"version": 1`, fmt.Sprint(`"version": `, laterVersion))},
+		{node.Folder.Dir, "process.json", "", replacing(`"version": 2`, fmt.Sprint(`"version": `, laterVersion))},
 		{node.Folder.Dir, "data/key/manifest", "", laterManifest},
 		{node.Folder.Dir, "data/wal/*.wal", "data/wal", func(data []byte) []byte { data[7] = laterVersion; return data }},
-		{node.Folder.Dir, "data/store/live/marker.format-version.*", "", nil},
+		{node.Folder.Dir, "data/pages/*", "data/pages", laterFrame},
 		{sealer.Folder.Dir, "key/manifest", "", laterManifest},
 		{sealer.Folder.Dir, "data/log", "data/log", laterFrame},
 		{sealer.Folder.Dir, "data/roots/headers", "data/roots", laterFrame},
@@ -90,17 +74,14 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 			}
 			for _, path := range paths {
 				data, err := os.ReadFile(path)
-				if Check(t, err); file.later == nil {
-					Check(t, os.Rename(path, path[:len(path)-3]+fmt.Sprint(laterVersion)))
-				} else {
-					Check(t, os.WriteFile(path, file.later(data), 0o600))
-				}
+				Check(t, err)
+				Check(t, os.WriteFile(path, file.later(data), 0o600))
 			}
-			before := filesUnder(t, filepath.Join(dir, file.kept))
+			before := Files(t, filepath.Join(dir, file.kept))
 			if out := Run(t, "", append(commands[file.folder], dir)...); out.Code == 0 || !strings.Contains(out.Stderr, "format version") {
 				t.Errorf("got %+v, want a failure that names the format version", out)
 			}
-			if !maps.Equal(filesUnder(t, filepath.Join(dir, file.kept)), before) {
+			if !maps.Equal(Files(t, filepath.Join(dir, file.kept)), before) {
 				t.Error("the files were changed")
 			}
 		})

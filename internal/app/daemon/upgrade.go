@@ -1,0 +1,37 @@
+package daemon
+
+import (
+	"context"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/upgrade"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// upgradeFolder shuts earlier releases out of the process's folder. It leaves them
+// one whose store cannot be converted, since they can salvage that.
+func (p *process) upgradeFolder() error {
+	key, err := verify.ParseRegistryKey(p.Settings.RegistryKey)
+	if err != nil {
+		return err
+	}
+	if err := upgrade.Check(vfs.Default, p.Path(registry.DataDir), key.Params().ID, p.Log); err != nil {
+		return err
+	}
+	return p.Upgrade()
+}
+
+// convertStore converts the node's store if an earlier release wrote it. The new store gets
+// half of the memory, and the conversion the rest.
+func (p *process) convertStore(ctx context.Context, params scheme.Params) error {
+	data := p.Path(registry.DataDir)
+	return upgrade.Run(ctx, vfs.Default, data, filepath.Join(data, node.StoreDir), store.Options{
+		Params: params, PageRecords: p.Settings.PageRecords, MemoryBytes: p.liveBytes() / 2, Log: p.Log,
+	})
+}

@@ -1,0 +1,168 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+const (
+	// pebbleFormat is that of every store of v0.1.0.
+	pebbleFormat = pebble.FormatValueSeparation
+	// Each block is read once, so the cache is small.
+	cacheBytes = 8 << 20
+	openTables = 100
+)
+
+// An oldStore is a store of v0.1.0: a Pebble database with three kinds of row.
+//
+//	'f'                                    -> the format version, and the registry's id
+//	'r', escaped key, 00 01, ^seq (8)      -> the value's hash and the value, or nothing if deleted
+//	's', shard (4), seq (8)                -> an oldStep
+//
+// Numbers are big-endian, and escaping turns each 00 into 00 ff. Record rows do not
+// name their shard, so the halves of a split share those from before it.
+type oldStore struct {
+	db  *pebble.DB
+	log *slog.Logger
+}
+
+const (
+	formatRow = 'f'
+	recordRow = 'r'
+	stepRow   = 's'
+	// oldVersion starts the format row, each step and each step's position.
+	oldVersion = 1
+)
+
+// findDatabase returns the folder that has the tables of the store in dir, or "" if there are none.
+func findDatabase(disk vfs.FS, dir string) (string, error) {
+	// A salvage that was cut short at its last step leaves only "new".
+	for _, name := range []string{"live", "new"} {
+		path := disk.PathJoin(dir, name)
+		files, err := disk.List(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return "", err
+		}
+		for _, file := range files {
+			var number, format uint64
+			if _, err := fmt.Sscanf(file, "marker.format-version.%d.%d", &number, &format); err == nil && format > uint64(pebbleFormat) {
+				return "", fmt.Errorf("%s: run the release that wrote it: %w %d, want %d", path, codec.ErrVersion, format, pebbleFormat)
+			}
+		}
+		if slices.ContainsFunc(files, func(file string) bool { return strings.HasSuffix(file, ".sst") }) {
+			return path, nil
+		}
+		break
+	}
+	return "", nil
+}
+
+// checkManifest compares Pebble's manifest with the checksum that v0.1.0 noted whenever it
+// synced that. Pebble would take damage to it for a torn write, and delete the later tables.
+func checkManifest(disk vfs.FS, dir string) error {
+	found, err := pebble.Peek(dir, disk)
+	if err != nil {
+		return err
+	} else if !found.Exists || found.FormatMajorVersion != pebbleFormat {
+		return errors.New("its markers are lost")
+	}
+	const noteFormat = "1 %s %d %08x\n"
+	var name string
+	var size, sum uint32
+	note, _ := durable.ReadFile(disk, disk.PathJoin(dir, "SYNCED")) // It was never synced itself.
+	_, err = fmt.Sscanf(string(note), noteFormat, &name, &size, &sum)
+	if err != nil || string(note) != fmt.Sprintf(noteFormat, name, size, sum) || name != disk.PathBase(found.ManifestFilename) {
+		return nil
+	}
+	manifest, err := durable.ReadFile(disk, found.ManifestFilename)
+	if err == nil && (len(manifest) < int(size) || crc32.Checksum(manifest[:size], crc32.MakeTable(crc32.Castagnoli)) != sum) {
+		err = fmt.Errorf("%s is not as it was synced", name)
+	}
+	return err
+}
+
+func openOld(disk vfs.FS, dir string, readOnly bool, log *slog.Logger) (*oldStore, error) {
+	if err := checkManifest(disk, dir); err != nil {
+		return nil, err
+	}
+	db, err := pebble.Open(dir, &pebble.Options{
+		FS: disk, ReadOnly: readOnly, ErrorIfNotExists: true, FormatMajorVersion: pebbleFormat,
+		CacheSize: cacheBytes, MaxOpenFiles: openTables, Logger: quiet{pebble.DefaultLogger},
+		// Nothing is written but the manifest, so the old store only ever shrinks.
+		DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true,
+		// Without a listener, a bad checksum ends the process.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
+	return &oldStore{db, log}, err
+}
+
+// quiet passes on only what Pebble thinks fatal.
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any)  {}
+func (quiet) Errorf(string, ...any) {}
+
+// checkLabel refuses the store of another registry, or of another format.
+func (o *oldStore) checkLabel(registry [32]byte) error {
+	return o.scan([][]byte{{formatRow}, {formatRow + 1}}, func(_, label []byte) error {
+		var id [32]byte
+		if err := codec.Decode(label, codec.Func(func(c *codec.C) { c.Version(oldVersion); c.Fixed(id[:]) })); err != nil {
+			return err
+		} else if id != registry {
+			return fmt.Errorf("it belongs to the registry %x", id)
+		}
+		return nil
+	})
+}
+
+// scan calls f with each row from the first of bounds to the last. After a damaged block it
+// goes on at the next bound. That is safe because the node checks every page against its
+// sealed commitment, and fetches those that lack something (R10).
+func (o *oldStore) scan(bounds [][]byte, f func(key, value []byte) error) error {
+	it, err := o.db.NewIter(&pebble.IterOptions{LowerBound: bounds[0], UpperBound: bounds[len(bounds)-1]})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = it.Close() }() // It only repeats the last error.
+	for next := 0; next < len(bounds)-1; {
+		for it.SeekGE(bounds[next]); it.Valid(); it.Next() {
+			for string(it.Key()) >= string(bounds[next+1]) {
+				next++
+			}
+			if err := f(it.Key(), it.Value()); err != nil {
+				return err
+			}
+		}
+		if err := it.Error(); !pebble.IsCorruptionError(err) && !durable.IsUnreadable(err) {
+			return err
+		}
+		o.log.Warn("the old store is damaged; what it lacks will be fetched from a peer", "error", it.Error())
+		next++
+	}
+	return nil
+}
+
+// free deletes the rows in [start, end) without writing a table. Each file goes with its
+// last row. A failure costs only room, since the whole store is deleted in the end.
+func (o *oldStore) free(start, end []byte) {
+	if string(start) >= string(end) {
+		return
+	}
+	if err := o.db.Excise(context.Background(), pebble.KeyRange{Start: start, End: end}); err != nil {
+		o.log.Warn("a converted part of the old store stays until the end", "error", err)
+	}
+}

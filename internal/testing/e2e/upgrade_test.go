@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+// buildRelease builds the program of a release from this repository's history.
+func buildRelease(t *testing.T, tag string) string {
+	t.Helper()
+	Binary(t)
+	source, err := exec.Command("git", "-C", "../../..", "archive", tag).Output()
+	if err != nil {
+		t.Skipf("this checkout lacks the tag %s: %v", tag, err)
+	}
+	dir := t.TempDir()
+	build := exec.Command("sh", "-c", "tar -x && go build -o shardroot ./cmd/shardroot")
+	build.Dir, build.Stdin = dir, bytes.NewReader(source)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building %s: %v\n%s", tag, err, out)
+	}
+	return filepath.Join(dir, "shardroot")
+}
+
+func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
+	t.Parallel()
+	old, dir := buildRelease(t, "v0.1.0"), t.TempDir()
+	runOld := func(args ...string) string {
+		t.Helper()
+		cmd := exec.CommandContext(t.Context(), old, append(args, "--json", "--config", filepath.Join(dir, "client.json"))...)
+		cmd.Stderr = t.Output()
+		out, err := cmd.Output()
+		Check(t, err)
+		return string(out)
+	}
+	dev, stdout := background(t, old, "dev", "--dir", dir, "--port=0", "--shards=4", "--slots=256", "--page-records=16",
+		"--nodes=3", "--memory=128MiB", "--epoch-interval="+EpochInterval.String())
+	if line, err := stdout.ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("dev printed %q, %v", line, err)
+	}
+
+	// Each round overwrites and deletes, and writes enough for the nodes to flush their stores.
+	load := []string{"bench", "--seed=1", "--records=3000", "--value-bytes=3000", "--rate=1000", "--read-rate=0"}
+	var epochs []string
+	for _, flags := range [][]string{{"--duration=0"}, {"--duration=2s", "--round=1"}, {"--duration=1s", "--round=2"}} {
+		runOld(append(load, flags...)...)
+		var root struct{ Epoch json.Number }
+		Check(t, json.Unmarshal([]byte(runOld("root")), &root))
+		epochs = append(epochs, root.Epoch.String())
+	}
+	runOld("pin", epochs[0])
+	proven := func() (all []string) {
+		for _, epoch := range epochs {
+			all = append(all, runOld("range", "", "", "--epoch", epoch))
+		}
+		return append(all, runOld("pin"))
+	}
+	want := proven()
+
+	var processes []struct {
+		PID     int
+		Command []string
+	}
+	data, err := os.ReadFile(filepath.Join(dir, "processes.json"))
+	Check(t, err)
+	Check(t, json.Unmarshal(data, &processes))
+	for _, p := range processes {
+		Check(t, syscall.Kill(p.PID, syscall.SIGKILL))
+	}
+	Check(t, dev.Process.Signal(os.Interrupt))
+	Check(t, dev.Wait())
+	tables := filepath.Join(dir, "registry/machines/*/node-*/data/store/live/*.sst")
+	if found, _ := filepath.Glob(tables); len(found) < 3 {
+		t.Fatalf("the old stores have only the tables %q", found)
+	}
+
+	dev, _ = startDev(t, dir)
+	for i, got := range proven() {
+		if got != want[i] {
+			t.Errorf("answer %d ends in %q, want %q", i, got[max(0, len(got)-300):], want[i][max(0, len(want[i])-300):])
+		}
+	}
+	if found, _ := filepath.Glob(tables); len(found) > 0 {
+		t.Errorf("the old tables %q are still there", found)
+	}
+	seal(t, Open(t, filepath.Join(dir, "client.json")), 0, 20)
+	if out := Run(t, "", "audit", "--full", "--config", filepath.Join(dir, "client.json")); out.Code != 0 {
+		t.Errorf("audit: %+v", out)
+	}
+	Check(t, dev.Process.Signal(os.Interrupt))
+	Check(t, dev.Wait())
+
+	before := Files(t, filepath.Join(dir, "registry"))
+	for _, command := range [][]string{{old, "dev", "--dir", dir}, processes[0].Command, processes[len(processes)-1].Command} {
+		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 2")) {
+			t.Errorf("%q: got %v, %s; want a refusal", command, err, out)
+		}
+	}
+	if !maps.Equal(Files(t, filepath.Join(dir, "registry")), before) {
+		t.Error("v0.1.0 changed an upgraded folder")
+	}
+}
