@@ -159,7 +159,7 @@ func TestSealerOnAFullDiskEndsAndReturns(t *testing.T) {
 	w.finish(t, w.Sealers[1])
 }
 
-func TestNodeStartedOnAFullDiskEndsAndReturns(t *testing.T) {
+func TestNodeStartsOnAFullDisk(t *testing.T) {
 	w := watch(t)
 	_, holders := w.Holders(t, []byte("k"))
 	p := holders[0]
@@ -171,7 +171,17 @@ func TestNodeStartedOnAFullDiskEndsAndReturns(t *testing.T) {
 	pid, err := strconv.Atoi(strings.TrimSpace(string(child)))
 	e2e.Check(t, err)
 	e2e.Check(t, syscall.Kill(pid, syscall.SIGKILL))
-	awaitThreeEndsForLackOfRoom(t, p)
+	// It was started by the test, on the small disk, and now on the full one.
+	startsAndSeesTheDisk := func() error {
+		log, err := os.ReadFile(p.Log)
+		if runs := strings.Split(string(log), "msg=started"); err == nil && (len(runs) != 4 || !strings.Contains(runs[3], "full=true")) {
+			err = fmt.Errorf("%s has started %d times, or does not know that its disk is full", p.Name, len(runs)-1)
+		}
+		return err
+	}
+	e2e.Eventually(t, startsAndSeesTheDisk)
+	w.writeEverywhere(t)
+	e2e.Check(t, startsAndSeesTheDisk())
 	free()
 	w.Restart(t)
 	// From here on every write to their shards needs that node.
