@@ -40,22 +40,19 @@ func goDirect(f vfs.File) direct {
 	return d
 }
 
-// An iocb and an ioEvent are the kernel's, for a little-endian machine. The two
-// fields that swap on others are both zero.
+// An iocb and an ioEvent are the kernel's. The blank fields stay zero, which asks for a plain read.
 type iocb struct {
-	data             uint64
-	key, rwFlags     uint32
-	opcode, priority uint16 // opcode 0 reads
-	fd               uint32
-	buf, length      uint64
-	offset           int64
-	reserved         uint64
-	flags, eventFd   uint32
+	data        uint64
+	_           [3]uint32
+	fd          uint32
+	buf, length uint64
+	offset      int64
+	_           [2]uint64
 }
 
 type ioEvent struct {
-	data, iocb    uint64
-	result, extra int64
+	data, _   uint64
+	result, _ int64
 }
 
 // A queue is one of the kernel's contexts, with room for its arguments.
