@@ -1,6 +1,7 @@
 package node
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -26,22 +27,73 @@ func neighbours(state *wire.ShardState, a, b wire.Peer) bool {
 	return !slices.Contains(state.Mirrors, a) || !slices.Contains(state.Mirrors, b) || feeder(state, a) == b || feeder(state, b) == a
 }
 
-// liveFeeder is feeder, with the primary in place of a mirror that is silent.
-func (n *Node) liveFeeder(state *wire.ShardState, id wire.Peer) wire.Peer {
-	from := feeder(state, id)
-	if p := n.peers.byID[from]; p != nil && n.silent(p) {
-		return state.Primary
+// liveFeeder returns the node from which this one gets a shard's batches. A mirror
+// that is cut off from its feeder turns to a member that it can reach.
+func (n *Node) liveFeeder(state *wire.ShardState) wire.Peer {
+	usual := feeder(state, n.config.Self)
+	if !slices.Contains(state.Mirrors, n.config.Self) {
+		return usual
 	}
-	return from
+	for _, id := range slices.Concat([]wire.Peer{usual, state.Primary}, state.Members) {
+		if p := n.peers.byID[id]; p != nil && !n.silent(p) {
+			return id
+		}
+	}
+	return usual
+}
+
+// askForFeeds runs at each pulse. Only a mirror knows that it is cut off, since the
+// primary may well hear both it and its feeder.
+func (n *Node) askForFeeds() {
+	wanted := map[wire.Peer][]uint32{}
+	for _, s := range n.ordered {
+		if !s.listed || !n.mirrors(s) {
+			continue
+		}
+		if id := n.liveFeeder(s.State()); id != feeder(s.State(), n.config.Self) {
+			wanted[id] = append(wanted[id], s.Shard())
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(wanted)) {
+		n.env.Send(id, &wire.WantFeed{Shards: wanted[id]})
+	}
+}
+
+// onWantFeed feeds a mirror until it has stopped asking, starting with the unsealed batches.
+func (n *Node) onWantFeed(from wire.Peer, m *wire.WantFeed) {
+	p := n.peers.byID[from]
+	if p == nil {
+		return
+	}
+	var begun []*shard
+	for _, number := range m.Shards {
+		if s := n.shards[number]; s != nil && s.listed && !n.feeds(s, p) {
+			begun = append(begun, s)
+		}
+	}
+	p.wantsFeed, p.wantsUntil = m.Shards, n.env.Now()+peerSilence
+	for _, s := range begun {
+		n.resend(s, p, s.State().Cut.Seq)
+	}
+	n.soon()
+}
+
+// feeds reports whether this node is to send p the batches of s.
+func (n *Node) feeds(s *shard, p *peer) bool {
+	state := s.State()
+	if feeder(state, p.id) == n.config.Self {
+		return state.Follows(p.id) && (s.Leads() || n.mirrors(s))
+	}
+	return n.env.Now() < p.wantsUntil && slices.Contains(p.wantsFeed, s.Shard()) && slices.Contains(state.Mirrors, p.id)
 }
 
 // feed sends a batch, unless it is nil, to the followers that get theirs from this node.
 func (n *Node) feed(s *shard, step *replica.Step) {
-	if step == nil || !s.Leads() && !n.mirrors(s) {
+	if step == nil || !s.Leads() && len(s.State().Mirrors) == 0 {
 		return
 	}
 	for _, id := range s.State().Followers() {
-		if p := n.peers.byID[id]; p != nil && n.liveFeeder(s.State(), id) == n.config.Self {
+		if p := n.peers.byID[id]; p != nil && n.feeds(s, p) {
 			n.sendBatch(p, s, step)
 		}
 	}
@@ -54,7 +106,7 @@ func (n *Node) resend(s *shard, p *peer, seq uint64) {
 		for _, step := range s.After(seq) {
 			n.sendBatch(p, s, step)
 		}
-	case n.mirrors(s) && feeder(s.State(), p.id) == n.config.Self:
+	case n.feeds(s, p):
 		// A mirror that is still copying has batches, but no chain.
 		s.Steps(func(step *replica.Step) {
 			if step.Seq > seq {
@@ -66,7 +118,7 @@ func (n *Node) resend(s *shard, p *peer, seq uint64) {
 
 // askResend asks for a shard's batches after seq.
 func (n *Node) askResend(s *shard, seq uint64) {
-	if p := n.peers.byID[n.liveFeeder(s.State(), n.config.Self)]; p != nil {
+	if p := n.peers.byID[n.liveFeeder(s.State())]; p != nil {
 		p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: seq})
 	}
 }

@@ -163,6 +163,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 			n.onWantIDs(from, m)
 		case *wire.IDs:
 			n.onIDs(from, m)
+		case *wire.WantFeed:
+			n.onWantFeed(from, m)
 		case *wire.Terms:
 			n.onTerms(from, m)
 		}

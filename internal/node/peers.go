@@ -37,6 +37,8 @@ type peer struct {
 	out        wire.Replicate
 	outSize    int
 	terms      outgoingTerms
+	wantsFeed  []uint32      // the shards whose batches it last asked for, as a mirror
+	wantsUntil time.Duration // when that request lapses
 }
 
 type peers struct {
@@ -176,6 +178,7 @@ func (n *Node) tickPeers() {
 	n.peers.pulseAt = now + pulseInterval
 	n.peers.pulses++
 	n.reportHeat()
+	n.askForFeeds()
 	n.review()
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()

@@ -106,7 +106,7 @@ func (n *Node) leftBehind(s *shard) bool {
 	if s.State().Cut.Seq < s.Base().Seq {
 		return false // Repair never goes back (R11).
 	}
-	p := n.peers.byID[n.liveFeeder(s.State(), n.config.Self)]
+	p := n.peers.byID[n.liveFeeder(s.State())]
 	now := n.env.Now()
 	return now-s.behindSince >= behindGrace && (p == nil || now-p.batchAt >= behindGrace || p.batchEpoch >= s.behindEpoch)
 }

@@ -155,7 +155,7 @@ func (n *Node) onChecked(a *arrival) {
 	}
 	if s := n.shards[a.step.Batch.Shard]; s != nil && s.listed && s.chore != outrun {
 		n.heat.followed += uint64(len(a.step.Batch.Writes))
-		if s.Receive(a.step) && n.mirrors(s) {
+		if s.Receive(a.step) && !s.Leads() {
 			n.feed(s, a.step)
 		}
 		n.touch(s)

@@ -104,6 +104,29 @@ func TestMirrorsOutliveTheOneThatFeedsThem(t *testing.T) {
 	c.finish()
 }
 
+func TestAMirrorCutOffFromItsFeederIsFedByAMember(t *testing.T) {
+	for name, test := range map[string]struct {
+		mirror   int // the first is fed by the primary, and feeds the second
+		bothWays bool
+	}{"from a mirror": {1, true}, "from a mirror, one way": {1, false}, "from the primary": {0, true}, "from the primary, one way": {0, false}} {
+		t.Run(name, func(t *testing.T) {
+			c := mirrored(t)
+			mirrors := c.shard().Mirrors
+			mirror, feeder := mirrors[test.mirror], []wire.Peer{c.shard().Primary, mirrors[0]}[test.mirror]
+			c.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+				return from == feeder && to == mirror || test.bothWays && from == mirror && to == feeder
+			}
+			c.seals(6)
+			if !slices.Contains(c.shard().Mirrors, mirror) {
+				t.Fatal("the mirror was dismissed, so the test shows nothing")
+			}
+			// Batches that were sent before the silence was noticed cost one more repair.
+			c.servesNewest(mirrors, 2)
+			c.finish()
+		})
+	}
+}
+
 func TestAMirrorThatReturnsBeforeItDroppedTheShardGetsItsBatches(t *testing.T) {
 	l, wanted := oneShard, true
 	l.nodes, l.planner = 4, func(*cluster) sealer.Planner {
