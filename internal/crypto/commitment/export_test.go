@@ -28,6 +28,11 @@ func (p *Prover) CachedPoints() (points []*Point) {
 		for _, leaf := range v.live.leaves {
 			add(leaf)
 		}
+		for i := range v.live.shares {
+			if s := v.live.shares[i].Load(); s != nil {
+				points = append(points, &s.a, &s.minusB)
+			}
+		}
 	}
 	for _, v := range p.copies.checked {
 		add(v.upper)

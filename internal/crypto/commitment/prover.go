@@ -288,6 +288,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 			leaves += int(made.count.Load())
 		}
 		shares = true
+		bytes += int(e.upperPoints) * pointBytes // for its shares, if it is read
 		bytes += leaves * 2 * c.familySlots() * pointBytes
 	}
 	return int64(bytes)

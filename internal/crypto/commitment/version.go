@@ -1,6 +1,9 @@
 package commitment
 
-import "sync/atomic"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // A version holds the opening terms of one state of a shard. Its terms do not
 // change once they have been checked.
@@ -28,6 +31,9 @@ type liveTerms struct {
 	// share those that are equal.
 	leaves    [][]Point
 	ownLeaves int // how many this version made
+
+	reading sync.Once               // makes shares
+	shares  []atomic.Pointer[share] // of the nodes above the slots, in the order of upper
 }
 
 func (l *liveTerms) heldLeaves() (n int) {
