@@ -58,7 +58,7 @@ func benchCommand(a *app) *cobra.Command {
 		RunE:  func(cmd *cobra.Command, _ []string) error { return b.run(cmd, a) },
 	}
 	f := cmd.Flags()
-	f.StringVar(&b.load, "load", "registry", "registry, steady, hot-shard or append")
+	f.StringVar(&b.load, "load", "registry", "registry, steady, overwrite, delete, hot-shard or append")
 	f.StringVar(&b.trace, "trace", "", "replay this `file` instead; - is standard input")
 	f.IntVar(&b.spec.Records, "records", 100_000, "records to preload (hot-shard: 366000)")
 	f.Float64Var(&b.rate, "rate", 2000, "writes a second (hot-shard: reads a second)")
@@ -159,12 +159,16 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 		return s.Registry(), nil
 	case "steady":
 		return s.Steady(), nil
+	case "overwrite":
+		return s.Overwrite(), nil
+	case "delete":
+		return s.Delete(), nil
 	case "hot-shard":
 		return s.HotShard(b.zipf), nil
 	case "append":
 		return s.Append(), nil
 	}
-	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, hot-shard or append", b.load)
+	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, overwrite, delete, hot-shard or append", b.load)
 }
 
 func (b *benchFlags) readTrace(a *app) (bench.Load, error) {

@@ -221,6 +221,16 @@ func (s *Spec) Registry() Load { return s.load(s.write, s.read) }
 // Steady returns the registry load with as many deletes as inserts, for long runs.
 func (s *Spec) Steady() Load { return s.load(s.steadyWrite, s.read) }
 
+// Overwrite returns the registry load with writes that only replace preloaded records, drawn evenly.
+func (s *Spec) Overwrite() Load {
+	return s.load(func(r *rand.Rand, _ int) Op { return s.put(r, s.preloaded(r.IntN(s.ownRecords()))) }, s.read)
+}
+
+// Delete returns the registry load with writes that delete the preloaded records in turn.
+func (s *Spec) Delete() Load {
+	return s.load(func(_ *rand.Rand, n int) Op { return Op{Kind: Delete, Key: s.preloaded(s.ranked(n % s.ownRecords()))} }, s.read)
+}
+
 // read is 58% records by Zipf's law, 40% absent keys and 2% ranges of 100. One in
 // ten names an older epoch.
 func (s *Spec) read(r *rand.Rand, n int) (op Op) {
