@@ -100,7 +100,7 @@ func openOld(disk vfs.FS, dir string, readOnly bool, log *slog.Logger) (*oldStor
 		return nil, err
 	}
 	db, err := pebble.Open(dir, &pebble.Options{
-		FS: disk, ReadOnly: readOnly, ErrorIfNotExists: true, FormatMajorVersion: pebbleFormat,
+		FS: namingFS{disk}, ReadOnly: readOnly, ErrorIfNotExists: true, FormatMajorVersion: pebbleFormat,
 		CacheSize: cacheBytes, MaxOpenFiles: openTables, Logger: quiet{pebble.DefaultLogger},
 		// Nothing is written but the manifest, so the old store only ever shrinks.
 		DisableWAL: true, DisableAutomaticCompactions: true, DisableTableStats: true,
@@ -108,6 +108,21 @@ func openOld(disk vfs.FS, dir string, readOnly bool, log *slog.Logger) (*oldStor
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
 	return &oldStore{db, log}, err
+}
+
+// A namingFS makes each new file's name durable at once. Pebble syncs the folder only after it
+// has made both a manifest and the marker that names it, so a crash could keep the marker alone.
+type namingFS struct{ vfs.FS }
+
+func (n namingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := n.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.SyncDir(n.FS, n.PathDir(name)); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
 }
 
 // quiet passes on only what Pebble thinks fatal.
