@@ -6,11 +6,11 @@ import { readFile, rm } from "node:fs/promises";
 import { build } from "esbuild";
 import { quickMcl } from "./quick-mcl.js";
 
-// The page loads the library as a file of its own, so a change to the page does not commit the WebAssembly again.
+// The page and the publisher load the library as a file of its own, so that there is one copy of the WebAssembly.
 const externalLibrary = {
   name: "external-library",
   setup(bundler) {
-    bundler.onResolve({ filter: /src\/index\.js$/ }, () => ({ path: "./shardroot.js", external: true }));
+    bundler.onResolve({ filter: /^(\.\.\/src|\.)\/index\.js$/ }, () => ({ path: "./shardroot.js", external: true }));
   },
 };
 
@@ -25,6 +25,15 @@ await build({
   banner: { js: `/*!\n${await readFile("NOTICE", "utf8")}*/` },
   legalComments: "none",
   plugins: [quickMcl],
+});
+await build({
+  ...common,
+  entryPoints: ["src/publisher.ts"],
+  outfile: "dist/publisher.js",
+  platform: "node",
+  banner: { js: `/*!\n${await readFile("NOTICE", "utf8")}*/` },
+  legalComments: "none",
+  plugins: [externalLibrary],
 });
 await build({
   ...common,

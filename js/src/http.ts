@@ -81,7 +81,8 @@ async function readBody(response: Response): Promise<Uint8Array> {
 
 const textOf = (body: Uint8Array) => new TextDecoder().decode(body);
 
-function refusal(status: number, body: string): RefusedError {
+/** Parses the body of a reply whose status is not 200. */
+export function refusal(status: number, body: string): RefusedError {
   try {
     const reply = new Reply(JSON.parse(body));
     const clip = (name: string) => reply.text(name).slice(0, MAX_MESSAGE_CHARS).replace(/\p{Cc}/gu, " ");

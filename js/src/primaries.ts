@@ -1,0 +1,117 @@
+// Finds the primary of each key, and sends it writes over TLS. It runs in Node.js only.
+
+/// <reference types="node" />
+import type { IncomingMessage } from "node:http";
+import { Agent, request } from "node:https";
+import { compare, concat, fromHex, toBigInt } from "./bytes.js";
+import { Reader } from "./encoding.js";
+import { must, RefusedError } from "./errors.js";
+import { refusal, Reply } from "./http.js";
+import type { Nodes } from "./nodes.js";
+
+/** It outlasts the node's own wait for the seal. */
+const REQUEST_TIMEOUT_MS = 12_000;
+const MAX_REPLY_BYTES = 1 << 20;
+
+const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
+const REASONS = [
+  undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
+  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out",
+];
+
+/** How a write, or one attempt at it, ended. */
+export interface Verdict {
+  /** Only `sealed` is an acknowledgement. */
+  outcome: (typeof OUTCOMES)[number];
+  /** With `sealed`, `superseded` and the reason `condition_failed`. */
+  epoch?: number;
+  /** With `refused` and `unknown`: a reason of the HTTP API, or `unreachable`. */
+  reason?: string;
+  /** More about the reason, for people. */
+  detail?: string;
+}
+
+/** The shard map, which nobody vouches for. A wrong one only sends a write to a node that refuses it. */
+export class Routes {
+  private constructor(private readonly shards: { lo: Uint8Array; url: string | undefined }[]) {}
+
+  static fetch(nodes: Nodes): Promise<Routes> {
+    return nodes.ask(undefined, async (node) => {
+      const map = await node.get("map", {});
+      const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
+      const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
+      const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({ lo: fromHex(r.text("lo_hex")), url: urls.get(r.integer("primary")) }));
+      return new Routes(shards.sort((a, b) => compare(a.lo, b.lo)));
+    });
+  }
+
+  /** Returns the write URL of the key's primary, if it has one. */
+  primaryOf(key: Uint8Array): string | undefined {
+    let [first, end] = [0, this.shards.length];
+    while (end - first > 1) {
+      const middle = (first + end) >> 1;
+      if (compare(this.shards[middle]?.lo ?? key, key) <= 0) first = middle;
+      else end = middle;
+    }
+    return this.shards[first]?.url;
+  }
+}
+
+/** Returns connections that show a publisher's certificate, and accept any node of the registry under any host name. */
+export function newAgent(ca: string, cert: string, key: string): Agent {
+  return new Agent({
+    ca, cert, key, keepAlive: true, minVersion: "TLSv1.3",
+    checkServerIdentity: (_, { subjectaltname = "" }) =>
+      subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
+  });
+}
+
+/** Adds the verdicts in the whole frames of a reply, which may have been cut short. */
+function readFrames(body: Uint8Array, verdicts: Map<number, Verdict>): void {
+  for (let at = 4; at <= body.length; at += 4) {
+    const end = at + Number(toBigInt(body.subarray(at - 4, at)));
+    if (end > body.length) return;
+    const r = new Reader(body.subarray(at, (at = end)), MAX_REPLY_BYTES);
+    must(r.u8() === 1, "the reply is not of version 1");
+    r.varint("the epoch");
+    r.varint("the map's version");
+    r.list("results", () => {
+      const [index, outcome, reason, epoch] = [r.varint("an index"), OUTCOMES[r.u8()] ?? "unknown", REASONS[r.u8()], r.varint("an epoch")];
+      verdicts.set(index, { outcome, ...(epoch > 0 && { epoch }), ...(reason !== undefined && { reason }) });
+    });
+  }
+}
+
+/** Makes one attempt at the writes in body. The result gives the verdict on each, by its index. */
+export async function post(agent: Agent, url: string, body: Uint8Array): Promise<(index: number) => Verdict> {
+  const verdicts = new Map<number, Verdict>();
+  const chunks: Uint8Array[] = [];
+  // Until a connection is up, nothing can have been applied.
+  let rest: Verdict = { outcome: "refused", reason: "unreachable" };
+  const connected = () => (rest = { outcome: "unknown", reason: "unreachable" });
+  try {
+    const response = await new Promise<IncomingMessage>((resolve, reject) => {
+      const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }, resolve);
+      sent.on("error", reject).on("socket", (socket) => (sent.reusedSocket ? connected() : socket.once("secureConnect", connected)));
+      sent.end(body);
+    });
+    try {
+      let size = 0;
+      for await (const chunk of response as AsyncIterable<Uint8Array>) {
+        must((size += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
+        chunks.push(chunk);
+      }
+    } finally {
+      if (response.statusCode === 200) readFrames(concat(chunks), verdicts);
+    }
+    if (response.statusCode !== 200) throw refusal(response.statusCode ?? 0, new TextDecoder().decode(concat(chunks)));
+    rest = { outcome: "unknown", reason: "timed_out" };
+  } catch (error) {
+    const detail = error instanceof Error ? error.message : String(error);
+    // A node sends a TLS alert about a certificate only in a handshake, and so has read no request.
+    if (/alert.*(certificate|unknown ca)/.test(detail)) rest = { outcome: "refused", reason: "forbidden" };
+    if (error instanceof RefusedError) rest = { outcome: "refused", reason: error.code };
+    rest.detail = detail;
+  }
+  return (index) => verdicts.get(index) ?? rest;
+}

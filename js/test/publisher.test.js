@@ -1,0 +1,79 @@
+// The publisher against the Go code's test vectors, and against a real cluster.
+
+import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, test } from "node:test";
+import { build } from "esbuild";
+import { fromHex, toHex } from "shardroot";
+import { Publisher } from "shardroot/publisher";
+import { startCluster } from "./support/cluster.js";
+import { PACKAGE, readVectors, scratchFolder } from "./support/files.js";
+
+const text = (bytes) => new TextDecoder().decode(bytes);
+
+test("signatures match the vectors", async () => {
+  const outfile = join(scratchFolder(), "signing.mjs");
+  await build({ entryPoints: [join(PACKAGE, "src", "signing.ts")], bundle: true, format: "esm", platform: "node", outfile });
+  const { Signer } = await import(outfile);
+  const vectors = readVectors(join("writes", "signed.json"));
+  const signer = new Signer(vectors.authority, vectors.key_pair, vectors.key_pair);
+  for (const group of vectors.groups) {
+    const signed = signer.sign(group.writes.map((w) => ({
+      epoch: w.epoch, nonce: fromHex(w.nonce), key: fromHex(w.key), value: w.delete ? undefined : fromHex(w.value),
+      condition: [undefined, "absent", fromHex(w.if_value_hash ?? "")][w.condition],
+    })), fromHex(group.salt));
+    // Node's ECDSA signatures are random, so the voucher alone may differ.
+    const withoutVoucher = (request) => request.replace(new RegExp(`${vectors.write_key}.*?${group.salt}`), "");
+    assert.equal(withoutVoucher(toHex(signer.encode(signed))), withoutVoucher(group.request));
+    assert.ok(toHex(signer.encode(signed)).includes(vectors.write_key));
+  }
+});
+
+let cluster, config, publisher;
+before(async () => {
+  cluster = await startCluster();
+  const { config: path } = await cluster.command(["issue", "publisher", "js", "--prefix=0", "--prefix=a", "--prefix=z", "--out", join(cluster.folder, "js")]);
+  config = JSON.parse(readFileSync(path, "utf8"));
+  publisher = await Publisher.create(config);
+});
+after(() => {
+  publisher.close();
+  return cluster.stop();
+});
+
+test("puts, conditions, retries and deletes", async () => {
+  const first = await publisher.put("a", "1", { ifAbsent: true });
+  assert.equal(first.outcome, "sealed");
+  assert.equal(text((await publisher.client.get("a", { epoch: first.epoch })).value), "1");
+  assert.equal((await publisher.put("a", "2", { ifAbsent: true })).reason, "condition_failed");
+  assert.equal((await publisher.put("a", "", { ifValueHash: createHash("sha256").update("1").digest() })).outcome, "sealed");
+  assert.deepEqual(await publisher.put("a", "1", { ifAbsent: true, retryOf: first.id }), first);
+  assert.equal((await cluster.command(["get", "a"])).value, "");
+  const { epoch } = await publisher.delete("a");
+  assert.equal((await publisher.client.get("a", { epoch })).present, false);
+  const outside = await publisher.put("b", "1");
+  assert.deepEqual([outside.outcome, outside.reason], ["refused", "forbidden"]);
+});
+
+test("bad writes are rejected before anything is sent", async () => {
+  for (const write of [{ key: "", value: "" }, { key: "a" }, { key: "a", value: "", delete: true }, { key: "a", value: "", ifabsent: true },
+    { key: "a", value: "", ifValueHash: "00" }, { key: "a", value: "", retryOf: "1" }, { key: "a", value: new Uint8Array(2 ** 20 + 1) }]) {
+    await assert.rejects(publisher.write([{ key: "a/never", value: "" }, write]), RangeError);
+  }
+  assert.equal((await publisher.client.get("a/never")).present, false);
+  await assert.rejects(Publisher.create({ ...config, key: "" }), RangeError);
+});
+
+test("many writes to several primaries, while one of them dies", async () => {
+  const writes = Array.from({ length: 9000 }, (_, i) => ({ key: `${"0az"[i % 3]}/${i}`, value: "v".repeat(i === 7 ? 2 ** 20 : i % 50) }));
+  const map = await (await fetch(`${cluster.urls[0]}/v1/map`)).json();
+  const leader = map.nodes.find((node) => node.id === map.routes.findLast((route) => route.lo_hex <= "61").primary);
+  const writing = publisher.write(writes);
+  process.kill(cluster.nodes.find((node) => node.name === leader.name).pid, "SIGKILL");
+  const results = await writing;
+  assert.deepEqual(results.filter((r) => r.outcome !== "sealed"), []);
+  const { records } = await publisher.client.range({ limit: 0, keysOnly: true, minEpoch: Math.max(...results.map((r) => r.epoch)) });
+  assert.equal(records.length, writes.length);
+});
