@@ -48,6 +48,21 @@ type WriteProof struct {
 	Path  []byte // Group.Depth hashes, from the leaf's sibling upward
 }
 
+// A ProofMeter adds up at least as many bytes as a run of proofs takes when encoded.
+type ProofMeter struct {
+	Bytes int
+	last  *Signer
+}
+
+// Add counts the next proof.
+func (m *ProofMeter) Add(p *WriteProof) {
+	const groupBytes = 96 // with the numbers around it
+	if m.Bytes += len(p.Path) + groupBytes; p.Group.Signer != m.last {
+		m.last = p.Group.Signer
+		m.Bytes += len(m.last.Certificate) + len(m.last.Key) + len(m.last.Voucher)
+	}
+}
+
 // A ProofCodec walks the proofs of one message. Many of them share a group, and
 // many groups a signer, so each of those is spelled out only at its first use.
 type ProofCodec struct {

@@ -11,6 +11,9 @@ import (
 const (
 	// MaxBatchBytes is the size at which a batch takes no further write.
 	MaxBatchBytes = 4 << 20
+	// maxProofBytes does the same for its proofs, so that both fit in one message even
+	// if a publisher gives each write a signer of its own.
+	maxProofBytes = 16 << 20
 	// maxChain bounds the unsealed batches of a shard.
 	maxChain = 64
 	// batchHeaderBytes is room for what a batch holds besides its writes.
@@ -77,7 +80,8 @@ func (r *Replica) Close() *Step {
 	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
 	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
 	size, taken, oldest := 0, 0, max(r.ids.from, r.host.OldestID(r.epoch))
-	for ; taken < len(r.intake) && size < MaxBatchBytes; taken++ {
+	var proofs wire.ProofMeter
+	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
 		w, t := r.intake[taken].write, r.intake[taken].ticket
 		r.intakeBytes -= w.Size()
 		id := w.Fingerprint()
@@ -95,6 +99,7 @@ func (r *Replica) Close() *Step {
 			s.waiters = append(s.waiters, waiter{len(s.Batch.Writes), t})
 			s.Batch.Writes = append(s.Batch.Writes, *w)
 			size += w.Size()
+			proofs.Add(&w.Proof)
 		}
 	}
 	rest := copy(r.intake, r.intake[taken:])

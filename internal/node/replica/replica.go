@@ -22,6 +22,8 @@ type Host interface {
 	Decide(t Ticket, result wire.Result)
 	// Readmit takes back a write that is in no batch that can be sealed.
 	Readmit(t Ticket, w *wire.Write)
+	// Accused tells of a bad batch from the shard's primary.
+	Accused(r *Replica)
 	// OldestID returns the oldest epoch that a request id may name, in a batch that
 	// is judged by the given one.
 	OldestID(judged uint64) uint64
@@ -154,7 +156,7 @@ func (r *Replica) Reset() {
 		r.release(s, false)
 		s.Computed, s.attested = Computed{}, false
 	}
-	r.base, r.linked = nil, false
+	r.base, r.linked, r.draft = nil, false, draft{}
 	r.loose, r.chain = append(r.chain, r.loose...), nil
 }
 

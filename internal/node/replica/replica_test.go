@@ -41,6 +41,7 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 func (b *bench) Now() time.Duration                     { return time.Second }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
+func (b *bench) Accused(*Replica)                       {}
 func (b *bench) Log(*Replica, *Step)                    {}
 func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
@@ -48,7 +49,7 @@ func (b *bench) attestations() []wire.Attestation       { return b.Attest(nil) }
 
 // put admits a write whose request id is id, under ticket.
 func (b *bench) put(ticket uint32, id byte, key string) {
-	w := &wire.Write{ID: wire.RequestID{Nonce: [16]byte{id}}, Key: []byte(key), Proof: wire.WriteProof{Group: new(wire.Group)}}
+	w := &wire.Write{ID: wire.RequestID{Nonce: [16]byte{id}}, Key: []byte(key), Proof: wire.WriteProof{Group: &wire.Group{Signer: new(wire.Signer)}}}
 	if key == "taken" {
 		w.Condition = wire.IfAbsent
 	}

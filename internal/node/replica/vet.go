@@ -46,6 +46,7 @@ type accusation struct {
 func (r *Replica) Accuse(from wire.Peer, seq uint64, why error) {
 	if r.known && from == r.state.Primary && r.Accusation() == nil {
 		r.accusation = accusation{r.state.Generation, max(seq, r.state.Cut.Seq+1), why}
+		r.host.Accused(r)
 	}
 }
 

@@ -158,3 +158,18 @@ func TestR7FalseIDsAreNotTaken(t *testing.T) {
 		}
 	}
 }
+
+func TestABatchsProofsFitInAMessage(t *testing.T) {
+	b, certificate := newBench(t, 1), make([]byte, 60_000)
+	for i := range 2000 {
+		w := writeOf("k", 0)
+		w.ID.Nonce = [16]byte{byte(i), byte(i >> 8)}
+		w.Proof.Group = &wire.Group{Signer: &wire.Signer{Certificate: certificate}}
+		b.Admit(&w, Ticket{})
+	}
+	s := b.Close()
+	m := &wire.Replicate{Batches: []wire.ProvenBatch{{Raw: s.Raw, Proofs: s.Evidence.Proofs}}}
+	if got := len(wire.Append(nil, m)); got > wire.MaxMessageBytes/2 {
+		t.Errorf("a batch takes %d bytes with its proofs", got)
+	}
+}

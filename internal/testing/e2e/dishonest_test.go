@@ -1,0 +1,232 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// buildLiar builds the program with the methods in testdata/liar in place of the
+// real ones of the same names, which it keeps under the prefix "honest".
+func buildLiar(t *testing.T) string {
+	t.Helper()
+	dir, replace := t.TempDir(), map[string]string{}
+	method := regexp.MustCompile(`(?m)^func \((?:\w+ )?(\*?\w+)\) (\w+)\(`)
+	for name, pkg := range map[string]string{"node": "node", "replica": "node/replica", "signing": "net/signing"} {
+		pkgDir, err := filepath.Abs(filepath.Join("..", "..", pkg))
+		Check(t, err)
+		lies, err := filepath.Abs(filepath.Join("testdata", "liar", name+".go.txt"))
+		Check(t, err)
+		replace[filepath.Join(pkgDir, "liar.go")] = lies
+		text, err := os.ReadFile(lies)
+		Check(t, err)
+		sources, err := filepath.Glob(filepath.Join(pkgDir, "*.go"))
+		Check(t, err)
+		for _, path := range sources {
+			source, err := os.ReadFile(path)
+			Check(t, err)
+			for _, m := range method.FindAllStringSubmatch(string(text), -1) {
+				source = regexp.MustCompile(`(?m)^(func \(\w+ `+regexp.QuoteMeta(m[1])+`\) )(`+m[2]+`\()`).ReplaceAll(source, []byte("${1}honest$2"))
+			}
+			replace[path] = filepath.Join(dir, name+"-"+filepath.Base(path))
+			Check(t, os.WriteFile(replace[path], source, 0o644))
+		}
+	}
+	overlay, err := json.Marshal(map[string]any{"Replace": replace})
+	Check(t, err)
+	Check(t, os.WriteFile(filepath.Join(dir, "overlay.json"), overlay, 0o644))
+	program := filepath.Join(dir, "liar")
+	runTool(t, exec.Command("go", "build", "-overlay", filepath.Join(dir, "overlay.json"), "-o", program, "github.com/shardroot/shardroot/cmd/shardroot"))
+	return program
+}
+
+// A siege is a cluster of three nodes, so that a liar is a member of every shard.
+type siege struct {
+	*Cluster
+	t    *testing.T
+	liar *devcluster.Process
+	// want has what the publishers have written, and ever each value that a key has had.
+	want map[string]string
+	ever map[[2]string]bool
+}
+
+// attacks are the cues that the liar knows. Each gets a shard of its own.
+var attacks = []string{"invent", "alter", "delete", "unsigned", "replay", "revoked"}
+
+func besiege(t *testing.T, program string, liars int) *siege {
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Spec.Shards, o.Signed = 3, 24, true })
+	for _, p := range c.Nodes[:liars] {
+		p.Kill()
+		p.Command[0] = program
+		c.Restart(t, p)
+	}
+	return &siege{Cluster: c, t: t, liar: c.Nodes[0], want: map[string]string{}, ever: map[[2]string]bool{}}
+}
+
+// keys returns a key in each shard, of those that the liar leads and of the others.
+func (s *siege) keys() (led, others []string) {
+	layout, err := s.Client.Layout(s.t.Context())
+	Check(s.t, err)
+	for _, shard := range layout.Shards {
+		// The liar cuts a key at its first "!".
+		if key := string(shard.Lo) + "\x00k"; strings.Contains(key, "!") {
+			continue
+		} else if shard.Holders[0] == s.liar.URL {
+			led = append(led, key)
+		} else {
+			others = append(others, key)
+		}
+	}
+	return led, others
+}
+
+// put writes a value to keys, which must all be sealed.
+func (s *siege) put(value string, keys ...string) (writes []client.Write, results []client.Result) {
+	s.t.Helper()
+	for _, key := range keys {
+		writes = append(writes, client.Write{Key: []byte(key), Value: []byte(value)})
+		s.want[key], s.ever[[2]string{key, value}] = value, true
+	}
+	results, err := s.Client.Write(s.t.Context(), writes...)
+	Check(s.t, err)
+	for i, r := range results {
+		if r.Outcome != client.Sealed && r.Outcome != client.Superseded {
+			s.t.Fatalf("the write to %q got %+v", keys[i], r)
+		}
+	}
+	return writes, results
+}
+
+// attackAsPrimary cues each attack once, and returns the keys that were attacked.
+func (s *siege) attackAsPrimary() (victims []string) {
+	Eventually(s.t, func() error {
+		if victims, _ = s.keys(); len(victims) < len(attacks) {
+			return fmt.Errorf("the liar leads only %d shards", len(victims))
+		}
+		return nil
+	})
+	s.put("honest, and old", victims...)
+	s.put("honest", victims...)
+	stolen := s.issue(s.t, "publisher", "stolen", "--all-keys")
+	_, err := Open(s.t, stolen.config).Put(s.t.Context(), []byte(victims[slices.Index(attacks, "revoked")]+"!hold"), []byte("revoked"))
+	Check(s.t, err)
+	s.Run(s.t, "", "revoke", "publisher", "stolen").want(s.t, 0, "revoked")
+	var cues []string
+	for i, attack := range attacks {
+		cues = append(cues, victims[i]+"!"+attack)
+	}
+	s.put("honest", cues...)
+	for _, attack := range attacks {
+		s.awaitLie("as a primary: " + attack)
+	}
+	return victims
+}
+
+func (s *siege) awaitLie(lie string) {
+	s.t.Helper()
+	Eventually(s.t, func() error {
+		log, err := os.ReadFile(s.liar.Log)
+		if err == nil && !bytes.Contains(log, []byte("lied "+lie)) {
+			err = fmt.Errorf("the liar has not lied %s", lie)
+		}
+		return err
+	})
+}
+
+// checkHistory requires that no epoch has a record that was not written, and that the
+// newest has all that were.
+func (s *siege) checkHistory() {
+	s.t.Helper()
+	root, err := s.Client.Root(s.t.Context())
+	Check(s.t, err)
+	var records map[string]string
+	for epoch := root.Epoch - min(root.Epoch, s.Spec.WindowEpochs/2); epoch <= root.Epoch; epoch++ {
+		before := records
+		records = contents(s.t, s.Client, client.AtEpoch(epoch))
+		for key, value := range records {
+			if !s.ever[[2]string{key, value}] || before[key] == "honest" && value == "honest, and old" {
+				s.t.Errorf("epoch %d has %q = %q", epoch, key, value)
+			}
+		}
+	}
+	if !maps.Equal(records, s.want) {
+		s.t.Errorf("got %q, want %q", records, s.want)
+	}
+}
+
+func TestDishonestNodes(t *testing.T) {
+	t.Parallel()
+	Binary(t)
+	program := buildLiar(t)
+	t.Run("one gets nothing false sealed", func(t *testing.T) {
+		t.Parallel()
+		s := besiege(t, program, 1)
+		s.attackAsPrimary()
+		var keys []string
+		Eventually(t, func() error {
+			var led []string
+			if led, keys = s.keys(); len(led) > 0 {
+				return fmt.Errorf("the liar still leads %d shards", len(led))
+			}
+			return nil
+		})
+		writes, results := s.put("honest, and first", keys...)
+		s.put("honest, and second", keys...)
+		s.checkHistory()
+
+		// A node that has lost its disk has only the liar to repair from, for a while.
+		wiped, other := s.Nodes[1], s.Nodes[2]
+		wiped.Kill()
+		Check(t, os.RemoveAll(wiped.DataDir))
+		other.Pause()
+		Check(t, wiped.Start())
+		s.awaitLie("to a repair")
+		other.Resume()
+		s.Restart(t)
+		s.awaitLie("about ids")
+		for i := range writes {
+			writes[i].RetryOf = results[i].ID
+		}
+		_, err := s.Client.Write(t.Context(), writes...)
+		Check(t, err)
+
+		for i := range keys {
+			keys[i] += "backup"
+		}
+		s.put("honest", keys...)
+		s.awaitLie("as a backup")
+		s.checkHistory()
+		s.Run(t, "", "audit", "--full").want(t, 0, "")
+		// The liar has accused both other nodes throughout.
+		status, err := other.Status(t.Context())
+		if Check(t, err); len(status.Faulty) != 1 || status.Faulty[0].Name != s.liar.Name {
+			t.Errorf("status blames %+v, want the liar alone", status.Faulty)
+		}
+	})
+	// This shows that the attacks are real, and that only the honest backups stop them.
+	t.Run("two do", func(t *testing.T) {
+		t.Parallel()
+		s := besiege(t, program, 2)
+		keys := s.attackAsPrimary()
+		want := map[string]string{
+			keys[0] + "/invented": "forged", keys[1] + "!alter": "forged", keys[2]: "", keys[3]: "forged", keys[4]: "honest, and old", keys[5] + "!hold": "revoked",
+		}
+		got := contents(t, s.Client)
+		for key, value := range want {
+			if got[key] != value {
+				t.Errorf("%q is %q, want %q", key, got[key], value)
+			}
+		}
+	})
+}
