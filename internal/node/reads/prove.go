@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
@@ -90,9 +90,16 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	if b.refusal == nil {
 		s.openSlots(&t, wanted)
 	}
+	stored := make([]store.Lookup, len(lookups))
+	for i := range lookups {
+		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Held() {
+			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
+		}
+	}
+	s.cfg.Store.Look(stored)
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil {
-			w.err = b.prove(&t, w, &lookups[i])
+			w.err = b.prove(&t, w, &stored[i], &lookups[i])
 		}
 	}
 	t.Leave()
@@ -104,7 +111,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 }
 
 // prove appends the proof for a lookup whose slot is open.
-func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, l *Lookup) error {
+func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *Lookup) (err error) {
 	if b.refusal == nil && !t.Held() {
 		b.refusal = line.ErrBusy // It was given up for the slow line, in vain.
 	}
@@ -112,17 +119,16 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, l *Lookup) error {
 		return b.refusal
 	}
 	s := b.service
-	index, cell, tree, err := s.cellOf(w, l.Key)
-	if err != nil {
-		return err
+	if stored.Err != nil {
+		return stored.Err
 	}
-	if l.Present = bytes.Equal(cell.Key, l.Key); l.Present {
-		if l.Value, err = s.cfg.Store.Value(w.state, cell.Record); err != nil {
+	if l.Present, l.Value = bytes.Equal(stored.Cell.Key, l.Key), stored.Value; l.Present && l.Value == nil {
+		if l.Value, err = s.cfg.Store.Value(w.state, stored.Cell.Record); err != nil {
 			return err
 		}
 	}
-	opened := w.opened(nil, tree)
-	proofs := proof.AppendCell(b.proofs, &opened, index, cell, l.Key, l.Value)
+	opened := w.opened(nil, stored.Tree)
+	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)
 	if l.Proof = proofs[len(b.proofs):]; b.admit != nil {
 		if b.refusal = b.admit(len(l.Proof)); b.refusal != nil {
 			return b.refusal
@@ -133,22 +139,22 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, l *Lookup) error {
 	return nil
 }
 
-// cellOf returns the cell that holds key, with its index and its page's tree. A slot's
-// first reader takes only that from the store. The second loads the page for the rest.
-func (s *Service) cellOf(w *wantedSlot, key []byte) (index int, cell page.Cell, tree page.Tree, err error) {
+// storeLookup returns what to ask the store about key. A slot's first reader takes only
+// its own cell from there. The second loads the page for the rest.
+func (s *Service) storeLookup(w *wantedSlot, key []byte) (l store.Lookup, err error) {
 	p := s.cachedPage(w.source, w.slot)
 	if p == nil && w.reread && s.pages.hasRoom() {
 		if p, err = s.loadPage(w.source, key, true); err != nil {
-			return 0, cell, nil, err
+			return l, err
 		}
 	}
-	if p != nil {
-		index = p.Find(key)
-		return index, p.Cell(index), p.tree, nil
+	if l.Version, l.Key = w.state, key; p == nil {
+		s.pageMisses.Add(1)
+		return l, nil
 	}
-	s.pageMisses.Add(1)
-	x, err := s.cfg.Store.Excerpt(w.state, key)
-	return x.Index, x.Cell, x.Tree, err
+	l.Index = p.Find(key)
+	l.Cell, l.Tree = p.Cell(l.Index), p.tree
+	return l, nil
 }
 
 // Shard appends to dst the top opening of a shard at epoch. Two of them show

@@ -156,11 +156,9 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	b.ReportMetric(float64(records / *benchShards)/float64(l.versions[0].SlotsUsed()), "records/page")
 
 	read := func(v *Version) {
-		key := l.popularKey(int(v.Shard()))
-		x, err := s.Excerpt(v, key)
-		check(b, err)
-		_, err = s.Value(v, x.Cell.Record)
-		check(b, err)
+		one := []Lookup{{Version: v, Key: l.popularKey(int(v.Shard()))}}
+		s.Look(one)
+		check(b, one[0].Err)
 	}
 	anyShard := func() uint32 { return l.rng.Uint32N(uint32(*benchShards/readShare)) * readShare }
 	const reads = 20_000

@@ -18,10 +18,10 @@ type shelf struct {
 	// the steps that histories keep.
 	history           meter
 	historyLimitBytes int64
-	// steps and db cannot give way.
-	steps  meter
-	db     *rows.DB
-	misses atomic.Uint32
+	// steps and db cannot give way. others is what cached values have taken beyond their own share.
+	steps, others meter
+	db            *rows.DB
+	misses        atomic.Uint32
 
 	mu      sync.RWMutex
 	byShard map[uint32]*binder
@@ -79,7 +79,7 @@ func (s *shelf) init(fullBytes, historyLimitBytes int64, db *rows.DB) {
 // bytes returns all that counts against the budget.
 func (s *shelf) bytes() int64 {
 	pendingBytes, indexBytes := s.db.MemoryBytes()
-	return s.sheets.Load() + s.history.Load() + s.steps.Load() + pendingBytes + indexBytes
+	return s.sheets.Load() + s.history.Load() + s.steps.Load() + s.others.Load() + pendingBytes + indexBytes
 }
 
 // hasRoom reports whether a sheet would fit, and leave room for those that there are to grow.

@@ -269,9 +269,9 @@ func (s *Store) record(p *plan, written step) {
 		})
 	}
 	for _, d := range p.unsaved {
-		// A key that is written again is likely to be read again too.
+		// A key that is written again is likely to be read again too, and others are while there is room.
 		for i := 0; read && i < len(d.changes); i++ {
-			if c := &d.changes[i]; c.Replaces {
+			if c := &d.changes[i]; c.Replaces || s.values.roomy() {
 				s.values.put(&c.ValueHash, c.Value)
 			}
 		}

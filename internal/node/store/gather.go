@@ -62,8 +62,11 @@ type gatherer struct {
 	deltas  []*delta
 }
 
-func (s *Store) newGatherer(v *Version) gatherer {
-	g := gatherer{Reader: s.db.NewReader(), store: s, version: v}
+func (s *Store) newGatherer(v *Version) gatherer { return s.gatherWith(s.db.NewReader(), v) }
+
+// gatherWith returns a gatherer that shares a Reader with others.
+func (s *Store) gatherWith(r *rows.Reader, v *Version) gatherer {
+	g := gatherer{Reader: r, store: s, version: v}
 	g.base, g.deltas = v.unsaved()
 	s.mu.RLock()
 	defer s.mu.RUnlock()

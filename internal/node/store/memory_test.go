@@ -41,7 +41,7 @@ func churn(t *testing.T, s *Store, batches int) (versions []*Version, wants []ma
 func TestOlderVersionsAreReadFromMemory(t *testing.T) {
 	s := openStore(t, vfs.NewMem(), testOptions(32, 8, 8))
 	versions, wants := churn(t, s, 60)
-	for round := range 2 { // The first reads the values from the disk.
+	for round := range 2 {
 		before := s.Stats()
 		for i, sealed := range versions {
 			if s.keptChain(0, sealed.Seq()) == nil {
@@ -64,8 +64,8 @@ func TestOlderVersionsAreReadFromMemory(t *testing.T) {
 				t.Fatalf("version %d is wrong", v.Seq())
 			}
 		}
-		if after := s.Stats(); after.PageReads != before.PageReads || round > 0 && after.DiskReads > before.DiskReads*21/20 {
-			t.Errorf("round %d: the counts went from %d pages and %d reads to %d and %d, want no page, and the second time few reads",
+		if after := s.Stats(); after.PageReads != before.PageReads || after.DiskReads > before.DiskReads+20 {
+			t.Errorf("round %d: the counts went from %d pages and %d reads to %d and %d, want no page and few reads",
 				round, before.PageReads, before.DiskReads, after.PageReads, after.DiskReads)
 		}
 	}
@@ -100,8 +100,8 @@ func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
 	want := sha256.Sum256([]byte("x"))
 	for name, read := range map[string]func(*Store, *Version) (page.Record, error){
 		"Excerpt": func(s *Store, v *Version) (page.Record, error) {
-			x, err := s.Excerpt(v, numbered(1))
-			return x.Cell.Record, err
+			x := look(s, v, numbered(1))
+			return x.Cell.Record, x.Err
 		},
 		"Page": func(s *Store, v *Version) (page.Record, error) {
 			_, p, err := s.Page(v, numbered(0))

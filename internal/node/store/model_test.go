@@ -69,6 +69,14 @@ func checkValues(s *Store, v *Version, records []page.Record) error {
 	return err
 }
 
+func look(s *Store, v *Version, key []byte) Lookup {
+	// The second shares the first one's reads.
+	lo, _ := v.Range()
+	lookups := []Lookup{{Version: v, Key: lo}, {}, {Version: v, Key: key}}
+	s.Look(lookups)
+	return lookups[2]
+}
+
 // checkExcerpts asks for each cell of p by its first key or by its record's.
 func checkExcerpts(s *Store, v *Version, slot uint32, p *page.Page) error {
 	tree := p.Tree()
@@ -78,11 +86,14 @@ func checkExcerpts(s *Store, v *Version, slot uint32, p *page.Page) error {
 		if (i+int(v.Seq()))%2 == 0 && len(p.Records) > 0 {
 			key = want.Key
 		}
-		got, err := s.Excerpt(v, key)
-		if err != nil {
-			return err
+		got := look(s, v, key)
+		if got.Err != nil {
+			return got.Err
 		}
-		if got.Slot != slot || got.Index != i || got.Cell.Hash() != want.Hash() || !slices.Equal(got.Tree, tree) {
+		if bytes.Equal(key, want.Key) && len(key) > 0 && !holds(got.Value, &want.ValueHash) {
+			return fmt.Errorf("the value of %q is %q", key, got.Value)
+		}
+		if v.Slot(key) != slot || got.Index != i || got.Cell.Hash() != want.Hash() || !slices.Equal(got.Tree, tree) {
 			return fmt.Errorf("the excerpt for %q is %v, want cell %d, %v", key, got, i, want)
 		}
 	}

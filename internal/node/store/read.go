@@ -33,57 +33,25 @@ func (s *Store) pageOf(v *Version, key []byte, tree *page.Tree) (slot uint32, p 
 // PageAt returns the i'th page of v in key order.
 func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(v, i, nil) }
 
+// pageAt hashes every cell, since its caller may serve any.
 func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
-	h := newHasher()
+	b, h := s.shelf.binder(v.shard), newHasher()
 	defer h.release()
-	e, err := s.entriesOf(h, v, i, nil, entries.DropLeaves)
-	if err != nil {
-		return nil, err
+	if b.noteRead(v.Seq()); !s.recall(b, h, v, i, entries.DropLeaves) {
+		g := s.newGatherer(v)
+		defer g.Release()
+		g.want(i, rows.Heads)
+		if err := g.Run(); err != nil {
+			return nil, g.explain(err)
+		}
+		if err := g.readPage(h, i, g.Rows(0), entries.DropLeaves); err != nil {
+			return nil, err
+		}
 	}
 	if keep != nil {
 		*keep = slices.Clone(h.Forest.Tree(0))
 	}
-	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: e.Records(h.Forest.Cells())}, nil
-}
-
-// An Excerpt is what a proof about one key needs of a page.
-type Excerpt struct {
-	Slot  uint32
-	Index int // of Cell in its page
-	Cell  page.Cell
-	Tree  page.Tree
-}
-
-// Excerpt is a cheaper PageTree for one key. The key's cell is hashed, and from it
-// the path to the slot's digest, but the other cells only if memory lacks their leaves.
-func (s *Store) Excerpt(v *Version, key []byte) (x Excerpt, err error) {
-	i, err := v.find(key)
-	if err != nil {
-		return x, err
-	}
-	h := newHasher()
-	defer h.release()
-	e, err := s.entriesOf(h, v, i, key, func(e entries) {
-		_, at := e.Locate(key)
-		at.From.DropLeaf()
-	})
-	if err != nil {
-		return x, err
-	}
-	x = Excerpt{Slot: v.dir.slots[i], Cell: page.Cell{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1)}, Tree: slices.Clone(h.Forest.Tree(0))}
-	if len(e) == 0 {
-		return x, nil
-	}
-	index, at := e.Locate(key)
-	x.Index, e = index, at.From
-	x.Cell.Record = page.Record{Key: slices.Clone(e.Key()), ValueHash: *e.Row().Hash()}
-	if at.Previous != nil {
-		x.Cell.Lo = page.Fence(at.Previous.Key(), x.Cell.Key)
-	}
-	if next := e.Rest(); len(next) > 0 {
-		x.Cell.Hi = slices.Clone(page.Fence(x.Cell.Key, next.Key()))
-	}
-	return x, nil
+	return &page.Page{Lo: v.dir.fence(i), Hi: v.dir.fence(i + 1), Records: h.spare.Records(h.Forest.Cells())}, nil
 }
 
 // find returns the place in key order of the page that holds key.
@@ -105,36 +73,19 @@ func (s *Store) recall(b *binder, h *hasher, v *Version, i int, distrust func(en
 	return h.matches(&s.params, v, i, h.spare)
 }
 
-// entriesOf is recall that goes to the disk if it must. It then caches the value of key
-// too, unless that is nil.
-func (s *Store) entriesOf(h *hasher, v *Version, i int, key []byte, distrust func(entries)) (entries, error) {
-	b := s.shelf.binder(v.shard)
-	if b.noteRead(v.Seq()); s.recall(b, h, v, i, distrust) {
-		return h.spare, nil
-	}
+// readPage is recall for a page that memory lacked, given its Rows. It offers the page to the cache.
+func (g *gatherer) readPage(h *hasher, i int, items []rows.Item, distrust func(entries)) error {
+	s, v := g.store, g.version
 	s.pageReads.Add(1)
-	g, depth := s.newGatherer(v), rows.Heads
-	defer g.Release()
-	if key != nil {
-		depth = rows.Values
-	}
-	g.want(i, depth)
-	if err := g.Run(); err != nil {
-		return nil, g.explain(err)
-	}
-	items := g.Rows(0)
 	h.spare = g.page(h.spare[:0], h, i, items)
 	distrust(h.spare)
 	if err := h.check(&s.params, v, i, h.spare); err != nil {
-		return nil, g.explain(err)
+		return g.explain(err)
 	}
-	if k, ok := findItem(items, key); ok {
-		s.values.put(items[k].Row.Hash(), g.AtHand(&items[k]))
-	}
-	if slot := v.dir.slots[i]; !s.superseded(v, slot) && b.admits(slot, len(h.spare)) {
+	if b, slot := s.shelf.binder(v.shard), v.dir.slots[i]; !s.superseded(v, slot) && b.admits(slot, len(h.spare)) {
 		b.offer(slot, newSheet(v.values.Get(slot), h.spare, v.Seq()))
 	}
-	return h.spare, nil
+	return nil
 }
 
 func findItem(items []rows.Item, key []byte) (int, bool) {

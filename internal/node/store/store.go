@@ -58,7 +58,8 @@ const (
 	label              = "shardroot store\x02"
 	stepsSuffix        = ".steps"
 	defaultMemoryBytes = 256 << 20
-	// The most of Options.MemoryBytes that each of these may take. Sheets get what they leave.
+	// The most of Options.MemoryBytes that each of these may take. Sheets get what they leave,
+	// and values whatever the sheets do not need.
 	pendingPercent = 45
 	historyPercent = 20
 	valuesPercent  = 10
@@ -152,7 +153,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 
 func (s *Store) start(options Options) (err error) {
 	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
-	s.values.init(share(valuesPercent))
+	s.values.init(share(valuesPercent), &s.shelf)
 	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(pendingPercent))/2)
 	lives, err := s.replaySteps()
 	if err != nil {
@@ -213,6 +214,7 @@ func (s *Store) Squeeze(bytes int64) (unmetBytes int64) {
 	limitBytes := min(max(heldBytes-bytes, s.shelf.fullBytes/3), s.shelf.fullBytes)
 	s.shelf.limitBytes.Store(limitBytes)
 	s.db.Limit(limitBytes * 2 / 3)
+	s.returnValueRoom()
 	s.shelf.evict()
 	return max(0, bytes-max(0, heldBytes-limitBytes))
 }

@@ -17,6 +17,7 @@ func (s *Store) Tidy() (more bool, err error) {
 	epoch, oldestEpoch := s.epoch, s.oldestEpoch
 	s.mu.RUnlock()
 	s.db.Age(epoch, oldestEpoch)
+	s.returnValueRoom()
 	// Each of these may make the room that another lacks.
 	cleaned, cleanErr := s.cleanSteps()
 	dropErr := s.dropAbandoned()
@@ -25,6 +26,15 @@ func (s *Store) Tidy() (more bool, err error) {
 		return false, fmt.Errorf("store: tidying: %w", err)
 	}
 	return cleaned || folded, nil
+}
+
+// returnValueRoom takes back what cached values have borrowed, once the sheets may need it.
+func (s *Store) returnValueRoom() {
+	for s.shelf.others.Load() > 0 && s.shelf.bytes() > s.shelf.limitBytes.Load()/16*13 {
+		if !s.values.shrink() {
+			return
+		}
+	}
 }
 
 // catchUp has a writer fold when Tidy has not kept up, which holds pending rows to their

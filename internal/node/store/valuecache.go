@@ -2,6 +2,7 @@ package store
 
 import (
 	"crypto/sha256"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -13,10 +14,13 @@ import (
 // where some of them start. Neither is ever cleaned: what get finds is a guess until it
 // matches its hash.
 type valueCache struct {
+	shelf *shelf
+	// A stripe may always have stripeBytes. It grows beyond that while the shelf has much room.
 	stripeBytes int
 	stripes     []valueStripe
-	wrapped     atomic.Bool
-	lastMissed  atomic.Uint32 // the shard
+	// crowded says that the last stripe to fill up could not grow.
+	crowded    atomic.Bool
+	lastMissed atomic.Uint32 // the shard
 }
 
 type valueStripe struct {
@@ -32,27 +36,38 @@ type placeSet [4]uint64
 const (
 	// Stripes are made as they are needed, and spread the lock.
 	mostStripes, leastStripeBytes = 256, 1 << 20
-	// The table has a place for each placeBytes of its ring.
+	mostStripeBytes               = 1 << 28
+	// The table has a place of 8 bytes for each placeBytes of its ring.
 	placeBytes = 128
 	// A value may take one part in valueShare of its stripe.
 	valueShare = 8
 )
 
-func (c *valueCache) init(sizeBytes int64) {
-	c.stripes = make([]valueStripe, min(max(sizeBytes/leastStripeBytes, 1), mostStripes))
-	c.stripeBytes = int(min(sizeBytes/int64(len(c.stripes))*placeBytes/(placeBytes+8), 1<<31-1))
+func (c *valueCache) init(sizeBytes int64, shelf *shelf) {
+	c.shelf, c.stripes = shelf, make([]valueStripe, min(max(sizeBytes/leastStripeBytes, 1), mostStripes))
+	c.stripeBytes = int(min(sizeBytes/int64(len(c.stripes))*placeBytes/(placeBytes+8), mostStripeBytes))
 }
 
-func (c *valueCache) locate(hash *[sha256.Size]byte) (s *valueStripe, set, tag uint32) {
-	return &c.stripes[le.Uint32(hash[:])%uint32(len(c.stripes))], le.Uint32(hash[4:]), le.Uint32(hash[8:]) | 1
+func (c *valueCache) locate(hash *[sha256.Size]byte) (s *valueStripe, tag uint32) {
+	return &c.stripes[le.Uint32(hash[:])%uint32(len(c.stripes))], max(le.Uint32(hash[4:]), 1)
+}
+
+func (s *valueStripe) set(tag uint32) *placeSet {
+	return &s.places[uint64(tag)*uint64(len(s.places))>>32]
+}
+
+func (s *valueStripe) note(place uint64) {
+	places := s.set(uint32(place))
+	copy(places[1:], places[:])
+	places[0] = place
 }
 
 // get appends to dst the value with a hash, or returns nil.
 func (c *valueCache) get(dst []byte, hash *[sha256.Size]byte) []byte {
-	s, set, tag := c.locate(hash)
+	s, tag := c.locate(hash)
 	start, found := len(dst), false
 	s.mu.Lock()
-	if value := s.find(set, tag); value != nil {
+	if value := s.find(tag); value != nil {
 		dst, found = append(dst, value...), true
 	}
 	s.mu.Unlock()
@@ -63,11 +78,11 @@ func (c *valueCache) get(dst []byte, hash *[sha256.Size]byte) []byte {
 }
 
 // find returns a value, unless its place has been overwritten for certain. The caller holds mu.
-func (s *valueStripe) find(set, tag uint32) []byte {
+func (s *valueStripe) find(tag uint32) []byte {
 	if s.ring == nil {
 		return nil
 	}
-	for _, place := range &s.places[set%uint32(len(s.places))] {
+	for _, place := range s.set(tag) {
 		if at := int(place >> 32); uint32(place) == tag && uint64(le.Uint32(s.ring[at:])) <= uint64(len(s.ring)-at-4) {
 			return s.ring[at+4:][:le.Uint32(s.ring[at:])]
 		}
@@ -80,28 +95,65 @@ func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
 	if len(value) == 0 || 4+len(value) > c.stripeBytes/valueShare {
 		return
 	}
-	s, set, tag := c.locate(hash)
+	s, tag := c.locate(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ring == nil {
-		s.ring, s.places = make([]byte, c.stripeBytes), make([]placeSet, c.stripeBytes/placeBytes/len(placeSet{})+1)
-	}
-	if string(s.find(set, tag)) == string(value) {
+	if string(s.find(tag)) == string(value) {
 		return
 	}
 	if s.end+4+len(value) > len(s.ring) {
-		s.end = 0
-		c.wrapped.Store(true)
+		c.turnOver(s)
 	}
-	places := &s.places[set%uint32(len(s.places))]
-	copy(places[1:], places[:])
-	places[0] = uint64(s.end)<<32 | uint64(tag)
+	s.note(uint64(s.end)<<32 | uint64(tag))
 	le.PutUint32(s.ring[s.end:], uint32(len(value)))
 	s.end += 4 + copy(s.ring[s.end+4:], value)
 }
 
-// roomy reports whether a value can be kept without pushing another out.
-func (c *valueCache) roomy() bool { return !c.wrapped.Load() }
+// turnOver makes room in a stripe that is full: more of it, or by starting again from the
+// beginning. The caller holds its lock.
+func (c *valueCache) turnOver(s *valueStripe) {
+	grows := s.ring == nil || len(s.ring) < mostStripeBytes && c.shelf.bytes()+int64(len(s.ring)) < c.shelf.limitBytes.Load()/4*3
+	if c.crowded.Store(!grows); !grows {
+		s.end = 0
+		return
+	}
+	c.resize(s, max(c.stripeBytes, len(s.ring)*3/2))
+}
+
+// resize keeps the values that fit. The caller holds the stripe's lock.
+func (c *valueCache) resize(s *valueStripe, sizeBytes int) {
+	ring, places, before := s.ring, s.places, max(len(s.ring), c.stripeBytes)
+	s.ring, s.places = make([]byte, sizeBytes), make([]placeSet, sizeBytes/placeBytes/len(placeSet{})+1)
+	s.end = copy(s.ring, ring)
+	c.shelf.others.add(sizeBytes + sizeBytes*8/placeBytes - before - before*8/placeBytes)
+	for i := range places {
+		for _, place := range slices.Backward(places[i][:]) {
+			if place != 0 && int(place>>32)+4 <= sizeBytes {
+				s.note(place)
+			}
+		}
+	}
+}
+
+// shrink takes one stripe that has grown back to its own size, and reports whether there was any.
+func (c *valueCache) shrink() bool {
+	for i := range c.stripes {
+		s := &c.stripes[i]
+		s.mu.Lock()
+		grown := len(s.ring) > c.stripeBytes
+		if grown {
+			c.resize(s, c.stripeBytes)
+		}
+		s.mu.Unlock()
+		if grown {
+			return true
+		}
+	}
+	return false
+}
+
+// roomy reports whether a value can probably be kept without pushing another out.
+func (c *valueCache) roomy() bool { return !c.crowded.Load() }
 
 // wantsNeighbours is told of a miss in a shard, and reports whether to keep all the values that
 // came with the same request: while there is room, and for a shard that has most of the misses.

@@ -16,51 +16,14 @@ func holds(value []byte, hash *[sha256.Size]byte) bool {
 	return value != nil && sha256.Sum256(value) == *hash
 }
 
-// Value returns the value of a record from one of v's pages, checked against its hash.
+// Value is EachValue for one record.
 func (s *Store) Value(v *Version, r page.Record) (value []byte, err error) {
-	if value = s.values.get(nil, &r.ValueHash); value != nil {
-		return value, nil
-	}
-	g := s.newGatherer(v)
-	defer g.Release()
-	if value = g.unsavedValue(r.Key); holds(value, &r.ValueHash) {
-		return bytes.Clone(value), nil
-	}
-	s.valueReads.Add(1)
-	// A pending row is in memory, so its value takes no look at a table.
-	keep := func(_ int, lent []byte) bool { value = bytes.Clone(lent); return true }
-	g.Want(g.set, r.Key, append(slices.Clip(r.Key), 0), g.base.seq, rows.Pending)
-	if err = g.EachValue(g.Rows(0), keep); err == nil && !holds(value, &r.ValueHash) {
-		err = g.tableValue(r.Key, keep)
-	}
-	if err == nil && !holds(value, &r.ValueHash) {
-		err = errBadValue
-	}
-	if err != nil {
-		return nil, g.explain(err)
-	}
-	s.values.put(&r.ValueHash, value)
-	return value, nil
-}
-
-// tableValue reads the value of key with its page, and caches its neighbours if they may be wanted.
-func (g *gatherer) tableValue(key []byte, yield func(int, []byte) bool) error {
-	v := g.version
-	number, _ := g.want(v.dir.find(key), rows.Values)
-	if err := g.Run(); err != nil {
-		return err
-	}
-	items := g.Rows(number)
-	if cache := &g.store.values; cache.wantsNeighbours(v.shard) {
-		for i := range items {
-			cache.put(items[i].Row.Hash(), g.AtHand(&items[i]))
-		}
-	}
-	k, ok := findItem(items, key)
-	if !ok {
-		return nil
-	}
-	return g.EachValue(items[k:k+1], yield)
+	err = s.EachValue(v, []page.Record{r}, func(lent []byte) bool {
+		value = bytes.Clone(lent)
+		s.values.put(&r.ValueHash, lent)
+		return true
+	})
+	return value, err
 }
 
 // unsavedValue returns the value that an unsaved batch last gave key, or nil.

@@ -1,23 +1,21 @@
 package rows
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
 // valueScratch is the room that EachValue works in.
 type valueScratch struct {
-	order   []valueRead
+	// order has a number for each value that did not come with its block: the low bits of its
+	// segment and its offset, and then its item. Sorted, they put neighbours side by side.
+	order   []uint64
 	tickets []disk.Ticket
 }
 
-// A valueRead is a value that did not come with its block.
-type valueRead struct {
-	place uint64 // orders the reads of one file
-	item  int32
-}
+const orderItemBits, orderOffsetBits = 20, 28
 
 const noTicket = -1
 
@@ -64,36 +62,34 @@ func (r *Reader) askValues(batch *disk.Batch, items []Item) int {
 	// Gaps and alignment make a small value take more memory than its length.
 	const overheadBytes = 256
 	r.order, r.tickets = r.order[:0], r.tickets[:0]
+	items = items[:min(len(items), 1<<orderItemBits)]
 	for sizeBytes := int64(0); len(r.tickets) < len(items) && sizeBytes < r.db.tableBytes; r.tickets = append(r.tickets, noTicket) {
 		i := len(r.tickets)
 		if item := &items[i]; r.AtHand(item) == nil {
-			read := valueRead{item: int32(i)}
+			var place uint64
 			if item.block < 0 {
-				read.place = uint64(positionOf(item.Row))
+				at := positionOf(item.Row)
+				place = uint64(at.Segment())<<orderOffsetBits | uint64(at.Offset())%(1<<orderOffsetBits)
 			}
-			r.order, sizeBytes = append(r.order, read), sizeBytes+int64(item.Row.ValueBytes()+overheadBytes)
+			r.order, sizeBytes = append(r.order, place<<orderItemBits|uint64(i)), sizeBytes+int64(item.Row.ValueBytes()+overheadBytes)
 		}
 	}
-	slices.SortFunc(r.order, func(a, b valueRead) int {
-		if a.place != b.place {
-			return cmp.Compare(a.place, b.place)
-		}
-		return int(a.item - b.item)
-	})
-	var segment *disk.File
-	for k, read := range r.order {
-		item := &items[read.item]
+	slices.Sort(r.order)
+	var segment seglog.Segment
+	for _, number := range r.order {
+		i := number % (1 << orderItemBits)
+		item := &items[i]
 		if item.block >= 0 {
 			wanted := &r.blocks[item.block]
-			r.tickets[read.item] = batch.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, item.Row.ValueBytes())
+			r.tickets[i] = batch.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, item.Row.ValueBytes())
 			continue
 		}
 		at := positionOf(item.Row)
-		if k == 0 || read.place>>32 != r.order[k-1].place>>32 {
-			segment = r.db.log.File(at)
+		if at.Segment() != segment.Number {
+			segment = seglog.Segment{Number: at.Segment(), File: r.db.log.File(at)}
 		}
-		if segment != nil {
-			r.tickets[read.item] = batch.Add(segment, at.Offset(), item.Row.ValueBytes())
+		if segment.File != nil {
+			r.tickets[i] = batch.Add(segment.File, at.Offset(), item.Row.ValueBytes())
 		}
 	}
 	return len(r.tickets)

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// An Excerpt is what a proof about one key needs of a page.
+type Excerpt struct {
+	Index int // of Cell in its page
+	Cell  page.Cell
+	Tree  page.Tree
+}
+
+// A Lookup asks for one key of one version, and holds the answer.
+type Lookup struct {
+	Version *Version
+	Key     []byte
+	// The caller may give the Excerpt, if it has the page already.
+	Excerpt
+	// Value is that of the key's record, checked against its hash. It is nil if there is no
+	// record, and may be for a long value, which Store.Value then gives.
+	Value []byte
+	Err   error
+}
+
+// shortValueBytes bounds the values that Look fetches, and so the memory of a call.
+const shortValueBytes = 16 << 10
+
+// A miss is a Lookup that needs the disk.
+type miss struct {
+	*Lookup
+	gatherer
+	page, number int
+	// neighbours says that the page was read for a value, whose neighbours may be worth caching.
+	neighbours bool
+}
+
+// Look answers the lookups that have a Version, with at most two rounds of reads for them
+// all. Each key's cell is hashed, and from it the path to the slot's digest, but the other
+// cells only if their leaves are not known.
+func (s *Store) Look(lookups []Lookup) {
+	h := newHasher()
+	defer h.release()
+	var reader *rows.Reader
+	var misses []miss
+	for k := range lookups {
+		l := &lookups[k]
+		if l.Version == nil {
+			continue
+		}
+		i, err := l.Version.find(l.Key)
+		if l.Err = err; err != nil || s.lookInMemory(h, l, i) {
+			continue
+		}
+		if reader == nil {
+			reader = s.db.NewReader()
+			defer reader.Release()
+		}
+		m := miss{Lookup: l, gatherer: s.gatherWith(reader, l.Version), page: i}
+		if m.begin() {
+			misses = append(misses, m)
+		}
+	}
+	if len(misses) == 0 {
+		return
+	}
+	var items []rows.Item
+	var waiting []*miss
+	err := reader.Run()
+	for k := 0; k < len(misses) && err == nil; k++ {
+		if item := misses[k].finish(h); item != nil {
+			items, waiting = append(items, *item), append(waiting, &misses[k])
+		}
+	}
+	s.valueReads.Add(uint64(len(items)))
+	if err == nil {
+		err = reader.EachValue(items, func(k int, value []byte) bool {
+			if m := waiting[k]; !m.take(value) {
+				m.Err = m.explain(errBadValue)
+			}
+			return true
+		})
+	}
+	for k := 0; k < len(misses) && err != nil; k++ {
+		misses[k].Err = misses[k].explain(err)
+	}
+}
+
+// lookInMemory gives l what memory has of page i, and reports whether that is all.
+func (s *Store) lookInMemory(h *hasher, l *Lookup, i int) bool {
+	v, b := l.Version, s.shelf.binder(l.Version.shard)
+	if b.noteRead(v.Seq()); l.Tree == nil {
+		if !s.recall(b, h, v, i, l.distrust) {
+			return false
+		}
+		l.excerpt(h, i)
+	}
+	if !l.present() {
+		return true
+	}
+	l.Value = s.values.get(nil, &l.Cell.ValueHash)
+	return l.Value != nil
+}
+
+func (l *Lookup) present() bool { return len(l.Key) > 0 && bytes.Equal(l.Cell.Key, l.Key) }
+
+// distrust has the key's own cell hashed again.
+func (l *Lookup) distrust(e entries) {
+	_, at := e.Locate(l.Key)
+	at.From.DropLeaf()
+}
+
+// excerpt takes the Excerpt from page i, which h has just checked.
+func (l *Lookup) excerpt(h *hasher, i int) {
+	dir := l.Version.dir
+	l.Excerpt = Excerpt{Cell: page.Cell{Lo: dir.fence(i), Hi: dir.fence(i + 1)}, Tree: slices.Clone(h.Forest.Tree(0))}
+	if len(h.spare) == 0 {
+		return
+	}
+	index, at := h.spare.Locate(l.Key)
+	l.Index, l.Cell.Record = index, page.Record{Key: slices.Clone(at.From.Key()), ValueHash: *at.From.Row().Hash()}
+	if at.Previous != nil {
+		l.Cell.Lo = page.Fence(at.Previous.Key(), l.Cell.Key)
+	}
+	if next := at.From.Rest(); len(next) > 0 {
+		l.Cell.Hi = slices.Clone(page.Fence(l.Cell.Key, next.Key()))
+	}
+}
+
+// begin asks for what the disk must give, and reports whether there is any such thing.
+func (m *miss) begin() bool {
+	if m.Tree != nil {
+		if m.isUnsaved() {
+			return false
+		}
+		// A pending row is in memory, so its value takes no look at a table.
+		m.number, _ = m.Want(m.set, m.Key, append(slices.Clip(m.Key), 0), m.base.seq, rows.Pending)
+		if items := m.Rows(m.number); len(items) > 0 && *items[0].Row.Hash() == m.Cell.ValueHash {
+			return true
+		}
+		m.neighbours = true
+	}
+	m.number, _ = m.want(m.page, rows.Values)
+	return true
+}
+
+// finish uses the first round of reads, and returns the row whose value is still wanted, if any.
+func (m *miss) finish(h *hasher) *rows.Item {
+	items, cache := m.Rows(m.number), &m.store.values
+	if m.Tree == nil {
+		if m.Err = m.readPage(h, m.page, items, m.distrust); m.Err != nil {
+			return nil
+		}
+		if m.excerpt(h, m.page); !m.present() || m.isUnsaved() {
+			return nil
+		}
+	}
+	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
+		for i := range items {
+			cache.put(items[i].Row.Hash(), m.AtHand(&items[i]))
+		}
+	}
+	k, ok := findItem(items, m.Key)
+	if !ok {
+		m.Err = m.explain(errBadValue)
+		return nil
+	}
+	if items[k].Row.ValueBytes() > shortValueBytes {
+		return nil
+	}
+	return &items[k]
+}
+
+// isUnsaved reports whether an unsaved batch has the value, and takes it if it is short.
+func (m *miss) isUnsaved() bool {
+	value := m.unsavedValue(m.Key)
+	return len(value) > shortValueBytes || m.take(value)
+}
+
+// take gives the Lookup a value, if that is the right one.
+func (m *miss) take(value []byte) bool {
+	if !holds(value, &m.Cell.ValueHash) {
+		return false
+	}
+	m.Value = bytes.Clone(value)
+	m.store.values.put(&m.Cell.ValueHash, value)
+	return true
+}
