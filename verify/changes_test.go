@@ -1,8 +1,6 @@
 package verify_test
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"testing"
 
@@ -22,37 +20,6 @@ func oneChange() (before, after *world, changes proof.Changes) {
 	}
 	move := proof.Move{Slot: slot, By: *new(scheme.Scalar).Sub(&digests[1], &digests[0])}
 	return before, after, proof.Changes{Older: before.proveShard(7), Newer: after.proveShard(7), Moves: []proof.Move{move}}
-}
-
-func TestChangesNameExactlyThePagesThatDiffer(t *testing.T) {
-	before, after, good := oneChange()
-	check := func(data []byte) ([]uint32, error) {
-		return before.verifier.CheckChanges(7, before.root(), after.root(), data)
-	}
-	data, move := good.Append(nil), good.Moves[0]
-	if got, err := check(data); err != nil || !slices.Equal(got, []uint32{move.Slot}) {
-		t.Fatalf("got %v and %v, want slot %d", got, err, move.Slot)
-	}
-	half, elsewhere := move, proof.Move{Slot: move.Slot + 1, By: move.By}
-	half.By.Halve()
-	for name, moves := range map[string][]proof.Move{
-		"none":           nil,
-		"another slot":   {elsewhere},
-		"one too many":   {move, elsewhere},
-		"one slot twice": {half, half},
-		"a move of zero": {move, {Slot: move.Slot + 1}},
-	} {
-		_, err := check((&proof.Changes{Older: good.Older, Newer: good.Newer, Moves: moves}).Append(nil))
-		wantInvalid(t, name, err)
-	}
-	for i := range data {
-		flipped := bytes.Clone(data)
-		flipped[i] ^= 1
-		_, err := check(flipped)
-		wantInvalid(t, fmt.Sprint("byte ", i), err)
-	}
-	_, err := before.verifier.CheckChanges(0, before.root(), after.root(), data)
-	wantInvalid(t, "another shard", err)
 }
 
 func FuzzChanges(f *testing.F) {

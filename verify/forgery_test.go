@@ -20,7 +20,7 @@ func TestEveryByteMatters(t *testing.T) {
 		"record", "record with an empty value", "absence before a cell's record", "absence in an empty page",
 		"two shards in one segment", "stopped by the limit", "keys only", "unchanged while its sibling changes",
 		"after two successions", "two witnesses", "log grows", "receipt for an absence",
-		"the last three", "two keys of one page", "receipt for many keys",
+		"the last three", "two keys of one page", "receipt for many keys", "one page changed", "a diff of two spans",
 	}
 	ran := 0
 	eachVector(t, func(v *verify.Verifier, c vector) {

@@ -2,7 +2,10 @@ package verify_test
 
 import (
 	"bytes"
+	"fmt"
+	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -192,5 +195,39 @@ func descendingVectors() []vector {
 		}),
 		w.rangeCase("condition 4: descending from above the deed", down("u", "", 1), byRogue(down("u", "", 1)), nil),
 		w.rangeCase("condition 4: descending on below the deed", down("p", "u", 0), byRogue(down("p", "u", 0)), nil),
+	}
+}
+
+// scatteredKeys returns a proof about n keys of the full shard, moved to random positions
+// and given random points. It is false, and takes as long to refuse as that of keys
+// from all over a full registry takes to accept.
+func (w *fullWorld) scatteredKeys(n int) (keys [][]byte, p []byte) {
+	keys, runs := w.sample(n, true), make([]proof.Run, n)
+	o := w.opened(w.shards[0], 0)
+	point := o.Opening.B
+	for i, key := range keys {
+		s, at := w.find(key)
+		o.Shard, o.Slot, o.Page = rand.Uint32N(fullShards), rand.Uint32N(fullSlots), s.pages[at]
+		for j := range o.Opening.A {
+			point = plus(point, point)
+			o.Opening.A[j], o.Opening.B = point, plus(point, generator())
+		}
+		runs[i] = *must(proof.ParseKey(w.proveWith(o, key), w.params.Shape, key))
+	}
+	return keys, proof.AppendMany(nil, w.params.Shape, keys, runs)
+}
+
+func BenchmarkCheckPart(b *testing.B) {
+	w := full()
+	for _, n := range []int{128, 1024} {
+		keys, p := w.scatteredKeys(n)
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			for b.Loop() {
+				if _, err := w.verifier.CheckPart(w.root(), keys, p); !strings.Contains(err.Error(), "does not match root") {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(len(p))/float64(n)-valueBytes, "bytes-a-key-beyond-values")
+		})
 	}
 }

@@ -175,7 +175,7 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 			return err
 		}
 		wanted := len(cell.Key) > 0 && page.Within(cell.Key, lo, hi)
-		if cell.HasValue != (wanted && !q.KeysOnly) {
+		if cell.HasValue != (wanted && !q.KeysOnly && !cell.Held) {
 			return invalid("the range proof lacks a value, or has one that was not asked for")
 		}
 		if wanted {

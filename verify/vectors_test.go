@@ -46,6 +46,8 @@ type (
 		Key           hexBytes   `json:"key,omitempty"`
 		Keys          []hexBytes `json:"keys,omitempty"`
 		Indexes       [][]int    `json:"indexes,omitempty"`
+		Spans         []hexBytes `json:"spans,omitempty"`
+		Held          []record   `json:"held,omitempty"`
 		Start         hexBytes   `json:"start,omitempty"`
 		End           hexBytes   `json:"end,omitempty"`
 		Limit         int        `json:"limit,omitempty"`
@@ -69,6 +71,7 @@ type (
 		Value      hexBytes  `json:"value,omitempty"`
 		Answers    []*result `json:"answers,omitempty"`
 		Records    []record  `json:"records,omitempty"`
+		Slots      []uint32  `json:"slots,omitempty"`
 		Complete   *bool     `json:"complete,omitempty"`
 		Next       hexBytes  `json:"next,omitempty"`
 		SlotBase   hexBytes  `json:"h,omitempty"`
@@ -130,6 +133,14 @@ func (c vector) run(v *verify.Verifier) (*result, error) {
 		claim.Range, err = v.CheckSegment(verify.Root(c.Root), q, proofs[0])
 	case "unchanged":
 		err = v.CheckUnchanged(c.Shard, verify.Root(c.Root), verify.Root(c.NewerRoot), proofs[0], proofs[1])
+	case "changes":
+		slots, err := v.CheckChanges(c.Shard, verify.Root(c.Root), verify.Root(c.NewerRoot), proofs[0])
+		if err != nil {
+			return nil, err
+		}
+		return &result{Slots: slots}, nil
+	case "diff":
+		return c.runDiff(v)
 	case "signed_root":
 		claim.Signed, err = c.runSignedRoot(v.Key())
 	case "consistency":
@@ -238,6 +249,8 @@ func TestVectorsAreCurrent(t *testing.T) {
 		"ranges":        {small, rangeVectors()},
 		"descending":    {small, descendingVectors()},
 		"many":          {small, manyVectors()},
+		"changes":       {small, changeVectors()},
+		"diffs":         {small, diffVectors()},
 		"shards":        {small, shardVectors()},
 		"roots":         {small, rootVectors()},
 		"registry-keys": {small, registryKeyVectors()},

@@ -39,10 +39,16 @@ export interface RangeQuestion {
   descending?: boolean;
 }
 
+/** What a watcher keeps of a record. */
+export interface HeldRecord {
+  key: Uint8Array;
+  valueHash: Uint8Array;
+}
+
 /** A record in a range. */
 export interface RangeRecord {
   key: Uint8Array;
-  /** Undefined if the question was keys only. */
+  /** Undefined if the question was keys only, or if a diff found the record held already. */
   value: Uint8Array | undefined;
   /** The SHA-256 of the value. */
   valueHash: Uint8Array;

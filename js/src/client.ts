@@ -13,6 +13,7 @@ import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
 import { Verifier } from "./verifier.js";
+import { Watcher, type WatchSource } from "./watch.js";
 
 const DEFAULT_MAX_ROOT_AGE_MS = 5 * 60_000;
 const DEFAULT_RANGE_RECORDS = 1000;
@@ -57,6 +58,14 @@ export interface RangeOptions extends ReadOptions {
   keysOnly?: boolean;
   /** Start at the greatest key, so that the limit keeps the last records. */
   descending?: boolean;
+}
+
+/** What to watch, and from which epoch. */
+export interface WatchOptions extends ReadOptions {
+  /** Left out for all keys. */
+  prefix?: BytesOrText;
+  /** Changes come with their value's hash alone. */
+  keysOnly?: boolean;
 }
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
@@ -179,6 +188,27 @@ export class Client {
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
     checkOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
+    const { scan, root, segments } = await this.scan(question, options);
+    return { ...scan.answer, ...proven(root, { question, proofs: segments }) };
+  }
+
+  /**
+   * Proves the keys and value hashes under a prefix, and returns a Watcher that follows them from
+   * that epoch. It holds them in memory. `range` gives the records themselves at the same epoch.
+   */
+  async watch(options: WatchOptions = {}): Promise<Watcher> {
+    checkOptions(options, { ...READ_OPTIONS, prefix: "bytes", keysOnly: "boolean" });
+    const source: WatchSource = {
+      nodes: this.nodes,
+      verifier: this.verifier,
+      root: (when) => this.root(when),
+      scan: async ({ lo, hi }, keysOnly, epoch, signal) => (await this.scan({ start: lo, end: hi, limit: 0, keysOnly }, { epoch, signal })).scan.pages,
+    };
+    const { start, end, keysOnly } = questionOf(options);
+    return Watcher.start(source, { lo: start, hi: end }, keysOnly, headerOf(await this.trustedRoot(options)), options.signal);
+  }
+
+  private async scan(question: RangeQuestion, options: ReadOptions) {
     const scan = new RangeScan(this.verifier.scheme, question);
     const segments: Uint8Array[] = [];
     const addSegment = (rest: RangeQuestion, when: When) =>
@@ -197,7 +227,7 @@ export class Client {
       });
     const root = await addSegment(question, this.when(options));
     for (let rest = scan.rest; rest; rest = scan.rest) await addSegment(rest, { epoch: root.header.epoch });
-    return { ...scan.answer, ...proven(root, { question, proofs: segments }) };
+    return { scan, root, segments };
   }
 
   private trustedRoot(options: ReadOptions): Promise<TrustedRoot> {

@@ -15,7 +15,8 @@ export const G1_BYTES = 32;
 export const G2_BYTES = 128;
 
 const P = 21888242871839275222246405745257275088696311157297823662689037894645226208583n;
-const R = 21888242871839275222246405745257275088548364400416034343698204186575808495617n;
+/** The order of the groups. */
+export const R = 21888242871839275222246405745257275088548364400416034343698204186575808495617n;
 const LAMBDA = 4407920970296243842393367215006156084916469457145843978461n;
 
 /** The encoding of [1]_2. */
@@ -33,12 +34,16 @@ const FLAG_LESSER_Y = 2;
 const FLAG_GREATER_Y = 3;
 
 let loading: Promise<void> | undefined;
+/** Field elements can be made only once the library has loaded. */
+let constants: Record<"one" | "three" | "minusHalf" | "c3" | "c4", mcl.Fp>;
 
 /** Compiles the WebAssembly, once. Nothing else here works until it resolves. */
 export function loadCurve(): Promise<void> {
   return (loading ??= mcl.init(mcl.BN_SNARK1).then(() => {
     // decodeG2 checks the order itself; otherwise isValid would do it a second time.
     mcl.verifyOrderG2(false);
+    const c3 = squareRoot(fp(-12n), (root) => root % 2n === 0n) as mcl.Fp;
+    constants = { one: fp(1n), three: fp(3n), minusHalf: fp(P / 2n), c3, c4: mcl.div(fp(-16n), fp(3n)) };
   }));
 }
 
@@ -62,12 +67,12 @@ function squareRoot(square: mcl.Fp, wanted: (root: bigint) => boolean): mcl.Fp |
 
 /** Returns the point at x whose y `wanted` picks, if the curve has any there. */
 function pointAt(x: mcl.Fp, wanted: (y: bigint) => boolean): G1 | undefined {
-  const y = squareRoot(mcl.add(mcl.mul(mcl.sqr(x), x), fp(3n)), wanted);
+  const y = squareRoot(mcl.add(mcl.mul(mcl.sqr(x), x), constants.three), wanted);
   if (!y) return undefined;
   const point = new mcl.G1();
   point.setX(x);
   point.setY(y);
-  point.setZ(fp(1n));
+  point.setZ(constants.one);
   return point;
 }
 
@@ -106,20 +111,16 @@ export function decodeG2(bytes: Uint8Array): G2 {
 
 /** The Shallue-van de Woestijne map with Z = 1. */
 function mapToG1(u: mcl.Fp): G1 {
-  const { add, sub, mul, sqr, div, inv } = mcl;
-  const one = fp(1n);
-  const c3 = squareRoot(fp(-12n), (root) => root % 2n === 0n) as mcl.Fp;
+  const { add, sub, mul, sqr, inv } = mcl;
+  const { one, minusHalf, c3, c4 } = constants;
   const fourUU = sqr(add(u, u));
   const [t1, t2] = [sub(one, fourUU), add(one, fourUU)];
   const t3 = inv(mul(t1, t2));
   const t4 = mul(mul(u, t1), mul(t3, c3));
-  const minusHalf = fp(P / 2n);
   const parity = valueOf(u) % 2n;
   const at = (x: mcl.Fp) => pointAt(x, (y) => y % 2n === parity);
   // The map is built so that one of the three is always on the curve.
-  return (at(sub(minusHalf, t4)) ??
-    at(add(minusHalf, t4)) ??
-    at(add(one, mul(div(fp(-16n), fp(3n)), sqr(mul(sqr(t2), t3)))))) as G1;
+  return (at(sub(minusHalf, t4)) ?? at(add(minusHalf, t4)) ?? at(add(one, mul(c4, sqr(mul(sqr(t2), t3)))))) as G1;
 }
 
 /** `hash_to_curve` of RFC 9380. */

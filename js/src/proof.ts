@@ -1,18 +1,21 @@
-// What all proofs share, record and absence proofs, and shard proofs.
+// What all proofs share, record and absence proofs, shard proofs and proofs of changes.
 
-import { equal, hash, HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, within } from "./bytes.js";
-import { decodeG1, type G1, G1_BYTES } from "./curve.js";
+import { equal, hash, HASH_BYTES, MAX_KEY_BYTES, MAX_VALUE_BYTES, toBigInt, within } from "./bytes.js";
+import { decodeG1, type G1, G1_BYTES, R } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
 import { pageDigest, readPath } from "./page.js";
 import type { KeyAnswer } from "./answers.js";
-import type { Claim, Opening, Scheme } from "./scheme.js";
+import type { Claim, Move, Opening, Scheme } from "./scheme.js";
 
 export const MAX_PROOF_BYTES = 8 << 20;
 
 const RECORD = 0x11;
 const ABSENCE = 0x12;
 const SHARD = 0x14;
+const CHANGES = 0x15;
+const MAX_MOVES = 1 << 16;
+const SCALAR_BYTES = 32;
 
 /** Reads a point of a proof. */
 export function readG1(r: Reader): G1 {
@@ -60,4 +63,21 @@ export function readShardProof(scheme: Scheme, proof: Uint8Array): Opening {
   const opening = readOpening(r, scheme.top.length);
   r.end();
   return opening;
+}
+
+/** Reads a proof of changes: a shard's proofs under two roots, and how its slots moved between them. */
+export function readChanges(scheme: Scheme, proof: Uint8Array): { older: Uint8Array; newer: Uint8Array; moves: Move[] } {
+  const r = new Reader(proof, MAX_PROOF_BYTES);
+  must(r.u8() === CHANGES, "this is not a proof of changes of version 1");
+  const [older, newer] = [r.bytes("the older proof"), r.bytes("the newer proof")];
+  let last = -1;
+  const readMove = () => {
+    const move = { slot: r.varint("a slot", scheme.slots - 1), by: toBigInt(r.fixed(SCALAR_BYTES)) };
+    must(move.slot > last && move.by > 0n && move.by < R, "a move is out of order or out of range");
+    last = move.slot;
+    return move;
+  };
+  const moves = r.list("moves", readMove, MAX_MOVES);
+  r.end();
+  return { older, newer, moves };
 }

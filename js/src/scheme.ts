@@ -33,6 +33,12 @@ export interface Claim extends Position {
   opening: Opening;
 }
 
+/** By how much a slot's value changed. */
+export interface Move {
+  slot: number;
+  by: bigint;
+}
+
 const product = (radices: readonly number[]) => radices.reduce((a, b) => a * b);
 const gcd = (a: bigint, b: bigint): bigint => (b === 0n ? a : gcd(b, a % b));
 
@@ -146,13 +152,14 @@ export class Scheme {
     must(this.holds(rest, byDigit.flat(), { a, b: sum(bs.terms(itself)) }), "the opening does not match the root");
   }
 
-  /** Checks that two top openings of a shard open the roots' difference to nothing. */
-  checkUnchanged(shard: number, older: { root: G1 } & Opening, newer: { root: G1 } & Opening): void {
+  /** Checks that two top openings of a shard open the roots' difference to nothing but moves. */
+  checkMoves(shard: number, older: { root: G1 } & Opening, newer: { root: G1 } & Opening, moves: readonly Move[]): void {
     must(Number.isInteger(shard) && shard >= 0 && shard < product(this.top), "the shard is out of range");
     const minus = (x: G1, y: G1) => sum([[1n, x], [-1n, y]]);
     const opening = { a: newer.a.map((a, i) => minus(a, nth(older.a, i))), b: minus(newer.b, older.b) };
     const byDigit = digitsOf(shard, this.top).map((digit, i): Term => [BigInt(digit), nth(opening.a, i)]);
-    must(this.holds(minus(newer.root, older.root), byDigit, opening), "the proofs do not show the shard unchanged");
+    const moved = sum(moves.map(({ slot, by }) => [by, this.slotBase({ shard, slot })]));
+    must(this.holds(minus(minus(newer.root, older.root), moved), byDigit, opening), `the proofs do not show the shard unchanged outside ${moves.length} pages`);
   }
 
   /** Reports whether opening opens rest to nothing. byDigit is each A_i with its digit. */

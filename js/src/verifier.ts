@@ -1,15 +1,15 @@
 import { base64 } from "@scure/base";
-import type { Checkpoint, Header, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
+import type { Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, hash, toBytes, toHex } from "./bytes.js";
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
 import { must } from "./errors.js";
 import { checkParts } from "./many.js";
-import { readKeyProof, readShardProof } from "./proof.js";
-import { RangeScan } from "./range.js";
+import { readChanges, readKeyProof, readShardProof } from "./proof.js";
+import { checkDiff, RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
 import { readSignedRoot, Witnesses, type WitnessPolicy } from "./rootlog.js";
-import { Scheme } from "./scheme.js";
+import { type Move, Scheme } from "./scheme.js";
 import { Lineage, readSealers, readSuccessions } from "./sealers.js";
 
 const MAX_REGISTRY_KEY_BYTES = 2 << 20;
@@ -106,8 +106,25 @@ export class Verifier {
 
   /** Checks that a shard has the same range and records under two roots. */
   checkUnchanged(shard: number, older: ShardProof, newer: ShardProof): void {
+    this.checkMoves(shard, older, newer, []);
+  }
+
+  /** Checks a proof of changes, and returns the slots of the only pages of a shard that differ between two roots. */
+  checkChanges(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): number[] {
+    const { older, newer, moves } = readChanges(this.scheme, proof);
+    this.checkMoves(shard, { root: olderRoot, proof: older }, { root: newerRoot, proof: newer }, moves);
+    return moves.map((move) => move.slot);
+  }
+
+  private checkMoves(shard: number, older: ShardProof, newer: ShardProof, moves: readonly Move[]): void {
     const read = ({ root, proof }: ShardProof) => ({ root: decodeG1(root), ...readShardProof(this.scheme, proof) });
-    this.scheme.checkUnchanged(shard, read(older), read(newer));
+    this.scheme.checkMoves(shard, read(older), read(newer), moves);
+  }
+
+  /** Checks a diff of spans for a caller who holds their earlier records, and returns an answer for each span that it reaches. */
+  checkDiff(root: Uint8Array, spans: readonly { start: Uint8Array; end: Uint8Array }[], held: readonly HeldRecord[], keysOnly: boolean, diff: Uint8Array): RangeAnswer[] {
+    const bounds = spans.map(({ start, end }) => ({ lo: start, hi: end }));
+    return checkDiff(this.scheme, decodeG1(root), bounds, held, keysOnly, diff).map((scan) => scan.answer);
   }
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */

@@ -9,13 +9,15 @@ import (
 	"fmt"
 	"io/fs"
 	"math"
+	"os"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/internal/tools/monitor"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -32,7 +34,8 @@ func init() { register(groupRecords, watchCommand) }
 // A watch is one run of the command.
 type watch struct {
 	*app
-	monitor.Monitor
+	options   client.WatchOptions
+	watcher   *client.Watcher
 	statePath string
 	until     uint64
 	saveAt    time.Time
@@ -54,7 +57,7 @@ func watchCommand(a *app) *cobra.Command {
 	since := flags.Uint64("since", 0, "start from this `epoch` in place of the latest, unless the state file exists")
 	until := flags.Uint64("until", 0, "stop once this `epoch` is reached")
 	flags.StringVar(&w.statePath, "state", "", "keep what is known in this `file`")
-	flags.BoolVar(&w.KeysOnly, "keys-only", false, "print each value's hash in its place")
+	flags.BoolVar(&w.options.KeysOnly, "keys-only", false, "print each value's hash in its place")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		key, err := a.key(*prefix)
 		if err != nil {
@@ -63,7 +66,9 @@ func watchCommand(a *app) *cobra.Command {
 		if err := verify.Prefix(key).Validate(); err != nil {
 			return usageErrorf("%w", err)
 		}
-		if err := w.load(&monitor.State{Watching: flags.Changed("prefix"), Prefix: key}); err != nil {
+		w.options.Prefix, w.options.RootsOnly = key, !flags.Changed("prefix")
+		saved, err := w.load()
+		if err != nil {
 			return err
 		}
 		var start []client.ReadOption
@@ -73,48 +78,49 @@ func watchCommand(a *app) *cobra.Command {
 		if flags.Changed("until") {
 			w.until = *until
 		}
-		return clientError(w.run(cmd.Context(), start))
+		return clientError(w.run(cmd.Context(), saved, start))
 	}
 	return cmd
 }
 
-// load takes the state from its file if there is one, and otherwise starts afresh.
-func (w *watch) load(fresh *monitor.State) error {
-	if w.State = fresh; w.statePath == "" {
-		return nil
+// load returns the state in the file, or nil if there is none.
+func (w *watch) load() (*client.WatchState, error) {
+	data, err := os.ReadFile(w.statePath)
+	if w.statePath == "" || errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	saved, err := monitor.Load(w.statePath)
+	saved, err := client.ParseWatchState(data)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil
 	case err != nil:
-		return err
-	case saved.Watching != fresh.Watching || !bytes.Equal(saved.Prefix, fresh.Prefix):
-		return usageErrorf("%s was made with another --prefix", w.statePath)
+		return nil, fmt.Errorf("%s: %w", w.statePath, err)
+	case saved.RootsOnly != w.options.RootsOnly || !bytes.Equal(saved.Prefix, w.options.Prefix):
+		return nil, usageErrorf("%s was made with another --prefix", w.statePath)
 	}
-	w.State = saved
-	return nil
+	return saved, nil
 }
 
-func (w *watch) run(ctx context.Context, start []client.ReadOption) (err error) {
+func (w *watch) run(ctx context.Context, saved *client.WatchState, start []client.ReadOption) error {
 	options := client.Options{OnBadAnswer: func(_ string, err error) { w.warn("caught a lie: %v", err) }}
-	if w.State.Signed != nil {
-		options.KnownRoot = w.State.Signed.Bytes()
+	if saved != nil {
+		options.KnownRoot = saved.Signed.Bytes()
 	}
-	if w.Client, err = w.connect(options); err != nil {
+	c, err := w.connect(options)
+	if err != nil {
 		return err
 	}
-	defer w.Client.Close()
-	if w.State.Signed == nil {
-		if err := w.Start(ctx, start...); err != nil {
-			return err
-		}
+	defer c.Close()
+	if saved != nil {
+		w.watcher = c.ResumeWatch(saved, w.options.KeysOnly)
+	} else if w.watcher, err = c.Watch(ctx, w.options, start...); err != nil {
+		return err
 	}
 	if err := cmp.Or(w.save(), w.showStart()); err != nil {
 		return err
 	}
-	for w.State.Signed.Epoch < w.until && ctx.Err() == nil {
-		step, err := w.Next(ctx)
+	for w.watcher.State().Signed.Epoch < w.until && ctx.Err() == nil {
+		step, err := w.watcher.Next(ctx)
 		if errors.Is(err, client.ErrBadProof) {
 			return errors.Join(err, w.save())
 		} else if err != nil {
@@ -136,7 +142,7 @@ func (w *watch) run(ctx context.Context, start []client.ReadOption) (err error) 
 
 func (w *watch) pause(ctx context.Context, cause error) {
 	if wait.For(ctx, watchRetry) {
-		w.warn("still at epoch %d: %v", w.State.Signed.Epoch, cause)
+		w.warn("still at epoch %d: %v", w.watcher.State().Signed.Epoch, cause)
 	}
 }
 
@@ -145,26 +151,26 @@ func (w *watch) save() error {
 		return nil
 	}
 	began := time.Now()
-	err := w.State.Save(w.statePath)
+	err := durable.WriteFile(vfs.Default, w.statePath, w.watcher.State().Bytes())
 	w.saveAt = time.Now().Add(saveCost * time.Since(began))
 	return err
 }
 
 func (w *watch) showStart() error {
-	at, what := basisOf(w.State.Signed.Root, w.State.Signed), "the roots"
-	if w.State.Watching {
-		what = count(w.State.Records(), "record") + " under " + w.showKey(w.State.Prefix)
+	at, what := basisOf(w.watcher.State().Signed.Root, w.watcher.State().Signed), "the roots"
+	if !w.options.RootsOnly {
+		what = count(w.watcher.State().Records(), "record") + " under " + w.showKey(w.watcher.State().Prefix)
 	}
 	return w.print(struct {
 		Event   string `json:"event"`
 		Records int    `json:"records"`
 		basis
-	}{"start", w.State.Records(), at}, "watching %s, starting %v", what, at)
+	}{"start", w.watcher.State().Records(), at}, "watching %s, starting %v", what, at)
 }
 
-func (w *watch) showStep(step *monitor.Update) error {
+func (w *watch) showStep(step *client.Update) error {
 	out := bufio.NewWriterSize(w.stdout, 1<<16)
-	records := rangePrinter{app: w.app, question: verify.Question{KeysOnly: w.KeysOnly}}
+	records := rangePrinter{app: w.app, question: verify.Question{KeysOnly: w.options.KeysOnly}}
 	for i := range step.Changes {
 		c, line := &step.Changes[i], out.AvailableBuffer()
 		switch {
@@ -184,7 +190,7 @@ func (w *watch) showStep(step *monitor.Update) error {
 	}
 	at, skipped := basisOf(step.Signed.Root, step.Signed), step.Signed.Epoch-step.Since-1
 	what := "the log has grown"
-	if w.State.Watching {
+	if !w.options.RootsOnly {
 		what = count(len(step.Changes), "change") + " proven to be all"
 	}
 	if skipped > 0 {

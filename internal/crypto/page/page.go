@@ -75,6 +75,13 @@ func (p *Page) Find(key []byte) int {
 	return i
 }
 
+// Within returns the records of p in [lo, hi).
+func (p *Page) Within(lo, hi []byte) []Record {
+	i := sort.Search(len(p.Records), func(i int) bool { return bytes.Compare(p.Records[i].Key, lo) >= 0 })
+	j := sort.Search(len(p.Records), func(i int) bool { return !Below(p.Records[i].Key, hi) })
+	return p.Records[i:max(i, j)]
+}
+
 // Fence returns the shortest prefix of right that sorts after left. It needs
 // left < right, and the result aliases right.
 func Fence(left, right []byte) []byte {

@@ -104,22 +104,22 @@ func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record)
 
 // AppendRuns appends the segment that consists of runs to dst.
 func AppendRuns(dst []byte, runs []Run) []byte {
-	return codec.Append(dst, walkSegment(&runs, scheme.Shape{}))
+	return codec.Append(dst, walkSegment(formatRange, &runs, scheme.Shape{}, walkRecords))
 }
 
 // ParseRange parses one segment. It has at least one run, each run has at least
 // one cell, and a run's keys ascend.
 func ParseRange(data []byte, shape scheme.Shape) ([]Run, error) {
 	var runs []Run
-	if err := decode(data, walkSegment(&runs, shape)); err != nil {
+	if err := decode(data, walkSegment(formatRange, &runs, shape, walkRecords)); err != nil {
 		return nil, err
 	}
 	return runs, nil
 }
 
-func walkSegment(runs *[]Run, shape scheme.Shape) codec.Func {
+func walkSegment(format uint8, runs *[]Run, shape scheme.Shape, records func(*codec.C, *Run)) codec.Func {
 	return func(c *codec.C) {
-		c.Version(formatRange)
+		c.Version(format)
 		var before *Run
 		room := MaxSegmentCells
 		walkCount(c, runs, MaxSegmentPages)
@@ -127,7 +127,7 @@ func walkSegment(runs *[]Run, shape scheme.Shape) codec.Func {
 			r := &(*runs)[i]
 			r.walkHead(c, shape, before)
 			walkCount(c, &r.Cells, room)
-			r.walkCells(c)
+			r.walkCells(c, records)
 			r.walkPath(c)
 			before, room = r, room-len(r.Cells)
 		}
@@ -180,26 +180,35 @@ func equalPrefix(a, b []Point) (n int) {
 
 // walkCells walks the two outer fences and the records between them. The inner
 // fences follow from the keys.
-func (r *Run) walkCells(c *codec.C) {
+func (r *Run) walkCells(c *codec.C, records func(*codec.C, *Run)) {
 	if len(r.Cells) == 0 {
 		return
 	}
 	walkNear(c, &r.Cells[0].Lo, r.DeedLo)
+	records(c, r)
+	for i := 1; i < len(r.Cells) && c.Decoding(); i++ {
+		before, cell := &r.Cells[i-1], &r.Cells[i]
+		if bytes.Compare(before.Key, cell.Key) >= 0 {
+			c.Fail("keys out of order")
+			return
+		}
+		cell.Lo = page.Fence(before.Key, cell.Key)
+		before.Hi = cell.Lo
+	}
+	last := &r.Cells[len(r.Cells)-1]
+	walkNear(c, &last.Hi, last.Key)
+}
+
+func walkRecords(c *codec.C, r *Run) {
 	base := r.Cells[0].Lo
 	for i := range r.Cells {
-		cell := &r.Cells[i]
-		walkNear(c, &cell.Key, base)
-		if c.Decoding() && i > 0 {
-			if bytes.Compare(base, cell.Key) >= 0 {
-				c.Fail("keys out of order")
-				return
-			}
-			cell.Lo = page.Fence(base, cell.Key)
-			r.Cells[i-1].Hi = cell.Lo
-		}
-		c.Bool(&cell.HasValue)
-		walkValue(c, cell)
-		base = cell.Key
+		walkRecord(c, &r.Cells[i], base)
+		base = r.Cells[i].Key
 	}
-	walkNear(c, &r.Cells[len(r.Cells)-1].Hi, base)
+}
+
+func walkRecord(c *codec.C, cell *Cell, base []byte) {
+	walkNear(c, &cell.Key, base)
+	c.Bool(&cell.HasValue)
+	walkValue(c, cell)
 }

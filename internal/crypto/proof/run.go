@@ -20,6 +20,7 @@ const (
 	formatShard   = 0x14
 	formatChanges = 0x15
 	formatMany    = 0x16
+	formatDiff    = 0x17
 )
 
 // Limits that bound the time and memory that any input can cost.
@@ -53,7 +54,11 @@ type Run struct {
 type Cell struct {
 	page.Cell
 	HasValue bool
-	Value    []byte
+	// Held says that a diff leaves the record out. It is the one after Skipped more of
+	// the reader's own.
+	Held    bool
+	Skipped uint32
+	Value   []byte
 }
 
 // run returns the run of o that shows cells, which start at index first.

@@ -82,6 +82,7 @@ func FuzzBodies(f *testing.F) {
 		&Answer{Head: head, Proof: []byte("proof")},
 		&Questions{Items: []Question{{Key: []byte("k"), Epoch: Some(2)}}},
 		&Answers{Head: head, Items: []Item{{Code: NotHeld}}},
+		&Spans{Spans: []verify.Span{{End: []byte("k")}}},
 		&Keys{Keys: [][]byte{{1}}},
 		&Parts{Head: head, Parts: []verify.Part{{Indexes: []int{1}, Proof: []byte("proof")}}},
 		&Consistency{Proof: head.Consistency},

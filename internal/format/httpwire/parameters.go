@@ -33,6 +33,7 @@ var (
 		PathCommitments: withHead(),
 		PathShard:       withHead("shard"),
 		PathChanges:     withHead("shard", "since"),
+		PathDiff:        withHead("since", "keys_only"),
 		PathPages:       withHead("shard", "start", "keys_only"),
 		PathStatus:      reading("detail"),
 		PathStats:       with(),

@@ -3,10 +3,13 @@ package api
 import (
 	"net/http"
 
+	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-// This file serves what an auditor adds up: shard commitments, and pages.
+// This file serves what an auditor adds up, and what a monitor compares: shard
+// commitments, pages and their changes.
 
 func (s *Server) commitments(x *exchange) error {
 	epoch, err := s.epoch(x, nil)
@@ -56,6 +59,37 @@ func (s *Server) proveShard(x *exchange, prove func(dst []byte, epoch uint64, sh
 	if x.proof, err = prove(x.proof, epoch, uint32(x.q.Shard.N)); err != nil {
 		return err
 	}
+	return s.sendProof(x, epoch)
+}
+
+const maxSpansBytes = 16 + httpwire.MaxSpans*2*(wire.MaxKeyBytes+2)
+
+func (s *Server) diff(x *exchange) (err error) {
+	if x.question, err = x.readBody(maxSpansBytes, nil); err != nil {
+		return err
+	}
+	var asked httpwire.Spans
+	if err := decodeBody(x.question, &asked); err != nil {
+		return err
+	}
+	if err := proof.ValidateSpans(asked.Spans); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	}
+	epoch, err := s.epoch(x, asked.Spans[0].Start)
+	if err != nil {
+		return err
+	}
+	if x.q.Since > epoch {
+		return httpwire.Errorf(httpwire.BadInput, "since is later than epoch %d", epoch)
+	}
+	if x.proof, err = s.cfg.Reads.Diff(x.proof, x.q.Since, epoch, asked.Spans, x.q.KeysOnly); err != nil {
+		return err
+	}
+	return s.sendProof(x, epoch)
+}
+
+// sendProof sends x.proof, with nothing of what it shows.
+func (s *Server) sendProof(x *exchange, epoch uint64) (err error) {
 	if x.q.Binary {
 		return s.sendAnswer(x, epoch)
 	}

@@ -31,6 +31,9 @@ type exchange struct {
 	// A bulky reply needs a turn among the builders, and a building one has it.
 	bulky, building bool
 
+	// question is the body of a POST that another node could answer in this one's place.
+	question []byte
+
 	answer      httpwire.Answer
 	proof, body []byte
 }

@@ -57,17 +57,17 @@ func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
 	return slices.Concat(nodes[first:], nodes[:first])
 }
 
-// forward answers a GET with the reply of one of the nodes that this node's own refusal
-// names. If none gives one it returns a refusal, which names nobody. A POST's body is
-// gone by now, so its reader asks again and reaches another node.
+// forward answers a read with the reply of one of the nodes that this node's own refusal
+// names. If none gives one it returns a refusal, which names nobody. A batch of keys has
+// no one holder, so its reader asks again and reaches another node.
 func (s *Server) forward(x *exchange, own httpwire.Error) error {
 	x.endTurn() // Two nodes that ask each other must not wait for each other's turns.
 	var failure error = httpwire.Errorf(own.Code, "%s", own.Message)
-	if x.r.Method == http.MethodPost {
+	if x.r.Method == http.MethodPost && x.question == nil {
 		return failure
 	}
 	for _, node := range x.inOrderOfAttempt(own.Nodes) {
-		reply, err := s.askHolder(x, node.URL, x.q, nil, func(bytes int64) error {
+		reply, err := s.askHolder(x, node.URL, x.q, x.question, func(bytes int64) error {
 			if bytes <= smallBytes {
 				return nil
 			}

@@ -154,6 +154,7 @@ func (s *Server) proveOwn(x *exchange, g *gathering) (err error) {
 	for i := range lookups {
 		if l := &lookups[i]; l.Err != nil {
 			g.refusals[i] = new(asRefusal(l.Err))
+			g.refusals[i].Nodes = x.inOrderOfAttempt(g.refusals[i].Nodes)
 		} else {
 			part.Indexes, keys, proofs = append(part.Indexes, i), append(keys, l.Key), append(proofs, l.Proof)
 		}

@@ -87,3 +87,14 @@ func TestDescendingRangeContinues(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+// The first holder that a node asks is the primary, which may be the one that lied.
+func TestAnotherAttemptGathersFromAnotherHolder(t *testing.T) {
+	s := newSite(t)
+	for attempt := range 2 {
+		s.postJSON(fmt.Sprint("/v1/keys?attempt=", attempt), `{"keys": ["h"]}`).json(http.StatusOK, new(httpwire.PartsJSON))
+		if got := s.Nodes[1].Reads.Counts().Proofs; got != 1 {
+			t.Errorf("after attempt %d the primary has made %d proofs, want 1", attempt, got)
+		}
+	}
+}

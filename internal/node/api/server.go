@@ -85,6 +85,7 @@ func New(cfg Config) *Server {
 		httpwire.PathCommitments: {get: s.commitments, bulky: true},
 		httpwire.PathShard:       {get: s.shard},
 		httpwire.PathChanges:     {get: s.changes, bulky: true},
+		httpwire.PathDiff:        {post: s.diff, bulky: true},
 		httpwire.PathPages:       {get: s.pages, bulky: true},
 		httpwire.PathStatus:      {get: s.status, bulky: true, jsonOnly: true},
 		httpwire.PathStats:       {get: s.stats, jsonOnly: true},

@@ -111,7 +111,7 @@ func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []htt
 		if err != nil {
 			return nil, nil, err
 		}
-		records := within(o.Page, from, nil)
+		records := o.Within(from, nil)
 		values, added, err := s.values(src, records, keysOnly, maxPagesBytes-size)
 		if err != nil {
 			return nil, nil, err

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -64,7 +63,7 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 			}
 		}
 		hashed, slots = append(hashed, o), append(slots, wantedSlot{source: src, slot: slot})
-		wanted := within(o.Page, q.Start, q.End)
+		wanted := o.Within(q.Start, q.End)
 		if records = append(records, wanted...); q.Descending {
 			slices.Reverse(records[len(records)-len(wanted):])
 		}
@@ -96,13 +95,6 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		records, values = records[1:], values[1:]
 		return value, nil
 	})
-}
-
-// within returns the records of p in [from, end).
-func within(p *page.Page, from, end []byte) []page.Record {
-	i := sort.Search(len(p.Records), func(i int) bool { return bytes.Compare(p.Records[i].Key, from) >= 0 })
-	j := sort.Search(len(p.Records), func(i int) bool { return !page.Below(p.Records[i].Key, end) })
-	return p.Records[i:max(i, j)]
 }
 
 // values returns the values of records, or with keysOnly their hashes, and the

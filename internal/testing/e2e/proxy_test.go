@@ -61,6 +61,7 @@ func forward(r *http.Request, url string) (status int, body []byte) {
 
 func exchange(r *http.Request, url string) (status int, header http.Header, body []byte) {
 	sent, _ := io.ReadAll(r.Body)
+	r.Body = io.NopCloser(bytes.NewReader(sent)) // A lie may send it again.
 	req, _ := http.NewRequestWithContext(r.Context(), r.Method, url, bytes.NewReader(sent))
 	resp, err := http.DefaultClient.Do(req)
 	if err != nil {

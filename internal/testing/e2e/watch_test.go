@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
@@ -230,6 +233,17 @@ func TestWatchCatchesLies(t *testing.T) {
 	}
 
 	shape := c.Client.Verifier().Key().Params().Shape
+	var held [][]byte // the keys of the page that changes, as they were
+	for segment, err := range c.Client.Range(t.Context(), verify.Prefix([]byte(watched)), client.AtEpoch(result.Epoch-1)) {
+		Check(t, err)
+		for _, p := range segment.Pages {
+			for _, r := range segment.Records {
+				if page.Within(key, p.Lo, p.Hi) && page.Within(r.Key, p.Lo, p.Hi) {
+					held = append(held, r.Key)
+				}
+			}
+		}
+	}
 	hideThePage := editing(httpwire.PathChanges, func(_ string, _ *http.Request, reply *httpwire.Answer) {
 		changes, _ := proof.ParseChanges(reply.Proof, shape)
 		changes.Moves = nil
@@ -237,17 +251,17 @@ func TestWatchCatchesLies(t *testing.T) {
 	})
 	for name, change := range map[string]lie{
 		"no page changed": hideThePage,
-		"the record is left out of its page": editing(httpwire.PathRange, func(_ string, _ *http.Request, reply *httpwire.Answer) {
-			runs, _ := proof.ParseRange(reply.Proof, shape)
+		"the record is left out of its page": editing(httpwire.PathDiff, func(_ string, _ *http.Request, reply *httpwire.Answer) {
+			runs, _ := proof.ParseDiff(reply.Proof, shape, len(held), func(i int) page.Record { return page.Record{Key: held[i]} })
 			for i := range runs {
 				if run := &runs[i]; len(run.Cells) > 1 {
 					run.Cells = slices.DeleteFunc(run.Cells, func(c proof.Cell) bool { return string(c.Key) == string(key) })
 					run.PageCells = uint32(len(run.Cells))
 				}
 			}
-			reply.Proof = proof.AppendRuns(nil, runs)
+			reply.Proof = proof.AppendDiff(nil, runs)
 		}),
-		"the page is shown as it was": editing(httpwire.PathRange, func(node string, r *http.Request, reply *httpwire.Answer) {
+		"the page is shown as it was": editing(httpwire.PathDiff, func(node string, r *http.Request, reply *httpwire.Answer) {
 			query, old := r.URL.Query(), httpwire.Answer{}
 			query.Set("epoch", before)
 			if _, body := forward(r, node+r.URL.Path+"?"+query.Encode()); codec.Decode(body, &old) == nil {
@@ -272,5 +286,40 @@ func TestWatchCatchesLies(t *testing.T) {
 	})
 	if out := watch(fooled, 0); !strings.Contains(out.Stdout, "put\tpkg/300x\tmalware\n") || !strings.Contains(out.Stderr, proxies[holders[0].URL]) {
 		t.Errorf("got %+v, want the change and the liar", out)
+	}
+}
+
+func TestResumedWatchChecksItsLog(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	first := churn(t, c.Client, rand.New(rand.NewPCG(7, 8)), 50)
+	w, err := c.Client.Watch(t.Context(), client.WatchOptions{Prefix: []byte(watched)})
+	Check(t, err)
+	saved, err := client.ParseWatchState(w.State().Bytes())
+	Check(t, err)
+	if saved.Signed.Epoch < first || saved.Records() != len(watchedAt(t, c.Client, first)) {
+		t.Fatalf("the watch starts at epoch %d with %d records, and misses its client's writes", saved.Signed.Epoch, saved.Records())
+	}
+	// These values take several diffs, which end inside their page.
+	var writes []client.Write
+	for i := range 5 {
+		writes = append(writes, client.Write{Key: fmt.Appendf(nil, "%slarge%d", watched, i), Value: slices.Repeat([]byte{byte(i)}, 600<<10)})
+	}
+	_, err = c.Client.Write(t.Context(), writes...)
+	Check(t, err)
+	var changes []client.Change
+	for w = Open(t, c.ConfigPath()).ResumeWatch(saved, false); len(changes) < len(writes); {
+		update, err := w.Next(t.Context())
+		Check(t, err)
+		changes = append(changes, update.Changes...)
+	}
+	slices.SortFunc(changes, func(a, b client.Change) int { return bytes.Compare(a.Key, b.Key) })
+	if !slices.EqualFunc(changes, writes, func(c client.Change, w client.Write) bool { return bytes.Equal(c.Value, w.Value) }) {
+		t.Errorf("the %d changes are not the writes", len(changes))
+	}
+
+	fooled, _ := behindProxies(t, c, newFork(t, c, w.State().Signed.Epoch).lie)
+	if _, err := Open(t, fooled.config).ResumeWatch(saved, false).Next(t.Context()); !errors.Is(err, client.ErrBadProof) {
+		t.Errorf("with a rewritten log: got %v", err)
 	}
 }

@@ -41,6 +41,13 @@ export async function answerVectors(library, file) {
       case "unchanged":
         verifier.checkUnchanged(v.shard ?? 0, { root, proof: proofs[0] }, { root: hex(v.newer_root), proof: proofs[1] });
         return {};
+      case "changes":
+        return { slots: verifier.checkChanges(v.shard ?? 0, root, hex(v.newer_root), proofs[0]) };
+      case "diff": {
+        const spans = v.spans.flatMap((start, i) => (i % 2 ? [] : { start: hex(start), end: hex(v.spans[i + 1]) }));
+        const held = (v.held ?? []).map((r) => ({ key: hex(r.key), valueHash: hex(r.value_hash) }));
+        return ofAnswer({ answers: verifier.checkDiff(root, spans, held, question.keysOnly, proofs[0]) });
+      }
       case "signed_root":
         return ofHeader(verifier.checkSignedRoot(hex(v.data)).header);
       case "consistency":
@@ -62,7 +69,7 @@ export async function answerVectors(library, file) {
   for (const vector of file.vectors) {
     const rejected = (error) => (error instanceof VerificationError ? null : Promise.reject(error));
     const got = await answer(vector).then(sparse, rejected);
-    answers.push({ name: vector.name, got, want: vector.want && sparse(vector.want) });
+    answers.push({ name: vector.name, got, want: vector.want && sparse({ ...vector.want, answers: vector.want.answers?.map(sparse) }) });
   }
   return answers;
 }

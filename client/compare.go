@@ -1,0 +1,247 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+const (
+	// maxCompareRequests is how many proofs a watcher asks for at once.
+	maxCompareRequests = 16
+	// batchPages is how many changed pages are asked for together. Their diff
+	// usually fits in one reply, and a busy shard keeps several cores at work.
+	batchPages = 128
+	// After an absence, changed records that have at most maxValueGap others between
+	// them get their values from one range.
+	maxValueGap = 100
+)
+
+// A comparison finds what differs between two epochs, whose roots are trusted.
+type comparison struct {
+	client       *Client
+	older, newer verify.Header
+	keysOnly     bool
+}
+
+// A pageBatch is some changed pages of one shard, and what has become of them.
+type pageBatch struct {
+	spans []verify.Span
+	held  []verify.Record // under the older root
+
+	pages   []watchedPage // under the newer root
+	changes []Change
+}
+
+func inParallel(ctx context.Context, count int, work func(ctx context.Context, i int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxCompareRequests)
+	for i := range count {
+		group.Go(func() error { return work(ctx, i) })
+	}
+	return group.Wait()
+}
+
+// run returns pages as they are under the newer root, and what differs.
+func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watchedPage, changes []Change, err error) {
+	var shards [][]watchedPage
+	for len(pages) > 0 {
+		n := 1
+		for n < len(pages) && pages[n].shard.Number == pages[0].shard.Number {
+			n++
+		}
+		shards, pages = append(shards, pages[:n]), pages[n:]
+	}
+	same, changed := make([][]watchedPage, len(shards)), make([][]watchedPage, len(shards))
+	err = inParallel(ctx, len(shards), func(ctx context.Context, i int) (err error) {
+		same[i], changed[i], err = c.divide(ctx, shards[i])
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	var asked [][]watchedPage
+	for _, pages := range changed {
+		asked = slices.AppendSeq(asked, slices.Chunk(pages, batchPages))
+	}
+	fresh, found := make([][]watchedPage, len(asked)), make([][]Change, len(asked))
+	err = inParallel(ctx, len(asked), func(ctx context.Context, i int) error {
+		b := newPageBatch(asked[i])
+		err := c.refresh(ctx, b)
+		fresh[i], found[i] = b.pages, b.changes
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	newer = slices.Concat(slices.Concat(same, fresh)...)
+	slices.SortFunc(newer, func(a, b watchedPage) int { return bytes.Compare(a.lo, b.lo) })
+	return newer, slices.Concat(found...), nil
+}
+
+// divide tells one shard's pages apart. If nodes decline to say which changed, as
+// they do after a split or a long absence, any may have.
+func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, changed []watchedPage, err error) {
+	slots, err := c.client.ChangedSlots(ctx, pages[0].shard, c.older, c.newer)
+	if _, declined := errors.AsType[*Refusal](err); declined {
+		return nil, pages, nil
+	}
+	for _, p := range pages {
+		if _, found := slices.BinarySearch(slots, p.slot); found {
+			changed = append(changed, p)
+		} else {
+			same = append(same, p)
+		}
+	}
+	return same, changed, err
+}
+
+func newPageBatch(pages []watchedPage) *pageBatch {
+	b := &pageBatch{held: make([]verify.Record, 0, countRecords(pages))}
+	for _, p := range pages {
+		if n := len(b.spans); n > 0 && bytes.Equal(b.spans[n-1].End, p.lo) {
+			b.spans[n-1].End = p.hi
+		} else {
+			b.spans = append(b.spans, verify.Span{Start: p.lo, End: p.hi})
+		}
+		for _, r := range p.records {
+			b.held = append(b.held, verify.Record{Key: r.Key, ValueHash: r.ValueHash})
+		}
+	}
+	return b
+}
+
+// advance takes in r, which starts the first span, and notes how it differs from what is held.
+func (b *pageBatch) advance(r *verify.Range) {
+	b.pages = appendPages(b.pages, r)
+	end := r.Next
+	if r.Complete {
+		end, b.spans = b.spans[0].End, b.spans[1:]
+	} else {
+		b.spans[0].Start = r.Next
+	}
+	n := sort.Search(len(b.held), func(i int) bool { return len(end) > 0 && bytes.Compare(b.held[i].Key, end) >= 0 })
+	old, records := b.held[:n], r.Records
+	for b.held = b.held[n:]; len(old) > 0 || len(records) > 0; {
+		order := len(records) - len(old) // If only one has any left, it comes first.
+		if len(old) > 0 && len(records) > 0 {
+			order = bytes.Compare(old[0].Key, records[0].Key)
+		}
+		if order < 0 {
+			b.changes, old = append(b.changes, Change{Record: verify.Record{Key: old[0].Key}, Deleted: true}), old[1:]
+			continue
+		}
+		if order > 0 || old[0].ValueHash != records[0].ValueHash {
+			b.changes = append(b.changes, Change{Record: records[0]})
+		}
+		if records = records[1:]; order == 0 {
+			old = old[1:]
+		}
+	}
+}
+
+// refresh proves all of b's spans under the newer root.
+func (c comparison) refresh(ctx context.Context, b *pageBatch) error {
+	for len(b.spans) > 0 {
+		ranges, err := c.diff(ctx, b)
+		if code := codeOf(err); code == httpwire.OutsideWindow || code == httpwire.NotHeld {
+			return c.reread(ctx, b)
+		} else if err != nil {
+			return err
+		}
+		for i := range ranges {
+			b.advance(&ranges[i])
+		}
+	}
+	return nil
+}
+
+// diff proves the start of b's spans, and fetches only the records that b does not hold.
+func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Range, err error) {
+	r, err := c.client.beginRead(ctx, []ReadOption{AtRoot(c.newer.Epoch, c.newer.Root)})
+	if err != nil {
+		return nil, err
+	}
+	q, body := r.query(), codec.Append(nil, &httpwire.Spans{Spans: b.spans})
+	q.Since, q.KeysOnly = c.older.Epoch, c.keysOnly
+	a := newAsk(r, c.client.bulkPace, httpwire.PathDiff, &q, r.holders(b.spans[0].Start),
+		func(_ context.Context, n *node, reply *httpwire.Answer) (err error) {
+			if ranges, err = c.client.verifier.CheckDiff(c.newer.Root, b.spans, b.held, c.keysOnly, reply.Proof); err != nil {
+				return badProof(n, err)
+			}
+			return nil
+		})
+	a.blameless = false // Both roots are signed.
+	a.fetch = func(ctx context.Context, n *node) (*httpwire.Answer, error) {
+		return fetchBinary[httpwire.Answer](ctx, c.client, n, httpwire.PathDiff, q, body)
+	}
+	err = a.run(ctx, c.client)
+	return ranges, err
+}
+
+// reread is refresh for when no node has the older epoch. It reads all the keys and
+// value hashes again, and then the values around those that differ.
+func (c comparison) reread(ctx context.Context, b *pageBatch) error {
+	for len(b.spans) > 0 {
+		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
+		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch)) {
+			if err != nil {
+				return err
+			}
+			before := len(b.changes)
+			if b.advance(&segment.Range); !c.keysOnly {
+				if err := c.fetchValues(ctx, segment.Records, b.changes[before:]); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// fetchValues gives changes their values. Those that are no deletes are among records.
+func (c comparison) fetchValues(ctx context.Context, records []verify.Record, changes []Change) error {
+	lacking := map[string]*Change{}
+	for i := range changes {
+		if !changes[i].Deleted {
+			lacking[string(changes[i].Key)] = &changes[i]
+		}
+	}
+	for first := 0; first < len(records); first++ {
+		if lacking[string(records[first].Key)] == nil {
+			continue
+		}
+		last := first
+		for i := first; i < min(len(records), last+maxValueGap+2); i++ {
+			if lacking[string(records[i].Key)] != nil {
+				last = i
+			}
+		}
+		q := verify.Question{Start: records[first].Key, Limit: last - first + 1}
+		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch)) {
+			if err != nil {
+				return err
+			}
+			for _, r := range segment.Records {
+				if change := lacking[string(r.Key)]; change != nil && change.ValueHash == r.ValueHash {
+					change.Value = r.Value
+					delete(lacking, string(r.Key))
+				}
+			}
+		}
+		first = last
+	}
+	if len(lacking) > 0 {
+		return fmt.Errorf("%w: the root proves two different answers from key %.80q on, so a shard's pages overlap", ErrBadProof, records[0].Key)
+	}
+	return nil
+}

@@ -1,0 +1,142 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file follows a registry's roots, and proves what changes under a prefix.
+//
+// No node is believed about which records changed. A watcher holds the prefix's keys
+// and value hashes, page by page. Each epoch it has every shard prove which pages
+// differ, proves those afresh, and compares.
+
+// WatchOptions say what a Watcher follows.
+type WatchOptions struct {
+	Prefix    []byte // empty for all keys
+	KeysOnly  bool   // changes come with their value's hash alone
+	RootsOnly bool   // no keys at all: it only checks that the root log grows
+}
+
+// A Change is the new state of one key.
+type Change struct {
+	verify.Record      // only Key if Deleted; no Value with KeysOnly
+	Deleted       bool // it had a record, and has none now
+}
+
+// An Update takes a Watcher from one epoch to a later one. It shares memory with
+// the Watcher, so the caller must not change it.
+type Update struct {
+	Since   uint64 // the epoch before, unless those between had left the proof window
+	Signed  *verify.SignedRoot
+	Changes []Change // all keys that differ between the two, in order
+}
+
+// A Watcher is not safe for concurrent use. After an error it is where it was.
+type Watcher struct {
+	client   *Client
+	keysOnly bool
+	state    *WatchState
+	linked   bool // the state's root is known to be in the client's log
+}
+
+// Watch proves the keys and value hashes under a prefix, at the latest epoch or the
+// one that when names, and returns a Watcher that follows them from there. It holds
+// them in memory. Range gives the records themselves at the same epoch.
+func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOption) (*Watcher, error) {
+	state := &WatchState{Prefix: bytes.Clone(options.Prefix), RootsOnly: options.RootsOnly}
+	q := verify.Prefix(state.Prefix)
+	if err := q.Validate(); err != nil {
+		return nil, err
+	}
+	r, err := c.beginRead(ctx, when)
+	if err != nil {
+		return nil, err
+	}
+	if r.root != nil || r.only != nil || r.unchecked {
+		return nil, errors.New("a watch takes only the options AtEpoch and MinEpoch")
+	}
+	at, err := r.pin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if state.Signed = at.Signed; !options.RootsOnly {
+		q.KeysOnly = true
+		for segment, err := range c.Range(ctx, q, AtEpoch(at.Epoch)) {
+			if err != nil {
+				return nil, err
+			}
+			state.pages = appendPages(state.pages, &segment.Range)
+		}
+	}
+	return &Watcher{client: c, keysOnly: options.KeysOnly, state: state, linked: true}, nil
+}
+
+// ResumeWatch returns a Watcher that goes on from a saved state, however old. Its
+// first Next proves that the root log has only grown since.
+func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
+	return &Watcher{client: c, keysOnly: keysOnly, state: state}
+}
+
+// State returns all that w knows. Later calls of Next leave the result as it is.
+func (w *Watcher) State() *WatchState { return w.state }
+
+// Next moves to the next epoch, or to the latest if the next is no longer provable.
+// If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
+func (w *Watcher) Next(ctx context.Context) (*Update, error) {
+	next := w.state.Signed.Epoch + 1
+	latest, err := w.client.Root(ctx, MinEpoch(next))
+	if err != nil {
+		return nil, err
+	}
+	if !w.linked {
+		if err := w.client.checkInLog(ctx, w.state.Signed); err != nil {
+			return nil, fmt.Errorf("the saved root of epoch %d: %w", next-1, err)
+		}
+		w.linked = true
+	}
+	signed, err := w.client.Root(ctx, AtEpoch(next))
+	if err != nil {
+		return nil, err
+	}
+	update, err := w.moveTo(ctx, signed)
+	if errors.Is(err, ErrOutsideWindow) && latest.Epoch > next {
+		return w.moveTo(ctx, latest)
+	}
+	return update, err
+}
+
+// checkInLog returns nil only if s is signed, and in the log that the client follows.
+func (c *Client) checkInLog(ctx context.Context, s *verify.SignedRoot) error {
+	key, tip := c.log.trusted()
+	if _, err := key.CheckSignedRoot(s.Bytes()); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadProof, err)
+	}
+	return ask[struct{}]{
+		pace: c.rootPace, sealed: true, blameless: true,
+		nodes: func(int) []*node { return c.anyNodes() },
+		fetch: func(ctx context.Context, n *node) (*struct{}, error) {
+			return new(struct{}), c.link(ctx, n, tip, s.Checkpoint, nil)
+		},
+		accept: func(context.Context, *node, *struct{}) error { return nil },
+	}.run(ctx, c)
+}
+
+func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Update, error) {
+	state := *w.state
+	update := &Update{Since: state.Signed.Epoch, Signed: signed}
+	if signed.Root != state.Signed.Root && !state.RootsOnly {
+		var err error
+		c := comparison{w.client, state.Signed.Header, signed.Header, w.keysOnly}
+		if state.pages, update.Changes, err = c.run(ctx, state.pages); err != nil {
+			return nil, fmt.Errorf("epoch %d: %w", signed.Epoch, err)
+		}
+	}
+	state.Signed = signed
+	w.state = &state
+	return update, nil
+}

@@ -1,0 +1,84 @@
+package reads
+
+import (
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// Diff appends to dst the start of the proof of spans at epoch, less the records
+// that are as they were at since. It ends with the shard that holds the first span's
+// start, or sooner. The spans have passed proof.ValidateSpans.
+func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keysOnly bool) ([]byte, error) {
+	first := spans[0].Start
+	newer, err := s.source(epoch, first)
+	if err != nil {
+		return nil, err
+	}
+	// Shards only split, so the older one has all the keys of the newer.
+	older, err := s.source(since, first)
+	if err != nil {
+		return nil, err
+	}
+	// A wrong older state would make this node's diff fail, and look like a lie.
+	if err := s.inTurn(s.gate.usual, older, first, func(t *line.Turn) error { return s.checkState(t, older, first) }); err != nil {
+		return nil, err
+	}
+	var runs []proof.Run
+	var olderErr error
+	from := s.diffSource(newer, keysOnly)
+	from.Older = func(key []byte) (p *page.Page, err error) {
+		_, p, olderErr = s.cfg.Store.Page(older.state, key)
+		return p, olderErr
+	}
+	err = s.inTurn(s.gate.slow, newer, first, func(t *line.Turn) error {
+		if runs, err = proof.Diff(spans, from); olderErr != nil {
+			return nil // It says nothing against the newer state.
+		} else if err != nil {
+			return err
+		}
+		return s.openRuns(t, newer, runs)
+	})
+	if olderErr != nil {
+		err = s.failed(older, first, olderErr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s.proofs.Add(1)
+	return proof.AppendDiff(dst, runs), nil
+}
+
+// diffSource returns the newer half of a proof.DiffSource.
+func (s *Service) diffSource(src source, keysOnly bool) (from proof.DiffSource) {
+	from.Newer = func(key []byte) (*proof.Opened, error) {
+		if !page.Below(key, src.hi) {
+			return nil, nil
+		}
+		p, err := s.loadPage(src, key, false)
+		if err != nil {
+			return nil, err
+		}
+		return &proof.Opened{Shard: src.shard, Slot: src.state.Slot(key), DeedLo: src.lo, DeedHi: src.hi, Page: p.Page, Tree: p.tree}, nil
+	}
+	if !keysOnly {
+		from.Value = func(r page.Record) ([]byte, error) { return s.cfg.Store.Value(src.state, r) }
+	}
+	return from
+}
+
+// openRuns gives runs of src their openings, which are cheaper made together.
+func (s *Service) openRuns(t *line.Turn, src source, runs []proof.Run) error {
+	slots := make([]wantedSlot, len(runs))
+	for i := range runs {
+		slots[i] = wantedSlot{source: src, slot: runs[i].Slot}
+	}
+	s.openSlots(t, slots)
+	for i := range slots {
+		if slots[i].err != nil {
+			return slots[i].err
+		}
+		runs[i].Opening = proof.Compress(slots[i].opening.Whole)
+	}
+	return nil
+}

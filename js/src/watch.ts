@@ -1,0 +1,174 @@
+// Follows the roots, and proves what changes under a prefix.
+//
+// No node is believed about which records changed. A watcher holds the prefix's keys and value
+// hashes, page by page. Each epoch it has every shard prove which pages differ, proves those
+// afresh, and compares.
+
+import type { Header, HeldRecord, RangeRecord } from "./answers.js";
+import { compare, concat, equal, type Span } from "./bytes.js";
+import { decodeG1 } from "./curve.js";
+import { list, withLength } from "./encoding.js";
+import { NoAnswerError, RefusedError } from "./errors.js";
+import { afterHead } from "./http.js";
+import type { Nodes } from "./nodes.js";
+import { checkOptions } from "./options.js";
+import { inParallel, pieces } from "./parallel.js";
+import { checkDiff, type ProvenPage } from "./range.js";
+import type { Verifier } from "./verifier.js";
+
+/** Changed pages in one request. Checking more at once would freeze a page. */
+const REQUEST_PAGES = 64;
+
+/** The new state of one key. It has no value if the watch is keys only. */
+export type Change = ({ deleted: false } & RangeRecord) | { deleted: true; key: Uint8Array; value?: undefined };
+
+/** Takes a watcher from one epoch to a later one. */
+export interface Update {
+  /** The epoch before, unless those between had left the proof window. */
+  since: number;
+  header: Header;
+  /** All the keys that differ between the two, in order. */
+  changes: Change[];
+}
+
+/** @internal What a watcher needs of its client. */
+export interface WatchSource {
+  nodes: Nodes;
+  verifier: Verifier;
+  root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
+  /** Proves all of a span. */
+  scan(span: Span, keysOnly: boolean, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
+}
+
+type HeldPage = Omit<ProvenPage, "records"> & { records: HeldRecord[] };
+
+/** Copies what is kept of a page, so that a caller who changes an answer does not change that. */
+const hold = (page: ProvenPage): HeldPage => ({ ...page, records: page.records.map((r) => ({ key: r.key.slice(), valueHash: r.valueHash.slice() })) });
+
+/** Joins pages that touch. */
+function spansOf(pages: readonly Span[]): Span[] {
+  const spans: Span[] = [];
+  for (const { lo, hi } of pages) {
+    const last = spans.at(-1);
+    if (last && equal(last.hi, lo)) last.hi = hi;
+    else spans.push({ lo, hi });
+  }
+  return spans;
+}
+
+function differences(held: readonly HeldRecord[], records: readonly RangeRecord[]): Change[] {
+  const changes: Change[] = [];
+  for (let [i, j] = [0, 0]; ; ) {
+    const [old, record] = [held[i], records[j]];
+    const order = old && record ? compare(old.key, record.key) : old ? -1 : 1;
+    if (old && order < 0) changes.push({ deleted: true, key: old.key });
+    else if (!record) return changes;
+    else if (!old || order > 0 || !equal(old.valueHash, record.valueHash)) changes.push({ deleted: false, ...record });
+    if (order <= 0) i++;
+    if (order >= 0) j++;
+  }
+}
+
+/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. */
+const orNothing = (error: unknown) => (error instanceof NoAnswerError ? undefined : Promise.reject(error as Error));
+
+const leftWindow = (error: unknown) =>
+  error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof RefusedError && f.error.code === "outside_window");
+
+/** Proves each epoch's changes under a prefix. After an error it is where it was. */
+export class Watcher {
+  private moving = false;
+
+  private constructor(
+    private readonly source: WatchSource,
+    private readonly keysOnly: boolean,
+    private at: Header,
+    private pages: HeldPage[],
+  ) {}
+
+  /** @internal */
+  static async start(source: WatchSource, span: Span, keysOnly: boolean, header: Header, signal?: AbortSignal): Promise<Watcher> {
+    return new Watcher(source, keysOnly, header, (await source.scan(span, true, header.epoch, signal)).map(hold));
+  }
+
+  /** The epoch that the watcher has reached. */
+  get header(): Header {
+    return { ...this.at, root: this.at.root.slice() };
+  }
+
+  /**
+   * Moves to the next epoch, or to the latest if the next is no longer provable. If none is
+   * sealed within a few seconds it rejects with a NoAnswerError, and may be called again.
+   */
+  async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
+    checkOptions(options, { signal: "object" });
+    if (this.moving) throw new Error("next was called before the last call had ended");
+    this.moving = true;
+    try {
+      const [{ signal }, epoch] = [options, this.at.epoch + 1];
+      const latest = await this.source.root({ minEpoch: epoch, signal });
+      return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch((error: unknown) => {
+        if (latest.epoch > epoch && leftWindow(error)) return this.moveTo(latest, signal);
+        throw error;
+      });
+    } finally {
+      this.moving = false;
+    }
+  }
+
+  private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
+    const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, signal);
+    const results = await inParallel(changed.flatMap((pages) => pieces(pages, REQUEST_PAGES)), async (older) => {
+      const pages = await this.refresh(older, header, signal);
+      return { pages: pages.map(hold), changes: differences(older.flatMap((p) => p.records), pages.flatMap((p) => p.records)) };
+    });
+    const [since, gone] = [this.at.epoch, new Set(changed.flat())];
+    this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
+    this.at = header;
+    return { since, header: this.header, changes: results.flatMap((r) => r.changes) };
+  }
+
+  /** Returns each shard's changed pages. If no node says which, as after a split, any may have. */
+  private changedPages(header: Header, signal?: AbortSignal): Promise<HeldPage[][]> {
+    const shards = new Map<number, HeldPage[]>();
+    for (const page of this.pages) {
+      if (!shards.has(page.shard)) shards.set(page.shard, []);
+      shards.get(page.shard)?.push(page);
+    }
+    return inParallel([...shards], async ([shard, pages]) => {
+      const slots = await this.source.nodes
+        .ask(signal, async (node) => {
+          const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
+          return new Set(this.source.verifier.checkChanges(shard, this.at.root, header.root, reply.base64("proof")));
+        })
+        .catch(orNothing);
+      return pages.filter((page) => slots?.has(page.slot) ?? true);
+    });
+  }
+
+  /** Proves the keys of older pages under header. It reads them whole if no node has the older epoch. */
+  private async refresh(older: readonly HeldPage[], header: Header, signal?: AbortSignal): Promise<ProvenPage[]> {
+    const pages: ProvenPage[] = [];
+    let [spans, held] = [spansOf(older), older.flatMap((page) => page.records)];
+    while (spans.length > 0) {
+      const scans = await this.diff(spans, held, header, signal).catch(orNothing);
+      if (!scans) break;
+      pages.push(...scans.flatMap((scan) => scan.pages));
+      const rest = scans.at(-1)?.rest;
+      spans = [...(rest ? [{ lo: rest.start, hi: rest.end }] : []), ...spans.slice(scans.length)];
+      const from = spans[0]?.lo;
+      held = from ? held.filter(({ key }) => compare(key, from) >= 0) : [];
+    }
+    for (const span of spans) for (const page of await this.source.scan(span, this.keysOnly, header.epoch, signal)) pages.push(page);
+    return pages;
+  }
+
+  private diff(spans: readonly Span[], held: readonly HeldRecord[], header: Header, signal?: AbortSignal) {
+    const body = concat([Uint8Array.of(1), list(spans.map(({ lo, hi }) => concat([withLength(lo), withLength(hi)])))]);
+    const query = { since: this.at.epoch, epoch: header.epoch, keys_only: this.keysOnly ? 1 : undefined, local: 1, format: "bin" };
+    return this.source.nodes.ask(signal, async (node) => {
+      const proof = afterHead(await node.post("diff", body, query)).bytes("the proof");
+      return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof);
+    });
+  }
+}

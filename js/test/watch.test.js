@@ -1,0 +1,110 @@
+// Following changes on a real cluster, whose shards split meanwhile.
+
+import assert from "node:assert/strict";
+import { buffer } from "node:stream/consumers";
+import { after, before, test } from "node:test";
+import { Client, NoAnswerError } from "shardroot";
+import { startCluster } from "./support/cluster.js";
+import { serve } from "./support/server.js";
+
+const text = (bytes) => new TextDecoder().decode(bytes);
+const prefix = "pkg/";
+
+let cluster;
+const connect = (options) => Client.create({ registryKey: cluster.registryKey, nodes: cluster.urls.slice(0, 1), ...options });
+before(async () => (cluster = await startCluster("--shards", "2", "--slots", "16", "--page-records", "4")));
+after(() => cluster.stop());
+
+/** Writes under the prefix and on both sides of it, and returns an epoch by which that is sealed. */
+async function churn(round) {
+  const key = (n) => ["pkg.", prefix, prefix, "pkg0"][n % 4] + String((n * 37 + round * 11) % 300).padStart(3, "0");
+  const epoch = await cluster.load(Array.from({ length: 60 }, (_, n) => ({ key: key(n), value: `version ${(n + round) % 3}` })));
+  return Math.max(epoch, (await cluster.command(["delete", key(1)])).epoch);
+}
+
+async function recordsAt(client, epoch) {
+  return new Map((await client.range({ prefix, limit: 0, epoch })).records.map((r) => [text(r.key), text(r.value)]));
+}
+
+/** Follows watcher up to an epoch, and checks that each update takes the records from its one epoch to its other. */
+async function follow(client, watcher, until) {
+  const mirror = await recordsAt(client, watcher.header.epoch);
+  const counts = { put: 0, deleted: 0 };
+  while (watcher.header.epoch < until) {
+    const { since, header, changes } = await watcher.next();
+    for (const { key, value, deleted } of changes) {
+      assert.notEqual(mirror.get(text(key)), deleted ? undefined : text(value), "it is no change");
+      counts[deleted ? "deleted" : "put"]++;
+      if (deleted) mirror.delete(text(key));
+      else mirror.set(text(key), text(value));
+    }
+    assert.deepEqual([since, mirror], [header.epoch - 1, await recordsAt(client, header.epoch)]);
+  }
+  return counts;
+}
+
+/** Stands in front of a node, and may refuse a request or change its reply. */
+const serveFront = (change) =>
+  serve(async (url, request) => {
+    const body = request.method === "POST" ? await buffer(request) : undefined;
+    const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
+    const reply = { status: response.status, body: Buffer.from(await response.arrayBuffer()) };
+    return change(url, reply) ?? reply;
+  });
+
+let first, last;
+
+test("every epoch's changes, through splits", async () => {
+  const client = await connect({ onBadAnswer: assert.fail });
+  first = await churn(0);
+  for (let round = 1; round < 4; round++) last = await churn(round);
+  const counts = await follow(client, await client.watch({ prefix, epoch: first }), last);
+  assert.ok(counts.put > 50 && counts.deleted > 0, JSON.stringify(counts));
+  assert.ok((await cluster.command(["status"])).shards > 2);
+});
+
+test("through a front, changes come as diffs", async (t) => {
+  const paths = [];
+  const front = await serveFront((url) => void paths.push(url.pathname));
+  t.after(front.close);
+  const watcher = await (await connect({ nodes: undefined, front: front.url, onBadAnswer: assert.fail })).watch({ prefix, epoch: first });
+  paths.length = 0;
+  await follow(await connect(), watcher, last);
+  assert.ok(paths.includes("/v1/diff"));
+});
+
+test("epochs that have left the window are skipped, and the net difference is given", async (t) => {
+  const gone = (url) => ["since", "epoch"].some((name) => Number(url.searchParams.get(name) ?? last) < last);
+  let forgetting = false;
+  const refusal = { status: 410, body: { error: "outside_window", message: "" } };
+  const front = await serveFront((url) => (forgetting && url.pathname !== "/v1/root" && gone(url) ? refusal : undefined));
+  t.after(front.close);
+  const [client, honest] = [await connect({ nodes: undefined, front: front.url }), await connect()];
+  const watcher = await client.watch({ prefix, epoch: first });
+  const mirror = await recordsAt(honest, first);
+  forgetting = true;
+  while (watcher.header.epoch < last) {
+    for (const { key, value, deleted } of (await watcher.next()).changes) {
+      if (deleted) mirror.delete(text(key));
+      else mirror.set(text(key), text(value));
+    }
+  }
+  assert.deepEqual(mirror, await recordsAt(honest, last));
+});
+
+test("a forged value is no change, and the watcher stays where it was", async (t) => {
+  const epoch = await cluster.load([{ key: `${prefix}new`, value: "genuine" }]);
+  let lying = false;
+  const front = await serveFront((url, reply) => {
+    if (lying && url.pathname === "/v1/diff") reply.body.write("forgery", reply.body.indexOf("genuine"));
+    if (lying && url.pathname === "/v1/range") reply.status = 503;
+  });
+  t.after(front.close);
+  const caught = [];
+  const client = await connect({ nodes: undefined, front: front.url, onBadAnswer: ({ error }) => caught.push(error.name) });
+  const watcher = await client.watch({ prefix: `${prefix}new`, epoch: epoch - 1 });
+  lying = true;
+  await assert.rejects(watcher.next(), NoAnswerError);
+  lying = false;
+  assert.deepEqual([(await watcher.next()).changes.map((c) => text(c.value)), caught[0]], [["genuine"], "VerificationError"]);
+});
