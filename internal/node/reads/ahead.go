@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -45,14 +46,18 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 	for i := range next.state.SlotsUsed() {
 		// A page is looked for by its keys, since it may have split.
 		info := next.state.PageInfo(i)
-		if !mine(info.Slot) || !s.pages.isFresh(sealed.Values().Get(sealed.Slot(info.Lo))) {
+		if !mine(info.Slot) {
+			continue
+		}
+		before, read := s.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo)))
+		if !read {
 			continue
 		}
 		if !wanted() {
 			return
 		}
 		if s.cachedPage(next, info.Slot) == nil && s.pages.hasRoom() {
-			if _, err := s.loadPage(next, info.Lo, true); err != nil {
+			if after, err := s.loadPage(next, info.Lo, true); err != nil || s.touchNewValues(next, before, after) != nil {
 				return
 			}
 		}
@@ -74,4 +79,21 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 		}
 		s.keepOpenings(next.shard, next.epoch, &requests[0])
 	}
+}
+
+// touchNewValues reads the values that a page has gained, so that the store caches
+// them while their batch is in memory. Later each would take a read of the disk.
+func (s *Service) touchNewValues(next source, before, after *hashedPage) error {
+	old := before.Records
+	for _, r := range after.Records {
+		for len(old) > 0 && old[0].ValueHash != r.ValueHash && bytes.Compare(old[0].Key, r.Key) < 0 {
+			old = old[1:]
+		}
+		if len(old) > 0 && old[0].ValueHash == r.ValueHash {
+			old = old[1:]
+		} else if _, err := s.cfg.Store.Value(next.state, r); err != nil {
+			return err
+		}
+	}
+	return nil
 }

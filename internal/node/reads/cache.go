@@ -60,12 +60,12 @@ func (c *cache[K, V]) age() {
 	c.turn()
 }
 
-// isFresh reports whether key has been used since the cache last aged.
-func (c *cache[K, V]) isFresh(key K) bool {
+// fresh is get for what has been used since the cache last aged.
+func (c *cache[K, V]) fresh(key K) (V, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_, ok := c.newer[key]
-	return ok
+	entry, ok := c.newer[key]
+	return entry.value, ok
 }
 
 // hasRoom reports whether more can be put without pushing out what is in use. It
