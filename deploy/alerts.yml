@@ -87,3 +87,8 @@ groups:
         expr: shardroot_certificate_expiry_timestamp_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "The certificate of {{ $labels.process }} ends within 30 days."}
+      - alert: ShardrootClockWrong
+        expr: abs(shardroot_clock_error_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "The clock of {{ $labels.process }} is {{ $value | humanize }} s out."}

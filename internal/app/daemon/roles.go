@@ -94,6 +94,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		Metrics: func() []api.Metric {
 			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics()),
 				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
+				api.Metric{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: s.ClockError().Seconds()},
 				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
 		},
 		Ready: func() error {

@@ -110,6 +110,7 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 
 	slow.Kill()
 	paused.Kill()
+	p.await(`min(shardroot_cluster_nodes_down) == 2`) // What fires from here on is not left over.
 	p.awaitAlert("QuorumLost", "")
 	p.awaitAlert("ProcessDown", slow.Name)
 	p.awaitAlert("WritesFailing", "")
@@ -121,12 +122,12 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 		p.await("%s", strings.ReplaceAll(panel.Targets[0].Expr, "$__rate_interval", "1m"))
 	}
 
-	// A node that starts now has no root, and the sealer that is left has no leader.
+	// Figures do not vanish from a sealer that has no leader, or a node that has no root.
 	w.Sealers[0].Kill()
 	w.Sealers[1].Kill()
-	e2e.Check(t, slow.Start())
 	p.awaitAlert("SealingStopped", "")
 	p.awaitAlert("NoLeader", "")
+	e2e.Check(t, slow.Start())
 	p.await(`shardroot_root_age_seconds{process=%q} > 3`, slow.Name)
 	p.await(`shardroot_cluster_shards_without_quorum{process=%q} > 0`, w.Sealers[2].Name)
 	w.finish(t, paused, w.Sealers[0], w.Sealers[1])
