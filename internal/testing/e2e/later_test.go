@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -11,9 +12,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // laterVersion is past every format's, and has an odd number of one bits, as the WAL's must.
@@ -85,5 +91,26 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 				t.Error("the files were changed")
 			}
 		})
+	}
+}
+
+// A later release may store a shard's position in a new way, in a store that is otherwise the same.
+func TestAPositionOfALaterReleaseStopsTheNode(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	folder := c.Nodes[0].Folder
+	c.Nodes[0].Kill()
+	s, err := store.Open(vfs.Default, filepath.Join(folder.Path(registry.DataDir), node.StoreDir), store.Options{
+		Params: c.Client.Verifier().Key().Params(), PageRecords: folder.Settings.PageRecords,
+	})
+	Check(t, err)
+	v, _, err := s.Load(0)
+	Check(t, err)
+	v, _, err = s.Apply(v, v.Seq()+1, nil)
+	Check(t, err)
+	Check(t, errors.Join(s.Commit([]store.Step{{To: v, Meta: []byte{laterVersion}}}), s.Close()))
+	// The second start shows that the first did not repair the shard.
+	for range 2 {
+		wantFailure(t, 1, "format version", "node", "--dir", folder.Dir)
 	}
 }
