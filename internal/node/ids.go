@@ -79,5 +79,5 @@ func (n *Node) oldestID(judged uint64) uint64 {
 // oldestKeptID returns from which epoch on a table keeps ids. That is a little further
 // back than oldestID, since a backup may vet a batch some epochs after it was judged.
 func (n *Node) oldestKeptID(epoch uint64) uint64 {
-	return n.oldestID(epoch - min(epoch, n.config.Settings.JudgedLag()))
+	return n.oldestID(epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag)))
 }

@@ -22,8 +22,8 @@ const (
 var errUnknownKind = errors.New("unknown kind of record")
 
 const (
-	// stuckAppend is how long an fsync may take before the node says it is stuck.
-	stuckAppend = 1500 * time.Millisecond
+	// stuckAppend is how long a record may wait to be durable before the node says it is stuck.
+	stuckAppend = time.Second
 	// fullRetry is the wait before a full disk is tried again.
 	fullRetry = 500 * time.Millisecond
 )
@@ -60,6 +60,7 @@ type loggedStep struct {
 
 // An appendJob is what one fsync covers.
 type appendJob struct {
+	since   time.Duration // when the first record came
 	records []wal.Record
 	steps   []loggedStep
 	// With a checkpoint, the records start a new segment and repeat every batch
@@ -76,8 +77,11 @@ type writeAhead struct {
 	cuts      []shardMark
 	running   bool
 	startedAt time.Duration
-	full      bool
-	bytes     int64 // since the last checkpoint
+	// waitingSince is the since of the running append, and longestWait the most that
+	// one has taken from then in this epoch.
+	waitingSince, longestWait time.Duration
+	full                      bool
+	bytes                     int64 // since the last checkpoint
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
 }
@@ -124,6 +128,9 @@ func (n *Node) replay(record []byte) error {
 }
 
 func (l *writeAhead) add(kind byte, body []byte) {
+	if len(l.next.records) == 0 {
+		l.next.since = l.env.Now()
+	}
 	l.next.records = append(l.next.records, wal.Record{Kind: kind, Body: body})
 	l.bytes += int64(len(body))
 	l.soon()
@@ -148,8 +155,16 @@ func (n *Node) logCuts() {
 	n.log.cuts = nil
 }
 
-// stalled reports whether an fsync has been running for too long.
-func (l *writeAhead) stalled() bool { return l.running && l.env.Now()-l.startedAt > stuckAppend }
+// waited returns for how long the oldest record has been waiting for the disk.
+func (l *writeAhead) waited() time.Duration {
+	if !l.running {
+		return 0
+	}
+	return l.env.Now() - l.waitingSince
+}
+
+// stalled reports whether the disk hangs, or is too slow to keep up.
+func (l *writeAhead) stalled() bool { return l.waited() > stuckAppend }
 
 func (l *writeAhead) start() {
 	now := l.env.Now()
@@ -157,7 +172,7 @@ func (l *writeAhead) start() {
 		return
 	}
 	job := l.next
-	l.next, l.running, l.startedAt = appendJob{}, true, now
+	l.next, l.running, l.startedAt, l.waitingSince = appendJob{}, true, now, job.since
 	var (
 		err     error
 		segment uint64
@@ -172,7 +187,7 @@ func (l *writeAhead) start() {
 	}, func() {
 		if l.full = errors.Is(err, wal.ErrFull); l.full {
 			l.next = appendJob{
-				append(job.records, l.next.records...), append(job.steps, l.next.steps...), job.checkpoint || l.next.checkpoint,
+				l.env.Now(), append(job.records, l.next.records...), append(job.steps, l.next.steps...), job.checkpoint || l.next.checkpoint,
 			}
 			l.running = false
 			return
@@ -182,6 +197,7 @@ func (l *writeAhead) start() {
 			l.env.Fail(err)
 			return
 		}
+		l.longestWait = max(l.longestWait, l.waited())
 		// A crash from here on leaves these batches in the log, ahead of the
 		// store, where a restart finds them. Only now may they be attested (R1).
 		for _, logged := range job.steps {

@@ -82,6 +82,8 @@ type Node struct {
 	readers  readControl
 	session  session
 	peers    peers
+	rescue   rescue
+	meter    *meter
 	recovery recovery
 	upkeep   upkeep
 	heat     heat
@@ -91,8 +93,10 @@ type Node struct {
 // New opens a node's folder, which may be empty, old or damaged. The node
 // recovers in the background once its loop runs.
 func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
+	metered := &meter{Env: env}
+	env = metered
 	n := &Node{
-		env: env, config: config, fs: fs, dir: dir,
+		env: env, meter: metered, config: config, fs: fs, dir: dir,
 		boot:       wire.Boot(env.Rand().Uint64() | 1),
 		shardTable: shardTable{shards: map[uint32]*shard{}},
 		peers:      peers{byID: map[wire.Peer]*peer{}},
@@ -155,6 +159,10 @@ func (n *Node) Revocations() *pki.Revocations { return &n.revoked }
 
 // Receive implements machine.Machine.
 func (n *Node) Receive(from wire.Peer, m wire.Message) {
+	if down, ok := m.(*wire.SealerDown); ok {
+		n.onSealerDown(from, down)
+		return
+	}
 	if !from.IsSealer() {
 		switch m := m.(type) {
 		case *wire.Replicate:
@@ -188,6 +196,7 @@ func (n *Node) Tick() {
 	n.tickSession()
 	n.tickRounds()
 	n.tickPeers()
+	n.tickRescue()
 	n.tickUpkeep()
 	n.soon()
 }
@@ -195,7 +204,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.pulseAt, n.rounds.due(), n.session.link.Due(&n.session.report))
+	return min(n.peers.due(), n.rescue.due(), n.rounds.due(), n.session.link.Due(&n.session.report))
 }
 
 // pass does everything that the events since the last one made possible.

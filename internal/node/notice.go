@@ -18,7 +18,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		return
 	}
 	now := n.env.Now()
-	s.informed, s.noticeAt = true, now
+	s.informed, s.noticeAt, s.interim, s.judgedLag = true, now, m.Interim, m.JudgedLag
 	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	s.report.Attestations = nil
@@ -49,7 +49,10 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		}
 		sh.LearnSplits(n.stateOf)
 	}
-	n.phaseRounds(m)
+	if !m.Interim {
+		n.phaseRounds(m)
+		n.measurePace()
+	}
 	n.writes.newEpoch()
 	n.advanceTouched()
 	if changed {
@@ -110,6 +113,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
 		if s.Leads() {
 			n.rounds.ResetEstimate()
+			n.tookOver(s, old.Primary)
 		}
 	}
 	return followed != s.Follows() || !bytes.Equal(old.Hi, state.Hi) || !slices.Equal(old.Members, state.Members) ||

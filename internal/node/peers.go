@@ -2,34 +2,53 @@ package node
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // Timing and limits among nodes.
 const (
 	// pulseInterval is how often shards are reviewed. A peer gets every pulse
-	// while something is amiss, and otherwise one in calmPulses.
+	// while something is amiss or the node is busy, and otherwise one in calmPulses.
 	pulseInterval = 250 * time.Millisecond
 	calmPulses    = 2
-	// peerSilence is how long a peer may go without a healthy pulse.
+	// A node is busy if it takes writesPerPulse for each pulse that it would send.
+	writesPerPulse = 8
+	// A peer is taken for dead when its pulse is pulseGrace late, and twice as much
+	// more as one has lately been, up to maxPulseGrace. Each pulse in time takes
+	// back one part in latenessMemory of that.
+	pulseGrace     = 550 * time.Millisecond
+	maxPulseGrace  = 3 * time.Second
+	latenessMemory = 256
+	// maxUnwell is how long a peer that is heard may be stuck, or epochs behind.
+	maxUnwell      = 4 * time.Second
+	slowDiskMemory = 30 * time.Second
+	// peerSilence is how long a peer may be deaf, or take to send its first pulse.
 	peerSilence = 1500 * time.Millisecond
 	// pauseThreshold is the gap between ticks beyond which this process, and not
 	// its peers, is taken to have been silent.
-	pauseThreshold = 500 * time.Millisecond
+	pauseThreshold = 400 * time.Millisecond
 	// maxReplicateBytes is the size at which a message takes no further batch.
 	maxReplicateBytes = 1 << 20
+
+	never = time.Duration(math.MaxInt64)
 )
 
 // A peer is a node that shares a shard with this one.
 type peer struct {
 	id         wire.Peer
 	pulse      wire.Pulse    // the newest; zero before the first
+	heardAt    time.Duration // its last message of any kind
+	lateness   time.Duration // the most that one has lately been overdue
+	slowUntil  time.Duration // as in peers
+	suspected  bool          // it was failing at the last review
 	wellAt     time.Duration // its last healthy pulse, or when it became a peer
-	hearsAt    time.Duration // its last pulse that was not Deaf, or when it became a peer
+	hearsAt    time.Duration // when its pulses turned Deaf, if they are
 	broken     bool          // its connection broke after that pulse
 	batchAt    time.Duration // when its last batch came
 	batchEpoch uint64        // and the epoch that it knew on sending it
@@ -46,6 +65,31 @@ type peers struct {
 	ordered []*peer
 	pulseAt time.Duration
 	pulses  uint64
+	// reviewAt is when the first peer that stays silent will be taken for dead.
+	reviewAt time.Duration
+	// slowUntil is for how long it is remembered that this node's disk was slow.
+	slowUntil time.Duration
+}
+
+func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
+
+func (p *peer) grace() time.Duration { return min(pulseGrace+2*p.lateness, maxPulseGrace) }
+
+// deadline returns when p will count as silent, unless it is heard from.
+func (p *peer) deadline() time.Duration {
+	if p.pulse.Boot == 0 {
+		return p.wellAt + peerSilence
+	}
+	quiet := min(p.pulse.Next, calmPulses*pulseInterval) + p.grace()
+	return min(p.heardAt+quiet, p.wellAt+max(quiet, maxUnwell))
+}
+
+// hear notes a message from p. One that ends a silence shows how patient to be with it.
+func (p *peer) hear(now time.Duration) {
+	if late := now - p.heardAt - p.pulse.Next; p.pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
+		p.lateness = max(p.lateness, late)
+	}
+	p.heardAt = now
 }
 
 // meetPeers brings the list of peers in line with the shards' holders.
@@ -72,10 +116,43 @@ func (n *Node) meetPeers() {
 }
 
 // silent reports whether p has shown no progress for too long.
-func (n *Node) silent(p *peer) bool { return p.broken || n.env.Now()-p.wellAt > peerSilence }
+func (n *Node) silent(p *peer) bool { return p.broken || n.env.Now() >= p.deadline() }
 
 // deaf reports whether p has not heard this node for too long.
-func (n *Node) deaf(p *peer) bool { return n.env.Now()-p.hearsAt > peerSilence }
+func (n *Node) deaf(p *peer) bool { return p.pulse.Deaf && n.env.Now()-p.hearsAt > peerSilence }
+
+// failing reports whether p should give up its shards. A disk that has only just stalled
+// counts if it is the only slow one in sight. Otherwise the load is too much for them
+// all, or they are one disk, and a failover would only add to the trouble.
+func (n *Node) failing(p *peer) bool {
+	if n.silent(p) || n.deaf(p) {
+		return true
+	}
+	now := n.env.Now()
+	return p.pulse.Stuck && now >= n.peers.slowUntil &&
+		!slices.ContainsFunc(n.peers.ordered, func(other *peer) bool { return other != p && now < other.slowUntil })
+}
+
+// reviewPeers logs those that have begun to fail, and sets the time of the next review.
+func (n *Node) reviewPeers() {
+	now := n.env.Now()
+	if n.peers.reviewAt = never; n.slowDisk() {
+		n.peers.slowUntil = now + slowDiskMemory
+	}
+	for _, p := range n.peers.ordered {
+		if p.pulse.SlowDisk && !n.silent(p) {
+			p.slowUntil = now + slowDiskMemory
+		}
+		failing := n.failing(p)
+		if failing && !p.suspected && p.pulse.Boot != 0 {
+			n.env.Log().Info("a peer is failing", "peer", p.id, "broken", p.broken, "silent_for", now-p.heardAt, "stuck", p.pulse.Stuck,
+				"deaf", n.deaf(p), "epochs_behind", n.epoch-min(n.epoch, p.pulse.Epoch))
+		}
+		if p.suspected = failing; !failing {
+			n.peers.reviewAt = min(n.peers.reviewAt, p.deadline())
+		}
+	}
+}
 
 // able reports whether a peer is known to be up and to hold a shard.
 func (n *Node) able(id wire.Peer, shard uint32) bool {
@@ -88,11 +165,13 @@ func (p *peer) lacks(shard uint32) bool {
 	return found
 }
 
-// excusePause keeps a process that was itself paused from blaming its peers.
+// excusePause keeps a process that was itself paused from blaming its peers, or its disk.
 func (n *Node) excusePause(gap time.Duration) {
 	if gap > pauseThreshold {
+		n.log.waitingSince = min(n.log.waitingSince+gap, n.env.Now())
 		for _, p := range n.peers.ordered {
 			p.wellAt, p.hearsAt = min(p.wellAt+gap, n.env.Now()), min(p.hearsAt+gap, n.env.Now())
+			p.heardAt = min(p.heardAt+gap, n.env.Now())
 		}
 	}
 }
@@ -113,10 +192,14 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	if p == nil {
 		return
 	}
+	p.hear(n.env.Now())
 	if pulse := m.Pulse; pulse != nil && (pulse.Boot != p.pulse.Boot || pulse.Count > p.pulse.Count) {
-		p.pulse, p.calm = *pulse, p.calm && pulse.Boot == p.pulse.Boot
-		if !pulse.Deaf {
+		if !p.pulse.Deaf {
 			p.hearsAt = n.env.Now()
+		}
+		p.pulse, p.calm = *pulse, p.calm && pulse.Boot == p.pulse.Boot
+		if p.lateness -= p.lateness / latenessMemory; pulse.Stuck && !p.suspected {
+			n.peers.reviewAt = 0
 		}
 		// Progress includes finishing fsyncs and knowing of recent seals (R8).
 		if !pulse.Stuck && pulse.Epoch+1+n.epochsIn(pulseInterval) >= n.epoch {
@@ -173,9 +256,16 @@ func (n *Node) sendToPeers() {
 func (n *Node) tickPeers() {
 	now := n.env.Now()
 	if now < n.peers.pulseAt {
+		if now >= n.peers.reviewAt {
+			n.review()
+		}
 		return
 	}
+	busy := n.heat.writes >= writesPerPulse*uint64(len(n.peers.ordered))
 	n.peers.pulseAt = now + pulseInterval
+	if n.log.running && !n.log.stalled() { // If the disk has stalled, the peers hear of it at once.
+		n.peers.pulseAt = min(n.peers.pulseAt, now+stuckAppend-n.log.waited()+machine.TickInterval)
+	}
 	n.peers.pulses++
 	n.reportHeat()
 	n.askForFeeds()
@@ -184,7 +274,10 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	defer n.sendToPeers()
 	for _, p := range n.peers.ordered {
-		p.out.Pulse = &wire.Pulse{Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Stuck: n.stuck(), Deaf: n.silent(p)}
+		p.out.Pulse = &wire.Pulse{
+			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Next: pulseInterval,
+			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Deaf: n.silent(p),
+		}
 	}
 	for _, s := range n.ordered {
 		if !s.listed || s.ready() && !s.Abdicated() {
@@ -197,10 +290,12 @@ func (n *Node) tickPeers() {
 		}
 	}
 	for _, p := range n.peers.ordered {
-		pulse, wasCalm := p.out.Pulse, p.calm
-		p.calm = !pulse.Stuck && !pulse.Deaf && len(pulse.Unready) == 0 && p.pulse.Boot != 0 && !p.pulse.Deaf
-		if p.calm && wasCalm && pulse.Count%calmPulses != 0 {
+		pulse, promised := p.out.Pulse, !p.calm
+		p.calm = !busy && !pulse.Stuck && !pulse.Deaf && len(pulse.Unready) == 0 && p.pulse.Boot != 0 && !p.pulse.Deaf
+		if p.calm && !promised && pulse.Count%calmPulses != 0 {
 			p.out.Pulse = nil
+		} else if p.calm {
+			pulse.Next *= calmPulses
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -63,22 +62,6 @@ func (n *Node) startJobs() {
 // members are sent them, but the preferred one is about to be handed the shard.
 func (n *Node) keepsTerms(s *shard) bool {
 	return s.Leads() || n.mirrors(s) || s.listed && s.State().Members[0] == n.config.Self
-}
-
-// standsBy reports whether another backup is the one to attest first. The shard's
-// number picks it, so that all agree and each is picked as often.
-func (n *Node) standsBy(s *shard) bool {
-	state := s.State()
-	if state.Primary == n.config.Self || n.keepsTerms(s) {
-		return false
-	}
-	var first wire.Peer
-	for _, id := range state.Members {
-		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
-			first = id
-		}
-	}
-	return first != n.config.Self && n.able(first, s.Shard())
 }
 
 // finishTask takes what a job computed for a shard.

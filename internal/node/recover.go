@@ -303,6 +303,7 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 	}
 	if !a.load && a.state.Cut.Seq > 0 {
 		n.counts.Repairs++
+		n.showCounts()
 	}
 	n.setBase(s, a.base, a.ids)
 }

@@ -21,6 +21,7 @@ func (n *Node) review() {
 	n.countHeld()
 	n.askForIDs()
 	n.session.report.Complaints = nil
+	n.reviewPeers()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {
 		if s.Leads() {
@@ -61,7 +62,7 @@ func (n *Node) suspects(s *shard) bool {
 	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
 		return true
 	}
-	if s.Accusation() != nil || s.Stale(n.config.Settings.JudgedLag()) {
+	if s.Accusation() != nil || s.Stale(n.session.judgedLag) {
 		return true
 	}
 	if state.Primary == n.config.Self {
@@ -69,7 +70,7 @@ func (n *Node) suspects(s *shard) bool {
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.
-	return p == nil || n.silent(p) || n.deaf(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
+	return p == nil || n.failing(p) || p.lacks(s.Shard()) || p.pulse.Boot != 0 && p.pulse.Boot != state.PrimaryBoot
 }
 
 // reviewGaps gets batches sent again. A follower asks when it sees a gap. It

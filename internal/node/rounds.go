@@ -23,12 +23,12 @@ type batcher struct {
 	done      int
 }
 
-// phaseRounds lines the rounds up with a seal. The notice took some time to
-// come, which the clocks tell if they agree; if not, the error is bounded.
+// phaseRounds lines the rounds up with a seal. The notice took some time to come,
+// which this node's clock tells if it is right; if not, the error is bounded.
 func (n *Node) phaseRounds(m *wire.Notice) {
-	var age time.Duration
+	age := min(max(m.Age, 0), n.config.Settings.EpochInterval)
 	if root, err := verify.ParseSignedRoot(m.SignedRoot); err == nil {
-		age = max(0, min(n.env.Wall().Sub(root.Time), n.config.Settings.EpochInterval*2/5))
+		age = max(age, min(n.env.Wall().Sub(root.Time), age+n.config.Settings.EpochInterval/10))
 	}
 	now := n.env.Now()
 

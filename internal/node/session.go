@@ -13,9 +13,11 @@ var ErrReplaced = home.ErrReplaced
 
 // session is a node's standing with the sealers.
 type session struct {
-	link     *home.Link
-	informed bool // a notice has come since this boot
-	noticeAt time.Duration
+	link      *home.Link
+	informed  bool // a notice has come since this boot
+	noticeAt  time.Duration
+	judgedLag uint64 // as in that notice
+	interim   bool   // that notice was of an interim seal
 
 	// witness is the newest signed root, which is also in the WAL (R14).
 	witness      []byte
@@ -30,6 +32,8 @@ func (n *Node) reattest() {
 		s.Reattest()
 		n.touch(s)
 	}
+	n.review()
+	n.soon()
 }
 
 func (n *Node) tickSession() {

@@ -39,5 +39,13 @@ func (s Status) Ready() bool { return s.Informed && !s.Stuck && s.Unready == 0 }
 // Status may be called from any goroutine.
 func (n *Node) Status() Status { return *n.status.Load() }
 
+// showCounts brings the counts of Status up to date before the next review, so that
+// nobody sees a replica serve and its repair not yet counted.
+func (n *Node) showCounts() {
+	status := n.Status()
+	status.Counts = n.counts
+	n.status.Store(&status)
+}
+
 // StoreStats may be called from any goroutine.
 func (n *Node) StoreStats() store.Stats { return n.store.Stats() }

@@ -261,7 +261,9 @@ func (n *Node) releaseAnswers() {
 
 // published is called when more epochs are readable.
 func (n *Node) published() {
-	n.rounds.Answered(n.env.Now())
+	if !n.session.interim {
+		n.rounds.Answered(n.env.Now())
+	}
 	n.countHeld() // The answers make senders fill the window again.
 	n.releaseAnswers()
 }

@@ -201,6 +201,7 @@ func (e *liveEnv) Wall() time.Time       { return time.Now() }
 func (e *liveEnv) Rand() *rand.ChaCha8   { return e.rand }
 func (e *liveEnv) Log() *slog.Logger     { return slog.New(slog.DiscardHandler) }
 func (e *liveEnv) Learn([]wire.PeerInfo) {}
+func (e *liveEnv) Abandon(wire.Peer)     {}
 func (e *liveEnv) Cores() int            { return runtime.GOMAXPROCS(0) }
 func (e *liveEnv) Post(f func())         { e.events <- f }
 func (e *liveEnv) Fail(err error)        { panic(err) }

@@ -78,7 +78,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 		case m.Report != nil && m.Report.Boot == node.Boot:
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
-				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.Settings.JudgedLag())
+				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
 			}
 			s.hearHeat(m.Report.Heat)
 			for _, c := range m.Report.Complaints {
@@ -130,6 +130,8 @@ func (s *Sealer) pace() {
 	case s.checking || s.term == 0 || s.proposed > s.ledger.Epoch || s.ledger.Handover != nil:
 	case now >= max(s.sealAt, s.notBefore):
 		s.check(s.seal)
+	case s.interimDue():
+		s.check(s.sealInterim)
 	default:
 		if now >= s.sealAt-interval/planAheadPart {
 			s.planAhead()
@@ -144,7 +146,7 @@ func (s *Sealer) pace() {
 // rhythm notes that an epoch was sealed. The proposer keeps its own schedule, so
 // that the time a commit takes does not add up; the others count from now.
 func (s *Sealer) rhythm(now time.Duration) {
-	if s.proposed != s.ledger.Epoch {
+	if s.proposed != s.ledger.Epoch && !s.interim {
 		s.sealAt = now + s.interval()
 	}
 }
@@ -202,25 +204,33 @@ func (s *Sealer) misfits(claims []*claim, random *rand.ChaCha8) (failed []*claim
 
 // seal proposes the next epoch with whatever is checked. It waits for no shard (R3).
 func (s *Sealer) seal() {
-	now, dated := s.timeOfDay()
-	if s.group.Leading() != s.term || !s.callRoll() || !dated {
-		return
-	}
-	state := &s.ledger.State
 	// Nodes time their batches by the root's time, so it leaves out how long the check took.
-	late := s.env.Now() - s.sealAt
+	late := max(0, s.env.Now()-s.sealAt)
 	if late > s.interval()/latePart {
 		late = 0
 	}
-	seal := &ledger.Seal{Epoch: state.Epoch + 1, UnixMilli: now.Add(-max(late, 0)).UnixMilli(), Cuts: s.pool.cuts(state)}
-	seal.StepsBack = state.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
-	seal.Changes = s.plan(seal.Cuts)
-	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
+	cuts := s.pool.cuts(&s.ledger.State)
+	if !s.propose(&ledger.Seal{Cuts: cuts, Changes: s.plan(cuts)}, late) {
 		return
 	}
-	s.proposed, s.checkTime, s.lastCheckTime = seal.Epoch, 0, s.checkTime
+	s.checkTime, s.lastCheckTime = 0, s.checkTime
 	if now := s.env.Now(); now-s.sealAt > s.interval()/latePart {
 		s.sealAt = now
 	}
 	s.sealAt += s.interval()
+}
+
+// propose makes seal the next epoch, dated so long ago, and reports whether it is in the log.
+func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
+	now, dated := s.timeOfDay()
+	if s.group.Leading() != s.term || !s.callRoll() || !dated {
+		return false
+	}
+	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
+	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
+	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
+		return false
+	}
+	s.proposed = seal.Epoch
+	return true
 }

@@ -233,7 +233,9 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
 func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	switch {
 	case p.informed:
+		nodes, _ := s.health.Nodes(p.state)
 		return &wire.Status{
+			Nodes: nodes,
 			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),

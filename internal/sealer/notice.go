@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -87,6 +88,7 @@ type epoch struct {
 	state *ledger.State
 	*view
 	signedRoot []byte
+	interim    bool
 }
 
 type notices struct {
@@ -107,7 +109,7 @@ func (s *Sealer) build() {
 		return
 	}
 	s.dropSilentGuests()
-	next, previous := &epoch{state: s.sealed}, s.built
+	next, previous := &epoch{state: s.sealed, interim: s.interim}, s.built
 	var wanted []uint32
 	for _, g := range s.sessionList {
 		if n := next.state.Node(g.node); n != nil {
@@ -141,7 +143,7 @@ func (s *Sealer) show() {
 	if t == nil || t.signedRoot == nil {
 		return
 	}
-	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot}
+	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot, interim: s.built.interim}
 	s.built = s.shown
 	s.remember(s.shown)
 	s.publish()
@@ -195,7 +197,9 @@ func (s *Sealer) notify() {
 		})
 	}, func() {
 		s.notifying = false
+		age := s.env.Wall().Sub(time.UnixMilli(e.state.UnixMilli)) - s.clockError
 		for i, n := range nodes {
+			out[i].Age, out[i].JudgedLag = age, s.judgedLag()
 			s.env.Send(n.ID, out[i])
 			s.assignSince(e.state, n)
 		}
@@ -204,7 +208,7 @@ func (s *Sealer) notify() {
 
 func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening) *wire.Notice {
 	notice := &wire.Notice{
-		Boot: n.Boot, Epoch: e.state.Epoch, SignedRoot: e.signedRoot, Pins: e.state.Pins, MapVersion: e.state.MapVersion,
+		Boot: n.Boot, Epoch: e.state.Epoch, SignedRoot: e.signedRoot, Interim: e.interim, Pins: e.state.Pins, MapVersion: e.state.MapVersion,
 		Shards: make([]wire.SealedShard, len(n.Holds)),
 	}
 	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.

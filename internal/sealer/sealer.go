@@ -69,6 +69,7 @@ type Sealer struct {
 	witnesses
 	rollCall
 	clocks
+	failover
 	archiving
 	leadership
 	lookups
@@ -102,7 +103,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.sessions, s.tallies = map[wire.Peer]*nodeSession{}, map[uint64]*tally{}
 	s.pool = make(pool, key.Params().Shards())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
-	s.checkIns = map[wire.Peer]checkIn{}
+	s.checkIns, s.heardAt = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}
 	s.seats = config.Settings.Sealers
 	s.newestKey.Store(key)
 	s.public.Store(&public{})
@@ -156,6 +157,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	if !slices.Contains(s.others, from) {
 		return
 	}
+	s.heardAt[from] = s.env.Now()
 	switch m := m.(type) {
 	case *wire.Consensus:
 		if m.Kind == wire.Poll {
@@ -187,6 +189,7 @@ func (s *Sealer) Tick() {
 	s.group.Tick()
 	s.step()
 	s.checkIn()
+	s.watchSealers()
 	if !s.current {
 		return
 	}
@@ -245,6 +248,7 @@ func (r *replicated) Apply(data []byte) error {
 	if s.ledger == nil {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
+	s.noteGrants(entry.Grants)
 	effects := s.ledger.Apply(&entry)
 	s.pool.ledgerChanged()
 	if err := s.followLedger(); err != nil {
@@ -263,6 +267,7 @@ func (r *replicated) Apply(data []byte) error {
 		return nil
 	}
 	s.whole = s.whole || s.group.Current()
+	s.noteSeal()
 	s.rhythm(s.env.Now())
 	s.sealedEpoch()
 	s.build()

@@ -182,12 +182,33 @@ func (f *Fault) Walk(c *codec.C) {
 	codec.Uint(c, &f.Accusers[1])
 }
 
+// NodeStatus is one node's usual Pace over the last three epochs, beside the others'.
+type NodeStatus struct {
+	Node Peer
+	Pace
+	// CostPercent is its busy time for the shards that it holds and leads, when the median
+	// node's is 100. A machine of half the speed has 200 or more. It is 0 in an idle registry.
+	CostPercent uint32
+	// A node that is slow in either way is losing its primaries, and then its replicas.
+	SlowProcessor, SlowDisk bool
+}
+
+// Walk implements codec.Walker.
+func (n *NodeStatus) Walk(c *codec.C) {
+	codec.Uint(c, &n.Node)
+	n.Pace.Walk(c)
+	codec.Uint(c, &n.CostPercent)
+	c.Bool(&n.SlowProcessor)
+	c.Bool(&n.SlowDisk)
+}
+
 // Status answers a StatusRequest.
 type Status struct {
 	Epoch       uint64
 	Leader      Peer
 	Down        []Peer // nodes and sealers that are silent
 	Shards      []ShardStatus
+	Nodes       []NodeStatus // those that are up and hold shards
 	SpareShards uint32
 	Faulty      []Fault
 	Unsigned    [][]byte // as in Amendment, without those that are revoked
@@ -199,6 +220,7 @@ func (s *Status) Walk(c *codec.C) {
 	codec.Uint(c, &s.Leader)
 	codec.Each(c, &s.Down, codec.Uint[Peer])
 	codec.List(c, &s.Shards)
+	codec.List(c, &s.Nodes)
 	codec.Uint(c, &s.SpareShards)
 	codec.List(c, &s.Faulty)
 	codec.Each(c, &s.Unsigned, (*codec.C).Bytes)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -9,7 +11,7 @@ import (
 // This file holds the stream messages from a sealer to a node. Each shows
 // committed state only.
 
-func init() { register(20, &BootIs{}, &Notice{}, &Assignment{}) }
+func init() { register(20, &BootIs{}, &Notice{}, &Assignment{}, &SealerDown{}) }
 
 // BootIs tells a node which of its boots is current. A boot that was current
 // and learns of a higher Count has been replaced, and stops.
@@ -48,6 +50,12 @@ type Notice struct {
 	Boot       Boot
 	Epoch      uint64
 	SignedRoot []byte
+	// Age is how long ago the root was sealed, when this was sent. Interim says that
+	// the seal came between two regular ones, whose times it does not change.
+	Age     time.Duration
+	Interim bool
+	// JudgedLag is that of the Settings, with the interim seals of that time added.
+	JudgedLag uint64
 	// Shards are all that list the node as a member, learner, mirror or leaving,
 	// in ascending order, as they were when the epoch was sealed or with later grants.
 	Shards     []SealedShard
@@ -67,6 +75,9 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.Boot)
 	codec.Uint(c, &n.Epoch)
 	c.Bytes(&n.SignedRoot)
+	codec.Int(c, &n.Age)
+	c.Bool(&n.Interim)
+	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
 	codec.List(c, &n.Peers)
 	codec.Each(c, &n.Pins, codec.Uint[uint64])
@@ -92,3 +103,13 @@ func (a *Assignment) Walk(c *codec.C) {
 	codec.Uint(c, &a.MapVersion)
 	codec.List(c, &a.Peers)
 }
+
+// SealerDown says that a sealer has fallen silent. A node that hears it from a sealer
+// passes it on to its peers. It is only a hint.
+type SealerDown struct{ Sealer Peer }
+
+// IsHeartbeat lets the hint overtake the bulk that waits before it.
+func (*SealerDown) IsHeartbeat() bool { return true }
+
+// Walk implements codec.Walker.
+func (d *SealerDown) Walk(c *codec.C) { codec.Uint(c, &d.Sealer) }

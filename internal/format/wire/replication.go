@@ -3,6 +3,7 @@ package wire
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 )
@@ -71,12 +72,15 @@ func (r *Resend) Walk(c *codec.C) {
 
 // A Pulse tells the nodes that share a shard with its sender how it is doing.
 type Pulse struct {
-	Boot    Boot
-	Count   uint64   // rises within a boot, so that a late pulse is ignored
-	Epoch   uint64   // the newest it knows to be sealed
-	Stuck   bool     // its disk is full or does not finish fsyncs
-	Deaf    bool     // it hears no healthy pulse from the receiver
-	Unready []uint32 // the shared shards that it is recovering or repairing, ascending
+	Boot        Boot
+	Count       uint64        // rises within a boot, so that a late pulse is ignored
+	Epoch       uint64        // the newest it knows to be sealed
+	Next        time.Duration // when the next pulse is due
+	BusyPercent uint8         // as in Pace
+	SlowDisk    bool          // something has lately waited for it beyond SlowLogWait
+	Stuck       bool          // its disk is full or does not finish fsyncs
+	Deaf        bool          // it hears no healthy pulse from the receiver
+	Unready     []uint32      // the shared shards that it is recovering or repairing, ascending
 }
 
 // Walk implements codec.Walker.
@@ -84,6 +88,9 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Uint(c, &p.Boot)
 	codec.Uint(c, &p.Count)
 	codec.Uint(c, &p.Epoch)
+	codec.Int(c, &p.Next)
+	codec.Uint(c, &p.BusyPercent)
+	c.Bool(&p.SlowDisk)
 	c.Bool(&p.Stuck)
 	c.Bool(&p.Deaf)
 	codec.Each(c, &p.Unready, codec.Uint[uint32])

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -47,6 +49,7 @@ type Report struct {
 	HasHealth bool
 	Stuck     bool // its disk is full or does not finish fsyncs
 	Cores     uint32
+	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Loads     []Load   // the shards that it is a member of, or that were read
 }
@@ -66,6 +69,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
+	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.List(c, &r.Loads)
 }
@@ -185,4 +189,19 @@ func (l *Load) Walk(c *codec.C) {
 		codec.Uint(c, v)
 	}
 	c.Bool(&l.Narrow)
+}
+
+// SlowLogWait is the LogWait from which batches are likely to miss their seal.
+const SlowLogWait = 400 * time.Millisecond
+
+// Pace says how near a node came to its limits in the last epoch.
+type Pace struct {
+	BusyPercent uint8         // of the time in which its cores had batches to compute
+	LogWait     time.Duration // the longest that anything waited to be durable
+}
+
+// Walk implements codec.Walker.
+func (p *Pace) Walk(c *codec.C) {
+	codec.Uint(c, &p.BusyPercent)
+	codec.Int(c, &p.LogWait)
 }

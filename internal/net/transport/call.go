@@ -57,6 +57,16 @@ func (t *Transport) Begin(to wire.Peer, request wire.Message) func() (wire.Messa
 	return result
 }
 
+// Abandon ends the calls that are waiting for a peer. Later ones are made as usual.
+func (t *Transport) Abandon(to wire.Peer) {
+	t.mu.Lock()
+	c := t.peer(to).caller
+	t.mu.Unlock()
+	if c != nil {
+		c.conn.close(errors.New("it is said to be down"))
+	}
+}
+
 func (t *Transport) call(to wire.Peer, request wire.Message) (wire.Message, error) {
 	c := t.callerTo(to)
 	if c == nil {

@@ -53,6 +53,8 @@ type Link struct {
 
 	grace time.Duration
 
+	heedAt time.Duration // when word that the home is down is next believed
+
 	own    wire.Peer     // the home that spreads the nodes evenly
 	callAt time.Duration // when to call on it, if it is not the home
 
@@ -147,6 +149,16 @@ func (l *Link) PeerDown(p wire.Peer, now time.Duration) (moved bool) {
 	} else if p == l.Home() {
 		// It is down, or is turning nodes away. Dialling again would only add to its work.
 		l.moveAt, l.repeat = min(l.moveAt, now+max(l.patience, minPatience)/2), maxPatience
+	}
+	return moved
+}
+
+// SealerDown takes another's word that a sealer is silent, and reports as Tick does.
+// The word may be false, and so it moves the node at most once in callEpochs.
+func (l *Link) SealerDown(p wire.Peer, now time.Duration) (moved bool) {
+	if moved = p == l.Home() && l.greeted && now >= l.heedAt; moved {
+		l.heedAt = now + callEpochs*l.interval
+		l.move(now)
 	}
 	return moved
 }

@@ -14,9 +14,9 @@ const (
 	// A follower campaigns after electionTimeout of silence, plus a random part
 	// of electionSpread. It succeeds only if a majority has also heard nothing
 	// for loyaltyTimeout.
-	electionTimeout = 800 * time.Millisecond
-	electionSpread  = 250 * time.Millisecond
-	loyaltyTimeout  = 650 * time.Millisecond
+	electionTimeout = 600 * time.Millisecond
+	electionSpread  = 150 * time.Millisecond
+	loyaltyTimeout  = 500 * time.Millisecond
 	// A failed campaign is repeated after retryTimeout plus a random part of
 	// retrySpread. One that has reached the real vote waits for fsyncs, and gets
 	// a timeout that doubles up to maxVoteTimeout.

@@ -41,6 +41,7 @@ type node struct {
 	epoch   uint64
 	stuck   bool
 	cores   int
+	paces   paces
 	unready []uint32 // ascending
 	loads   []wire.Load
 }
@@ -77,6 +78,9 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.heat, n.heatAt = r.Heat, now
 	}
 	if r.HasHealth && r.Epoch != wire.NoEpoch && r.Epoch >= n.epoch {
+		if r.Pace != nil && r.Epoch > n.epoch {
+			n.paces = paces{*r.Pace, n.paces[0], n.paces[1]}
+		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.cores = int(r.Cores)
 		n.unready = slices.Sorted(slices.Values(r.Unready))

@@ -150,7 +150,7 @@ func (r *round) reweigh(h *host, by float64) {
 // unseat prefers another member to a primary that is to be replaced, and the
 // sealers then hand the shard over. seated are learners that the plan makes members.
 func (r *round) unseat(s *shard, seated ...wire.Peer) {
-	if first := r.host(s.Members[0]); s.successors[s.Primary] == 0 || first.ID != s.Primary && first.up || r.prefers == maxPrefers {
+	if first := r.host(s.Members[0]); s.successors[s.Primary] == 0 || first.ID != s.Primary && first.up || r.prefers >= maxPrefers {
 		return
 	}
 	stays := func(h *host) bool { return s.successors[h.ID] == 0 && h.up }

@@ -40,6 +40,7 @@ type Planner struct {
 	first, last uint64   // the run of epochs that it has planned for, with no long gap
 	trends      []trend  // by shard number; nil before the first plan
 	downFor     []uint64 // by node number, the epochs since it was last steady
+	paces       []pace   // by node number
 	latest      *round
 }
 
@@ -70,6 +71,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r.planMirrors()
 	r.rescue()
 	r.planSplits()
+	r.relieveSlowNodes()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
 		r.spreadGrowth()
 		r.spreadSites()

@@ -104,17 +104,29 @@ func narrows(weight, from, to, mean float64) bool { return from-to > weight+tole
 // spreadPrimaries has members that lead much hand shards to those that lead little.
 func (r *round) spreadPrimaries() {
 	for s := range inTurn(r, r.shards) {
-		if r.full() || r.prefers == maxPrefers {
+		if r.full() || r.prefers >= maxPrefers {
 			return
 		}
-		if !r.settled(s) {
+		if !r.mayChangePrimary(s) {
 			continue
 		}
-		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable })
-		if to != nil && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas) {
+		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable && s.successors[h.ID] == 0 })
+		if to != nil && r.evensLeads(s, to) {
 			r.prefer(s, to)
 		}
 	}
+}
+
+// mayChangePrimary is settled for a change that copies nothing. It need not wait for a
+// shard to calm down or for its moves to end, or else all the halves of one that keeps
+// splitting would be led from one node. Only the end of a log, which no split divides, stays put.
+func (r *round) mayChangePrimary(s *shard) bool {
+	return r.settled(s) || s.healthy && s.fresh && !s.narrow && !s.fromLog && !s.changing && s.SplitTo == 0
+}
+
+// evensLeads reports whether it is worth having to lead s in place of its preferred member.
+func (r *round) evensLeads(s *shard, to *host) bool {
+	return narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas)
 }
 
 // leastLeading returns the backup that should be preferred, of those that accept
@@ -122,7 +134,7 @@ func (r *round) spreadPrimaries() {
 func (r *round) leastLeading(backups []wire.Peer, accept func(*host) bool) (best *host) {
 	for _, p := range backups {
 		h := r.host(p)
-		if accept(h) && (best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
+		if accept(h) && !r.state.IsFaulty(p) && (best == nil || h.usable && !best.usable || h.usable == best.usable && h.leads < best.leads) {
 			best = h
 		}
 	}

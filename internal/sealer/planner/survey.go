@@ -43,6 +43,7 @@ type trend struct {
 	slots, records, bytes uint64
 	grew                  bool    // at its last report
 	narrow                bool    // likewise
+	fromLog               bool    // it is a half of a narrow shard, and has yet to show whether it got the writes
 	writes                float64 // a second, at its last report
 	load                  float64 // writes a second, averaged, with reads at their cost
 	growth                float64 // of its size, a second, averaged
@@ -67,7 +68,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 func (t *trend) divide() (upper trend) {
 	t.reports = 0
 	upper = trend{growth: t.growth, successors: maps.Clone(t.successors)}
-	if t.narrow {
+	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
 	} else {
 		t.load, t.growth, upper.growth = t.load/2, t.growth/2, t.growth/2
@@ -141,6 +142,7 @@ func (p *Planner) survey(state *ledger.State, heard *health.Tracker) *round {
 	wanted := r.surveyHosts()
 	r.surveyShards()
 	r.weigh(max(1, wanted))
+	r.weighPaces()
 	slices.SortFunc(r.lightest, byWeight)
 	return r
 }
@@ -248,7 +250,7 @@ func (r *round) observe(s *shard, load wire.Load) {
 	if s.reports > 0 {
 		s.growth += (max(0, r.size(s)-before)/r.interval.Seconds() - s.growth) / growthEpochs
 	}
-	s.reports, s.narrow = s.reports+1, load.Narrow
+	s.reports, s.narrow, s.fromLog = s.reports+1, load.Narrow, s.fromLog && s.reports == 0
 	s.load += (writes + readCost*s.reads/float64(1+len(s.Mirrors)) - s.load) / trendEpochs
 	if s.hotEpochs++; writes < float64(r.policy.SplitWrites) || load.Narrow {
 		s.hotEpochs = 0

@@ -39,6 +39,7 @@ type world struct {
 	tracker  *health.Tracker
 	loads    []wire.Load                 // by shard; the traffic is for one epoch
 	heat     func(wire.Peer) []wire.Heat // may be nil
+	pace     func(wire.Peer) wire.Pace   // may be nil
 	log      bool                        // a split leaves the records behind, and the writes go on above
 	down     map[wire.Peer]bool
 	copying  map[wire.Peer][]uint32
@@ -126,6 +127,9 @@ func (w *world) report() {
 			continue
 		}
 		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Unready: w.copying[n.ID]}
+		if w.pace != nil {
+			r.Pace = new(w.pace(n.ID))
+		}
 		for _, number := range n.Holds {
 			if load := w.loads[number]; w.Shard(number).Primary == n.ID {
 				load.Shard, load.SlotsUsed = number, uint32(min(testSlots, 1+load.Records*testSlots/fullRecords))

@@ -74,6 +74,8 @@ type Env interface {
 	// Begin is Call without the wait, which is left to the function that it returns.
 	// Any number of jobs may call that, and all get the same reply.
 	Begin(to wire.Peer, request wire.Message) func() (wire.Message, error)
+	// Abandon lets the calls that wait for a peer fail at once, as it seems to be dead.
+	Abandon(p wire.Peer)
 
 	// Go runs work off the loop, and then done on the loop. Loop only.
 	Go(class Class, work, done func())

@@ -4,7 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sealer/archive"
 )
 
 // This file holds the faults that only sealers can have.
@@ -56,6 +61,10 @@ func (r *runner) oldSealers() error {
 			return err
 		}
 	}
+	newest, err := r.client.Root(r.ctx)
+	if err != nil {
+		return err
+	}
 	r.kill(r.cluster.Processes()...)
 	for i, p := range sealers {
 		if err := errors.Join(os.Rename(p.DataDir, p.DataDir+".newer"), r.replaceDisk(p, old[i]), r.start(p)); err != nil {
@@ -70,9 +79,25 @@ func (r *runner) oldSealers() error {
 	r.sleep(r.between(maxHold/2, maxHold))
 	r.kill(sealers...)
 	for _, p := range sealers {
-		if err := r.replaceDisk(p, p.DataDir+".newer"); err != nil {
+		if err := errors.Join(r.recordLastRoots(p, newest.Epoch), r.replaceDisk(p, p.DataDir+".newer")); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// recordLastRoots shows the checker the roots up to last on a dead sealer's disk. Nodes
+// pass on no root that is older than their own, so clients would not see those.
+func (r *runner) recordLastRoots(p process, last uint64) error {
+	const few = 8
+	roots, err := archive.OpenRoots(vfs.Default, filepath.Join(p.DataDir, "roots"), r.client.Verifier().Key)
+	if err != nil {
+		return err
+	}
+	for epoch := last - min(last, few); epoch <= last; epoch++ {
+		if signed, err := roots.SignedRoot(epoch); err == nil {
+			r.recorder.NoteRoot(p.Name, epoch, signed)
+		}
+	}
+	return roots.Close()
 }

@@ -123,6 +123,11 @@ func (r *Recorder) Notef(format string, args ...any) {
 // Fail adds a violation that clients cannot see, such as a crash.
 func (r *Recorder) Fail(err error) { r.log.add(Event{Failure: err.Error()}) }
 
+// NoteRoot records a signed root that was found elsewhere than at a node.
+func (r *Recorder) NoteRoot(source string, epoch uint64, signed []byte) {
+	r.log.add(Event{Root: &Root{Node: source, Epoch: epoch, Signed: signed}})
+}
+
 // Finish ends the load, and then demands what a healthy registry owes: writes to
 // its shards, two copies of every key, an audit and every root. Call it once the
 // faults have ended, and Close after it.

@@ -203,6 +203,7 @@ func (b *boot) Wall() time.Time       { return b.world.TrueTime().Add(b.Skew) }
 func (b *boot) Rand() *rand.ChaCha8   { return b.rand }
 func (b *boot) Log() *slog.Logger     { return b.log }
 func (b *boot) Learn([]wire.PeerInfo) {}
+func (b *boot) Abandon(wire.Peer)     {}
 func (b *boot) Cores() int            { return b.CoreCount }
 
 func (b *boot) Send(to wire.Peer, m wire.Message) {

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// A meter is an Env that measures for how much of the time the cores have Bulk jobs.
+// Those yield to everything else, so the share rises with whatever slows the node:
+// a weak processor, a neighbour, a quota, reads, or a disk that the jobs wait for.
+type meter struct {
+	machine.Env
+	jobs           int
+	changedAt      time.Duration
+	since, working time.Duration
+	pace           wire.Pace // of the last epoch
+}
+
+// Go implements machine.Env.
+func (m *meter) Go(class machine.Class, work, done func()) {
+	if class != machine.Bulk {
+		m.Env.Go(class, work, done)
+		return
+	}
+	m.add(1)
+	m.Env.Go(class, work, func() {
+		if m.add(-1); done != nil {
+			done()
+		}
+	})
+}
+
+func (m *meter) add(jobs int) {
+	now := m.Now()
+	m.working += time.Duration(min(m.jobs, m.Cores())) * (now - m.changedAt)
+	m.jobs, m.changedAt = m.jobs+jobs, now
+}
+
+// measurePace ends an epoch's measurements.
+func (n *Node) measurePace() {
+	m := n.meter
+	if m.add(0); m.changedAt > m.since {
+		m.pace.BusyPercent = uint8(100 * m.working / time.Duration(m.Cores()) / (m.changedAt - m.since))
+	}
+	m.pace.LogWait = max(n.log.longestWait, n.log.waited())
+	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0
+	n.session.report.Pace = new(m.pace)
+}
+
+// slowDisk reports whether anything has waited long for the disk in this epoch or the last.
+func (n *Node) slowDisk() bool {
+	return max(n.meter.pace.LogWait, n.log.longestWait, n.log.waited()) > wire.SlowLogWait
+}
+
+// A backup leaves it to the other to attest first if it is busier by over yieldPercent.
+// That one takes it on from takeOnPercent, so that both never stand by.
+const yieldPercent, takeOnPercent = 25, 15
+
+// standsBy reports whether another backup is the one to attest first. Among two that
+// are about as busy the shard's number picks it, so that each is picked as often.
+func (n *Node) standsBy(s *shard) bool {
+	state := s.State()
+	if state.Primary == n.config.Self || n.keepsTerms(s) {
+		return false
+	}
+	var first, other wire.Peer
+	for _, id := range state.Members {
+		if id != state.Primary && (first == 0 || s.Shard()%2 == 1) {
+			first = id
+		}
+		if id != state.Primary && id != n.config.Self {
+			other = id
+		}
+	}
+	if !n.able(other, s.Shard()) {
+		return false
+	}
+	pulse := &n.peers.byID[other].pulse
+	if slow := n.slowDisk(); slow != pulse.SlowDisk {
+		return slow
+	}
+	busier := int(n.meter.pace.BusyPercent) - int(pulse.BusyPercent)
+	return !s.Member() || busier > yieldPercent || first == other && busier > -takeOnPercent
+}

@@ -1,0 +1,136 @@
+package sealer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file keeps a fault from costing its writes a whole epoch. Nodes are told
+// when a sealer falls silent, and for a moment after a fault the leader makes
+// interim seals between the regular ones. See journal/failover.md.
+
+const (
+	// sealerSilence is how long another sealer may say nothing before its nodes are sent elsewhere.
+	sealerSilence = 600 * time.Millisecond
+	// A gap between ticks beyond ownPause shows that this sealer was the silent one.
+	ownPause = 200 * time.Millisecond
+
+	// Interim seals are 1/interimPart of an epoch from each other and from the regular ones.
+	interimPart = 5
+	// They go on for an epoch after a fault. Each costs every node a notice, so a run
+	// of faults gets them for at most hurryEpochs of every hurryCycleEpochs.
+	hurryEpochs, hurryCycleEpochs = 2, 5
+	// Epochs shorter than minHurriedEpoch are over before a fault is noticed.
+	minHurriedEpoch = time.Second
+)
+
+type failover struct {
+	heardAt  map[wire.Peer]time.Duration // the other sealers that are not silent
+	lastTick time.Duration
+
+	hurryFrom, hurryUntil time.Duration
+	interimAt             time.Duration
+
+	regularUnixMilli int64 // the date of the last regular seal
+	interim          bool  // the newest seal was not one
+	// regulars are the epochs of the last few regular seals, oldest first.
+	regulars []uint64
+}
+
+// watchSealers tells the nodes here of a sealer that has fallen silent. They tell
+// their peers, and so its nodes hear of it long before they would miss a notice.
+func (s *Sealer) watchSealers() {
+	now := s.env.Now()
+	paused := now-s.lastTick > ownPause
+	s.lastTick = now
+	var silent []wire.Peer
+	for _, p := range s.others {
+		if at, heard := s.heardAt[p]; heard && paused {
+			s.heardAt[p] = now
+		} else if heard && now-at > sealerSilence {
+			silent = append(silent, p)
+		}
+	}
+	// A sealer that hears no majority is more likely cut off than they are.
+	if len(silent) == 0 || 1+len(s.heardAt)-len(silent) < s.roots.Majority() {
+		return
+	}
+	for _, p := range silent {
+		delete(s.heardAt, p)
+		m := &wire.SealerDown{Sealer: p}
+		for _, g := range s.sessionList {
+			s.env.Send(g.node, m)
+		}
+	}
+	s.hurry()
+}
+
+// noteGrants logs the failovers of an entry that is about to be applied, and hurries for them.
+func (s *Sealer) noteGrants(grants []ledger.Grant) {
+	var from []wire.Peer
+	for _, g := range grants {
+		if shard := s.ledger.Shard(g.Shard); shard != nil && shard.Generation == g.Generation && shard.Primary != 0 {
+			from = append(from, shard.Primary)
+		}
+	}
+	if len(from) == 0 || !s.current {
+		return
+	}
+	if s.hurry(); s.term != 0 {
+		shards := len(from)
+		slices.Sort(from)
+		s.env.Log().Info("primaries fail over", "shards", shards, "from", slices.Compact(from))
+	}
+}
+
+// hurry asks for interim seals, for the writes that a fault has held up.
+func (s *Sealer) hurry() {
+	now, interval := s.env.Now(), s.interval()
+	if interval < minHurriedEpoch {
+		return
+	}
+	if s.hurryFrom == 0 || now-s.hurryFrom > hurryCycleEpochs*interval {
+		s.hurryFrom = now
+	}
+	if now >= s.hurryUntil {
+		s.interimAt = now + interval/interimPart
+	}
+	s.hurryUntil = min(now+interval, s.hurryFrom+hurryEpochs*interval)
+}
+
+func (s *Sealer) interimDue() bool {
+	now := s.env.Now()
+	return now < s.hurryUntil && now >= s.interimAt && now+s.interval()/interimPart <= s.sealAt
+}
+
+// sealInterim seals the cuts that are ready, if any are, and leaves the schedule as it is.
+func (s *Sealer) sealInterim() {
+	if cuts := s.pool.cuts(&s.ledger.State); len(cuts) > 0 && s.interimDue() {
+		s.propose(&ledger.Seal{Cuts: cuts}, 0)
+	}
+	s.interimAt = s.env.Now() + checkAheadPause
+}
+
+// noteSeal tells an interim seal from a regular one by its date, which is the same
+// on every sealer. Regular ones are dated at least an epoch apart, give or take a clock.
+func (s *Sealer) noteSeal() {
+	since := time.Duration(s.ledger.UnixMilli-s.regularUnixMilli) * time.Millisecond
+	s.interim = s.interval() >= minHurriedEpoch && since > 0 && since < s.interval()-s.interval()/(2*interimPart)
+	if !s.interim {
+		s.regularUnixMilli = s.ledger.UnixMilli
+		s.regulars = append(s.regulars[max(0, len(s.regulars)-int(s.Settings.JudgedLag())):], s.ledger.Epoch)
+	}
+	s.interimAt = max(s.interimAt, s.env.Now()+s.interval()/interimPart)
+}
+
+// judgedLag is Settings.JudgedLag, which stands for a time, with the interim seals of that time added.
+func (s *Sealer) judgedLag() uint64 {
+	lag := s.Settings.JudgedLag()
+	if len(s.regulars) > 0 {
+		lag = max(lag, s.ledger.Epoch-s.regulars[0])
+	}
+	return lag
+}

@@ -1,0 +1,83 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file compares the nodes' paces. A node is slow only beside the others: when
+// all are busy, or share one disk, moving shards among them would help nobody.
+
+const (
+	// LeadCost is the work of leading a shard, reads included, when holding it is 1.
+	LeadCost = 2.4
+	// A processor is slow if it is busy for over minBusyPercent of the time, and
+	// for over busyFactor times as long as the median one.
+	minBusyPercent = 35
+	busyFactor     = 1.25
+	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
+	waitFactor = 4
+	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
+	minComparedPercent = 5
+)
+
+// paces are a node's last three reports, newest first.
+type paces [3]wire.Pace
+
+// usual returns their median, so that one bad epoch counts for nothing and two do.
+func (p *paces) usual() wire.Pace {
+	return wire.Pace{
+		BusyPercent: median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
+		LogWait:     median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
+	}
+}
+
+// median returns the middle value, or the lower of two. It reorders values.
+func median[T uint8 | time.Duration | float64](values []T) (middle T) {
+	if slices.Sort(values); len(values) > 0 {
+		middle = values[(len(values)-1)/2]
+	}
+	return middle
+}
+
+// Nodes returns the pace of each node that is up and a member of some shard, by
+// ascending number, and the median of their BusyPercents.
+func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
+	work := make([]float64, len(s.Nodes))
+	for _, shard := range s.Shards {
+		if shard == nil {
+			continue
+		}
+		work[shard.Primary.Number()] += LeadCost
+		for _, p := range shard.Members {
+			work[p.Number()]++
+		}
+	}
+	var busy []uint8
+	var waits []time.Duration
+	var costs []float64
+	for i, record := range s.Nodes {
+		if record == nil || work[i] == 0 {
+			continue
+		}
+		if n, up := t.up(s, record.ID); up && n.known {
+			pace := n.paces.usual()
+			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace})
+			busy, waits, costs = append(busy, pace.BusyPercent), append(waits, pace.LogWait), append(costs, float64(pace.BusyPercent)/work[i])
+		}
+	}
+	medianBusy = median(busy)
+	medianWait, medianCost := median(waits), median(costs)
+	for i := range nodes {
+		n := &nodes[i]
+		n.SlowProcessor = n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy)
+		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
+		if medianBusy >= minComparedPercent {
+			n.CostPercent = uint32(100 * float64(n.BusyPercent) / work[n.Node.Number()] / medianCost)
+		}
+	}
+	return nodes, medianBusy
+}

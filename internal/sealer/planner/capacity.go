@@ -1,0 +1,101 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
+)
+
+// This file takes work from the nodes that are measured to be slow. Each is counted
+// as leading more than it does, and later as holding more, and the usual evening out
+// does the rest. See journal/capacity.md.
+
+const (
+	// maxHandicap is enough to take every primary from a node, even if the others then lead twice the mean.
+	maxHandicap = 2.5
+	// A handicap is raised at most every reactionEpochs, the time until primaries have
+	// moved and the node's reports show it.
+	reactionEpochs = 5
+	// A node that keeps up with the others loses a handicap of 1 in forgiveTime. A
+	// slow disk looks well once it is spared, so it gets diskProbation first.
+	forgiveTime   = time.Minute
+	diskProbation = time.Minute
+	// A node that leads nothing, and is still slow after lastingSlowness, gives up
+	// burdenStep of a mean node's replicas, and as much again each time.
+	lastingSlowness = time.Minute
+	burdenStep      = 0.3
+	maxBurden       = 1 + tolerance
+	// Copies are dear, so it takes burdenTime to lose a burden of 1.
+	burdenTime = time.Hour
+	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
+	// the shards that it takes from slow nodes.
+	reliefSlots = 8192
+)
+
+// A pace is what the Planner remembers of a node's speed.
+type pace struct {
+	// handicap is how many mean nodes' primaries it is counted as leading beside its
+	// own, and burden the same for replicas.
+	handicap, burden float64
+	raisedAt         uint64 // the epoch at which the handicap last rose
+	forgiveFrom      uint64
+	slowEpochs       uint64 // in which it was slow with nothing left to lead
+}
+
+// weighPaces updates the handicaps and burdens, and adds them to the hosts.
+func (r *round) weighPaces() {
+	r.paces = append(r.paces, make([]pace, len(r.hosts)-len(r.paces))...)
+	nodes, medianBusy := r.health.Nodes(r.state)
+	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
+	for _, n := range nodes {
+		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
+		switch {
+		case n.SlowDisk:
+			p.handicap, p.forgiveFrom = maxHandicap, epoch+r.epochsIn(diskProbation)
+		case n.SlowProcessor && (p.raisedAt == 0 || epoch >= p.raisedAt+reactionEpochs):
+			// So much of its work is to go that it is as busy as the median node.
+			excess := (1 - float64(medianBusy)/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
+			wanted := h.leads - excess/health.LeadCost
+			p.handicap, p.raisedAt = min(max(p.handicap, 1+tolerance-wanted/meanLeads), maxHandicap), epoch
+		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && epoch >= p.forgiveFrom:
+			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
+			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
+		}
+		if slow := n.SlowDisk || n.SlowProcessor; slow && h.leads < meanLeads*tolerance {
+			p.slowEpochs++
+		} else if p.slowEpochs > 0 {
+			p.slowEpochs--
+		}
+		if p.slowEpochs > r.epochsIn(lastingSlowness) {
+			p.burden, p.slowEpochs = min(max(p.burden, tolerance)+burdenStep, maxBurden), 0
+		}
+	}
+	for i, p := range r.paces {
+		h := &r.hosts[i]
+		h.leads, h.weight = h.leads+p.handicap*meanLeads, h.weight+p.burden*r.meanWeight
+	}
+}
+
+// idlePercent is the BusyPercent up to which a node has time to spare, however it compares.
+const idlePercent = 20
+
+// relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more
+// in one epoch, and does not wait for shards to be whole, which theirs seldom are.
+func (r *round) relieveSlowNodes() {
+	taken := map[*host]uint64{}
+	for s := range inTurn(r, r.shards) {
+		from := r.host(s.Members[0])
+		if r.paces[from.ID.Number()].handicap == 0 || s.changing || len(s.Learners) > 0 {
+			continue
+		}
+		if r.full() {
+			return
+		}
+		to := r.leastLeading(s.Members[1:], func(h *host) bool { return h.usable && r.health.Serves(h.ID, s.Shard.Shard) })
+		if to != nil && taken[to] < reliefSlots*uint64(max(1, to.cores)) && r.evensLeads(s, to) {
+			taken[to] += s.slots
+			r.prefer(s, to)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+const paceNodes, paceShards = 16, 1024
+
+func (w *world) leads(p wire.Peer) (n int) {
+	for _, s := range w.used() {
+		if s.Primary == p {
+			n++
+		}
+	}
+	return n
+}
+
+// pacedWorld has nodes that are busy for the given share of the time when the shards
+// are even. Node 1 takes *slowness times as long as the others, and all are a little noisy.
+func pacedWorld(t *testing.T, share float64, slowness *float64) *world {
+	t.Parallel()
+	w := newWorld(t, paceNodes, paceShards)
+	w.pace = func(p wire.Peer) wire.Pace {
+		work := float64(w.seats(p)) + health.LeadCost*float64(w.leads(p))
+		busy := share * work / (paceShards * (3 + health.LeadCost) / paceNodes) * (0.92 + 0.04*float64((w.Epoch*7+uint64(p)*3)%5))
+		if p == 1 {
+			busy *= *slowness
+		}
+		return wire.Pace{BusyPercent: uint8(100 * min(1, busy)), LogWait: 20 * time.Millisecond}
+	}
+	w.run(2 * settleEpochs)
+	return w
+}
+
+func (w *world) movesNothingIn(epochs int) {
+	w.tb.Helper()
+	before := len(w.plans)
+	if w.run(epochs); len(w.plans) > before {
+		w.tb.Errorf("%d changes in %d epochs, want none: %v", len(w.plans)-before, epochs, w.counts)
+	}
+}
+
+func TestPrimariesLeaveASlowProcessorAndReturn(t *testing.T) {
+	slowness := 1.0
+	w := pacedWorld(t, 0.45, &slowness)
+	w.movesNothingIn(20)
+	slowness = 2
+	if w.run(4); w.leads(1) > paceShards/paceNodes/4 {
+		t.Errorf("after 4 epochs it leads %d shards", w.leads(1))
+	}
+	w.run(reactionEpochs)
+	w.movesNothingIn(100)
+	slowness = 1
+	if w.run(90); w.leads(1) < paceShards/paceNodes*2/3 {
+		t.Errorf("after its recovery it leads %d shards", w.leads(1))
+	}
+}
+
+func TestSomewhatSlowProcessorKeepsSomePrimaries(t *testing.T) {
+	slowness := 1.4
+	w := pacedWorld(t, 0.5, &slowness)
+	w.run(40)
+	if got := w.leads(1); got < paceShards/paceNodes/8 || got > paceShards/paceNodes*2/3 {
+		t.Errorf("it leads %d shards, and a mean node %d", got, paceShards/paceNodes)
+	}
+	w.movesNothingIn(100)
+}
+
+func TestSlownessThatTroublesNobodyMovesNothing(t *testing.T) {
+	slowness := 2.0
+	pacedWorld(t, 0.1, &slowness).movesNothingIn(50)
+}
+
+func TestOneBadEpochMovesNothing(t *testing.T) {
+	slowness := 1.0
+	w := pacedWorld(t, 0.45, &slowness)
+	for range 5 {
+		slowness = 3
+		w.movesNothingIn(1)
+		slowness = 1
+		w.movesNothingIn(2)
+	}
+}
+
+func TestReplicasFollowIfSlownessLasts(t *testing.T) {
+	slowness := 4.0
+	w := pacedWorld(t, 0.4, &slowness)
+	if w.run(20); w.counts[ledger.AddLearner] > 0 {
+		t.Errorf("%d replicas moved within a minute", w.counts[ledger.AddLearner])
+	}
+	if w.run(130); w.pace(1).BusyPercent > 60 || w.seats(1) == 0 {
+		t.Errorf("after five minutes it holds %d shards and is %d%% busy", w.seats(1), w.pace(1).BusyPercent)
+	}
+	w.movesNothingIn(50)
+}
+
+func TestPrimariesLeaveASlowDiskUnlessAllAreSlow(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, paceNodes, paceShards)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{LogWait: 600 * time.Millisecond} }
+	w.movesNothingIn(10)
+	w.pace = func(p wire.Peer) wire.Pace { // It looks well as soon as it leads nothing.
+		if p == 1 && w.leads(p) > 0 {
+			return wire.Pace{LogWait: 600 * time.Millisecond}
+		}
+		return wire.Pace{}
+	}
+	if w.run(4); w.leads(1) > 0 {
+		t.Errorf("after 4 epochs it leads %d shards", w.leads(1))
+	}
+	w.movesNothingIn(40)
+}
+
+func TestHalvesOfAGrowingShardAreLedFromManyNodes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 16)
+	clear(w.loads)
+	w.loads[0] = wire.Load{Records: fullRecords / 2, Writes: 200_000}
+	w.run(settleEpochs+9, func() {
+		for i := range w.loads {
+			w.loads[i].Records += w.loads[i].Writes / 100
+		}
+	})
+	if c := w.census(); c.mostLeads > 2 {
+		t.Errorf("with %d shards a node leads %.1f times the mean", len(w.used()), c.mostLeads)
+	}
+}

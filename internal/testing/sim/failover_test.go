@@ -1,0 +1,109 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// The default rhythm, with five sealers and a shard that each node leads.
+var fiveByFive = layout{sealers: 5, nodes: 5, shards: 5, pageRecords: 8, interval: 2 * time.Second, window: 40, memoryBytes: 1 << 20}
+
+func (c *cluster) leadingSealer() *process {
+	for _, p := range c.sealers {
+		if p.sealer() != nil && p.sealer().Leading() {
+			return p
+		}
+	}
+	c.t.Fatalf("no sealer leads\n%s", c.describe())
+	return nil
+}
+
+// slowestWrite sends a write to each shard ten times a second, around a fault, and
+// returns the longest that one waited. Like a client, it follows a change of primary.
+func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest time.Duration) {
+	type sent struct {
+		*write
+		at         time.Duration
+		generation uint64
+	}
+	var open []*sent
+	c.seals(1)
+	c.After(c.interval+faultAt, fault)
+	for start, count := c.Now(), 0; c.Now() < start+4*c.interval || len(open) > 0; c.Run(100 * time.Millisecond) {
+		if c.Now() > start+patience {
+			c.t.Fatalf("%d writes are still open\n%s", len(open), c.describe())
+		}
+		for _, s := range c.current {
+			if count++; c.Now() < start+4*c.interval {
+				open = append(open, &sent{write: c.newWrite(fmt.Append(s.Lo[:len(s.Lo):len(s.Lo)], "!", count)), at: c.Now()})
+			}
+		}
+		waiting := open[:0]
+		for _, w := range open {
+			slowest = max(slowest, c.Now()-w.at)
+			if w.answer.Epoch != 0 {
+				continue
+			}
+			if s := shardOf(c.current, w.Key); s.Generation != w.generation || w.answers == w.attempts {
+				w.generation = s.Generation
+				c.submit(s.Primary, w.write)
+			}
+			waiting = append(waiting, w)
+		}
+		open = waiting
+	}
+	return slowest
+}
+
+// Times are simulated. Without a fault the slowest write takes 2.3 s.
+func TestAFaultCostsItsWritesLessThanAnEpoch(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*cluster){
+		"a node dies":                     func(c *cluster) { c.nodes[0].stop() },
+		"a node dies with the leader":     func(c *cluster) { c.nodes[0].stop(); c.leadingSealer().stop() },
+		"a node dies with another sealer": func(c *cluster) { c.nodes[0].stop(); c.sealers[c.leadingSealer().ID.Number()%5].stop() },
+		"a disk crawls":                   func(c *cluster) { c.nodes[0].Disk.SyncTime = 3 * time.Second },
+	} {
+		for _, at := range []time.Duration{1300, 1750} {
+			t.Run(fmt.Sprint(name, " ", at*time.Millisecond, " into an epoch"), func(t *testing.T) {
+				c := scenario(t, fiveByFive)
+				c.seals(hurryRest)
+				slowest := c.slowestWrite(at*time.Millisecond, func() { fault(c) })
+				if t.Log(slowest); slowest > 3800*time.Millisecond {
+					t.Errorf("the slowest write took %v", slowest)
+				}
+			})
+		}
+	}
+}
+
+// hurryRest is enough epochs for the sealers to forget an earlier fault.
+const hurryRest = 6
+
+func TestInterimSealsLeaveTheRhythmAlone(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.seals(hurryRest)
+	first := c.epoch()
+	c.slowestWrite(0, c.nodes[0].stop)
+	c.seals(1)
+	span := c.epochs[c.epoch()].header.Time.Sub(c.epochs[first].header.Time)
+	regular := span.Round(c.interval)
+	if interim := int(c.epoch()-first) - int(regular/c.interval); (span-regular).Abs() > 50*time.Millisecond || interim < 1 || interim > 4 {
+		t.Errorf("%d epochs took %v, want whole intervals with one to four interim seals", c.epoch()-first, span)
+	}
+}
+
+func TestAPeerThatStallsNowAndThenIsGivenMoreTime(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	generation := c.shard().Generation
+	for stall := 400 * time.Millisecond; stall < 2*time.Second; stall += stall / 4 {
+		for range 4 { // Not every stall holds up a pulse.
+			c.nodes[0].Pause(stall)
+			c.Run(stall + c.interval/2 + c.UpTo(c.interval/2))
+		}
+	}
+	if c.seals(3); c.shard().Generation != generation {
+		t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
+	}
+}
