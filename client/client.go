@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,8 @@ const (
 	DefaultWritePatience   = 10 * time.Second
 	DefaultMaxPendingBytes = 512 << 20
 
-	minPendingBytes = 2 * (maxFlightBytes + MaxValueBytes)
+	minPendingBytes     = 2 * (maxMessageBytes + MaxValueBytes)
+	impatientCreditWait = 500 * time.Millisecond
 	// firstLatency is assumed until some latencies have been seen. It is long, so
 	// that a new client hears the primary, which has all that it has acknowledged.
 	firstLatency = 100 * time.Millisecond
@@ -43,6 +43,11 @@ type Options struct {
 	// pass, such as during a failover. One whose outcome is in doubt gets three
 	// times as long. If negative, a write has one attempt.
 	WritePatience time.Duration
+	// MaxCreditWait, unless zero, is for how long a write waits for a busy node's credit
+	// before it is refused as Overloaded. It suits a sender that cannot slow down. By
+	// default a write waits for as long as the node goes on deciding others, or half a
+	// second if WritePatience is negative.
+	MaxCreditWait time.Duration
 	// MaxPendingBytes bounds the memory of writes under way.
 	MaxPendingBytes int64
 	// UnbatchedReads gives each read a request of its own, however many wait.
@@ -94,6 +99,9 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.WritePatience = cmp.Or(options.WritePatience, DefaultWritePatience)
+	if options.WritePatience < 0 {
+		options.MaxCreditWait = cmp.Or(options.MaxCreditWait, impatientCreditWait)
+	}
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
 	c := &Client{options: options, verifier: verifier, starting: semaphore.NewWeighted(1)}
 	c.life, c.end = context.WithCancel(context.Background())
@@ -137,11 +145,7 @@ func (c *Client) useCredential(config Config) error {
 	if err != nil {
 		return fmt.Errorf("client config: %w", err)
 	}
-	c.writer = &writer{
-		client: c, signer: signer, transport: newWriteTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)),
-		queues:   map[string]*writeQueue{}, flights: map[*flight]struct{}{},
-	}
+	c.writer = newWriter(c, signer, settings)
 	return nil
 }
 
@@ -150,7 +154,7 @@ func (c *Client) Close() {
 	c.closed.Store(true)
 	c.end()
 	if c.writer != nil {
-		c.writer.transport.CloseIdleConnections()
+		c.writer.wakeSoon()
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -104,10 +103,8 @@ func (c *Client) Connect(ctx context.Context, start, end []byte) error {
 			if !c.behindFront() {
 				_, _ = c.fetch(limited, r.holders[0], httpwire.PathLive, &httpwire.Query{}, nil)
 			}
-			if c.writer != nil && strings.HasPrefix(r.writeURL, "https://") {
-				if resp, err := c.writer.request(limited, r.writeURL, httpwire.PathLive, nil); err == nil {
-					resp.Body.Close()
-				}
+			if c.writer != nil {
+				c.writer.connect(limited, r.writeURL)
 			}
 			return ctx.Err()
 		})

@@ -28,7 +28,7 @@ import (
 )
 
 // A fake is a registry of four honest nodes, until a test gives one a fault.
-// Nodes 1 to 3 hold every shard, and node 1 leads them. Each request with
+// Nodes 1 to 3 hold every shard, and node 1 leads them. Each message of
 // writes seals an epoch.
 type fake struct {
 	t      testing.TB
@@ -48,9 +48,11 @@ type fakeNode struct {
 	*fake
 	id            wire.Peer
 	reads, writes *httptest.Server
+	life          context.Context // of its streams
+	end           context.CancelFunc
 
 	// These are guarded by fake.mu.
-	requests map[string]int // by path
+	requests map[string]int // by path; a message of writes counts as PathWrites
 	faults   faults
 }
 
@@ -61,9 +63,10 @@ type faults struct {
 	lag      int           // epochs that it hides, ignoring min_epoch
 	history  *history      // served in place of the true one
 	doctor   func(*httpwire.Answer)
+	credit   uint64 // of its streams, unless zero
 	lieOfMap func(*wire.Map)
-	// write, unless nil, replaces the results of a request. It calls apply to
-	// act honestly. If it returns nil, the connection is cut.
+	// write, unless nil, replaces the results of a message. It calls apply to
+	// act honestly, and the writes beyond its results time out. If it returns nil, the connection is cut.
 	write func(writes []wire.Write, apply func() []wire.Result) []wire.Result
 }
 
@@ -74,11 +77,11 @@ func newFake(t testing.TB, records map[string]string) *fake {
 	f.config = client.Config{RegistryKey: f.key.Bytes(), CA: string(authority.Certificate()), Certificate: publisher}
 	for i := range 4 {
 		n := &fakeNode{fake: f, id: wire.Node(i + 1), requests: map[string]int{}}
+		n.life, n.end = context.WithCancel(context.Background())
 		n.reads, n.writes = httptest.NewServer(n), httptest.NewUnstartedServer(n)
 		settings := authority.Credential(t, pki.PeerIdentity(n.id)).ServerConfig(tls.RequireAndVerifyClientCert)
-		settings.NextProtos = []string{"h2"}
 		n.writes.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return settings, nil }}
-		n.writes.EnableHTTP2, n.writes.Config.ErrorLog = true, log.New(io.Discard, "", 0)
+		n.writes.Config.ErrorLog = log.New(io.Discard, "", 0)
 		n.writes.StartTLS()
 		t.Cleanup(n.kill)
 		f.nodes, f.config.Seeds = append(f.nodes, n), append(f.config.Seeds, n.reads.URL)
@@ -91,6 +94,7 @@ func newFake(t testing.TB, records map[string]string) *fake {
 }
 
 func (n *fakeNode) kill() {
+	n.end()
 	for _, s := range []*httptest.Server{n.reads, n.writes} {
 		s.Listener.Close()
 		s.CloseClientConnections()
@@ -159,6 +163,10 @@ func (f *fake) await(ctx context.Context, done func() bool) {
 }
 
 func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == httpwire.PathStream {
+		n.serveStream(w)
+		return
+	}
 	body, _ := io.ReadAll(r.Body)
 	var q httpwire.Query
 	if err := q.Parse(r.URL.RawQuery); err != nil {
@@ -172,9 +180,7 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if r.URL.Path == httpwire.PathWrites {
-		_, _ = w.Write(n.write(body))
-	} else if reply, refusal := n.read(r.URL.Path, &q, body); refusal != nil {
+	if reply, refusal := n.read(r.URL.Path, &q, body); refusal != nil {
 		w.WriteHeader(refusal.Code.HTTPStatus())
 		_, _ = w.Write(must(json.Marshal(refusal)))
 	} else {
@@ -257,25 +263,6 @@ func (h *history) answers(t testing.TB, head httpwire.Head, body []byte) *httpwi
 		answers.Items = append(answers.Items, httpwire.Item{Proof: h.states[q.Epoch.N].prove(q.Key)})
 	}
 	return answers
-}
-
-func (n *fakeNode) write(body []byte) []byte {
-	var batch httpwire.Writes
-	if err := codec.Decode(body, &batch); err != nil {
-		return nil // The client hung up.
-	}
-	apply := func() []wire.Result { return n.apply(batch.Writes) }
-	var results []wire.Result
-	if n.faults.write == nil {
-		results = apply()
-	} else if results = n.faults.write(batch.Writes, apply); results == nil {
-		panic(http.ErrAbortHandler)
-	}
-	var frame httpwire.Results
-	for i, r := range results {
-		frame.Decided = append(frame.Decided, httpwire.Decided{Index: uint32(i), Result: r})
-	}
-	return frame.AppendFrame(nil)
 }
 
 func (n *fakeNode) apply(writes []wire.Write) (results []wire.Result) {

@@ -1,14 +1,10 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -24,16 +20,9 @@ import (
 
 const (
 	dialTimeout = 2 * time.Second
-	// An HTTP/2 connection that is silent for pingInterval is probed, and closed
-	// if it stays silent for as long again.
-	pingInterval = 4 * time.Second
 
 	maxConnsPerNode = 256
 	idleConnTimeout = 50 * time.Second
-
-	// Writes share HTTP/2 connections, but until there is one each request would
-	// dial, and handshakes that are slow from load would bring more handshakes.
-	maxWriteDials = 2
 
 	maxKnownNodes = 1 << 17
 	maxErrorBytes = 64 << 10
@@ -143,46 +132,6 @@ func (d *directory) node(address string) (*node, error) {
 	})}
 	d.nodes[address] = n
 	return n, nil
-}
-
-// newWriteTransport returns the transport for writes, which share HTTP/2 connections.
-func newWriteTransport(settings *tls.Config) *http.Transport {
-	return &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-		TLSClientConfig:     settings,
-		TLSHandshakeTimeout: 2 * dialTimeout,
-		MaxConnsPerHost:     maxWriteDials,
-		IdleConnTimeout:     2 * idleConnTimeout,
-		DisableCompression:  true,
-		ForceAttemptHTTP2:   true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingInterval, PingTimeout: pingInterval},
-	}
-}
-
-// request sends a GET, or a POST if it has a body, to a node's write URL. It
-// follows no redirect, and any status but 200 is an error.
-func (w *writer) request(ctx context.Context, base, path string, body []byte) (*http.Response, error) {
-	method, content := http.MethodGet, io.Reader(nil)
-	if body != nil {
-		method, content = http.MethodPost, bytes.NewReader(body)
-	}
-	req, err := http.NewRequestWithContext(ctx, method, base+path, content)
-	if err != nil {
-		return nil, err
-	}
-	if body != nil {
-		req.Header.Set("Content-Type", httpwire.TypeBinary)
-	}
-	resp, err := w.transport.RoundTrip(req)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", base, err)
-	}
-	if resp.StatusCode == http.StatusOK {
-		return resp, nil
-	}
-	defer resp.Body.Close()
-	text, _ := io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
-	return nil, failure(base, resp.StatusCode, text)
 }
 
 // failure returns the error for a status other than 200: a *Refusal if the node explained it.

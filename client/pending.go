@@ -26,7 +26,7 @@ type submission struct {
 }
 
 // A pending is a write without a final result. One goroutine owns it at a
-// time: whichever took it from a queue or a flight.
+// time: whichever took it from a lane or a flight.
 type pending struct {
 	wire.Write
 	from    *submission
@@ -35,7 +35,8 @@ type pending struct {
 	table   *table
 	route   *route // its key's, in table
 
-	startedAt time.Duration
+	startedAt time.Duration // from which its patience runs
+	queuedAt  time.Duration // when it entered its lane
 	attempts  int
 	// inDoubt is set once an attempt is unresolved. From then on a refusal
 	// covers only its own attempt, and the outcome is Unknown (R6).
@@ -83,8 +84,9 @@ func (p *pending) target(t *table) string {
 
 // decided reports whether the last attempt speaks for the request id, and so
 // for every attempt.
-func (p *pending) decided() bool {
-	v := &p.last
+func (p *pending) decided() bool { return p.last.decides() }
+
+func (v *verdict) decides() bool {
 	return v.outcome == Sealed || v.outcome == Superseded || v.outcome == Refused && v.reason == ConditionFailed
 }
 
@@ -102,8 +104,7 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 		}
 		// This attempt applied nothing and neither did any other, so the write
 		// may start again as a new one (R7).
-		p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
-		p.Hash()
+		p.renew(sealedEpoch)
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}
@@ -117,6 +118,12 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 	}
 	p.detours++
 	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
+}
+
+// renew gives p a newer id. No attempt under the old one may be in doubt.
+func (p *pending) renew(sealedEpoch uint64) {
+	p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
+	p.Hash()
 }
 
 // deadline returns the time after which a failed attempt is p's last.

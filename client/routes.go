@@ -295,6 +295,9 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 			if err := c.router.install(base, &m.Map, &c.directory, c.log.have().N); err != nil {
 				return fmt.Errorf("%s: %w", n.url, err)
 			}
+			if c.writer != nil && c.router.current.Load() != base {
+				c.writer.wakeSoon()
+			}
 			return nil
 		},
 	}.run(ctx, c)

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,47 +17,47 @@ import (
 )
 
 const (
-	writerTick = 5 * time.Millisecond
-
-	maxFlightWrites = 8192
-	maxFlightBytes  = 2 << 20 // before the last write
-
-	// watchInterval is how often the map and the root are polled while writes
-	// are under way. It bounds how late a write learns of a failover.
+	// watchInterval is how often a client with writes under way thinks of asking for
+	// the map and the root.
 	watchInterval = 300 * time.Millisecond
+	// A write that has had no answer for overdueAfter has probably missed its seal.
+	overdueAfter = 2500 * time.Millisecond
 	// suspectMapAttempts failures of one write cast doubt on the map itself.
 	suspectMapAttempts = 8
 )
 
-// A writer moves pending writes between the queues of their primaries, flights
-// and waits for a retry. Its goroutines run only while there are some.
+// A writer moves pending writes between the lanes of their primaries, flights on
+// streams and waits for a retry. Its own goroutine runs only while there are some.
 type writer struct {
 	client    *Client
 	signer    *signing.Signer
 	transport *http.Transport
 	room      *semaphore.Weighted // of Options.MaxPendingBytes
-	// settling holds one for each flight that is handing out results. A seal decides
+	// settling holds one for each stream that is handing out results. A seal decides
 	// two seconds of writes at once, and on every core they would keep reads waiting.
 	settling chan struct{}
-	sweepDue atomic.Bool // some submission was canceled
+	underWay atomic.Int64 // writes that are admitted and not finished
+	sweepDue atomic.Bool  // some submission was canceled
 
 	mu      sync.Mutex
+	lanes   map[string]*lane // by the primary's URL
+	retries []retry
+	// Writes last left at flushedAt, and may leave again at flushAt.
+	flushedAt, flushAt time.Duration
+	// alarm wakes run at wakeAt.
 	running bool
-	queues  map[string]*writeQueue // by the primary's URL
-	flights map[*flight]struct{}
-	retries retries
-	linger  linger
-	// launchedAt is when writes last left. They leave for all nodes together, so that
-	// they share one signature.
-	launchedAt time.Duration
+	alarm   *time.Timer
+	wakeAt  time.Duration
+	// These are reasons to ask for the root and the map.
+	rootIsOld bool
+	newMap    uint64 // a version that some node has
 }
 
-type writeQueue struct {
-	writes []*pending
-	routes *table // by which they all came here; nil if by several
-	sentAt time.Duration
-	// fullUntil is for how long the node is taken to be overloaded.
-	fullUntil time.Duration
+func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
+	return &writer{
+		client: c, signer: signer, transport: newStreamTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, alarm: time.NewTimer(0),
+	}
 }
 
 // submit admits writes piece by piece, as there is room.
@@ -64,11 +66,12 @@ func (w *writer) submit(s *submission, all []pending) {
 	s.unwatch = context.AfterFunc(s.ctx, func() {
 		s.canceled.Store(true)
 		w.sweepDue.Store(true)
+		w.wakeSoon()
 	})
 	for len(all) > 0 {
 		var piece []*pending
 		var weight int64
-		for ; len(all) > 0 && weight < maxFlightBytes; all = all[1:] {
+		for ; len(all) > 0 && weight < maxMessageBytes; all = all[1:] {
 			if p := &all[0]; p.invalid != nil {
 				p.last = verdict{outcome: Refused, reason: BadInput, detail: p.invalid.Error()}
 				p.deliver()
@@ -87,6 +90,7 @@ func (w *writer) submit(s *submission, all []pending) {
 		for _, p := range piece {
 			p.startedAt = at
 		}
+		w.underWay.Add(int64(len(piece)))
 		w.route(piece)
 	}
 }
@@ -107,42 +111,64 @@ func (w *writer) finish(writes []*pending) {
 		p.deliver()
 	}
 	w.room.Release(weight)
+	w.underWay.Add(-int64(len(writes)))
 }
 
 func (w *writer) abandoned(p *pending) bool {
 	return p.from.canceled.Load() || w.client.closed.Load()
 }
 
+// lane is called with mu held.
+func (w *writer) lane(url string) *lane {
+	l := w.lanes[url]
+	if l == nil {
+		l = &lane{url: url}
+		w.lanes[url] = l
+	}
+	return l
+}
+
 // route queues writes for their primaries.
 func (w *writer) route(writes []*pending) {
 	t := w.client.router.current.Load()
-	urls := make([]string, len(writes))
-	for i, p := range writes {
-		urls[i] = p.target(t)
+	for _, p := range writes {
+		p.routeIn(t) // This is the slow part, so it is done outside the lock.
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for i, p := range writes {
-		q := w.queues[urls[i]]
-		if q == nil {
-			q = &writeQueue{sentAt: -maxLinger}
-			w.queues[urls[i]] = q
+	// If the table is replaced after this, run will find the writes in their lanes.
+	t = w.client.router.current.Load()
+	var l *lane
+	at := now()
+	for _, p := range writes {
+		if url := p.target(t); l == nil || l.url != url {
+			l = w.lane(url)
 		}
-		if len(q.writes) == 0 {
-			q.routes = t
-		} else if q.routes != t {
-			q.routes = nil
+		if l.add(p, at); w.abandoned(p) {
+			w.sweepDue.Store(true) // The last sweep may have come too early for it.
 		}
-		q.writes = append(q.writes, p)
 	}
-	w.wake()
+	w.wakeToFlush()
 }
 
-// wake starts run unless it is running. The caller holds mu.
-func (w *writer) wake() {
+// wakeBy has run make a step at that time or before. The caller holds mu.
+func (w *writer) wakeBy(at time.Duration) {
+	if !w.running || at < w.wakeAt {
+		w.wakeAt = at
+		w.alarm.Reset(at - now())
+	}
 	if !w.running {
 		w.running = true
 		go w.run()
+	}
+}
+
+// wakeSoon has run look at the map and at what was canceled.
+func (w *writer) wakeSoon() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.running {
+		w.wakeToFlush()
 	}
 }
 
@@ -169,14 +195,7 @@ func (w *writer) settle(writes []*pending) {
 	if p := again[0]; p.last.reason == Unreachable || p.last.reason == reasonOf(wire.NotPrimary) {
 		w.client.refreshRoutes(attempts >= suspectMapAttempts, w.backups(p.Key)...)
 	}
-	r := w.newRetry(again, attempts)
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.retries.add(r, now())
-	if q := w.queues[r.url]; q != nil && r.full {
-		q.fullUntil = now() + fullMemory
-	}
-	w.wake()
+	w.retryLater(again, attempts)
 }
 
 // backups returns the holders of key other than its primary. They are the
@@ -191,126 +210,126 @@ func (w *writer) backups(key []byte) []*node {
 	return others
 }
 
+// run makes steps until no write is under way.
 func (w *writer) run() {
-	ticker := time.NewTicker(writerTick)
-	defer ticker.Stop()
-	routes, watchedAt := w.client.router.current.Load(), now()
-	for ; ; <-ticker.C {
-		if t := w.client.router.current.Load(); t != routes {
-			w.followPrimaries(routes, t)
-			routes = t
+	var routes *table // The writes in lanes and flights go by this table, or a later one.
+	for watchAt := now() + watchInterval; ; {
+		<-w.alarm.C
+		watch := now() >= watchAt
+		if watch {
+			watchAt = now() + watchInterval
 		}
-		sweep := w.sweepDue.Swap(false) || w.client.closed.Load()
-		if sweep {
-			w.recall(func(*flight) bool { return true }, func(_ *flight, p *pending) bool { return w.abandoned(p) }, Canceled)
-		}
-		w.resend(sweep)
-		if now()-watchedAt >= watchInterval {
-			watchedAt = now()
-			w.watch()
-		}
-		if !w.launch() {
+		w.mu.Lock()
+		if w.running = w.underWay.Load() > 0; !w.running {
+			w.mu.Unlock()
 			return
 		}
+		w.wakeAt = watchAt
+		w.alarm.Reset(watchAt - now())
+		w.mu.Unlock()
+
+		t := w.client.router.current.Load()
+		moved, sweep := t != routes, w.sweepDue.Swap(false) || w.client.closed.Load()
+		w.resend(func(writes []*pending) bool { return sweep && slices.ContainsFunc(writes, w.abandoned) })
+		if moved {
+			routes = t
+			w.followPrimaries(t)
+		}
+		if sweep {
+			w.sweep()
+		}
+		if watch {
+			w.watch()
+		}
+		w.flush()
 	}
 }
 
-// launch sends the queues that have lingered enough. It reports whether any
-// work remains; if none does, run must end.
-func (w *writer) launch() bool {
-	leaving, running := w.board()
-	var writes []*wire.Write
-	for _, aboard := range leaving {
-		for _, p := range aboard {
-			writes = append(writes, &p.Write)
+// noteNewMap fetches a version of the map that n has.
+func (w *writer) noteNewMap(n []*node, version uint64) {
+	w.mu.Lock()
+	w.newMap = max(w.newMap, version)
+	w.mu.Unlock()
+	if w.underWay.Load() > 0 {
+		w.client.refreshRoutes(false, n...)
+	}
+}
+
+// readerAt returns the node that has a write URL, if there is one.
+func (t *table) readerAt(writeURL string) []*node {
+	for i := range t.routes {
+		if r := &t.routes[i]; r.writeURL == writeURL && len(r.holders) > 0 {
+			return r.holders[:1]
 		}
 	}
-	w.signer.Sign(writes)
-	for f, aboard := range leaving {
-		go w.fly(f, aboard)
-	}
-	return running
+	return nil
 }
 
-// board moves the writes that are to leave now from their queues into flights.
-func (w *writer) board() (leaving map[*flight][]*pending, running bool) {
+// watch keeps the epoch for request ids recent, and asks after the primary that has
+// been silent for longest. It need not while a stream to one of the shard's backups
+// is open, since that would tell of a failover.
+func (w *writer) watch() {
+	var oldest *route
+	t, since := w.client.router.current.Load(), now()
+	w.mu.Lock()
+	for _, l := range w.lanes {
+		var p *pending
+		var at time.Duration
+		if l.stream != nil && l.stream.open() {
+			p, at = l.stream.oldest()
+		} else if l.waiting() {
+			p, at = l.head(), 0
+		}
+		if p != nil && at < since {
+			oldest, since = p.routeIn(t), at
+		}
+	}
+	listening := func(url string) bool { l := w.lanes[url]; return l != nil && l.stream != nil && l.stream.open() }
+	ask := oldest != nil && (w.newMap > t.version || now()-since > overdueAfter || !slices.ContainsFunc(oldest.backups, listening))
+	rootIsOld := w.rootIsOld
+	w.rootIsOld = false
+	w.mu.Unlock()
+	if ask {
+		w.client.refreshRoutes(false, w.backups(oldest.lo)...)
+	}
+	if rootIsOld {
+		w.client.refreshRoot()
+	}
+}
+
+// followPrimaries moves the writes whose primary has been replaced, without
+// waiting for a paused or cut-off node to say so.
+func (w *writer) followPrimaries(t *table) {
+	waiting, sent := w.recall(func(l *lane, p *pending) bool { return p.target(t) != l.url }, reasonOf(wire.NotPrimary))
+	if len(waiting) > 0 {
+		w.route(waiting)
+	}
+	if len(sent) > 0 {
+		go w.settle(sent)
+	}
+}
+
+// sweep ends the writes that are abandoned.
+func (w *writer) sweep() {
+	waiting, sent := w.recall(func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
+	for _, p := range waiting {
+		p.last.reason = Canceled
+	}
+	go func() {
+		w.finish(waiting)
+		w.settle(sent)
+	}()
+}
+
+// recall takes the chosen writes out of lanes and flights, and ends the attempts of the latter.
+func (w *writer) recall(chosen func(*lane, *pending) bool, why Reason) (waiting, sent []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at := now()
-	linger := w.linger.among(len(w.queues))
-	if at-w.launchedAt >= linger {
-		linger = 0
-	} else {
-		linger = maxLinger
-	}
-	leaving = map[*flight][]*pending{}
-	for url, q := range w.queues {
-		switch {
-		case q.lingers(linger, at):
-		case len(q.writes) > 0:
-			for rest := q.writes; len(rest) > 0; {
-				n := 0
-				for size := 0; n < min(len(rest), maxFlightWrites) && size < maxFlightBytes; n++ {
-					size += rest[n].Size()
-				}
-				f := &flight{url: url, routes: q.routes, sentAt: at, key: rest[0].Key}
-				w.flights[f], leaving[f] = struct{}{}, rest[:n:n]
-				rest = rest[n:]
-			}
-			if q.writes, q.sentAt = nil, at; linger == 0 {
-				w.launchedAt = at
-			}
-		case at-q.sentAt > maxLinger:
-			delete(w.queues, url)
+	for _, l := range w.lanes {
+		inLane := func(p *pending) bool { return chosen(l, p) }
+		if waiting = append(waiting, l.takeIf(inLane)...); l.stream != nil {
+			sent = append(sent, l.stream.takeIf(inLane, verdict{reason: why})...)
 		}
 	}
-	w.running = len(w.queues)+len(w.flights)+len(w.retries.waiting) > 0
-	return leaving, w.running
-}
-
-// watch keeps the epoch for request ids recent, and asks after the primary
-// that has been silent for longest.
-func (w *writer) watch() {
-	var oldest *flight
-	w.mu.Lock()
-	for f := range w.flights {
-		if oldest == nil || f.sentAt < oldest.sentAt {
-			oldest = f
-		}
-	}
-	w.mu.Unlock()
-	if oldest != nil {
-		w.client.refreshRoutes(false, w.backups(oldest.key)...)
-	}
-	w.client.refreshRoot()
-}
-
-// followPrimaries sends writes again whose primary has been replaced, without
-// waiting for a paused or cut-off node to say so.
-func (w *writer) followPrimaries(before, after *table) {
-	deposed := map[string]bool{}
-	for i := range after.routes {
-		if was := before.find(after.routes[i].lo).writeURL; was != after.routes[i].writeURL {
-			deposed[was] = true
-		}
-	}
-	w.recall(
-		func(f *flight) bool { return deposed[f.url] },
-		func(f *flight, p *pending) bool { return p.target(after) != f.url },
-		reasonOf(wire.NotPrimary))
-}
-
-// recall ends the attempts of chosen writes in chosen flights.
-func (w *writer) recall(inFlight func(*flight) bool, chosen func(*flight, *pending) bool, why Reason) {
-	var flights []*flight
-	w.mu.Lock()
-	for f := range w.flights {
-		if inFlight(f) {
-			flights = append(flights, f)
-		}
-	}
-	w.mu.Unlock()
-	for _, f := range flights {
-		w.settle(f.takeIf(func(p *pending) bool { return chosen(f, p) }, verdict{reason: why}))
-	}
+	return waiting, sent
 }

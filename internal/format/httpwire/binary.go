@@ -2,7 +2,6 @@ package httpwire
 
 import (
 	"encoding/binary"
-	"fmt"
 	"io"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
@@ -221,36 +220,14 @@ func (r *Results) Walk(c *codec.C) {
 	walkAtMost(c, &r.Decided, MaxBatchWrites, (*Decided).Walk)
 }
 
-const (
-	frameHeaderBytes = 4
-	maxFrameBytes    = 64 + 20*MaxBatchWrites
-)
-
-// AppendFrame appends r after its length in four big-endian bytes.
-func (r *Results) AppendFrame(dst []byte) []byte {
-	start := len(dst) + frameHeaderBytes
-	dst = codec.Append(append(dst, make([]byte, frameHeaderBytes)...), r)
-	binary.BigEndian.PutUint32(dst[start-frameHeaderBytes:], uint32(len(dst)-start))
-	return dst
-}
+// AppendFrame appends r as a frame.
+func (r *Results) AppendFrame(dst []byte) []byte { return AppendFrame(dst, r) }
 
 // ReadResults reads the next frame of a reply. It returns io.EOF at the end.
 // The caller checks each Index against its batch.
 func ReadResults(body io.Reader) (*Results, error) {
-	var header [frameHeaderBytes]byte
-	if _, err := io.ReadFull(body, header[:]); err != nil {
-		return nil, err
-	}
-	size := binary.BigEndian.Uint32(header[:])
-	if size > maxFrameBytes {
-		return nil, fmt.Errorf("%w: a frame of %d bytes", codec.ErrMalformed, size)
-	}
-	frame := make([]byte, size)
-	if _, err := io.ReadFull(body, frame); err != nil {
-		return nil, fmt.Errorf("%w: %v", io.ErrUnexpectedEOF, err) //nolint:errorlint // A cut frame must not pass for io.EOF.
-	}
 	r := new(Results)
-	return r, codec.Decode(frame, r)
+	return r, ReadFrame(body, 64+20*MaxBatchWrites, r)
 }
 
 const idBytes = 8 + len(wire.RequestID{}.Nonce)

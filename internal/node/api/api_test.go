@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -30,6 +31,7 @@ type site struct {
 	authority     *pki.Authority
 	public, write []*httptest.Server
 	revoked       atomic.Bool
+	window        atomic.Int64 // of every node, unless zero
 
 	mu     sync.Mutex
 	taken  map[wire.Peer][]wire.Write
@@ -40,6 +42,8 @@ type writer struct {
 	site *site
 	node wire.Peer
 }
+
+func (w writer) Window() int64 { return cmp.Or(w.site.window.Load(), 32<<20) }
 
 func (w writer) Submit(writes []wire.Write, decided func(int, wire.Result)) {
 	s := w.site

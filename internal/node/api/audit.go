@@ -65,7 +65,7 @@ func (s *Server) proveShard(x *exchange, prove func(dst []byte, epoch uint64, sh
 const maxSpansBytes = 16 + httpwire.MaxSpans*2*(wire.MaxKeyBytes+2)
 
 func (s *Server) diff(x *exchange) (err error) {
-	if x.question, err = x.readBody(maxSpansBytes, nil); err != nil {
+	if x.question, err = x.readBody(maxSpansBytes); err != nil {
 		return err
 	}
 	var asked httpwire.Spans

@@ -93,16 +93,6 @@ func (x *exchange) hold(a *allowance, amount int64) error {
 	return err
 }
 
-// giveBack ends the exchange's holds on one allowance early.
-func (x *exchange) giveBack(a *allowance) {
-	for i := range x.holds {
-		if h := &x.holds[i]; h.from == a {
-			a.give(h.amount)
-			h.amount = 0
-		}
-	}
-}
-
 // giveAllBack ends all holds. It comes before any wait for the client, so that
 // one who stalls has nothing that others need but its connection, which can be closed.
 func (x *exchange) giveAllBack() {
@@ -130,22 +120,15 @@ func (x *exchange) reserve(bytes int64, large bool) error {
 	return nil
 }
 
-// holdBody takes memory for a body from a publishers' allowance, or if that is nil charges the connection.
-func (x *exchange) holdBody(from *allowance, bytes int64, large bool) error {
-	if from != nil {
-		return x.hold(from, bytes)
-	}
-	return x.reserve(bytes, large)
-}
-
 // publishing reports whether the request is a write.
 func (x *exchange) publishing() bool {
-	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete || x.r.URL.Path == httpwire.PathWrites
+	return x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete ||
+		x.r.URL.Path == httpwire.PathWrites || x.r.URL.Path == httpwire.PathStream
 }
 
 // readBody returns the request's body in new memory, for which the connection is
 // charged. That grows as the bytes arrive, so a client that stalls holds little.
-func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
+func (x *exchange) readBody(most int64) ([]byte, error) {
 	x.giveAllBack()
 	tooLarge := func() error { return httpwire.Errorf(httpwire.TooLarge, "the body may have at most %d bytes", most) }
 	size := x.r.ContentLength
@@ -158,7 +141,7 @@ func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
 	for int64(len(body)) < size {
 		if len(body) == cap(body) {
 			room := min(size, max(firstBodyBytes, bodyGrowth*int64(len(body))))
-			if err := x.holdBody(from, room-int64(len(body)), room > smallBytes); err != nil {
+			if err := x.reserve(room-int64(len(body)), room > smallBytes); err != nil {
 				return nil, err
 			}
 			x.conn.Use(0)
@@ -175,7 +158,7 @@ func (x *exchange) readBody(most int64, from *allowance) ([]byte, error) {
 	if int64(len(body)) > most {
 		return nil, tooLarge()
 	}
-	return body, x.hold(x.limits.requests(x.publishing()), 1)
+	return body, x.holdRead()
 }
 
 // discardBody reads what a publisher is still sending, within the usual limit.

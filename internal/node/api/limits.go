@@ -12,7 +12,6 @@ import (
 const (
 	maxReads      = 8192
 	maxBulkyReads = 256 // ranges, pages and lists of every shard
-	maxWrites     = 32768
 	// Replies that are being built may hold
 	// maxHeldBytes, or one part in heldShare of the process's budget if that is less.
 	maxHeldBytes = 128 << 20
@@ -46,8 +45,8 @@ func (a *allowance) take(n int64) error {
 func (a *allowance) give(n int64) { a.left.Add(n) }
 
 type limits struct {
-	reads, bulkyReads, readBytes, writes, writeBytes *allowance
-	builders                                         *builders
+	reads, bulkyReads, readBytes *allowance
+	builders                     *builders
 }
 
 func newLimits(budgetBytes int64) limits {
@@ -57,14 +56,13 @@ func newLimits(budgetBytes int64) limits {
 		bulkyReads: newAllowance(maxBulkyReads, "large reads"),
 		readBytes:  newAllowance(heldBytes, "bytes of reads"),
 		builders:   newBuilders(heldBytes),
-		writeBytes: newAllowance(heldBytes, "bytes of writes"),
-		writes:     newAllowance(maxWrites, "writes"),
 	}
 }
 
-func (l *limits) requests(publishing bool) *allowance {
-	if publishing {
-		return l.writes
+// holdRead counts a request among the reads in progress, unless it is a write. Those wait for credit instead.
+func (x *exchange) holdRead() error {
+	if x.publishing() {
+		return nil
 	}
-	return l.reads
+	return x.hold(x.limits.reads, 1)
 }

@@ -21,7 +21,7 @@ func TestBodyIsHeldAsItArrives(t *testing.T) {
 		account := conns.NewPort(conns.Limits{Connections: 1, MemoryBytes: 4 * announced}).Admit(nil)
 		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body), conn: account, limits: new(newLimits(0))}
 		x.r.ContentLength = announced
-		got, err := x.readBody(announced, nil)
+		got, err := x.readBody(announced)
 		if held := x.connBytes; held != int64(test.wantHeld) || (err == nil) != (len(got) == test.sent) {
 			t.Errorf("%d bytes sent: got %d read, %d held and %v, want %d held", test.sent, len(got), held, err, test.wantHeld)
 		}

@@ -40,7 +40,7 @@ func (s *Server) postKeys(x *exchange) error {
 }
 
 func (s *Server) readKeys(x *exchange, inJSON bool) ([][]byte, error) {
-	body, err := x.readBody(maxKeysJSONBytes, nil)
+	body, err := x.readBody(maxKeysJSONBytes)
 	if err != nil {
 		return nil, err
 	}

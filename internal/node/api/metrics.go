@@ -85,14 +85,13 @@ func newMeters(sample sampled) *meters {
 }
 
 // countWrites counts runs of equal results, since a batch's are mostly alike.
-func (m *meters) countWrites(decided []httpwire.Decided) {
-	for len(decided) > 0 {
-		first, n := decided[0], 1
-		for n < len(decided) && decided[n].Result == first.Result {
-			n++
+func (m *meters) countWrites(runs []httpwire.Run) {
+	for len(runs) > 0 {
+		result, n := runs[0].Result, 0.0
+		for ; len(runs) > 0 && runs[0].Result == result; runs = runs[1:] {
+			n += float64(runs[0].Count)
 		}
-		m.writes.WithLabelValues(first.Outcome.String(), first.Reason.String()).Add(float64(n))
-		decided = decided[n:]
+		m.writes.WithLabelValues(result.Outcome.String(), result.Reason.String()).Add(n)
 	}
 }
 

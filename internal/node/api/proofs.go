@@ -165,7 +165,7 @@ const (
 )
 
 func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
-	body, err := x.readBody(maxQuestionsBytes, nil)
+	body, err := x.readBody(maxQuestionsBytes)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ type rateKey struct {
 	writesPerSecond uint32
 }
 
-// A publisher is the sender of one request.
+// A publisher is the sender of one request or stream.
 type publisher struct {
 	id   pki.Identity
 	cert *x509.Certificate
@@ -37,31 +37,40 @@ type publisher struct {
 	unsigned wire.WriteProof
 	rate     *rate.Limiter // nil if it has no limit
 	now      time.Time
+	barred   bool // since its stream began
 }
 
 // admit returns the publisher that sent r. A connection outlives its handshake,
-// so expiry and revocation are checked for every request.
+// so expiry and revocation are checked for every request, and every message of a stream.
 func (ps *publishers) admit(r *http.Request) (*publisher, error) {
 	id, err := pki.Remote(r.TLS)
 	if err != nil || id.Role != pki.Publisher {
 		return nil, httpwire.Errorf(httpwire.Forbidden, "writes need a publisher's client certificate, on a node's write_url")
 	}
-	cert := r.TLS.PeerCertificates[0]
-	p := &publisher{id: id, cert: cert, now: time.Now()}
-	switch {
-	case r.Header.Get("Origin") != "":
+	if r.Header.Get("Origin") != "" {
 		// A browser that holds the certificate would show it for any site's script.
 		return nil, httpwire.Errorf(httpwire.Forbidden, "web pages may not write")
-	case p.now.After(cert.NotAfter):
-		return nil, httpwire.Errorf(httpwire.Forbidden, "the certificate of %s has expired", id)
-	case ps.revoked != nil && ps.revoked(cert):
-		return nil, httpwire.Errorf(httpwire.Forbidden, "the certificate of %s was revoked", id)
+	}
+	p := &publisher{id: id, cert: r.TLS.PeerCertificates[0]}
+	if err := ps.check(p); err != nil {
+		return nil, err
 	}
 	if n := id.WritesPerSecond; n > 0 {
 		limiter, _ := ps.rates.LoadOrStore(rateKey{id.Name, n}, rate.NewLimiter(rate.Limit(n), burstSeconds*int(n)))
 		p.rate = limiter.(*rate.Limiter)
 	}
 	return p, nil
+}
+
+// check returns why p may no longer write, if so.
+func (ps *publishers) check(p *publisher) error {
+	switch p.now = time.Now(); {
+	case p.now.After(p.cert.NotAfter):
+		return httpwire.Errorf(httpwire.Forbidden, "the certificate of %s has expired", p.id)
+	case ps.revoked != nil && ps.revoked(p.cert):
+		return httpwire.Errorf(httpwire.Forbidden, "the certificate of %s was revoked", p.id)
+	}
+	return nil
 }
 
 // objection returns why w may not go to the node, or wire.NoReason. The node
@@ -77,7 +86,7 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 	switch {
 	case w.Validate() != nil:
 		return wire.BadInput
-	case !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
+	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
 	case p.rate != nil && !p.rate.AllowN(p.now, 1):
 		return wire.RateLimited

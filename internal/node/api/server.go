@@ -24,9 +24,11 @@ import (
 
 // A Writer takes writes for the shards that this node leads.
 type Writer interface {
-	// Submit must not block. It calls decided once for each write, from any
+	// Submit must not block. It calls decided at most once for each write, from any
 	// goroutine, and may keep the writes.
 	Submit(writes []wire.Write, decided func(i int, r wire.Result))
+	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
+	Window() int64
 }
 
 // Config is what a Server needs of its node.
@@ -48,6 +50,7 @@ type Server struct {
 	routes      map[string]*route
 	limits      limits
 	publishers  publishers
+	senders     *senders
 	liveness    *liveness
 	forwarder   *http.Client
 	meters      *meters
@@ -69,7 +72,7 @@ type route struct {
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness(), forwarder: newForwarder()}
+	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness(), senders: newSenders(cfg), forwarder: newForwarder()}
 	s.publishers.revoked = cfg.Revoked
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
@@ -90,6 +93,7 @@ func New(cfg Config) *Server {
 		httpwire.PathStatus:      {get: s.status, bulky: true, jsonOnly: true},
 		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites:      {post: s.writeBatch},
+		httpwire.PathStream:      {get: s.writeStream},
 		pathCheckpoint:           {get: s.checkpoint},
 		pathTiles:                {get: s.tile, bulky: true},
 		httpwire.PathReady:       {get: s.ready},
@@ -140,7 +144,7 @@ func (s *Server) serve(route *route, x *exchange) error {
 		}
 		return err
 	}
-	if err := x.hold(s.limits.requests(x.publishing()), 1); err != nil {
+	if err := x.holdRead(); err != nil {
 		return err
 	}
 	if x.bulky = route.bulky; x.bulky {

@@ -5,85 +5,28 @@ import (
 	"context"
 	"crypto/rand"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/credit"
 )
 
-// frameDelay is how long results wait for others to share their frame.
-const frameDelay = 10 * time.Millisecond
+var errNoCredit = httpwire.Errorf(httpwire.Overloaded, "the node has had no room for this publisher's writes; try again soon")
 
-// A submission gathers the results of one request's writes.
-type submission struct {
-	mu      sync.Mutex
-	fresh   []httpwire.Decided // not yet taken
-	pending int
-	some    chan struct{} // signalled when fresh stops being empty
-	all     chan struct{} // closed when nothing is pending
+// A request is a submission that came in an HTTP request of its own.
+type request struct {
+	submission
+	some chan struct{} // signalled when there are results to collect
+	ctx  context.Context
+	end  func()
 }
 
-// submit passes on the writes to which there is no objection. It reuses the
-// memory of writes.
-func (s *Server) submit(p *publisher, writes []wire.Write) *submission {
-	sub := &submission{
-		fresh: make([]httpwire.Decided, 0, len(writes)), pending: len(writes),
-		some: make(chan struct{}, 1), all: make(chan struct{}),
-	}
-	allowed, indexes := writes[:0], make([]uint32, 0, len(writes))
-	for i := range writes {
-		if reason := p.objection(&writes[i]); reason != wire.NoReason {
-			sub.decide(uint32(i), wire.Result{Outcome: wire.Refused, Reason: reason})
-		} else {
-			allowed, indexes = append(allowed, writes[i]), append(indexes, uint32(i))
-		}
-	}
-	if len(allowed) > 0 {
-		s.cfg.Writer.Submit(allowed, func(i int, r wire.Result) { sub.decide(indexes[i], r) })
-	}
-	return sub
-}
-
-func (sub *submission) decide(index uint32, r wire.Result) {
-	sub.mu.Lock()
-	defer sub.mu.Unlock()
-	sub.fresh = append(sub.fresh, httpwire.Decided{Index: index, Result: r})
-	if sub.pending--; sub.pending == 0 {
-		close(sub.all)
-	} else if len(sub.fresh) == 1 {
-		select {
-		case sub.some <- struct{}{}:
-		default:
-		}
-	}
-}
-
-// next waits for more results, and reports whether they are the last: all are
-// decided, or ctx has ended.
-func (sub *submission) next(ctx context.Context) (results []httpwire.Decided, last bool) {
-	select {
-	case <-sub.all:
-	case <-ctx.Done():
-	case <-sub.some:
-		select {
-		case <-sub.all:
-		case <-time.After(frameDelay):
-		}
-	}
-	sub.mu.Lock()
-	defer sub.mu.Unlock()
-	results, sub.fresh = sub.fresh, sub.fresh[len(sub.fresh):]
-	return results, sub.pending == 0 || ctx.Err() != nil
-}
-
-// receive reads a publisher's body and submits the writes that parse finds in
-// it. From then on their memory is the node's to bound.
-func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) ([]wire.Write, error)) (*submission, error) {
-	defer x.giveBack(s.limits.writeBytes)
-	body, err := x.readBody(mostBytes, s.limits.writeBytes)
+// receive reads a publisher's body, waits for credit, and submits the writes that parse
+// finds in it. Unless it fails, the caller must call the request's end.
+func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func([]byte) ([]wire.Write, error)) (*request, error) {
+	body, err := x.readBody(mostBytes)
 	if err != nil {
-		x.giveBack(s.limits.writeBytes)
 		x.discardBody()
 		return nil, err
 	}
@@ -91,11 +34,55 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	if err != nil {
 		return nil, err
 	}
-	return s.submit(p, writes), nil
+	wait := cmp.Or(x.q.Wait, httpwire.DefaultWait)
+	account, leave := s.senders.addRequest(p.id.Name)
+	if err := takeCredit(x.r.Context(), account, sizeOf(writes), wait); err != nil {
+		leave()
+		return nil, errNoCredit
+	}
+	// From here on the credit bounds the body's memory.
+	x.conn.Free(x.connBytes)
+	x.connBytes = 0
+	r := &request{some: make(chan struct{}, 1)}
+	r.account, r.ready = account, func(*submission) {
+		select {
+		case r.some <- struct{}{}:
+		default:
+		}
+	}
+	p.barred = s.publishers.check(p) != nil // It may have been revoked while it waited.
+	s.submit(&r.submission, p, writes, max(wait, httpwire.DefaultWait))
+	ctx, cancel := context.WithTimeout(x.r.Context(), wait)
+	r.ctx, r.end = ctx, func() { cancel(); leave() }
+	return r, nil
 }
 
-func (x *exchange) sealWait() (context.Context, context.CancelFunc) {
-	return context.WithTimeout(x.r.Context(), cmp.Or(x.q.Wait, httpwire.DefaultWait))
+func takeCredit(ctx context.Context, account *credit.Account, bytes int64, wait time.Duration) error {
+	if account.TryTake(bytes) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	defer cancel()
+	return account.Take(ctx, bytes)
+}
+
+// next waits for more results, and reports whether they are the last: all are
+// decided, or the wait has ended.
+func (s *Server) next(r *request) (runs []httpwire.Run, last bool) {
+	select {
+	case <-r.ctx.Done():
+		last = true
+	case <-r.some:
+		if len(r.slots) > 1 {
+			time.Sleep(gatherDelay)
+		}
+	}
+	runs, undecided := r.collect(nil)
+	s.senders.pool.Grant()
+	if s.meters.countWrites(runs); last && undecided > 0 {
+		s.meters.countWrites([]httpwire.Run{{Count: uint32(undecided), Result: timedOut}})
+	}
+	return runs, last || undecided == 0
 }
 
 // writeBatch streams results as they are decided. Once anything is submitted it
@@ -118,14 +105,17 @@ func (s *Server) writeBatch(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.sealWait()
-	defer cancel()
+	defer sub.end()
 	x.w.Header()["Content-Type"] = typeBinary
 	for {
-		decided, last := sub.next(ctx)
-		s.meters.countWrites(decided)
+		runs, last := s.next(sub)
 		newest := s.cfg.Reads.Newest()
-		frame := httpwire.Results{Epoch: newest.Epoch, MapVersion: newest.MapVersion, Decided: decided}
+		frame := httpwire.Results{Epoch: newest.Epoch, MapVersion: newest.MapVersion}
+		for _, run := range runs {
+			for i := range run.Count {
+				frame.Decided = append(frame.Decided, httpwire.Decided{Index: run.First + i, Result: run.Result})
+			}
+		}
 		x.body = frame.AppendFrame(x.body[:0])
 		if _, err := x.w.Write(x.body); err != nil || last || http.NewResponseController(x.w).Flush() != nil {
 			return nil
@@ -167,12 +157,10 @@ func (s *Server) writeOne(x *exchange) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := x.sealWait()
-	defer cancel()
-	result := wire.Result{Outcome: wire.Unknown, Reason: wire.TimedOut}
-	if decided, _ := sub.next(ctx); len(decided) > 0 {
-		s.meters.countWrites(decided)
-		result = decided[0].Result
+	defer sub.end()
+	result := timedOut
+	if runs, _ := s.next(sub); len(runs) > 0 {
+		result = runs[0].Result
 	}
 	if result.Outcome == wire.Sealed && !w.Delete {
 		x.w.Header().Set("ETag", etag)

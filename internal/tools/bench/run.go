@@ -22,6 +22,9 @@ const (
 	// The preload is sent in groups, with at most preloadWindow writes under way.
 	preloadGroup  = 512
 	preloadWindow = 1 << 19
+	// An open loop cannot slow down, so it gives up a write that has had no credit for
+	// maxCreditWait. That one would miss the limit on acknowledgements anyway.
+	maxCreditWait = 2 * time.Second
 	// preloadPatience is for how long a preloaded write is sent again.
 	preloadPatience = 2 * time.Minute
 	connectAhead    = 40 * time.Second
@@ -85,7 +88,8 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	defer r.crowd.close()
 	err := r.crowd.open(configs, client.Options{
 		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32, WritePatience: options.WritePatience,
-		OnBadAnswer: func(_ string, err error) { r.wrong(err.Error()) },
+		MaxCreditWait: maxCreditWait,
+		OnBadAnswer:   func(_ string, err error) { r.wrong(err.Error()) },
 	})
 	if err != nil {
 		return nil, err

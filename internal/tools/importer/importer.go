@@ -15,6 +15,9 @@ const (
 	// beyond its key and value.
 	recordOverheadBytes = 256
 
+	// maxUnfinishedBytes bounds the memory of an import. The nodes' credit sets its pace.
+	maxUnfinishedBytes = 384 << 20
+
 	// maxReadAhead bounds the records parsed and not yet taken in.
 	maxReadAhead      = 4096
 	maxReadAheadBytes = 4 << 20
@@ -55,9 +58,9 @@ type Summary struct {
 func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, error) {
 	r := &run{
 		writer: w, events: events,
-		inbox:  newInbox(),
-		busy:   map[string]*Record{},
-		window: window{bytes: firstWindowBytes}, sealedAt: time.Now(),
+		inbox:    newInbox(),
+		busy:     map[string]*Record{},
+		sealedAt: time.Now(),
 	}
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
@@ -74,7 +77,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		for _, e := range r.inbox.takeEndings() {
 			r.end(e)
 		}
-		if r.err == nil && r.unfinishedBytes < r.window.bytes {
+		if r.err == nil && r.unfinishedBytes < maxUnfinishedBytes {
 			r.takeIn()
 		}
 		r.send(ctx)
@@ -95,7 +98,6 @@ type run struct {
 	busy            map[string]*Record
 	ready           []Record
 	unfinishedBytes int
-	window          window
 	sealedAt        time.Time
 
 	summary Summary
@@ -154,7 +156,6 @@ func (r *run) send(ctx context.Context) {
 }
 
 func (r *run) end(e ending) {
-	r.window.observe(e.weight(), e.Attempts > 1 || e.Outcome != client.Sealed)
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:

@@ -121,23 +121,8 @@ func TestBackpressureAndCancellation(t *testing.T) {
 		if !errors.Is(err, context.DeadlineExceeded) || s.Sealed != len(r.records) || r.underWay != 0 {
 			t.Errorf("got %+v, %v, with %d records written and %d bytes under way", s, err, len(r.records), r.underWay)
 		}
-		if r.mostSeen <= firstWindowBytes || r.mostSeen > maxWindowBytes+2*maxReadAheadBytes {
-			t.Errorf("%d bytes were under way, want the window to grow to %d", r.mostSeen, maxWindowBytes)
+		if r.mostSeen <= maxUnfinishedBytes/2 || r.mostSeen > maxUnfinishedBytes+2*maxReadAheadBytes {
+			t.Errorf("%d bytes were under way, want about %d", r.mostSeen, maxUnfinishedBytes)
 		}
 	})
-}
-
-func TestWindowShrinksOnlyWhenManyWritesMeetTrouble(t *testing.T) {
-	for troubledOneIn, want := range map[int]int{100: maxWindowBytes, 2: minWindowBytes} {
-		synctest.Test(t, func(t *testing.T) {
-			w := window{bytes: firstWindowBytes}
-			for i := range 60000 {
-				time.Sleep(time.Millisecond)
-				w.observe(10000, i%troubledOneIn == 0)
-			}
-			if w.bytes != want {
-				t.Errorf("with trouble for one write in %d, the window is %d, want %d", troubledOneIn, w.bytes, want)
-			}
-		})
-	}
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"bytes"
 	"net"
 	"net/http"
@@ -50,6 +51,16 @@ func (w *reply) Header() http.Header { return w.header }
 
 // SetWriteDeadline serves http.ResponseController.
 func (w *reply) SetWriteDeadline(t time.Time) error { return w.conn.SetWriteDeadline(t) }
+
+// Hijack implements http.Hijacker. The connection is still closed when the handler
+// returns, and the handler must not have used the request's context or the reply.
+func (w *reply) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	c := w.conn
+	w.err = http.ErrHijacked
+	c.account.Free(c.requestBytes)
+	c.requestBytes = 0
+	return c.Conn, &bufio.ReadWriter{Reader: c.in}, nil
+}
 
 // WriteHeader implements http.ResponseWriter.
 func (w *reply) WriteHeader(status int) {

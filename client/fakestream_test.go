@@ -1,0 +1,62 @@
+package client_test
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// serveStream answers each message before it reads the next.
+func (n *fakeNode) serveStream(w http.ResponseWriter) {
+	conn, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		n.t.Error(err)
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(n.life, func() { conn.Close() })()
+	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+httpwire.StreamProtocol+"\r\n\r\n") // A failure shows in the next read.
+	var runs []httpwire.Run
+	for number := uint64(0); ; number++ {
+		n.mu.Lock()
+		progress := httpwire.Progress{CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
+		n.mu.Unlock()
+		_, _ = conn.Write(httpwire.AppendFrame(nil, &progress))
+		var message httpwire.Writes
+		if httpwire.ReadFrame(buffered, httpwire.MaxBodyBytes, &message) != nil {
+			return
+		}
+		if runs = n.answer(number, message.Writes); runs == nil {
+			return
+		}
+	}
+}
+
+// answer returns the result of every write, or nil if the connection is to be cut.
+func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.Run) {
+	n.mu.Lock()
+	n.requests[httpwire.PathWrites]++
+	n.mu.Unlock()
+	if n.await(n.life, func() bool { return n.faults.stall != httpwire.PathWrites }); n.life.Err() != nil {
+		return nil
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	treat := n.faults.write
+	if treat == nil {
+		treat = honest
+	}
+	results := treat(writes, func() []wire.Result { return n.apply(writes) })
+	for i := 0; results != nil && i < len(writes); i++ {
+		run := httpwire.Run{Message: number, First: uint32(i), Count: 1, Result: wire.Result{Reason: wire.TimedOut}}
+		if i < len(results) {
+			run.Result = results[i]
+		}
+		runs = append(runs, run)
+	}
+	return runs
+}

@@ -1,0 +1,126 @@
+package client
+
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// Writes leave for all nodes together, so that they share one signature. An idle client's
+// write leaves at once, and later ones wait for company.
+const (
+	minLinger, maxLinger = 25 * time.Millisecond, 150 * time.Millisecond
+	// A message costs a node about as much as a few writes do, so within those limits
+	// the wait is for goodMessageWrites to each node.
+	goodMessageWrites = 16
+
+	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
+	maxIDEpochLag = 2
+	// A frame takes about this much beyond its writes' sizes, for each write and once.
+	proofBytes, signerBytes = 200, 1024
+)
+
+// wakeToFlush has run send what is waiting, as soon as it may. The caller holds mu.
+func (w *writer) wakeToFlush() {
+	w.wakeBy(w.flushAt)
+}
+
+// A departure is a message on its way from a lane to its stream.
+type departure struct {
+	stream *stream
+	writes []*pending
+	frame  []byte
+}
+
+// flush sends the writes for which there is credit.
+func (w *writer) flush() {
+	departures, ended := w.board()
+	var all []*wire.Write
+	epoch := w.client.log.have().N
+	for _, d := range departures {
+		for _, p := range d.writes {
+			if p.attempts == 0 && !p.inDoubt && p.ID.Epoch+maxIDEpochLag < epoch {
+				p.renew(epoch) // It has waited long, and nodes forget old ids.
+			}
+			all = append(all, &p.Write)
+		}
+	}
+	w.signer.Sign(all)
+	// Once the writes can be answered or recalled, their owners may reuse the keys and values.
+	var message httpwire.Writes
+	for i := range departures {
+		d, size := &departures[i], signerBytes
+		message.Writes = message.Writes[:0]
+		for _, p := range d.writes {
+			message.Writes, size = append(message.Writes, p.Write), size+p.Size()+proofBytes
+			p.Proof = wire.WriteProof{} // Another attempt is signed anew.
+		}
+		d.frame = httpwire.AppendFrame(make([]byte, 0, size), &message)
+	}
+	var unsent []*pending
+	w.mu.Lock()
+	for _, d := range departures {
+		if d.stream.open() {
+			w.launch(d.stream, d.writes, d.frame)
+		} else {
+			unsent = append(unsent, d.writes...)
+		}
+	}
+	w.mu.Unlock()
+	if len(unsent) > 0 {
+		w.route(unsent)
+	}
+	if len(ended) > 0 {
+		go w.finish(ended) // A slow callback must not hold up the other writes.
+	}
+}
+
+// lingerAfter returns the wait after writes that took so long to gather. A lone write
+// shows no company to wait for.
+func lingerAfter(departures []departure, took time.Duration) time.Duration {
+	writes := 0
+	for _, d := range departures {
+		writes += len(d.writes)
+	}
+	if writes == 1 || took > 2*maxLinger {
+		return minLinger
+	}
+	return min(max(took*time.Duration(goodMessageWrites*len(departures))/time.Duration(writes), minLinger), maxLinger)
+}
+
+// board takes the writes that are to leave now from their lanes, and those that never will.
+func (w *writer) board() (departures []departure, ended []*pending) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	at, blocked := now(), false
+	for url, l := range w.lanes {
+		if l.stream != nil && l.stream.overdue(at) {
+			l.stream.end(errSilent)
+			continue
+		}
+		if !l.waiting() {
+			if l.stream == nil {
+				delete(w.lanes, url)
+			}
+			continue
+		}
+		if s := w.openStream(l); s.open() && at >= w.flushAt {
+			for _, writes := range l.board(at) {
+				departures = append(departures, departure{stream: s, writes: writes})
+			}
+			ended = append(ended, l.expire(at, &w.client.options)...)
+		}
+		// Otherwise a frame from the node brings the next chance.
+		blocked = blocked || l.waiting() && l.stream.open() && (at < w.flushAt || l.restingBytes > 0)
+	}
+	if len(departures) > 0 {
+		w.flushedAt, w.flushAt = at, at+lingerAfter(departures, at-w.flushedAt)
+	}
+	if blocked && at < w.flushAt {
+		w.wakeToFlush()
+	} else if blocked {
+		w.wakeBy(at + minLinger)
+	}
+	return departures, ended
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file is the client's side of flow control. A node says how many bytes of writes
+// this client may have unanswered there, its credit, and the rest wait in a lane.
+
+const (
+	maxMessageWrites = 8192
+	maxMessageBytes  = 1 << 20 // before the last write
+	// refusalRest is how long a whole credit's worth of refused writes takes to come back. A
+	// node refuses at once, so otherwise it would read a whole backlog again and again.
+	refusalRest = time.Second
+)
+
+// A lane holds the writes that wait for one node. writer.mu guards it.
+type lane struct {
+	url    string
+	stream *stream // nil unless one is open or being opened
+	// fresh writes have had no attempt. The two queues take turns, so neither a backlog
+	// nor a shard that refuses everything can keep the other's writes waiting.
+	fresh, again queue
+
+	restingBytes int64 // of refused writes, as of restedAt
+	restedAt     time.Duration
+	decidedAt    time.Duration // when the node last decided a write
+	failure      verdict       // the last since then, if any
+}
+
+type queue []*pending
+
+func (q *queue) pop() *pending {
+	p := (*q)[0]
+	if (*q)[0], *q = nil, (*q)[1:]; len(*q) == 0 {
+		*q = nil
+	}
+	return p
+}
+
+func (l *lane) waiting() bool { return len(l.fresh)+len(l.again) > 0 }
+
+// head returns one of the writes that have waited longest. There must be one.
+func (l *lane) head() *pending {
+	if len(l.again) > 0 {
+		return l.again[0]
+	}
+	return l.fresh[0]
+}
+
+func (l *lane) add(p *pending, at time.Duration) {
+	if p.queuedAt = at; p.attempts == 0 {
+		l.fresh = append(l.fresh, p)
+	} else {
+		l.again = append(l.again, p)
+	}
+}
+
+// release returns p, which has left the lane. Waiting behind writes that the node
+// decided is no failure, so that time does not count against its patience.
+func (l *lane) release(p *pending) *pending {
+	p.startedAt += max(0, l.decidedAt-p.queuedAt)
+	return p
+}
+
+// takeIf removes the chosen writes.
+func (l *lane) takeIf(chosen func(*pending) bool) (taken []*pending) {
+	for _, q := range []*queue{&l.again, &l.fresh} {
+		kept := (*q)[:0]
+		for _, p := range *q {
+			if chosen(p) {
+				taken = append(taken, l.release(p))
+			} else {
+				kept = append(kept, p)
+			}
+		}
+		clear((*q)[len(kept):])
+		*q = kept
+	}
+	return taken
+}
+
+// note takes account of how an attempt ended.
+func (l *lane) note(v verdict, bytes int64, at time.Duration) {
+	if v.decides() {
+		l.decidedAt, l.failure = at, verdict{}
+		return
+	}
+	l.rest(at)
+	l.failure, l.restingBytes = v, l.restingBytes+bytes
+}
+
+func (l *lane) rest(at time.Duration) {
+	credit := l.stream.credit
+	rested := float64(credit) * float64(at-l.restedAt) / float64(refusalRest)
+	l.restingBytes, l.restedAt = int64(max(0, float64(min(l.restingBytes, credit))-rested)), at
+}
+
+// board removes the writes for which the open stream has credit, as messages.
+func (l *lane) board(at time.Duration) (messages [][]*pending) {
+	l.rest(at)
+	room := l.stream.credit - l.stream.unansweredBytes - l.restingBytes
+	for lead := int64(0); room > 0 && l.waiting(); {
+		var message []*pending
+		for size := int64(0); room > 0 && l.waiting() && size < maxMessageBytes && len(message) < maxMessageWrites; {
+			// lead is how many more bytes the fresh writes have had than the others.
+			from, sign := &l.fresh, int64(1)
+			if len(l.fresh) == 0 || len(l.again) > 0 && lead >= 0 {
+				from, sign = &l.again, -1
+			}
+			p := l.release(from.pop())
+			bytes := int64(p.Size())
+			message, room, size, lead = append(message, p), room-bytes, size+bytes, lead+sign*bytes
+		}
+		messages = append(messages, message)
+	}
+	return messages
+}
+
+// expire removes the writes that are to wait no longer, each with its last verdict: all
+// that have waited out their patience while the node decided nothing, and with
+// MaxCreditWait those that have waited that long for credit.
+func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
+	stalled := max(options.WritePatience, httpwire.DefaultWait)
+	limited := options.MaxCreditWait > 0 && l.stream != nil && l.stream.open()
+	for _, q := range []*queue{&l.again, &l.fresh} {
+		for len(*q) > 0 {
+			p := (*q)[0]
+			v := verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
+			if at-max(p.queuedAt, l.decidedAt) > stalled {
+				v.reason, v.detail = cmp.Or(l.failure.reason, v.reason), "the node has stopped taking writes"
+			} else if !limited || at-p.queuedAt <= options.MaxCreditWait {
+				break
+			}
+			if expired = append(expired, q.pop()); p.attempts == 0 {
+				p.last = v
+			}
+		}
+	}
+	return expired
+}

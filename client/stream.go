@@ -1,0 +1,305 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// openTimeout covers the connection, the handshake and the node's first frame.
+	openTimeout = 3 * dialTimeout
+	// A stream ends when a node that owes results is silent for silenceTimeout, or has
+	// left a message unanswered for flightTimeout.
+	silenceTimeout = 2*httpwire.StreamPulse + time.Second
+	flightTimeout  = 3 * httpwire.DefaultWait
+)
+
+var (
+	errIdle   = errors.New("the stream was idle")
+	errSilent = errors.New("the node stopped answering")
+)
+
+// A stream is the connection that carries writes to one node, from before it is dialled
+// until it ends. It has one goroutine that reads, and another while there is something
+// to write. writer.mu guards the fields that change.
+type stream struct {
+	end     context.CancelCauseFunc
+	started chan struct{} // closed when it has opened or failed to
+
+	conn                    io.Writer // nil unless it is open
+	credit, unansweredBytes int64
+	flights                 []*flight // from the oldest that is not wholly answered
+	firstFlight             uint64    // the number of flights[0]
+	outbox                  [][]byte
+	sending                 bool
+	heardAt, usedAt         time.Duration
+}
+
+// A flight is one message of writes.
+type flight struct {
+	sentAt     time.Duration
+	writes     []*pending // nil once answered or recalled
+	bytes      []int32    // of credit; zero once answered
+	unanswered int
+}
+
+func (s *stream) open() bool { return s.conn != nil }
+
+// takeIf takes the chosen writes out of their flights, with v as the verdict on their
+// attempt. Their credit stays in use until the node answers for them.
+func (s *stream) takeIf(chosen func(*pending) bool, v verdict) (taken []*pending) {
+	for _, f := range s.flights {
+		for i, p := range f.writes {
+			if p != nil && chosen(p) {
+				p.last, f.writes[i], taken = v, nil, append(taken, p)
+			}
+		}
+	}
+	return taken
+}
+
+// oldest returns a write of the oldest flight that still has one, or nil.
+func (s *stream) oldest() (_ *pending, sentAt time.Duration) {
+	for _, f := range s.flights {
+		for _, p := range f.writes {
+			if p != nil {
+				return p, f.sentAt
+			}
+		}
+	}
+	return nil, 0
+}
+
+func (s *stream) overdue(at time.Duration) bool {
+	return len(s.flights) > 0 && (at-s.heardAt > silenceTimeout || at-s.flights[0].sentAt > flightTimeout)
+}
+
+func every(*pending) bool { return true }
+
+// openStream gives l a stream, unless it has one. The caller holds mu.
+func (w *writer) openStream(l *lane) *stream {
+	if l.stream == nil {
+		ctx, end := context.WithCancelCause(w.client.life)
+		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now()}
+		go w.runStream(ctx, l, l.stream)
+	}
+	return l.stream
+}
+
+// connect returns when there is a stream to url, or none could be opened.
+func (w *writer) connect(ctx context.Context, url string) {
+	w.mu.Lock()
+	s := w.openStream(w.lane(url))
+	w.mu.Unlock()
+	select {
+	case <-s.started:
+	case <-ctx.Done():
+	}
+}
+
+// runStream returns when the stream has ended, and each of its writes has been settled.
+func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
+	defer s.end(nil)
+	late := time.AfterFunc(openTimeout, func() { s.end(errSilent) })
+	conn, first, err := w.dialStream(ctx, l.url)
+	late.Stop()
+	opened := err == nil
+	if opened {
+		w.mu.Lock()
+		s.conn, s.credit = conn, 1
+		w.mu.Unlock()
+		w.endWhenIdle(s)
+		err = w.hear(l, s, first)
+	}
+	close(s.started)
+	for err == nil {
+		var progress httpwire.Progress
+		if err = httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, &progress); err == nil {
+			err = w.hear(l, s, &progress)
+		}
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+
+	w.mu.Lock()
+	ended := s.takeIf(every, verdict{reason: Unreachable, detail: fmt.Sprintf("%s: %v", l.url, err)})
+	if !opened {
+		// Nothing was sent, so this counts as an attempt that certainly failed.
+		ended = l.takeIf(every)
+		v := refusalOfStream(l.url, err)
+		for _, p := range ended {
+			p.last = v
+		}
+	}
+	s.conn, s.flights, l.stream = nil, nil, nil
+	if l.waiting() {
+		w.wakeToFlush()
+	} else {
+		delete(w.lanes, l.url)
+	}
+	w.mu.Unlock()
+	w.settle(ended)
+}
+
+var errNoPrimary = errors.New("the shard has no primary")
+
+func refusalOfStream(url string, err error) verdict {
+	v := verdict{outcome: Refused, reason: Unreachable, detail: fmt.Sprintf("%s: %v", url, err)}
+	alert, isAlert := errors.AsType[*net.OpError](err)
+	switch refusal, isRefusal := errors.AsType[*Refusal](err); {
+	case isRefusal:
+		v.reason, v.detail = Reason(refusal.Code), refusal.Error()
+	case isAlert && alert.Op == "remote error" && strings.Contains(alert.Err.Error(), "certificate"):
+		v.reason = Forbidden
+	case errors.Is(err, errNoPrimary):
+		v.reason, v.detail = reasonOf(wire.NotPrimary), err.Error()
+	}
+	return v
+}
+
+// newStreamTransport returns what opens streams. It obeys HTTPS_PROXY and NO_PROXY.
+func newStreamTransport(settings *tls.Config) *http.Transport {
+	settings.DynamicRecordSizingDisabled = true
+	return &http.Transport{
+		Proxy:       http.ProxyFromEnvironment,
+		DialContext: (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext,
+		// A connection that is not upgraded is not kept.
+		TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
+		MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
+	}
+}
+
+// dialStream returns a connection that ends with ctx, and its first frame.
+func (w *writer) dialStream(ctx context.Context, url string) (io.ReadWriter, *httpwire.Progress, error) {
+	if !strings.HasPrefix(url, "https://") {
+		return nil, nil, errNoPrimary
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+httpwire.PathStream, nil)
+	if err != nil {
+		return nil, nil, err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.StreamProtocol}}
+	reply, err := w.transport.RoundTrip(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { reply.Body.Close() })
+	conn, upgraded := reply.Body.(io.ReadWriter)
+	if !upgraded {
+		text, _ := io.ReadAll(io.LimitReader(reply.Body, maxErrorBytes))
+		return nil, nil, failure(url, reply.StatusCode, text)
+	}
+	first := new(httpwire.Progress)
+	return conn, first, httpwire.ReadFrame(conn, httpwire.MaxProgressBytes, first)
+}
+
+// endWhenIdle ends the stream once it has not been used for idleConnTimeout, or at most twice that.
+func (w *writer) endWhenIdle(s *stream) {
+	time.AfterFunc(idleConnTimeout, func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		if now()-s.usedAt >= idleConnTimeout {
+			s.end(errIdle)
+		} else if s.open() {
+			w.endWhenIdle(s)
+		}
+	})
+}
+
+// hear settles the writes that a frame answers, and acts on its news.
+func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
+	w.mu.Lock()
+	s.heardAt, s.credit = now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
+	answered, err := l.takeAnswered(progress.Runs, s.heardAt)
+	if l.waiting() {
+		w.wakeToFlush()
+	}
+	// Request ids need a recent epoch, but only one whose root has been checked.
+	w.rootIsOld = w.rootIsOld || progress.Epoch > w.client.log.have().N+maxIDEpochLag
+	w.mu.Unlock()
+	if t := w.client.router.current.Load(); progress.MapVersion > t.version {
+		w.noteNewMap(t.readerAt(l.url), progress.MapVersion)
+	}
+	if len(answered) > 0 {
+		w.settling <- struct{}{}
+		w.settle(answered)
+		<-w.settling
+	}
+	return err
+}
+
+var errFalseAnswer = errors.New("the node answered a write that it was not owing")
+
+// takeAnswered takes the writes that runs name out of the stream's flights.
+func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*pending, _ error) {
+	s := l.stream
+	for _, run := range runs {
+		if run.Message-s.firstFlight >= uint64(len(s.flights)) {
+			return answered, errFalseAnswer
+		}
+		f, v, bytes := s.flights[run.Message-s.firstFlight], verdictOf(run.Result), int64(0)
+		for i := uint64(run.First); i < uint64(run.First)+uint64(run.Count); i++ {
+			if i >= uint64(len(f.bytes)) || f.bytes[i] == 0 {
+				return answered, errFalseAnswer
+			}
+			if p := f.writes[i]; p != nil {
+				p.last, answered = v, append(answered, p)
+			}
+			bytes += int64(f.bytes[i])
+			f.writes[i], f.bytes[i] = nil, 0
+		}
+		f.unanswered, s.unansweredBytes = f.unanswered-int(run.Count), s.unansweredBytes-bytes
+		l.note(v, bytes, at)
+	}
+	for len(s.flights) > 0 && s.flights[0].unanswered == 0 {
+		s.flights[0], s.flights, s.firstFlight = nil, s.flights[1:], s.firstFlight+1
+	}
+	return answered, nil
+}
+
+// launch sends a frame of writes on an open stream. The caller holds mu.
+func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
+	f := &flight{sentAt: now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
+	for i, p := range writes {
+		f.bytes[i] = int32(p.Size())
+		s.unansweredBytes += int64(f.bytes[i])
+	}
+	if len(s.flights) == 0 {
+		s.heardAt = f.sentAt // The node had no reason to speak until now.
+	}
+	s.flights, s.outbox, s.usedAt = append(s.flights, f), append(s.outbox, frame), f.sentAt
+	if !s.sending {
+		s.sending = true
+		go w.send(s, s.conn)
+	}
+}
+
+func (w *writer) send(s *stream, conn io.Writer) {
+	for {
+		w.mu.Lock()
+		frames := s.outbox
+		s.outbox, s.sending = nil, len(frames) > 0
+		w.mu.Unlock()
+		if len(frames) == 0 {
+			return
+		}
+		for _, frame := range frames {
+			if _, err := conn.Write(frame); err != nil {
+				s.end(err)
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/node/credit"
+)
+
+const switchingProtocols = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + httpwire.StreamProtocol + "\r\n\r\n"
+
+// maxOwedMessages bounds the messages of a stream whose results have not been sent. Their
+// credit may be back already, so it does not bound them if the publisher reads nothing.
+const maxOwedMessages = 4096
+
+// A stream is one publisher's connection for writes; httpwire.PathStream has the protocol.
+// Its request's goroutine reads. Another writes, only while there is something to tell.
+type stream struct {
+	server  *Server
+	conn    net.Conn
+	account *credit.Account
+	end     context.CancelFunc
+	owed    chan struct{} // holds one for each message that is not wholly answered
+	teller  *time.Timer
+
+	mu      sync.Mutex
+	ready   []*submission // with results to collect
+	telling bool          // tell is running, or teller will run it
+	// These are of the last frame.
+	toldAt         time.Time
+	toldLevel      int64
+	toldMapVersion uint64
+}
+
+// writeStream serves a stream until either side ends it.
+func (s *Server) writeStream(x *exchange) error {
+	p, err := s.publishers.admit(x.r)
+	if err != nil {
+		return err
+	}
+	if x.r.Method != http.MethodGet || x.r.Header.Get("Upgrade") != httpwire.StreamProtocol || x.r.ContentLength != 0 {
+		return httpwire.Errorf(httpwire.BadInput, "a stream starts with a GET that has Upgrade: %s, and no body", httpwire.StreamProtocol)
+	}
+	conn, buffered, err := http.NewResponseController(x.w).Hijack()
+	if err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "a stream needs HTTP/1.1")
+	}
+	if _, err := io.WriteString(conn, switchingProtocols); err != nil {
+		return nil
+	}
+	ctx, end := context.WithCancel(context.Background())
+	defer end()
+	st := &stream{server: s, conn: conn, end: end, owed: make(chan struct{}, maxOwedMessages), telling: true}
+	st.teller = time.AfterFunc(time.Hour, st.tell)
+	defer s.senders.addStream(st)()
+	st.teller.Reset(0)
+	for number := uint64(0); st.receive(ctx, buffered.Reader, p, number); {
+		number++
+	}
+	return nil
+}
+
+// receive submits the next message, and reports whether it could.
+func (st *stream) receive(ctx context.Context, in *bufio.Reader, p *publisher, number uint64) bool {
+	// A deadline fails only on a closed connection, and then so does the next read.
+	_ = st.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	size, err := httpwire.ReadFrameSize(in, httpwire.MaxBodyBytes)
+	if err != nil {
+		return false
+	}
+	select {
+	case st.owed <- struct{}{}:
+	case <-ctx.Done():
+		return false
+	}
+	// Credit comes before memory, so a message that must wait does so in the socket.
+	if st.account.Take(ctx, int64(size)) != nil {
+		return false
+	}
+	if in.Buffered() < size {
+		_ = st.conn.SetReadDeadline(time.Now().Add(bodyTimeout))
+	}
+	var message httpwire.Writes
+	if httpwire.ReadFrameBody(in, size, &message) != nil || len(message.Writes) == 0 {
+		st.account.Return(int64(size))
+		return false
+	}
+	// Of what the frame took, the writes keep their own size, which is what the publisher counts.
+	st.account.Return(int64(size) - sizeOf(message.Writes))
+	p.barred = st.server.publishers.check(p) != nil
+	st.server.submit(&submission{number: number, account: st.account, ready: st.noteReady}, p, message.Writes, httpwire.DefaultWait)
+	return true
+}
+
+func (st *stream) noteReady(sub *submission) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	st.ready = append(st.ready, sub)
+	st.tellAfter(gatherDelay)
+}
+
+// tellAfter is called with mu held.
+func (st *stream) tellAfter(delay time.Duration) {
+	if !st.telling {
+		st.telling = true
+		st.teller.Reset(delay)
+	}
+}
+
+// review sends a frame without results if the publisher needs one.
+func (st *stream) review(now time.Time, level int64, mapVersion uint64) {
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	// The level moves all the time, which matters only to a publisher who is near it.
+	near := 2*st.account.Held() >= min(level, st.toldLevel)
+	moved := 4*level > 5*st.toldLevel || 5*level < 4*st.toldLevel
+	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval
+	if near && moved || silent || mapVersion != st.toldMapVersion {
+		st.tellAfter(0)
+	}
+}
+
+// tell sends the results that are ready, with the publisher's credit.
+func (st *stream) tell() {
+	s := st.server
+	s.senders.pool.Grant()
+	newest, level := s.cfg.Reads.Newest(), s.senders.pool.Level()
+	st.mu.Lock()
+	ready := st.ready
+	st.ready, st.toldAt, st.toldLevel, st.toldMapVersion = nil, time.Now(), level, newest.MapVersion
+	st.mu.Unlock()
+
+	var runs []httpwire.Run
+	for _, sub := range ready {
+		var undecided int
+		if runs, undecided = sub.collect(runs); undecided == 0 {
+			<-st.owed
+		}
+	}
+	s.meters.countWrites(runs)
+	var frames []byte
+	for first := true; first || len(runs) > 0; first = false {
+		n := min(len(runs), httpwire.MaxAnswerRuns)
+		frames = httpwire.AppendFrame(frames, &httpwire.Progress{
+			Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level), Runs: runs[:n],
+		})
+		runs = runs[n:]
+	}
+	_ = st.conn.SetWriteDeadline(time.Now().Add(pieceTimeout))
+	if _, err := st.conn.Write(frames); err != nil {
+		st.end()
+		st.conn.Close()
+	}
+
+	st.mu.Lock()
+	defer st.mu.Unlock()
+	if st.telling = false; len(st.ready) > 0 {
+		st.tellAfter(gatherDelay)
+	}
+}

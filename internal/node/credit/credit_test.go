@@ -1,0 +1,99 @@
+package credit
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestLevel(t *testing.T) {
+	for _, test := range []struct {
+		name    string
+		demands []int64
+		want    int64
+	}{
+		{"nobody", nil, 1000},
+		{"one sender", []int64{5}, 1000},
+		{"two loaders", []int64{1000, 600}, 500},
+		{"a loader beside a crowd", []int64{10, 2000, 20, 70}, 900},
+		{"two loaders beside a crowd", []int64{900, 100, 900, 100}, 400},
+		{"room to spare", []int64{100, 100, 100}, 800},
+		{"more senders than bytes", slices.Repeat([]int64{2}, 2000), 1},
+	} {
+		if got := levelOf(1000, test.demands); got != test.want {
+			t.Errorf("%s: got %d, want %d", test.name, got, test.want)
+		}
+	}
+}
+
+func fill(a *Account, step int64) {
+	for a.TryTake(step) {
+	}
+}
+
+func TestSendersThatStartAtOnceStayNearTheWindowAndALightOneGetsIn(t *testing.T) {
+	p := NewPool(func() int64 { return 1000 })
+	var all []*Account
+	for range 20 {
+		all = append(all, p.Open())
+	}
+	for _, a := range all[1:] {
+		fill(a, 100)
+	}
+	if got := p.Held(); got != 1500 {
+		t.Errorf("they hold %d, want 1500", got)
+	}
+	if fill(all[0], 10); all[0].Held() != 50 {
+		t.Errorf("the light sender holds %d, want its twentieth", all[0].Held())
+	}
+}
+
+func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(func() int64 { return 1000 })
+		first, second := p.Open(), p.Open()
+		epoch := func(senders ...*Account) {
+			first.Return(first.Held())
+			second.Return(second.Held())
+			for _, a := range senders {
+				fill(a, 10)
+			}
+			time.Sleep(2 * time.Second)
+			p.Review()
+		}
+		epoch(first)
+		epoch(first, second)
+		if epoch(first, second); first.Held() != 500 || second.Held() != 500 {
+			t.Errorf("together they hold %d and %d, want 500 each", first.Held(), second.Held())
+		}
+		for range 5 {
+			epoch(first)
+		}
+		if first.Held() != 1000 {
+			t.Errorf("alone it holds %d, want 1000", first.Held())
+		}
+	})
+}
+
+func TestAWaitEndsWithCreditOrWithItsContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(func() int64 { return 1000 })
+		a, results := p.Open(), make(chan error, 2)
+		if !a.TryTake(5000) {
+			t.Fatal("an idle pool refused a large write")
+		}
+		brief, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		go func() { results <- a.Take(brief, 7) }()
+		go func() { results <- a.Take(t.Context(), 9) }()
+		if err := <-results; err == nil {
+			t.Error("credit was taken beyond the level")
+		}
+		a.Return(5000)
+		if p.Grant(); <-results != nil || p.Held() != 9 {
+			t.Errorf("%d bytes are held, want 9", p.Held())
+		}
+	})
+}
