@@ -81,6 +81,8 @@ const (
 	ConditionFailed Reason = "condition_failed" // as decided in Result.Epoch
 	NoQuorum        Reason = "no_quorum"
 	Overloaded      Reason = "overloaded"
+	DiskFull        Reason = "disk_full"   // deletes are still taken
+	MemoryFull      Reason = "memory_full" // likewise
 	RateLimited     Reason = "rate_limited"
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // This file keeps a node within its memory. Caches and queues have fixed parts of
@@ -22,9 +23,11 @@ const (
 // What a replica holds however small the caches are, once it has led and been read.
 const (
 	replicaBytes = 12 << 10
-	// pageBytes is for a page's fence, its digest, its place in the cache and its terms.
+	// pageBytes is for a page's digest, its place in the cache and its terms.
 	pageBytes  = 320
 	pointBytes = 64
+	// A fence is in its table's index, and in the directories of the newest few versions.
+	fenceCopies = 6
 )
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
@@ -50,17 +53,20 @@ func (e *OutgrownError) Error() string {
 }
 
 // weigh returns an error if the node's shards need more than limitBytes.
-func (n *Node) weigh(limitBytes int64, pagesOf func(*shard) int) *OutgrownError {
+func (n *Node) weigh(limitBytes int64, versionOf func(*shard) *store.Version) *OutgrownError {
 	if limitBytes == 0 {
 		return nil
 	}
 	params := n.config.Keys.Manifest().Params
 	need := OutgrownError{Replicas: len(n.ordered)}
 	for _, s := range n.ordered {
-		pages := pagesOf(s)
+		pages, fenceBytes := 1, 0
+		if v := versionOf(s); v != nil {
+			pages, fenceBytes = v.SlotsUsed(), v.FenceBytes()
+		}
 		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
 		need.Pages += pages
-		need.ShardBytes += int64(replicaBytes + pages*pageBytes + keyed*(2+params.Levels())*pointBytes)
+		need.ShardBytes += int64(replicaBytes + pages*pageBytes + fenceBytes*fenceCopies + keyed*(2+params.Levels())*pointBytes)
 	}
 	if need.ShardBytes <= limitBytes {
 		return nil
@@ -71,24 +77,20 @@ func (n *Node) weigh(limitBytes int64, pagesOf func(*shard) int) *OutgrownError 
 // checkStoredFit refuses a store that would not fit, before any of it is loaded. It
 // allows an eighth more, so that a node that stopped growing can start again and serve.
 func (n *Node) checkStoredFit() error {
-	limitBytes, slots := n.config.MaxShardBytes/8*9, n.config.Keys.Manifest().Params.Slots()
-	if n.weigh(limitBytes, func(*shard) int { return slots }) == nil {
-		return nil // No page list need be read.
-	}
-	if err := n.weigh(limitBytes, func(s *shard) int { return n.store.Pages(s.Shard()) }); err != nil {
+	if err := n.weigh(n.config.MaxShardBytes/8*9, func(s *shard) *store.Version { return n.store.Newest(s.Shard()) }); err != nil {
 		return err
 	}
 	return nil
 }
 
-// reviewFit stops a node from growing past its memory. As with a full disk, it then
-// takes no batches and no new shards, and goes on serving proofs.
+// reviewFit stops a node from growing past its memory. It is then short of room, as
+// with a disk that is nearly full, and goes on serving proofs.
 func (n *Node) reviewFit() {
-	err := n.weigh(n.config.MaxShardBytes, func(s *shard) int {
+	err := n.weigh(n.config.MaxShardBytes, func(s *shard) *store.Version {
 		if s.Base() == nil {
-			return 1
+			return nil
 		}
-		return s.Base().Version.SlotsUsed()
+		return s.Base().Version
 	})
 	if isNews(n.outgrown, err) {
 		n.outgrown = err

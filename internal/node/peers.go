@@ -276,7 +276,7 @@ func (n *Node) tickPeers() {
 	for _, p := range n.peers.ordered {
 		p.out.Pulse = &wire.Pulse{
 			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Next: pulseInterval,
-			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Deaf: n.silent(p),
+			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p),
 		}
 	}
 	for _, s := range n.ordered {

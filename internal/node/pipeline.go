@@ -87,14 +87,11 @@ func (n *Node) finishTask(t *task) {
 // storeFailed ends the process (R13), unless the store only lacks room.
 func (n *Node) storeFailed(err error) {
 	if errors.Is(err, store.ErrDiskFull) {
-		n.upkeep.diskFull = true
+		n.upkeep.space.full = true
 	} else {
 		n.env.Fail(err)
 	}
 }
-
-// full reports whether the node has no room to grow.
-func (n *Node) full() bool { return n.log.full || n.upkeep.diskFull || n.outgrown != nil }
 
 // stuck reports whether the node's disk or memory keeps it from making progress.
 func (n *Node) stuck() bool { return n.full() || n.log.stalled() }

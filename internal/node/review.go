@@ -22,6 +22,7 @@ func (n *Node) review() {
 	n.askForIDs()
 	n.session.report.Complaints = nil
 	n.reviewPeers()
+	n.reviewRoom()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {
 		if s.Leads() {

@@ -60,9 +60,10 @@ type shard struct {
 	idsAt       time.Duration // when it may next ask for request ids
 	idTries     int
 
-	quorum      bool   // another member can attest
-	due         bool   // its intake is to be closed as soon as it can be
-	expectedSeq uint64 // the batch that the next seal should take, or zero
+	quorum      bool        // another member can attest
+	lack        wire.Reason // why it takes no puts for want of room, if so
+	due         bool        // its intake is to be closed as soon as it can be
+	expectedSeq uint64      // the batch that the next seal should take, or zero
 	focus       focus
 	split       splitPlan
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -19,11 +18,6 @@ const (
 	scrubInterval = 2 * time.Second
 	// scrubRest is the least time from one pass over the store to the next.
 	scrubRest = 30 * time.Second
-	// A node takes no batches with less than reserveBytes free beyond the room that the
-	// store needs to free its garbage, and takes them again at resumeBytes.
-	reserveBytes  = 64 << 20
-	resumeBytes   = 192 << 20
-	spaceInterval = 500 * time.Millisecond
 )
 
 // upkeep is the node's background work on its store.
@@ -37,9 +31,7 @@ type upkeep struct {
 	scrubShard uint32
 	scrubKey   []byte
 
-	measuring bool
-	measureAt time.Duration
-	diskFull  bool
+	space space
 }
 
 func (n *Node) tickUpkeep() {
@@ -177,27 +169,5 @@ func (n *Node) scrub() {
 	}, func() {
 		u.scrubbing, u.scrubShard, u.scrubKey = false, shard, key
 		n.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
-	})
-}
-
-// measureSpace notices a disk that is filling up, and one that has room again.
-func (n *Node) measureSpace() {
-	u, now := &n.upkeep, n.env.Now()
-	if u.measuring || now < u.measureAt {
-		return
-	}
-	u.measuring, u.measureAt = true, now+spaceInterval
-	free := int64(math.MaxInt64)
-	n.env.Go(machine.Urgent, func() {
-		// A file system that cannot say is full when a write says so.
-		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
-			free = int64(usage.AvailBytes) - n.store.ReserveBytes()
-		}
-	}, func() {
-		full := free < reserveBytes || u.diskFull && free < resumeBytes
-		if full != u.diskFull {
-			n.env.Log().Warn("the disk's free space crossed the reserve", "full", full, "free_bytes", free)
-		}
-		u.measuring, u.diskFull = false, full
 	})
 }

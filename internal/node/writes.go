@@ -206,6 +206,8 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.Recovering
 	case s == nil:
 		return wire.NotPrimary
+	case s.lack != wire.NoReason && (!w.Delete || !s.quorum):
+		return s.lack
 	case !s.quorum:
 		return wire.NoQuorum
 	case !s.Leads():
@@ -231,8 +233,8 @@ func (n *Node) busyReason() wire.Reason {
 	switch {
 	case n.env.Now()-n.session.noticeAt > interval+sealSilence:
 		return wire.NoQuorum
-	case n.upkeep.diskFull || n.log.full:
-		return wire.DiskFull
+	case n.full():
+		return n.lack()
 	case n.stuck(), n.commits.bytes > n.heldLimit():
 		return wire.Overloaded
 	}

@@ -16,7 +16,7 @@ const MAX_REPLY_BYTES = 1 << 20;
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
 const REASONS = [
   undefined, "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
-  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out",
+  "condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
 ];
 
 /** How a write, or one attempt at it, ended. */

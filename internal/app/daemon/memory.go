@@ -59,7 +59,7 @@ func withAdvice(err *node.OutgrownError) error {
 
 func (p *process) logOutgrown(err *node.OutgrownError) {
 	if err != nil {
-		p.Log.Error("taking no more writes or shards", "err", withAdvice(err))
+		p.Log.Error("short of memory, and refusing puts", "err", withAdvice(err))
 	} else {
 		p.Log.Info("the shards fit the memory budget again")
 	}

@@ -79,6 +79,7 @@ type Pulse struct {
 	BusyPercent uint8         // as in Pace
 	SlowDisk    bool          // something has lately waited for it beyond SlowLogWait
 	Stuck       bool          // its disk is full or does not finish fsyncs
+	Lack        Reason        // DiskFull or MemoryFull, if it is short of room
 	Deaf        bool          // it hears no healthy pulse from the receiver
 	Unready     []uint32      // the shared shards that it is recovering or repairing, ascending
 }
@@ -92,6 +93,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Uint(c, &p.BusyPercent)
 	c.Bool(&p.SlowDisk)
 	c.Bool(&p.Stuck)
+	codec.Uint(c, &p.Lack)
 	c.Bool(&p.Deaf)
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 }

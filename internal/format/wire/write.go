@@ -160,18 +160,19 @@ const (
 	NoQuorum               // the shard lacks a second replica, or no epoch is being sealed
 	Overloaded             // back off and retry
 	Recovering             // the primary is not ready yet; retry soon
-	DiskFull               // the primary has no room
+	DiskFull               // fewer than two of the shard's members have room on their disks
 	ConditionFailed        // decided in Result.Epoch; final for this id, whatever earlier attempts gave
 	BadInput               // Validate fails, or the id's epoch lies in the future
 	Forbidden              // the publisher has no right to the write, or has not signed it
 	RateLimited            // the publisher is over its rate
 	IDTooOld               // with Unknown: the table of ids does not reach back to this one (R7)
 	TimedOut               // with Unknown: the wait ended first
+	MemoryFull             // as DiskFull, for their memory budgets
 )
 
 var reasonNames = [...]string{
 	"", "not_primary", "no_quorum", "overloaded", "recovering", "disk_full",
-	"condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out",
+	"condition_failed", "bad_input", "forbidden", "rate_limited", "id_too_old", "timed_out", "memory_full",
 }
 
 func (r Reason) String() string { return name(reasonNames[:], r) }

@@ -206,7 +206,7 @@ func statusOf(r wire.Result) int {
 		return http.StatusForbidden
 	case wire.Overloaded, wire.RateLimited:
 		return http.StatusTooManyRequests
-	case wire.DiskFull:
+	case wire.DiskFull, wire.MemoryFull:
 		return http.StatusInsufficientStorage
 	}
 	return http.StatusServiceUnavailable

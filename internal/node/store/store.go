@@ -196,15 +196,11 @@ func (s *Store) Shards() []uint32 {
 	})
 }
 
-// Pages returns how many pages a shard's last committed version has, or zero if
-// that cannot be read. It reads no records.
-func (s *Store) Pages(shard uint32) int {
+// Newest returns a shard's last committed version, or nil if that cannot be read. It reads no records.
+func (s *Store) Newest(shard uint32) *Version {
 	head, _ := s.head(shard)
-	v, err := s.At(shard, head.seq)
-	if err != nil {
-		return 0
-	}
-	return v.SlotsUsed()
+	v, _ := s.At(shard, head.seq)
+	return v
 }
 
 // Squeeze has the store give up bytes of memory, or if that is negative lets it grow by

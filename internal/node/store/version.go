@@ -51,6 +51,9 @@ func (v *Version) Bytes() int64 { return v.bytes }
 // SlotsUsed returns how many pages the shard has.
 func (v *Version) SlotsUsed() int { return v.dir.len() }
 
+// FenceBytes returns the total length of the keys at which the shard's pages start.
+func (v *Version) FenceBytes() int { return len(v.dir.fences) }
+
 // Slot returns the slot of the page that holds key, which lies in v's range.
 func (v *Version) Slot(key []byte) uint32 { return v.dir.slots[v.dir.find(key)] }
 

@@ -84,7 +84,9 @@ func (w *watched) moveToSmallDisk(t *testing.T, p process) (fill, free func()) {
 	t.Helper()
 	mount := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `cd "$0" && mount -t tmpfs -o size=320m tmpfs "$0" && cp -a . "$0" && exec "$@"`}
 	if out, err := exec.Command(mount[0], append(mount[1:], t.TempDir(), "true")...).CombinedOutput(); err != nil {
-		w.finish(t)
+		if w.recorder != nil {
+			w.finish(t)
+		}
 		t.Skipf("cannot mount a small file system: %s %v", out, err)
 	}
 	p.Kill()

@@ -121,7 +121,7 @@ func TestFullDisksRefuseAndRecover(t *testing.T) {
 		p.Disk.Full = true
 	}
 	c.standsStill()
-	c.refuses(c.shard().Primary, wire.NoQuorum)
+	c.refuses(c.shard().Primary, wire.DiskFull)
 	c.finish()
 	if slices.ContainsFunc(c.nodes, func(p *process) bool { return p.boots > 0 }) {
 		t.Error("a full disk ended a node")

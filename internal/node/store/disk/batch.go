@@ -20,11 +20,11 @@ const (
 	// queueDepth is how many requests one batch has with the device at once.
 	queueDepth = 64
 	// A released batch keeps its memory up to keptBytes.
-	keptBytes = 16 << 20
+	keptBytes = 8 << 20
 )
 
 // A Batch gathers reads and issues them together, which costs a fifth of the CPU
-// time that they would take one by one. It is for one goroutine.
+// time that they would take one by one. It is for one goroutine, and its zero value is empty.
 type Batch struct {
 	reads []read
 	spans []span
@@ -162,7 +162,7 @@ func (s *span) finish(n int, err error) {
 // room returns length bytes that stay b's until its Reset.
 func (b *Batch) room(length, align int) []byte {
 	if b.taken = roundUp(b.taken, align); b.taken+length > len(b.arena) {
-		b.arena, b.taken = aligned(max(length, len(b.arena)*3/2, 64<<10)), 0
+		b.arena, b.taken = aligned(max(b.taken+length, len(b.arena)*3/2, 64<<10)), 0
 	}
 	b.taken += length
 	return b.arena[b.taken-length : b.taken]

@@ -48,7 +48,8 @@ type DB struct {
 	tableBytes int64
 	body       []byte // guarded by the log's lock
 
-	lastTable atomic.Uint64
+	lastTable    atomic.Uint64
+	spareScratch atomic.Pointer[foldScratch]
 	// The pending rows' memory and their bytes in the log; the tables' bytes on disk and in memory.
 	pendingMemoryBytes, pendingLogBytes, tablesBytes, indexBytes atomic.Int64
 	memoryLimitBytes                                             atomic.Int64
@@ -165,13 +166,15 @@ type Run struct {
 // Put stores changes durably. A row that repeats the key and seq of another takes its
 // place. After an error no reader sees any of them, but a restart may.
 func (db *DB) Put(runs []Run) error {
+	var rowBytes int
 	var sizeBytes int64
 	for _, run := range runs {
 		for i := range run.Changes {
-			sizeBytes += int64(KeyAt + len(run.Changes[i].Key) + len(run.Changes[i].Value))
+			rowBytes += KeyAt + len(run.Changes[i].Key)
+			sizeBytes += int64(len(run.Changes[i].Value))
 		}
 	}
-	if sizeBytes == 0 {
+	if sizeBytes += int64(rowBytes); sizeBytes == 0 {
 		return nil
 	}
 	// An append that ran out of room would take with it the room that folds need to make more.
@@ -184,7 +187,7 @@ func (db *DB) Put(runs []Run) error {
 		at  seglog.Position
 		end int
 	}
-	records, bodies := make([]record, len(runs)), db.body[:0]
+	records, bodies := make([]record, len(runs)), slices.Grow(db.body[:0], rowBytes+len(runs)*recordRowsAt)
 	err := db.log.Append(func() {
 		for k, run := range runs {
 			start, valueBytes := len(bodies), int64(0)

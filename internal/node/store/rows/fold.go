@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -72,7 +71,10 @@ type fold struct {
 	*foldScratch
 }
 
+// A foldScratch has buffers of several tables. A DB keeps one, since a pool would give it
+// to the collector just when memory is tight and folds are many.
 type foldScratch struct {
+	reader Reader
 	hasher Hasher
 	spans  []Span
 	// items has the rows of the planned blocks, each head before its past.
@@ -86,18 +88,19 @@ type plannedBlock struct {
 	pastAt, end int // in items
 }
 
-var foldScratches = sync.Pool{New: func() any { return &foldScratch{hasher: NewHasher()} }}
-
 // run writes the new tables and puts them in the parts' place.
 //
 // A crash at any point is safe. Each table is whole before it has its name, and
 // outranks the older ones in its range. The older ones, and the log's segments, are
 // retired only after all the new ones are durable.
 func (f *fold) run() error {
-	f.foldScratch = foldScratches.Get().(*foldScratch)
-	defer foldScratches.Put(f.foldScratch)
+	if f.foldScratch = f.db.spareScratch.Swap(nil); f.foldScratch == nil {
+		f.foldScratch = &foldScratch{hasher: NewHasher()}
+	}
+	defer f.db.spareScratch.Store(f.foldScratch)
 	f.needs = f.db.options.Needs(f.set.ID)
-	r, lost := f.db.NewReader(), false
+	r, lost := &f.reader, false
+	r.begin(f.db)
 	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
 		// Each round holds about a table in memory.
 		for sizeBytes := int64(0); !done && sizeBytes < f.db.tableBytes*5/4; {
@@ -110,7 +113,8 @@ func (f *fold) run() error {
 		}
 		lost = lost || r.Lost
 	}
-	r.Release()
+	r.clear()
+	clear(f.items[:cap(f.items)]) // or they would keep the pending rows that have just been folded
 	if f.writer != nil {
 		f.publish()
 	}

@@ -33,7 +33,7 @@ const smallBlockBytes = 96 << 10
 type Reader struct {
 	db      *DB
 	visit   disk.Visit
-	batch   *disk.Batch
+	batch   disk.Batch
 	wants   []want
 	blocks  []wantedBlock
 	buckets [][]byte
@@ -74,14 +74,16 @@ type Item struct {
 	fromHead, atLo, atHi bool
 }
 
-var readers = sync.Pool{New: func() any { return &Reader{batch: disk.NewBatch()} }}
+var readers = sync.Pool{New: func() any { return new(Reader) }}
 
 // NewReader returns a Reader, which must be released soon: until then no file is deleted.
 func (db *DB) NewReader() *Reader {
 	r := readers.Get().(*Reader)
-	r.db, r.visit = db, db.dir.Visit()
+	r.begin(db)
 	return r
 }
+
+func (r *Reader) begin(db *DB) { r.db, r.visit = db, db.dir.Visit() }
 
 func (r *Reader) clear() {
 	clear(r.wants)

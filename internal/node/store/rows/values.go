@@ -11,8 +11,9 @@ import (
 type valueScratch struct {
 	// order has a number for each value that did not come with its block: the low bits of its
 	// segment and its offset, and then its item. Sorted, they put neighbours side by side.
-	order   []uint64
-	tickets []disk.Ticket
+	order      []uint64
+	tickets    []disk.Ticket
+	valueBatch disk.Batch
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
@@ -34,8 +35,8 @@ func (r *Reader) AtHand(item *Item) []byte {
 // EachValue lends yield the items' values in turn, until it returns false. It passes
 // nil for one that the disk has lost, and checks none against its hash.
 func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) error {
-	batch := disk.NewBatch()
-	defer batch.Release()
+	batch := &r.valueBatch
+	defer batch.Reset()
 	for start := 0; start < len(items); {
 		batch.Reset()
 		end := start + r.askValues(batch, items[start:])

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"math"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file keeps a node from running out of room for good. One that is short of disk or
+// memory says so while it still has some. A shard takes puts only if two of its members
+// have room, and deletes for as long as it has a quorum, since those are the way out.
+
+const (
+	// These count the free bytes beyond those that the store needs to get rid of its garbage.
+	// A node is short of disk below shortBytes. Below fullBytes it takes no batches, and
+	// so leads and attests nothing. Each ends once marginBytes more are free.
+	shortBytes  = 96 << 20
+	fullBytes   = 32 << 20
+	marginBytes = 32 << 20
+
+	spaceInterval = 250 * time.Millisecond
+)
+
+// space is what a node knows of its room.
+type space struct {
+	short, full bool
+	putsGoOn    bool // in some shard that it is a member of
+	measuring   bool
+	measureAt   time.Duration
+}
+
+// measureSpace notices a disk that is filling up, and one that has room again.
+func (n *Node) measureSpace() {
+	s, now := &n.upkeep.space, n.env.Now()
+	if s.measuring || now < s.measureAt {
+		return
+	}
+	s.measuring, s.measureAt = true, now+spaceInterval
+	// What is accepted and not yet stored will take room in both logs.
+	free, owedBytes := int64(math.MaxInt64), 2*(n.writes.heldBytes+n.commits.bytes)
+	n.env.Go(machine.Urgent, func() {
+		// A file system that cannot say is full when a write says so.
+		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
+			free = int64(usage.AvailBytes) - n.store.ReserveBytes()
+		}
+	}, func() {
+		below := func(was bool, free, limit int64) bool { return free < limit || was && free < limit+marginBytes }
+		short, full := below(s.short, free-owedBytes, shortBytes), below(s.full, free, fullBytes)
+		if short != s.short || full != s.full {
+			n.env.Log().Warn("the disk's free space crossed the reserve", "short", short, "full", full, "spare_bytes", free)
+		}
+		s.measuring, s.short, s.full = false, short, full
+	})
+}
+
+// full reports whether the node must take no batches, not even deletes. Those cost no
+// memory, so an outgrown node is full only while other members' room lets puts go on.
+func (n *Node) full() bool {
+	return n.log.full || n.upkeep.space.full || n.upkeep.space.putsGoOn && n.outgrown != nil && n.outgrown.ShardBytes > n.config.MaxShardBytes/16*17
+}
+
+// reviewRoom finds out which shards must refuse puts.
+func (n *Node) reviewRoom() {
+	n.upkeep.space.putsGoOn = false
+	for _, s := range n.routes {
+		s.lack = n.lackOfRoom(s)
+		n.upkeep.space.putsGoOn = n.upkeep.space.putsGoOn || s.lack == wire.NoReason
+	}
+}
+
+// lack returns what the node is short of, as the reason that a put is refused with.
+func (n *Node) lack() wire.Reason {
+	switch {
+	case n.log.full || n.upkeep.space.short || n.upkeep.space.full:
+		return wire.DiskFull
+	case n.outgrown != nil:
+		return wire.MemoryFull
+	}
+	return wire.NoReason
+}
+
+// lackOfRoom returns what keeps s from having two members with room, if anything does.
+func (n *Node) lackOfRoom(s *shard) (reason wire.Reason) {
+	roomy := 0
+	for _, id := range s.State().Members {
+		lack := n.lack()
+		if id != n.config.Self {
+			p := n.peers.byID[id]
+			if p == nil || p.pulse.Lack == wire.NoReason && !n.able(id, s.Shard()) {
+				continue
+			}
+			lack = p.pulse.Lack
+		}
+		if lack == wire.NoReason {
+			roomy++
+		} else {
+			reason = lack
+		}
+	}
+	if roomy >= 2 {
+		return wire.NoReason
+	}
+	return reason
+}
