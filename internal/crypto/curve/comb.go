@@ -62,9 +62,8 @@ func (w *workspace) combSums(out []Point, sums []CombSum) {
 				b.pool, b.weights = append(b.pool, c[:]...), append(b.weights, k)
 			}
 		}
-		if b.addJob(i, &s.Start, from, halfBits); b.full() {
-			b.flush(out)
-		}
+		b.addJob(i, &s.Start, from, halfBits)
+		b.advance(out)
 	}
 	b.flush(out)
 }

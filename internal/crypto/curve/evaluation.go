@@ -6,6 +6,10 @@ const (
 	// batchAdditions is the work at which the evaluation is evaluated: enough to hide
 	// its inversions, while its points stay near the core.
 	batchAdditions = 8192
+	// A round of fewer than minCondensePairs additions waits to share its inversion
+	// with those of later sums, until there are foldJobs sums.
+	minCondensePairs = 128
+	foldJobs         = 64
 	// minPairsPerSum is how many additions a round needs, for each lane that
 	// Horner's rule would keep busy, to be worth an inversion.
 	minPairsPerSum = 24
@@ -40,6 +44,11 @@ type evaluation struct {
 	additions int
 
 	remainders []remainder
+	short      shortSums
+}
+
+func newEvaluation(k kernel, r *recoding) evaluation {
+	return evaluation{arena: newArena(k), recoding: r, short: shortSums{arena: newArena(k)}}
 }
 
 func (b *evaluation) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
@@ -58,9 +67,36 @@ func (b *evaluation) addJob(index int, start *Point, from, weightBits int) {
 	b.additions += (len(b.weights) - from + 1) * b.recoding.additions(weightBits)
 }
 
-// full reports whether the evaluation is large enough and would leave no lane idle.
-func (b *evaluation) full() bool {
-	return b.additions >= batchAdditions && len(b.jobs)%b.kernel.width() == 0
+// advance works on the queued sums, if they are enough for that to be efficient.
+func (b *evaluation) advance(out []Point) {
+	if b.additions < batchAdditions {
+		return
+	}
+	if b.condense(); len(b.short.jobs) >= foldJobs {
+		b.short.fold(out, b.recoding.digitBits)
+	}
+}
+
+// condense does most of the additions of the queued sums, and keeps only what is
+// left of their lists. A few long sums then never outgrow the processor's cache
+// while they wait for others to fill the lanes of Horner's rule.
+func (b *evaluation) condense() {
+	b.recoding.spread(b)
+	b.collapse(0, minCondensePairs)
+	short := &b.short
+	for _, j := range b.jobs {
+		lists := b.listsOf(&j)
+		j.firstList = len(short.lists)
+		for _, l := range lists {
+			short.lists = append(short.lists, list{uint32(len(short.refs)), l.length})
+			for _, r := range b.members(l) {
+				short.refs = append(short.refs, short.put(&b.pool[r>>refShift])|r&negated)
+			}
+		}
+		short.jobs = append(short.jobs, j)
+	}
+	b.reset(1)
+	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
 }
 
 // openJob gives j count lists with room for so many members of each term, and puts
@@ -85,19 +121,31 @@ func (a *arena) listsOf(j *job) []list { return a.lists[j.firstList : j.firstLis
 
 // flush evaluates the queued sums into out and empties the evaluation.
 func (b *evaluation) flush(out []Point) {
-	if len(b.jobs) == 0 {
-		return
+	if len(b.jobs) > 0 {
+		b.condense()
 	}
-	b.recoding.spread(b)
+	if len(b.short.jobs) > 0 {
+		b.short.fold(out, b.recoding.digitBits)
+	}
+}
+
+// shortSums are sums whose lists have few members left.
+type shortSums struct {
+	arena
+	jobs []job
+}
+
+// fold evaluates the sums into out, and forgets them.
+func (b *shortSums) fold(out []Point, digitBits int) {
 	b.collapse(0, minPairsPerSum*min(len(b.jobs), b.kernel.width()))
-	b.kernel.fold(out, &b.arena, b.takeFinished(out), b.recoding.digitBits)
+	b.kernel.fold(out, &b.arena, b.takeFinished(out), digitBits)
 	b.reset(1)
-	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
+	b.jobs = b.jobs[:0]
 }
 
 // takeFinished writes out the sums with weights of ±1 that are down to one point,
 // and returns the other jobs.
-func (b *evaluation) takeFinished(out []Point) []job {
+func (b *shortSums) takeFinished(out []Point) []job {
 	left := b.jobs[:0]
 	for _, j := range b.jobs {
 		if j.weightBits == 1 && b.lists[j.firstList].length == 1 {

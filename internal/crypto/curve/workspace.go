@@ -23,9 +23,9 @@ func fastestKernel() kernel {
 
 func newWorkspace(k kernel) *workspace {
 	return &workspace{
-		binary:  evaluation{arena: newArena(k), recoding: &binaryRecoding},
-		tabled:  evaluation{arena: newArena(k), recoding: &eisensteinRecoding},
-		combed:  evaluation{arena: newArena(k), recoding: &combRecoding},
+		binary:  newEvaluation(k, &binaryRecoding),
+		tabled:  newEvaluation(k, &eisensteinRecoding),
+		combed:  newEvaluation(k, &combRecoding),
 		buckets: buckets{arena: newArena(k)},
 		mapper:  mapper{arena: newArena(k)},
 	}
@@ -81,14 +81,24 @@ func (w *workspace) add(out []Point, index int, start *Point, points []Point) {
 	if length <= maxBinaryBits {
 		b = &w.binary
 	}
-	if len(points) >= minBucketTerms && bucketAdditions(len(points), length) < len(points)*b.recoding.additions(length) {
+	if w.prefersBuckets(len(points), length, b.recoding) {
 		points, weights = w.buckets.condense(points, weights, length)
 		b, length = &w.binary, longest(weights)
 	}
 	b.add(index, start, points, weights, length)
-	if b.full() {
-		b.flush(out)
+	b.advance(out)
+}
+
+// prefersBuckets reports whether a sum is quicker by buckets than by a recoding.
+func (w *workspace) prefersBuckets(terms, weightBits int, r *recoding) bool {
+	if terms < minBucketTerms {
+		return false
 	}
+	additions := bucketAdditions(terms, weightBits)
+	if w.buckets.kernel.width() == 1 {
+		additions -= additions / 6 // Beside slow additions, sorting into buckets is nearly free.
+	}
+	return additions < terms*r.additions(weightBits)
 }
 
 func (w *workspace) flush(out []Point) {
