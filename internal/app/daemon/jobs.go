@@ -14,6 +14,7 @@ type jobs struct {
 	post  func(func())
 	turns chan struct{}
 	idle  chan func() // hands a job and its turn to a waiting thread
+	spare *spareThreads
 }
 
 func newJobs(cores int, post func(func())) *jobs {
@@ -25,6 +26,9 @@ func (j *jobs) Cores() int { return cap(j.turns) }
 
 // Go implements machine.Env.
 func (j *jobs) Go(class machine.Class, work, done func()) {
+	if class != machine.Urgent {
+		done = j.spare.lend(done)
+	}
 	job := func() {
 		work()
 		if done != nil {

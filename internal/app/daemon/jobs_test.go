@@ -117,3 +117,21 @@ func dialEcho(b *testing.B) net.Conn {
 	b.Cleanup(func() { conn.Close() })
 	return conn
 }
+
+func TestOneCoreHasSpareThreadsOnlyWhileJobsYield(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3))
+	loop, release := make(chan func()), make(chan struct{})
+	j := newJobs(1, func(f func()) { loop <- f })
+	j.spare = newSpareThreads(1)
+	got := []int{runtime.GOMAXPROCS(0)}
+	j.Go(machine.Bulk, func() { <-release }, nil)
+	j.Go(machine.Patient, func() { <-release }, func() {})
+	close(release)
+	for range 2 {
+		got = append(got, runtime.GOMAXPROCS(0))
+		(<-loop)()
+	}
+	if got, want := append(got, runtime.GOMAXPROCS(0)), []int{1, 3, 3, 1}; !slices.Equal(got, want) {
+		t.Errorf("got %v threads, want %v", got, want)
+	}
+}

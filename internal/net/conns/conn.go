@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A Conn is a connection of a Port, which may close it at any time. Its methods
@@ -143,19 +141,3 @@ func (c *UnderTLS) Read(p []byte) (int, error) {
 // Delivered says that TLS has passed data on, so it will use its buffers again.
 // It must not be called during a Read.
 func (c *UnderTLS) Delivered() { c.undelivered = 0 }
-
-// maxUnsentBytes bounds what waits in the kernel. There nothing can overtake it,
-// and no budget counts it.
-const maxUnsentBytes = 256 << 10
-
-// LimitUnsent makes writes to c wait once the kernel holds maxUnsentBytes that it could not send.
-// It ignores errors, since a kernel without the option only holds more.
-func LimitUnsent(c net.Conn) {
-	if tcp, ok := c.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) {
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-			})
-		}
-	}
-}

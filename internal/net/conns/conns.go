@@ -69,8 +69,7 @@ func (p *Port) Serve(l net.Listener, log *slog.Logger, serve func(*Conn)) error 
 			time.Sleep(5 * retryPause)
 			continue
 		}
-		LimitUnsent(socket)
-		go serve(p.Admit(socket))
+		go serve(p.Admit(Tune(socket)))
 	}
 }
 

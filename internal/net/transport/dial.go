@@ -45,7 +45,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if t.config.Credential.Identity().Peer().IsSealer() {
 		config.ServerName = sealerHint
 	}
-	conns.LimitUnsent(raw)
+	raw = conns.Tune(raw)
 	socket := tls.Client(raw, config)
 	if t.config.Proxy != "" {
 		err = binary.Write(raw, binary.BigEndian, routePreface{routeVersion, Route{t.config.Credential.Identity().Peer(), to}})

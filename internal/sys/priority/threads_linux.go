@@ -3,6 +3,7 @@ package priority
 import (
 	"os"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,6 +14,7 @@ const (
 	shortSlice = 300 * time.Microsecond
 	longSlice  = 3 * time.Millisecond
 	maxNice    = 19
+	timerSlack = time.Millisecond
 )
 
 // processNice is the nice value with which the process was started.
@@ -38,4 +40,12 @@ func quickenThreads() bool {
 func lowerThread(to Level) {
 	nice := min(processNice+int32(to), maxNice)
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
+}
+
+// RelaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor
+// thread otherwise takes the core every 70 microseconds after each wake-up. It is for
+// a process on one core, since with more the scheduler's own short sleeps would delay
+// work. A program that is built with cgo cannot ask for it.
+func RelaxTimers() {
+	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

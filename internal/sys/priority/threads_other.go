@@ -5,3 +5,6 @@ package priority
 func quickenThreads() bool { return false }
 
 func lowerThread(Level) {}
+
+// RelaxTimers does nothing here.
+func RelaxTimers() {}
