@@ -2,16 +2,21 @@ package cli
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
@@ -20,9 +25,12 @@ import (
 	"github.com/shardroot/shardroot/internal/tools/witness"
 )
 
+const relayKeyFlag, relayKeyFile = "key", "relay-key.pem"
+
 func init() {
 	register(groupOperate, func(a *app) *cobra.Command {
 		cmd := &cobra.Command{Use: "witness", Short: "Have outside witnesses cosign the root log"}
+		cmd.PersistentFlags().String(relayKeyFlag, "", "the relay's key `file`, which is made if it is missing (default "+relayKeyFile+" beside the config)")
 		cmd.AddCommand(witnessKeysCommand(a), witnessRelayCommand(a))
 		return cmd
 	})
@@ -38,36 +46,76 @@ func (a *app) connectUnwitnessed() (*client.Client, error) {
 	return client.New(config, client.Options{})
 }
 
-func witnessKeysCommand(a *app) *cobra.Command {
-	return &cobra.Command{
-		Use:   "keys",
-		Short: "Print the log's origin, and then its current sealers' keys, for a witness's operator",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := a.connectUnwitnessed()
-			if err != nil {
-				return err
-			}
-			defer c.Close()
-			root, err := c.Root(cmd.Context())
-			if err != nil {
-				return clientError(err)
-			}
-			key, err := c.Verifier().Key().Follow(root.Successions)
-			if err != nil {
-				return err
-			}
-			var keys []string
-			for _, sealer := range key.Sealers(root.Epoch) {
-				text, err := rootlog.VerifierKey(key, sealer)
-				if err != nil {
-					return err
-				}
-				keys = append(keys, text)
-			}
-			return a.print(map[string]any{"origin": key.Origin(), "keys": keys}, "%s\n%s", key.Origin(), strings.Join(keys, "\n"))
-		},
+// relayKey returns the key by which witnesses know the log.
+func (a *app) relayKey(cmd *cobra.Command) (ed25519.PrivateKey, error) {
+	path := cmd.Flag(relayKeyFlag).Value.String()
+	if path == "" {
+		config, err := a.configPath()
+		if err != nil {
+			return nil, err
+		}
+		path = filepath.Join(filepath.Dir(config), relayKeyFile)
 	}
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if _, err := registry.NewSigningKey(path); err != nil {
+			return nil, fmt.Errorf("make the relay's key, or name a place for it with --%s: %w", relayKeyFlag, err)
+		}
+		a.warn("made the relay's key in %s; witnesses must be given what 'witness keys' prints with that file", path)
+	}
+	return registry.ReadSigningKey(path)
+}
+
+func witnessKeysCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "keys",
+		Short: "Print the log's origin, and then the relay's key, for a witness's operator",
+		Args:  cobra.NoArgs,
+	}
+	sealers := cmd.Flags().Bool("sealers", false, "print the keys of all sealers, past and present, which a witness must not trust")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := a.connectUnwitnessed()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		key := c.Verifier().Key()
+		var signers []ed25519.PublicKey
+		var relay ed25519.PrivateKey
+		if *sealers {
+			signers, err = allSealers(cmd.Context(), c)
+		} else if relay, err = a.relayKey(cmd); err == nil {
+			signers = append(signers, relay.Public().(ed25519.PublicKey))
+		}
+		if err != nil {
+			return err
+		}
+		keys := make([]string, len(signers))
+		for i, signer := range signers {
+			if keys[i], err = rootlog.VerifierKey(key, signer); err != nil {
+				return err
+			}
+		}
+		return a.print(map[string]any{"origin": key.Origin(), "keys": keys}, "%s\n%s", key.Origin(), strings.Join(keys, "\n"))
+	}
+	return cmd
+}
+
+// allSealers returns the key of each sealer that the registry has ever had.
+func allSealers(ctx context.Context, c *client.Client) ([]ed25519.PublicKey, error) {
+	root, err := c.Root(ctx)
+	if err != nil {
+		return nil, clientError(err)
+	}
+	key, err := c.Verifier().Key().Follow(root.Successions)
+	if err != nil {
+		return nil, err
+	}
+	all := slices.Clone(key.Sealers(0))
+	for _, succession := range key.Successions() {
+		all = append(all, succession.Sealers...)
+	}
+	slices.SortFunc(all, slices.Compare)
+	return slices.CompactFunc(all, slices.Equal), nil
 }
 
 func witnessRelayCommand(a *app) *cobra.Command {
@@ -75,8 +123,8 @@ func witnessRelayCommand(a *app) *cobra.Command {
 		Use:   "relay KEY URL [KEY URL]...",
 		Short: "Offer each checkpoint to witnesses, and serve their cosignatures to clients",
 		Long: "Offer each checkpoint to the witnesses with these verifier keys and URLs, and serve their\n" +
-			"cosignatures to clients. It prints a line starting 'ready' with its URL. A relay needs only a\n" +
-			"reader's config, stores nothing, and is not trusted.",
+			"cosignatures to clients. It prints a line starting 'ready' with its URL. A relay needs a\n" +
+			"reader's config, and the key by which the witnesses know the log. Clients do not trust it.",
 	}
 	listen := cmd.Flags().String("listen", ":7390", "the `address` on which to serve clients")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -91,12 +139,16 @@ func witnessRelayCommand(a *app) *cobra.Command {
 			}
 			witnesses = append(witnesses, w)
 		}
-		return a.runRelay(cmd.Context(), *listen, witnesses)
+		signer, err := a.relayKey(cmd)
+		if err != nil {
+			return err
+		}
+		return a.runRelay(cmd.Context(), *listen, signer, witnesses)
 	}
 	return cmd
 }
 
-func (a *app) runRelay(ctx context.Context, address string, witnesses []witness.Endpoint) error {
+func (a *app) runRelay(ctx context.Context, address string, signer ed25519.PrivateKey, witnesses []witness.Endpoint) error {
 	c, err := a.connectUnwitnessed()
 	if err != nil {
 		return err
@@ -107,7 +159,7 @@ func (a *app) runRelay(ctx context.Context, address string, witnesses []witness.
 		return err
 	}
 	log := a.logger(slog.LevelInfo)
-	relay := witness.NewRelay(c, log)
+	relay := witness.NewRelay(c, signer, log)
 	defer listener.Close()
 	const connectionBytes = 256 << 20
 	limits := conns.Limits{Connections: openfiles.Node().PublicPort, MemoryBytes: connectionBytes}

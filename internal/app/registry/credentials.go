@@ -114,7 +114,13 @@ func (f *founding) seeds() []string {
 }
 
 // NewSigner gives a sealer the key with which it will sign roots, and returns the public half.
-func (p *Process) NewSigner() (ed25519.PublicKey, error) {
+func (p *Process) NewSigner() (ed25519.PublicKey, error) { return NewSigningKey(p.Path(SignerFile)) }
+
+// Signer returns the key with which a sealer signs roots.
+func (p *Process) Signer() (ed25519.PrivateKey, error) { return ReadSigningKey(p.Path(SignerFile)) }
+
+// NewSigningKey writes a new Ed25519 key to a file, and returns the public half.
+func NewSigningKey(path string) (ed25519.PublicKey, error) {
 	public, private, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
@@ -123,12 +129,12 @@ func (p *Process) NewSigner() (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return public, os.WriteFile(p.Path(SignerFile), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	return public, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
-// Signer returns the key with which a sealer signs roots.
-func (p *Process) Signer() (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(p.Path(SignerFile))
+// ReadSigningKey reads what NewSigningKey wrote.
+func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
+	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -138,5 +144,5 @@ func (p *Process) Signer() (ed25519.PrivateKey, error) {
 			return private, nil
 		}
 	}
-	return nil, fmt.Errorf("%s holds no Ed25519 key", p.Path(SignerFile))
+	return nil, fmt.Errorf("%s holds no Ed25519 key", path)
 }

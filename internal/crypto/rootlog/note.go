@@ -18,9 +18,9 @@ import (
 // algEd25519 starts a sealer's public key in a signed note's key formats.
 const algEd25519 = 1
 
-// VerifierKey returns a sealer's key in the text form that a witness is given.
-func VerifierKey(key *verify.RegistryKey, sealer ed25519.PublicKey) (string, error) {
-	return note.NewEd25519VerifierKey(key.Origin(), sealer)
+// VerifierKey returns a relay's or a sealer's key in the text form of signed notes.
+func VerifierKey(key *verify.RegistryKey, signer ed25519.PublicKey) (string, error) {
+	return note.NewEd25519VerifierKey(key.Origin(), signer)
 }
 
 // Note returns the checkpoint of s with its sealers' signatures, as a C2SP signed
@@ -29,20 +29,29 @@ func Note(key *verify.RegistryKey, s *verify.SignedRoot) []byte {
 	text := append(key.CheckpointText(s.Checkpoint), '\n')
 	sealers := key.Sealers(s.Checkpoint.Size - 1)
 	for _, signature := range s.Signatures {
-		id := sha256.Sum256(append(append([]byte(key.Origin()), '\n', algEd25519), sealers[signature.Sealer]...))
-		text = fmt.Appendf(text, "— %s %s\n", key.Origin(), base64.StdEncoding.EncodeToString(append(id[:4], signature.Bytes[:]...)))
+		text = appendSignature(text, key, sealers[signature.Sealer], signature.Bytes[:])
 	}
 	return text
 }
 
+func appendSignature(text []byte, key *verify.RegistryKey, signer ed25519.PublicKey, signature []byte) []byte {
+	id := sha256.Sum256(append(append([]byte(key.Origin()), '\n', algEd25519), signer...))
+	return fmt.Appendf(text, "— %s %s\n", key.Origin(), base64.StdEncoding.EncodeToString(append(id[:4], signature...)))
+}
+
 // WitnessRequest returns the body of a c2sp.org/tlog-witness add-checkpoint
 // request for s, to a witness that last saw the log at oldSize.
-func WitnessRequest(key *verify.RegistryKey, s *verify.SignedRoot, oldSize uint64, consistency []tlog.Hash) []byte {
+//
+// A witness follows any one signature that it trusts, so it must trust no sealer's key:
+// one thief could move it onto a fork, where it would refuse the true log for ever. It
+// trusts the relay's key instead, which signs only what a majority of the sealers has.
+func WitnessRequest(key *verify.RegistryKey, relay ed25519.PrivateKey, s *verify.SignedRoot, oldSize uint64, consistency []tlog.Hash) []byte {
 	body := fmt.Appendf(nil, "old %d\n", oldSize)
 	for _, h := range consistency {
 		body = fmt.Appendf(body, "%s\n", h)
 	}
-	return append(append(body, '\n'), Note(key, s)...)
+	body = append(append(body, '\n'), Note(key, s)...)
+	return appendSignature(body, key, relay.Public().(ed25519.PublicKey), ed25519.Sign(relay, key.CheckpointText(s.Checkpoint)))
 }
 
 // ParseCosignatures parses a witness's reply, and skips signatures of other kinds

@@ -99,7 +99,7 @@ func TestWitnessCosigns(t *testing.T) {
 	r := newRegistry()
 	r.seal(0)
 	s := r.seal(1)
-	head, signed, _ := strings.Cut(string(rootlog.WitnessRequest(r.key, s, 1, must(rootlog.ProveConsistency(1, 2, r.log)))), "\n\n")
+	head, signed, _ := strings.Cut(string(rootlog.WitnessRequest(r.key, ed25519.NewKeyFromSeed([]byte(strings.Repeat("r", ed25519.SeedSize))), s, 1, must(rootlog.ProveConsistency(1, 2, r.log)))), "\n\n")
 	if want := "old 1\n" + r.log[1].String(); head != want {
 		t.Errorf("the request starts %q, want %q", head, want)
 	}

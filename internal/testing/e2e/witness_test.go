@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -22,6 +23,8 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/verify"
 )
 
 const torchwoodTool = "filippo.io/torchwood/cmd/%s@v0.9.0"
@@ -115,6 +118,24 @@ func startRelay(t *testing.T, config string, witnesses ...litewitness) (relay *e
 	return relay, strings.Fields(line)[1]
 }
 
+// offerFork offers a witness a false checkpoint that one sealer has signed, and returns the status.
+func offerFork(t *testing.T, c *Cluster, w litewitness) (status int) {
+	t.Helper()
+	stolen, err := c.Sealers[0].Folder.Signer()
+	Check(t, err)
+	fork := &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: 1}}
+	body := rootlog.WitnessRequest(c.Client.Verifier().Key(), stolen, fork, 0, nil)
+	Eventually(t, func() error { // It may not be listening yet.
+		response, err := http.Post(w.url+"/add-checkpoint", "text/plain", bytes.NewReader(body))
+		if err != nil {
+			return err
+		}
+		status = response.StatusCode
+		return response.Body.Close()
+	})
+	return status
+}
+
 func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	t.Parallel()
 	c, tools := Start(t), t.TempDir()
@@ -124,6 +145,12 @@ func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	plain := shell{config: c.ConfigPath()}
 	log := strings.Fields(plain.text(t, 0, "witness", "keys").Stdout)
 	one, two := startWitness(t, tools, "one.example", log), startWitness(t, tools, "two.example", log)
+
+	// One sealer's key moves a witness that trusts the sealers onto a fork, but not these.
+	naive := startWitness(t, tools, "naive.example", strings.Fields(plain.text(t, 0, "witness", "keys", "--sealers").Stdout))
+	if gotNaive, got := offerFork(t, c, naive), offerFork(t, c, one); gotNaive != http.StatusOK || got != http.StatusForbidden {
+		t.Errorf("a fork with one sealer's signature got status %d from a witness that trusts the sealers, and %d from one that trusts the relay", gotNaive, got)
+	}
 
 	bare, cosigned := filepath.Join(t.TempDir(), "bare"), filepath.Join(t.TempDir(), "cosigned")
 	early := plain.last(t, 0, "put", "k", "before any witness", "--save", bare)
@@ -163,6 +190,7 @@ func TestLitewitnessCosignsAndClientsRequireIt(t *testing.T) {
 	// roots go on, and only clients that need it stop.
 	Check(t, relay.Process.Kill())
 	Check(t, two.Process.Kill())
+	Check(t, os.Symlink(plain.file("relay-key.pem"), both.file("relay-key.pem")))
 	_, second := startRelay(t, both.config, one, two)
 	plain.text(t, 0, "put", "k", "one witness left")
 	require(1, url, second).last(t, 0, "get", "k").want(t, "present", true)

@@ -3,6 +3,7 @@ package witness
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -50,7 +51,7 @@ func ParseEndpoint(key, address string) (Endpoint, error) {
 
 // cosign returns the witness's cosignature of s's checkpoint, checked. known is
 // the size that the witness is thought to have seen last, and is kept up to date.
-func (w Endpoint) cosign(ctx context.Context, c *client.Client, s *verify.SignedRoot, known *uint64) (none verify.Cosignature, err error) {
+func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.PrivateKey, s *verify.SignedRoot, known *uint64) (none verify.Cosignature, err error) {
 	key, err := c.Verifier().Key().Follow(s.Successions)
 	if err != nil {
 		return none, err
@@ -64,7 +65,7 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, s *verify.Signed
 				return none, err
 			}
 		}
-		status, reply, err := w.post(ctx, rootlog.WitnessRequest(key, s, *known, consistency))
+		status, reply, err := w.post(ctx, rootlog.WitnessRequest(key, signer, s, *known, consistency))
 		switch {
 		case err != nil:
 			return none, err

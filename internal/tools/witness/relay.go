@@ -1,12 +1,13 @@
 // Package witness has outside witnesses cosign the root log, by the protocol of
 // c2sp.org/tlog-witness, and hands their cosignatures to clients.
 //
-// A relay is an ordinary reader of the registry. Sealing never waits for it,
-// and nobody trusts it.
+// A relay is an ordinary reader of the registry. Sealing never waits for it, and
+// no client trusts it. Witnesses trust it to offer only the sealers' log.
 package witness
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"io"
 	"log/slog"
@@ -35,6 +36,7 @@ const (
 // A Relay is the http.Handler that clients fetch cosignatures from.
 type Relay struct {
 	client *client.Client
+	signer ed25519.PrivateKey
 	log    *slog.Logger
 
 	mu      sync.Mutex
@@ -99,8 +101,9 @@ func (p *progress) working(keyHashes [][4]byte) (n int) {
 }
 
 // NewRelay returns a relay for c's registry. c must require no witnesses itself.
-func NewRelay(c *client.Client, log *slog.Logger) *Relay {
-	return &Relay{client: c, log: log, changed: make(chan struct{})}
+// The witnesses know the registry by signer.
+func NewRelay(c *client.Client, signer ed25519.PrivateKey, log *slog.Logger) *Relay {
+	return &Relay{client: c, signer: signer, log: log, changed: make(chan struct{})}
 }
 
 // Run offers each new checkpoint to the witnesses until ctx ends. A witness that
@@ -136,7 +139,7 @@ func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
 		if s == nil {
 			return
 		}
-		cosignature, err := w.cosign(ctx, r.client, s, &known)
+		cosignature, err := w.cosign(ctx, r.client, r.signer, s, &known)
 		if err != nil {
 			r.update(func(p *progress) { p.feeds[index].failing = true })
 			r.pause(ctx, "a witness did not cosign", "witness", w.Name(), "size", s.Checkpoint.Size, "error", err)
