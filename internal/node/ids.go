@@ -5,10 +5,12 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// This file refills a table of request ids that a repair or missed notices cut
-// short (R7), so that a retry is not left unknown when this node next leads.
+// This file refills a table of request ids (R7): its last few epochs, when a repair or
+// missed notices cut it short, and older ones when a write with such an id comes.
 
 const (
 	// maxIDRequests is how many shards ask in one review.
@@ -25,7 +27,11 @@ func (n *Node) askForIDs() {
 	now, oldest := n.env.Now(), n.oldestKeptID(n.epoch)
 	var first, rest []*shard
 	for _, s := range n.routes {
-		if s.IDsFrom() <= oldest || now < s.idsAt || !s.ready() || !s.Holds() {
+		_, wanted := s.WantedIDs()
+		if wanted {
+			n.touch(s) // Its writes wait only for so long.
+		}
+		if s.IDsFrom() <= oldest && !wanted || now < s.idsAt || !s.ready() || !s.Holds() {
 			continue
 		}
 		if s.Leads() || s.State().Members[0] == n.config.Self {
@@ -40,12 +46,39 @@ func (n *Node) askForIDs() {
 		if len(able) == 0 {
 			continue
 		}
-		n.env.Send(able[s.idTries%len(able)], &wire.WantIDs{Shard: s.Shard(), After: oldest, Through: s.IDsFrom()})
+		after, wanted := s.WantedIDs()
+		if !wanted {
+			after = oldest
+		}
+		n.env.Send(able[s.idTries%len(able)], &wire.WantIDs{Shard: s.Shard(), After: after, Through: s.IDsFrom()})
 		s.idsAt = now + idRetry
 		if s.idTries++; s.idTries%idTries == 0 {
 			s.idsAt = now + idRest
 		}
 	}
+}
+
+// WantsIDs reads older ids from the store. Peers are asked if that is not enough.
+func (h host) WantsIDs(r *replica.Replica) {
+	n, s := h.n, h.n.shards[r.Shard()]
+	recall := s.NextRecall()
+	if recall == nil {
+		return
+	}
+	s.idsAt = n.env.Now() + idRetry
+	n.env.Go(machine.Patient, func() {
+		for _, number := range recall.Shards {
+			notes, _, _ := n.store.Notes(number, recall.SinceEpoch) // What cannot be read is left to the peers.
+			recall.Add(notes)
+		}
+	}, func() {
+		s.idTries, s.idsAt = 0, 0
+		if n.shards[s.Shard()] == s {
+			s.Recalled(recall, &n.ids)
+			n.touch(s)
+			h.WantsIDs(r)
+		}
+	})
 }
 
 // sharedWith returns a ready shard of which from is a member, or nil.
@@ -67,6 +100,7 @@ func (n *Node) onWantIDs(from wire.Peer, m *wire.WantIDs) {
 func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
 	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m, &n.ids) {
 		s.idTries, s.idsAt = 0, 0
+		n.touch(s)
 	}
 }
 
@@ -76,8 +110,9 @@ func (n *Node) oldestID(judged uint64) uint64 {
 	return judged - min(judged, n.epochsIn(idMemory))
 }
 
-// oldestKeptID returns from which epoch on a table keeps ids. That is a little further
-// back than oldestID, since a backup may vet a batch some epochs after it was judged.
+// oldestKeptID returns from which epoch on a table keeps ids in memory. That covers a
+// first attempt, a retry after a failover, and a backup that vets a batch late.
 func (n *Node) oldestKeptID(epoch uint64) uint64 {
-	return n.oldestID(epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag)))
+	const usualIDEpochs = 2 // how far a client's newest epoch is behind
+	return epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag)+usualIDEpochs)
 }

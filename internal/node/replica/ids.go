@@ -22,6 +22,8 @@ type IDs struct {
 	// chain binds the cuts up to the replica's base. It is nil after a gap in them,
 	// until the replica holds the sealed cut again and has it from the sealers.
 	chain *wire.IDChain
+	// ancestors are the shards that this one was split from, the latest first.
+	ancestors []uint32
 }
 
 // NoIDs returns a table that knows nothing of epochs up to the given one.
@@ -114,15 +116,6 @@ func (t *IDs) find(id wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 	return wire.Result{}, false
 }
 
-// ForgetIDs drops the ids sealed before the given epoch.
-func (r *Replica) ForgetIDs(before uint64) {
-	t := &r.ids
-	for len(t.cuts) > 0 && t.cuts[0].epoch < before {
-		t.from = max(t.from, t.cuts[0].epoch)
-		t.cuts[0], t.cuts = nil, t.cuts[1:]
-	}
-}
-
 // IDsFrom returns the epoch after which the table has every sealed write.
 func (r *Replica) IDsFrom() uint64 { return r.ids.from }
 
@@ -134,6 +127,9 @@ const sharedIDs, maxSharedIDs = 4096, 1 << 19
 func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
 	if !r.Holds() || r.epoch < want.Through {
 		return nil
+	}
+	if want.After < r.ids.from {
+		r.wantIDs(want.After, false) // For when it asks again.
 	}
 	// The reply starts after the oldest point in the chain that this replica knows.
 	before, count := new(r.state.IDChain()), 0
@@ -206,11 +202,7 @@ func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
 			return false
 		}
 	}
-	for _, cut := range t.cuts {
-		if cut.epoch > t.from {
-			cuts = append(cuts, cut)
-		}
-	}
+	cuts = append(cuts, t.vouchedCuts()...)
 	chains := []wire.IDChain{m.Before}
 	for i, cut := range cuts {
 		chains = append(chains, chains[i].Next(cut.epoch, cut.sum))

@@ -79,7 +79,7 @@ func (r *Replica) Close() *Step {
 	}
 	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
 	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
-	size, taken, oldest := 0, 0, max(r.ids.from, r.host.OldestID(r.epoch))
+	size, taken, held, oldest := 0, 0, 0, r.host.OldestID(r.epoch)
 	var proofs wire.ProofMeter
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
 		w, t := r.intake[taken].write, r.intake[taken].ticket
@@ -91,7 +91,10 @@ func (r *Replica) Close() *Step {
 			r.host.Decide(t, result)
 		} else if r.host.Standing(w.Proof.Group.Signer, r.epoch) != InForce {
 			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
-		} else if w.ID.Epoch < oldest {
+		} else if oldest <= w.ID.Epoch && w.ID.Epoch < r.ids.from && r.wantIDs(w.ID.Epoch, true) {
+			r.intake[held], held = r.intake[taken], held+1
+			r.intakeBytes += w.Size()
+		} else if w.ID.Epoch < max(oldest, r.ids.from) {
 			// It may have been sealed before the table begins (R7).
 			r.host.Decide(t, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
 		} else {
@@ -102,7 +105,7 @@ func (r *Replica) Close() *Step {
 			proofs.Add(&w.Proof)
 		}
 	}
-	rest := copy(r.intake, r.intake[taken:])
+	rest := held + copy(r.intake[held:], r.intake[taken:])
 	clear(r.intake[rest:])
 	if r.intake = r.intake[:rest]; rest == 0 && cap(r.intake) > keptWrites {
 		r.intake = nil

@@ -24,6 +24,8 @@ type Host interface {
 	Readmit(t Ticket, w *wire.Write)
 	// Accused tells of a bad batch from the shard's primary.
 	Accused(r *Replica)
+	// WantsIDs tells that NextRecall or WantedIDs has something new.
+	WantsIDs(r *Replica)
 	// OldestID returns the oldest epoch that a request id may name, in a batch that
 	// is judged by the given one.
 	OldestID(judged uint64) uint64
@@ -47,6 +49,8 @@ type Replica struct {
 	loose      []*Step // batches that do not join the chain yet
 	linked     bool    // the sealed cut is base or in the chain
 	ids        IDs
+	want       want
+	recalling  bool
 	draft      draft
 	accusation accusation
 	// replay is the newest step that an earlier boot retired. A replica that
@@ -142,7 +146,7 @@ func (r *Replica) Unlist() {
 // SetBase starts the replica from a sealed state that was loaded, repaired or
 // split off, with the table of ids that goes with it.
 func (r *Replica) SetBase(base *Step, ids IDs) {
-	r.base, r.ids = base, ids
+	r.base, r.ids, r.want = base, ids, want{}
 	r.relink()
 }
 

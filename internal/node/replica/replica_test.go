@@ -22,6 +22,7 @@ type bench struct {
 	epoch      uint64
 	results    map[uint32]wire.Result
 	readmitted []uint32
+	passed     time.Duration
 	standing   Standing // of every signer
 	oldestID   uint64
 }
@@ -38,10 +39,11 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 	return b
 }
 
-func (b *bench) Now() time.Duration                     { return time.Second }
+func (b *bench) Now() time.Duration                     { return time.Second + b.passed }
 func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
 func (b *bench) Accused(*Replica)                       {}
+func (b *bench) WantsIDs(*Replica)                      {}
 func (b *bench) Log(*Replica, *Step)                    {}
 func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
@@ -72,6 +74,12 @@ func (b *bench) batch(id byte) *Step {
 	s := b.Close()
 	b.compute()
 	return s
+}
+
+// outwait lets a recall bring nothing.
+func (b *bench) outwait() {
+	b.passed += recallPatience
+	b.Close()
 }
 
 func (b *bench) receive(s *Step, from wire.Peer) {
@@ -181,6 +189,7 @@ func TestR5ASeqAloneAcknowledgesNothing(t *testing.T) {
 
 func TestR7RetriesApplyOnceAcrossAFailover(t *testing.T) {
 	primary, backup := newBench(t, 1), newBench(t, 2)
+	backup.hear()
 	s := primary.batch(9)
 	primary.put(1, 9, "\x09")
 	if primary.Close() != nil {
@@ -200,6 +209,7 @@ func TestR7RetriesApplyOnceAcrossAFailover(t *testing.T) {
 
 	backup.ForgetIDs(2)
 	backup.batch(9)
+	backup.outwait()
 	backup.want(9, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
 }
 
@@ -216,6 +226,7 @@ func TestR7MissedCutsLeaveIDsUnknown(t *testing.T) {
 		t.Fatalf("retired %d steps, want %d", got, cuts)
 	}
 	backup.batch(0)
+	backup.outwait()
 	backup.want(0, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
 	backup.batch(cuts - 1)
 	backup.want(cuts-1, wire.Result{Outcome: wire.Sealed, Epoch: cuts})

@@ -164,7 +164,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
 		out.Child = &Step{Position: wire.ChildPosition(last.Position, last.Batch.SplitTo), Computed: *last.Child}
-		out.ChildIDs = IDs{from: r.ids.from, storedFrom: mark.Epoch, cuts: slices.Clone(r.ids.cuts), chain: r.ids.chain}
+		out.ChildIDs = r.ids.split(r.Shard(), mark.Epoch)
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
 	r.chain = slices.Delete(r.chain, 0, len(steps))

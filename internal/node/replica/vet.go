@@ -119,7 +119,9 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 		case sealed:
 			return true, errReplay
 		case w.ID.Epoch < r.ids.from:
-			known = false // The primary's table reaches further back, and can fill this one.
+			// If the store lacks those ids, the primary has them, or it would not have taken the write.
+			r.wantIDs(w.ID.Epoch, true)
+			known = false
 		}
 	}
 	return known, nil

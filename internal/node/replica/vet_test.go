@@ -173,3 +173,36 @@ func TestABatchsProofsFitInAMessage(t *testing.T) {
 		t.Errorf("a batch takes %d bytes with its proofs", got)
 	}
 }
+
+func TestR7AHalfRecallsItsParentsIDs(t *testing.T) {
+	parent := newBench(t, 1)
+	var notes [][]byte
+	for id := range byte(4) {
+		parent.seal(parent.batch(id))
+		notes = append(notes, parent.ids.cuts[id].encode())
+	}
+	if parent.ForgetIDs(4); len(parent.ids.cuts) != 1 {
+		t.Fatalf("memory keeps %d cuts, want 1", len(parent.ids.cuts))
+	}
+	for _, test := range []struct {
+		notes [][]byte
+		want  wire.Result
+	}{
+		{notes, wire.Result{Outcome: wire.Sealed, Epoch: 1}},
+		{[][]byte{notes[0], notes[2], notes[3]}, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}},
+	} {
+		half := parent.repaired()
+		half.ids = parent.ids.split(7, 4)
+		if half.batch(0) != nil || len(half.results) > 0 {
+			t.Fatalf("a write with an old id did not wait: %v", half.results)
+		}
+		recall := half.NextRecall()
+		if !slices.Contains(recall.Shards, 7) {
+			t.Errorf("it looks for notes in the shards %v", recall.Shards)
+		}
+		recall.Add(test.notes)
+		half.Recalled(recall, new(IDPool))
+		half.outwait()
+		half.want(0, test.want)
+	}
+}
