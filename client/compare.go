@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -88,11 +87,11 @@ func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watch
 	return newer, slices.Concat(found...), nil
 }
 
-// divide tells one shard's pages apart. If nodes decline to say which changed, as
-// they do after a split or a long absence, any may have.
+// divide tells one shard's pages apart. If no node can say which changed, as after
+// a split or a long absence, any may have.
 func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, changed []watchedPage, err error) {
 	slots, err := c.client.ChangedSlots(ctx, pages[0].shard, c.older, c.newer)
-	if _, declined := errors.AsType[*Refusal](err); declined {
+	if lacksEpoch(err) || codeOf(err) == httpwire.NotFound {
 		return nil, pages, nil
 	}
 	for _, p := range pages {
@@ -103,6 +102,12 @@ func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, chan
 		}
 	}
 	return same, changed, err
+}
+
+// lacksEpoch reports whether err says that no node has one of the two epochs. Any other
+// refusal may pass, and is no reason to ask for more, least of all from an overloaded node.
+func lacksEpoch(err error) bool {
+	return codeOf(err) == httpwire.OutsideWindow || codeOf(err) == httpwire.NotHeld
 }
 
 func newPageBatch(pages []watchedPage) *pageBatch {
@@ -153,7 +158,7 @@ func (b *pageBatch) advance(r *verify.Range) {
 func (c comparison) refresh(ctx context.Context, b *pageBatch) error {
 	for len(b.spans) > 0 {
 		ranges, err := c.diff(ctx, b)
-		if code := codeOf(err); code == httpwire.OutsideWindow || code == httpwire.NotHeld {
+		if lacksEpoch(err) {
 			return c.reread(ctx, b)
 		} else if err != nil {
 			return err

@@ -68,7 +68,14 @@ func (w *world) diff(older *world, spans []verify.Span, keysOnly bool) []byte {
 		},
 	}
 	if !keysOnly {
-		from.Value = w.value
+		from.EachValue = func(records []page.Record, yield func([]byte) bool) error {
+			for _, r := range records {
+				if !yield(w.values[r.ValueHash]) {
+					break
+				}
+			}
+			return nil
+		}
 	}
 	return proof.AppendDiff(nil, must(proof.Diff(spans, from)))
 }

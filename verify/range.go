@@ -161,6 +161,7 @@ func (r *Range) extend(q Question, run *proof.Run) error {
 	}
 	r.Pages = append(r.Pages, Page{Shard: shardOf(run), Slot: run.Slot, Lo: r.Next, Hi: r.Next})
 	shown := &r.Pages[len(r.Pages)-1]
+	r.Records = slices.Grow(r.Records, len(run.Cells))
 	cells, advance := slices.All(run.Cells), r.ascend
 	if q.Descending {
 		cells, advance = slices.Backward(run.Cells), r.descend

@@ -14,7 +14,7 @@ import (
 // size follows the changes. The reader puts them back, and checks ordinary runs: what
 // it holds is only a dictionary, and a wrong one makes the check fail.
 
-// diffFullBytes is the size at which a diff takes no further cell.
+// diffFullBytes is the size of its keys, or of its values, at which a diff takes no further cell.
 const diffFullBytes = 1 << 20
 
 // A Span is the keys in [Start, End). An empty End means no bound.
@@ -41,8 +41,9 @@ type DiffSource struct {
 	Newer func(key []byte) (*Opened, error)
 	// Older returns the older page that holds key.
 	Older func(key []byte) (*page.Page, error)
-	// Value returns a newer record's value. It is nil if only keys are wanted.
-	Value func(page.Record) ([]byte, error)
+	// EachValue lends yield the values of some records of one newer page in turn, until
+	// that returns false. It is nil if only keys are wanted.
+	EachValue func(records []page.Record, yield func(value []byte) bool) error
 }
 
 // Diff returns the runs of the diff of spans, as far as the shard and the limits on
@@ -75,33 +76,55 @@ func Diff(spans []Span, from DiffSource) ([]Run, error) {
 // A differ makes the cells of one diff.
 type differ struct {
 	DiffSource
-	held         heldCursor
-	count, bytes int
+	held                        heldCursor
+	count, keyBytes, valueBytes int
 }
 
-func (d *differ) full() bool { return d.count == MaxSegmentCells || d.bytes >= diffFullBytes }
+func (d *differ) full() bool {
+	return d.count == MaxSegmentCells || max(d.keyBytes, d.valueBytes) >= diffFullBytes
+}
 
 // cells returns p's cells from first on, until the page, the span or the diff ends.
 func (d *differ) cells(p *page.Page, first int, span Span) (cells []Cell, err error) {
 	cells = make([]Cell, 0, min(p.Cells()-first, MaxSegmentCells))
+	var changed []page.Record
 	for i := first; i < p.Cells() && !d.full() && (i == first || page.Below(cells[len(cells)-1].Hi, span.End)); i++ {
 		cell := Cell{Cell: p.Cell(i)}
 		if len(cell.Key) > 0 && page.Within(cell.Key, span.Start, span.End) {
 			if cell.Skipped, cell.Held, err = d.held.take(&cell.Record); err != nil {
 				return nil, err
 			}
-			if cell.HasValue = !cell.Held && d.Value != nil; cell.HasValue {
-				if cell.Value, err = d.Value(cell.Record); err != nil {
-					return nil, err
-				}
+			if cell.HasValue = !cell.Held && d.EachValue != nil; cell.HasValue {
+				changed = append(changed, cell.Record)
 			}
 		}
 		if d.count++; !cell.Held {
-			d.bytes += len(cell.Key) + len(cell.Value)
+			d.keyBytes += len(cell.Key) + len(cell.ValueHash)
 		}
 		cells = append(cells, cell)
 	}
-	return cells, nil
+	return d.withValues(cells, changed)
+}
+
+// withValues gives cells the values of changed, and cuts them short once the diff is
+// full. A page's values are asked for together, since each call may read the whole page.
+func (d *differ) withValues(cells []Cell, changed []page.Record) ([]Cell, error) {
+	if len(changed) == 0 {
+		return cells, nil
+	}
+	next := 0
+	err := d.EachValue(changed, func(value []byte) bool {
+		for !cells[next].HasValue {
+			next++
+		}
+		cells[next].Value = bytes.Clone(value)
+		next, d.valueBytes = next+1, d.valueBytes+len(value)
+		return d.valueBytes < diffFullBytes
+	})
+	if d.valueBytes >= diffFullBytes {
+		cells = cells[:next]
+	}
+	return cells, err
 }
 
 // A heldCursor goes through the records that the reader holds: those of the older

@@ -62,7 +62,9 @@ func (s *Service) diffSource(src source, keysOnly bool) (from proof.DiffSource) 
 		return &proof.Opened{Shard: src.shard, Slot: src.state.Slot(key), DeedLo: src.lo, DeedHi: src.hi, Page: p.Page, Tree: p.tree}, nil
 	}
 	if !keysOnly {
-		from.Value = func(r page.Record) ([]byte, error) { return s.cfg.Store.Value(src.state, r) }
+		from.EachValue = func(records []page.Record, yield func([]byte) bool) error {
+			return s.cfg.Store.EachValue(src.state, records, yield)
+		}
 	}
 	return from
 }
