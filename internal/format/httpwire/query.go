@@ -52,6 +52,7 @@ type Query struct {
 	Local  bool        // local: this node's own replica or a refusal, never a redirect
 	Tried  []wire.Peer // tried: the nodes that have redirected this request
 	Binary bool        // format=bin
+	JSON   bool        // format=json, spelt out; Append leaves it out
 
 	// Forward is for readers behind a proxy, who can reach no node by its URL. A node
 	// fetches what it cannot answer, and lets caches keep even the latest for a moment.
@@ -226,7 +227,7 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 		node, err = parseNumber(value, maxUint32)
 		q.Tried = append(q.Tried, wire.Peer(node))
 	case "format":
-		if q.Binary = value == "bin"; !q.Binary && value != "json" {
+		if q.Binary, q.JSON = value == "bin", value == "json"; !q.Binary && !q.JSON {
 			return errors.New("want json or bin")
 		}
 	case "old_size":

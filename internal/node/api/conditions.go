@@ -3,6 +3,7 @@ package api
 import (
 	"crypto/sha256"
 	"encoding/hex"
+	"mime"
 	"net/http"
 	"slices"
 	"strings"
@@ -35,6 +36,9 @@ func (x *exchange) checkHeaders() error {
 	if x.r.Method == http.MethodGet || x.r.Method == http.MethodHead {
 		return nil // RFC 9110 lets a server answer with the whole, which does no harm.
 	}
+	if path := x.r.URL.Path; x.q.JSON && (path == httpwire.PathWrites || path == httpwire.PathKeys && !x.bodyIsJSON()) {
+		return httpwire.Errorf(httpwire.BadInput, "a batch in binary is answered only in binary")
+	}
 	for name, values := range x.r.Header {
 		advice := unsupportedOnWrites[name]
 		switch {
@@ -51,6 +55,11 @@ func (x *exchange) checkHeaders() error {
 		}
 	}
 	return nil
+}
+
+func (x *exchange) bodyIsJSON() bool {
+	mediaType, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type"))
+	return mediaType == httpwire.TypeJSON
 }
 
 // etagOf returns a record's entity tag, which is its value's SHA-256. So it is

@@ -64,6 +64,8 @@ func TestWhatWouldBeIgnoredIsRefused(t *testing.T) {
 	}
 	s.do(client, http.MethodPost, many, batchOf("a"), "If-None-Match", "*").refused(httpwire.BadInput)
 	s.do(client, http.MethodPost, many+"?if_absent=1", batchOf("a")).refused(httpwire.BadInput)
+	s.do(client, http.MethodPost, many+"?format=json", batchOf("a")).refused(httpwire.BadInput)
+	s.do(client, http.MethodPost, s.write[0].URL+"/v1/keys?shared=1&format=json", []byte{1, 1, 1, 'a'}).refused(httpwire.BadInput)
 	for _, more := range []string{"&prefix=a", "&min_epoch=9", "&epoch=1", "&if_absent=1&if_absent=0", "&format=bin"} {
 		s.do(client, http.MethodDelete, one+more, nil).refused(httpwire.BadInput)
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
-	"mime"
 	"net/http"
 	"strings"
 	"sync"
@@ -32,8 +31,7 @@ const (
 // postKeys tells the two kinds of batch apart. The plain binary one holds
 // unrelated reads, each of which gets a proof of its own.
 func (s *Server) postKeys(x *exchange) error {
-	mediaType, _, _ := mime.ParseMediaType(x.r.Header.Get("Content-Type"))
-	if inJSON := mediaType == httpwire.TypeJSON; inJSON || x.q.Shared {
+	if inJSON := x.bodyIsJSON(); inJSON || x.q.Shared {
 		return s.many(x, inJSON)
 	}
 	return s.keys(x)
