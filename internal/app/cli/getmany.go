@@ -79,18 +79,21 @@ func (a *app) showAnswers(keys [][]byte, answers []verify.Answer, at basis, part
 			shares[i] = (len(part.Proof) + j) / len(part.Indexes)
 		}
 	}
+	// A write for each line would take longer than the proofs did.
+	out, buffered := bufio.NewWriterSize(a.stdout, 1<<16), *a
+	buffered.stdout = out
 	for i, key := range keys {
 		answer := &answers[i]
 		text := "absent\t" + a.showKey(key)
 		if answer.Present {
 			text, present = fmt.Sprintf("present\t%s\t%s", a.showKey(key), inline(answer.Value)), present+1
 		}
-		if err := a.print(answerOf(key, answer, at, shares[i]), "%s", text); err != nil {
+		if err := buffered.print(answerOf(key, answer, at, shares[i]), "%s", text); err != nil {
 			return err
 		}
 	}
-	if a.json {
-		return nil
+	if err := out.Flush(); err != nil || a.json {
+		return err
 	}
 	return a.print(nil, "%s proven, %d present and %d absent, %v; proof of %d bytes", count(len(keys), "key"), present, len(keys)-present, at, total)
 }

@@ -38,6 +38,9 @@ func inertJSON(line string) string {
 }
 
 func escape(s string, unsafe func(rune) bool) string {
+	if utf8.ValidString(s) && !strings.ContainsFunc(s, unsafe) {
+		return s
+	}
 	var out []byte
 	for _, r := range s {
 		if unsafe(r) {
