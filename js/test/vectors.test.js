@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
+import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { pathToFileURL } from "node:url";
 import { build } from "esbuild";
 import * as library from "shardroot";
-import { PACKAGE, readVectors, scratchFolder, VECTOR_FILES } from "./support/files.js";
+import { PACKAGE, readVectors, REPOSITORY, scratchFolder, VECTOR_FILES } from "./support/files.js";
 import { answerVectors } from "./support/vectors.js";
 
 const { fromHex, Verifier, VerificationError } = library;
@@ -32,6 +33,21 @@ test("values.json", async () => {
       { name, h: h.getStr(), g: g.getStr(), v: claim.digest, d },
       { name, h: point(want.h), g: point(want.g), v: BigInt("0x" + want.v), d: BigInt("0x" + want.d) },
     );
+  }
+});
+
+test("receipts that earlier versions saved", async () => {
+  const fixtures = join(REPOSITORY, "internal", "testing", "fixtures", "testdata");
+  const folders = readdirSync(fixtures, { withFileTypes: true }).filter((entry) => entry.isDirectory());
+  assert.ok(folders.length > 0);
+  for (const { name } of folders) {
+    const read = (...path) => readFileSync(join(fixtures, name, ...path));
+    const verifier = await Verifier.create(JSON.parse(read("export", "reader.json")).registry_key);
+    const [record, absence, range] = ["record", "absence", "range"].map((kind) => verifier.checkReceipt(read(`${kind}.receipt`)));
+    const text = (bytes) => new TextDecoder().decode(bytes);
+    const { records } = JSON.parse(read("expected.json")).last;
+    assert.deepEqual([text(record.value), absence.present], [records[text(record.key)], false]);
+    assert.deepEqual(Object.fromEntries(range.records.map((r) => [text(r.key), text(r.value)])), records);
   }
 });
 
