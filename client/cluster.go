@@ -21,6 +21,16 @@ type Process struct {
 	Up   bool   `json:"up"` // only in a Status
 	// PeerAddress is where nodes and operators reach it; only in a Layout.
 	PeerAddress string `json:"peer_address,omitempty"`
+
+	// The rest is a node's, and only in a Status.
+	Records        uint64 `json:"records,omitzero"` // in the shards that it is a member of
+	Primaries      int    `json:"primaries,omitzero"`
+	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last epoch
+	BusyPercent    int    `json:"busy_percent,omitzero"`
+	StalledPercent int    `json:"stalled_percent,omitzero"`
+	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch
+	// Trouble is empty, unreachable, stalled, slow_disk or slow_processor.
+	Trouble string `json:"trouble,omitzero"`
 }
 
 // Status is the cluster's health as the leading sealer sees it. It is not proven.

@@ -42,6 +42,16 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards lack a replica."}
+      - alert: ShardrootNodeUnreachable
+        expr: max(shardroot_cluster_nodes_unreachable and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 20s
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are up, and cannot be reached by clients."}
+      - alert: ShardrootNodeSlow
+        expr: max(shardroot_cluster_nodes_slow and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes are much slower than the others."}
       - alert: ShardrootNodeBehind
         expr: shardroot_root_age_seconds > 15 and on () min(shardroot_root_age_seconds) <= 15
         for: 1m

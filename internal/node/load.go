@@ -12,10 +12,11 @@ import (
 // a weak processor, a neighbour, a quota, reads, or a disk that the jobs wait for.
 type meter struct {
 	machine.Env
-	jobs           int
-	changedAt      time.Duration
-	since, working time.Duration
-	pace           wire.Pace // of the last epoch
+	jobs                 int
+	changedAt            time.Duration
+	since, working       time.Duration
+	stalled, stallsSince time.Duration // the total when the window began, and that time
+	pace                 wire.Pace     // of the last epoch
 }
 
 // Go implements machine.Env.
@@ -38,11 +39,20 @@ func (m *meter) add(jobs int) {
 	m.jobs, m.changedAt = m.jobs+jobs, now
 }
 
+// stallWindow is the least time over which stalls are measured. An epoch will not do,
+// since a node that wakes hears of several at once.
+const stallWindow = 4 * time.Second
+
 // measurePace ends an epoch's measurements.
 func (n *Node) measurePace() {
 	m := n.meter
 	if m.add(0); m.changedAt > m.since {
 		m.pace.BusyPercent = uint8(100 * m.working / time.Duration(m.Cores()) / (m.changedAt - m.since))
+	}
+	if elapsed := m.changedAt - m.stallsSince; n.config.Stalled != nil && elapsed >= stallWindow {
+		stalled := n.config.Stalled()
+		m.pace.StalledPercent = uint8(min(100, 100*(stalled-m.stalled)/elapsed))
+		m.stalled, m.stallsSince = stalled, m.changedAt
 	}
 	m.pace.LogWait = max(n.log.longestWait, n.log.waited())
 	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0

@@ -51,6 +51,8 @@ type Config struct {
 	Crowded func() bool
 	// Busy, unless nil, returns the share of the cores that has lately been taken, by anyone.
 	Busy func() float64
+	// Stalled, unless nil, returns by how much the loop has run late in all.
+	Stalled func() time.Duration
 }
 
 // A Node is a [machine.Machine].

@@ -59,6 +59,9 @@ func (s *Sealer) Ready() bool {
 	return p.shown != nil && p.leader != 0 && p.filled
 }
 
+// Probed is told whether a node's ports for clients answered. It may be called from anywhere.
+func (s *Sealer) Probed(node wire.Peer, reached bool) { s.health.Probed(node, reached) }
+
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
 

@@ -13,6 +13,7 @@ export interface Process {
   id: number;
   name: string;
   up: boolean;
+  trouble?: string;
 }
 
 interface ShardStatus {

@@ -27,6 +27,8 @@ function verdictOf({ shards, nodes, sealers, root_age_ms }: Snapshot): [Health, 
   if (root_age_ms > LATE_ROOT_MS) return ["bad", sealingStopped(root_age_ms)];
   if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
   if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
+  const troubled = nodes.find((p) => p.trouble);
+  if (troubled?.trouble) return ["warn", `${troubled.name}: ${troubled.trouble.replace("_", " ")}`];
   return down ? ["warn", `All shards healthy, ${count(down)} down`] : ["good", "All shards healthy"];
 }
 

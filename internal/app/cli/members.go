@@ -54,39 +54,77 @@ func (a *app) printTargets(cmd *cobra.Command) error {
 	return a.print(groups, "")
 }
 
+func (a *app) printMembers(cmd *cobra.Command) error {
+	roster, err := a.roster(cmd)
+	if err != nil {
+		return err
+	}
+	c, err := a.connect(client.Options{})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	status, err := c.Status(cmd.Context())
+	if err != nil {
+		a.warn("loads are left out, since no sealer reports them: %v", err)
+		status = &client.Status{}
+	}
+	reported := map[string]client.Process{}
+	for _, p := range append(status.Sealers, status.Nodes...) {
+		reported[p.Name] = p
+	}
+	members := make([]wire.Member, len(roster.Sealers))
+	for i, p := range roster.Sealers {
+		members[i].PeerInfo = p
+	}
+	for _, m := range append(members, roster.Nodes...) {
+		object := map[string]any{"name": m.ID.String(), "url": m.URL, "domain": m.Domain, "site": m.Site}
+		var notes []string
+		p, known := reported[m.ID.String()]
+		if !m.ID.IsSealer() {
+			object["draining"], object["shards"], object["shards_leaving"] = m.Draining, m.Follows, m.Leaving
+			notes = append(notes, describeHoldings(m))
+		}
+		if known {
+			object["up"] = p.Up
+		}
+		if known && !p.Up {
+			notes = append(notes, "DOWN")
+		} else if known && !m.ID.IsSealer() {
+			object["records"], object["primaries"], object["writes"], object["trouble"] = p.Records, p.Primaries, p.Writes, p.Trouble
+			object["busy_percent"], object["stalled_percent"], object["disk_wait_ms"] = p.BusyPercent, p.StalledPercent, p.DiskWaitMs
+			notes = append(notes, describeLoad(p))
+		}
+		if m.Draining {
+			notes = append(notes, "draining")
+		}
+		if err := a.print(object, "%-10v %-28s %-14s  %s", m.ID, inline([]byte(m.URL)), inline([]byte(m.Domain)), strings.Join(notes, "; ")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func describeLoad(p client.Process) string {
+	text := fmt.Sprintf("%d records; leads %d, with %d writes an epoch; %d%% busy, %d%% stalled, disk waits %d ms",
+		p.Records, p.Primaries, p.Writes, p.BusyPercent, p.StalledPercent, p.DiskWaitMs)
+	if p.Trouble != "" {
+		text += "; " + inline([]byte(strings.ToUpper(p.Trouble)))
+	}
+	return text
+}
+
 func membersCommand(a *app) *cobra.Command {
 	var targets bool
 	cmd := withOperator(&cobra.Command{
 		Use:   "members",
-		Short: "List the sealers and nodes, and what each node holds",
+		Short: "List the sealers and nodes, and each node's records, load and slowness",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if targets {
 				return a.printTargets(cmd)
 			}
-			roster, err := a.roster(cmd)
-			if err != nil {
-				return err
-			}
-			members := make([]wire.Member, len(roster.Sealers))
-			for i, p := range roster.Sealers {
-				members[i].PeerInfo = p
-			}
-			for _, m := range append(members, roster.Nodes...) {
-				object := map[string]any{"name": m.ID.String(), "url": m.URL, "domain": m.Domain, "site": m.Site}
-				holds := ""
-				if !m.ID.IsSealer() {
-					object["draining"], object["shards"], object["shards_leaving"] = m.Draining, m.Follows, m.Leaving
-					holds = "  " + describeHoldings(m)
-				}
-				if m.Draining {
-					holds += "; draining"
-				}
-				if err := a.print(object, "%-10v %-28s %-14s%s", m.ID, inline([]byte(m.URL)), inline([]byte(m.Domain)), holds); err != nil {
-					return err
-				}
-			}
-			return nil
+			return a.printMembers(cmd)
 		},
 	})
 	cmd.Flags().BoolVar(&targets, "prometheus", false, "print the processes as a Prometheus file of targets")

@@ -3,6 +3,8 @@ package cli
 import (
 	"encoding/hex"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -53,18 +55,22 @@ func statusCommand(a *app) *cobra.Command {
 }
 
 func describeProcesses(all []client.Process) string {
-	var down []string
+	names := map[string][]string{} // by what is wrong
 	for _, p := range all {
 		if !p.Up {
-			down = append(down, inline([]byte(p.Name)))
+			p.Trouble = "down"
+		}
+		if p.Trouble != "" {
+			names[p.Trouble] = append(names[p.Trouble], p.Name)
 		}
 	}
-	text := fmt.Sprintf("%d of %d up", len(all)-len(down), len(all))
-	if len(down) > maxNamesShown {
-		down = append(down[:maxNamesShown], "...")
-	}
-	if len(down) > 0 {
-		text += " (down: " + strings.Join(down, ", ") + ")"
+	text := fmt.Sprintf("%d of %d up", len(all)-len(names["down"]), len(all))
+	for _, trouble := range slices.Sorted(maps.Keys(names)) {
+		list := names[trouble]
+		if len(list) > maxNamesShown {
+			list = append(list[:maxNamesShown], "...")
+		}
+		text += " (" + inline([]byte(trouble+": "+strings.Join(list, ", "))) + ")"
 	}
 	return text
 }

@@ -42,6 +42,8 @@ func newLoop(budgetBytes int64) *loop {
 	return &loop{inbox: semaphore.NewWeighted(bytes), crowdInbox: semaphore.NewWeighted(bytes), inboxBytes: bytes, wake: make(chan struct{}, 1)}
 }
 
+func (l *loop) stalledFor() time.Duration { return time.Duration(l.stalled.Load()) }
+
 // Post implements machine.Env.
 func (l *loop) Post(f func()) { l.add(&l.posted, f) }
 

@@ -31,7 +31,7 @@ func (p *process) hostMetrics(disk *timedDisk) []api.Metric {
 		{Name: "disk_sync_seconds_total", Help: "Time in fsyncs, including those that have not returned.", Counter: true, Value: spent.Seconds()},
 		{Name: "disk_free_bytes", Help: "Room left on the data folder's file system.", Value: free},
 		{Name: "disk_size_bytes", Help: "The size of that file system.", Value: size},
-		{Name: "stalled_seconds_total", Help: "Time by which the event loop ran late: paused, swapped out or short of CPU.", Counter: true, Value: time.Duration(p.env.stalled.Load()).Seconds()},
+		{Name: "stalled_seconds_total", Help: "Time by which the event loop ran late: paused, swapped out or short of CPU.", Counter: true, Value: p.env.stalledFor().Seconds()},
 		{Name: "certificate_expiry_timestamp_seconds", Help: "When the process's certificate ends.", Value: float64(p.credential.Certificate().NotAfter.Unix())},
 	}
 }
@@ -78,6 +78,11 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		sealersDown += oneIf(p.IsSealer())
 		nodesDown += oneIf(!p.IsSealer())
 	}
+	var unreachable, slow float64
+	for _, n := range status.Nodes {
+		unreachable += oneIf(n.Unreachable)
+		slow += oneIf(!n.Unreachable && n.Trouble() != "")
+	}
 	return []api.Metric{
 		{Name: "cluster_status_age_seconds", Help: "Age of the other cluster_ figures, which come from the leading sealer.", Value: age.Seconds()},
 		{Name: "cluster_shards", Help: "Shards in use.", Value: float64(sum.Shards)},
@@ -88,6 +93,8 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
 		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},
 		{Name: "cluster_nodes_down", Help: "Nodes that have fallen silent.", Value: nodesDown},
+		{Name: "cluster_nodes_unreachable", Help: "Nodes that are up, and whose ports for clients do not answer.", Value: unreachable},
+		{Name: "cluster_nodes_slow", Help: "Nodes that stall, or whose disk or processor is slower than the others'.", Value: slow},
 		{Name: "cluster_sealers_down", Help: "Sealers that have fallen silent.", Value: sealersDown},
 	}
 }

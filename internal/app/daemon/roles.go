@@ -35,7 +35,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
 	n, err := node.New(p.env, disk, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
-		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy,
+		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
 		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
@@ -81,6 +81,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)
+	go p.watchReach(ctx, s)
 	go p.env.key.Complete(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

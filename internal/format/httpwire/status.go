@@ -6,6 +6,19 @@ package httpwire
 type Process struct {
 	Node
 	Up bool `json:"up"`
+	NodeLoad
+}
+
+// NodeLoad is what a node holds, and how it fared in the last epochs.
+type NodeLoad struct {
+	Records        uint64 `json:"records,omitzero"` // in the shards that it is a member of
+	Primaries      int    `json:"primaries,omitzero"`
+	Writes         uint64 `json:"writes,omitzero"` // to those that it leads, in the last epoch
+	BusyPercent    int    `json:"busy_percent,omitzero"`
+	StalledPercent int    `json:"stalled_percent,omitzero"`
+	DiskWaitMs     int64  `json:"disk_wait_ms,omitzero"` // the longest in an epoch
+	// Trouble is empty, unreachable, stalled, slow_disk or slow_processor.
+	Trouble string `json:"trouble,omitzero"`
 }
 
 // ShardStatus is one shard's health, size and recent traffic.

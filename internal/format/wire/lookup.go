@@ -191,6 +191,27 @@ type NodeStatus struct {
 	CostPercent uint32
 	// A node that is slow in either way is losing its primaries, and then its replicas.
 	SlowProcessor, SlowDisk bool
+	// Unreachable says that its ports for clients do not answer at its recorded
+	// address. It is losing its primaries, and keeps its replicas.
+	Unreachable bool
+}
+
+// maxStalledPercent is also the threshold of the alert in deploy/alerts.yml.
+const maxStalledPercent = 25
+
+// Trouble names the worst that is wrong with the node, or is empty.
+func (n *NodeStatus) Trouble() string {
+	switch {
+	case n.Unreachable:
+		return "unreachable"
+	case n.StalledPercent > maxStalledPercent:
+		return "stalled"
+	case n.SlowDisk:
+		return "slow_disk"
+	case n.SlowProcessor:
+		return "slow_processor"
+	}
+	return ""
 }
 
 // Walk implements codec.Walker.
@@ -200,6 +221,7 @@ func (n *NodeStatus) Walk(c *codec.C) {
 	codec.Uint(c, &n.CostPercent)
 	c.Bool(&n.SlowProcessor)
 	c.Bool(&n.SlowDisk)
+	c.Bool(&n.Unreachable)
 }
 
 // Status answers a StatusRequest.

@@ -196,12 +196,14 @@ const SlowLogWait = 400 * time.Millisecond
 
 // Pace says how near a node came to its limits in the last epoch.
 type Pace struct {
-	BusyPercent uint8         // of the time in which its cores had batches to compute
-	LogWait     time.Duration // the longest that anything waited to be durable
+	BusyPercent    uint8         // of the time in which its cores had batches to compute
+	LogWait        time.Duration // the longest that anything waited to be durable
+	StalledPercent uint8         // of the time in which its loop should have run and did not
 }
 
 // Walk implements codec.Walker.
 func (p *Pace) Walk(c *codec.C) {
 	codec.Uint(c, &p.BusyPercent)
 	codec.Int(c, &p.LogWait)
+	codec.Uint(c, &p.StalledPercent)
 }

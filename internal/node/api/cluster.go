@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"net/http"
 	"slices"
@@ -125,14 +126,37 @@ func unsignedPublishers(status *wire.Status) []httpwire.UnsignedPublisher {
 	return all
 }
 
+func nodeLoads(status *wire.Status, m *wire.Map) map[wire.Peer]httpwire.NodeLoad {
+	loads := make(map[wire.Peer]httpwire.NodeLoad, len(status.Nodes))
+	for _, n := range status.Nodes {
+		loads[n.Node] = httpwire.NodeLoad{
+			BusyPercent: int(n.BusyPercent), StalledPercent: int(n.StalledPercent), DiskWaitMs: n.LogWait.Milliseconds(), Trouble: n.Trouble(),
+		}
+	}
+	for _, r := range m.Routes {
+		i, found := slices.BinarySearchFunc(status.Shards, r.Shard, func(s wire.ShardStatus, number uint32) int { return cmp.Compare(s.Shard, number) })
+		if !found {
+			continue
+		}
+		for _, p := range r.Members {
+			load, shard := loads[p], &status.Shards[i]
+			if load.Records += shard.Records; p == r.Primary && shard.Led {
+				load.Primaries, load.Writes = load.Primaries+1, load.Writes+shard.Writes
+			}
+			loads[p] = load
+		}
+	}
+	return loads
+}
+
 func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	sum := CountShards(status)
 	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
 	sum.Faulty, sum.Unsigned = faultyNodes(status), unsignedPublishers(status)
-	down := slices.Sorted(slices.Values(status.Down))
+	down, loads := slices.Sorted(slices.Values(status.Down)), nodeLoads(status, m)
 	for _, p := range m.Peers {
 		_, isDown := slices.BinarySearch(down, p.ID)
-		process := httpwire.Process{Node: httpwire.NodeOf(p), Up: !isDown}
+		process := httpwire.Process{Node: httpwire.NodeOf(p), Up: !isDown, NodeLoad: loads[p.ID]}
 		if p.ID.IsSealer() {
 			sum.Sealers = append(sum.Sealers, process)
 		} else if !p.Removed() {

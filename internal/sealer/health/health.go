@@ -33,6 +33,8 @@ type node struct {
 	steadySince time.Duration
 	newest      uint64 // the epoch of its newest notice
 
+	missedProbes int // in a row, while this boot was up
+
 	heat   []wire.Heat
 	heatAt time.Duration
 
@@ -89,6 +91,21 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.steadySince = now
 	}
 	t.nodes[from.Node.Number()] = n
+}
+
+// Probed notes whether p's ports for clients answered. Hear forgets that for a node
+// that has restarted or was silent, so only a node that is up can be unreachable.
+func (t *Tracker) Probed(p wire.Peer, reached bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.Number() >= len(t.nodes) {
+		return
+	}
+	if n := &t.nodes[p.Number()]; reached {
+		n.missedProbes = 0
+	} else {
+		n.missedProbes++
+	}
 }
 
 // last returns what p has said, which is zero if nothing.

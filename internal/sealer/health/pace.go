@@ -22,6 +22,8 @@ const (
 	waitFactor = 4
 	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
 	minComparedPercent = 5
+	// unreachableProbes in a row must fail, since the first may have begun before a restart.
+	unreachableProbes = 2
 )
 
 // paces are a node's last three reports, newest first.
@@ -30,8 +32,9 @@ type paces [3]wire.Pace
 // usual returns their median, so that one bad epoch counts for nothing and two do.
 func (p *paces) usual() wire.Pace {
 	return wire.Pace{
-		BusyPercent: median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
-		LogWait:     median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
+		BusyPercent:    median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
+		LogWait:        median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
+		StalledPercent: median([]uint8{p[0].StalledPercent, p[1].StalledPercent, p[2].StalledPercent}),
 	}
 }
 
@@ -65,7 +68,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		}
 		if n, up := t.up(s, record.ID); up && n.known {
 			pace := n.paces.usual()
-			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace})
+			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Unreachable: n.missedProbes >= unreachableProbes})
 			busy, waits, costs = append(busy, pace.BusyPercent), append(waits, pace.LogWait), append(costs, float64(pace.BusyPercent)/work[i])
 		}
 	}

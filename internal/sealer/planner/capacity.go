@@ -51,6 +51,8 @@ func (r *round) weighPaces() {
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
 		switch {
+		case n.Unreachable:
+			p.handicap = maxHandicap
 		case n.SlowDisk:
 			p.handicap, p.forgiveFrom = maxHandicap, epoch+r.epochsIn(diskProbation)
 		case n.SlowProcessor && (p.raisedAt == 0 || epoch >= p.raisedAt+reactionEpochs):

@@ -104,6 +104,12 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 	}()
 	p.awaitAlert("SlowDisk", slow.Name)
 	p.awaitAlert("ProcessStalled", paused.Name)
+	e2e.Eventually(t, func() error {
+		if out := w.Run(t, "", "status").Stdout; !strings.Contains(out, "(stalled: "+paused.Name+")") {
+			return fmt.Errorf("status does not name the node that is paused:\n%s", out)
+		}
+		return nil
+	})
 	release()
 	stopPausing()
 	<-resumed

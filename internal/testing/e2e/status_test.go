@@ -53,3 +53,27 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 		t.Errorf("status printed\n%swant it to say that the count is incomplete", out)
 	}
 }
+
+// The recorded address is one where nothing listens. The node still dials its peers.
+func TestANodeThatClientsCannotReachIsNamedAndLosesItsPrimaries(t *testing.T) {
+	t.Parallel()
+	const records = 200
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Partitions = 3, true })
+	sh := shell{config: c.ConfigPath()}
+	seal(t, c.Client, 0, records)
+	c.awaitStatus(t, func(s *client.Status) bool { return s.Nodes[0].Primaries > 0 && s.Nodes[0].Records == records })
+
+	// Peers go through the cluster's proxy, which knows the true address.
+	sh.text(t, 0, "readdress", "node-1", "127.0.0.9")
+	c.awaitStatus(t, func(s *client.Status) bool {
+		return s.Nodes[0].Trouble == "unreachable" && s.Nodes[0].Primaries == 0 && s.ShardsWithoutPrimary == 0
+	})
+	seal(t, c.Client, 0, records)
+	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, "3 of 3 up (unreachable: node-1)") {
+		t.Errorf("status printed\n%swant it to name node-1", out)
+	}
+	sh.lines(t, 0, "members")[len(c.Sealers)].want(t, "name", "node-1", "trouble", "unreachable", "records", records, "primaries", 0)
+
+	sh.text(t, 0, "readdress", "node-1", "127.0.0.1")
+	c.awaitStatus(t, func(s *client.Status) bool { return s.Nodes[0].Trouble != "unreachable" })
+}
