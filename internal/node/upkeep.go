@@ -13,11 +13,12 @@ import (
 const (
 	// pruneEpochs is how often each shard's history is trimmed to the window.
 	pruneEpochs = 16
-	// The scrub reads scrubBytes every scrubInterval, about 43 GB a day.
-	scrubBytes    = 1 << 20
-	scrubInterval = 2 * time.Second
-	// scrubRest is the least time from one pass over the store to the next.
-	scrubRest = 30 * time.Second
+	// The scrub reads scrubBytes at a time. It means to pass over the store in scrubPeriod,
+	// with rests of minScrubRest to maxScrubRest. So it reads at most 43 GB a day.
+	scrubBytes   = 1 << 20
+	scrubPeriod  = 6 * time.Hour
+	minScrubRest = 2 * time.Second
+	maxScrubRest = 30 * time.Second
 )
 
 // upkeep is the node's background work on its store.
@@ -27,7 +28,6 @@ type upkeep struct {
 
 	scrubbing  bool
 	scrubAt    time.Duration
-	passAt     time.Duration // when the scrub last began at the first shard
 	scrubShard uint32
 	scrubKey   []byte
 
@@ -137,21 +137,22 @@ func (n *Node) scrub() {
 	if u.scrubbing || now < u.scrubAt {
 		return
 	}
-	u.scrubAt = now + scrubInterval
 	var versions []*store.Version
-	bytes := int64(0)
+	var bytes, storedBytes int64
 	for _, s := range n.ordered {
-		if s.Shard() >= u.scrubShard && s.ready() && bytes < scrubBytes {
-			versions = append(versions, s.Base().Version)
-			bytes += s.Base().Version.Bytes()
+		if !s.ready() {
+			continue
+		}
+		v := s.Base().Version
+		if storedBytes += v.Bytes(); s.Shard() >= u.scrubShard && bytes < scrubBytes {
+			versions, bytes = append(versions, v), bytes+v.Bytes()
 		}
 	}
 	if len(versions) == 0 {
-		if now-u.passAt >= scrubRest {
-			u.scrubShard, u.scrubKey, u.passAt = 0, nil, now
-		}
+		u.scrubShard, u.scrubKey, u.scrubAt = 0, nil, now+minScrubRest
 		return
 	}
+	u.scrubAt = now + min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
 	u.scrubbing = true
 	shard, key := u.scrubShard, u.scrubKey
 	n.env.Go(machine.Bulk, func() {
