@@ -60,7 +60,7 @@ func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 		for _, epoch := range epochs {
 			all = append(all, runOld("range", "", "", "--epoch", epoch))
 		}
-		return append(all, runOld("pin"))
+		return all
 	}
 	want := proven()
 
@@ -86,6 +86,10 @@ func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 		if got != want[i] {
 			t.Errorf("answer %d ends in %q, want %q", i, got[max(0, len(got)-300):], want[i][max(0, len(want[i])-300):])
 		}
+	}
+	// Readers of v0.1.0 go on working, but operators need today's program.
+	if out := Run(t, "", "pin", "--json", "--config", filepath.Join(dir, "client.json")); !strings.Contains(out.Stdout, `"epoch":`+epochs[0]+",") {
+		t.Errorf("got %+v, want the pin of epoch %s", out, epochs[0])
 	}
 	if found, _ := filepath.Glob(tables); len(found) > 0 {
 		t.Errorf("the old tables %q are still there", found)
