@@ -110,3 +110,23 @@ func BenchmarkBehindBulk(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBatches reports the CPU time of both ends for a round's message to a backup,
+// on a small node and on a large one.
+func BenchmarkBatches(b *testing.B) {
+	for name, size := range map[string]int{"10KB": 10_000, "1MB": 1_000_000} {
+		b.Run(name, func(b *testing.B) {
+			authority := pkitest.NewAuthority(b)
+			from, to := start(b, authority, wire.Node(1), ""), start(b, authority, wire.Node(2), "")
+			from.Learn([]wire.PeerInfo{to.info})
+			// A node's heap makes collections rare.
+			defer runtime.KeepAlive(make([]byte, 50<<20))
+			message, cpu := batch(1, size), cpuMicroseconds(b)
+			for b.Loop() {
+				from.Send(to.info.ID, message)
+				await(b, to.received)
+			}
+			b.ReportMetric((cpuMicroseconds(b)-cpu)/float64(b.N), "cpu-us/op")
+		})
+	}
+}

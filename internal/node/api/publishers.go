@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"net/http"
 	"sync"
@@ -15,13 +16,20 @@ import (
 	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
-// burstSeconds is how much of its rate a publisher may save up.
-const burstSeconds = 2
+const (
+	// burstSeconds is how much of its rate a publisher may save up.
+	burstSeconds = 2
+	// maxRecentCredentials bounds the certificates that need not be read again, at about 4 KiB each.
+	maxRecentCredentials = 1024
+)
 
 // publishers is the one place that decides who may write what, and how fast.
 type publishers struct {
 	revoked func(*x509.Certificate) bool
 	rates   sync.Map // from rateKey to *rate.Limiter; only the authority can add keys
+
+	mu     sync.Mutex
+	recent map[string]*credential // by the certificate's bytes
 }
 
 type rateKey struct {
@@ -29,37 +37,62 @@ type rateKey struct {
 	writesPerSecond uint32
 }
 
-// A publisher is the sender of one request or stream.
-type publisher struct {
+// A credential is what a publisher's certificate says. It never changes.
+type credential struct {
 	id   pki.Identity
 	cert *x509.Certificate
-	// unsigned stands in for the proof of each write that comes without one.
+	// unsigned stands in for the proof of each write that comes without one. All
+	// share it, so a message to a backup spells the certificate only once.
 	unsigned wire.WriteProof
 	rate     *rate.Limiter // nil if it has no limit
-	now      time.Time
-	barred   bool // since its stream began
+}
+
+// A publisher is the sender of one request or stream.
+type publisher struct {
+	*credential
+	now    time.Time
+	barred bool // since its stream began
 }
 
 // admit returns the publisher that sent r. A connection outlives its handshake,
 // so expiry and revocation are checked for every request, and every message of a stream.
 func (ps *publishers) admit(r *http.Request) (*publisher, error) {
-	id, err := pki.Remote(r.TLS)
-	if err != nil || id.Role != pki.Publisher {
+	p := &publisher{credential: ps.credentialOf(r.TLS)}
+	switch {
+	case p.credential == nil:
 		return nil, httpwire.Errorf(httpwire.Forbidden, "writes need a publisher's client certificate, on a node's write_url")
-	}
-	if r.Header.Get("Origin") != "" {
+	case r.Header.Get("Origin") != "":
 		// A browser that holds the certificate would show it for any site's script.
 		return nil, httpwire.Errorf(httpwire.Forbidden, "web pages may not write")
 	}
-	p := &publisher{id: id, cert: r.TLS.PeerCertificates[0]}
-	if err := ps.check(p); err != nil {
-		return nil, err
+	return p, ps.check(p)
+}
+
+// credentialOf returns nil unless a connection has shown a publisher's certificate.
+func (ps *publishers) credentialOf(state *tls.ConnectionState) *credential {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return nil
 	}
+	cert := state.PeerCertificates[0]
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if c := ps.recent[string(cert.Raw)]; c != nil {
+		return c
+	}
+	id, err := pki.IdentityOf(cert)
+	if err != nil || id.Role != pki.Publisher {
+		return nil
+	}
+	c := &credential{id: id, cert: cert, unsigned: signing.Unsigned(cert.Raw)}
 	if n := id.WritesPerSecond; n > 0 {
 		limiter, _ := ps.rates.LoadOrStore(rateKey{id.Name, n}, rate.NewLimiter(rate.Limit(n), burstSeconds*int(n)))
-		p.rate = limiter.(*rate.Limiter)
+		c.rate = limiter.(*rate.Limiter)
 	}
-	return p, nil
+	if ps.recent == nil || len(ps.recent) >= maxRecentCredentials {
+		ps.recent = map[string]*credential{}
+	}
+	ps.recent[string(cert.Raw)] = c
+	return c
 }
 
 // check returns why p may no longer write, if so.
@@ -78,9 +111,6 @@ func (ps *publishers) check(p *publisher) error {
 // counts against the rate of whoever made it.
 func (p *publisher) objection(w *wire.Write) wire.Reason {
 	if w.Proof.Group == nil {
-		if p.unsigned.Group == nil {
-			p.unsigned = signing.Unsigned(p.cert.Raw)
-		}
 		w.Proof = p.unsigned
 	}
 	switch {

@@ -52,7 +52,12 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 	}
 	p.barred = s.publishers.check(p) != nil // It may have been revoked while it waited.
 	s.submit(&r.submission, p, writes, max(wait, httpwire.DefaultWait))
-	ctx, cancel := context.WithTimeout(x.r.Context(), wait)
+	ctx := x.r.Context()
+	if x.r.ProtoMajor == 1 {
+		// Noticing that the publisher has gone would take a goroutine, and free nothing but its connection.
+		ctx = context.Background()
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	r.ctx, r.end = ctx, func() { cancel(); leave() }
 	return r, nil
 }
