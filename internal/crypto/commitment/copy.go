@@ -209,7 +209,7 @@ func copiesFit(adoptions []adoption) bool {
 		return true
 	}
 	c := adoptions[0].prover.slice.checker
-	f := fittings.Get().(*fitting)
+	f := fittings.Get()
 	defer f.release()
 	var parents, totals []*Point
 	for _, a := range adoptions {

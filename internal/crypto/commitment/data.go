@@ -20,7 +20,7 @@ type Move struct {
 // MoveData returns D_s after each move. It is all that a backup computes.
 func MoveData(moves []Move) ([]Point, error) {
 	data := make([]Point, len(moves))
-	b := batches.Get().(*sumSet)
+	b := batches.Get()
 	for i, m := range moves {
 		d := diff(m.From, m.To)
 		bases, err := b.columns(m.Slice, Bases, d.slots)

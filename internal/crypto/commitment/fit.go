@@ -2,7 +2,8 @@ package commitment
 
 import (
 	"slices"
-	"sync"
+
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // unfit returns the steps whose terms fail the check, found by bisection.
@@ -23,7 +24,7 @@ type fitting struct {
 	ps weighted
 }
 
-var fittings = sync.Pool{New: func() any { return new(fitting) }}
+var fittings spare.List[fitting]
 
 func (f *fitting) release() {
 	f.ps.reset()
@@ -40,7 +41,7 @@ func (f *fitting) release() {
 // those only have to be undamaged here.
 func termsFit(steps []*versionUpdate) bool {
 	c := steps[0].slice.checker
-	f := fittings.Get().(*fitting)
+	f := fittings.Get()
 	defer f.release()
 	us, ps := &f.us, &f.ps
 	put := func(depth, digit int, u, p *Point) {

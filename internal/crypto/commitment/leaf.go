@@ -83,7 +83,7 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 	g := newGathering(values, family, c.familySlots())
 	g.search(*p.versions.Load(), v.seq)
 	if missing := g.missing(); len(missing.slots) > 0 {
-		b := batches.Get().(*sumSet)
+		b := batches.Get()
 		d, err := b.keyed(p.slice, missing)
 		if err != nil {
 			return nil, err

@@ -48,7 +48,7 @@ func OpenAll(requests []Request) {
 	if len(requests) == 0 {
 		return
 	}
-	o := slotOpeners.Get().(*slotOpener)
+	o := slotOpeners.Get()
 	for i := range requests {
 		r := &requests[i]
 		r.Openings, r.Err = r.Openings[:0], ErrNoTerms
@@ -83,7 +83,7 @@ func OpenSlowly(r *Request) {
 }
 
 func openIn(r *Request, v *version) error {
-	o, one := slotOpeners.Get().(*slotOpener), []Request{*r}
+	o, one := slotOpeners.Get(), []Request{*r}
 	defer slotOpeners.Put(o)
 	one[0].Openings, one[0].Err = nil, o.arrange(r, v)
 	o.finish(r.Prover.slice.checker, one)

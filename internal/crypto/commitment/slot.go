@@ -3,10 +3,10 @@ package commitment
 import (
 	"iter"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A slotOpener opens slots of any number of states, with one pass of the stencil
@@ -31,7 +31,7 @@ type pathStep struct {
 // noShare is the share of a node without siblings.
 var noShare share
 
-var slotOpeners = sync.Pool{New: func() any { return new(slotOpener) }}
+var slotOpeners spare.List[slotOpener]
 
 // arrange adds the shares of r's slots in v, or none if it fails. A slot reuses
 // what it has in common with the one before.

@@ -3,9 +3,9 @@ package commitment
 import (
 	"iter"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A sumSet collects sums, so that one call of the curve package computes them
@@ -22,7 +22,7 @@ type sumSet struct {
 }
 
 // batches holds empty batches for the calls that every write or read makes.
-var batches = sync.Pool{New: func() any { return new(sumSet) }}
+var batches spare.List[sumSet]
 
 // move arranges for *to += sum of scalars[i]*points[i].
 func (b *sumSet) move(to *Point, points []Point, scalars []Scalar) {

@@ -54,7 +54,7 @@ func tryAdvance(steps []*versionUpdate) (failed []*versionUpdate, err error) {
 	if len(steps) == 0 {
 		return nil, nil
 	}
-	b := batches.Get().(*sumSet)
+	b := batches.Get()
 	for _, s := range steps {
 		if err := s.multiply(b); err != nil {
 			return nil, err

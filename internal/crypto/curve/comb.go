@@ -26,7 +26,7 @@ type CombSum struct {
 
 // FillCombs completes each comb from its first point.
 func FillCombs(combs []*Comb) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.fillCombs(combs)
 	workspaces.Put(w)
 }
@@ -34,7 +34,7 @@ func FillCombs(combs []*Comb) {
 // CombSums sets out[i] to the value of sums[i]. Neighbouring terms with one scalar
 // share its digits.
 func CombSums(out []Point, sums []CombSum) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.combSums(out, sums)
 	workspaces.Put(w)
 }

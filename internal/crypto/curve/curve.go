@@ -46,21 +46,21 @@ type SmallSum struct {
 // Sums sets out[i] to the value of sums[i]. A sum costs less when all its
 // scalars, or their negations, are short. out must not overlap any Points.
 func Sums(out []Point, sums []Sum) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.sums(out, sums)
 	workspaces.Put(w)
 }
 
 // SmallSums sets out[i] to the value of sums[i]. out must not overlap any Points.
 func SmallSums(out []Point, sums []SmallSum) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.smallSums(out, sums)
 	workspaces.Put(w)
 }
 
 // Add returns p + q.
 func Add(p, q *Point) Point {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	sum := w.plus(p, q)
 	workspaces.Put(w)
 	return sum
@@ -68,7 +68,7 @@ func Add(p, q *Point) Point {
 
 // ScaleAll sets out[i] to s·points[i]. The two slices may be the same.
 func ScaleAll(out, points []Point, s *Scalar) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.scaleAll(out, points, s)
 	workspaces.Put(w)
 }
@@ -76,7 +76,7 @@ func ScaleAll(out, points []Point, s *Scalar) {
 // MapToG1 sets out[i] to the sum of the RFC 9380 images of u[i][0] and
 // u[i][1]. After hash_to_field, that is the rest of bn254.HashToG1.
 func MapToG1(out []Point, u [][2]fp.Element) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.mapper.mapToG1(out, u)
 	workspaces.Put(w)
 }

@@ -20,7 +20,7 @@ func Decompress(out []Point, encoded []Compressed) bool {
 		x := out[i].X.SetBytes(b[:])
 		roots[i].Square(x).Mul(&roots[i], x).Add(&roots[i], &curveB)
 	}
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.mapper.kernel.squareRoots(roots)
 	workspaces.Put(w)
 	for i, b := range encoded {

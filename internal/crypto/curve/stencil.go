@@ -50,7 +50,7 @@ func (s *Stencil) chain(reach int) *chain { return s.chains[reach-1]() }
 // Apply sets out[i] to the weighted sum of rows[i], none of whose points may lie
 // farther from its centre than s has weights.
 func (s *Stencil) Apply(out []Jacobian, rows []Row) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.binary.kernel.applyStencil(out, s, rows)
 	workspaces.Put(w)
 }
@@ -62,7 +62,7 @@ var fastestWidth = sync.OnceValue(func() int { return fastestKernel().width() })
 
 // Affine sets out[i] to points[i], with one inversion for all.
 func Affine(out []Point, points []Jacobian) {
-	w := workspaces.Get().(*workspace)
+	w := workspaces.Get()
 	w.divider.affine(points, func(i int) *Point { return &out[i] })
 	workspaces.Put(w)
 }

@@ -1,6 +1,6 @@
 package curve
 
-import "sync"
+import "github.com/shardroot/shardroot/internal/sys/spare"
 
 // A workspace holds the scratch memory of one call, and routes each sum to
 // the method that suits it.
@@ -14,7 +14,7 @@ type workspace struct {
 	divider divider
 }
 
-var workspaces = sync.Pool{New: func() any { return newWorkspace(fastestKernel()) }}
+var workspaces = spare.List[workspace]{New: func() *workspace { return newWorkspace(fastestKernel()) }}
 
 func fastestKernel() kernel {
 	all := kernels()

@@ -3,9 +3,9 @@ package page
 import (
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A Forest hashes the trees of several pages together, level by level, so that
@@ -37,14 +37,14 @@ func (p planted) width() int { return max(1, 1<<bits.Len(uint(p.to-p.from-1))/2)
 
 type subtree struct{ firstCell, top int }
 
-var forests = sync.Pool{New: func() any {
+var forests = spare.List[Forest]{New: func() *Forest {
 	f := new(Forest)
 	f.joins.pad()
 	return f
 }}
 
 // NewForest returns an empty Forest.
-func NewForest() *Forest { return forests.Get().(*Forest) }
+func NewForest() *Forest { return forests.Get() }
 
 // Reset empties f.
 func (f *Forest) Reset() { f.nodes, f.pages, f.messages.n = f.nodes[:0], f.pages[:0], 0 }

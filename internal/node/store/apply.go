@@ -4,12 +4,12 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // Apply returns the version after a batch of writes, and for each write whether
@@ -72,10 +72,10 @@ type scratch struct {
 	read, edited entries
 }
 
-var applications = sync.Pool{New: func() any { return &application{scratch: scratch{hasher: newHasher()}} }}
+var applications = spare.List[application]{New: func() *application { return &application{scratch: scratch{hasher: newHasher()}} }}
 
 func (s *Store) newApplication(v *Version, seq uint64) *application {
-	b := applications.Get().(*application)
+	b := applications.Get()
 	b.store, b.binder, b.from, b.seq, b.totals = s, s.shelf.binder(v.shard), v, seq, v.totals
 	b.horizon = b.binder.pastHorizon(seq)
 	b.binder.applying.Lock()

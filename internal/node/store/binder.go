@@ -18,10 +18,10 @@ type shelf struct {
 	// the steps that histories keep.
 	history           meter
 	historyLimitBytes int64
-	// steps and db cannot give way. others is what cached values have taken beyond their own share.
-	steps, others meter
-	db            *rows.DB
-	misses        atomic.Uint32
+	// indexes, of steps and of sheets, and db cannot give way. values is what cached values have taken beyond their own share.
+	indexes, values meter
+	db              *rows.DB
+	misses          atomic.Uint32
 
 	mu      sync.RWMutex
 	byShard map[uint32]*binder
@@ -53,7 +53,10 @@ type binder struct {
 	horizon atomic.Uint64
 
 	mu     sync.Mutex
-	sheets []sheet // by slot
+	sheets []*sheet // by slot
+	count  int      // of sheets
+	// missedAt has, by slot, the shelf's count of misses when the page was last read from disk.
+	missedAt []uint32
 }
 
 const (
@@ -79,7 +82,7 @@ func (s *shelf) init(fullBytes, historyLimitBytes int64, db *rows.DB) {
 // bytes returns all that counts against the budget.
 func (s *shelf) bytes() int64 {
 	pendingBytes, indexBytes := s.db.MemoryBytes()
-	return s.sheets.Load() + s.history.Load() + s.steps.Load() + s.others.Load() + pendingBytes + indexBytes
+	return s.sheets.Load() + s.history.Load() + s.indexes.Load() + s.values.Load() + pendingBytes + indexBytes
 }
 
 // hasRoom reports whether a sheet would fit, and leave room for those that there are to grow.
@@ -116,7 +119,7 @@ func (s *shelf) binder(shard uint32) *binder {
 // was used since the hand passed gets another round. No binder's mu may be held.
 func (s *shelf) evict() {
 	limitBytes := s.limitBytes.Load()
-	if s.bytes() <= limitBytes || !s.evicting.TryLock() {
+	if s.bytes() <= limitBytes || s.sheets.Load() == 0 || !s.evicting.TryLock() {
 		return
 	}
 	defer s.evicting.Unlock()
@@ -124,7 +127,7 @@ func (s *shelf) evict() {
 	binders := s.binders
 	s.mu.RUnlock()
 	goal := limitBytes - min(evictBytes, limitBytes/16)
-	for turn := 0; turn < 2*len(binders) && s.bytes() > goal; turn++ {
+	for turn := 0; turn < 2*len(binders) && s.bytes() > goal && s.sheets.Load() > 0; turn++ {
 		s.hand = (s.hand + 1) % len(binders)
 		binders[s.hand].remove(func(_ uint32, p *sheet) bool {
 			used := p.used
@@ -134,31 +137,41 @@ func (s *shelf) evict() {
 	}
 }
 
-// set replaces a slot's sheet. The caller holds mu, and evicts afterwards.
+// set replaces a slot's sheet with a copy of p. The caller holds mu, and evicts afterwards.
 func (b *binder) set(slot uint32, p *sheet) {
-	b.grow(slot)
-	old := &b.sheets[slot]
+	b.sheets = reach(b.sheets, slot, &b.shelf.indexes)
+	old := b.sheets[slot]
+	if old == nil {
+		old = new(sheet)
+		b.sheets[slot], b.count = old, b.count+1
+		b.shelf.sheets.add(sheetBytes)
+	}
 	b.shelf.sheets.add(cap(p.entries) - cap(old.entries))
 	b.shelf.history.add(cap(p.past) - cap(old.past))
-	*old = *p
-	old.used = p.present
+	if *old = *p; p.present {
+		old.used = true
+	} else {
+		b.sheets[slot], b.count = nil, b.count-1
+		b.shelf.sheets.add(-sheetBytes)
+	}
 }
 
-func (b *binder) grow(slot uint32) {
-	if n := int(slot) + 1; n > len(b.sheets) {
-		before := cap(b.sheets)
-		b.sheets = slices.Grow(b.sheets, n-len(b.sheets))[:n]
-		b.shelf.sheets.add((cap(b.sheets) - before) * sheetBytes)
+// reach makes a table long enough to have a slot, and counts what that takes.
+func reach[T any](table []T, slot uint32, room *meter) []T {
+	if n, before := int(slot)+1, cap(table); n > len(table) {
+		table = slices.Grow(table, n-len(table))[:n]
+		room.add((cap(table) - before) * int(unsafe.Sizeof(table[0])))
 	}
+	return table
 }
 
 // at returns a slot's sheet, or nil. The caller holds mu.
 func (b *binder) at(slot uint32) *sheet {
-	if int(slot) >= len(b.sheets) || !b.sheets[slot].present {
+	if int(slot) >= len(b.sheets) || b.sheets[slot] == nil {
 		return nil
 	}
 	b.sheets[slot].used = true
-	return &b.sheets[slot]
+	return b.sheets[slot]
 }
 
 func (b *binder) put(slot uint32, p sheet) {
@@ -182,22 +195,23 @@ func (b *binder) offer(slot uint32, p sheet) {
 func (b *binder) remove(unwanted func(slot uint32, p *sheet) bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	left := false
-	for slot := range b.sheets {
-		p := &b.sheets[slot]
-		if p.present && unwanted(uint32(slot), p) {
+	for slot := 0; slot < len(b.sheets) && b.count > 0; slot++ {
+		if p := b.sheets[slot]; p != nil && unwanted(uint32(slot), p) {
 			b.set(uint32(slot), &sheet{})
 		}
-		left = left || p.present
-	}
-	if !left {
-		b.shelf.sheets.add(-cap(b.sheets) * sheetBytes)
-		b.sheets = nil
 	}
 }
 
 // empty lets go of everything.
-func (b *binder) empty() { b.remove(func(uint32, *sheet) bool { return true }) }
+func (b *binder) empty() {
+	b.remove(func(uint32, *sheet) bool { return true })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.count == 0 {
+		b.shelf.indexes.add(-cap(b.sheets)*int(unsafe.Sizeof(new(sheet))) - cap(b.missedAt)*4)
+		b.sheets, b.missedAt = nil, nil
+	}
+}
 
 // recall appends to dst what a slot's page probably held after a batch, from the sheets
 // that it has become, and reports whether memory had them.
@@ -228,12 +242,11 @@ func (b *binder) admits(slot uint32, sizeBytes int) bool {
 	now := s.misses.Add(1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.grow(slot)
-	p := &b.sheets[slot]
-	since := now - p.missedAt
-	soon := p.missedAt != 0 && int64(since)*int64(sizeBytes) < s.sheets.Load()/missShare
-	p.missedAt = now
-	return soon || p.present
+	b.missedAt = reach(b.missedAt, slot, &s.indexes)
+	last := b.missedAt[slot]
+	b.missedAt[slot] = now
+	// A sheet that is there already is out of date, and would be tried in vain each time.
+	return last != 0 && int64(now-last)*int64(sizeBytes) < s.sheets.Load()/missShare || b.at(slot) != nil
 }
 
 func (b *binder) noteRead(seq uint64) {
@@ -265,8 +278,8 @@ func (b *binder) age(horizon, newestSeq uint64) {
 	end := b.pastHorizon(newestSeq)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for i := range b.sheets {
-		if p := &b.sheets[i]; p.past != nil && p.pastEnd <= end {
+	for _, p := range b.sheets {
+		if p != nil && p.past != nil && p.pastEnd <= end {
 			b.shelf.history.add(-cap(p.past))
 			p.past = nil
 		}

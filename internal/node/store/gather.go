@@ -3,10 +3,10 @@ package store
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // A hasher is a rows.Hasher, with room for its user to put pages together in.
@@ -15,9 +15,9 @@ type hasher struct {
 	spare, other entries
 }
 
-var hashers = sync.Pool{New: func() any { return &hasher{Hasher: rows.NewHasher()} }}
+var hashers = spare.List[hasher]{New: func() *hasher { return &hasher{Hasher: rows.NewHasher()} }}
 
-func newHasher() *hasher { return hashers.Get().(*hasher) }
+func newHasher() *hasher { return hashers.Get() }
 
 func (h *hasher) release() {
 	h.Reset()

@@ -112,7 +112,7 @@ func (r *replayer) takeDigests(data []byte) (list, rest []byte, ok bool) {
 	end := 4 + int(le.Uint32(data))*slotDigestBytes
 	if r.values == nil {
 		// Slots are taken lowest first, so a few more than there are pages will usually do.
-		r.values = make([]scheme.Scalar, 0, min(r.slots, end/slotDigestBytes*5/4+8))
+		r.values = make([]scheme.Scalar, 0, min(r.slots, end/slotDigestBytes*3/2+8))
 	}
 	for e := data[4:end]; len(e) > 0; e = e[slotDigestBytes:] {
 		slot := int(le.Uint32(e))

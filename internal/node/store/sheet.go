@@ -31,8 +31,6 @@ type sheet struct {
 	cutIn uint64
 	// pastEnd is the batch that last added to past.
 	pastEnd uint64
-	// missedAt is the shelf's count of misses when the slot's page was last read from disk.
-	missedAt uint32
 	// used says that the sheet has been asked for since the clock hand passed.
 	present, used bool
 }

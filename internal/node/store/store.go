@@ -108,6 +108,7 @@ type Store struct {
 	lastLife uint32
 	// stepBytes is how much of each segment of the log of steps is still needed.
 	stepBytes map[uint32]int64
+	stepCount int
 	// cleanThrough is its last segment when steps were last let go. Cleaning its own copies would gain nothing.
 	cleanThrough uint32
 	// epoch is the latest of any step, and oldestEpoch the start of the window.

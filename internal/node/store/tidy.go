@@ -30,7 +30,7 @@ func (s *Store) Tidy() (more bool, err error) {
 
 // returnValueRoom takes back what cached values have borrowed, once the sheets may need it.
 func (s *Store) returnValueRoom() {
-	for s.shelf.others.Load() > 0 && s.shelf.bytes() > s.shelf.limitBytes.Load()/16*13 {
+	for s.shelf.values.Load() > 0 && s.shelf.bytes() > s.shelf.limitBytes.Load()/16*13 {
 		if !s.values.shrink() {
 			return
 		}
@@ -136,6 +136,9 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 	return true, nil
 }
 
+// stepHeaderBytes is more than the log adds to a step, apart from padding.
+const stepHeaderBytes = 32
+
 func (s *Store) worthCleaning() bool {
 	oldest, totalBytes := s.steps.Oldest()
 	if totalBytes < s.db.FoldRoomBytes()/4 {
@@ -150,8 +153,8 @@ func (s *Store) worthCleaning() bool {
 	for _, sizeBytes := range s.stepBytes {
 		neededBytes += sizeBytes
 	}
-	// Headers and padding make a segment of small steps larger than they are, however clean it is.
-	neededBytes += s.shelf.steps.Load()
+	// Headers make a segment of small steps larger than they are, however clean it is.
+	neededBytes += int64(s.stepCount) * stepHeaderBytes
 	return totalBytes > 2*neededBytes+s.db.FoldRoomBytes()/4+disk.PaddingBytes ||
 		4*s.stepBytes[oldest.Number] < oldest.File.Size() && s.steps.Last().Segment() != oldest.Number
 }

@@ -125,7 +125,7 @@ func (c *valueCache) resize(s *valueStripe, sizeBytes int) {
 	ring, places, before := s.ring, s.places, max(len(s.ring), c.stripeBytes)
 	s.ring, s.places = make([]byte, sizeBytes), make([]placeSet, sizeBytes/placeBytes/len(placeSet{})+1)
 	s.end = copy(s.ring, ring)
-	c.shelf.others.add(sizeBytes + sizeBytes*8/placeBytes - before - before*8/placeBytes)
+	c.shelf.values.add(sizeBytes + sizeBytes*8/placeBytes - before - before*8/placeBytes)
 	for i := range places {
 		for _, place := range slices.Backward(places[i][:]) {
 			if place != 0 && int(place>>32)+4 <= sizeBytes {

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sync"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 const (
@@ -50,10 +50,10 @@ type span struct {
 	err      error
 }
 
-var batches = sync.Pool{New: func() any { return new(Batch) }}
+var batches spare.List[Batch]
 
 // NewBatch returns an empty Batch.
-func NewBatch() *Batch { return batches.Get().(*Batch) }
+func NewBatch() *Batch { return batches.Get() }
 
 // Reset empties b. What Bytes returned is no longer valid.
 func (b *Batch) Reset() {

@@ -3,11 +3,11 @@ package disk
 import (
 	"errors"
 	"fmt"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 	PaddingBytes = blockBytes
 )
 
-var writeBuffers = sync.Pool{New: func() any { return new(aligned(writeBytes)) }}
+var writeBuffers = spare.List[[]byte]{New: func() *[]byte { return new(aligned(writeBytes)) }}
 
 // A Writer appends to a new file. After an error it writes nothing more, and Sync
 // returns the error.
@@ -69,7 +69,7 @@ func (w *Writer) Offset() int64 { return w.File.Size() + int64(w.filled) }
 // Write appends p.
 func (w *Writer) Write(p []byte) {
 	if w.buf == nil {
-		w.buf = writeBuffers.Get().(*[]byte)
+		w.buf = writeBuffers.Get()
 	}
 	for w.filled+len(p) >= writeBytes {
 		p = p[copy((*w.buf)[w.filled:], p):]

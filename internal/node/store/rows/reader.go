@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // Depth says how much of each block a Reader fetches.
@@ -74,11 +74,11 @@ type Item struct {
 	fromHead, atLo, atHi bool
 }
 
-var readers = sync.Pool{New: func() any { return new(Reader) }}
+var readers spare.List[Reader]
 
 // NewReader returns a Reader, which must be released soon: until then no file is deleted.
 func (db *DB) NewReader() *Reader {
-	r := readers.Get().(*Reader)
+	r := readers.Get()
 	r.begin(db)
 	return r
 }

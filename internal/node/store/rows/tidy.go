@@ -13,7 +13,7 @@ import (
 const (
 	// Pending rows may take one part in pendingShare of the tables' bytes, or as many
 	// bytes as they have memory. Parts are folded in turn, each at about twice that share.
-	pendingShare = 10
+	pendingShare = 14
 	// The log also holds rows that have been folded. At logFactor times the limit on
 	// pending rows, the parts that hold its oldest segment are folded however few they have.
 	logFactor = 3

@@ -1,0 +1,52 @@
+// Package spare keeps large scratch buffers for reuse.
+//
+// A sync.Pool loses its contents to the collector, and keeps a set for each processor. In a
+// process near its memory limit, making them again brings on the next collection, which
+// loses them again (journal/page-store.md).
+package spare
+
+import (
+	"sync"
+	"time"
+)
+
+// keepTime is how often a List in use starts afresh, so that the number and the size of
+// its items follow the load down as well as up.
+const keepTime = 10 * time.Second
+
+// A List hands out the item that was put back last. It is safe for concurrent use.
+type List[T any] struct {
+	// New, unless nil, makes an item when there is none. Otherwise that is a zero T.
+	New func() *T
+
+	mu    sync.Mutex
+	items []*T
+	since time.Time
+}
+
+// Get returns an item that nobody else has.
+func (l *List[T]) Get() *T {
+	l.mu.Lock()
+	if n := len(l.items) - 1; n >= 0 {
+		item := l.items[n]
+		l.items, l.items[n] = l.items[:n], nil
+		l.mu.Unlock()
+		return item
+	}
+	l.mu.Unlock()
+	if l.New == nil {
+		return new(T)
+	}
+	return l.New()
+}
+
+// Put gives an item back.
+func (l *List[T]) Put(item *T) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(l.since) < keepTime {
+		l.items = append(l.items, item)
+	} else {
+		l.items, l.since = nil, time.Now()
+	}
+}

@@ -1,0 +1,27 @@
+package spare
+
+import (
+	"runtime"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestItemsOutlastCollectionsButNotTheirTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var l List[int]
+		l.Put(l.Get()) // The first starts the clock.
+		a, b := l.Get(), l.Get()
+		l.Put(a)
+		l.Put(b)
+		runtime.GC()
+		runtime.GC()
+		if got := l.Get(); got != b || a == b {
+			t.Error("the item that was put back last did not come first")
+		}
+		time.Sleep(keepTime)
+		if l.Put(b); len(l.items) != 0 {
+			t.Errorf("%d items are kept past their time", len(l.items))
+		}
+	})
+}
