@@ -264,3 +264,17 @@ Sealing goes ahead of everything that nodes ask of a sealer, however many ask at
 | Other connections | A sixteenth of that limit each: HTTP (4,096 at most), unfinished handshakes (4,096) and operators or joining machines (1,024) | The longest unused is closed; a visit is refused |
 
 Those shares leave over an eighth of the limit for its disk and the other sealers, even if all are full at once.
+
+## The opening key on five sealers
+
+At full size the key is 23 GB, and every sealer kept all of it, starting from one that sent it to the others for 12 minutes.
+
+| Option | Each sealer | |
+|---|--:|---|
+| Keep only the slices that no node holds | 8 GB | A shard that has lost all its replicas could not be restored from an export |
+| A code of three in five | 7.7 GB | Every slice would take three sealers and a decoding, also at a start with 30,000 nodes. Not built |
+| Points as one coordinate | 11.5 GB | A square root for each point read, and a second format for slices. Not built; it can be added to the next |
+| **Three copies of each slice** | 13.8 GB | Chosen: any two machines can be lost, and a node still asks one sealer |
+
+`init` deals the shares as hard links, so no sealer ever needs room for the whole. Sealers that share a machine keep everything, since
+two machines might then hold all three copies. An upgraded sealer keeps what it has.

@@ -75,5 +75,8 @@ func (n *Node) Ask(request wire.Message) (reply wire.Message, err error) {
 			break
 		}
 	}
+	if packed, ok := reply.(*wire.PackedMap); ok {
+		return packed.Unpack()
+	}
 	return reply, err
 }

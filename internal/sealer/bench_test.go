@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,6 +44,7 @@ func BenchmarkSeal(b *testing.B) {
 				}
 			}
 			var proposed, notified []float64
+			before := cpuTime(b)
 			for b.Loop() {
 				due = due.Add(interval)
 				sealed, last := f.epoch(func() { time.Sleep(time.Until(due.Add(-c.lead))) })
@@ -50,10 +52,20 @@ func BenchmarkSeal(b *testing.B) {
 			}
 			b.ReportMetric(slices.Sorted(slices.Values(proposed))[len(proposed)/2], "ms-to-proposal")
 			b.ReportMetric(slices.Sorted(slices.Values(notified))[len(notified)/2], "ms-to-notices")
+			b.ReportMetric((cpuTime(b)-before).Seconds()*1000/float64(len(notified)), "cpu-ms/epoch")
 			b.ReportMetric(slices.Max(notified), "worst-ms")
 			b.ReportMetric(float64(f.sealedCuts())/float64(8192*len(notified)), "sealed-share")
 		})
 	}
+}
+
+// cpuTime returns what the process has used: all five sealers, and the making of reports.
+func cpuTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // A fleet is live sealers, and just enough of many nodes to keep them busy.
@@ -135,7 +147,7 @@ func (f *fleet) epoch(wait func()) (proposed, last time.Time) {
 		}
 		reports[i] = &wire.Report{Boot: 1, Epoch: n.Epoch, HasHealth: true}
 		for _, s := range n.Shards {
-			a := wire.Attestation{Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Head: wire.Position{Seq: s.Cut.Seq + 1}}
+			a := wire.Attestation{Shard: s.Shard, Generation: s.Generation, Judged: n.Epoch, Base: s.Cut, Head: wire.Position{Seq: s.Cut.Seq + 1}}
 			if a.Commitment = f.other[s.Shard]; s.Cut.Seq%2 == 1 {
 				a.Commitment = wire.Commitment(f.units[s.Shard])
 			}

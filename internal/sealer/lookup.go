@@ -33,7 +33,7 @@ type lookups struct {
 	history history
 
 	mapsMu sync.Mutex
-	maps   map[uint64]*wire.Map // of mapsOf, by the version asked from
+	maps   map[uint64]wire.Message // of mapsOf, by the version asked from
 	mapsOf uint64
 }
 
@@ -201,14 +201,14 @@ func (s *Sealer) answerRoot(p *public, r *wire.RootRequest) (wire.Message, error
 }
 
 // answerMap scans the whole map, but once for all who ask the same.
-func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
+func (s *Sealer) answerMap(state *ledger.State, since uint64) wire.Message {
 	if since >= state.MapVersion {
 		return &wire.Map{Version: state.MapVersion}
 	}
 	s.mapsMu.Lock()
 	defer s.mapsMu.Unlock()
 	if s.mapsOf != state.MapVersion || len(s.maps) >= maxMaps {
-		s.mapsOf, s.maps = state.MapVersion, map[uint64]*wire.Map{}
+		s.mapsOf, s.maps = state.MapVersion, map[uint64]wire.Message{}
 	}
 	if m := s.maps[since]; m != nil {
 		return m
@@ -229,8 +229,10 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) *wire.Map {
 	if state.SealersVersion > since {
 		m.Peers = append(m.Peers, state.Sealers...)
 	}
-	s.maps[since] = m
-	return m
+	if s.maps[since] = m; since == 0 {
+		s.maps[since] = m.Pack()
+	}
+	return s.maps[since]
 }
 
 func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {

@@ -182,7 +182,10 @@ func TestLookups(t *testing.T) {
 	w := running(t, 3)
 	p := w.followers()[0]
 	p.Amend(wire.Amendment{Pin: []uint64{3}, Nodes: []wire.PeerInfo{{ID: 9, Addr: "new"}}})
-	whole := ask[*wire.Map](p, &wire.MapRequest{})
+	whole, err := ask[*wire.PackedMap](p, &wire.MapRequest{}).Unpack()
+	if err != nil {
+		t.Fatal(err)
+	}
 	if len(whole.Routes) != 4 || len(whole.Peers) != 4+3 {
 		t.Errorf("the map has %d routes and %d peers, want 4 and 7", len(whole.Routes), len(whole.Peers))
 	}

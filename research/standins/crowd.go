@@ -26,6 +26,8 @@ const (
 	flushInterval = 200 * time.Millisecond
 	// One stand-in in mapShare is asked for the whole shard map, as by a client.
 	mapShare = 30
+	// standInPeers is how many others each tells of a silent sealer.
+	standInPeers = 8
 )
 
 // The lines that a crowd takes on its standard input. It answers each with a done event.
@@ -51,6 +53,7 @@ type crowd struct {
 	interval time.Duration
 	began    time.Time
 	states   [][stateCount]wire.Commitment // by shard number
+	all      []*standIn
 
 	eventsMu sync.Mutex
 	events   map[uint64]*event
@@ -120,18 +123,16 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 	if c.states, err = commitments(sealers[0].Path(registry.KeyDir), spec.Shards); err != nil {
 		return err
 	}
-	var nodes []*standIn
 	for i := 1 + part; i < len(spec.Machines); i += parts {
 		folders, err := registry.ReadMachine(spec.MachineDir(dir, i))
 		if err != nil {
 			return err
 		}
 		for _, folder := range folders {
-			n, err := c.newStandIn(ctx, folder)
+			_, err := c.newStandIn(ctx, folder)
 			if err != nil {
 				return err
 			}
-			nodes = append(nodes, n)
 		}
 	}
 	go func() {
@@ -143,7 +144,7 @@ func runCrowd(ctx context.Context, dir string, part, parts, run int) error {
 	commands := bufio.NewScanner(os.Stdin)
 	for commands.Scan() {
 		var all sync.WaitGroup
-		for i, n := range nodes {
+		for i, n := range c.all {
 			switch command := commands.Text(); {
 			case command != mapCommand:
 				all.Go(func() { n.start(ctx, command == foundCommand) })

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -64,6 +65,7 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	n.key = keyshare.NewFetcher(n.id, n.net.Call, slog.New(slog.DiscardHandler))
 	n.net.Learn(p.Settings.Sealers)
 	n.key.Learn(p.Settings.Sealers)
+	c.all = append(c.all, n)
 	return n, nil
 }
 
@@ -161,6 +163,13 @@ func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
 			} else if m.Epoch == n.epoch {
 				n.link.Current(from)
 			}
+		case *wire.SealerDown:
+			if from.IsSealer() {
+				go n.passOn(m)
+			}
+			if n.link.SealerDown(m.Sealer, now) {
+				n.attest()
+			}
 		case *wire.Assignment:
 			for _, granted := range m.Shards {
 				i := slices.IndexFunc(n.shards, func(s wire.ShardState) bool { return s.Shard == granted.Shard })
@@ -173,6 +182,13 @@ func (n *standIn) Receive(from wire.Peer, m wire.Message, _ int) {
 	})
 }
 
+// passOn tells a few stand-ins of the same process, where a node would tell its peers.
+func (n *standIn) passOn(m *wire.SealerDown) {
+	for range standInPeers {
+		n.all[rand.N(len(n.all))].Receive(n.id, m, 0)
+	}
+}
+
 func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	root, err := verify.ParseSignedRoot(m.SignedRoot)
 	if err != nil {
@@ -181,8 +197,10 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) 
 	n.link.Notice(from, m, now)
 	delay := time.Since(root.Time)
 	n.epoch, n.witness, n.shards = m.Epoch, m.SignedRoot, n.shards[:0]
-	n.sealedAt, n.round, n.complainAt = now-min(delay, n.interval*2/5), 0, now
-	n.report = wire.Report{HasHealth: true, Cores: 1}
+	n.report, n.complainAt = wire.Report{HasHealth: true, Cores: 1}, now
+	if !m.Interim {
+		n.sealedAt, n.round = now-min(delay, n.interval*2/5), 0
+	}
 	cuts := 0
 	for _, s := range m.Shards {
 		if n.shards = append(n.shards, s.ShardState); s.Primary != n.id {

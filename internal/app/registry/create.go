@@ -19,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
@@ -79,7 +80,7 @@ func (f *founding) write(ctx context.Context, progress func(done, total int)) er
 	if err := f.commitEmptyPages(ctx); err != nil {
 		return err
 	}
-	for _, step := range []func() error{f.shareOpeningKey, f.writeSigners, f.writeCredentials, f.writeSealerDisks} {
+	for _, step := range []func() error{f.shareOpeningKey, f.dealOpeningKey, f.writeSigners, f.writeCredentials, f.writeSealerDisks} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -131,6 +132,32 @@ func (f *founding) shareOpeningKey() error {
 		}
 		if err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// dealOpeningKey gives each sealer its share of the slices, unless all keep all, so that no
+// sealer's machine needs room for the whole key. With hard links this one needs room for one.
+func (f *founding) dealOpeningKey() error {
+	first := f.sealers[0]
+	keys := setup.NewFolder(vfs.Default, first.Path(KeyDir), f.manifest, nil)
+	for shard := range uint32(f.shape.Shards()) {
+		keepers := keyshare.Keepers(f.genesis.Sealers, shard)
+		if len(keepers) == len(f.sealers) {
+			return nil
+		}
+		var err error
+		for _, p := range f.sealers[1:] {
+			if err == nil && slices.Contains(keepers, p.Self.ID) {
+				err = keys.Link(shard, p.Path(KeyDir))
+			}
+		}
+		if err == nil && !slices.Contains(keepers, first.Self.ID) {
+			err = keys.Remove(shard)
+		}
+		if err != nil {
+			return fmt.Errorf("deal out the opening key: %w", err)
 		}
 	}
 	return nil

@@ -25,7 +25,7 @@ const (
 	SignerFile = "signer.key"
 	// DeputyFile holds the key with which a sealer certifies nodes and sealers.
 	DeputyFile = "deputy.pem"
-	// KeyDir holds a sealer's copy of the opening key. A node keeps its own
+	// KeyDir holds a sealer's share of the opening key. A node keeps its own
 	// slices under this name in its DataDir.
 	KeyDir = "key"
 	// DataDir holds everything that the process stores.

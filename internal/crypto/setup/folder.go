@@ -160,6 +160,15 @@ func (f *Folder) readSlice(shard uint32) ([]byte, error) {
 	return file, nil
 }
 
+// Link gives the folder at dir, on the same file system, a hard link to a shard's slice.
+// A slice's file is replaced and never changed, so the two folders stay independent.
+func (f *Folder) Link(shard uint32, dir string) error {
+	if err := f.fs.MkdirAll(f.fs.PathJoin(dir, slicesName), 0o755); err != nil {
+		return err
+	}
+	return vfs.LinkOrCopy(f.fs, slicePath(f.fs, f.dir, shard), slicePath(f.fs, dir, shard))
+}
+
 // Piece answers a peer's Fetch. It gives out nothing of a damaged slice, so that
 // the peer turns to another.
 func (f *Folder) Piece(shard uint32, offset uint64) ([]byte, error) {

@@ -40,7 +40,7 @@ type Fetcher struct {
 	log  *slog.Logger
 
 	mu       sync.Mutex
-	sealers  []wire.Peer
+	sealers  []wire.PeerInfo   // this process too, if it is one
 	notice   *wire.Notice      // the newest, which names the holders of this node's shards
 	granted  []wire.ShardState // the shards that have gained mirrors since
 	failedAt map[wire.Peer]time.Time
@@ -60,10 +60,33 @@ func (f *Fetcher) Learn(peers []wire.PeerInfo) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, p := range peers {
-		if p.ID.IsSealer() && p.ID != f.self && !slices.Contains(f.sealers, p.ID) {
-			f.sealers = append(f.sealers, p.ID)
+		if p.ID.IsSealer() {
+			f.sealers = append(slices.DeleteFunc(f.sealers, func(old wire.PeerInfo) bool { return old.ID == p.ID }), p)
 		}
 	}
+}
+
+func (f *Fetcher) keepers(shard uint32) []wire.Peer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return Keepers(f.sealers, shard)
+}
+
+func (f *Fetcher) keeps(shard uint32) bool { return slices.Contains(f.keepers(shard), f.self) }
+
+// inTurn returns the other sealers among keepers, starting from one that depends on this
+// process so that they share the work, and then the rest, which may have what they need not.
+func (f *Fetcher) inTurn(keepers []wire.Peer) []wire.Peer {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	first := f.self.Number() % max(len(keepers), 1)
+	order := slices.Concat(keepers[first:], keepers[:first])
+	for _, p := range f.sealers {
+		if !slices.Contains(order, p.ID) {
+			order = append(order, p.ID)
+		}
+	}
+	return slices.DeleteFunc(order, func(p wire.Peer) bool { return p == f.self })
 }
 
 // Notice takes a sealer's word on who holds this node's shards.
@@ -92,14 +115,14 @@ func (f *Fetcher) Assignment(m *wire.Assignment) {
 // Manifest asks for the manifest's file until accept takes one or ctx ends.
 func (f *Fetcher) Manifest(ctx context.Context, accept func(data []byte) error) error {
 	return f.retry(ctx, "the opening key's manifest", func() error {
-		return f.ask(nil, nil, &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
+		return f.ask(f.inTurn(f.keepers(uint32(f.self.Number()))), &wire.ManifestRequest{Brief: !f.self.IsSealer()}, accept)
 	})
 }
 
 // Piece is a setup.Fetch. During a back-off it fails at once.
 func (f *Fetcher) Piece(shard uint32, offset uint64) (piece []byte, err error) {
 	before, after := f.around(shard)
-	err = f.ask(before, after, &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
+	err = f.ask(slices.Concat(before, f.inTurn(f.keepers(shard)), after), &wire.SliceRequest{Shard: shard, Offset: offset}, func(data []byte) error {
 		piece = data
 		return nil
 	})
@@ -152,7 +175,7 @@ func rank(p wire.Peer, shard uint32) uint64 {
 // supplies reports whether this process fetches a slice that it lacks when the given peer asks for it.
 func (f *Fetcher) supplies(to wire.Peer, shard uint32) bool {
 	if to.IsSealer() || f.self.IsSealer() {
-		return !to.IsSealer()
+		return !to.IsSealer() && f.keeps(shard)
 	}
 	return f.followed(shard) != nil && rank(f.self, shard) < rank(to, shard)
 }
@@ -181,15 +204,14 @@ func (f *Fetcher) resting() (time.Duration, error) {
 	return time.Until(f.notBefore), f.failure
 }
 
-// ask tries some nodes, the sealers, and then other nodes, until accept takes a
-// reply. It stops at a busy sealer, since the others are likely to be as busy,
-// and each would cost a handshake.
-func (f *Fetcher) ask(before, after []wire.Peer, request wire.Message, accept func(data []byte) error) error {
+// ask tries the peers in order until accept takes a reply. It stops at a busy sealer,
+// since the others are likely to be as busy, and each would cost a handshake.
+func (f *Fetcher) ask(peers []wire.Peer, request wire.Message, accept func(data []byte) error) error {
 	if left, err := f.resting(); left > 0 {
 		return err
 	}
 	err := errors.New("there is no peer to ask")
-	for _, source := range f.sources(before, after) {
+	for _, source := range f.failedLast(peers) {
 		var reply *wire.SliceReply
 		if reply, err = wire.As[*wire.SliceReply](f.call(source, request)); err == nil {
 			err = accept(reply.Data)
@@ -223,15 +245,12 @@ func (f *Fetcher) finish(err error) error {
 	return f.failure
 }
 
-// sources puts the sealers between two lists of nodes, starting from one that
-// depends on this process so that they share the work, and then moves the peers
-// that failed lately to the end.
-func (f *Fetcher) sources(before, after []wire.Peer) []wire.Peer {
+// failedLast moves the peers that failed lately to the end.
+func (f *Fetcher) failedLast(peers []wire.Peer) []wire.Peer {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	first := f.self.Number() % max(len(f.sealers), 1)
 	var good, failed []wire.Peer
-	for _, p := range slices.Concat(before, f.sealers[first:], f.sealers[:first], after) {
+	for _, p := range peers {
 		if time.Since(f.failedAt[p]) < avoidFor {
 			failed = append(failed, p)
 		} else {

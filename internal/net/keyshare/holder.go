@@ -1,8 +1,8 @@
 // Package keyshare spreads the opening key among processes. Each fetches what it
 // lacks from peers, checks it against the manifest, and serves what it has.
 //
-// One sealer starts with the whole key. The other sealers fetch it in the
-// background, and ahead of that whatever a node asks them for. Of the nodes that
+// Three sealers keep each slice. One that lacks some of its share fetches them in
+// the background, and ahead of that whatever a node asks it for. Of the nodes that
 // hold a shard, one fetches its slice from a sealer and the others from that one,
 // or through a tree if they are many.
 // So each slice crosses each link about once, in whatever order machines start.
@@ -76,16 +76,15 @@ func (h *Holder) Open(ctx context.Context, fs vfs.FS, dir string, hash []byte) (
 	return h.folder.Load(), nil
 }
 
-// Complete fetches every slice that is missing, so that a sealer can supply any
-// node. It follows Open.
+// Complete fetches the slices that are missing from a sealer's share. It follows Open.
 func (h *Holder) Complete(ctx context.Context) {
 	folder := h.folder.Load()
 	for shard := range uint32(folder.Manifest().Params.Shards()) {
-		if h.retry(ctx, "the opening key", func() error { _, err := folder.Slice(shard); return err }) != nil {
+		if h.keeps(shard) && h.retry(ctx, "the opening key", func() error { _, err := folder.Slice(shard); return err }) != nil {
 			return
 		}
 	}
-	h.log.Info("holding the whole opening key")
+	h.log.Info("holding its share of the opening key")
 }
 
 // Answer serves a *wire.SliceRequest or a *wire.ManifestRequest.

@@ -1,0 +1,32 @@
+package registry
+
+import (
+	"path/filepath"
+	"testing"
+)
+
+func TestFiveMachinesAreDealtThreeCopiesOfTheOpeningKey(t *testing.T) {
+	dir, spec := t.TempDir(), smallSpec()
+	for _, host := range []string{"d.example", "e.example"} {
+		spec.Machines = append(spec.Machines, Machine{Host: host, Port: DefaultPort, Sealers: 1})
+	}
+	if _, err := Create(t.Context(), dir, spec, nil); err != nil {
+		t.Fatal(err)
+	}
+	copies, most := map[string]int{}, 0
+	for i := range spec.Machines {
+		files, _ := filepath.Glob(filepath.Join(spec.MachineDir(dir, i), "sealer-*", KeyDir, "slices", "*"))
+		for _, file := range files {
+			copies[filepath.Base(file)]++
+		}
+		most = max(most, len(files))
+	}
+	for shard, n := range copies {
+		if n != 3 {
+			t.Errorf("slice %s has %d copies, want 3", shard, n)
+		}
+	}
+	if len(copies) < spec.Shards || most > len(copies)*3/5+2 {
+		t.Errorf("there are %d slices, and a machine has %d", len(copies), most)
+	}
+}

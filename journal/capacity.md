@@ -1,0 +1,39 @@
+# Placement by measured capacity
+
+v0.1.0 took all nodes to be alike. On 16 machines one slower node made 62% of the refusals while the cores were 54% busy
+(from the design study). Leading a shard, with its reads, is about 45% of what its three replicas cost. So a node of half the
+speed that leads nothing does 55% of a mean node's work in 110% of the time, and nothing need be copied.
+
+## What to measure
+
+| Measure | Why not |
+|---|---|
+| The process's CPU time | A neighbour or a quota makes it *fall* |
+| The machine's idle time | Blind to a quota, and any background job at the lowest priority reads as 100% |
+| A short calibration loop | The scheduler favours a task that has just woken, so it misses a neighbour |
+| Late batches | They come only once the tail is hurt, and stop as soon as it is relieved, which invites flapping |
+| **The share of the time in which its cores have a bulk job** | Chosen. Those jobs yield to everything else, so they stretch for every one of these causes |
+
+For the disk it is the longest wait of a log record. Both are the median of three epochs, and are compared with the median node:
+when all are busy, moving work helps nobody.
+
+## What to do with it
+
+A slow node is counted as leading more than it does, and the planner's usual evening out does the rest. A separate rule for slow
+nodes would have fought that one. The handicap is computed from what the node leads *now* and how far it is above the median. Adding a
+step each epoch would overshoot, since a move shows in the reports only three epochs later. It shrinks only while the node is no
+busier than the median, so a node that has been relieved just enough stays as it is, and the planner's tolerance gives 20 epochs of
+hysteresis. A disk looks well as soon as it is spared, so it gets a minute's probation.
+
+Evening out changes 32 primaries an epoch, which would take half a minute for a node with 500. Relief changes up to 256, bounded by
+the terms that each recipient must make. Of a shard's two backups the less busy now attests first, so a slow node holds up no
+seal as a backup either. If it is still slow after a minute without primaries, it is counted as holding more too.
+
+The planner's state is soft. A new leading sealer starts to give primaries back, 32 an epoch, until it has measured again.
+
+## Halves of a split
+
+While keys under one prefix grew at 20,000 writes a second, two of five nodes led 50% of the records each for the whole run. A primary
+changed only on a "settled" shard: under the split rate, with no learner, and two epochs old. A shard that keeps splitting is never
+that, but those conditions are for copies, and a change of primary copies nothing. Without them no node led over 26% from 20 s on,
+when there were eight halves. Only the end of a log still stays put.

@@ -1,0 +1,46 @@
+# Failover inside an epoch
+
+At 70% of its peak v0.1.0 held a write for 5.0 s when a machine died, for 6.8 s when the leading sealer died with it, and
+for 10.8 s when a disk dropped to 10 MiB/s (from the design study). The target is 4.5 s. It also failed over with no fault.
+
+## Noticing sooner is not enough
+
+A write that just misses its round is 2.3 to 2.8 s old at its seal. If the machine dies in the last half second before that
+seal, no detector is quick enough, and the next regular seal is 2 s later: 4.4 to 4.9 s, however fast the failover. So the
+seal has to move.
+
+| Option | Outcome |
+|---|---|
+| Hold the seal until the new primaries have attested | Every other write waits too, and roots come over 3 s apart. Not built |
+| Seal early, and go on from there | Every node's rounds shift, and writes that missed the early seal wait 3.6 s. Not built |
+| Let the two backups' attestations seal a batch | It saves only batches that were already sent, and backups have no top terms. For a slow disk it would save the first hit. It changes R2; not built |
+| **Interim seals** between the regular ones, for an epoch after a fault | Chosen |
+
+An interim seal is an ordinary epoch, so no rule changes. Its notice says that it is one, and nodes leave their rounds alone.
+Sealers tell it by its date, so the log needed no new field. We considered making them for *any* late batch, which would
+also cut the tail under load. But each costs every node a notice and a pairing check, which is the wrong thing to add under overload.
+They are limited to two epochs in five. One thing counted epochs to mean time, the lag of a batch's judged epoch, and now skips them.
+
+## Who is dead
+
+**Nodes.** A busy node pulses four times a second, and each pulse says when the next is due. It is given up 0.55 s after
+that, plus twice the most that it has lately been late. So a quiet network fails over in 0.85 s, and a noisy one waits
+longer than the old fixed 1.5 s. The test for that found that "deaf" was measured from the last good pulse, so
+mere silence made a peer deaf after 1.5 s, whatever the other rule said.
+
+**Homes.** A node used to notice a dead home only when a notice was half a second late, so a fifth of all shards missed a seal.
+An answer to every report would cost a sealer with 6,000 nodes thousands of messages an epoch, and a busy one would lose its nodes
+at the worst moment. The other sealers already hear each other many times a second. They now tell their own nodes of a silent
+one, and those tell their peers. That costs nothing until it happens.
+
+**Disks.** A record that has waited 1 s makes a node stuck, and its peers complain at once. Before, the fsync had to take 1.5 s,
+and the peers waited 1.5 s more. On real machines that was our first mistake. Offered 190,000 writes a second, well over what
+they could take, all eight disks stalled in turn, and primaries chased each other for as long as the load lasted. The lines
+of the log that we read blamed disks, and none a late pulse. A stall now counts at once only if no other disk in sight has been slow for 30 s.
+
+## What the real machines added
+
+With the leader stopped too, the first build still took 6.8 s, though the grants came after 0.85 s. Nodes had asked their dead home
+for the shard map, and those calls held up the clients' map until the connection timed out. Leaving a home now ends its calls.
+
+Elections start after 0.6 s of silence, not 0.8 s.
