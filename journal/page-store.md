@@ -1,0 +1,82 @@
+# A store built around pages
+
+## The problem
+
+v0.1.0 kept one Pebble row for each version of each record, and pages only in memory. A write must rehash its page, and a
+page that was not cached had to be gathered by a scan through every level, values and all. From the design study: with
+full-size shards and 220 bytes of memory a record, a write cost 15 times what it did with 450, and 24 cores gave out at
+6,800 writes a second where they had held 54,000. With ample memory Pebble was still 42 us of a write's 165, wrote each byte
+5.6 times, and could fill a disk for good.
+
+[store-rivals.md](store-rivals.md) has the designs that were built against this one, and [upgrade.md](upgrade.md) the conversion.
+
+## The roofline
+
+| Resource | Limit | For one cold write on one replica |
+|---|---|---|
+| Batched direct reads of 8 KB (from the design study) | 100,000 a second, 4 to 5.5 us each | 0.8 reads, since a batch's writes share pages: 4 us |
+| Direct writes (measured, three machines) | 1.4 to 3.0 GB/s, 0.35 CPU-s a GB | About 1.5 KB: 0.5 us |
+| Buffered writes (the same machines) | 185 to 250 MB/s, 4.2 CPU-s a GB | They would be 6 us, and the limit on rate |
+| SHA-256 in 16 lanes | About 20 ns a block on a shared core | Two trees of 89 nodes and some 30 leaves of two blocks: 4 us |
+| Copying a head out of the read buffer, and again to edit it | About 10 GB/s | 1.5 us |
+
+That is about 10 us. The second and third rows settled one question at once: everything is written directly, the logs too.
+
+## Choices, and what they replaced
+
+**The store has a log of its own.** The design study kept newer writes in the WAL, so that a value is written once. The
+second copy costs 0.1 us a write by the table above. For that, the store holds only sealed history, knows nothing of batches,
+signatures or abandoned generations, and the WAL's format could change freely in the same weeks. Not built both ways.
+
+**History lies in the tables, not in undo files.** The study proposed undo records grouped by page and time. Here a row
+carries its batch number, and a fold keeps a replaced row while any needed version can see it. Inserts, which are 70% of the load,
+then need no history at all. An old page is read like a new one, from the same block, and pins are one more span of
+batches to keep. The price is that replaced rows are copied by each fold for five minutes. That is bounded like the rest,
+since the trigger is a share of the table's whole size. Each block and each bucket of pending rows knows its lowest batch, so a
+read of an old page near the tail of a log skips what was appended since without touching it.
+
+**Rows, not intervals.** The first sketch gave each record the batches of its birth and death. A repair writes rows dated
+ahead of its shard, may be abandoned, and is then overtaken by ordinary batches, so rows arrive out of order. With plain rows
+that needs one rule, that the greatest batch wins. Intervals would have needed surgery.
+
+**Blocks follow pages but do not depend on them.** A fold cuts blocks at the pages' fences of that moment. A page that
+has since split or merged is read from whichever blocks overlap it. So Apply never tells the disk about its layout, and a
+page of 1 MiB values is simply many blocks. Large values are not kept apart: the trigger counts bytes, so they are rewritten
+no more often than small ones.
+
+**No manifest.** A table names its shard, its range and the place in the log that it has absorbed. At a start the newest table
+wins each range. A manifest would have been one file whose loss costs everything; v0.1.0 needed 1,000 lines to salvage Pebble's.
+
+**Shards share nothing.** In v0.1.0 a split moved no rows, and paid with "shields" against a parent writing into its
+child's past. Now the upper half is copied when the split is committed, which is at most one more write of each record.
+
+**Each commit is durable.** Rows are synced, and then steps. The first design gathered steps until a flush. Two syncs a commit
+cost an idle node well under a thousandth of a core, and removed the flush, its retry, and every question of what a crash keeps.
+
+**Native asynchronous I/O, not io_uring.** The design study measured them alike, and containers often forbid io_uring. So there
+is one path, and `pread` for a single request.
+
+**A cold page is checked before it is edited.** That is 2 to 3 us of 25. Without it a wrong page would only give a
+commitment that the other replicas lack, which is safe unless two are wrong alike. Two replicas that had each lost the
+same block would be, so the check stays.
+
+**Reads within one shard's batch are enough.** The study wanted a round's reads issued across shards. Even Tessellate's
+rate gives a shard 50 writes an epoch, and 32 at once is near the flat part of the curve.
+
+## Wrong guesses
+
+- *The disk would be the limit.* The first dense run on real machines sealed 8,000 writes a second of 48,000, at 508 for
+  each CPU-second, with the disk nearly idle. The heap sat at its limit and collection took 52% of the CPU. Each collection emptied the
+  `sync.Pool`s that held megabyte buffers, and refilling them caused the next. The table of sheets was freed whenever a squeezed
+  shard's last sheet went, and made again by the next miss: 24 GB of allocation by itself. With free lists that outlast a collection
+  (`sys/spare`) and a table that stays, a small dense node allocated 47 MB a second where it had 115, and collection fell from 14% to 6%.
+- *The log would stay near twice what is pending.* When memory, and not the disk, sets how much may be pending, folds pick the fullest
+  tables, and the emptier ones hold old segments. It reached 3 GB with 242 MB pending, so its limit went from three tenths of the tables to a fifth.
+- *Correcting one flipped bit everywhere is better than reporting it.* It was, until the scrub found nothing in tables with twenty
+  flipped bits, which then stayed on the disk. Only indexes and log records, on which many pages depend, are corrected now.
+- *The newest row of a key is always its block's head.* After a split the parent keeps the upper half's rows only for a pin, and the
+  newest of those may be garbage. The test that cuts the power at every change found pinned pages with no head.
+- *A restart may forget what was pruned.* It may, but a fold after the restart then wrote a table that claimed to have thrown nothing
+  away, and the next restart took a pruned version for damage. The model test found it.
+- *A node that is out of memory can simply stop taking batches.* Writes under way carried it past any second threshold, and then
+  the deletes that would have freed it were refused too. It now stops only while other members' room lets puts go on.
