@@ -25,12 +25,18 @@ const hashBytes = wire.GroupHashBytes
 // needs a second preimage, and the salt and the node's number give it one target only.
 type treeHash = [hashBytes]byte
 
-// appendNode appends what is hashed to make a node. The root has the number 1, and
-// node n has the children 2n and 2n+1. The two halves of a write's digest stand in
-// for the children of its leaf.
-func appendNode(in []byte, g *wire.Group, number int, left, right []byte) []byte {
-	in = binary.BigEndian.AppendUint16(append(in, g.Salt[:]...), uint16(number))
-	return append(append(in, left[:hashBytes]...), right[:hashBytes]...)
+// A nodeInput is what is hashed to make a node: the salt, the node's number, and its two
+// children. The root has the number 1, and node n has the children 2n and 2n+1. The two
+// halves of a write's digest stand in for the children of its leaf.
+type nodeInput [hashBytes + 2 + 2*hashBytes]byte
+
+func inputOf(h *page.LaneHasher, lane int) *nodeInput { return (*nodeInput)(h.Message(lane)) }
+
+func (in *nodeInput) setSalt(g *wire.Group) { *(*treeHash)(in[:]) = g.Salt }
+
+func (in *nodeInput) set(number int, left, right []byte) {
+	binary.BigEndian.PutUint16(in[hashBytes:], uint16(number))
+	*(*treeHash)(in[hashBytes+2:]), *(*treeHash)(in[2*hashBytes+2:]) = treeHash(left), treeHash(right)
 }
 
 func leafNumber(p *wire.WriteProof) int { return 1<<p.Group.Depth + int(p.Index) }
@@ -41,48 +47,80 @@ func wellFormed(p *wire.WriteProof) bool {
 	return depth <= wire.MaxGroupDepth && p.Index>>depth == 0 && len(p.Path) == depth*hashBytes
 }
 
-// hashLeaves calls set with each write's leaf.
-func hashLeaves(writes []*wire.Write, set func(i int, sum *[32]byte)) {
-	page.SumEach(len(writes), func(i int, in []byte) []byte {
-		p, digest := &writes[i].Proof, writes[i].Digest()
-		return appendNode(in, p.Group, leafNumber(p), digest[:], digest[hashBytes:])
-	}, set)
+// hashLeaves has h hash the leaves of up to page.Lanes writes.
+func hashLeaves(h *page.LaneHasher, writes []*wire.Write) {
+	for lane, w := range writes {
+		in, digest := inputOf(h, lane), w.Digest()
+		in.setSalt(w.Proof.Group)
+		in.set(leafNumber(&w.Proof), digest[:], digest[hashBytes:])
+	}
+	h.Hash(len(writes))
 }
 
-// climb returns the root that each write's proof leads to. It takes all the paths
-// up one level at a time, so that they are hashed side by side.
+// climb returns the root that each write's proof leads to. It takes several paths up
+// together, so that they are hashed side by side.
 func climb(writes []*wire.Write) []treeHash {
-	at := make([]treeHash, len(writes))
-	set := func(i int, sum *[32]byte) { at[i] = treeHash(sum[:]) }
-	hashLeaves(writes, set)
-	for level := range wire.MaxGroupDepth {
-		page.SumEach(len(writes), func(i int, in []byte) []byte {
-			p := &writes[i].Proof
-			if level >= len(p.Path)/hashBytes {
-				return nil
+	h := page.NewLaneHasher(len(nodeInput{}))
+	defer h.Release()
+	roots := make([]treeHash, len(writes))
+	for first := 0; first < len(writes); first += page.Lanes {
+		some := writes[first:min(len(writes), first+page.Lanes)]
+		var numbers [page.Lanes]int // zero once the lane has its root
+		var paths [page.Lanes][]byte
+		for lane, w := range some {
+			if wellFormed(&w.Proof) {
+				numbers[lane], paths[lane] = leafNumber(&w.Proof), w.Proof.Path
 			}
-			number, left, right := leafNumber(p)>>level, at[i][:], p.Path[level*hashBytes:]
-			if number%2 == 1 {
-				left, right = right, left
+		}
+		for hashLeaves(h, some); ; {
+			climbing := 0 // up to which lane
+			for lane, number := range numbers[:len(some)] {
+				if at := h.Sum(lane)[:]; number == 1 {
+					roots[first+lane] = treeHash(at)
+				} else if number > 1 {
+					sides := [2][]byte{at, paths[lane]}
+					inputOf(h, lane).set(number/2, sides[number&1], sides[number&1^1])
+					paths[lane], climbing = paths[lane][hashBytes:], lane+1
+				}
+				numbers[lane] = number / 2
 			}
-			return appendNode(in, p.Group, number/2, left, right)
-		}, set)
+			if climbing == 0 {
+				break
+			}
+			h.Hash(climbing)
+		}
 	}
-	return at
+	return roots
 }
 
 // plant gives each write its place and path in g's tree, and returns the root.
 // Leaves without a write are zero.
 func plant(g *wire.Group, writes []*wire.Write) treeHash {
+	h := page.NewLaneHasher(len(nodeInput{}))
+	defer h.Release()
 	tree, leaves := make([]treeHash, 2<<g.Depth), 1<<g.Depth
+	keep := func(first, n int) {
+		for lane := range n {
+			tree[first+lane] = treeHash(h.Sum(lane)[:])
+		}
+	}
 	for i, w := range writes {
 		w.Proof = wire.WriteProof{Group: g, Index: uint16(i)}
 	}
-	hashLeaves(writes, func(i int, sum *[32]byte) { tree[leaves+i] = treeHash(sum[:]) })
-	for first := leaves / 2; first > 0; first /= 2 {
-		page.SumEach(first, func(i int, in []byte) []byte {
-			return appendNode(in, g, first+i, tree[2*(first+i)][:], tree[2*(first+i)+1][:])
-		}, func(i int, sum *[32]byte) { tree[first+i] = treeHash(sum[:]) })
+	for first := 0; first < len(writes); first += page.Lanes {
+		n := min(page.Lanes, len(writes)-first)
+		hashLeaves(h, writes[first:first+n])
+		keep(leaves+first, n)
+	}
+	// No level is wider than the leaves that were hashed, so its lanes have the salt already.
+	for width := leaves / 2; width > 0; width /= 2 {
+		for first, n := width, min(page.Lanes, width); first < 2*width; first += n {
+			for lane := range n {
+				inputOf(h, lane).set(first+lane, tree[2*(first+lane)][:], tree[2*(first+lane)+1][:])
+			}
+			h.Hash(n)
+			keep(first, n)
+		}
 	}
 	paths := make([]byte, 0, len(writes)*int(g.Depth)*hashBytes)
 	for i, w := range writes {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -43,6 +44,35 @@ func (es entries) find(id wire.Fingerprint) *idEntry {
 		return &es[i]
 	}
 	return nil
+}
+
+// sorted returns entries in order. Ids are hashes, so one pass by their first bits puts
+// each near its place, and leaves little for the comparisons.
+func sorted(es []idEntry) entries {
+	shift := 64 - bits.Len(uint(len(es)))
+	bucket := func(e *idEntry) uint64 { return binary.LittleEndian.Uint64(e.id[:]) >> shift }
+	var room [128]uint32
+	ends := append(room[:0], make([]uint32, 1<<(64-shift)+1)...)
+	for i := range es {
+		ends[bucket(&es[i])+1]++
+	}
+	for b := 1; b < len(ends); b++ {
+		ends[b] += ends[b-1]
+	}
+	out := make(entries, len(es))
+	for i := range es {
+		b := bucket(&es[i])
+		out[ends[b]] = es[i]
+		ends[b]++
+	}
+	start := uint32(0)
+	for _, end := range ends {
+		if end-start > 1 {
+			slices.SortFunc(out[start:end], func(a, b idEntry) int { return compareID(a, b.id) })
+		}
+		start = end
+	}
+	return out
 }
 
 // sum returns the hash of the entries, which members attest.
@@ -99,7 +129,8 @@ func (r *Replica) draftOf(n int) *draft {
 
 // add takes the next step. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(s *Step) {
-	fresh := make(entries, len(s.Batch.Writes))
+	var room [64]idEntry
+	fresh := append(room[:0], make([]idEntry, len(s.Batch.Writes))...)
 	var superseded []wire.Fingerprint
 	for i := range s.Batch.Writes {
 		w := &s.Batch.Writes[i]
@@ -112,9 +143,8 @@ func (d *draft) add(s *Step) {
 			d.lastTo[key], fresh[i].outcome = fresh[i].id, wire.Sealed
 		}
 	}
-	slices.SortFunc(fresh, func(a, b idEntry) int { return compareID(a, b.id) })
 	d.head, d.judged = s.Position, min(d.judged, s.Batch.Judged)
-	d.entries, d.repeated = d.entries.merge(fresh)
+	d.entries, d.repeated = d.entries.merge(sorted(fresh))
 	for _, id := range superseded {
 		d.entries.find(id).outcome = wire.Superseded
 	}

@@ -145,30 +145,50 @@ func TestForgedStoreIsRepairedBeforeItAttestsOrLeads(t *testing.T) {
 	c.finish()
 }
 
-// TestFlippedDeltaIsNeverSealed flips a bit of a value in one replica's memory,
-// after every checksum has been checked.
+// afterCheck calls f with each batch that a backup takes, once it has checked the batch's
+// signatures and before it computes it. The check shows in that it replaces the signer.
+func (c *cluster) afterCheck(p *process, f func(raw []byte)) {
+	var waiting []func() bool
+	c.Received = func(by *sim.Process, m wire.Message) {
+		if r, ok := m.(*wire.Replicate); ok && by.ID == p.ID && len(r.Batches) > 0 && len(r.Batches[0].Proofs) > 0 {
+			raw, group := r.Batches[0].Raw, r.Batches[0].Proofs[0].Group
+			unchecked := group.Signer
+			waiting = append(waiting, func() bool {
+				if group.Signer != unchecked {
+					f(raw)
+				}
+				return group.Signer != unchecked
+			})
+		}
+	}
+	p.Stepped = func() { waiting = slices.DeleteFunc(waiting, func(try func() bool) bool { return try() }) }
+}
+
+// TestFlippedDeltaIsNeverSealed flips a bit of a write in one replica's memory, after
+// every check. In a key it gives a wrong commitment. A value has been hashed by then,
+// so there it gives a right one, and a value that does not match its hash.
 func TestFlippedDeltaIsNeverSealed(t *testing.T) {
 	t.Parallel()
-	for _, id := range []wire.Peer{1, 2} {
-		t.Run(fmt.Sprint(id), func(t *testing.T) {
-			c := scenario(t, oneShard)
+	for _, test := range []struct {
+		id   wire.Peer
+		part string
+	}{{1, "key"}, {2, "key"}, {1, "value"}, {2, "value"}} {
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
+			c, id := scenario(t, oneShard), test.id
 			w := c.newWrite(keyName(1))
 			c.miscomputes[id], c.process(id).harmedAt = true, c.Now()
-			flipped := false
+			flipped, target := false, map[string][]byte{"key": w.Key, "value": w.Value}[test.part]
 			flip := func(memory []byte) {
-				if i := bytes.LastIndex(memory, w.Value); i >= 0 && !flipped {
+				if i := bytes.LastIndex(memory, target); i >= 0 && !flipped {
 					memory[i] ^= 1
 					flipped = true
 				}
 			}
-			c.Received = func(p *sim.Process, m wire.Message) {
-				if r, ok := m.(*wire.Replicate); ok && p.ID == id && len(r.Batches) > 0 {
-					flip(r.Batches[0].Raw)
-				}
-			}
+			c.afterCheck(c.process(id), flip)
 			c.onSend = func(from, _ wire.Peer, m wire.Message) {
 				if r, ok := m.(*wire.Replicate); ok && from == id && len(r.Batches) > 0 {
-					flip(w.sentValue)
+					flip(w.sent.Key)
+					flip(w.sent.Value)
 				}
 			}
 			c.submit(1, w)

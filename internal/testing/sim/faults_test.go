@@ -265,24 +265,22 @@ func disaster(c *cluster, _ *process) func() {
 }
 
 // flipInMemory flips a bit of a value in the next batch that a backup takes, after
-// every checksum has been checked.
+// every check.
 func flipInMemory(c *cluster, p *process) func() {
 	if p.ID.IsSealer() {
 		return nil
 	}
 	p = c.harm(p)
 	c.miscomputes[p.ID], c.rotten[p.ID] = true, true
-	c.Received = func(by *sim.Process, m wire.Message) {
+	flipped := false
+	c.afterCheck(p, func(raw []byte) {
 		var b wire.Batch
-		if r, ok := m.(*wire.Replicate); !ok || by.ID != p.ID || len(r.Batches) == 0 || codec.Decode(r.Batches[0].Raw, &b) != nil {
-			return
-		}
-		if len(b.Writes) > 0 && !b.Writes[0].Delete {
+		if !flipped && codec.Decode(raw, &b) == nil && !b.Writes[0].Delete {
 			c.Tell("%v has a bit flipped in batch %d of shard %d", p.ID, b.Seq, b.Shard)
 			b.Writes[0].Value[0] ^= 1 // It aliases the message, as the node's copy does.
-			c.Received = nil
+			flipped = true
 		}
-	}
+	})
 	return nil
 }
 

@@ -37,7 +37,7 @@ type write struct {
 	answers            int
 	last               wire.Result
 	answer             wire.Result // the first that decided it, or else the last
-	sentValue          []byte      // the node's copy in the last attempt
+	sent               wire.Write  // the node's copy in the last attempt
 
 	fate     wire.Result // its Epoch is zero until the write is in a sealed cut
 	sealedBy *batch
@@ -120,8 +120,8 @@ func (c *cluster) submit(to wire.Peer, w *write) {
 		return
 	}
 	sent := w.Write
-	sent.Value = bytes.Clone(sent.Value)
-	w.sentValue = sent.Value
+	sent.Key, sent.Value = bytes.Clone(sent.Key), bytes.Clone(sent.Value)
+	w.sent = sent
 	answered := false
 	(&process{Process: p}).node().Submit([]wire.Write{sent}, func(_ int, r wire.Result) {
 		if answered {
