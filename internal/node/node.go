@@ -196,6 +196,7 @@ func (n *Node) Tick() {
 	n.excusePause(now - n.lastTick)
 	n.lastTick = now
 	n.tickSession()
+	n.tickLobby()
 	n.tickRounds()
 	n.tickPeers()
 	n.tickRescue()

@@ -230,9 +230,10 @@ func (n *Node) sendBatch(p *peer, s *shard, step *replica.Step) {
 	b := wire.ProvenBatch{Raw: step.Raw}
 	if slices.Contains(s.State().Members, p.id) {
 		b.Proofs = step.Evidence.Proofs
+		p.outSize += step.Evidence.ProofBytes
 	}
 	p.out.Batches = append(p.out.Batches, b)
-	if p.outSize += len(b.Raw) + len(b.Proofs)*wire.UsualProofBytes; p.outSize >= maxReplicateBytes {
+	if p.outSize += len(b.Raw); p.outSize >= maxReplicateBytes {
 		n.sendTo(p)
 	}
 }

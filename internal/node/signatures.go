@@ -55,31 +55,36 @@ type signatures struct {
 	}
 }
 
-// screen hashes and checks writes that a publisher sent. It refuses those that no
-// backup would accept, and returns the indexes of the others. It may be called from
-// anywhere.
-func (c *signatures) screen(writes []wire.Write, refuse func(i int, why wire.Reason)) (good []uint32) {
-	valid, indexes := make([]*wire.Write, 0, len(writes)), make([]uint32, 0, len(writes))
-	for i := range writes {
-		switch w := &writes[i]; {
-		case w.Validate() != nil:
-			refuse(i, wire.BadInput)
-		case w.Proof.Group == nil:
-			refuse(i, wire.Forbidden)
-		default:
-			w.Hash()
-			valid, indexes = append(valid, w), append(indexes, uint32(i))
+// screen hashes and checks the writes that publishers sent. It refuses those that no
+// backup would accept, and notes the others as valid. It may be called from anywhere.
+func (c *signatures) screen(requests []*request) {
+	var writes []*wire.Write
+	for _, r := range requests {
+		r.valid, writes = make([]uint32, 0, len(r.writes)), slices.Grow(writes, len(r.writes))
+		for i := range r.writes {
+			switch w := &r.writes[i]; {
+			case w.Validate() != nil:
+				r.refuse(i, wire.BadInput)
+			case w.Proof.Group == nil:
+				r.refuse(i, wire.Forbidden)
+			default:
+				w.Hash()
+				writes, r.valid = append(writes, w), append(r.valid, uint32(i))
+			}
 		}
 	}
-	good = indexes[:0]
-	for i, publisher := range c.checker.Check(valid) {
-		if publisher != nil {
-			good = append(good, indexes[i])
-		} else {
-			refuse(int(indexes[i]), wire.Forbidden)
+	publishers := c.checker.Check(writes)
+	for _, r := range requests {
+		signed := r.valid[:0]
+		for j, i := range r.valid {
+			if publishers[j] != nil {
+				signed = append(signed, i)
+			} else {
+				r.refuse(int(i), wire.Forbidden)
+			}
 		}
+		publishers, r.valid = publishers[len(r.valid):], signed
 	}
-	return good
 }
 
 func (c *signatures) add(from wire.Peer, b wire.ProvenBatch) {

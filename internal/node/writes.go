@@ -37,6 +37,15 @@ const (
 // A request is one call of Submit.
 type request struct {
 	decided func(i int, r wire.Result)
+	// These are set until the loop has taken it. valid has the indexes of the writes
+	// that have passed their checks.
+	writes []wire.Write
+	bytes  int64
+	valid  []uint32
+}
+
+func (r *request) refuse(i int, why wire.Reason) {
+	r.decided(i, wire.Result{Outcome: wire.Refused, Reason: why})
 }
 
 type readmission struct {
@@ -64,6 +73,7 @@ type admission struct {
 	early      []readmission
 	earlyBytes int64
 
+	lobby       lobby
 	postedBytes atomic.Int64 // submitted, and waiting for the loop
 }
 
@@ -112,34 +122,49 @@ func (n *Node) sizeWindow() {
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
 // loop; a write that is never sealed nor known to be dead gets no call.
 func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
-	valid := n.signatures.screen(writes, func(i int, why wire.Reason) { decided(i, wire.Result{Outcome: wire.Refused, Reason: why}) })
-	var size int64
+	r := &request{decided: decided, writes: writes}
 	for i := range writes {
-		size += int64(writes[i].Size())
+		r.bytes += int64(writes[i].Size())
 	}
 	// The loop applies every other limit, so this one must hold while it is late.
-	if n.writes.postedBytes.Add(size)-size >= 2*n.unsealedLimit() {
-		n.writes.postedBytes.Add(-size)
-		for _, i := range valid {
-			decided(int(i), wire.Result{Outcome: wire.Refused, Reason: wire.Overloaded})
+	if n.writes.postedBytes.Add(r.bytes)-r.bytes >= 2*n.unsealedLimit() {
+		n.writes.postedBytes.Add(-r.bytes)
+		for i := range writes {
+			r.refuse(i, wire.Overloaded)
 		}
 		return
 	}
-	r := &request{decided}
-	n.env.Post(func() {
-		n.writes.postedBytes.Add(-size)
-		busy := n.busyReason()
-		taken := valid[:0]
-		for _, i := range valid {
-			if n.admit(&writes[i], replica.Ticket{Request: r, Index: i}, busy) {
+	if company := n.writes.lobby.enter(r); company != nil {
+		n.signatures.screen(company)
+		n.env.Post(func() { n.take(company) })
+	}
+}
+
+// tickLobby takes the few requests that still wait for company, ahead of any round.
+func (n *Node) tickLobby() {
+	if company := n.writes.lobby.tick(); company != nil {
+		n.signatures.screen(company)
+		n.take(company)
+	}
+}
+
+// take admits or refuses the valid writes of requests.
+func (n *Node) take(requests []*request) {
+	busy := n.busyReason()
+	for _, r := range requests {
+		n.writes.postedBytes.Add(-r.bytes)
+		taken := r.valid[:0]
+		for _, i := range r.valid {
+			if n.admit(&r.writes[i], replica.Ticket{Request: r, Index: i}, busy) {
 				taken = append(taken, i)
 			}
 		}
-		if 0 < len(taken) && len(taken) < len(writes)*3/4 {
-			detach(writes, taken)
+		if 0 < len(taken) && len(taken) < len(r.writes)*3/4 {
+			detach(r.writes, taken)
 		}
-		n.sizeWindow()
-	})
+		r.writes, r.valid = nil, nil
+	}
+	n.sizeWindow()
 }
 
 // detach copies the writes at the ascending indexes out of their request's body, and

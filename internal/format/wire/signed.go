@@ -12,8 +12,6 @@ const (
 	MaxGroupDepth = 12
 	// GroupHashBytes is the length of a hash in a group's tree.
 	GroupHashBytes = 16
-	// UsualProofBytes is about what a WriteProof takes when encoded.
-	UsualProofBytes = MaxGroupDepth * GroupHashBytes
 )
 
 // A Signer is a publisher's certificate, and the key that signs its writes.

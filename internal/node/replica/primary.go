@@ -114,6 +114,7 @@ func (r *Replica) Close() *Step {
 	if len(s.Batch.Writes) == 0 {
 		return nil
 	}
+	s.Evidence.ProofBytes = proofs.Bytes
 	return r.extend(s, size)
 }
 

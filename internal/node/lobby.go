@@ -1,0 +1,39 @@
+package node
+
+import "sync"
+
+// lobbyWrites is how many writes are checked together. Their signatures then take
+// under half the time, and the loop is woken once for all of them.
+const lobbyWrites = 64
+
+// A lobby holds small requests until enough have come, or until the node's next tick.
+// That delays no write, since only a tick starts a round. It is safe for concurrent use.
+type lobby struct {
+	mu       sync.Mutex
+	requests []*request
+	writes   int
+	// crowded says that several requests came before the last tick. A quiet node takes
+	// each at once, so that it refuses as quickly as it can.
+	crowded  bool
+	arrivals int
+}
+
+// enter adds a request, and returns those that are to be checked now.
+func (l *lobby) enter(r *request) (company []*request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.requests, l.writes, l.arrivals = append(l.requests, r), l.writes+len(r.writes), l.arrivals+1
+	if l.writes >= lobbyWrites || !l.crowded {
+		company, l.requests, l.writes = l.requests, nil, 0
+	}
+	return company
+}
+
+// tick returns all the requests that wait.
+func (l *lobby) tick() (company []*request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	company, l.crowded = l.requests, l.arrivals > 1
+	l.requests, l.writes, l.arrivals = nil, 0, 0
+	return company
+}
