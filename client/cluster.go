@@ -48,6 +48,25 @@ type Status struct {
 	SpareShards           uint32    `json:"spare_shards"` // numbers left for splits
 	// Down has the first hundred shards, in key order, that cannot take writes.
 	Down []DownShard `json:"shards_down"`
+	// Faulty has the nodes that were caught sending a bad batch, and no longer lead.
+	Faulty []FaultyNode `json:"faulty_nodes"`
+	// Unsigned has the credentials in force whose writes need no signature.
+	Unsigned []UnsignedPublisher `json:"unsigned"`
+}
+
+// A FaultyNode lost Shard after Epoch, when both of its backups accused it.
+type FaultyNode struct {
+	Name     string   `json:"name"`
+	Shard    uint32   `json:"shard"`
+	Epoch    uint64   `json:"epoch"`
+	Accusers []string `json:"accusers"`
+}
+
+// An UnsignedPublisher has a credential whose writes any primary could forge.
+type UnsignedPublisher struct {
+	Name        string   `json:"name"`
+	PrefixesHex []string `json:"prefixes_hex"` // none stands for every key
+	CreateOnly  bool     `json:"create_only"`
 }
 
 // A DownShard lacks a quorum or a primary.

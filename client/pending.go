@@ -91,8 +91,7 @@ func (v *verdict) decides() bool {
 }
 
 // record notes how an attempt ended, and reports whether to make another.
-// sealedEpoch is the newest that the client has seen.
-func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) (retry bool) {
+func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.last = v
 	p.attempts++
 	switch {
@@ -102,9 +101,8 @@ func (p *pending) record(v verdict, patience time.Duration, sealedEpoch uint64) 
 		if p.inDoubt {
 			return false
 		}
-		// This attempt applied nothing and neither did any other, so the write
-		// may start again as a new one (R7).
-		p.renew(sealedEpoch)
+		// The primary may yet recall the ids. The write keeps its own, or a dishonest
+		// primary could get it signed twice and apply both (R7).
 	case v.outcome != Refused:
 		p.inDoubt = true
 	}

@@ -176,10 +176,10 @@ func (w *writer) wakeSoon() {
 // last field says.
 func (w *writer) settle(writes []*pending) {
 	var final, again []*pending
-	attempts, epoch := 0, w.client.log.have().N
+	attempts := 0
 	for _, p := range writes {
 		switch {
-		case !p.record(p.last, w.client.options.WritePatience, epoch):
+		case !p.record(p.last, w.client.options.WritePatience):
 			final = append(final, p)
 		case w.abandoned(p):
 			p.last.reason = Canceled

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
 // maxNamesShown bounds the processes and shards that status names as down, for people.
@@ -49,7 +50,7 @@ func statusCommand(a *app) *cobra.Command {
 			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
 			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
 				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
-				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down))
+				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down)+a.describeTrust(status))
 		},
 	}
 }
@@ -98,6 +99,24 @@ func (a *app) describeDown(down []client.DownShard) string {
 		}
 		fmt.Fprintf(&text, "\ndown     shard %d, from %s up to %s: %d healthy of %s",
 			s.Shard, from, a.showBound(hi), s.Healthy, inline([]byte(strings.Join(s.Members, ", "))))
+	}
+	return text.String()
+}
+
+// describeTrust gives a line for each faulty node, and for each credential that trusts the primaries.
+func (a *app) describeTrust(s *client.Status) string {
+	var text strings.Builder
+	for _, f := range s.Faulty {
+		fmt.Fprintf(&text, "\nfaulty   %s sent a bad batch of shard %d after epoch %d, say both %s; it no longer leads",
+			inline([]byte(f.Name)), f.Shard, f.Epoch, inline([]byte(strings.Join(f.Accusers, " and "))))
+	}
+	for _, u := range s.Unsigned {
+		id := pki.Identity{CreateOnly: u.CreateOnly}
+		for _, prefix := range u.PrefixesHex {
+			bytes, _ := hex.DecodeString(prefix)
+			id.Prefixes = append(id.Prefixes, bytes)
+		}
+		fmt.Fprintf(&text, "\nunsigned publisher %s, so every primary is trusted with %s", inline([]byte(u.Name)), a.describeRights(id))
 	}
 	return text.String()
 }

@@ -116,7 +116,7 @@ type groupCheck struct {
 // the certificate gives no right to it. Every write must have a proof. Whether the
 // certificate is still in force is for the caller to judge.
 //
-// Check points each good group at the Checker's own copy of its Signer, so that a
+// Check points each signed group at the Checker's own copy of its Signer, so that a
 // message which passes many of them on spells each signer out once.
 func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 	roots, checks := climb(writes), make([]*groupCheck, len(writes))
@@ -139,7 +139,9 @@ func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 			byGroup[g] = checks[i]
 			continue
 		}
-		g.Signer = &p.signer
+		if p.Signs() {
+			g.Signer = &p.signer // An unsigned group may be shared with other calls.
+		}
 		signed := signedRoot{*g, roots[i]}
 		if byRoot[signed] == nil {
 			byRoot[signed] = c.begin(signed, p)

@@ -13,8 +13,9 @@ import (
 // the rare older id has the rest recalled: from the store's notes, or else from a peer.
 
 const (
-	// recallPatience is how long a primary holds writes back for a recall.
-	recallPatience = time.Second
+	// recallPatience is how long a primary holds writes back for a recall. It lets a peer
+	// be asked twice, since that one may have to recall them too.
+	recallPatience = 1500 * time.Millisecond
 	// maxAncestors is through how many splits a half looks for its parents' notes.
 	maxAncestors = 8
 )

@@ -209,9 +209,9 @@ func TestDishonestNodes(t *testing.T) {
 		s.checkHistory()
 		s.Run(t, "", "audit", "--full").want(t, 0, "")
 		// The liar has accused both other nodes throughout.
-		status, err := other.Status(t.Context())
-		if Check(t, err); len(status.Faulty) != 1 || status.Faulty[0].Name != s.liar.Name {
-			t.Errorf("status blames %+v, want the liar alone", status.Faulty)
+		status := s.Run(t, "", "status").Stdout
+		if strings.Count(status, "faulty") != 1 || !hasLineWith(status, "faulty   "+s.liar.Name, wiped.Name, other.Name) {
+			t.Errorf("status does not blame the liar alone: %s", status)
 		}
 	})
 	// This shows that the attacks are real, and that only the honest backups stop them.

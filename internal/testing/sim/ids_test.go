@@ -30,13 +30,8 @@ func TestOldIDsAreRecalled(t *testing.T) {
 				c.put(keyName(2))
 			}
 			meanwhile(c)
-			// A peer has to recall them too, which may take longer than a primary waits.
 			for _, w := range []*write{sealed, late} {
-				got := c.attempt(1, w)
-				if got.Reason == wire.IDTooOld && name == "from a peer" {
-					got = c.attempt(1, w)
-				}
-				if got.Outcome != wire.Sealed {
+				if got := c.attempt(1, w); got.Outcome != wire.Sealed {
 					t.Errorf("%v got %v/%v", w, got.Outcome, got.Reason)
 				}
 			}
