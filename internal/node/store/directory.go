@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/node/store/rows"
@@ -46,6 +47,10 @@ func (d *directory) fenceAfter(key []byte) []byte {
 		return fence
 	}
 	return nil
+}
+
+func (d *directory) equal(other *directory) bool {
+	return bytes.Equal(d.fences, other.fences) && slices.Equal(d.slots, other.slots) && slices.Equal(d.ends, other.ends)
 }
 
 // touch brings d into the processor's cache if so many searches would miss more lines.

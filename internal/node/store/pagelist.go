@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file is the encoding of a step's pages. A read of an old epoch replays thousands of
@@ -79,17 +81,32 @@ func appendEdits(dst []byte, before, v *Version) []byte {
 	return dst
 }
 
-// A replayer follows a page list through steps.
+// A replayer follows a page list through steps. Only values goes into the result.
 type replayer struct {
 	slots  int
 	values []scheme.Scalar // by slot
 	dir    directory       // of the whole list
-	moved  map[uint32][]byte
+	// added has the pages with new fences, oldest first, and latest by slot one more than the place there of its last.
+	added  []addedPage
+	latest []int32
 }
+
+type addedPage struct {
+	slot, place uint32
+	lo          []byte
+}
+
+var replayers spare.List[replayer]
 
 // replay returns the version after a chain of steps, the first of which has a whole list.
 func (s *Store) replay(shard uint32, seq uint64, chain []storedStep) (*Version, error) {
-	r := replayer{slots: s.params.Slots()}
+	r := replayers.Get()
+	defer func() {
+		clear(r.added)
+		r.values, r.added, r.dir.fences = nil, r.added[:0], nil
+		replayers.Put(r)
+	}()
+	r.slots = s.params.Slots()
 	ok := r.start(chain[0].pages)
 	for i := 1; i < len(chain); i++ {
 		ok = ok && r.follow(chain[i].pages)
@@ -97,7 +114,16 @@ func (s *Store) replay(shard uint32, seq uint64, chain []storedStep) (*Version, 
 	if !ok {
 		return nil, errBadStep
 	}
-	v := &Version{shard: shard, dir: r.directory(), totals: chain[len(chain)-1].totals, top: &layer{shard: shard, seq: seq}}
+	v := &Version{shard: shard, totals: chain[len(chain)-1].totals, top: &layer{shard: shard, seq: seq}}
+	// A shard whose slots are all in use keeps its fences for long.
+	s.viewHistory(shard, func(h *history) {
+		if h.newest != nil && h.newest.dir.equal(&r.dir) && r.unchanged() {
+			v.dir = h.newest.dir
+		}
+	})
+	if v.dir == nil {
+		v.dir = r.directory()
+	}
 	if v.values = commitment.VectorOf(r.values); v.dir.len() == 0 {
 		return nil, errBadStep
 	}
@@ -133,8 +159,7 @@ func (r *replayer) start(data []byte) bool {
 	if !ok || len(rest) < 4*(count+1) {
 		return false
 	}
-	numbers := make([]uint32, 2*count+1)
-	r.dir = directory{slots: numbers[:count:count], ends: numbers[count:], fences: bytes.Clone(rest[4*(count+1):])}
+	r.dir = directory{slices.Grow(r.dir.slots[:0], count)[:count], slices.Grow(r.dir.ends[:0], count+1)[:count+1], rest[4*(count+1):]}
 	for i := range r.dir.slots {
 		r.dir.slots[i] = le.Uint32(list[i*slotDigestBytes:])
 	}
@@ -150,43 +175,47 @@ func (r *replayer) follow(data []byte) bool {
 		if len(rest) < 6 || len(rest) < 6+int(le.Uint16(rest[4:])) || uint64(le.Uint32(rest)) >= uint64(len(r.values)) {
 			return false
 		}
-		if r.moved == nil {
-			r.moved = map[uint32][]byte{}
-		}
 		end := 6 + int(le.Uint16(rest[4:]))
-		r.moved[le.Uint32(rest)], rest = rest[6:end], rest[end:]
+		r.added, rest = append(r.added, addedPage{le.Uint32(rest), uint32(len(r.added)), rest[6:end]}), rest[end:]
 	}
 	return ok
 }
 
+func (r *replayer) freed(slot uint32) bool { return r.values[slot].IsZero() }
+
+// unchanged reports whether the steps have left the fences of the whole list as they were.
+func (r *replayer) unchanged() bool {
+	return len(r.added) == 0 && !slices.ContainsFunc(r.dir.slots, r.freed)
+}
+
 // directory returns the pages that remain of the whole list, with those that steps have added.
 func (r *replayer) directory() *directory {
-	old := &r.dir
-	freed := func(slot uint32) bool { return r.values[slot].IsZero() }
-	if r.moved == nil && !slices.ContainsFunc(old.slots, freed) {
-		return old
+	old, fenceBytes := &r.dir, len(r.dir.fences)
+	r.latest = append(r.latest[:0], make([]int32, len(r.values))...)
+	for _, p := range r.added {
+		r.latest[p.slot], fenceBytes = int32(p.place)+1, fenceBytes+len(p.lo)
 	}
-	added, isMoved, fenceBytes := make([]wire.PageInfo, 0, len(r.moved)), make([]bool, len(r.values)), len(old.fences)
-	for slot, lo := range r.moved {
-		if isMoved[slot] = true; !freed(slot) {
-			added, fenceBytes = append(added, wire.PageInfo{Slot: slot, Lo: lo}), fenceBytes+len(lo)
-		}
-	}
-	slices.SortFunc(added, func(a, b wire.PageInfo) int { return bytes.Compare(a.Lo, b.Lo) })
+	added := slices.DeleteFunc(r.added, func(p addedPage) bool { return r.latest[p.slot] != int32(p.place)+1 || r.freed(p.slot) })
+	slices.SortFunc(added, func(a, b addedPage) int { return bytes.Compare(a.lo, b.lo) })
 	most := old.len() + len(added)
 	d := &directory{make([]uint32, 0, most), make([]uint32, 0, most+1), make([]byte, 0, fenceBytes)}
-	for i, slot := range old.slots {
-		if isMoved[slot] || freed(slot) {
-			continue
+	// Pages are copied in runs, from one that is added or gone to the next.
+	copied := 0
+	keepUntil := func(end int) {
+		for i := copied; i < end; i++ {
+			if slot := old.slots[i]; r.latest[slot] != 0 || r.freed(slot) {
+				d.addRun(old, copied, i)
+				copied = i + 1
+			}
 		}
-		for ; len(added) > 0 && bytes.Compare(added[0].Lo, old.fence(i)) < 0; added = added[1:] {
-			d.add(added[0].Slot, added[0].Lo)
-		}
-		d.add(slot, old.fence(i))
+		d.addRun(old, min(copied, end), end)
+		copied = max(copied, end)
 	}
 	for _, p := range added {
-		d.add(p.Slot, p.Lo)
+		keepUntil(sort.Search(old.len(), func(i int) bool { return bytes.Compare(old.fence(i), p.lo) >= 0 }))
+		d.add(p.slot, p.lo)
 	}
+	keepUntil(old.len())
 	d.addFence(old.fence(old.len()))
 	return d
 }
