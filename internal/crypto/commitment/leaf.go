@@ -1,6 +1,7 @@
 package commitment
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -84,11 +85,9 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 	g.search(*p.versions.Load(), v.seq)
 	if missing := g.missing(); len(missing.slots) > 0 {
 		b := batches.Get()
-		d, err := b.keyed(p.slice, missing)
-		if err != nil {
+		if err := b.fillLeaf(g.leaf, p.slice, missing); err != nil {
 			return nil, err
 		}
-		b.moveLeaf(g.leaf, &d, 0, len(d.slots))
 		b.run()
 		batches.Put(b)
 	}
@@ -96,6 +95,27 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 		return nil, ErrMismatch
 	}
 	return g.leaf, nil
+}
+
+// fillLeaf arranges for some slots of a leaf to get the terms of their values.
+func (b *sumSet) fillLeaf(leaf []Point, s *Slice, missing difference) error {
+	if s.hasKeys(missing.slots[0]) {
+		d, err := b.keyed(s, missing)
+		if err == nil {
+			b.moveLeaf(leaf, &d, 0, len(d.slots))
+		}
+		return err
+	}
+	t := split(leaf)
+	for i, slot := range missing.slots {
+		base, key, err := s.leafKeys(slot)
+		if err != nil {
+			return fmt.Errorf("opening key of shard %d: %w", s.shard, err)
+		}
+		b.move(&t.u[int(slot)%len(t.u)], base, missing.deltas[i:i+1])
+		b.move(&t.p[int(slot)%len(t.u)], key, missing.deltas[i:i+1])
+	}
+	return nil
 }
 
 // addsUp reports whether total is the sum of points. It needs no inversion.

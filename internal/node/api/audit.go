@@ -90,6 +90,9 @@ func (s *Server) diff(x *exchange) (err error) {
 
 // sendProof sends x.proof, with nothing of what it shows.
 func (s *Server) sendProof(x *exchange, epoch uint64) (err error) {
+	if err := x.holdProof(); err != nil {
+		return err
+	}
 	if x.q.Binary {
 		return s.sendAnswer(x, epoch)
 	}

@@ -13,34 +13,31 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // An exchange is one request and its reply. Exchanges are reused with their
 // buffers, so that a hot read allocates little.
 type exchange struct {
-	w      http.ResponseWriter
-	r      *http.Request
-	q      httpwire.Query
-	limits *limits
-	holds  []held
+	w http.ResponseWriter
+	r *http.Request
+	q httpwire.Query
+	// The exchange has heldBytes of replyBytes, and may have a turn in its route's line.
+	replyBytes *allowance
+	heldBytes  int64
+	line       *line.Line
+	turn       line.Turn
 	// conn is charged connBytes for the bodies that wait for the client.
 	conn      *conns.Conn
 	connBytes int64
 	// immutable says that the reply can never change, so caches may keep it.
 	immutable bool
-	// A bulky reply needs a turn among the builders, and a building one has it.
-	bulky, building bool
 
 	// question is the body of a POST that another node could answer in this one's place.
 	question []byte
 
 	answer      httpwire.Answer
 	proof, body []byte
-}
-
-type held struct {
-	from   *allowance
-	amount int64
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -70,7 +67,7 @@ var (
 
 func (s *Server) newExchange(w http.ResponseWriter, r *http.Request) *exchange {
 	x := exchanges.Get().(*exchange)
-	x.w, x.r, x.limits, x.conn = w, r, &s.limits, conns.FromContext(r.Context())
+	x.w, x.r, x.replyBytes, x.conn = w, r, s.replyBytes, conns.FromContext(r.Context())
 	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
 	return x
 }
@@ -79,28 +76,9 @@ func (x *exchange) release() {
 	x.giveAllBack()
 	x.conn.Free(x.connBytes)
 	if cap(x.proof)+cap(x.body) <= maxPooledBytes {
-		*x = exchange{holds: x.holds[:0], proof: x.proof[:0], body: x.body[:0]}
+		*x = exchange{proof: x.proof[:0], body: x.body[:0]}
 		exchanges.Put(x)
 	}
-}
-
-// hold takes from an allowance until the exchange ends.
-func (x *exchange) hold(a *allowance, amount int64) error {
-	err := a.take(amount)
-	if err == nil {
-		x.holds = append(x.holds, held{a, amount})
-	}
-	return err
-}
-
-// giveAllBack ends all holds. It comes before any wait for the client, so that
-// one who stalls has nothing that others need but its connection, which can be closed.
-func (x *exchange) giveAllBack() {
-	for _, h := range x.holds {
-		h.from.give(h.amount)
-	}
-	x.holds = x.holds[:0]
-	x.endTurn()
 }
 
 var errPortFull = httpwire.Errorf(httpwire.Overloaded, "the requests in progress hold too much memory; try again soon")
@@ -158,7 +136,7 @@ func (x *exchange) readBody(most int64) ([]byte, error) {
 	if int64(len(body)) > most {
 		return nil, tooLarge()
 	}
-	return body, x.holdRead()
+	return body, nil
 }
 
 // discardBody reads what a publisher is still sending, within the usual limit.
@@ -183,7 +161,7 @@ func (x *exchange) sendBinary(reply codec.Walker) error {
 
 func (x *exchange) sendJSON(status int, reply any) error {
 	if len(x.proof) > smallBytes && status == http.StatusOK {
-		if err := x.hold(x.limits.readBytes, jsonGrowth*int64(len(x.proof))); err != nil {
+		if err := x.hold(jsonGrowth * int64(len(x.proof))); err != nil {
 			return err
 		}
 	}
@@ -210,9 +188,6 @@ func (x *exchange) setCacheControl(answered bool) {
 // send writes a whole reply. A slow client keeps it in memory, so its connection
 // is charged for it.
 func (x *exchange) send(status int, contentType []string, body []byte) error {
-	if len(body) > pieceBytes && !x.bulky {
-		x.limits.builders.sawLarge()
-	}
 	x.giveAllBack()
 	if err := x.reserve(int64(cap(x.proof)+max(cap(x.body), cap(body))), len(body) > smallBytes); err != nil {
 		x.proof, x.body, x.answer = nil, nil, httpwire.Answer{}

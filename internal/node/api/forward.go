@@ -61,18 +61,13 @@ func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
 // names. If none gives one it returns a refusal, which names nobody. A batch of keys has
 // no one holder, so its reader asks again and reaches another node.
 func (s *Server) forward(x *exchange, own httpwire.Error) error {
-	x.endTurn() // Two nodes that ask each other must not wait for each other's turns.
+	x.turn.Leave() // Two nodes that ask each other must not wait for each other's turns.
 	var failure error = httpwire.Errorf(own.Code, "%s", own.Message)
 	if x.r.Method == http.MethodPost && x.question == nil {
 		return failure
 	}
 	for _, node := range x.inOrderOfAttempt(own.Nodes) {
-		reply, err := s.askHolder(x, node.URL, x.q, x.question, func(bytes int64) error {
-			if bytes <= smallBytes {
-				return nil
-			}
-			return x.hold(s.limits.readBytes, bytes)
-		})
+		reply, err := s.askHolder(x, node.URL, x.q, x.question, x.hold)
 		if err == nil && reply.status != http.StatusOK && reply.status != http.StatusNotModified {
 			err = reply.refusal()
 		}

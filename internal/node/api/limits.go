@@ -7,62 +7,77 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
-// Limits on the requests in progress. Readers are anonymous, so they have
-// allowances of their own and cannot crowd out publishers.
+// This file bounds the memory of replies. Proofs are made in the read path's turns,
+// and other replies in their route's, so only a few are built at once. A large one is
+// then counted here until its connection is charged for it.
+
 const (
-	maxReads      = 8192
-	maxBulkyReads = 256 // ranges, pages and lists of every shard
-	// Replies that are being built may hold
-	// maxHeldBytes, or one part in heldShare of the process's budget if that is less.
+	// Large replies may hold maxHeldBytes, or one part in heldShare of the process's
+	// budget if that is less.
 	maxHeldBytes = 128 << 20
 	heldShare    = 16
-
-	// smallBytes is the size up to which a reply is bounded by maxReads alone.
+	// smallBytes is the size up to which a reply is part of what any connection may hold.
 	smallBytes = 16 << 10
+	// routeTurns is how many replies a route with a line builds at once. Each such route
+	// has its own, since its turn may be spent waiting for a sealer.
+	routeTurns = 4
 )
 
-// An allowance is an amount that requests share. Nobody queues for it. The last
-// taker may overdraw it, so that no request is too large for an idle node.
-type allowance struct {
-	left    atomic.Int64
-	refusal error
-}
+var errRepliesFull = httpwire.Errorf(httpwire.Overloaded, "too many large replies are in progress; try again soon")
 
-func newAllowance(amount int64, of string) *allowance {
-	a := &allowance{refusal: httpwire.Errorf(httpwire.Overloaded, "too many %s are in progress; try again soon", of)}
-	a.left.Store(amount)
+// An allowance is the bytes that requests share. Nobody queues for it. The last
+// taker may overdraw it, so that no request is too large for an idle node.
+type allowance struct{ left atomic.Int64 }
+
+func newAllowance(budgetBytes int64) *allowance {
+	a := new(allowance)
+	a.left.Store(min(maxHeldBytes, cmp.Or(budgetBytes/heldShare, maxHeldBytes)))
 	return a
 }
 
-func (a *allowance) take(n int64) error {
-	if a.left.Add(-n)+n <= 0 {
-		a.give(n)
-		return a.refusal
+// hold takes bytes from the allowance until the reply is sent, unless they are few.
+func (x *exchange) hold(bytes int64) error {
+	if bytes <= smallBytes {
+		return nil
+	}
+	if left := &x.replyBytes.left; left.Add(-bytes)+bytes <= 0 {
+		left.Add(bytes)
+		return errRepliesFull
+	}
+	x.heldBytes += bytes
+	return nil
+}
+
+// holdProof counts x.proof, which has just been made, and the copy of it that is sent.
+func (x *exchange) holdProof() error { return x.hold(2 * int64(len(x.proof))) }
+
+// awaitTurn comes before a reply is built, and after any wait for an epoch.
+func (x *exchange) awaitTurn() error {
+	if x.line == nil {
+		return nil
+	}
+	if err := x.turn.Enter(x.line); err != nil {
+		return httpwire.Errorf(httpwire.Overloaded, "%v", err)
 	}
 	return nil
 }
 
-func (a *allowance) give(n int64) { a.left.Add(n) }
-
-type limits struct {
-	reads, bulkyReads, readBytes *allowance
-	builders                     *builders
-}
-
-func newLimits(budgetBytes int64) limits {
-	heldBytes := min(maxHeldBytes, cmp.Or(budgetBytes/heldShare, maxHeldBytes))
-	return limits{
-		reads:      newAllowance(maxReads, "reads"),
-		bulkyReads: newAllowance(maxBulkyReads, "large reads"),
-		readBytes:  newAllowance(heldBytes, "bytes of reads"),
-		builders:   newBuilders(heldBytes),
+// giveAllBack comes before any wait for the client, so that one who stalls has nothing
+// that others need but its connection, which can be closed.
+func (x *exchange) giveAllBack() {
+	x.turn.Leave()
+	if x.heldBytes > 0 {
+		x.replyBytes.left.Add(x.heldBytes)
+		x.heldBytes = 0
 	}
 }
 
-// holdRead counts a request among the reads in progress, unless it is a write. Those wait for credit instead.
-func (x *exchange) holdRead() error {
-	if x.publishing() {
-		return nil
+// inTurn gives a turn to a handler that waits for no epoch.
+func inTurn(h handler) handler {
+	return func(x *exchange) error {
+		if err := x.awaitTurn(); err != nil {
+			return err
+		}
+		return h(x)
 	}
-	return x.hold(x.limits.reads, 1)
 }

@@ -8,9 +8,12 @@ import (
 	"strings"
 	"testing"
 	"testing/iotest"
+	"testing/synctest"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // A stalled body holds memory for what has arrived, and not for what it announced.
@@ -19,7 +22,7 @@ func TestBodyIsHeldAsItArrives(t *testing.T) {
 	for _, test := range []struct{ sent, wantHeld int }{{1, firstBodyBytes}, {firstBodyBytes + 1, bodyGrowth * firstBodyBytes}, {announced, announced}} {
 		body := io.MultiReader(strings.NewReader(strings.Repeat("x", test.sent)), iotest.ErrReader(os.ErrDeadlineExceeded))
 		account := conns.NewPort(conns.Limits{Connections: 1, MemoryBytes: 4 * announced}).Admit(nil)
-		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body), conn: account, limits: new(newLimits(0))}
+		x := &exchange{r: httptest.NewRequest(http.MethodPost, "/", body), conn: account}
 		x.r.ContentLength = announced
 		got, err := x.readBody(announced)
 		if held := x.connBytes; held != int64(test.wantHeld) || (err == nil) != (len(got) == test.sent) {
@@ -28,7 +31,7 @@ func TestBodyIsHeldAsItArrives(t *testing.T) {
 	}
 }
 
-// Past each allowance a read is refused at once, and what it took is given back.
+// Past the allowance a large reply is refused at once, and what it took is given back.
 func TestOverloadIsRefusedAndPasses(t *testing.T) {
 	c := readstest.New(t, readstest.Options{Nodes: 1})
 	c.Seal(readstest.Put("large", strings.Repeat("x", 2*smallBytes)))
@@ -38,16 +41,32 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 		s.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))
 		return w.Code
 	}
-	for path, a := range map[string]*allowance{
-		"/v1/key?key=small": s.limits.reads, "/v1/range": s.limits.bulkyReads, "/v1/key?key=large": s.limits.readBytes,
-	} {
-		all := a.left.Swap(0)
-		if got, live := status(path), status("/livez"); got != http.StatusTooManyRequests || live != http.StatusOK {
-			t.Errorf("%s with nothing left: got %d, and %d from /livez", path, got, live)
+	left := &s.replyBytes.left
+	for _, path := range []string{"/v1/key?key=large", "/v1/key?key=large&format=bin", "/v1/range?start=l&format=bin"} {
+		all := left.Swap(0)
+		if got, small := status(path), status("/v1/key?key=a"); got != http.StatusTooManyRequests || small != http.StatusOK {
+			t.Errorf("%s with nothing left: got %d, and %d for a small reply", path, got, small)
 		}
-		a.give(all)
-		if got := status(path); got != http.StatusOK || a.left.Load() != all {
-			t.Errorf("%s: got %d, and %d of %d is left", path, got, a.left.Load(), all)
+		left.Add(all)
+		if got := status(path); got != http.StatusOK || left.Load() != all {
+			t.Errorf("%s: got %d, and %d of %d is left", path, got, left.Load(), all)
 		}
 	}
+
+	synctest.Test(t, func(t *testing.T) {
+		waiting := make([]line.Turn, routeTurns)
+		s.routes[httpwire.PathStatus].line = line.New(routeTurns)
+		for i := range waiting {
+			_ = waiting[i].Enter(s.routes[httpwire.PathStatus].line)
+		}
+		if got, other := status("/v1/status"), status("/v1/map"); got != http.StatusTooManyRequests || other != http.StatusOK {
+			t.Errorf("with every turn of the status taken: got %d, and %d for the map", got, other)
+		}
+		waiting[0].Leave()
+		for range 2 {
+			if got := status("/v1/status"); got != http.StatusOK {
+				t.Errorf("with a turn free: got %d", got)
+			}
+		}
+	})
 }

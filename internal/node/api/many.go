@@ -124,7 +124,6 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 		return err
 	}
 	for more := !x.q.Local; more; {
-		x.endTurn() // Two nodes that gather from each other must not wait for each other's turns.
 		more = s.gather(x, g)
 	}
 	if len(g.parts) == 0 {
@@ -201,7 +200,7 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 			return errAnswersFull
 		}
 		g.bytes += int(bytes)
-		return x.hold(s.limits.readBytes, bytes)
+		return x.hold(bytes)
 	})
 	var got httpwire.Parts
 	if err == nil && (reply.status != http.StatusOK || codec.Decode(reply.body, &got) != nil || !got.Fits(len(indexes))) {
@@ -228,7 +227,7 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 
 // sendPartsJSON reads the records back from the proofs, so that the two cannot differ.
 func (s *Server) sendPartsJSON(x *exchange, g *gathering) (err error) {
-	if err := x.hold(s.limits.readBytes, jsonGrowth*int64(g.bytes)); err != nil {
+	if err := x.hold(jsonGrowth * int64(g.bytes)); err != nil {
 		return err
 	}
 	x.proof = x.proof[:0] // Its memory has just been counted.

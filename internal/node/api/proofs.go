@@ -141,6 +141,9 @@ func (s *Server) key(x *exchange) error {
 		return err
 	}
 	x.proof = found.Proof
+	if err := x.holdProof(); err != nil {
+		return err
+	}
 	if unchanged, err := x.tagRecord(found.Present, found.Value); unchanged || err != nil {
 		return err
 	}
@@ -225,10 +228,8 @@ func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
 		if total >= fullAnswersBytes {
 			return errAnswersFull
 		}
-		if total += bytes; bytes > smallBytes {
-			return x.hold(s.limits.readBytes, int64(bytes))
-		}
-		return nil
+		total += bytes
+		return x.hold(int64(bytes))
 	})
 }
 
@@ -246,6 +247,9 @@ func (s *Server) segment(x *exchange) error {
 		return err
 	}
 	if x.proof, err = s.cfg.Reads.Range(x.proof, epoch, question); err != nil {
+		return err
+	}
+	if err := x.holdProof(); err != nil {
 		return err
 	}
 	if q.Binary {

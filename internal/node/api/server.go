@@ -19,6 +19,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
+	"github.com/shardroot/shardroot/internal/sys/line"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -48,7 +49,7 @@ type Config struct {
 type Server struct {
 	cfg         Config
 	routes      map[string]*route
-	limits      limits
+	replyBytes  *allowance
 	publishers  publishers
 	senders     *senders
 	liveness    *liveness
@@ -64,15 +65,15 @@ type handler func(x *exchange) error
 
 // A route holds the handlers of one path.
 type route struct {
-	get, post, change handler // change serves PUT and DELETE
-	bulky             bool    // its replies take much work or memory to build
+	get, post, change handler    // change serves PUT and DELETE
+	line              *line.Line // unless nil, its replies are large and are built in turns
 	jsonOnly          bool
 	meter             prometheus.Observer
 }
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, limits: newLimits(cfg.MemoryBytes), liveness: newLiveness(), senders: newSenders(cfg), forwarder: newForwarder()}
+	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), liveness: newLiveness(), senders: newSenders(cfg), forwarder: newForwarder()}
 	s.publishers.revoked = cfg.Revoked
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
@@ -80,22 +81,22 @@ func New(cfg Config) *Server {
 	s.routes = map[string]*route{
 		httpwire.PathKey:         {get: s.key, change: s.writeOne},
 		httpwire.PathKeys:        {post: s.postKeys},
-		httpwire.PathRange:       {get: s.segment, bulky: true},
+		httpwire.PathRange:       {get: s.segment},
 		httpwire.PathRoot:        {get: s.root},
 		httpwire.PathConsistency: {get: s.consistency},
 		httpwire.PathRegistryKey: {get: s.registryKey},
-		httpwire.PathMap:         {get: inTurn(s.shardMap), bulky: true},
-		httpwire.PathCommitments: {get: s.commitments, bulky: true},
+		httpwire.PathMap:         {get: inTurn(s.shardMap), line: line.New(routeTurns)},
+		httpwire.PathCommitments: {get: s.commitments, line: line.New(routeTurns)},
 		httpwire.PathShard:       {get: s.shard},
-		httpwire.PathChanges:     {get: s.changes, bulky: true},
-		httpwire.PathDiff:        {post: s.diff, bulky: true},
-		httpwire.PathPages:       {get: s.pages, bulky: true},
-		httpwire.PathStatus:      {get: s.status, bulky: true, jsonOnly: true},
+		httpwire.PathChanges:     {get: s.changes},
+		httpwire.PathDiff:        {post: s.diff},
+		httpwire.PathPages:       {get: s.pages, line: line.New(routeTurns)},
+		httpwire.PathStatus:      {get: inTurn(s.status), line: line.New(routeTurns), jsonOnly: true},
 		httpwire.PathStats:       {get: s.stats, jsonOnly: true},
 		httpwire.PathWrites:      {post: s.writeBatch},
 		httpwire.PathStream:      {get: s.writeStream},
 		pathCheckpoint:           {get: s.checkpoint},
-		pathTiles:                {get: s.tile, bulky: true},
+		pathTiles:                {get: inTurn(s.tile), line: line.New(routeTurns)},
 		httpwire.PathReady:       {get: s.ready},
 	}
 	for path, r := range s.routes {
@@ -144,14 +145,7 @@ func (s *Server) serve(route *route, x *exchange) error {
 		}
 		return err
 	}
-	if err := x.holdRead(); err != nil {
-		return err
-	}
-	if x.bulky = route.bulky; x.bulky {
-		if err := x.hold(s.limits.bulkyReads, 1); err != nil {
-			return err
-		}
-	}
+	x.line = route.line
 	return h(x)
 }
 

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -12,15 +11,11 @@ import (
 
 // This file serves what an auditor adds up.
 
-// maxListings bounds the requests for commitments that wait for each other.
-const maxListings = 16
-
 // A listing is the last epoch's worth of commitments that anyone asked for.
 type listing struct {
-	waiting atomic.Int64
-	mu      sync.Mutex // one request at a time reaches the sealers
-	epoch   uint64
-	shards  []httpwire.ShardCommitment
+	mu     sync.Mutex // one request at a time reaches the sealers
+	epoch  uint64
+	shards []httpwire.ShardCommitment
 }
 
 // Commitments returns every shard of an epoch in key order, as a sealer gives
@@ -30,10 +25,6 @@ func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 		return nil, err
 	}
 	l := &s.listed
-	defer l.waiting.Add(-1)
-	if l.waiting.Add(1) > maxListings {
-		return nil, httpwire.Errorf(httpwire.Overloaded, "too many requests for commitments are in progress")
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.shards != nil && l.epoch == epoch {
