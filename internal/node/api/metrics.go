@@ -117,6 +117,7 @@ func (s *Server) metrics() []Metric {
 		{Name: "proofs_total", Help: "Key proofs and range segments made.", Counter: true, Value: float64(counts.Proofs)},
 		{Name: "read_page_misses_total", Help: "Pages loaded and hashed for readers.", Counter: true, Value: float64(counts.PageMisses)},
 		{Name: "read_opening_misses_total", Help: "Openings computed for readers.", Counter: true, Value: float64(counts.OpeningMisses)},
+		{Name: "read_slow_openings_total", Help: "Reads that found no opening terms ready.", Counter: true, Value: float64(counts.SlowOpenings)},
 		{Name: "read_sealer_requests_total", Help: "Requests to sealers for readers.", Counter: true, Value: float64(counts.SealerRequests)},
 	}
 	if s.cfg.Metrics != nil {
