@@ -125,3 +125,16 @@ func TestLaterBootEndsThisOne(t *testing.T) {
 		t.Errorf("got %v, want %v", err, ErrReplaced)
 	}
 }
+
+func TestFalseWordCannotKeepANodeWandering(t *testing.T) {
+	l, moves := settled(1), 0
+	for now := time.Duration(0); now < callEpochs*interval; now += interval / 4 {
+		if l.SealerDown(l.Home(), now) {
+			moves++
+		}
+		l.Notice(l.Home(), &wire.Notice{}, now)
+	}
+	if moves != 1 {
+		t.Errorf("the node moved %d times, want once", moves)
+	}
+}

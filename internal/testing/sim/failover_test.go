@@ -107,3 +107,35 @@ func TestAPeerThatStallsNowAndThenIsGivenMoreTime(t *testing.T) {
 		t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
 	}
 }
+
+func TestPrimariesLeaveASlowDiskAndStayAway(t *testing.T) {
+	l := fiveByFive
+	l.planner = newPlanner
+	c := scenario(t, l)
+	c.startWriting(c.interval / 4)
+	c.nodes[0].Disk.SyncTime = 450 * time.Millisecond // Too quick to count as stuck.
+	c.seals(8)
+	for range 10 {
+		if c.seals(1); c.nodes[0].node().Status().Primaries > 0 {
+			t.Fatalf("the slow node leads\n%s", c.describe())
+		}
+	}
+}
+
+func TestDisksThatAllStallCauseNoFailover(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.startWriting(c.interval / 4)
+	generation := c.shard().Generation
+	for _, p := range c.nodes {
+		p.Disk.SyncTime = 500 * time.Millisecond
+	}
+	c.seals(2)
+	for _, p := range c.nodes {
+		p.Disk.SyncTime = 1200 * time.Millisecond
+		c.seals(1)
+		p.Disk.SyncTime = 500 * time.Millisecond
+	}
+	if c.seals(2); c.shard().Generation != generation {
+		t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
+	}
+}
