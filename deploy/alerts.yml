@@ -31,7 +31,7 @@ groups:
           > 0.001 * sum(rate(shardroot_http_writes_total[1m]))
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "{{ $value | humanize }} writes a second are refused by a fault, or end unknown."}
+        annotations: {summary: "{{ $value | humanize }} attempts to write are refused each second by a fault, or end unknown."}
       - alert: ShardrootProcessDown
         expr: up{job="shardroot"} == 0
         for: 1m

@@ -38,6 +38,37 @@ one that still serves its proofs.
 none, which reads as lost data. Keeping sizes in the sealers' log would survive even the loss of all three members, but it
 changes the stored format and grows every seal for a figure that proves nothing. In that last case `status` says "at least".
 
+**A stalled node is named from a window of 4 s.** The first version measured each epoch, and took the median of three like the
+node's other figures. A node paused 90% of the time then mostly reported 0%: on waking it hears of several epochs at once,
+so one report had all of the stall and the others none.
+
+**The leading sealer tries each node's ports for clients.** A node dials its peers itself, so nothing else notices a wrong
+address or a firewall.
+
+| Who probes | Why not |
+|---|---|
+| The node itself | Behind NAT it often cannot reach its own public address |
+| Its backups, who would complain | The publishers' port may be closed to them on purpose, and then every primary would be unseated |
+| `status`, from the operator's machine | It would move no primary and raise no alert |
+
+A port on which most nodes fail is ignored, for the same reason as the second row. Two misses in a row count, and only while
+the node is up, or every restart would cost it its primaries for minutes. A firewall that lets sealers through and keeps
+clients out is still not seen. At 100 nodes a second, a pass over 30,000 takes five minutes.
+
+## On real machines
+
+Five virtual machines of two cores, each with a node and a sealer from the release archive, took 2,000 writes a second. A
+sixth ran Prometheus on the shipped files, unchanged. They had no systemd, so `serve` was started by hand. This is one run.
+
+| What was done | Alerts |
+|---|---|
+| Nothing, for 80 s | None |
+| One disk held to 20 operations a second | `SlowDisk` for its sealer after 37 s and its node after 58 s, and no other. `members` showed the node leading nothing, and no write was refused |
+| Two machines cut off | `QuorumLost` after 31 s, for 39 of 128 shards, which `status` listed. `NoPrimary` and `WritesFailing` after 72 s, and `ProcessDown` for the four processes after 82 s. `/readyz` was still 200 |
+| Healed | The alerts on shards and processes ended within 14 s, and `audit --full` passed |
+
+`WritesFailing` reported 4,700 a second when about 600 writes a second were failing. It counts attempts, and now says so.
+
 ## How it is tested
 
 `TestPrometheusFindsEachFault` runs Prometheus on the shipped files, with only the waits shortened, against real processes:

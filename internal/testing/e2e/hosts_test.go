@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -30,7 +31,7 @@ func TestOrdinaryHosts(t *testing.T) {
 	sh := shell{config: c.ConfigPath()}
 	sh.text(t, 0, "put", "k", "v")
 	for name, test := range map[string]func(*testing.T, *Cluster, shell){
-		"new volumes": testNewVolumes, "a proxy": testProxy, "an expired credential": testExpiredCredential,
+		"new volumes": testNewVolumes, "an expired credential": testExpiredCredential,
 		"limits of a systemd unit": testLimits, "a forbidden key": testForbidden,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, c, sh) })
@@ -62,22 +63,41 @@ func testNewVolumes(t *testing.T, _ *Cluster, sh shell) {
 	}
 }
 
-// Go never sends loopback addresses to a proxy, so the seed has a name that only the proxy knows.
-func testProxy(t *testing.T, c *Cluster, sh shell) {
-	var carried atomic.Int64
+// Go never sends a loopback address to a proxy, so the nodes are given another name for this machine.
+func TestReadsAndWritesGoThroughAProxy(t *testing.T) {
+	t.Parallel()
+	const host = "0.0.0.0"
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Partitions = 3, 1, true })
+	sh := shell{config: c.ConfigPath()}
+	for _, p := range c.Nodes {
+		sh.text(t, 0, "readdress", p.Name, host)
+	}
+	var reads, tunnels atomic.Int64
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		carried.Add(1)
-		status, body := forward(r, c.Nodes[0].URL+r.URL.RequestURI())
-		w.WriteHeader(status)
-		_, _ = w.Write(body)
+		if r.Method != http.MethodConnect {
+			reads.Add(1)
+			status, body := forward(r, "http://127.0.0.1:"+r.URL.Port()+r.URL.RequestURI())
+			w.WriteHeader(status)
+			_, _ = w.Write(body)
+		} else if node, err := net.Dial("tcp", "127.0.0.1:"+r.URL.Port()); err == nil {
+			defer node.Close()
+			tunnels.Add(1)
+			conn, _, _ := http.NewResponseController(w).Hijack() // HTTP/1.1 always can.
+			defer conn.Close()
+			_, _ = io.WriteString(conn, "HTTP/1.1 200 OK\r\n\r\n")
+			go func() { _, _ = io.Copy(conn, node) }()
+			_, _ = io.Copy(node, conn)
+		}
 	}))
 	defer proxy.Close()
-	sh = sh.changeConfig(t, func(c *client.Config) { c.Seeds = []string{"http://registry.invalid"} })
-	cmd := exec.CommandContext(t.Context(), Binary(t), "--config", sh.config, "get", "k", "--raw")
-	cmd.Env = []string{"HTTP_PROXY=" + proxy.URL}
-	if out, err := cmd.CombinedOutput(); err != nil || string(out) != "v" || carried.Load() == 0 {
-		t.Errorf("got %q and %v after %d requests to the proxy, want the value", out, err, carried.Load())
-	}
+	Eventually(t, func() error { // The seed may not have the new addresses yet.
+		cmd := exec.CommandContext(t.Context(), Binary(t), "--config", sh.config, "put", "k", "v")
+		cmd.Env = []string{"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL}
+		if out, err := cmd.CombinedOutput(); err != nil || reads.Load() == 0 || tunnels.Load() == 0 {
+			return errors.Join(err, fmt.Errorf("got %q after %d reads and %d tunnels through the proxy", out, reads.Load(), tunnels.Load()))
+		}
+		return nil
+	})
 }
 
 func testExpiredCredential(t *testing.T, c *Cluster, sh shell) {
