@@ -3,7 +3,9 @@
 //
 // A segment is an 8-byte magic with the format version, then a frame for each
 // record (see package frame). Each Append starts with an empty frame, which is
-// not replayed.
+// not replayed. Where the file system allows, appends go around the kernel's file
+// cache, since only a restart reads the log. A record of kind 0, which is not
+// replayed either, then pads each to whole blocks, so no block is written twice.
 //
 // Reading skips whatever fails a checksum or cannot be read. That is safe because
 // the log is not the authority on what was sealed: a replica that misses a sealed
@@ -23,6 +25,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -33,9 +36,10 @@ const (
 	nameFormat = "%016x.wal"
 	// writeBytes is how much is gathered for one write call.
 	writeBytes = 1 << 20
-	// maxCachedBytes of the log stay in the kernel's file cache. Only a restart reads
-	// it, and freeing a whole segment's cache at once can stall a virtual machine.
-	maxCachedBytes = 4 << 20
+	// paddingKind is the kind of the record that ends an Append at a block's end.
+	paddingKind = 0
+	// recordOverhead is what a record takes beside its body.
+	recordOverhead = frame.Overhead + 1
 )
 
 // ErrFull means that the disk had no room. Nothing of that Append may be
@@ -45,12 +49,12 @@ var ErrFull = errors.New("wal: the disk is full")
 
 // A Log is used by one goroutine at a time.
 type Log struct {
-	fs          vfs.FS
-	dir         string
-	segments    []uint64 // those on disk, ascending
-	file        vfs.File // the last segment, unless the next Append must start one
-	buf         []byte
-	cachedBytes int // written since the file cache was last told to let go
+	fs         vfs.FS
+	dir        string
+	segments   []uint64 // those on disk, ascending
+	file       vfs.File // the last segment, unless the next Append must start one
+	buf        []byte
+	blockBytes int // of which the file takes only multiples
 }
 
 // Open reads the log in dir, creating it if need be, and passes each intact
@@ -132,7 +136,9 @@ func scan(segment []byte, replay func([]byte)) (lastAppend int) {
 		switch data = rest; {
 		case err != nil:
 		case len(payload) > 0:
-			replay(payload)
+			if payload[0] != paddingKind {
+				replay(payload)
+			}
 		case offset > len(magic): // The first Append also wrote the magic.
 			lastAppend = offset
 		}
@@ -140,7 +146,7 @@ func scan(segment []byte, replay func([]byte)) (lastAppend int) {
 	return lastAppend
 }
 
-// A Record is written as its kind byte followed by its body.
+// A Record is written as its kind byte followed by its body. Kinds start at 1.
 type Record struct {
 	Kind byte
 	Body []byte
@@ -169,22 +175,20 @@ func (l *Log) Append(records []Record) error {
 	if err := l.file.SyncData(); err != nil {
 		return fmt.Errorf("wal: fsync: %w", err)
 	}
-	if l.cachedBytes >= maxCachedBytes {
-		uncache(l.file)
-		l.cachedBytes = 0
-	}
 	return nil
 }
 
 func (l *Log) write(records []Record) error {
 	l.buf = l.buf[:0]
+	l.reserve(len(magic) + frame.Overhead)
 	if l.file == nil {
 		n := l.next()
 		f, err := l.fs.Create(l.path(n), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		l.file, l.segments, l.buf = f, append(l.segments, n), append(l.buf, magic...)
+		l.file, l.blockBytes, l.segments = f, disk.WriteDirectly(f), append(l.segments, n)
+		l.buf = append(l.buf, magic...)
 		if err := durable.SyncDir(l.fs, l.dir); err != nil {
 			// The cause is not wrapped: a failed fsync is never taken for a full disk.
 			return errors.New("fsync " + l.dir + ": " + err.Error())
@@ -192,16 +196,41 @@ func (l *Log) write(records []Record) error {
 	}
 	l.buf = frame.Append(l.buf, codec.Func(func(*codec.C) {}))
 	for i := range records {
-		l.buf = frame.Append(l.buf, codec.Func(records[i].write))
-		if len(l.buf) >= writeBytes || i == len(records)-1 {
-			if _, err := l.file.Write(l.buf); err != nil {
+		if l.add(&records[i]); len(l.buf) >= writeBytes {
+			if err := l.writeBlocks(); err != nil {
 				return err
 			}
-			l.cachedBytes += len(l.buf)
-			l.buf = l.buf[:0]
 		}
 	}
-	return nil
+	if end := len(l.buf); end%l.blockBytes != 0 {
+		l.add(&Record{paddingKind, zeros[:l.blockBytes-1-(end+recordOverhead-1)%l.blockBytes]})
+	}
+	return l.writeBlocks()
+}
+
+var zeros [disk.PaddingBytes]byte
+
+func (l *Log) add(r *Record) {
+	l.reserve(recordOverhead + len(r.Body))
+	l.buf = frame.Append(l.buf, codec.Func(r.write))
+}
+
+// reserve makes room in the buffer. Growing it by append would lose its alignment.
+func (l *Log) reserve(bytes int) {
+	if need := len(l.buf) + bytes; need > cap(l.buf) {
+		l.buf = append(disk.Buffer(need+need/2), l.buf...)
+	}
+}
+
+// writeBlocks writes the buffer's whole blocks, and keeps the rest.
+func (l *Log) writeBlocks() error {
+	whole := len(l.buf) - len(l.buf)%l.blockBytes
+	if whole == 0 {
+		return nil
+	}
+	_, err := l.file.Write(l.buf[:whole])
+	l.buf = l.buf[:copy(l.buf, l.buf[whole:])]
+	return err
 }
 
 func (l *Log) next() uint64 {

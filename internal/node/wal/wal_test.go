@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -48,6 +50,31 @@ func TestAppendedRecordsSurviveAPowerCut(t *testing.T) {
 		add(t, l, fmt.Sprint("a", i), "")
 		want = append(want, fmt.Sprint("a", i), "")
 		fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+}
+
+// A real file takes only whole blocks, if its file system has direct I/O.
+func TestAppendsOfEveryLengthFitARealFile(t *testing.T) {
+	t.Chdir(t.TempDir())
+	l, _ := open(t, vfs.Default)
+	defer l.Close()
+	var want []string
+	appendOf := func(lengths ...int) {
+		var bodies []string
+		for _, n := range lengths {
+			bodies = append(bodies, strings.Repeat(string(rune('a'+len(want)%26)), n))
+		}
+		add(t, l, bodies...)
+		want = append(want, bodies...)
+	}
+	appendOf(0)
+	// These end just before, at and just after the end of a block.
+	for n := disk.PaddingBytes - 3*recordOverhead - 1; n < disk.PaddingBytes-recordOverhead; n++ {
+		appendOf(n)
+	}
+	appendOf(100, writeBytes, 3*writeBytes+1, 7)
+	if _, got := open(t, vfs.Default); !slices.Equal(got, want) {
+		t.Errorf("replayed %d records, which differ from the %d that were written", len(got), len(want))
 	}
 }
 
