@@ -58,7 +58,7 @@ now have a directed test, named in docs/testing.md.
 Two lessons. Every loss of data came from one assumption, that a replica's durable state is its own
 store and its own batches; the upper half of a split is neither until the next flush. Flushing at each
 split would end all four cases at once, but holds back the new half's first cut for a flush, when splits are
-most frequent; we did not measure it. And checking progress only after the faults have healed finds no
+most frequent. It is measured in split-recovery.md, and ends only two. And checking progress only after the faults have healed finds no
 stall that a lasting partition causes. Three of these needed a fault that stays.
 
 After the first loss we added a last fault to two seeds in five: every node loses power and one loses
