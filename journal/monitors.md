@@ -34,6 +34,43 @@ We left that out: it reads the prefix's keys again, which is about the size of i
 An epoch's changes are printed only when all are proven. If half were printed and the epoch then left the window, the
 net difference that follows could omit a key that had changed back, and a mirror would keep the wrong value.
 
+## Diffs
+
+That next gain was not enough. The first monitor fetched each changed page's keys, and then made a request for each run of changed
+keys. A check of v0.1.0 counted 20,012 requests for 271 pages, and saw it fall out of the window behind an import. The target was 50,000
+changes a second.
+
+| Design | Against it |
+|---|---|
+| A proof of differences that needs no state | It must show where every changed page of a shard lies, under both roots. A phone that watches one package would pay for the whole shard's writes |
+| Send bare changes, and check each page's new digest against its proven move | No openings at all. But the monitor does not know the old value of a slot that is new to it, and holds only part of the pages at its prefix's ends. Both need a second mechanism |
+| Range proofs of the changed pages, with values only where they changed | All of a page's keys and hashes travel for one change: 67 bytes for each of its records |
+| The same, less the records that the monitor holds | The node reads each page at two epochs |
+
+Only the last was built. The monitor's records are just a dictionary that compresses an ordinary range proof, so there is no new
+argument to make, and splits and the prefix's ends need no special case. Under a prefix of 4,300 records, 1,221 changes took 324 KB
+in all, nearly all of it their own keys and values. The keys and hashes of that prefix are 288 KB, which the third design would have sent
+in each of those epochs.
+
+`RATE=60000 DURATION=24s scripts/readers.sh watch` makes 52,000 changes a second, spread over a million records that grow to two.
+It ran three times in turns with v0.1.0, on an otherwise idle machine of 32 cores that also held the cluster.
+
+| | v0.1.0 | Diffs |
+|---|--:|--:|
+| Epochs of changes printed, 3 s after the load | 3 of 13 | 13 of 13 |
+| From a seal to its last change: median, and worst | 12 to 13 s, and 22 s | 0.74 to 0.77 s, and 1.2 s |
+| The monitor's CPU for a change | 1,330 to 1,520 us | 53 to 55 us |
+
+The cost now follows the changed pages. Replaying epochs in which most pages of a million records had changed, the library alone spent 26 us of CPU on a
+change: 22% hashing pages, 19% on openings, 14% parsing, and much of the rest on memory. A prefix ten times as large has about one change in each
+changed page, and will cost several times that. Keeping each page's leaves would halve the hashing, for 26 more bytes a record.
+
+TypeScript follows about 1,000 scattered changes for each CPU-second. It hashes each changed page's base to the curve twice, and all its cells in JavaScript.
+
+One mistake showed only on a real import. The node fetched each changed value with a call of its own, and each call read the value's whole
+page from disk. Pages grow large while a shard waits to split, and one diff took up to 2 s. With a page's values fetched together,
+the slowest took 0.1 s, and a monitor got through epochs of 190,000 and 225,000 new records in about a second each.
+
 ## Cosignatures come from a relay
 
 Witnesses must not delay sealing, and clients need their cosignatures from somewhere. Only the last of these was built.
