@@ -1,0 +1,22 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// A dishonest primary may apply a write that it says it refused. With another id it
+// could then apply the retry too.
+func TestNoRefusalGivesAWriteAnotherID(t *testing.T) {
+	for reason := range wire.TimedOut + 1 {
+		for _, outcome := range []Outcome{Refused, Unknown} {
+			p := &pending{Write: wire.Write{ID: wire.RequestID{Epoch: 7}}, startedAt: now()}
+			before := p.Digest()
+			if p.record(verdict{outcome: outcome, reason: reasonOf(reason)}, time.Minute); p.Digest() != before || p.attempts == 0 {
+				t.Errorf("after %v/%v the write has the id %v and %d attempts", outcome, reason, p.ID, p.attempts)
+			}
+		}
+	}
+}
