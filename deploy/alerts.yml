@@ -47,6 +47,10 @@ groups:
         for: 20s
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes are up, and cannot be reached by clients."}
+      - alert: ShardrootNodeFaulty
+        expr: max(shardroot_cluster_nodes_faulty and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes have sent a batch that no honest primary would."}
       - alert: ShardrootNodeSlow
         expr: max(shardroot_cluster_nodes_slow and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 10m

@@ -92,6 +92,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_shards_uncounted", Help: "Shards whose size no replica has reported.", Value: float64(sum.ShardsUncounted)},
 		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
 		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},
+		{Name: "cluster_nodes_faulty", Help: "Nodes that were caught sending a bad batch.", Value: float64(len(status.Faulty))},
 		{Name: "cluster_nodes_down", Help: "Nodes that have fallen silent.", Value: nodesDown},
 		{Name: "cluster_nodes_unreachable", Help: "Nodes that are up, and whose ports for clients do not answer.", Value: unreachable},
 		{Name: "cluster_nodes_slow", Help: "Nodes that stall, or whose disk or processor is slower than the others'.", Value: slow},

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
@@ -25,8 +26,9 @@ const (
 
 // publishers is the one place that decides who may write what, and how fast.
 type publishers struct {
-	revoked func(*x509.Certificate) bool
-	rates   sync.Map // from rateKey to *rate.Limiter; only the authority can add keys
+	revoked  func(*x509.Certificate) bool
+	mustSign func(certificate wire.Hash) bool
+	rates    sync.Map // from rateKey to *rate.Limiter; only the authority can add keys
 
 	mu     sync.Mutex
 	recent map[string]*credential // by the certificate's bytes
@@ -104,6 +106,15 @@ func (ps *publishers) check(p *publisher) error {
 		return httpwire.Errorf(httpwire.Forbidden, "the certificate of %s was revoked", p.id)
 	}
 	return nil
+}
+
+// checkUnsigned explains a refusal that the node would give without a word of why.
+func (ps *publishers) checkUnsigned(p *publisher) error {
+	if ps.mustSign == nil || !ps.mustSign(sha256.Sum256(p.cert.Raw)) {
+		return nil
+	}
+	return httpwire.Errorf(httpwire.Forbidden, "the writes of %s must be signed, as the command line and the Go and TypeScript clients do; "+
+		"for curl, ask the operator for a credential that is issued with --unsigned", p.id)
 }
 
 // objection returns why w may not go to the node, or wire.NoReason. The node

@@ -43,6 +43,8 @@ type Config struct {
 	// The rest may be nil.
 	Metrics func() []Metric              // the node's own figures for /metrics
 	Revoked func(*x509.Certificate) bool // asked on every write request
+	// MustSign reports whether the certificate with this SHA-256 is refused unsigned writes.
+	MustSign func(certificate wire.Hash) bool
 }
 
 // A Server is the http.Handler of a node.
@@ -74,7 +76,7 @@ type route struct {
 // New returns a node's Server.
 func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), liveness: newLiveness(), senders: newSenders(cfg), forwarder: newForwarder()}
-	s.publishers.revoked = cfg.Revoked
+	s.publishers.revoked, s.publishers.mustSign = cfg.Revoked, cfg.MustSign
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
 	s.meters = newMeters(s.metrics)

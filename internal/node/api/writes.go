@@ -31,6 +31,9 @@ func (s *Server) receive(x *exchange, p *publisher, mostBytes int64, parse func(
 		return nil, err
 	}
 	writes, err := parse(body)
+	if err == nil && writes[0].Proof.Group == nil && p.id.MayWrite(&writes[0]) {
+		err = s.publishers.checkUnsigned(p)
+	}
 	if err != nil {
 		return nil, err
 	}
