@@ -32,12 +32,18 @@ const (
 
 func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * percent / 100 }
 
-// Squeeze tells the node that its process holds overBytes too much, or if that is
-// negative how much more it may. It reports whether the node is short, which means
-// that it takes few writes until a later call. Any goroutine may call it.
-func (n *Node) Squeeze(overBytes int64) (short bool) {
-	short = n.store.Squeeze(overBytes) > 0
+// Squeeze tells the node that its process holds overBytes more than is best, or if that is
+// negative how much more it may. If its caches cannot bring that down to slackBytes, it reports
+// that it is short, and takes few writes until a later call. Any goroutine may call it.
+func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
+	short = n.store.Squeeze(overBytes) > slackBytes
 	n.short.Store(short)
+	// The window's terms of full-size shards outgrow their part, and take what they lack from the page cache.
+	if short {
+		n.terms.Stretch(0)
+	} else {
+		n.terms.Stretch(n.memory(termsMemoryPercent))
+	}
 	return short
 }
 

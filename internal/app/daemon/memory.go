@@ -21,10 +21,11 @@ const (
 	// overshootShare.
 	programBytes   = 28 << 20
 	overshootShare = 16
-	// One part in garbageShare of that limit, or minGarbageBytes, is kept for garbage.
+	// Caches give way to keep one part in garbageShare of that limit for garbage, since the collector
+	// runs each time that fills. Writes give way to keep one in minGarbageShare, or minGarbageBytes.
 	// With less, the collector runs all the time and then gives up the limit.
-	garbageShare    = 8
-	minGarbageBytes = 16 << 20
+	garbageShare, minGarbageShare = 4, 8
+	minGarbageBytes               = 16 << 20
 	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
 	coreBytes = 64 << 20
 	// What a node has queued for one peer takes at most one part in queueShare of its budget.
@@ -69,10 +70,10 @@ func (p *process) logOutgrown(err *node.OutgrownError) {
 // until ctx ends.
 func (p *process) governMemory(ctx context.Context, n *node.Node) {
 	limitBytes := debug.SetMemoryLimit(-1)
-	limitBytes -= max(limitBytes/garbageShare, minGarbageBytes)
+	bestBytes, leastBytes := max(limitBytes/garbageShare, minGarbageBytes), max(limitBytes/minGarbageShare, minGarbageBytes)
 	for {
 		var retry <-chan time.Time
-		if n.Squeeze(heldBytes() - limitBytes) {
+		if n.Squeeze(heldBytes()+bestBytes-limitBytes, bestBytes-leastBytes) {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
 		}
 		select {

@@ -32,10 +32,15 @@ type Budget struct {
 	limitBytes int64
 	usedBytes  atomic.Int64
 	combBytes  atomic.Int64 // the part of usedBytes that is combs
+	extraBytes atomic.Int64
 }
 
 // NewBudget returns a Budget for Provers to share.
 func NewBudget(limitBytes int64) *Budget { return &Budget{limitBytes: limitBytes} }
+
+// Stretch lets whole versions take extraBytes beyond the limit. To derive one costs as much as
+// a hundred openings, so they are worth more than most other uses of memory.
+func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
@@ -249,7 +254,7 @@ func thinned(all []entry) entry {
 }
 
 // shed frees the oldest replaced terms of some thin versions, or failing those the
-// oldest versions. It returns those that stay.
+// oldest versions, once the budget's stretch is used up too. It returns those that stay.
 func (p *Prover) shed(thin []entry) []entry {
 	left := dropsPerChange
 	for i := 0; i < len(thin) && left > 0; i++ {
@@ -257,7 +262,7 @@ func (p *Prover) shed(thin []entry) []entry {
 			thin[i].replaced, left = replacedTerms{}, left-1
 		}
 	}
-	if left == 0 {
+	if b := p.budget; left == 0 || b.UsedBytes() <= b.limitBytes+b.extraBytes.Load() {
 		return thin
 	}
 	left = dropsPerChange

@@ -444,3 +444,21 @@ func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
 		t.Errorf("%d bytes are left after Close", budget.UsedBytes())
 	}
 }
+
+func TestAStretchedBudgetKeepsVersionsAndNothingElse(t *testing.T) {
+	const limit, states = 100 << 10, 100
+	setup := committest.New(t, testShape)
+	held := func(limitBytes, extraBytes int64) (versions int, usedBytes int64) {
+		budget := commitment.NewBudget(limitBytes)
+		budget.Stretch(extraBytes)
+		p := commitment.NewProver(setup.Slice(t, testShard), budget)
+		history(t, p, states, 64)
+		live, thin := p.Held()
+		return len(live) + len(thin), budget.UsedBytes()
+	}
+	few, _ := held(limit, 0)
+	got, gotBytes := held(limit, 1<<30)
+	if _, ampleBytes := held(1<<30, 0); got != states || few >= states || gotBytes >= ampleBytes {
+		t.Errorf("got %d versions in %d bytes, and %d unstretched; want all %d in less than an ample budget's %d bytes", got, gotBytes, few, states, ampleBytes)
+	}
+}
