@@ -19,7 +19,7 @@ no answer was wrong, and latencies are p99.
 | Check a record / an absence, ms | 1 | 0.5 | 0.49 / 0.48 | Met |
 | Check a range of 100, ms | 3 | 1.5 | 0.65 | Met |
 | Mean proof bytes, record / absence ([method](rivals.md#targets)) | 512 / 700 | 416 / 512 | 411 / 472 | Met |
-| Check a record in a browser, warm / first at 4x, ms ([method](../../docs/browser-client.md#speed-and-size)) | 15 / 600 | 5 / 150 | 10 / 301 | Met; aims missed |
+| Check a record in a browser, warm / first at 4x, ms ([method](#in-a-browser)) | 15 / 600 | 5 / 150 | 10 / 301 | Met; aims missed |
 | Browser client, gzipped KB | 300 | 60 | 217 | Met; aim missed |
 | CPU for each write at ten times the records | 1.5x | 1.1x | 0.84x | Met, at 512 shards |
 | Node memory | Its budget | 16 bytes a record | 94% at most | Met, but **missed** by 5% by a node with [far too little](faults.md#faults-under-a-real-load), amid faults; aim missed, at over 600 bytes |
@@ -199,3 +199,21 @@ In the next 10 s they took 2.8 s and 10 ms.
 | Absence | 0.46 to 0.48 | 0.69 to 0.78 |
 | Each of 64 records in a batch | 0.03 | 0.09 |
 | Range of 100 | 0.61 to 0.75 | 0.89 to 1.24 |
+
+## In a browser
+
+`npm run bench`, on the full-scale vectors (8,192 shards of 4,096 slots, no empty sibling), in headless Chromium 156
+on an idle 32-core AMD EPYC virtual machine (family 25, without AVX-512 IFMA). A first check is timed in a new browser,
+and includes fetching the library over loopback and loading the registry key.
+
+| Check | Median ms | Least | Most | Must reach | Aim |
+|---|--:|--:|--:|--:|--:|
+| Record, warm | 10.0 | 9.6 | 28.9 | 15 | 5, missed |
+| Absence, warm | 9.9 | 9.7 | 11.6 | | |
+| Range of 100, warm | 14.3 | 13.7 | 19.3 | | |
+| Signed root, warm | 1.6 | 1.3 | 6.9 | | |
+| First record | 87 | 79 | 104 | | |
+| First record, CPU slowed 4x | 301 | 294 | 340 | 600 | 150, missed |
+
+The library is 222 KB gzipped, within the limit of 300 KB and above the aim of 60 KB; 182 KB of it is mcl-wasm. Only
+Chromium and Node.js are tested, and no real phone.

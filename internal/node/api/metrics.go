@@ -77,6 +77,7 @@ func newMeters(sample sampled) *meters {
 	for _, r := range []wire.Result{
 		{Outcome: wire.Sealed}, {Outcome: wire.Unknown, Reason: wire.TimedOut}, {Outcome: wire.Unknown, Reason: wire.NotPrimary},
 		{Outcome: wire.Refused, Reason: wire.NoQuorum}, {Outcome: wire.Refused, Reason: wire.Overloaded}, {Outcome: wire.Refused, Reason: wire.DiskFull},
+		{Outcome: wire.Refused, Reason: wire.MemoryFull},
 	} {
 		m.writes.WithLabelValues(r.Outcome.String(), r.Reason.String())
 	}
