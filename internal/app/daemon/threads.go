@@ -1,10 +1,6 @@
 package daemon
 
-import (
-	"runtime"
-
-	"github.com/shardroot/shardroot/internal/sys/priority"
-)
+import "runtime"
 
 // spareThreads lets a process on one core run Go code on a single thread, except
 // while a job is yielding to reads and they need another. With an idle thread to
@@ -22,7 +18,6 @@ func newSpareThreads(cores int) *spareThreads {
 	if cores > 1 {
 		return nil
 	}
-	priority.RelaxTimers()
 	return &spareThreads{most: runtime.GOMAXPROCS(1)}
 }
 

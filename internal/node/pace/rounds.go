@@ -26,7 +26,7 @@ const (
 // an epoch, Main's lead on the seal and the notice's delay later.
 const (
 	// The lead grows with the work, from minLeadPercent until the answers take
-	// usualAnswerPercent. It grows further, up to maxAnswerPercent, to keep half of the
+	// usualAnswerPercent. It grows further, up to maxAnswerPercent, to keep a third of the
 	// work in Main, and after batches have missed their seal.
 	minLeadPercent     = 15
 	usualAnswerPercent = 21
@@ -100,10 +100,7 @@ func (r *Rounds) begin(sealedAt time.Duration) {
 	r.sealedAt, r.next = sealedAt, First
 	writes := max(1, r.past[0].writes)
 	work := r.cost(writes) * time.Duration(writes) * 100 / fillPercent
-	lead := max(min(r.transit()+work, r.percent(usualAnswerPercent)-r.delay), r.transit()+work/2)
-	if r.wary > 0 {
-		lead = r.interval
-	}
+	lead := max(min(r.transit()+work, r.percent(usualAnswerPercent)-r.delay), r.transit()+work/3)
 	least := r.transit() + r.percent(minLeadPercent-minTransitPercent)
 	r.lead = max(min(max(lead, least)+r.caution, r.percent(maxAnswerPercent)-r.delay), least)
 }
@@ -134,7 +131,7 @@ func (r *Rounds) Missed() {
 }
 
 // ResetEstimate says that the past is no guide, because shards have come to this node.
-// For the rest of this epoch and the next, the work is spread as far as it can be.
+// For the rest of this epoch and the next, every round closes all that waits.
 func (r *Rounds) ResetEstimate() { r.wary = 2 }
 
 // Closing reports whether the epoch's Main round has begun.

@@ -24,8 +24,12 @@ const (
 var enabled atomic.Bool
 
 // Enable lets the process's threads, present and future, interrupt those that
-// Lower was called on. Until then Lower does nothing.
-func Enable() { enabled.Store(quickenThreads()) }
+// Lower was called on. Until then Lower does nothing. It also keeps the runtime's
+// short sleeps from interrupting anything.
+func Enable() {
+	relaxTimers()
+	enabled.Store(quickenThreads())
+}
 
 // Lower gives the calling goroutine a thread of its own, which yields to the
 // process's others. A priority cannot be raised again, so the thread ends with

@@ -42,10 +42,10 @@ func lowerThread(to Level) {
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: nice, Runtime: uint64(longSlice)}, 0)
 }
 
-// RelaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor
-// thread otherwise takes the core every 70 microseconds after each wake-up. It is for
-// a process on one core, since with more the scheduler's own short sleeps would delay
-// work. A program that is built with cgo cannot ask for it.
-func RelaxTimers() {
+// relaxTimers lets the kernel wake the process's threads a millisecond late. Go's monitor
+// thread otherwise takes a core every 70 microseconds while there is any work, and idle
+// threads poll as often (journal/fixed-costs.md). No timer of a server needs to be more
+// exact. A program that is built with cgo cannot ask for it.
+func relaxTimers() {
 	_, _, _ = syscall.AllThreadsSyscall(unix.SYS_PRCTL, unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 }

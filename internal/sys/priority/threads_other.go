@@ -6,5 +6,4 @@ func quickenThreads() bool { return false }
 
 func lowerThread(Level) {}
 
-// RelaxTimers does nothing here.
-func RelaxTimers() {}
+func relaxTimers() {}
