@@ -62,7 +62,9 @@ func (p tape) probe(t *testing.T, kind Duty) (*Sent, int) {
 }
 
 func (p tape) proof(t *testing.T, ofRange bool) *Read {
-	return p[p.index(t, func(e *Event) bool { return e.Read != nil && e.Read.Proof != nil && (e.Read.Range != nil) == ofRange })].Read
+	return p[p.index(t, func(e *Event) bool {
+		return e.Read != nil && e.Read.Proof != nil && e.Read.Keys == nil && (e.Read.Range != nil) == ofRange
+	})].Read
 }
 
 // recordOutage records a real cluster that loses two nodes and gets them back.
@@ -76,6 +78,7 @@ func recordOutage(t *testing.T) (*e2e.Cluster, []byte) {
 	r, err := Record(t.Context(), config, &out, options)
 	e2e.Check(t, err)
 	r.DemandWrites(t.Context(), maxShards)
+	r.readMany(t.Context(), nil, 0, []byte("k"))
 	_, holders := c.Holders(t, []byte("k"))
 	holders[0].Kill()
 	holders[1].Kill()
@@ -127,7 +130,7 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 	sent, acknowledged := original.probe(t, MustSeal)
 	epoch := original[acknowledged].Result.Epoch
 	ofKey := func(e *Event) bool {
-		return e.Read != nil && (e.Read.Range != nil || bytes.Equal(e.Read.Key, sent.Key))
+		return e.Read != nil && (e.Read.Range != nil || e.Read.Keys != nil || bytes.Equal(e.Read.Key, sent.Key))
 	}
 	twin := func(t *testing.T, change func(*verify.Header)) *Event {
 		root := original[original.index(t, func(e *Event) bool { return e.Root != nil && e.Root.Epoch == epoch })].Root
@@ -219,6 +222,9 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 		}},
 		{"a damaged proof", BadProof, func(t *testing.T, p *tape) { p.proof(t, false).Proof[40] ^= 1 }},
 		{"a damaged range", BadProof, func(t *testing.T, p *tape) { p.proof(t, true).Proof[40] ^= 1 }},
+		{"a damaged proof of many keys", BadProof, func(t *testing.T, p *tape) {
+			(*p)[p.index(t, func(e *Event) bool { return e.Read != nil && e.Read.Keys != nil })].Read.Proof[40] ^= 1
+		}},
 		{"a proof for another epoch", BadProof, func(t *testing.T, p *tape) { p.proof(t, false).At = new(uint64(1 << 40)) }},
 		{"a root without signatures", BadProof, func(_ *testing.T, p *tape) { *p = append(*p, &Event{Root: &Root{Epoch: epoch}}) }},
 		{"an answer that the client rejected", BadProof, func(_ *testing.T, p *tape) { *p = append(*p, &Event{Lie: "lied"}) }},

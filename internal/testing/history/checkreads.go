@@ -41,10 +41,21 @@ type provenRange struct {
 // A pendingRead waits for its root, and then holds the verdict.
 type pendingRead struct {
 	*Read
-	line   int
-	err    error
-	answer verify.Answer
-	proven *verify.Range
+	line    int
+	err     error
+	answers []verify.Answer // one for each of keys
+	proven  *verify.Range
+}
+
+// keys returns the keys of a read that is not of a range.
+func (read *Read) keys() (keys [][]byte) {
+	if read.Keys == nil {
+		return [][]byte{read.Key}
+	}
+	for _, key := range read.Keys {
+		keys = append(keys, key)
+	}
+	return keys
 }
 
 func (r *run) takeRead(read *Read) {
@@ -93,6 +104,8 @@ func (r *run) verifyTogether(batch []pendingRead) []pendingRead {
 	for i := range batch {
 		if p := &batch[i]; p.Range != nil {
 			p.proven, p.err = r.verifier.CheckSegment(root, *p.Range, p.Proof)
+		} else if p.Keys != nil {
+			p.answers, p.err = r.verifier.CheckPart(root, p.keys(), p.Proof)
 		} else {
 			ofKeys, keys, proofs = append(ofKeys, p), append(keys, p.Key), append(proofs, p.Proof)
 		}
@@ -100,9 +113,10 @@ func (r *run) verifyTogether(batch []pendingRead) []pendingRead {
 	answers, err := r.verifier.CheckKeys(root, keys, proofs)
 	for i, p := range ofKeys {
 		if err == nil {
-			p.answer = answers[i]
+			p.answers = answers[i : i+1]
 		} else {
-			p.answer, p.err = r.verifier.CheckKey(root, p.Key, p.Proof)
+			p.answers = make([]verify.Answer, 1)
+			p.answers[0], p.err = r.verifier.CheckKey(root, p.Key, p.Proof)
 		}
 	}
 	return batch
@@ -115,20 +129,24 @@ func (r *run) takeVerdict(p *pendingRead) {
 	case p.err != nil:
 		r.violatef(BadProof, "line %d: the proof from %s for epoch %d: %v", p.line, p.Node, p.Epoch, p.err)
 	case p.proven != nil:
-		proven := provenRange{sighting: seen, lo: string(p.Range.Start), hi: string(p.proven.Next), records: map[string]value{}}
-		if p.proven.Complete {
-			proven.hi = string(p.Range.End)
+		proven := provenRange{sighting: seen, lo: string(p.Range.Start), hi: string(p.Range.End), records: map[string]value{}}
+		if !p.proven.Complete && p.Range.Descending {
+			proven.lo = string(p.proven.Next)
+		} else if !p.proven.Complete {
+			proven.hi = string(p.proven.Next)
 		}
 		for _, record := range p.proven.Records {
 			proven.records[string(record.Key)] = record.ValueHash
 		}
 		r.ranges = append(r.ranges, proven)
 	default:
-		if p.answer.Present {
-			seen.value = sha256.Sum256(p.answer.Value)
+		for i, key := range p.keys() {
+			if seen.value = (value{}); p.answers[i].Present {
+				seen.value = sha256.Sum256(p.answers[i].Value)
+			}
+			s := r.story(key)
+			s.sightings = append(s.sightings, seen)
 		}
-		s := r.story(p.Key)
-		s.sightings = append(s.sightings, seen)
 	}
 }
 

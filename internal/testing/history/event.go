@@ -73,9 +73,10 @@ type Result struct {
 	Epoch   uint64        `json:"epoch,omitempty"`
 }
 
-// Read is a question about a key or a range, with the proof or the refusal.
+// Read is a question about a key, several keys or a range, with the proof or the refusal.
 type Read struct {
 	Key      Hex              `json:"key,omitempty"`
+	Keys     []Hex            `json:"keys,omitempty"`
 	Range    *verify.Question `json:"range,omitempty"`
 	At       *uint64          `json:"at,omitempty"`        // the epoch asked for, unless the latest
 	MinEpoch uint64           `json:"min_epoch,omitempty"` // the oldest that may pass for the latest

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -158,6 +159,10 @@ func (r *Recorder) randomRead(ctx context.Context) {
 	if oneIn(4) {
 		read.At = new(r.roots.recent(maxEpochsBehind))
 	}
+	if oneIn(40) {
+		r.readMany(ctx, read.At, state.patientSaw, k.bytes)
+		return
+	}
 	if oneIn(3) {
 		read.MinEpoch = state.patientSaw
 		r.readByClient(ctx, read)
@@ -169,8 +174,11 @@ func (r *Recorder) randomRead(ctx context.Context) {
 	path, query := httpwire.PathKey, httpwire.Query{Key: k.bytes}
 	if oneIn(8) {
 		q := verify.Question{Start: k.bytes[:1+mathrand.N(len(k.bytes))], Limit: 1 + mathrand.N(maxRangeRecords), KeysOnly: oneIn(2)}
-		read.Key, read.Range = nil, &q
-		path, query = httpwire.PathRange, httpwire.Query{Start: q.Start, Limit: uint64(q.Limit), KeysOnly: q.KeysOnly}
+		if oneIn(2) {
+			q.Start, q.End, q.Descending = nil, append(slices.Clone(k.bytes), 0), true
+		}
+		read.Key, read.Range, path = nil, &q, httpwire.PathRange
+		query = httpwire.Query{Start: q.Start, End: q.End, Limit: uint64(q.Limit), KeysOnly: q.KeysOnly, Descending: q.Descending}
 	}
 	if read.At != nil {
 		query.Epoch = httpwire.Some(*read.At)
@@ -203,6 +211,32 @@ func (r *Recorder) readByClient(ctx context.Context, read *Read) {
 		read.Node, read.Epoch, read.Proof = answer.Node, answer.Epoch, answer.Proof
 	}
 	r.addRead(read)
+}
+
+// readMany has the patient client prove first and some other keys under one root, which
+// is that of at, or else no older than minEpoch. Each node's part is one Read.
+func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, first []byte) {
+	keys := [][]byte{first}
+	for range 1 + mathrand.N(maxRangeRecords) {
+		k, _ := r.keys.forRead(r.layout.Load())
+		keys = append(keys, k.bytes)
+	}
+	var options []client.ReadOption
+	if at != nil {
+		minEpoch, options = 0, append(options, client.AtEpoch(*at))
+	}
+	many, err := r.patient.GetMany(ctx, keys, options...)
+	if err != nil {
+		r.addRead(&Read{Key: first, At: at, Refusal: err.Error()})
+		return
+	}
+	for _, part := range many.Parts {
+		read := &Read{At: at, MinEpoch: minEpoch, Epoch: many.Epoch, Proof: part.Proof}
+		for _, key := range part.Of(many.Keys) {
+			read.Keys = append(read.Keys, key)
+		}
+		r.addRead(read)
+	}
 }
 
 func (r *Recorder) addRead(read *Read) {

@@ -264,8 +264,8 @@ func disaster(c *cluster, _ *process) func() {
 	return nil
 }
 
-// flipInMemory flips a bit of a value in the next batch that a backup takes, after
-// every check.
+// flipInMemory flips a bit in the next batch that a backup takes, after every check. In a
+// key that gives a wrong commitment, and in a value one that does not match its hash.
 func flipInMemory(c *cluster, p *process) func() {
 	if p.ID.IsSealer() {
 		return nil
@@ -277,7 +277,8 @@ func flipInMemory(c *cluster, p *process) func() {
 		var b wire.Batch
 		if !flipped && codec.Decode(raw, &b) == nil && !b.Writes[0].Delete {
 			c.Tell("%v has a bit flipped in batch %d of shard %d", p.ID, b.Seq, b.Shard)
-			b.Writes[0].Value[0] ^= 1 // It aliases the message, as the node's copy does.
+			part := pick(c, [][]byte{b.Writes[0].Key, b.Writes[0].Value})
+			part[len(part)-1] ^= 1 // It aliases the message, as the node's copy does.
 			flipped = true
 		}
 	})
@@ -365,7 +366,7 @@ func restoreOldDisk(c *cluster, p *process) func() {
 
 func damageFile(c *cluster, p *process) func() {
 	p = c.harm(p)
-	part := pick(c, []string{"", ".table", "wal", "log"})
+	part := pick(c, []string{"", ".table", ".rows", ".steps", "wal", "log"})
 	if c.Chance(70) {
 		c.rot(p, part, c.flipBit)
 		return pick(c, []func(){nil, p.Kill})

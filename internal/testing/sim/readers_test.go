@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -74,33 +75,60 @@ func (c *cluster) startReading(gap time.Duration) {
 		}
 		shard := shardOf(c.epochs[epoch].shards, key)
 		c.read(c.process(pick(c, shard.Holders())), pick(c, []reading{
-			c.keyAt(epoch, key), c.keyAt(epoch, key), c.rangeAt(epoch, key), c.recount(epoch, shard), c.rootAt(epoch),
+			c.keyAt(epoch, key), c.keyAt(epoch, key), c.keysAround(epoch, key), c.recount(epoch, shard), c.rootAt(epoch),
+			c.rangeAt(epoch, verify.Question{Start: key}), c.rangeAt(epoch, verify.Question{End: append(key, 0), Descending: true}),
+			c.diffAt(c.before(epoch), epoch, key), c.changesAt(c.before(epoch), epoch, shard),
 		}), func(error) {})
 		c.After(c.UpTo(2*c.readGap), next)
 	}
 	next()
 }
 
+// before returns epoch or one of the few before it.
+func (c *cluster) before(epoch uint64) uint64 { return epoch - min(epoch, c.Rand.Uint64N(4)) }
+
 func (c *cluster) keyAt(epoch uint64, key []byte) reading {
 	return func(s *reads.Service) error {
 		found, err := s.Key(nil, epoch, key)
-		if err != nil {
-			return err
+		if err == nil {
+			c.checkKey(epoch, key, found)
 		}
-		c.proofs++
-		e := c.epochs[epoch]
-		want, present := e.records[string(key)]
-		got, err := c.verifier.CheckKey(e.header.Root, key, found.Proof)
-		if err != nil || got.Present != present || found.Present != present || !bytes.Equal(got.Value, want) || !bytes.Equal(found.Value, want) {
-			c.Failf("promise 4: %s at epoch %d: got %x, %v; want %x", key, epoch, got.Value, err, want)
-		}
-		return nil
+		return err
 	}
 }
 
-func (c *cluster) rangeAt(epoch uint64, start []byte) reading {
+// keysAround asks for key together with others, of any shard and of earlier epochs too.
+func (c *cluster) keysAround(epoch uint64, key []byte) reading {
+	asked := []reads.Lookup{{Epoch: epoch, Key: key}, {Epoch: c.before(epoch), Key: key}}
+	for range 3 {
+		asked = append(asked, reads.Lookup{Epoch: c.before(epoch), Key: keyName(c.Rand.IntN(keyCount))})
+	}
 	return func(s *reads.Service) error {
-		q := verify.Question{Start: start, Limit: 6}
+		lookups := slices.Clone(asked)
+		s.Keys(nil, lookups, nil)
+		for _, l := range lookups {
+			if l.Err == nil {
+				c.checkKey(l.Epoch, l.Key, l.Found)
+			}
+		}
+		return lookups[0].Err
+	}
+}
+
+func (c *cluster) checkKey(epoch uint64, key []byte, found reads.Found) {
+	c.proofs++
+	e := c.epochs[epoch]
+	want, present := e.records[string(key)]
+	got, err := c.verifier.CheckKey(e.header.Root, key, found.Proof)
+	if err != nil || got.Present != present || found.Present != present || !bytes.Equal(got.Value, want) || !bytes.Equal(found.Value, want) {
+		c.Failf("promise 4: %s at epoch %d: got %x, %v; want %x", key, epoch, got.Value, err, want)
+	}
+}
+
+// rangeAt asks for the first few records of a range.
+func (c *cluster) rangeAt(epoch uint64, q verify.Question) reading {
+	q.Limit = 6
+	return func(s *reads.Service) error {
 		segment, err := s.Range(nil, epoch, proof.Question(q))
 		if err != nil {
 			return err
@@ -108,18 +136,69 @@ func (c *cluster) rangeAt(epoch uint64, start []byte) reading {
 		c.proofs++
 		got, err := c.verifier.CheckSegment(c.epochs[epoch].header.Root, q, segment)
 		if err != nil {
-			c.Failf("promise 4: the range from %s at epoch %d: %v", start, epoch, err)
+			c.Failf("promise 4: the range [%s, %s) at epoch %d: %v", q.Start, q.End, epoch, err)
 			return nil
 		}
 		records := map[string][]byte{}
 		for _, r := range got.Records {
 			records[string(r.Key)] = r.Value
 		}
-		end := got.Next
-		if len(records) == q.Limit {
-			end = append(bytes.Clone(got.Records[q.Limit-1].Key), 0)
+		switch {
+		case got.Complete:
+			c.checkRecords(epoch, q.Start, q.End, records)
+		case q.Descending:
+			c.checkRecords(epoch, got.Next, q.End, records)
+		default:
+			c.checkRecords(epoch, q.Start, got.Next, records)
 		}
-		c.checkRecords(epoch, start, end, records)
+		return nil
+	}
+}
+
+// diffAt asks for the records from start on, as a reader would who holds those of since.
+func (c *cluster) diffAt(since, epoch uint64, start []byte) reading {
+	return func(s *reads.Service) error {
+		spans, old := []verify.Span{{Start: start}}, c.epochs[since].records
+		diff, err := s.Diff(nil, since, epoch, spans, false)
+		if err != nil {
+			return err
+		}
+		c.proofs++
+		var held []verify.Record
+		for _, key := range slices.Sorted(maps.Keys(old)) {
+			if key >= string(start) {
+				held = append(held, verify.Record{Key: []byte(key), ValueHash: sha256.Sum256(old[key])})
+			}
+		}
+		got, err := c.verifier.CheckDiff(c.epochs[epoch].header.Root, spans, held, false, diff)
+		if err != nil {
+			c.Failf("promise 4: the diff from %s between epochs %d and %d: %v", start, since, epoch, err)
+			return nil
+		}
+		records := map[string][]byte{}
+		for _, r := range got[0].Records {
+			if records[string(r.Key)] = r.Value; r.ValueHash == sha256.Sum256(old[string(r.Key)]) {
+				records[string(r.Key)] = old[string(r.Key)]
+			}
+		}
+		c.checkRecords(epoch, start, got[0].Next, records)
+		return nil
+	}
+}
+
+// changesAt asks which pages of a shard changed. If none did, its commitment must not have.
+func (c *cluster) changesAt(since, epoch uint64, shard *ledger.Shard) reading {
+	return func(s *reads.Service) error {
+		changes, err := s.Changes(nil, since, epoch, shard.Shard)
+		if err != nil {
+			return err
+		}
+		c.proofs++
+		older := c.epochs[since]
+		slots, err := c.verifier.CheckChanges(shard.Shard, older.header.Root, c.epochs[epoch].header.Root, changes)
+		if err != nil || (len(slots) == 0) != (shardOf(older.shards, shard.Lo).Data == shard.Data) {
+			c.Failf("promise 4: the changes of shard %d between epochs %d and %d: got the slots %v, %v", shard.Shard, since, epoch, slots, err)
+		}
 		return nil
 	}
 }
