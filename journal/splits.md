@@ -98,3 +98,13 @@ pause of the sealers within 8 s. The earlier 3.9 s needed no change to splits. O
 
 One run on ascending keys counted 8,641 wrong answers. The script had counted its rounds in a subshell, so it repeated
 the first, and the checker took the preload to be untouched. With true rounds there were none.
+
+## The old epochs of a half that split off
+
+The upper half of a split inherits no leaving holders, since they never held anything under its number. But they have its keys for
+the epochs before they left. While such a node remembered those epochs it served them. After a restart it saw only the lower half's
+range, and refused. With one more node down, a rolling restart then left some keys with no node to prove them.
+
+We first meant to give the upper half its parent's leaving holders. That changes what old entries of the sealers' log do when they are
+replayed: a node's removal, for one, depends on what it holds. Instead a node that does not remember an epoch asks a sealer which shard
+had the key then, if any shard of its own starts at or before that key. A holder that lacks an epoch also asks, so that its refusal names the holders of that time.
