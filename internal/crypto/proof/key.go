@@ -2,6 +2,7 @@ package proof
 
 import (
 	"bytes"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -18,9 +19,27 @@ func AppendKey(dst []byte, o *Opened, key, value []byte) []byte {
 // AppendCell is AppendKey for a caller that has o.Tree and the cell that holds key,
 // which is the i'th, and so needs no o.Page.
 func AppendCell(dst []byte, o *Opened, i int, cell page.Cell, key, value []byte) []byte {
-	r := o.run(i, []Cell{{Cell: cell, HasValue: bytes.Equal(cell.Key, key), Value: value}})
-	return r.AppendKey(dst, key)
+	k := keyProofs.Get().(*keyProof)
+	k.key, k.cell[0] = key, Cell{Cell: cell, HasValue: bytes.Equal(cell.Key, key), Value: value}
+	k.run = o.runWith(i, k.cell[:], k.path[:0])
+	dst = codec.Append(dst, k)
+	k.run, k.key, k.cell[0] = Run{}, nil, Cell{}
+	keyProofs.Put(k)
+	return dst
 }
+
+// A keyProof is the memory of one AppendCell. Fresh memory would cost more than the encoding.
+type keyProof struct {
+	run  Run
+	key  []byte
+	cell [1]Cell
+	path [16]page.Hash
+}
+
+var keyProofs = sync.Pool{New: func() any { return new(keyProof) }}
+
+// Walk implements codec.Walker.
+func (k *keyProof) Walk(c *codec.C) { k.run.walkKey(c, scheme.Shape{}, k.key) }
 
 // AppendKey appends r, which has one cell, to dst as a proof about key.
 func (r *Run) AppendKey(dst, key []byte) []byte {

@@ -36,6 +36,7 @@ type Opened struct {
 	Page           *page.Page
 	Tree           page.Tree // Page.Tree(), or nil to have it computed for this proof
 	Opening        scheme.Opening
+	Compressed     *Opening // Compress(Opening), or nil to have it computed for this proof
 }
 
 // A Run is what a proof shows of one page: some adjacent cells, the hashes that
@@ -63,14 +64,23 @@ type Cell struct {
 
 // run returns the run of o that shows cells, which start at index first.
 func (o *Opened) run(first int, cells []Cell) Run {
+	return o.runWith(first, cells, make([]page.Hash, 0, 8))
+}
+
+// runWith is run, with room for the path.
+func (o *Opened) runWith(first int, cells []Cell, path []page.Hash) Run {
 	tree := o.Tree
 	if tree == nil {
 		tree = o.Page.Tree()
 	}
 	r := Run{
-		Shard: o.Shard, Slot: o.Slot, DeedLo: o.DeedLo, DeedHi: o.DeedHi, Opening: Compress(o.Opening),
-		PageCells: uint32(tree.Cells()), First: uint32(first), Cells: cells,
-		Path: make([]page.Hash, 0, 8),
+		Shard: o.Shard, Slot: o.Slot, DeedLo: o.DeedLo, DeedHi: o.DeedHi,
+		PageCells: uint32(tree.Cells()), First: uint32(first), Cells: cells, Path: path,
+	}
+	if o.Compressed != nil {
+		r.Opening = *o.Compressed
+	} else {
+		r.Opening = Compress(o.Opening)
 	}
 	r.outside(0, tree.Cells(), func(from, to int) { r.Path = append(r.Path, tree.Subtree(from, to)) })
 	return r

@@ -77,7 +77,7 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 		if commitment.OpenAll(requests); requests[0].Err != nil {
 			return // A backup's terms may be on their way, and it then guesses again.
 		}
-		s.keepOpenings(next.shard, next.epoch, &requests[0])
+		s.keepOpenings(next, &requests[0])
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *Service) openRuns(t *line.Turn, src source, runs []proof.Run) error {
 		if slots[i].err != nil {
 			return slots[i].err
 		}
-		runs[i].Opening = proof.Compress(slots[i].opening.Whole)
+		runs[i].Opening = slots[i].opening.compressed
 	}
 	return nil
 }

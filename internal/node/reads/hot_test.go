@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
@@ -108,5 +110,37 @@ func TestWhichShardsAreHot(t *testing.T) {
 	}
 	if service.Yield(false); service.Paced() || pulse() {
 		t.Error("the pace outlasts the readers")
+	}
+}
+
+// A slot's later readers search the cached page, by eight bytes of each key where those differ.
+func TestACachedPageProvesWhatTheStoreDoes(t *testing.T) {
+	c, r := readstest.New(t, readstest.Options{Nodes: 1}), rand.New(rand.NewPCG(7, 8))
+	var keys []string
+	var writes []wire.Write
+	for i := range 400 {
+		key := []string{"a", "a\x00\x00", "ab/a-long-shared-prefix/", "zzzzzzzzz"}[r.IntN(4)]
+		for range r.IntN(12) {
+			key += "\x00a\xff"[r.IntN(3):][:1]
+		}
+		if keys = append(keys, key); i%2 == 0 {
+			writes = append(writes, put(key, key))
+		}
+	}
+	epoch, n := c.Seal(writes...), c.Nodes[0]
+	cached := n.Reads
+	for _, key := range slices.Concat(keys, keys) {
+		_, _ = cached.Key(nil, epoch, []byte(key))
+	}
+	misses := cached.Counts().PageMisses
+	for _, key := range keys {
+		want := absent
+		if slices.ContainsFunc(writes, func(w wire.Write) bool { return string(w.Key) == key }) {
+			want = key
+		}
+		wantRead(t, c, n, epoch, key, want)
+	}
+	if got := cached.Counts().PageMisses; got != misses {
+		t.Errorf("%d reads went to the store for their pages", got-misses)
 	}
 }

@@ -1,14 +1,19 @@
 package reads
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
+	"sort"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
@@ -20,17 +25,46 @@ type slotName struct {
 	seq         uint64
 }
 
-// An opening is that of one slot in one state. It is immutable.
+// An opening is that of one slot in one state. What every reader needs comes first,
+// since a hot shard's reads spend most of their time waiting for memory.
 type opening struct {
-	commitment.SlotOpening
-	epoch uint64 // for which Whole is good; NoEpoch if it was made ahead of the seal
+	epoch uint64 // for which it is whole; NoEpoch if it was made ahead of the seal
+	// state, unless nil, is known to have the data and the value below.
+	state *store.Version
+	// page is the slot's, as found in the cache of pages during an epoch.
+	page       atomic.Pointer[foundPage]
+	compressed proof.Opening
+	points     [scheme.MaxLevels]proof.Point // the memory of compressed.A
+
+	lower commitment.Opening
 	// What it was checked against (R15). Two states may have one seq.
 	data  commitment.Point
 	value scheme.Scalar
 }
 
+type foundPage struct {
+	hashedPage
+	epoch uint64
+}
+
+// newOpening returns the opening of a slot of src.
+func (s *Service) newOpening(src source, slot uint32, made commitment.SlotOpening) *opening {
+	o := &opening{epoch: src.epoch, lower: made.Lower, data: src.data, value: src.state.Values().Get(slot)}
+	if src.epoch == wire.NoEpoch {
+		return o
+	}
+	if src.epoch == s.view.Load().epoch { // An older state would stay in memory for its sake.
+		o.state = src.state
+	}
+	o.compressed = proof.Opening{A: o.points[:len(made.Whole.A)], B: made.Whole.B.Bytes()}
+	for i := range made.Whole.A {
+		o.points[i] = made.Whole.A[i].Bytes()
+	}
+	return o
+}
+
 // openingBytes is what an opening of six levels takes, with its place in the cache.
-const openingBytes = 768
+const openingBytes = 1152
 
 // A wantedSlot asks for the opening of a slot in a source, and holds the answer.
 type wantedSlot struct {
@@ -44,7 +78,7 @@ type wantedSlot struct {
 
 // opened returns what shows a page in w's slot under the root.
 func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
-	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Opening: w.opening.Whole}
+	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Compressed: &w.opening.compressed}
 }
 
 // openSlots answers all of wanted that have no error yet, with one batch of curve
@@ -90,7 +124,7 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 			}
 			continue
 		}
-		openings := s.keepOpenings(group[0].shard, group[0].epoch, r)
+		openings := s.keepOpenings(group[0].source, r)
 		for _, w := range group {
 			at, _ := slices.BinarySearch(r.Slots, w.slot)
 			w.opening = openings[at]
@@ -123,12 +157,12 @@ func (src source) request() commitment.Request {
 }
 
 // keepOpenings caches the answers to r, and returns them.
-func (s *Service) keepOpenings(shard uint32, epoch uint64, r *commitment.Request) []*opening {
+func (s *Service) keepOpenings(src source, r *commitment.Request) []*opening {
 	s.openingMisses.Add(uint64(len(r.Slots)))
 	openings := make([]*opening, len(r.Slots))
 	for i, slot := range r.Slots {
-		openings[i] = &opening{r.Openings[i], epoch, r.Data, r.Values.Get(slot)}
-		s.openings.put(slotName{shard, slot, r.Seq}, openings[i], openingBytes)
+		openings[i] = s.newOpening(src, slot, r.Openings[i])
+		s.openings.put(slotName{src.shard, slot, r.Seq}, openings[i], openingBytes)
 	}
 	return openings
 }
@@ -137,6 +171,9 @@ func (s *Service) keepOpenings(shard uint32, epoch uint64, r *commitment.Request
 func (s *Service) cachedOpening(src source, slot uint32) *opening {
 	name := slotName{src.shard, slot, src.seq}
 	o, ok := s.openings.get(name)
+	if ok && o.epoch == src.epoch && o.state == src.state {
+		return o
+	}
 	if !ok || o.data != src.data || o.value != src.state.Values().Get(slot) {
 		return nil
 	}
@@ -144,7 +181,7 @@ func (s *Service) cachedOpening(src source, slot uint32) *opening {
 		return o
 	}
 	// The shard is the same in both epochs, so only the top levels differ.
-	joined := &opening{commitment.SlotOpening{Lower: o.Lower, Whole: commitment.Join(src.top, o.Lower)}, src.epoch, o.data, o.value}
+	joined := s.newOpening(src, slot, commitment.SlotOpening{Lower: o.lower, Whole: commitment.Join(src.top, o.lower)})
 	if o.epoch < src.epoch || o.epoch == wire.NoEpoch {
 		s.openings.put(name, joined, openingBytes)
 	}
@@ -163,10 +200,43 @@ func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
 type hashedPage struct {
 	*page.Page
 	tree page.Tree
+	// heads has, for each record, the first bytes of its key after the skip that all share.
+	// A search among them touches a tenth of the memory that one among the keys does.
+	heads []uint64
+	skip  int
+}
+
+func newHashedPage(p *page.Page, tree page.Tree) *hashedPage {
+	h := &hashedPage{Page: p, tree: tree, heads: make([]uint64, len(p.Records)), skip: page.Shared(p.Lo, p.Hi)}
+	for i := range p.Records {
+		h.heads[i] = h.headOf(p.Records[i].Key)
+	}
+	return h
+}
+
+func (p *hashedPage) headOf(key []byte) uint64 {
+	var head [8]byte
+	copy(head[:], key[min(p.skip, len(key)):])
+	return binary.BigEndian.Uint64(head[:])
+}
+
+// excerpt returns the cell that holds key, which lies in p's range.
+func (p *hashedPage) excerpt(key []byte) store.Excerpt {
+	// It is that of the first record at or after key, or of the one before.
+	head := p.headOf(key)
+	i := sort.Search(len(p.heads)-1, func(i int) bool {
+		return head < p.heads[i] || head == p.heads[i] && bytes.Compare(key, p.Records[i].Key) <= 0
+	})
+	cell := p.Cell(i)
+	if bytes.Compare(key, cell.Lo) < 0 {
+		i--
+		cell = p.Cell(i)
+	}
+	return store.Excerpt{Index: i, Cell: cell, Tree: p.tree}
 }
 
 func (p *hashedPage) bytes() int64 {
-	const pageBytes, recordBytes = 256, 56 + 52 // a record is in the page, and in its tree
+	const pageBytes, recordBytes = 256, 56 + 52 + 8 // a record is in the page, its tree and heads
 	n := pageBytes + len(p.Lo) + len(p.Hi) + recordBytes*p.Cells()
 	for i := range p.Records {
 		n += len(p.Records[i].Key)
@@ -180,6 +250,25 @@ func (s *Service) cachedPage(src source, slot uint32) *hashedPage {
 	return p
 }
 
+// pageOf returns the page of an open slot that holds key, or nil. A slot's first reader
+// takes only its own cell from the store, and the second loads the page for the rest.
+func (s *Service) pageOf(w *wantedSlot, key []byte) (p *hashedPage, err error) {
+	// The cache is asked once an epoch, which keeps the page there.
+	epoch := s.view.Load().epoch
+	if found := w.opening.page.Load(); found != nil && found.epoch == epoch {
+		return &found.hashedPage, nil
+	}
+	if p = s.cachedPage(w.source, w.slot); p == nil && w.reread && s.pages.hasRoom() {
+		p, err = s.loadPage(w.source, key, true)
+	}
+	if p == nil {
+		w.opening.page.Store(nil)
+	} else {
+		w.opening.page.Store(&foundPage{*p, epoch})
+	}
+	return p, err
+}
+
 // loadPage returns the page that holds key, checked against its slot's value. With
 // keep, it caches the page if there is room.
 func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, error) {
@@ -188,7 +277,7 @@ func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, erro
 	if err != nil {
 		return nil, err
 	}
-	loaded := &hashedPage{p, tree}
+	loaded := newHashedPage(p, tree)
 	if keep && s.pages.hasRoom() {
 		s.pages.put(src.state.Values().Get(slot), loaded, loaded.bytes())
 	}

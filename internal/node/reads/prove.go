@@ -3,6 +3,7 @@ package reads
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/node/store"
@@ -48,11 +49,14 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 // Unless it is nil, admit is told the size of each proof as it is made, and must not
 // block. Its error refuses that lookup and all that follow.
 func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error) []byte {
-	b := keyBatch{service: s, proofs: dst, admit: admit}
+	b := keyBatches.Get().(*keyBatch)
+	defer keyBatches.Put(b)
+	b.service, b.proofs, b.admit, b.refusal = s, dst, admit, nil
 	for some := range slices.Chunk(lookups, keysPerTurn) {
 		b.answer(some)
 	}
-	return b.proofs
+	dst, b.service, b.proofs, b.admit = b.proofs, nil, nil, nil
+	return dst
 }
 
 // A keyBatch is one call of Keys.
@@ -61,12 +65,19 @@ type keyBatch struct {
 	proofs  []byte
 	admit   func(bytes int) error
 	refusal error // of all the lookups that are left
+
+	wanted [keysPerTurn]wantedSlot
+	stored [keysPerTurn]store.Lookup
 }
+
+var keyBatches = sync.Pool{New: func() any { return new(keyBatch) }}
 
 // answer does some of the lookups in one turn. Finding a source and wording a
 // refusal may mean asking a sealer, so both are done outside it.
 func (b *keyBatch) answer(lookups []Lookup) {
-	s, wanted := b.service, make([]wantedSlot, len(lookups))
+	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
+	defer clear(wanted)
+	defer clear(stored)
 	var queue *line.Line
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
@@ -90,7 +101,6 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	if b.refusal == nil {
 		s.openSlots(&t, wanted)
 	}
-	stored := make([]store.Lookup, len(lookups))
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Held() {
 			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
@@ -139,22 +149,17 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 	return nil
 }
 
-// storeLookup returns what to ask the store about key. A slot's first reader takes only
-// its own cell from there. The second loads the page for the rest.
-func (s *Service) storeLookup(w *wantedSlot, key []byte) (l store.Lookup, err error) {
-	p := s.cachedPage(w.source, w.slot)
-	if p == nil && w.reread && s.pages.hasRoom() {
-		if p, err = s.loadPage(w.source, key, true); err != nil {
-			return l, err
-		}
-	}
-	if l.Version, l.Key = w.state, key; p == nil {
+// storeLookup returns what to ask the store about key.
+func (s *Service) storeLookup(w *wantedSlot, key []byte) (store.Lookup, error) {
+	p, err := s.pageOf(w, key)
+	switch {
+	case err != nil:
+		return store.Lookup{}, err
+	case p == nil:
 		s.pageMisses.Add(1)
-		return l, nil
+		return store.Lookup{Version: w.state, Key: key}, nil
 	}
-	l.Index = p.Find(key)
-	l.Cell, l.Tree = p.Cell(l.Index), p.tree
-	return l, nil
+	return store.Lookup{Version: w.state, Key: key, Excerpt: p.excerpt(key)}, nil
 }
 
 // Shard appends to dst the top opening of a shard at epoch. Two of them show

@@ -84,13 +84,23 @@ func (s *Service) Root(epoch uint64) (*Root, error) {
 	return root, err
 }
 
+// A consistency is kept because, just after a seal, every reader asks for the same one.
+type consistency struct {
+	oldSize, newSize uint64
+	proof            []tlog.Hash
+}
+
 // Consistency proves that the root log at newSize extends the log at oldSize,
-// where 1 <= oldSize <= newSize.
+// where 1 <= oldSize <= newSize. The caller must not change the proof.
 func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 	if oldSize == newSize {
 		return nil, nil
 	}
+	if last := s.lastConsistency.Load(); last != nil && last.oldSize == oldSize && last.newSize == newSize {
+		return last.proof, nil
+	}
 	if proof, err := s.tail.Consistency(oldSize, newSize); err == nil {
+		s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
 		return proof, nil
 	}
 	reply, err := ask[*wire.RootReply](s, &wire.RootRequest{Epoch: newSize - 1, OldSize: oldSize, NewSize: newSize})

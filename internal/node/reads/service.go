@@ -55,11 +55,12 @@ type Service struct {
 	checker   *commitment.Checker
 	lagEpochs uint64
 
-	view      atomic.Pointer[view]
-	key       atomic.Pointer[verify.RegistryKey]
-	heard     atomic.Uint64 // the newest epoch known to be sealed
-	assigned  atomic.Uint64 // the newest map version of an Assignment
-	refreshed atomic.Pointer[time.Time]
+	view            atomic.Pointer[view]
+	key             atomic.Pointer[verify.RegistryKey]
+	heard           atomic.Uint64 // the newest epoch known to be sealed
+	assigned        atomic.Uint64 // the newest map version of an Assignment
+	lastConsistency atomic.Pointer[consistency]
+	refreshed       atomic.Pointer[time.Time]
 
 	tail      *rootlog.Tail
 	directory directory
@@ -77,10 +78,10 @@ type Service struct {
 
 // The most that each cache takes of Config.MemoryBytes, in sixteenths.
 const (
-	windowShare   = 5
+	windowShare   = 4
 	oldCutsShare  = 2
-	openingsShare = 2
-	pagesShare    = 7
+	openingsShare = 4
+	pagesShare    = 6
 	oldRootsBytes = 1 << 20
 )
 
