@@ -106,7 +106,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
 		}
 	}
-	s.cfg.Store.Look(stored)
+	defer s.cfg.Store.Look(stored)()
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil {
 			w.err = b.prove(&t, w, &stored[i], &lookups[i])

@@ -107,7 +107,11 @@ func (s *Service) values(src source, records []page.Record, keysOnly bool, maxBy
 		return size < maxBytes
 	}
 	if !keysOnly {
-		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool { return add(bytes.Clone(lent)) })
+		kept := make([]byte, 0, min(int64(maxBytes), src.state.Bytes()/max(1, src.state.Records())*int64(len(records))))
+		err = s.cfg.Store.EachValue(src.state, records, func(lent []byte) bool {
+			kept = append(kept, lent...)
+			return add(kept[len(kept)-len(lent) : len(kept) : len(kept)])
+		})
 		return values, size, err
 	}
 	for i := range records {

@@ -157,7 +157,7 @@ func BenchmarkRegistryLoad(b *testing.B) {
 
 	read := func(v *Version) {
 		one := []Lookup{{Version: v, Key: l.popularKey(int(v.Shard()))}}
-		s.Look(one)
+		s.Look(one)()
 		check(b, one[0].Err)
 	}
 	anyShard := func() uint32 { return l.rng.Uint32N(uint32(*benchShards/readShare)) * readShare }

@@ -213,6 +213,23 @@ func (b *binder) empty() {
 	}
 }
 
+// view lends f what a slot's page probably held after a batch, if memory has any guess. That is
+// the sheet itself if it has not changed since, and otherwise put together in spare.
+func (b *binder) view(slot uint32, after uint64, spare *entries, f func(entries)) {
+	b.mu.Lock()
+	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
+		defer b.mu.Unlock()
+		rows.Touch(p.entries)
+		f(p.entries)
+		return
+	}
+	b.mu.Unlock()
+	var ok bool
+	if *spare, ok = b.recall((*spare)[:0], slot, after); ok {
+		f(*spare)
+	}
+}
+
 // recall appends to dst what a slot's page probably held after a batch, from the sheets
 // that it has become, and reports whether memory had them.
 func (b *binder) recall(dst entries, slot uint32, after uint64) (_ entries, ok bool) {

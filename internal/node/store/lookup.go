@@ -25,6 +25,8 @@ type Lookup struct {
 	// record, and may be for a long value, which Store.Value then gives.
 	Value []byte
 	Err   error
+
+	slot uint32
 }
 
 // shortValueBytes bounds the values that Look fetches, and so the memory of a call.
@@ -41,33 +43,39 @@ type miss struct {
 
 // Look answers the lookups that have a Version, with at most two rounds of reads for them
 // all. Each key's cell is hashed, and from it the path to the slot's digest, but the other
-// cells only if their leaves are not known.
-func (s *Store) Look(lookups []Lookup) {
+// cells only if their leaves are not known. The Trees are valid until done is called.
+func (s *Store) Look(lookups []Lookup) (done func()) {
 	h := newHasher()
-	defer h.release()
+	s.lookInMemory(h, lookups)
 	var reader *rows.Reader
 	var misses []miss
 	for k := range lookups {
 		l := &lookups[k]
-		if l.Version == nil {
+		if l.Version == nil || l.Err != nil || l.Tree != nil && !l.present() {
 			continue
 		}
-		i, err := l.Version.find(l.Key)
-		if l.Err = err; err != nil || s.lookInMemory(h, l, i) {
-			continue
+		if l.Tree != nil {
+			if l.Value = s.values.get(nil, &l.Cell.ValueHash); l.Value != nil {
+				continue
+			}
 		}
 		if reader == nil {
 			reader = s.db.NewReader()
 			defer reader.Release()
 		}
-		m := miss{Lookup: l, gatherer: s.gatherWith(reader, l.Version), page: i}
-		if m.begin() {
+		if m := (miss{Lookup: l, gatherer: s.gatherWith(reader, l.Version), page: l.Version.dir.find(l.Key)}); m.begin() {
 			misses = append(misses, m)
 		}
 	}
-	if len(misses) == 0 {
-		return
+	if len(misses) > 0 {
+		s.lookOnDisk(reader, misses)
 	}
+	return h.release
+}
+
+func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss) {
+	h := newHasher()
+	defer h.release()
 	var items []rows.Item
 	var waiting []*miss
 	err := reader.Run()
@@ -90,20 +98,38 @@ func (s *Store) Look(lookups []Lookup) {
 	}
 }
 
-// lookInMemory gives l what memory has of page i, and reports whether that is all.
-func (s *Store) lookInMemory(h *hasher, l *Lookup, i int) bool {
-	v, b := l.Version, s.shelf.binder(l.Version.shard)
-	if b.noteRead(v.Seq()); l.Tree == nil {
-		if !s.recall(b, h, v, i, l.distrust) {
-			return false
+// lookInMemory gives the lookups the Excerpts that sheets have. It hashes all their pages
+// together, which fills the lanes that the top of one tree leaves empty.
+func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
+	var room [64]*Lookup
+	found := room[:0]
+	for k := range lookups {
+		l := &lookups[k]
+		if l.Version == nil {
+			continue
 		}
-		l.excerpt(h, i)
+		v, b := l.Version, s.shelf.binder(l.Version.shard)
+		if b.noteRead(v.Seq()); l.Tree != nil {
+			continue
+		}
+		i, err := v.find(l.Key)
+		if l.Err = err; err != nil {
+			continue
+		}
+		b.view(v.dir.slots[i], v.Seq(), &h.spare, func(e entries) {
+			l.slot, found = v.dir.slots[i], append(found, l)
+			l.takeCell(e, i)
+			h.Add(l.slot, v.dir.fence(i), v.dir.fence(i+1), e)
+		})
 	}
-	if !l.present() {
-		return true
+	h.Forest.Hash()
+	for k, l := range found {
+		v, tree := l.Version, h.Forest.Tree(k)
+		if l.Cell.Hash() == tree.Subtree(l.Index, l.Index+1) &&
+			page.TreeDigest(s.params, v.shard, l.slot, tree.Cells(), tree.Subtree(0, tree.Cells())) == v.values.Get(l.slot) {
+			l.Tree = tree
+		}
 	}
-	l.Value = s.values.get(nil, &l.Cell.ValueHash)
-	return l.Value != nil
 }
 
 func (l *Lookup) present() bool { return len(l.Key) > 0 && bytes.Equal(l.Cell.Key, l.Key) }
@@ -114,14 +140,13 @@ func (l *Lookup) distrust(e entries) {
 	at.From.DropLeaf()
 }
 
-// excerpt takes the Excerpt from page i, which h has just checked.
-func (l *Lookup) excerpt(h *hasher, i int) {
+// takeCell copies the key's cell from the entries of page i.
+func (l *Lookup) takeCell(e entries, i int) {
 	dir := l.Version.dir
-	l.Excerpt = Excerpt{Cell: page.Cell{Lo: dir.fence(i), Hi: dir.fence(i + 1)}, Tree: slices.Clone(h.Forest.Tree(0))}
-	if len(h.spare) == 0 {
+	if l.Excerpt = (Excerpt{Cell: page.Cell{Lo: dir.fence(i), Hi: dir.fence(i + 1)}}); len(e) == 0 {
 		return
 	}
-	index, at := h.spare.Locate(l.Key)
+	index, at := e.Locate(l.Key)
 	l.Index, l.Cell.Record = index, page.Record{Key: slices.Clone(at.From.Key()), ValueHash: *at.From.Row().Hash()}
 	if at.Previous != nil {
 		l.Cell.Lo = page.Fence(at.Previous.Key(), l.Cell.Key)
@@ -155,7 +180,8 @@ func (m *miss) finish(h *hasher) *rows.Item {
 		if m.Err = m.readPage(h, m.page, items, m.distrust); m.Err != nil {
 			return nil
 		}
-		if m.excerpt(h, m.page); !m.present() || m.isUnsaved() {
+		m.takeCell(h.spare, m.page)
+		if m.Tree = slices.Clone(h.Forest.Tree(0)); !m.present() || m.isUnsaved() {
 			return nil
 		}
 	}

@@ -73,7 +73,8 @@ func look(s *Store, v *Version, key []byte) Lookup {
 	// The second shares the first one's reads.
 	lo, _ := v.Range()
 	lookups := []Lookup{{Version: v, Key: lo}, {}, {Version: v, Key: key}}
-	s.Look(lookups)
+	defer s.Look(lookups)()
+	lookups[2].Tree = slices.Clone(lookups[2].Tree)
 	return lookups[2]
 }
 

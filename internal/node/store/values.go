@@ -58,9 +58,11 @@ func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []
 func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bool) (int, error) {
 	dir, cache := g.version.dir, &g.store.values
 	// Memory has some of the values. For the others, numbers has their pages in the Reader.
-	var known [][]byte
-	var numbers []int
-	var cached []byte
+	known, numbers := make([][]byte, 0, min(len(records), 1024)), make([]int, 0, min(len(records), 1024))
+	h := newHasher()
+	defer h.release()
+	cached := []byte(h.spare[:0])
+	defer func() { h.spare = cached }()
 	number, last := -1, -1
 	for sizeBytes := int64(0); len(known) < len(records) && sizeBytes < groupBytes && number < 2*groupPages; {
 		r := &records[len(known)]
