@@ -114,7 +114,8 @@ func (t *Top) UpdateOn(parallel func(n int, f func(int)), changes []TopChange) *
 
 // setSums brings the sums over the given shards up to date, in a Top under construction.
 func (t *Top) setSums(shards []uint32, changes []*TopChange) {
-	var b sumSet
+	b := batches.Get()
+	defer batches.Put(b)
 	width, bottom := 1+len(t.levels), len(t.levels)-1
 	for _, shard := range shards {
 		report := &changes[shard].Report

@@ -197,9 +197,6 @@ func (c *C) coordinate(x *fp.Element) {
 }
 
 const (
-	// An encoder guesses a list's size from its first sampleElements, up to maxGuessBytes.
-	sampleElements = 32
-	maxGuessBytes  = 8 << 20
 	// maxPrealloc bounds what a length alone can make a decoder allocate.
 	maxPrealloc = 1024
 	// An element of one byte may take dozens in memory. So all that is decoded
@@ -225,14 +222,8 @@ func Each[T any](c *C, list *[]T, walk func(*C, *T)) {
 	n := uint64(len(*list))
 	Uint(c, &n)
 	if !c.decoding {
-		start := len(c.buf)
 		for i := range *list {
 			walk(c, &(*list)[i])
-			// A long list gets its room at once, judging by its start. Growing by
-			// quarters would copy it five times.
-			if i == sampleElements-1 && len(*list) > 4*sampleElements {
-				c.buf = slices.Grow(c.buf, min((len(c.buf)-start)/sampleElements*(len(*list)-i)*9/8, maxGuessBytes))
-			}
 		}
 		return
 	}
@@ -245,6 +236,9 @@ func Each[T any](c *C, list *[]T, walk func(*C, *T)) {
 	}
 	*list = slices.Grow(*list, int(min(n, maxPrealloc)))
 	for i := 0; i < int(n) && c.err == nil; i++ {
+		if i == maxPrealloc { // The list is real, and growing by quarters would copy it five times.
+			*list = slices.Grow(*list, int(n)-i)
+		}
 		var zero T
 		*list = append(*list, zero)
 		walk(c, &(*list)[i])

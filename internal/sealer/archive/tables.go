@@ -23,9 +23,6 @@ import (
 // writes little and any epoch is read from two files.
 const fullEvery = 16
 
-// usualRowBytes sizes the buffer of a table.
-const usualRowBytes = 400
-
 func fullBefore(epoch uint64) uint64 { return epoch - epoch%fullEvery }
 
 type table struct {
@@ -56,6 +53,8 @@ func parseTable(epoch uint64, file []byte) (*table, error) {
 type Tables struct {
 	fs  vfs.FS
 	dir string
+	// encoded is the buffer of Put, whose calls do not overlap.
+	encoded []byte
 
 	mu   sync.Mutex
 	held map[uint64]bool // false for a file that was found damaged
@@ -116,7 +115,8 @@ func (t *Tables) Put(s *ledger.State) error {
 			rows.Shards = append(rows.Shards, shard)
 		}
 	}
-	return t.write(s.Epoch, frame.Append(make([]byte, 0, len(rows.Shards)*usualRowBytes), &rows))
+	t.encoded = frame.Append(t.encoded[:0], &rows)
+	return t.write(s.Epoch, t.encoded)
 }
 
 // PutFile stores what another sealer's File returned. If that is damaged, the
