@@ -52,6 +52,7 @@ func (n *Node) retire(s *shard) {
 			return
 		}
 		r.Steps[0].Served = s.Leads()
+		n.keepSealed(s, r.Raw)
 		q := retired{Retirement: r, shard: s, prover: s.prover}
 		s.commits++
 		if r.Child != nil {

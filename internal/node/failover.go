@@ -5,13 +5,20 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // This file is a node's part in a quick failover: it leaves a silent sealer, and
 // gets the writes of a failed primary into the sealers' interim seals.
 
-// rescueInterval is how often a shard that was taken over closes a batch, in its first epoch.
-const rescueInterval = 60 * time.Millisecond
+const (
+	// rescueInterval is how often a shard that was taken over closes a batch, in its first epoch.
+	rescueInterval = 60 * time.Millisecond
+	// sealedMemory is how long a backup keeps the batches of a cut after its seal.
+	sealedMemory = 1500 * time.Millisecond
+	// A peer whose pulse is quietAfter late will send no more batches in time.
+	quietAfter = 100 * time.Millisecond
+)
 
 // rescue holds the shards that this node has just taken from a failed primary. Their
 // writes come again from the clients, and have waited for up to an epoch already.
@@ -46,6 +53,65 @@ func (n *Node) tickRescue() {
 		if s.IntakeBytes() > 0 {
 			s.due = true
 			n.touch(s)
+		}
+	}
+}
+
+// lastSealed has a backup's copy of the batches that were sealed a moment ago. A primary
+// that dies may have sent them to only one backup. The shard then has no quorum until
+// the other has them, and a repair would take far longer than passing them on.
+type lastSealed struct {
+	batches [][]byte
+	seq     uint64 // of the last of them
+	until   time.Duration
+	asked   uint64 // the cut for whose batches this node has asked
+}
+
+func (n *Node) keepSealed(s *shard, batches [][]byte) {
+	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short.Load() {
+		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+sealedMemory
+	}
+}
+
+// reviewLastSealed lets old batches go, and asks the other backup for those that a quiet primary owes.
+func (n *Node) reviewLastSealed(s *shard) {
+	k, now, state := &s.lastSealed, n.env.Now(), s.State()
+	if now >= k.until {
+		k.batches = nil
+	}
+	if !s.listed || !s.Member() || s.Base() == nil || s.Linked() || k.asked == state.Cut.Seq {
+		return
+	}
+	quiet := func(id wire.Peer) bool {
+		p := n.peers.byID[id]
+		return p != nil && p.pulse.Boot != 0 && (p.broken || now-p.heardAt > p.pulse.Next+quietAfter)
+	}
+	if !slices.ContainsFunc(state.Members, quiet) {
+		return
+	}
+	k.asked, s.behindSince = state.Cut.Seq, 0 // The wait before a repair starts again.
+	for _, id := range state.Members {
+		if p := n.peers.byID[id]; p != nil && !quiet(id) {
+			p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: s.Base().Seq})
+		}
+	}
+}
+
+// resendSealed sends a member the sealed batches after seq that resend would not. They
+// need no proofs, since the cut's hash vouches for them.
+func (n *Node) resendSealed(s *shard, p *peer, seq uint64) {
+	if !slices.Contains(s.State().Members, p.id) {
+		return
+	}
+	k := &s.lastSealed
+	for i, raw := range k.batches {
+		if k.seq+uint64(i+1) > seq+uint64(len(k.batches)) {
+			n.sendBatch(p, s, &replica.Step{Raw: raw})
+		}
+	}
+	for _, step := range s.After(seq) {
+		if !s.Leads() && step.Seq <= s.State().Cut.Seq {
+			n.sendBatch(p, s, step)
 		}
 	}
 }

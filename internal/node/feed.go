@@ -101,6 +101,7 @@ func (n *Node) feed(s *shard, step *replica.Step) {
 
 // resend sends a follower the batches after seq, if it may ask this node for them.
 func (n *Node) resend(s *shard, p *peer, seq uint64) {
+	n.resendSealed(s, p, seq)
 	switch {
 	case s.Leads() && s.State().Follows(p.id):
 		for _, step := range s.After(seq) {

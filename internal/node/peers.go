@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -46,6 +47,7 @@ type peer struct {
 	heardAt    time.Duration // its last message of any kind
 	lateness   time.Duration // the most that one has lately been overdue
 	slowUntil  time.Duration // as in peers
+	gone       atomic.Bool   // it was silent at the last review; repairs read this
 	suspected  bool          // it was failing at the last review
 	wellAt     time.Duration // its last healthy pulse, or when it became a peer
 	hearsAt    time.Duration // when its pulses turned Deaf, if they are
@@ -147,6 +149,10 @@ func (n *Node) reviewPeers() {
 		if failing && !p.suspected && p.pulse.Boot != 0 {
 			n.env.Log().Info("a peer is failing", "peer", p.id, "broken", p.broken, "silent_for", now-p.heardAt, "stuck", p.pulse.Stuck,
 				"deaf", n.deaf(p), "epochs_behind", n.epoch-min(n.epoch, p.pulse.Epoch))
+		}
+		// A repair that waits for a dead peer would keep its shard from having a quorum.
+		if silent := n.silent(p); p.gone.Swap(silent) != silent && silent {
+			n.env.Abandon(p.id)
 		}
 		if p.suspected = failing; !failing {
 			n.peers.reviewAt = min(n.peers.reviewAt, p.deadline())

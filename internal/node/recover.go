@@ -42,7 +42,7 @@ type attempt struct {
 	state   wire.ShardState
 	load    bool
 	empty   bool // the store has nothing of the shard
-	sources []wire.Peer
+	sources []source
 	slice   *commitment.Slice
 	stages  *stages
 

@@ -15,7 +15,7 @@ import (
 
 // sources lists the nodes to repair a shard from, best first: those known to
 // hold it, and among them backups before the primary, which is busier.
-func (n *Node) sources(s *shard) []wire.Peer {
+func (n *Node) sources(s *shard) (sources []source) {
 	state := s.State()
 	var best, primary, rest []wire.Peer
 	for _, id := range slices.Concat(state.Followers(), state.Leaving) {
@@ -32,7 +32,16 @@ func (n *Node) sources(s *shard) []wire.Peer {
 	}
 	// Nodes that copy one shard at the same time, as new mirrors do, share its holders.
 	first := n.config.Self.Number() % max(1, len(best))
-	return slices.Concat(best[first:], best[:first], primary, rest)
+	for _, id := range slices.Concat(best[first:], best[:first], primary, rest) {
+		sources = append(sources, source{id, n.peers.byID[id]})
+	}
+	return sources
+}
+
+// A source is a node to repair from. It has no peer if it only keeps old epochs.
+type source struct {
+	id   wire.Peer
+	peer *peer
 }
 
 // supply returns where a replica that has nothing of its shard gets whole pages,
@@ -97,12 +106,15 @@ func (n *Node) repair(a *attempt) error {
 	}
 	errs := errors.New("no peer supplied the sealed cut")
 	for _, source := range a.sources {
-		target.Supply = n.supply(a, source)
-		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source, m) })
+		if source.peer != nil && source.peer.gone.Load() {
+			continue
+		}
+		target.Supply = n.supply(a, source.id)
+		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source.id, m) })
 		if err == nil || errors.Is(err, errNoKey) {
 			return err
 		}
-		errs = fmt.Errorf("%w; %v: %w", errs, source, err)
+		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
 	}
 	if target.Supply = nil; n.config.LastResort != nil && n.config.LastResort(state.Shard, run) {
 		return nil

@@ -28,6 +28,7 @@ func (n *Node) review() {
 		if s.Leads() {
 			status.Primaries++
 		}
+		n.reviewLastSealed(s)
 		n.reviewRecovery(s)
 		if !s.listed || !s.Follows() {
 			continue

@@ -59,6 +59,7 @@ type shard struct {
 	askAt       time.Duration // when to ask the primary for missing batches, or zero
 	idsAt       time.Duration // when it may next ask for request ids
 	idTries     int
+	lastSealed  lastSealed
 
 	quorum      bool        // another member can attest
 	lack        wire.Reason // why it takes no puts for want of room, if so

@@ -74,6 +74,7 @@ func (s *Sealer) noteGrants(grants []ledger.Grant) {
 	for _, g := range grants {
 		if shard := s.ledger.Shard(g.Shard); shard != nil && shard.Generation == g.Generation && shard.Primary != 0 {
 			from = append(from, shard.Primary)
+			s.health.Unsettle(shard.Primary)
 		}
 	}
 	if len(from) == 0 || !s.current {

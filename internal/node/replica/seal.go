@@ -95,6 +95,7 @@ type Retirement struct {
 	Mark  Mark
 	To    wire.Position
 	Steps []store.Step // to commit together: the shard's, and after a split its child's
+	Raw   [][]byte     // its batches
 	Bytes int
 	// After a split, the upper half starts from Child and ChildIDs.
 	Child    *Step
@@ -155,7 +156,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		r.ids = NoIDs(mark.Epoch)
 	}
 	for _, s := range steps {
-		out.Bytes += len(s.Raw)
+		out.Raw, out.Bytes = append(out.Raw, s.Raw), out.Bytes+len(s.Raw)
 	}
 	r.base = &Step{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
 	if r.known && r.base.Position == r.state.Cut {

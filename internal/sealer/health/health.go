@@ -31,6 +31,7 @@ type node struct {
 	nodeBoot    ledger.NodeBoot
 	heard       time.Duration
 	steadySince time.Duration
+	failed      bool   // as a primary, since it was last heard
 	newest      uint64 // the epoch of its newest notice
 
 	missedProbes int // in a row, while this boot was up
@@ -82,13 +83,17 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	if r.HasHealth && r.Epoch != wire.NoEpoch && r.Epoch >= n.epoch {
 		if r.Pace != nil && r.Epoch > n.epoch {
 			n.paces = paces{*r.Pace, n.paces[0], n.paces[1]}
+			// Loading and repairing fill any node's cores and disk, and say nothing of its speed.
+			if !n.known || len(n.unready)+len(r.Unready) > 0 {
+				n.paces[0] = n.paces[1]
+			}
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.cores = int(r.Cores)
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 	}
-	if n.stuck {
-		n.steadySince = now
+	if n.stuck || n.failed {
+		n.steadySince, n.failed = now, false
 	}
 	t.nodes[from.Node.Number()] = n
 }
@@ -126,10 +131,20 @@ func (t *Tracker) up(s *ledger.State, p wire.Peer) (node, bool) {
 
 // Steady returns for how long p has been up with a working disk; 0 if it is not.
 func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
-	if n, ok := t.up(s, p); ok && !n.stuck {
+	if n, ok := t.up(s, p); ok && !n.stuck && !n.failed {
 		return t.now() - n.steadySince
 	}
 	return 0
+}
+
+// Unsettle has p, which has just failed as a primary, count as steady only from its next
+// report. Its last one may be recent enough for it to be handed its shards straight back.
+func (t *Tracker) Unsettle(p wire.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p.Number() < len(t.nodes) {
+		t.nodes[p.Number()].failed = true
+	}
 }
 
 // Cores returns how many cores p last said it has, or 0.

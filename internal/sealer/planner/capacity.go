@@ -12,8 +12,9 @@ import (
 // does the rest. See journal/capacity.md.
 
 const (
-	// maxHandicap is enough to take every primary from a node, even if the others then lead twice the mean.
-	maxHandicap = 2.5
+	// maxHandicap takes every primary from one of six nodes or more. A slow disk gets
+	// diskHandicap, which does so from one of three.
+	maxHandicap, diskHandicap = 1.5, 2
 	// A handicap is raised at most every reactionEpochs, the time until primaries have
 	// moved and the node's reports show it.
 	reactionEpochs = 5
@@ -54,12 +55,12 @@ func (r *round) weighPaces() {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk:
-			p.handicap, p.forgiveFrom = maxHandicap, epoch+r.epochsIn(diskProbation)
+			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
 		case n.SlowProcessor && (p.raisedAt == 0 || epoch >= p.raisedAt+reactionEpochs):
 			// So much of its work is to go that it is as busy as the median node.
 			excess := (1 - float64(medianBusy)/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
 			wanted := h.leads - excess/health.LeadCost
-			p.handicap, p.raisedAt = min(max(p.handicap, 1+tolerance-wanted/meanLeads), maxHandicap), epoch
+			p.handicap, p.raisedAt = max(p.handicap, min(1+tolerance-wanted/meanLeads, maxHandicap)), epoch
 		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && epoch >= p.forgiveFrom:
 			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
 			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())

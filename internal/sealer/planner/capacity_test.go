@@ -130,3 +130,13 @@ func TestHalvesOfAGrowingShardAreLedFromManyNodes(t *testing.T) {
 		t.Errorf("with %d shards a node leads %.1f times the mean", len(w.used()), c.mostLeads)
 	}
 }
+
+func TestRecoveryIsNotSlowness(t *testing.T) {
+	slowness := 1.0
+	w := pacedWorld(t, 0.3, &slowness)
+	slowness = 3
+	before := len(w.plans)
+	if w.run(10, func() { w.copying[1] = w.Node(1).Holds[:1] }); len(w.plans) > before {
+		t.Errorf("the plans have %v", w.counts)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // The default rhythm, with five sealers and a shard that each node leads.
@@ -137,5 +139,36 @@ func TestDisksThatAllStallCauseNoFailover(t *testing.T) {
 	}
 	if c.seals(2); c.shard().Generation != generation {
 		t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
+	}
+}
+
+func TestDeadPrimaryIsNotHandedItsShardBack(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.seals(hurryRest)
+	c.Run(c.interval / 10)
+	generation := c.shard().Generation
+	c.nodes[0].stop()
+	if c.seals(4); c.shard().Generation != generation+1 {
+		t.Errorf("the shard went through %d generations, want one", c.shard().Generation-generation)
+	}
+}
+
+func TestBackupGetsADeadPrimarysLastBatchesFromTheOther(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.Replicate)
+		return ok && from == 1 && to == 3 && len(r.Batches) > 0
+	}
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && from == 1 && len(r.Attestations) > 0 {
+			c.After(10*time.Millisecond, c.nodes[0].stop)
+		}
+	}
+	cut := c.shard().Cut
+	c.submit(1, c.newWrite(keyName(1)))
+	c.await("the write's seal", func() bool { return c.shard().Cut != cut })
+	c.put(keyName(2))
+	if status := c.nodes[2].node().Status(); status.Repairs > 0 || c.leadingSealer().sealer().State().IsFaulty(2) {
+		t.Errorf("the backup made %d repairs, or its helper was blamed", status.Repairs)
 	}
 }
