@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 )
 
 // This file tells the sealers of hot shards between the reports of each epoch, so
@@ -29,6 +30,7 @@ type heat struct {
 	// The writes that came in batches, in this epoch and the last. They come in bursts.
 	followed, followedBefore uint64
 
+	flood      pace.Flood
 	overrun    *shard
 	quietUntil time.Duration // when an overrun may next be logged
 
@@ -58,14 +60,20 @@ func (n *Node) reportHeat() {
 		h.epoch = map[uint32]uint64{}
 	}
 	work := float64(h.writes) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/n.config.Settings.EpochInterval.Seconds()
-	rates := map[uint32]float64{}
+	rates, reads := map[uint32]float64{}, 0.0
 	for shard, count := range counts {
 		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
+		if !n.reads.Hot(shard) {
+			reads += float64(count)
+		}
 		if s := n.shards[shard]; s != nil && (n.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
 			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
-	crowded := len(rates) > 0 && n.config.Crowded != nil && n.config.Crowded()
+	crowded := len(counts) > 0 && n.config.Crowded != nil && n.config.Crowded()
+	n.reads.Pace(h.flood.Pace(pace.Sign{
+		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: crowded, WindowFull: n.writes.ownBytes >= n.Window()*3/4,
+	}, now))
 	r, before := &n.session.report, h.overrun
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {

@@ -1,0 +1,50 @@
+package pace
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
+	const pulse = 250 * time.Millisecond
+	flood := Sign{ReadsPerSecond: 30_000, Cores: 2, Crowded: true, WindowFull: true}
+	for name, test := range map[string]struct {
+		change func(*Sign, int)
+		want   float64
+	}{
+		"a flood":                   {func(*Sign, int) {}, 10_000},
+		"the window fills at times": {func(s *Sign, i int) { s.WindowFull = i == 0 }, 10_000},
+		"no writer waits":           {func(s *Sign, _ int) { s.WindowFull = false }, 0},
+		"the reads are served":      {func(s *Sign, _ int) { s.Crowded = false }, 0},
+		"brief stalls":              {func(s *Sign, i int) { s.Crowded = i%floodPulses > 0 }, 0},
+		"few reads":                 {func(s *Sign, _ int) { s.ReadsPerSecond = 7000 }, 0},
+	} {
+		var f Flood
+		var got float64
+		for i := range 8 {
+			s := flood
+			test.change(&s, i)
+			got = f.Pace(s, time.Duration(i)*pulse)
+		}
+		if got != test.want {
+			t.Errorf("%s: got a pace of %v, want %v", name, got, test.want)
+		}
+	}
+
+	// What a pace lets through must not lower it again, and it ends with either cause.
+	for _, writersWait := range []bool{true, false} {
+		var f Flood
+		at, s := time.Duration(0), flood
+		for f.Pace(s, at) == 0 {
+			at += pulse
+		}
+		began, want := at, map[bool]time.Duration{true: floodMemory, false: waitMemory}[writersWait]
+		s.ReadsPerSecond, s.WindowFull = 10_000, writersWait
+		for f.Pace(s, at) == 10_000 {
+			at += pulse
+		}
+		if at-began != want || f.perSecond != 0 {
+			t.Errorf("with writers waiting %v: the pace became %v after %v, want none after %v", writersWait, f.perSecond, at-began, want)
+		}
+	}
+}
