@@ -1,19 +1,20 @@
 #!/usr/bin/env bash
-# Shows that the simulation's checks can fail. It removes one safeguard at a time,
-# through a build overlay that leaves the checkout as it is, and requires that the
-# simulation's tests then report a broken rule. Arguments go to the test binary.
+# Shows that the tests' checks can fail. It removes one safeguard at a time, through a
+# build overlay that leaves the checkout as it is, and requires that the tests then
+# report a broken rule. An argument is a pattern, for the safeguards to remove.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-flags=("$@")
+only=${1:-}
 status=0
 
 # sabotage NAME RULE [FILE OLD NEW]... replaces each OLD with NEW, and requires a
-# failure that matches RULE.
+# failure of the tests in judges that matches RULE.
 sabotage() {
 	local name=$1 rule=$2 overlay= text copy
 	shift 2
+	[[ $name =~ $only ]] || return 0
 	rm -rf "$work/internal"
 	while [ $# -gt 0 ]; do
 		copy=$work/$1
@@ -27,18 +28,21 @@ sabotage() {
 		shift 3
 	done
 	echo "{\"Replace\":{$overlay}}" >"$work/overlay.json"
-	go test -vet=off -overlay "$work/overlay.json" -c -o "$work/sim.test" ./internal/testing/sim
-	"$work/sim.test" -test.skip Replays "${flags[@]}" >"$work/out" || true
+	# GOFLAGS also reaches the program that a test of real processes builds.
+	GOFLAGS="${GOFLAGS:-} -overlay=$work/overlay.json" go test -vet=off -count=1 "${judges[@]}" >"$work/out" 2>&1 || true
 	if grep -Eq "$rule" "$work/out"; then
-		echo "== without $name: caught by $(grep -Ec "$rule" "$work/out") tests, $(grep -EB1 "$rule" "$work/out" | grep -c TestSeeds/) of them seeds"
+		echo "== without $name: caught $(grep -Ec "$rule" "$work/out") times"
 		grep -E -m1 -B1 "$rule" "$work/out"
 	else
 		echo "== without $name: NOT CAUGHT"
+		tail "$work/out"
 		status=1
 	fi
 }
 
-sabotage "the fsync" ': (R1|promise 1):' \
+judges=(./internal/testing/sim -skip Replays)
+
+sabotage "the WAL's fsync" ': (R1|promise 1):' \
 	internal/node/wal/wal.go 'err := l.file.SyncData(); err != nil' 'err := error(nil); err != nil'
 
 sabotage "the generation fence" ': R[68]:' \
@@ -54,5 +58,54 @@ sabotage "the recovery check" ': R10:' \
 	internal/node/replica/replica.go '&& r.base.Data == r.state.Data' '' \
 	internal/node/replica/seal.go 'r.base.Data != r.state.Data' 'false' \
 	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
+
+sabotage "the check for a retried write" ': R7:' \
+	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
+
+sabotage "the sealers' roll call" ': R4:' \
+	internal/sealer/rollcall.go 's.vouched = s.sealersVouch()' 's.vouched = true'
+
+sabotage "the majority's clock" 'is dated' \
+	internal/sealer/clock.go 'min(max(own, earliest), latest)' 'own+0*(earliest+latest)'
+
+judges=(./internal/node/store)
+lost='came back at batch|is lost'
+
+sabotage "the fsync of the store's logs" "$lost" \
+	internal/node/store/disk/write.go 'w.syncData() == nil && !w.named' 'w.drain(); w.err == nil && !w.named'
+
+sabotage "the fsync of a new log's name" "$lost" \
+	internal/node/store/disk/write.go 'w.syncData() == nil && !w.named' 'w.syncData() == nil && false'
+
+sabotage "the fsync of a table" "$lost" \
+	internal/node/store/disk/write.go 'if w.syncData() == nil {' 'if w.drain(); w.err == nil {'
+
+sabotage "the fsync of a table's name" 'leave the table .* unnamed' \
+	internal/node/store/disk/write.go $'f.name = name\n\t\t\tw.syncName()' 'f.name = name'
+
+sabotage "rows before their step" "$lost" \
+	internal/node/store/commit.go 'err := s.db.Put(runs);' 'err := errors.Join(s.writeSteps(halves), s.writeSteps(others), s.db.Put(runs));' \
+	internal/node/store/commit.go 's.noteSaved(others)' 'halves, others = nil, nil'
+
+sabotage "a split's upper half before its parent" "$lost" \
+	internal/node/store/commit.go 's.noteSaved(others)' 's.noteSaved(others); halves, others = others, halves'
+
+sabotage "the end of writing after a failed fsync" 'failures told' \
+	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
+
+sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
+	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
+
+# The dishonest node is built from the checkout, and the honest ones lack the safeguard.
+judges=(./internal/testing/e2e -run TestDishonestNodes/one)
+
+sabotage "backups' check of signatures" 'has .* = "forged"' \
+	internal/node/signatures.go 'slices.Contains(publishers[:n], nil)' 'false'
+
+sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
+	internal/node/replica/vet.go 'case sealed:' 'case sealed && false:'
+
+sabotage "backups' check for a revoked publisher" 'has .* = "revoked"' \
+	internal/node/replica/vet.go 'return true, errBarred' ''
 
 exit $status

@@ -182,9 +182,7 @@ func (w *world) addSealer(id wire.Peer) *process {
 		p.Sealer, err = sealer.New(env, fs, dataDir, config)
 		return p.Sealer, err
 	})
-	if n := id.Number(); n <= len(w.genesis.Sealers)/2 { // As many clocks are wrong as may be.
-		p.Skew = time.Duration(2*n-3) * time.Hour
-	}
+	p.Skew = -time.Duration(id.Number()) * time.Hour
 	p.Exited = func(err error) {
 		if p.failure = err; err != nil && !p.mayFail {
 			w.Failf("%v failed: %v", id, err)

@@ -65,6 +65,7 @@ func TestOldGenerationIsFenced(t *testing.T) {
 	// The first primary leads again, so only the generation tells its batch is dead.
 	c.awaitPrimary(1)
 	for _, p := range c.nodes {
+		held[p.ID].Attestations[0].Judged = c.epoch() // or it would be dropped for its age (R17)
 		c.Send(p.ID, c.sealers[0].ID, held[p.ID])
 	}
 	if c.seals(3); w.fate.Epoch != 0 {

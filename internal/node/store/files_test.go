@@ -1,0 +1,133 @@
+package store
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
+)
+
+// A file system may keep a deletion and lose an earlier rename, which the crashes
+// of a vfs.MemFS never do. A fold's rows would then be in no file.
+func TestNothingIsDeletedBeforeANewTablesNameIsDurable(t *testing.T) {
+	renamed, deletions := "", 0
+	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch {
+		case op.Kind == errorfs.OpRename:
+			renamed = op.Path
+		case op.Kind == errorfs.OpFileSync && op.Path == "store":
+			renamed = ""
+		case op.Kind == errorfs.OpRemove:
+			if deletions++; renamed != "" {
+				t.Errorf("%s is deleted while a power cut would leave the table %s unnamed", op.Path, renamed)
+			}
+		}
+		return nil
+	})), smallFiles())
+	if (story{}).tell(t, s, func([]*Version) {}); deletions == 0 {
+		t.Error("the story deleted no file")
+	}
+}
+
+// To take what a power cut leaves for damage would start needless repairs.
+func TestAPowerCutIsNoDamage(t *testing.T) {
+	for n := 1; ; n += 3 {
+		disk := newCrashingDisk(vfs.NewCrashableMem())
+		s := openStore(t, disk, smallFiles())
+		disk.crashIn(n, rand.New(rand.NewPCG(uint64(n), 1)))
+		if (story{}).tell(t, s, func([]*Version) {}); disk.crashed == nil {
+			return
+		}
+		options := smallFiles()
+		options.Damaged = func(shard uint32, err error) { t.Errorf("change %d: shard %d: %v", n, shard, err) }
+		s = openStore(t, disk.crashed, options)
+		for _, shard := range s.Shards() {
+			v, _, err := s.Load(shard)
+			check(t, err)
+			_, err = s.Scrub(v, nil, 1<<30)
+			check(t, err)
+			s.Prune(shard, v.Seq(), nil)
+		}
+		tidy(t, s)
+	}
+}
+
+func TestLackOfDescriptorsIsNoDamage(t *testing.T) {
+	fs, want := vfs.NewCrashableMem(), story{}
+	want.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
+	check(t, durable.SyncDir(fs, "store"))
+	for n := int32(1); ; n++ {
+		var left atomic.Int32
+		left.Store(n)
+		copied := fs.CrashClone(vfs.CrashCloneCfg{})
+		s, err := Open(errorfs.Wrap(copied, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpOpen && left.Add(-1) == 0 {
+				return syscall.EMFILE
+			}
+			return nil
+		})), "store", smallFiles())
+		if err == nil {
+			check(t, s.Close())
+		}
+		if left.Load() > 0 {
+			return
+		} else if !errors.Is(err, syscall.EMFILE) || errors.Is(err, ErrDamaged) {
+			t.Fatalf("file %d: Open gave %v, want EMFILE", n, err)
+		}
+		s = openStore(t, copied, smallFiles())
+		for shard := range uint32(2) {
+			if seq, err := want.holds(s, shard); seq != 16 {
+				t.Fatalf("file %d: shard %d is at batch %d (%v), want 16", n, shard, seq, err)
+			}
+		}
+	}
+}
+
+// A countingDisk counts the files that are open for reading.
+type countingDisk struct {
+	vfs.FS
+	open int
+}
+
+type countedFile struct {
+	vfs.File
+	disk *countingDisk
+}
+
+func (d *countingDisk) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	f, err := d.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	d.open++
+	return countedFile{f, d}, nil
+}
+
+func (f countedFile) Close() error {
+	f.disk.open--
+	return f.File.Close()
+}
+
+func TestOpenTablesKeepToTheirShareOfALowLimit(t *testing.T) {
+	var usual syscall.Rlimit
+	check(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &usual))
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 256, Max: usual.Max}))
+	disk := &countingDisk{FS: vfs.NewMem()}
+	s, share := openStore(t, disk, smallFiles()), openfiles.Node().StoreFiles
+	check(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &usual))
+	seal(t, s, s.Empty(0, nil, nil), puts(0, 1500, make([]byte, 100)))
+	tidy(t, s)
+	_, _, err := s.Load(0)
+	check(t, err)
+	if tables := len(filesOf(t, disk, rows.TableSuffix)); disk.open > share || tables <= 2*share {
+		t.Errorf("%d files are open, of %d tables; want at most %d, of over twice as many", disk.open, tables, share)
+	}
+}
