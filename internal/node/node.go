@@ -132,6 +132,8 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	})
 	if err == nil {
 		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published
+		n.recovery.builder = builder{env: env, config: &n.config, store: n.store, relay: n.relay, oldestKeptID: n.oldestKeptID}
+		n.upkeep.scrubber = scrubber{env: env, store: n.store, damaged: n.reportDamage, counts: &n.counts}
 		n.connectPipeline(checker)
 		err = n.openLog()
 	}

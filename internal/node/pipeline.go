@@ -32,8 +32,10 @@ type pipeline struct {
 // connectPipeline gives each stage what it works with. The store must be open.
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
-	n.writes.window = pace.NewWindow(interval, cores)
-	n.sizeWindow()
+	n.writes.allowance = allowance{
+		limitBytes: unsealedLimit(cores, n.memory(batchMemoryPercent)), short: &n.short, window: pace.NewWindow(interval, cores),
+	}
+	n.writes.sizeWindow(0)
 	n.rounds = batcher{Rounds: pace.NewRounds(interval, cores)}
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda}
@@ -52,7 +54,7 @@ func (n *Node) startJobs() {
 	n.computer.start()
 	n.rounds.Working(n.computer.holdsUpSeal(), now)
 	n.writes.window.Running(n.computer.running, now)
-	n.sizeWindow()
+	n.writes.sizeWindow(n.commits.bytes)
 	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.commits.checkpointDue(n.memory(checkpointMemoryPercent)) {
 		n.checkpoint()
 	}

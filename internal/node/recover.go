@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/codec"
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
-	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -26,46 +23,13 @@ const (
 	idMemory = 2 * time.Minute
 )
 
-var errNoKey = errors.New("the shard's slice of the opening key is not here yet")
-
 // recovery gives replicas their bases: from this node's store, from nothing if
 // the shard was never written, or from a peer.
 type recovery struct {
+	builder builder
 	waiting []*shard
 	running int // jobs
 	loading int // shards being read from the store
-}
-
-// An attempt is one try at giving a shard a base.
-type attempt struct {
-	shard   *shard
-	state   wire.ShardState
-	load    bool
-	empty   bool // the store has nothing of the shard
-	sources []source
-	slice   *commitment.Slice
-	stages  *stages
-
-	base *replica.Step
-	ids  replica.IDs
-	err  error
-}
-
-func sliceOf(keys *setup.Folder, shard uint32) (*commitment.Slice, error) {
-	slice, err := keys.Slice(shard)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errNoKey, err)
-	}
-	return slice, nil
-}
-
-// fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
-func (n *Node) fetchKey(a *attempt) (err error) {
-	if a.slice == nil {
-		a.slice, err = sliceOf(n.config.Keys, a.state.Shard)
-		a.stages.end("key")
-	}
-	return err
 }
 
 // reviewRecovery queues a shard that needs a base, or a newer one.
@@ -147,7 +111,7 @@ func (n *Node) startRecovery() {
 		r.waiting = r.waiting[size:]
 		r.running++
 		var err error
-		n.env.Go(class, func() { err = n.recover(attempts) }, func() {
+		n.env.Go(class, func() { err = r.builder.build(attempts) }, func() {
 			r.running--
 			if err != nil {
 				n.storeFailed(err)
@@ -169,7 +133,7 @@ func (n *Node) startRecovery() {
 // once more. If every shard lost batches alike, the sound ones would need repairs
 // too, and under a steady load the node would never catch up.
 func (n *Node) makeRoom() bool {
-	for n.writes.heldBytes+n.commits.bytes > n.heldLimit() {
+	for n.writes.heldBytes+n.commits.bytes > n.writes.heldLimit() {
 		var largest *shard
 		var mostBytes int64
 		for _, s := range n.ordered {
@@ -203,80 +167,6 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		n.askResend(s, a.state.Cut.Seq)
 	}
 	return a
-}
-
-// recover runs in a job. What it builds is durable before anything can be attested
-// on top of it (R1).
-func (n *Node) recover(attempts []*attempt) error {
-	var founded []store.Step
-	for _, a := range attempts {
-		a.stages.end("wait")
-		switch {
-		case a.load:
-			a.err = n.load(a)
-		case a.state.Cut.Seq > 0:
-			a.err = n.repair(a)
-		default:
-			if a.err = n.found(a); a.err == nil {
-				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &replica.Meta{})})
-			}
-		}
-	}
-	return n.store.Commit(founded)
-}
-
-// load recomputes a shard's commitment from its stored keys and value hashes.
-// The replica compares it with the sealers' before it does anything (R10).
-func (n *Node) load(a *attempt) error {
-	if err := n.fetchKey(a); err != nil {
-		return err
-	}
-	number := a.state.Shard
-	version, rawMeta, err := n.store.Load(number)
-	if err != nil {
-		return err
-	}
-	var meta replica.Meta
-	if err := codec.Decode(rawMeta, &meta); err != nil {
-		return fmt.Errorf("stored position: %w", err)
-	}
-	notes, since, err := n.store.Notes(number, n.oldestKeptID(meta.Epoch))
-	if err != nil {
-		return err
-	}
-	if a.ids, err = replica.LoadIDs(meta, since, notes); err != nil {
-		return err
-	}
-	data, err := dataOf(a.slice, version.Values())
-	a.base = newBase(meta.Position, version, data, a.slice)
-	return err
-}
-
-// found makes the empty state of a shard that has never been written.
-func (n *Node) found(a *attempt) error {
-	if err := n.fetchKey(a); err != nil {
-		return err
-	}
-	version := n.store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
-	data, err := dataOf(a.slice, version.Values())
-	if err != nil {
-		return err
-	}
-	a.base = newBase(wire.Position{}, version, data, a.slice)
-	return nil
-}
-
-func newBase(at wire.Position, version *store.Version, data commitment.Point, slice *commitment.Slice) *replica.Step {
-	return &replica.Step{Position: at, Computed: replica.Computed{Version: version, Commitment: wire.Commitment{Data: data}, Slice: slice}}
-}
-
-// dataOf computes a shard's commitment from nothing.
-func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point, error) {
-	sums, err := commitment.MoveData([]commitment.Move{{Slice: slice, To: values}})
-	if err != nil {
-		return commitment.Point{}, err
-	}
-	return sums[0], nil
 }
 
 func (n *Node) finishAttempt(a *attempt, err error) {

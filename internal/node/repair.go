@@ -2,14 +2,10 @@ package node
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/crypto/commitment"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/repair"
-	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -44,23 +40,6 @@ type source struct {
 	peer *peer
 }
 
-// supply returns where a replica that has nothing of its shard gets whole pages,
-// and nil for any other.
-func (n *Node) supply(a *attempt, source wire.Peer) repair.Supply {
-	switch mirrors := a.state.Mirrors; {
-	case !a.empty:
-		return nil
-	case len(mirrors) > 1 && slices.Contains(mirrors, n.config.Self):
-		// Every mirror waits for the slowest holder, and the primary has the writes to take.
-		holders := slices.Clone(a.state.Members)
-		if i := slices.Index(holders, a.state.Primary); i >= 0 {
-			holders = append(slices.Delete(holders, i, i+1), a.state.Primary)
-		}
-		return n.relay.Supply(n.config.Self, holders, mirrors)
-	}
-	return n.relay.Supply(n.config.Self, []wire.Peer{source}, nil)
-}
-
 // mirrors reports whether the node is a mirror of s.
 func (n *Node) mirrors(s *shard) bool { return slices.Contains(s.State().Mirrors, n.config.Self) }
 
@@ -74,52 +53,6 @@ func (n *Node) startMirrors() {
 			n.reviewRecovery(s)
 		}
 	}
-}
-
-// repair brings a shard to the cut in a notice of this boot (R11), from
-// whichever peer has it. Peers are not trusted: their pages must give the
-// sealed commitment.
-func (n *Node) repair(a *attempt) error {
-	state := &a.state
-	target := repair.Target{
-		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
-		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
-		Reached: a.stages.end,
-	}
-	check := func(values commitment.Vector) error {
-		if err := n.fetchKey(a); err != nil {
-			return err
-		}
-		data, err := dataOf(a.slice, values)
-		if err == nil && data != state.Data {
-			err = replica.ErrDiverged
-		}
-		return err
-	}
-	run := func(call repair.Call) error {
-		version, err := repair.Run(n.store, target, check, call)
-		if err == nil {
-			a.base = newBase(state.Cut, version, state.Data, a.slice)
-			a.ids = replica.NoIDs(state.CutEpoch)
-		}
-		return err
-	}
-	errs := errors.New("no peer supplied the sealed cut")
-	for _, source := range a.sources {
-		if source.peer != nil && source.peer.gone.Load() {
-			continue
-		}
-		target.Supply = n.supply(a, source.id)
-		err := run(func(m wire.Message) (wire.Message, error) { return n.env.Call(source.id, m) })
-		if err == nil || errors.Is(err, errNoKey) {
-			return err
-		}
-		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
-	}
-	if target.Supply = nil; n.config.LastResort != nil && n.config.LastResort(state.Shard, run) {
-		return nil
-	}
-	return errs
 }
 
 // Answer implements machine.Machine. A node answers other nodes' repairs.

@@ -20,7 +20,11 @@ const (
 	fullBytes   = 32 << 20
 	marginBytes = 32 << 20
 
+	// The free space is measured every spaceInterval. With ampleBytes, more than a node
+	// writes in that time, it is measured only every ampleInterval.
 	spaceInterval = 250 * time.Millisecond
+	ampleBytes    = 4 << 30
+	ampleInterval = 2 * time.Second
 )
 
 // space is what a node knows of its room.
@@ -50,6 +54,9 @@ func (n *Node) measureSpace() {
 		short, full := below(s.short, free-owedBytes, shortBytes), below(s.full, free, fullBytes)
 		if short != s.short || full != s.full {
 			n.env.Log().Warn("the disk's free space crossed the reserve", "short", short, "full", full, "spare_bytes", free)
+		}
+		if free-owedBytes > ampleBytes {
+			s.measureAt = now + ampleInterval
 		}
 		s.measuring, s.short, s.full = false, short, full
 	})

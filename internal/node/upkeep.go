@@ -3,40 +3,25 @@ package node
 import (
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-const (
-	// pruneEpochs is how often each shard's history is trimmed to the window.
-	pruneEpochs = 16
-	// The scrub reads scrubBytes at a time. It means to pass over the store in scrubPeriod,
-	// with rests of minScrubRest to maxScrubRest. So it reads at most 43 GB a day.
-	scrubBytes   = 1 << 20
-	scrubPeriod  = 6 * time.Hour
-	minScrubRest = 2 * time.Second
-	maxScrubRest = 30 * time.Second
-)
+// pruneEpochs is how often each shard's history is trimmed to the window.
+const pruneEpochs = 16
 
 // upkeep is the node's background work on its store.
 type upkeep struct {
 	pruning  bool
 	dropping bool
-
-	scrubbing  bool
-	scrubAt    time.Duration
-	scrubShard uint32
-	scrubKey   []byte
-
-	space space
+	scrubber scrubber
+	space    space
 }
 
 func (n *Node) tickUpkeep() {
 	n.measureSpace()
-	n.scrub()
+	n.upkeep.scrubber.tick(n.ordered)
 }
 
 // ageShards lets go of what has left the proof window (R16), for a part of the
@@ -74,15 +59,6 @@ func (n *Node) ageShards() {
 			n.store.Prune(number, oldest, pins)
 		}
 	}, func() { n.upkeep.pruning = false })
-}
-
-// noteUpkeepError runs in jobs, whose work is all tried again later.
-func (n *Node) noteUpkeepError(shard uint32, err error) {
-	if errors.Is(err, store.ErrDamaged) {
-		n.reportDamage(shard, err)
-	} else if err != nil {
-		n.env.Log().Warn("upkeep of a shard failed", "shard", shard, "error", err)
-	}
 }
 
 // dropShards deletes the shards that committed state no longer gives this node
@@ -128,47 +104,5 @@ func (n *Node) dropShards() {
 			}
 		}
 		n.reorder()
-	})
-}
-
-// scrub reads the next piece of the store, checking values against their hashes.
-func (n *Node) scrub() {
-	u, now := &n.upkeep, n.env.Now()
-	if u.scrubbing || now < u.scrubAt {
-		return
-	}
-	var versions []*store.Version
-	var bytes, storedBytes int64
-	for _, s := range n.ordered {
-		if !s.ready() {
-			continue
-		}
-		v := s.Base().Version
-		if storedBytes += v.Bytes(); s.Shard() >= u.scrubShard && bytes < scrubBytes {
-			versions, bytes = append(versions, v), bytes+v.Bytes()
-		}
-	}
-	if len(versions) == 0 {
-		u.scrubShard, u.scrubKey, u.scrubAt = 0, nil, now+minScrubRest
-		return
-	}
-	u.scrubAt = now + min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
-	u.scrubbing = true
-	shard, key := u.scrubShard, u.scrubKey
-	n.env.Go(machine.Bulk, func() {
-		for _, v := range versions {
-			if v.Shard() != shard {
-				shard, key = v.Shard(), nil
-			}
-			var err error
-			key, err = n.store.Scrub(v, key, scrubBytes)
-			if n.noteUpkeepError(shard, err); err == nil && key != nil {
-				return
-			}
-			shard, key = shard+1, nil
-		}
-	}, func() {
-		u.scrubbing, u.scrubShard, u.scrubKey = false, shard, key
-		n.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
 	})
 }

@@ -2,28 +2,15 @@ package node
 
 import (
 	"bytes"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// This file admits writes. Senders pace themselves by [Node.Window], which follows
-// what the node can compute and store, so overload makes them wait. A refusal for
-// lack of room is only the last guard of the node's memory.
+// This file admits writes, and gives out their answers.
 
-// Limits on taking writes.
 const (
-	// A node leads no more unsealed writes than its memory has room for, nor more than
-	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
-	unsealedBytesPerCore = 64 << 20
-	maxUnsealedBytes     = 512 << 20
-	minWindowBytes       = 64 << 10
-	// A node that is short of memory takes one part in shortShare of that. If it took
-	// nothing, it might stay short for as long as it remembers request ids.
-	shortShare = 16
 	// A shard refuses writes once a batch has waited this long for its seal.
 	stallEpochs = 3
 	stallTime   = 4 * time.Second
@@ -58,65 +45,25 @@ type answer struct {
 	result wire.Result
 }
 
-// admission is what the node knows about its room for writes.
+// admission holds writes from Submit until they are in a shard, and their answers.
 type admission struct {
-	window      *pace.Window
-	windowBytes atomic.Int64
+	allowance
+	lobby lobby
 
-	// ownBytes is the unsealed writes that this node leads, and heldBytes all the
-	// batches it holds. They are counted afresh at each review and each seal.
-	ownBytes, heldBytes int64
-	readmitted          []readmission
-	answers             []answer
+	readmitted []readmission
+	answers    []answer
 
 	// early holds the writes whose ids name an epoch that this node has yet to hear of.
 	early      []readmission
 	earlyBytes int64
-
-	lobby       lobby
-	postedBytes atomic.Int64 // submitted, and waiting for the loop
 }
 
-func (n *Node) countHeld() {
-	a := &n.writes
-	a.ownBytes, a.heldBytes = a.earlyBytes, a.earlyBytes+n.signatures.bytes
-	for _, s := range n.ordered {
-		held := int64(s.IntakeBytes())
-		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
-		if a.heldBytes += held; s.Leads() {
-			a.ownBytes += held
-		}
-	}
-}
-
-// ownLimit returns the most unsealed bytes that the node leads. Any goroutine may call it.
-func (n *Node) ownLimit() int64 {
-	if n.short.Load() {
-		return n.unsealedLimit() / shortShare
-	}
-	return n.unsealedLimit()
-}
-
-func (n *Node) unsealedLimit() int64 {
-	return max(replica.MaxBatchBytes, min(int64(n.env.Cores())*unsealedBytesPerCore, maxUnsealedBytes, n.memory(batchMemoryPercent)))
-}
-
-// heldLimit returns the most bytes of batches that the node holds in all roles,
-// from their arrival until the store has them.
-func (n *Node) heldLimit() int64 { return 2 * max(2*replica.MaxBatchBytes, n.unsealedLimit()) }
+func (n *Node) countHeld() { n.writes.count(n.ordered, n.writes.earlyBytes, n.signatures.bytes) }
 
 // Window returns how many bytes of undecided writes, by Write.Size, the node wants
 // to hold now. Senders should wait for room in it, and may be refused when they hold
 // twice as much. Any goroutine may call it.
 func (n *Node) Window() int64 { return n.writes.windowBytes.Load() }
-
-// sizeWindow sets what Window returns. For each write that a node leads it follows
-// about two, so a quarter of the room for batches is a safe share for its own. A
-// store that falls behind takes from that room, and so slows the senders.
-func (n *Node) sizeWindow() {
-	room := min((n.heldLimit()-n.commits.bytes)/4, n.ownLimit()/2)
-	n.writes.windowBytes.Store(max(minWindowBytes, min(n.writes.window.Bytes(), room)))
-}
 
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the
@@ -126,9 +73,7 @@ func (n *Node) Submit(writes []wire.Write, decided func(i int, r wire.Result)) {
 	for i := range writes {
 		r.bytes += int64(writes[i].Size())
 	}
-	// The loop applies every other limit, so this one must hold while it is late.
-	if n.writes.postedBytes.Add(r.bytes)-r.bytes >= 2*n.unsealedLimit() {
-		n.writes.postedBytes.Add(-r.bytes)
+	if !n.writes.post(r.bytes) {
 		for i := range writes {
 			r.refuse(i, wire.Overloaded)
 		}
@@ -164,7 +109,7 @@ func (n *Node) take(requests []*request) {
 		}
 		r.writes, r.valid = nil, nil
 	}
-	n.sizeWindow()
+	n.writes.sizeWindow(n.commits.bytes)
 }
 
 // detach copies the writes at the ascending indexes out of their request's body, and
@@ -243,7 +188,7 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.Recovering
 	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+idSlackEpochs:
 		return wire.BadInput
-	case n.writes.ownBytes >= n.ownLimit():
+	case n.writes.ownBytes >= n.writes.ownLimit():
 		return wire.Overloaded
 	}
 	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
@@ -260,7 +205,7 @@ func (n *Node) busyReason() wire.Reason {
 		return wire.NoQuorum
 	case n.full():
 		return n.lack()
-	case n.stuck(), n.commits.bytes > n.heldLimit():
+	case n.stuck(), n.commits.bytes > n.writes.heldLimit():
 		return wire.Overloaded
 	}
 	return wire.NoReason

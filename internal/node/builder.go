@@ -1,0 +1,196 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+var errNoKey = errors.New("the shard's slice of the opening key is not here yet")
+
+// A builder gives replicas their bases. It runs in jobs, and has none of the loop's state.
+type builder struct {
+	env          machine.Env
+	config       *Config
+	store        *store.Store
+	relay        *repair.Relay
+	oldestKeptID func(epoch uint64) uint64
+}
+
+// An attempt is one try at giving a shard a base.
+type attempt struct {
+	shard   *shard
+	state   wire.ShardState
+	load    bool
+	empty   bool // the store has nothing of the shard
+	sources []source
+	slice   *commitment.Slice
+	stages  *stages
+
+	base *replica.Step
+	ids  replica.IDs
+	err  error
+}
+
+// build makes the attempts. What it builds is durable before anything can be attested
+// on top of it (R1).
+func (b *builder) build(attempts []*attempt) error {
+	var founded []store.Step
+	for _, a := range attempts {
+		a.stages.end("wait")
+		switch {
+		case a.load:
+			a.err = b.load(a)
+		case a.state.Cut.Seq > 0:
+			a.err = b.repair(a)
+		default:
+			if a.err = b.found(a); a.err == nil {
+				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &replica.Meta{})})
+			}
+		}
+	}
+	return b.store.Commit(founded)
+}
+
+// load recomputes a shard's commitment from its stored keys and value hashes.
+// The replica compares it with the sealers' before it does anything (R10).
+func (b *builder) load(a *attempt) error {
+	if err := b.fetchKey(a); err != nil {
+		return err
+	}
+	number := a.state.Shard
+	version, rawMeta, err := b.store.Load(number)
+	if err != nil {
+		return err
+	}
+	var meta replica.Meta
+	if err := codec.Decode(rawMeta, &meta); err != nil {
+		return fmt.Errorf("stored position: %w", err)
+	}
+	notes, since, err := b.store.Notes(number, b.oldestKeptID(meta.Epoch))
+	if err != nil {
+		return err
+	}
+	if a.ids, err = replica.LoadIDs(meta, since, notes); err != nil {
+		return err
+	}
+	data, err := dataOf(a.slice, version.Values())
+	a.base = newBase(meta.Position, version, data, a.slice)
+	return err
+}
+
+// found makes the empty state of a shard that has never been written.
+func (b *builder) found(a *attempt) error {
+	if err := b.fetchKey(a); err != nil {
+		return err
+	}
+	version := b.store.Empty(a.state.Shard, a.state.Lo, a.state.Hi)
+	data, err := dataOf(a.slice, version.Values())
+	if err != nil {
+		return err
+	}
+	a.base = newBase(wire.Position{}, version, data, a.slice)
+	return nil
+}
+
+// repair brings a shard to the cut in a notice of this boot (R11), from
+// whichever peer has it. Peers are not trusted: their pages must give the
+// sealed commitment.
+func (b *builder) repair(a *attempt) error {
+	state := &a.state
+	target := repair.Target{
+		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
+		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
+		Reached: a.stages.end,
+	}
+	check := func(values commitment.Vector) error {
+		if err := b.fetchKey(a); err != nil {
+			return err
+		}
+		data, err := dataOf(a.slice, values)
+		if err == nil && data != state.Data {
+			err = replica.ErrDiverged
+		}
+		return err
+	}
+	run := func(call repair.Call) error {
+		version, err := repair.Run(b.store, target, check, call)
+		if err == nil {
+			a.base = newBase(state.Cut, version, state.Data, a.slice)
+			a.ids = replica.NoIDs(state.CutEpoch)
+		}
+		return err
+	}
+	errs := errors.New("no peer supplied the sealed cut")
+	for _, source := range a.sources {
+		if source.peer != nil && source.peer.gone.Load() {
+			continue
+		}
+		target.Supply = b.supply(a, source.id)
+		err := run(func(m wire.Message) (wire.Message, error) { return b.env.Call(source.id, m) })
+		if err == nil || errors.Is(err, errNoKey) {
+			return err
+		}
+		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
+	}
+	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state.Shard, run) {
+		return nil
+	}
+	return errs
+}
+
+// supply returns where a replica that has nothing of its shard gets whole pages,
+// and nil for any other.
+func (b *builder) supply(a *attempt, source wire.Peer) repair.Supply {
+	switch mirrors := a.state.Mirrors; {
+	case !a.empty:
+		return nil
+	case len(mirrors) > 1 && slices.Contains(mirrors, b.config.Self):
+		// Every mirror waits for the slowest holder, and the primary has the writes to take.
+		holders := slices.Clone(a.state.Members)
+		if i := slices.Index(holders, a.state.Primary); i >= 0 {
+			holders = append(slices.Delete(holders, i, i+1), a.state.Primary)
+		}
+		return b.relay.Supply(b.config.Self, holders, mirrors)
+	}
+	return b.relay.Supply(b.config.Self, []wire.Peer{source}, nil)
+}
+
+// fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
+func (b *builder) fetchKey(a *attempt) (err error) {
+	if a.slice == nil {
+		a.slice, err = sliceOf(b.config.Keys, a.state.Shard)
+		a.stages.end("key")
+	}
+	return err
+}
+
+func sliceOf(keys *setup.Folder, shard uint32) (*commitment.Slice, error) {
+	slice, err := keys.Slice(shard)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errNoKey, err)
+	}
+	return slice, nil
+}
+
+func newBase(at wire.Position, version *store.Version, data commitment.Point, slice *commitment.Slice) *replica.Step {
+	return &replica.Step{Position: at, Computed: replica.Computed{Version: version, Commitment: wire.Commitment{Data: data}, Slice: slice}}
+}
+
+// dataOf computes a shard's commitment from nothing.
+func dataOf(slice *commitment.Slice, values commitment.Vector) (commitment.Point, error) {
+	sums, err := commitment.MoveData([]commitment.Move{{Slice: slice, To: values}})
+	if err != nil {
+		return commitment.Point{}, err
+	}
+	return sums[0], nil
+}
