@@ -114,5 +114,5 @@ func (n *Node) oldestID(judged uint64) uint64 {
 // first attempt, a retry after a failover, and a backup that vets a batch late.
 func (n *Node) oldestKeptID(epoch uint64) uint64 {
 	const usualIDEpochs = 2 // how far a client's newest epoch is behind
-	return epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag)+usualIDEpochs)
+	return epoch - min(epoch, max(n.config.Settings.JudgedLag(), n.session.judgedLag.Load())+usualIDEpochs)
 }

@@ -18,7 +18,8 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		return
 	}
 	now := n.env.Now()
-	s.informed, s.noticeAt, s.interim, s.judgedLag = true, now, m.Interim, m.JudgedLag
+	s.informed, s.noticeAt, s.interim = true, now, m.Interim
+	s.judgedLag.Store(m.JudgedLag)
 	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	s.report.Attestations = nil

@@ -64,7 +64,7 @@ func (n *Node) suspects(s *shard) bool {
 	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
 		return true
 	}
-	if s.Accusation() != nil || s.Stale(n.session.judgedLag) {
+	if s.Accusation() != nil || s.Stale(n.session.judgedLag.Load()) {
 		return true
 	}
 	if state.Primary == n.config.Self {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -16,8 +17,8 @@ type session struct {
 	link      *home.Link
 	informed  bool // a notice has come since this boot
 	noticeAt  time.Duration
-	judgedLag uint64 // as in that notice
-	interim   bool   // that notice was of an interim seal
+	judgedLag atomic.Uint64 // as in that notice; jobs read it too
+	interim   bool          // that notice was of an interim seal
 
 	// witness is the newest signed root, which is also in the WAL (R14).
 	witness      []byte

@@ -111,7 +111,7 @@ func TestShardWithoutQuorumIsCarriedForward(t *testing.T) {
 		t.Errorf("shard 0 went from %+v to %+v with one member", before.Cut, got.Cut)
 	}
 	status := askInAJob[*wire.Status](w.followers()[0], &wire.StatusRequest{})
-	if got := status.Shards[0]; !slices.Equal(status.Down, []wire.Peer{2, 3}) || got.Healthy != 1 || !got.Led || got.Writes != 7 {
+	if got := status.Shards[0]; !slices.Equal(status.Down, []wire.Peer{2, 3}) || got.Healthy != 1 || !slices.Equal(got.Unhealthy, status.Down) || !got.Led || got.Writes != 7 {
 		t.Errorf("status: down %v and shard 0 %+v, want nodes 2 and 3 down and the primary alone", status.Down, got)
 	}
 	w.gapAtMost(interval + 50*time.Millisecond)

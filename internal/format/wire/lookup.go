@@ -153,8 +153,9 @@ func (*StatusRequest) Walk(*codec.C) {}
 // ShardStatus is one shard's health and last known load, summed over its holders.
 type ShardStatus struct {
 	Load
-	Healthy uint8 // members that are up and hold the sealed cut
-	Led     bool  // its primary is one of them
+	Healthy   uint8  // members that are up and hold the sealed cut
+	Led       bool   // its primary is one of them
+	Unhealthy []Peer // the other members
 }
 
 // Walk implements codec.Walker.
@@ -162,6 +163,7 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	s.Load.Walk(c)
 	codec.Uint(c, &s.Healthy)
 	c.Bool(&s.Led)
+	codec.Each(c, &s.Unhealthy, codec.Uint[Peer])
 }
 
 // A Fault says that both backups of Shard accused its primary, Node, of a bad batch,

@@ -216,11 +216,11 @@ func (d *Desk) checkExpendable(state *ledger.State, n *ledger.Node) error {
 	if err != nil {
 		return err
 	}
-	needed := uint8(3)
-	if slices.Contains(status.Down, n.ID) {
-		needed = 2
-	}
 	for _, s := range status.Shards {
+		needed := uint8(3)
+		if slices.Contains(s.Unhealthy, n.ID) {
+			needed = 2
+		}
 		if shard := state.Shard(s.Shard); shard != nil && slices.Contains(shard.Members, n.ID) && s.Healthy < needed {
 			return wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", s.Shard, n.ID)
 		}

@@ -218,6 +218,8 @@ func (t *Tracker) Shards(s *ledger.State) []wire.ShardStatus {
 			if ok && rank < len(shard.Members) && n.ready(shard.Shard) && n.epoch+silentEpochs >= s.Epoch {
 				all[i].Healthy++
 				all[i].Led = all[i].Led || p == shard.Primary && s.Node(p).Boot == shard.PrimaryBoot
+			} else if rank < len(shard.Members) {
+				all[i].Unhealthy = append(all[i].Unhealthy, p)
 			}
 			if !counted[p.Number()] {
 				counted[p.Number()] = true

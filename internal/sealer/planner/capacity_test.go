@@ -140,3 +140,20 @@ func TestRecoveryIsNotSlowness(t *testing.T) {
 		t.Errorf("the plans have %v", w.counts)
 	}
 }
+
+func TestInterimSealsDoNotRestartTheWaitForADeadNode(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 8, 16)
+	w.run(2 * settleEpochs)
+	w.down[1] = true
+	for range 4 {
+		w.run(replaceEpochs / 3)
+		for range settleEpochs + 1 {
+			w.Apply(&ledger.Entry{Seal: &ledger.Seal{Epoch: w.Epoch + 1}})
+			w.report()
+		}
+	}
+	if got := w.seats(1); got > 0 {
+		t.Errorf("the dead node still has %d seats", got)
+	}
+}

@@ -37,11 +37,12 @@ type Planner struct {
 	interval           time.Duration
 	slots, pageRecords uint64
 
-	first, last uint64   // the run of epochs that it has planned for, with no long gap
-	trends      []trend  // by shard number; nil before the first plan
-	downFor     []uint64 // by node number, the epochs since it was last steady
-	paces       []pace   // by node number
-	latest      *round
+	first, last   uint64 // the run of epochs that it has planned for, with no long gap
+	lastUnixMilli int64
+	trends        []trend  // by shard number; nil before the first plan
+	downFor       []uint64 // by node number, the epochs since it was last steady
+	paces         []pace   // by node number
+	latest        *round
 }
 
 // New returns the Planner of a registry.
@@ -60,10 +61,11 @@ func New(settings wire.Settings, shape scheme.Shape) *Planner {
 
 // Plan returns the changes for the seal that follows state, most urgent first.
 func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Change {
-	if p.trends == nil || state.Epoch > p.last+settleEpochs {
+	// Interim seals come without a plan, and are no gap.
+	if p.trends == nil || state.Epoch > p.last+settleEpochs && time.Duration(state.UnixMilli-p.lastUnixMilli)*time.Millisecond > settleEpochs*p.interval {
 		p.first, p.trends, p.downFor = state.Epoch, make([]trend, len(state.Shards)), nil
 	}
-	p.last = state.Epoch
+	p.last, p.lastUnixMilli = state.Epoch, state.UnixMilli
 
 	r := p.survey(state, heard)
 	p.latest = r
