@@ -194,7 +194,7 @@ func BenchmarkCheck(b *testing.B) {
 		name                string
 		group, part, atOnce int
 	}{
-		{"plain", 1024, 128, atOnce}, {"thin", 256, 8, atOnce}, {"crowd", 1, 1, atOnce}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
+		{"plain", 1024, 64, atOnce}, {"thin", 256, 8, atOnce}, {"crowd", 1, 1, atOnce}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			checker, next := newChecker(b, authority.Certificate()), 0
