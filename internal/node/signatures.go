@@ -77,10 +77,15 @@ func (c *signatures) screen(requests []*request) {
 	for _, r := range requests {
 		signed := r.valid[:0]
 		for j, i := range r.valid {
-			if publishers[j] != nil {
-				signed = append(signed, i)
-			} else {
+			p := publishers[j]
+			if p == nil {
 				r.refuse(int(i), wire.Forbidden)
+				continue
+			}
+			// With one copy of a signer, a message to a backup spells it out once. Only this
+			// request has the group, unless it stands in for missing signatures.
+			if signed = append(signed, i); p.Signs() {
+				r.writes[i].Proof.Group.Signer = p.Signer()
 			}
 		}
 		publishers, r.valid = publishers[len(r.valid):], signed
@@ -106,6 +111,7 @@ func (c *signatures) start() {
 		for i := range arrivals {
 			c.bytes -= int64(len(arrivals[i].Raw))
 			c.checked(&arrivals[i])
+			clear(arrivals[i].Proofs) // A backup passes none on.
 		}
 		c.soon()
 	})
@@ -139,9 +145,9 @@ func (c *signatures) check(arrivals []arrival) {
 			step.Evidence.Fault = errForged
 		} else {
 			clear(seen)
-			for i, p := range publishers[:n] {
+			for _, p := range publishers[:n] {
 				if !seen[p] {
-					seen[p], step.Evidence.Signers = true, append(step.Evidence.Signers, step.Batch.Writes[i].Proof.Group.Signer)
+					seen[p], step.Evidence.Signers = true, append(step.Evidence.Signers, p.Signer())
 				}
 			}
 		}

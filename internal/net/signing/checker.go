@@ -39,6 +39,9 @@ type Publisher struct {
 // that somebody has seen its certificate.
 func (p *Publisher) Signs() bool { return p.key != nil }
 
+// Signer returns the Checker's own copy, which is the same for all the publisher's writes.
+func (p *Publisher) Signer() *wire.Signer { return &p.signer }
+
 // A Checker finds out who made writes. Its verdict on a write depends only on that
 // write and its proof, so all replicas agree. It is safe for concurrent use.
 type Checker struct {
@@ -115,9 +118,7 @@ type groupCheck struct {
 // Check returns the publisher of each write, or nil if the write's proof is false or
 // the certificate gives no right to it. Every write must have a proof. Whether the
 // certificate is still in force is for the caller to judge.
-//
-// Check points each signed group at the Checker's own copy of its Signer, so that a
-// message which passes many of them on spells each signer out once.
+// Check changes nothing that it is given, so concurrent calls may share groups.
 func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 	roots, checks := climb(writes), make([]*groupCheck, len(writes))
 	byGroup := map[*wire.Group]*groupCheck{}
@@ -139,10 +140,8 @@ func (c *Checker) Check(writes []*wire.Write) []*Publisher {
 			byGroup[g] = checks[i]
 			continue
 		}
-		if p.Signs() {
-			g.Signer = &p.signer // An unsigned group may be shared with other calls.
-		}
 		signed := signedRoot{*g, roots[i]}
+		signed.group.Signer = &p.signer
 		if byRoot[signed] == nil {
 			byRoot[signed] = c.begin(signed, p)
 			if e := byRoot[signed].equation; e != nil {

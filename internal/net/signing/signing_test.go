@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -229,5 +230,46 @@ func BenchmarkSign(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/write")
 		})
+	}
+}
+
+// Each of these leaves the signature well formed, so only the batch's sum can tell.
+func TestABatchHidesNoBadSignature(t *testing.T) {
+	signers := []*signing.Signer{signingtest.Signer(t, signingtest.All), signingtest.Signer(t, signingtest.Acme)}
+	checker := newChecker(t, signingtest.Authority())
+	for _, n := range []int{2, 3, 8, 9, 64} {
+		for bad := range n {
+			var writes []*wire.Write
+			for i := range n {
+				writes = append(writes, signed(signers[i%2], 1)...)
+			}
+			// Two swapped scalars cancel out in a sum without weights.
+			a, b := &writes[bad].Proof.Group.Signature, &writes[(bad+1)%n].Proof.Group.Signature
+			sa, sb := [32]byte(a[32:]), [32]byte(b[32:])
+			copy(a[32:], sb[:])
+			if bad%2 == 0 {
+				copy(b[32:], sa[:])
+			}
+			if checker.Check(writes)[bad] != nil {
+				t.Errorf("signature %d of %d passed", bad, n)
+			}
+		}
+	}
+}
+
+// The batches of one message share groups, and a node checks them on several cores.
+func TestChecksMayShareAGroup(t *testing.T) {
+	checker, writes := newChecker(t, signingtest.Authority()), sent(t, signed(signingtest.Signer(t, signingtest.All), 64)...)
+	before := *writes[0].Proof.Group
+	var checks sync.WaitGroup
+	for share := range slices.Chunk(writes, 16) {
+		checks.Go(func() {
+			if slices.Contains(checker.Check(share), nil) {
+				t.Error("a write was refused")
+			}
+		})
+	}
+	if checks.Wait(); *writes[0].Proof.Group != before {
+		t.Error("a check changed the group")
 	}
 }

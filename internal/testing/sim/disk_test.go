@@ -146,18 +146,18 @@ func TestForgedStoreIsRepairedBeforeItAttestsOrLeads(t *testing.T) {
 }
 
 // afterCheck calls f with each batch that a backup takes, once it has checked the batch's
-// signatures and before it computes it. The check shows in that it replaces the signer.
+// signatures and before it computes it. The check shows in that the node lets go of the proofs.
 func (c *cluster) afterCheck(p *process, f func(raw []byte)) {
 	var waiting []func() bool
 	c.Received = func(by *sim.Process, m wire.Message) {
 		if r, ok := m.(*wire.Replicate); ok && by.ID == p.ID && len(r.Batches) > 0 && len(r.Batches[0].Proofs) > 0 {
-			raw, group := r.Batches[0].Raw, r.Batches[0].Proofs[0].Group
-			unchecked := group.Signer
+			b := r.Batches[0]
 			waiting = append(waiting, func() bool {
-				if group.Signer != unchecked {
-					f(raw)
+				checked := b.Proofs[0].Group == nil
+				if checked {
+					f(b.Raw)
 				}
-				return group.Signer != unchecked
+				return checked
 			})
 		}
 	}
