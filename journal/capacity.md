@@ -31,6 +31,14 @@ seal as a backup either. If it is still slow after a minute without primaries, i
 
 The planner's state is soft. A new leading sealer starts to give primaries back, 32 an epoch, until it has measured again.
 
+## Where it was too eager
+
+The first version acted from 35% busy, and relieved a node down to the median. On three like machines with full-size shards and no
+fault it left them leading 44, 47 and 5 shards, and in another run 41, 0 and 55. One machine was a little slower but kept up. Each move
+made its recipient busy with new terms, so that one looked slow next. Now nothing happens below 65%, recipients must have room and take
+at most a quarter more, and one that has just gained is not judged for five epochs. A restarted node also looked slow, because repairs
+fill its cores, and led 11 of its 128 shards a minute and a half later. Reports with many unready shards no longer count.
+
 ## Halves of a split
 
 While keys under one prefix grew at 20,000 writes a second, two of five nodes led 50% of the records each for the whole run. A primary

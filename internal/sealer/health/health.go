@@ -17,6 +17,8 @@ const (
 	silentEpochs = 3
 	// minSilence keeps short epochs from making a busy node look down.
 	minSilence = time.Second
+	// A node is recovering if it has over one unready shard for recoveringPart that are ready.
+	recoveringPart = 8
 	// heatLife is how long a node's word on its hot shards counts. It repeats it
 	// four times a second, but one that is overrun is often late.
 	heatLife = time.Second
@@ -84,7 +86,8 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		if r.Pace != nil && r.Epoch > n.epoch {
 			n.paces = paces{*r.Pace, n.paces[0], n.paces[1]}
 			// Loading and repairing fill any node's cores and disk, and say nothing of its speed.
-			if !n.known || len(n.unready)+len(r.Unready) > 0 {
+			// A few unready shards are no sign of those: a busy node has some at every seal.
+			if !n.known || max(len(n.unready), len(r.Unready)) > len(r.Loads)/recoveringPart {
 				n.paces[0] = n.paces[1]
 			}
 		}

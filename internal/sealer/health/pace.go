@@ -16,7 +16,7 @@ const (
 	LeadCost = 2.4
 	// A processor is slow if it is busy for over minBusyPercent of the time, and
 	// for over busyFactor times as long as the median one.
-	minBusyPercent = 35
+	minBusyPercent = 65
 	busyFactor     = 1.25
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4

@@ -15,8 +15,14 @@ const (
 	// maxHandicap takes every primary from one of six nodes or more. A slow disk gets
 	// diskHandicap, which does so from one of three.
 	maxHandicap, diskHandicap = 1.5, 2
+	// A slow processor is relieved until it is busy for easyPercent of the time, or as
+	// the median one is. The others take on at most maxGain of an even share.
+	easyPercent = 55
+	maxGain     = 0.25
+	// Up to idlePercent a node has time to spare, however it compares.
+	idlePercent = 45
 	// A handicap is raised at most every reactionEpochs, the time until primaries have
-	// moved and the node's reports show it.
+	// moved and the node's reports show it. A node that has gained some gets as long.
 	reactionEpochs = 5
 	// A node that keeps up with the others loses a handicap of 1 in forgiveTime. A
 	// slow disk looks well once it is spared, so it gets diskProbation first.
@@ -31,7 +37,7 @@ const (
 	burdenTime = time.Hour
 	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
 	// the shards that it takes from slow nodes.
-	reliefSlots = 8192
+	reliefSlots = 4096
 )
 
 // A pace is what the Planner remembers of a node's speed.
@@ -39,8 +45,9 @@ type pace struct {
 	// handicap is how many mean nodes' primaries it is counted as leading beside its
 	// own, and burden the same for replicas.
 	handicap, burden float64
-	raisedAt         uint64 // the epoch at which the handicap last rose
-	forgiveFrom      uint64
+	busyPercent      uint8
+	changedAt        uint64 // the epoch at which the handicap last rose, or it was given a primary
+	forgiveFrom      uint64 // the end of a slow disk's probation
 	slowEpochs       uint64 // in which it was slow with nothing left to lead
 }
 
@@ -51,16 +58,16 @@ func (r *round) weighPaces() {
 	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		switch {
+		switch p.busyPercent = n.BusyPercent; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk:
 			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
-		case n.SlowProcessor && (p.raisedAt == 0 || epoch >= p.raisedAt+reactionEpochs):
-			// So much of its work is to go that it is as busy as the median node.
-			excess := (1 - float64(medianBusy)/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
+		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
+			// So much of its work is to go that it has time to spare.
+			excess := (1 - float64(max(medianBusy, easyPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
 			wanted := h.leads - excess/health.LeadCost
-			p.handicap, p.raisedAt = max(p.handicap, min(1+tolerance-wanted/meanLeads, maxHandicap)), epoch
+			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance-wanted/meanLeads, maxHandicap)), epoch
 		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && epoch >= p.forgiveFrom:
 			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
 			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
@@ -80,8 +87,14 @@ func (r *round) weighPaces() {
 	}
 }
 
-// idlePercent is the BusyPercent up to which a node has time to spare, however it compares.
-const idlePercent = 20
+// mayRelieve reports whether to may take s from a host that has a handicap. A new primary
+// has terms to make, so one that is nearly as busy, or leads much, would only be the next in trouble.
+func (r *round) mayRelieve(s *shard, to *host) bool {
+	from, p := &r.paces[s.Members[0].Number()], &r.paces[to.ID.Number()]
+	meanLeads := r.meanWeight / placement.Replicas
+	return from.handicap == 0 || r.state.Epoch < from.forgiveFrom ||
+		p.busyPercent <= easyPercent && to.leads+s.weight <= meanLeads*(1+maxGain)
+}
 
 // relieveSlowNodes is spreadPrimaries for the nodes with a handicap. It moves far more
 // in one epoch, and does not wait for shards to be whole, which theirs seldom are.

@@ -50,10 +50,10 @@ func TestPrimariesLeaveASlowProcessorAndReturn(t *testing.T) {
 	w := pacedWorld(t, 0.45, &slowness)
 	w.movesNothingIn(20)
 	slowness = 2
-	if w.run(4); w.leads(1) > paceShards/paceNodes/4 {
+	if w.run(4); w.leads(1) > paceShards/paceNodes/2 {
 		t.Errorf("after 4 epochs it leads %d shards", w.leads(1))
 	}
-	w.run(reactionEpochs)
+	w.run(2 * reactionEpochs)
 	w.movesNothingIn(100)
 	slowness = 1
 	if w.run(90); w.leads(1) < paceShards/paceNodes*2/3 {
@@ -93,7 +93,7 @@ func TestReplicasFollowIfSlownessLasts(t *testing.T) {
 	if w.run(20); w.counts[ledger.AddLearner] > 0 {
 		t.Errorf("%d replicas moved within a minute", w.counts[ledger.AddLearner])
 	}
-	if w.run(130); w.pace(1).BusyPercent > 60 || w.seats(1) == 0 {
+	if w.run(130); w.pace(1).BusyPercent > 70 || w.seats(1) == 0 {
 		t.Errorf("after five minutes it holds %d shards and is %d%% busy", w.seats(1), w.pace(1).BusyPercent)
 	}
 	w.movesNothingIn(50)
@@ -136,7 +136,7 @@ func TestRecoveryIsNotSlowness(t *testing.T) {
 	w := pacedWorld(t, 0.3, &slowness)
 	slowness = 3
 	before := len(w.plans)
-	if w.run(10, func() { w.copying[1] = w.Node(1).Holds[:1] }); len(w.plans) > before {
+	if w.run(10, func() { w.copying[1] = w.Node(1).Holds[:paceShards/paceNodes] }); len(w.plans) > before {
 		t.Errorf("the plans have %v", w.counts)
 	}
 }
@@ -155,5 +155,24 @@ func TestInterimSealsDoNotRestartTheWaitForADeadNode(t *testing.T) {
 	}
 	if got := w.seats(1); got > 0 {
 		t.Errorf("the dead node still has %d seats", got)
+	}
+}
+
+// On three machines whatever one sheds falls on two, and leading may be little of the work.
+func TestFewNodesAreNotPiledWithPrimaries(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		busy [3]uint8
+		most int
+	}{
+		"all keep up":          {[3]uint8{60, 40, 40}, 33},
+		"the others are busy":  {[3]uint8{95, 70, 70}, 33},
+		"the others have room": {[3]uint8{95, 40, 40}, 40},
+	} {
+		w := newWorld(t, 3, 96)
+		w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: test.busy[p-1]} }
+		if w.run(60); max(w.leads(2), w.leads(3)) > test.most || test.most > 33 && w.leads(1) > 20 {
+			t.Errorf("%s: they lead %d, %d and %d shards", name, w.leads(1), w.leads(2), w.leads(3))
+		}
 	}
 }

@@ -126,7 +126,7 @@ func (r *round) mayChangePrimary(s *shard) bool {
 
 // evensLeads reports whether it is worth having to lead s in place of its preferred member.
 func (r *round) evensLeads(s *shard, to *host) bool {
-	return narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas)
+	return r.mayRelieve(s, to) && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas)
 }
 
 // leastLeading returns the backup that should be preferred, of those that accept
@@ -145,5 +145,6 @@ func (r *round) prefer(s *shard, to *host) {
 	r.host(s.Members[0]).leads -= s.weight
 	to.leads += s.weight
 	r.prefers++
+	r.paces[to.ID.Number()].changedAt = r.state.Epoch
 	r.propose(s, ledger.Change{Kind: ledger.Prefer, Node: to.ID})
 }
