@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"math/bits"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -252,17 +253,28 @@ func (b *application) restore(d *draft) error {
 // keyOrder returns the indexes of writes by key, and for one key as given.
 func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 	lo, hi := v.Range()
-	order := make([]int32, len(writes))
+	// A write's index goes under the first bytes that can differ, so most need only a sort of numbers.
+	shared, indexBits := page.Shared(lo, hi), bits.Len(uint(len(writes)))
+	numbers := make([]uint64, len(writes))
 	for i := range writes {
 		w := &writes[i]
 		if len(w.Key) == 0 || len(w.Key) > wire.MaxKeyBytes || len(w.Value) > wire.MaxValueBytes || !page.Within(w.Key, lo, hi) {
 			return nil, v.errorf("write %d is too long or outside the shard's range", i)
 		}
-		order[i] = int32(i)
+		numbers[i] = rows.PrefixOf(w.Key[shared:])>>indexBits<<indexBits | uint64(i)
 	}
-	slices.SortFunc(order, func(a, b int32) int {
-		return cmp.Or(bytes.Compare(writes[a].Key, writes[b].Key), int(a-b))
-	})
+	slices.Sort(numbers)
+	order, tie := make([]int32, len(writes)), 0
+	for i, number := range numbers {
+		order[i] = int32(number & (1<<indexBits - 1))
+		if i+1 < len(numbers) && numbers[i+1]>>indexBits == number>>indexBits {
+			continue
+		}
+		if i > tie {
+			slices.SortFunc(order[tie:i+1], func(a, b int32) int { return cmp.Or(bytes.Compare(writes[a].Key, writes[b].Key), int(a-b)) })
+		}
+		tie = i + 1
+	}
 	return order, nil
 }
 

@@ -81,10 +81,10 @@ type Cursor struct {
 
 // Seek moves on to key or the first key after it, and reports whether key is there.
 func (c *Cursor) Seek(key []byte) bool {
-	prefix, previous, from := prefixOf(key), c.Previous, c.From
+	prefix, previous, from := PrefixOf(key), c.Previous, c.From
 	found := false
 	for ; len(from) > 0; previous, from = from, from.Rest() {
-		if other := from.Key(); prefixOf(other) >= prefix {
+		if other := from.Key(); PrefixOf(other) >= prefix {
 			if order := bytes.Compare(other, key); order >= 0 {
 				found = order == 0
 				break

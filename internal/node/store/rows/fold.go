@@ -138,7 +138,7 @@ func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
 	if len(s.parts) == 0 {
 		return f.hi, 0
 	}
-	at := s.find(prefixOf(lo), lo)
+	at := s.find(PrefixOf(lo), lo)
 	if t := s.parts[at].table; t != nil {
 		i, sizeBytes := t.find(lo), int64(0)
 		for end := min(i+stepBlocks, len(t.blocks)); i < end && sizeBytes < f.db.tableBytes; i++ {

@@ -26,6 +26,7 @@ const (
 	// A reader scans whole buckets, and a writer searches the list of them.
 	bucketBytes = 2560
 	bucketRows  = 12
+	sampleRows  = 7
 
 	bucketOverheadBytes = int(unsafe.Sizeof(bucket{})) * 3 / 2
 )
@@ -65,9 +66,9 @@ func (p *pending) add(r Row, at seglog.Position) {
 		p.memoryBytes += int64(bucketOverheadBytes)
 	}
 	key, size := r.Key(), r.Size()+positionBytes
-	i := p.find(prefixOf(key), key)
+	i := p.find(PrefixOf(key), key)
 	if b := &p.buckets[i]; len(b.rows)+size > cap(b.rows) && len(b.rows) >= bucketBytes && p.halve(i) {
-		i = p.find(prefixOf(key), key)
+		i = p.find(PrefixOf(key), key)
 	}
 	b := &p.buckets[i]
 	if len(b.rows)+size > cap(b.rows) {
@@ -82,7 +83,7 @@ func (p *pending) add(r Row, at seglog.Position) {
 // roomFor leaves a half more, so that each row is copied about three times in all.
 func roomFor(bytes int) []byte { return slices.Grow([]byte(nil), bytes+bytes/2) }
 
-// halve cuts a bucket at its median key, unless it has few rows or only one key.
+// halve cuts a bucket near its median key, unless it has few rows or only one key.
 func (p *pending) halve(i int) bool {
 	var room [64]bound
 	keys, all := room[:0], p.buckets[i].rows
@@ -92,24 +93,28 @@ func (p *pending) halve(i int) bool {
 	if len(keys) < bucketRows {
 		return false
 	}
-	slices.SortFunc(keys, func(a, b bound) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
+	// A sample will do, unless one key has most of the rows.
+	var sample [sampleRows]bound
+	for k := range sample {
+		sample[k] = keys[(2*k+1)*len(keys)/(2*sampleRows)]
+	}
+	cut, below := median(sample[:])
+	if below == sampleRows {
+		if cut, below = median(keys); below == len(keys) {
+			return false
 		}
-		return bytes.Compare(a.key, b.key)
-	})
-	middle := len(keys) / 2
-	for middle < len(keys) && bytes.Equal(keys[middle].key, keys[0].key) {
-		middle++
 	}
-	if middle == len(keys) {
-		return false
+	below = 0
+	for r := Row(all); len(r) > 0; r = r[r.Size()+positionBytes:] {
+		if !cut.reaches(PrefixOf(r.Key()), r.Key()) {
+			below += r.Size() + positionBytes
+		}
 	}
-	lower := bucket{p.buckets[i].bound, roomFor(len(all) * middle / len(keys)), MaxSeq}
-	upper := bucket{boundOf(slices.Clone(keys[middle].key)), roomFor(len(all) - len(all)*middle/len(keys)), MaxSeq}
+	lower := bucket{p.buckets[i].bound, roomFor(below), MaxSeq}
+	upper := bucket{boundOf(slices.Clone(cut.key)), roomFor(len(all) - below), MaxSeq}
 	for r := Row(all); len(r) > 0; r = r[r.Size()+positionBytes:] {
 		half := &lower
-		if upper.reaches(prefixOf(r.Key()), r.Key()) {
+		if upper.reaches(PrefixOf(r.Key()), r.Key()) {
 			half = &upper
 		}
 		half.rows, half.minSeq = append(half.rows, r[:r.Size()+positionBytes]...), min(half.minSeq, r.Seq())
@@ -117,6 +122,23 @@ func (p *pending) halve(i int) bool {
 	p.buckets = slices.Replace(p.buckets, i, i+1, lower, upper)
 	p.memoryBytes += int64(bucketOverheadBytes + cap(upper.key) + cap(lower.rows) + cap(upper.rows) - cap(all))
 	return true
+}
+
+// median sorts keys, and returns the first from the middle on that is above the least, with
+// its index. That is len(keys) if all are alike.
+func median(keys []bound) (bound, int) {
+	slices.SortFunc(keys, func(a, b bound) int {
+		if a.prefix != b.prefix {
+			return cmp.Compare(a.prefix, b.prefix)
+		}
+		return bytes.Compare(a.key, b.key)
+	})
+	for i := len(keys) / 2; i < len(keys); i++ {
+		if !bytes.Equal(keys[i].key, keys[0].key) {
+			return keys[i], i
+		}
+	}
+	return bound{}, len(keys)
 }
 
 // overlapping returns the buckets that may have keys in v, or the first few of them.

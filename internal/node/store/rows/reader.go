@@ -177,7 +177,7 @@ func (r *Reader) all(number int) []Item {
 	for _, rows := range r.buckets[before.bucketEnd:w.bucketEnd] {
 		Touch(rows)
 		for row := Row(rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
-			if prefix := prefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq {
+			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq {
 				r.others = append(r.others, Item{Row: row, prefix: prefix, block: -1})
 			}
 		}
@@ -212,7 +212,7 @@ func (r *Reader) scanBlock(k int, w *want) {
 				r.Lost = true
 				break
 			}
-			item.Row, item.prefix, item.offset = rows, prefixOf(rows.Key()), offset
+			item.Row, item.prefix, item.offset = rows, PrefixOf(rows.Key()), offset
 			offset += int64(rows.ValueBytes())
 			rows = rows[rows.Size()+trailerBytes:]
 			if (inside || wanted.clip.holds(item.prefix, item.Row.Key())) && item.Row.Seq() <= w.seq {

@@ -75,8 +75,8 @@ func (c *Change) AppendRow(dst []byte) []byte {
 	return append(append(dst, c.ValueHash[:]...), c.Key...)
 }
 
-// prefixOf returns a number that orders keys as their first eight bytes do.
-func prefixOf(key []byte) uint64 {
+// PrefixOf returns a number that orders keys as their first eight bytes do.
+func PrefixOf(key []byte) uint64 {
 	if len(key) >= 8 {
 		return binary.BigEndian.Uint64(key)
 	}
@@ -85,13 +85,13 @@ func prefixOf(key []byte) uint64 {
 	return binary.BigEndian.Uint64(padded[:])
 }
 
-// A bound is a key with its prefixOf, which settles most comparisons.
+// A bound is a key with its PrefixOf, which settles most comparisons.
 type bound struct {
 	prefix uint64
 	key    []byte
 }
 
-func boundOf(key []byte) bound { return bound{prefixOf(key), key} }
+func boundOf(key []byte) bound { return bound{PrefixOf(key), key} }
 
 // reaches reports whether b is at or before the key with the given prefix.
 func (b *bound) reaches(prefix uint64, key []byte) bool {

@@ -77,7 +77,7 @@ func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 	var memoryBytes, logBytes int64
 	start, size := at, int64(len(rows))
 	for ; len(s.parts) > 0 && rows.sound(0); rows = rows[rows.Size():] {
-		p := s.parts[s.find(prefixOf(rows.Key()), rows.Key())]
+		p := s.parts[s.find(PrefixOf(rows.Key()), rows.Key())]
 		if p.table == nil || start >= p.table.folded {
 			memoryBytes, logBytes = memoryBytes-p.memoryBytes, logBytes-p.logBytes
 			p.add(rows, at)
@@ -99,12 +99,12 @@ func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 func (s *Set) cover(t *table) {
 	lo, hi := t.fence(0), t.fence(len(t.blocks))
 	for _, key := range [][]byte{lo, hi} {
-		if i := s.find(prefixOf(key), key); !bytes.Equal(s.parts[i].key, key) {
+		if i := s.find(PrefixOf(key), key); !bytes.Equal(s.parts[i].key, key) {
 			s.parts = slices.Insert(s.parts, i+1, &part{bound: boundOf(key)})
 			s.hold(s.parts[i+1], s.parts[i].table)
 		}
 	}
-	for i := s.find(prefixOf(lo), lo); i < len(s.parts) && page.Below(s.parts[i].key, hi); i++ {
+	for i := s.find(PrefixOf(lo), lo); i < len(s.parts) && page.Below(s.parts[i].key, hi); i++ {
 		if s.parts[i].table == nil {
 			s.hold(s.parts[i], t)
 		}
