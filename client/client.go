@@ -75,7 +75,7 @@ type Client struct {
 	writer     *writer             // nil without a credential
 	starting   *semaphore.Weighted // held to fetch the first map and root
 
-	keyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace, bulkPace *pace
+	keyPace, hotKeyPace, oldKeyPace, rangePace, rootPace, mapPace, slowPace, bulkPace *pace
 }
 
 // Open returns a client with default options for the config file at path.
@@ -118,7 +118,7 @@ func New(config Config, options Options) (*Client, error) {
 	if err := c.useCredential(config); err != nil {
 		return nil, err
 	}
-	for _, p := range []**pace{&c.keyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
+	for _, p := range []**pace{&c.keyPace, &c.hotKeyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
 		*p = newPace(firstLatency, maxHedgeDelay)
 	}
 	c.keyPace.shortest = minKeyHedgeDelay

@@ -192,8 +192,11 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 		return ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
 	}
 	c := r.client
+	divided := false
 	if t := c.router.current.Load(); t != nil {
-		r.raiseFloor(c.floorIn(&t.find(key).floor, key))
+		route := t.find(key)
+		r.raiseFloor(c.floorIn(&route.floor, key))
+		divided = route.spread.Load() != nil
 	}
 	answer := &Answer{Key: key}
 	q := r.query()
@@ -214,8 +217,14 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 			}
 			return nil
 		})
-	if a.anyHolder = !r.epoch.Set; r.epoch.Set {
+	switch {
+	case r.epoch.Set:
 		a.pace = c.oldKeyPace
+	case divided:
+		// Each holder of a hot shard has only its own part of the keys ready, and little time to spare.
+		a.pace = c.hotKeyPace
+	default:
+		a.anyHolder = true
 	}
 	// A read that may have to wait for its epoch would hold up a whole batch, and
 	// a front can cache no batch.
