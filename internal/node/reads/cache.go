@@ -2,8 +2,9 @@ package reads
 
 import "sync"
 
-// A cache keeps what was used lately, within a number of bytes. When the newer
-// of its two generations is half that size, or its owner ages it, the older one is dropped.
+// A cache keeps what was used lately, within a number of bytes. What is used moves to
+// the newer of its two generations. Room is made in the older, and all of that goes
+// when the owner ages the cache.
 type cache[K comparable, V any] struct {
 	mu                     sync.Mutex
 	newer, older           map[K]sized[V]
@@ -27,26 +28,41 @@ func (c *cache[K, V]) get(key K) (V, bool) {
 	if !ok {
 		if entry, ok = c.older[key]; ok {
 			delete(c.older, key)
-			c.olderBytes -= entry.bytes
-			c.add(key, entry)
+			c.newer[key], c.newerBytes, c.olderBytes = entry, c.newerBytes+entry.bytes, c.olderBytes-entry.bytes
 		}
 	}
+	return entry.value, ok
+}
+
+// fresh is get for what has been used since the cache last aged.
+func (c *cache[K, V]) fresh(key K) (V, bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry, ok := c.newer[key]
 	return entry.value, ok
 }
 
 func (c *cache[K, V]) put(key K, value V, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.add(key, sized[V]{value, bytes})
+	for !c.fits(bytes) && len(c.newer)+len(c.older) > 0 {
+		if len(c.older) == 0 {
+			c.turn()
+		}
+		// A map yields its entries in no order, so these go at random.
+		for old, entry := range c.older {
+			if c.fits(bytes) {
+				break
+			}
+			delete(c.older, old)
+			c.olderBytes -= entry.bytes
+		}
+	}
+	c.newerBytes += bytes - c.newer[key].bytes
+	c.newer[key] = sized[V]{value, bytes}
 }
 
-func (c *cache[K, V]) add(key K, entry sized[V]) {
-	if c.newerBytes+entry.bytes > c.limitBytes/2 {
-		c.turn()
-	}
-	c.newerBytes += entry.bytes - c.newer[key].bytes
-	c.newer[key] = entry
-}
+func (c *cache[K, V]) fits(bytes int64) bool { return c.newerBytes+c.olderBytes+bytes <= c.limitBytes }
 
 func (c *cache[K, V]) turn() {
 	c.older, c.olderBytes = c.newer, c.newerBytes
@@ -60,20 +76,12 @@ func (c *cache[K, V]) age() {
 	c.turn()
 }
 
-// fresh is get for what has been used since the cache last aged.
-func (c *cache[K, V]) fresh(key K) (V, bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	entry, ok := c.newer[key]
-	return entry.value, ok
-}
-
-// hasRoom reports whether more can be put without pushing out what is in use. It
-// leaves a part for what get brings back from the older generation.
+// hasRoom reports whether more can be put without pushing out what has been used since
+// the cache last aged.
 func (c *cache[K, V]) hasRoom() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.newerBytes < c.limitBytes/8*3
+	return c.newerBytes < c.limitBytes/8*7
 }
 
 func (c *cache[K, V]) bytes() int64 {
