@@ -47,11 +47,11 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 
 // An application is the work of one Apply.
 type application struct {
-	store  *Store
-	binder *binder
-	from   *Version
-	seq    uint64
-	// Replaced records are kept in the sheets if seq is after horizon.
+	store *Store
+	cache *shardCache
+	from  *Version
+	seq   uint64
+	// Replaced records are kept in the cached pages if seq is after horizon.
 	horizon uint64
 
 	writes       []wire.Write
@@ -67,7 +67,7 @@ type application struct {
 type scratch struct {
 	hasher *hasher
 	dirty  []draft
-	fresh  []sheet // given to the hasher, and not filed yet
+	fresh  []cachedPage // given to the hasher, and not filed yet
 	pages  []wire.PageInfo
 	// read and edited hold a group's pages that are not cached, before and after its writes.
 	read, edited entries
@@ -77,15 +77,15 @@ var applications = spare.List[application]{New: func() *application { return &ap
 
 func (s *Store) newApplication(v *Version, seq uint64) *application {
 	b := applications.Get()
-	b.store, b.binder, b.from, b.seq, b.totals = s, s.shelf.binder(v.shard), v, seq, v.totals
-	b.horizon = b.binder.pastHorizon(seq)
-	b.binder.applying.Lock()
+	b.store, b.cache, b.from, b.seq, b.totals = s, s.cache.shard(v.shard), v, seq, v.totals
+	b.horizon = b.cache.pastHorizon(seq)
+	b.cache.applying.Lock()
 	return b
 }
 
 func (b *application) end() {
-	b.binder.applying.Unlock()
-	b.store.shelf.evict()
+	b.cache.applying.Unlock()
+	b.store.cache.evict()
 	b.hasher.Reset()
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
 	clear(b.pages)
@@ -117,7 +117,7 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32
 // editGroup applies the writes to a group's pages, and adds those that change to b.dirty.
 //
 // A page that will probably keep its fences is hashed at once, while it is in the
-// processor's cache. One without a sheet is then forgotten, so that a batch needs
+// processor's cache. One without a cached page is then forgotten, so that a batch needs
 // memory for only one group of them.
 func (b *application) editGroup(g *pageGroup) error {
 	first, v := len(b.dirty), b.from
@@ -143,13 +143,13 @@ func (b *application) editGroup(g *pageGroup) error {
 		b.dirty = append(b.dirty, *d)
 	}
 	digests := b.hasher.Digests(&b.store.params, v.shard)
-	b.binder.mu.Lock()
-	defer b.binder.mu.Unlock()
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
 	for k := first; k < len(b.dirty); k++ {
 		if d := &b.dirty[k]; d.hashed {
 			if d.digest, digests = digests[0], digests[1:]; d.present {
-				b.binder.set(d.slot, &d.sheet)
+				b.cache.set(d.slot, &d.cachedPage)
 			} else {
 				d.entries = nil
 			}
@@ -158,21 +158,21 @@ func (b *application) editGroup(g *pageGroup) error {
 	return nil
 }
 
-// fetch gives each draft its entries. Those that get no sheet are valid until the next call.
+// fetch gives each draft its entries. Those that get no cached page are valid until the next call.
 func (b *application) fetch(drafts []draft) error {
 	var room [groupPages]*draft
 	missing := room[:0]
-	b.binder.mu.Lock()
+	b.cache.mu.Lock()
 	for k := range drafts {
-		drafts[k].find(b.binder)
+		drafts[k].find(b.cache)
 	}
-	b.binder.mu.Unlock()
+	b.cache.mu.Unlock()
 	for k := range drafts {
 		d := &drafts[k]
 		if d.present {
 			rows.Touch(d.entries)
-		} else if b.store.recall(b.binder, b.hasher, b.from, d.from, entries.DropLeaves) {
-			d.sheet = newSheet(d.digest, b.hasher.spare, b.from.Seq())
+		} else if b.store.recall(b.cache, b.hasher, b.from, d.from, entries.DropLeaves) {
+			d.cachedPage = newCachedPage(d.digest, b.hasher.spare, b.from.Seq())
 		} else {
 			missing = append(missing, d)
 		}
@@ -215,17 +215,17 @@ func (b *application) readPages(g *gatherer, drafts []*draft) error {
 				return err
 			}
 		}
-		if b.binder.admits(d.slot, len(d.entries)) {
-			d.sheet = newSheet(d.digest, d.entries, v.Seq())
+		if b.cache.admits(d.slot, len(d.entries)) {
+			d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
 		}
 	}
 	return nil
 }
 
-// find gives d the sheet in its slot, if that has d's digest. The caller holds b.mu.
-func (d *draft) find(b *binder) {
+// find gives d the cached page in its slot, if that has d's digest. The caller holds b.mu.
+func (d *draft) find(b *shardCache) {
 	if p := b.at(d.slot); p != nil && p.digest == d.digest {
-		d.sheet = *p
+		d.cachedPage = *p
 	}
 }
 
@@ -324,10 +324,10 @@ func (b *application) edit(d *draft, order []int32) bool {
 		d.entries = slices.Clip(b.edited[start:])
 		return true
 	}
-	b.binder.mu.Lock()
-	defer b.binder.mu.Unlock()
+	b.cache.mu.Lock()
+	defer b.cache.mu.Unlock()
 	d.edit(firstAt, b.changes[first:], growthBytes, b.seq, &b.hasher.spare)
-	b.binder.set(d.slot, &d.sheet)
+	b.cache.set(d.slot, &d.cachedPage)
 	return true
 }
 

@@ -14,7 +14,7 @@ import (
 type draft struct {
 	from, to int
 	slot     uint32
-	sheet
+	cachedPage
 	// hashed says that the digest is that of the new content. The entries are then gone, unless present.
 	hashed   bool
 	shrunk   bool // it has fewer records than before
@@ -22,10 +22,10 @@ type draft struct {
 	claim    int  // the free slots that are set aside for it
 }
 
-// newDraft returns page i of v, with only a digest for a sheet.
+// newDraft returns page i of v, with only a digest for a cached page.
 func newDraft(v *Version, i int) draft {
 	slot := v.dir.slots[i]
-	return draft{from: i, to: i + 1, slot: slot, sheet: sheet{digest: v.values.Get(slot)}}
+	return draft{from: i, to: i + 1, slot: slot, cachedPage: cachedPage{digest: v.values.Get(slot)}}
 }
 
 // roomyRecords is the most records that a merge or an even split puts in a
@@ -46,7 +46,7 @@ func (b *application) arrange() (*Version, error) {
 	freed = append(freed, alsoFreed...)
 	for _, slot := range freed {
 		b.pages = append(b.pages, wire.PageInfo{Slot: slot})
-		b.binder.put(slot, sheet{})
+		b.cache.put(slot, cachedPage{})
 	}
 	free := freeSlots{dir: v.dir, freed: freed, left: slots - v.dir.len() + len(freed)}
 	for i := range dirty {
@@ -149,7 +149,7 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 	}
 	rest, lo, slot := d.entries, v.dir.fence(d.from), d.slot
 	for i := range pieces {
-		p, hi := d.sheet, v.dir.fence(d.to)
+		p, hi := d.cachedPage, v.dir.fence(d.to)
 		if i < pieces-1 {
 			n := count*(i+1)/pieces - count*i/pieces
 			if packed {
@@ -178,23 +178,23 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 	return nil
 }
 
-// file gives the fresh sheets their digests, and with them the last pages that lack
-// one, and puts them in the binder.
+// file gives the fresh cached pages their digests, and with them the last pages that lack
+// one, and puts them in the cache.
 func (b *application) file() {
 	if len(b.fresh) == 0 {
 		return
 	}
 	digests := b.hasher.Digests(&b.store.params, b.from.shard)
-	b.binder.mu.Lock()
+	b.cache.mu.Lock()
 	b.hasher.GiveLeaves()
 	for i, k := len(b.pages)-1, len(b.fresh)-1; k >= 0; i-- {
 		if p := &b.pages[i]; p.Digest.IsZero() {
 			p.Digest, b.fresh[k].digest = digests[k], digests[k]
-			b.binder.set(p.Slot, &b.fresh[k])
+			b.cache.set(p.Slot, &b.fresh[k])
 			k--
 		}
 	}
-	b.binder.mu.Unlock()
+	b.cache.mu.Unlock()
 	clear(b.fresh)
 	b.fresh = b.fresh[:0]
 }

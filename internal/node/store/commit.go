@@ -251,7 +251,7 @@ func (s *Store) writeSteps(plans []*plan) error {
 
 // record notes in memory that p has been written.
 func (s *Store) record(p *plan, written step) {
-	v, h, b := p.to, p.history, s.shelf.binder(p.to.shard)
+	v, h, b := p.to, p.history, s.cache.shard(p.to.shard)
 	if p.served {
 		b.noteRead(v.Seq())
 	}
@@ -259,11 +259,11 @@ func (s *Store) record(p *plan, written step) {
 	s.mu.Lock()
 	before := h.newest
 	s.addStep(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
-	h.keep(&s.shelf, &p.record, read)
+	h.keep(&s.cache, &p.record, read)
 	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
 	s.mu.Unlock()
 	if before != nil && !sameRange(before, v) {
-		b.remove(func(slot uint32, sh *sheet) bool {
+		b.remove(func(slot uint32, sh *cachedPage) bool {
 			digest := v.values.Get(slot)
 			return digest.IsZero() && sh.asOf <= v.Seq()
 		})

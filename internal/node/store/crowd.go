@@ -71,6 +71,6 @@ func (b *application) join(left, right draft) (draft, error) {
 	e.DropLeaves()
 	return draft{
 		from: left.from, to: right.to, slot: min(left.slot, right.slot),
-		sheet: sheet{entries: e, count: left.count + right.count, asOf: b.seq, present: true},
+		cachedPage: cachedPage{entries: e, count: left.count + right.count, asOf: b.seq, present: true},
 	}, nil
 }

@@ -81,7 +81,7 @@ func (s *Store) addStep(h *history, st step, previousSeq uint64, lo, hi []byte) 
 // account counts a step in, or with a sign of -1 out. The caller holds mu.
 func (s *Store) account(st *step, sign int) {
 	s.stepCount += sign
-	s.shelf.indexes.add(sign * stepMemoryBytes)
+	s.cache.indexes.add(sign * stepMemoryBytes)
 	if s.stepBytes[st.at.Segment()] += int64(sign) * int64(st.length); s.stepBytes[st.at.Segment()] == 0 {
 		delete(s.stepBytes, st.at.Segment())
 	}

@@ -19,7 +19,7 @@ type keptStep struct {
 func (k *keptStep) bytes() int { return int(unsafe.Sizeof(*k)) + cap(k.row.pages) }
 
 // keep is told of each step that the shard stores, and whether it is being read.
-func (h *history) keep(s *shelf, r *storedStep, read bool) {
+func (h *history) keep(s *pageCache, r *storedStep, read bool) {
 	room := &s.history
 	if n := len(h.kept); n > 0 && (!read || r.link != Applied || r.previousSeq != h.kept[n-1].seq) {
 		h.forget(room, n)

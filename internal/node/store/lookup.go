@@ -98,7 +98,7 @@ func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss) {
 	}
 }
 
-// lookInMemory gives the lookups the Excerpts that sheets have. It hashes all their pages
+// lookInMemory gives the lookups the Excerpts that cached pages have. It hashes all their pages
 // together, which fills the lanes that the top of one tree leaves empty.
 func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
 	var room [64]*Lookup
@@ -108,7 +108,7 @@ func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
 		if l.Version == nil {
 			continue
 		}
-		v, b := l.Version, s.shelf.binder(l.Version.shard)
+		v, b := l.Version, s.cache.shard(l.Version.shard)
 		if b.noteRead(v.Seq()); l.Tree != nil {
 			continue
 		}

@@ -81,17 +81,17 @@ func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
 		if got, err := contents(s, head); err != nil || !maps.Equal(got, wants[len(wants)-1]) {
 			t.Errorf("with %d bytes, the last version is wrong (%v)", memoryBytes, err)
 		}
-		if got := s.shelf.bytes(); s.Stats().PageCacheBytes == 0 || got > memoryBytes {
+		if got := s.cache.bytes(); s.Stats().PageCacheBytes == 0 || got > memoryBytes {
 			t.Errorf("the store takes %d bytes of %d", got, memoryBytes)
 		}
-		before := s.shelf.history.Load()
+		before := s.cache.history.Load()
 		s.Prune(0, head.Seq(), nil)
-		if got := s.shelf.history.Load(); got > before/2 && got > int64((listEdits+2)*wholeBytes(head)) {
+		if got := s.cache.history.Load(); got > before/2 && got > int64((listEdits+2)*wholeBytes(head)) {
 			t.Errorf("history takes %d bytes after the window has passed, and took %d", got, before)
 		}
 		check(t, s.Drop(0))
-		if sheets, history := s.shelf.sheets.Load(), s.shelf.history.Load(); sheets != 0 || history != 0 {
-			t.Errorf("a dropped shard has %d bytes of sheets and %d of history", sheets, history)
+		if pages, history := s.cache.pages.Load(), s.cache.history.Load(); pages != 0 || history != 0 {
+			t.Errorf("a dropped shard has %d bytes of pages and %d of history", pages, history)
 		}
 	}
 }
@@ -113,7 +113,7 @@ func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
 	} {
 		s := openStore(t, vfs.NewMem(), testOptions(8, 16))
 		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 3, []byte("x")))
-		s.shelf.binder(0).sheets[0].entries.Rest().Row().Hash()[0] ^= 1
+		s.cache.shard(0).pages[0].entries.Rest().Row().Hash()[0] ^= 1
 		if got, err := read(s, v); err != nil || got.ValueHash != want {
 			t.Errorf("%s gave the hash %x (%v), want %x", name, got.ValueHash, err, want)
 		}
@@ -130,7 +130,7 @@ func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 			t.Fatalf("the last version is wrong (%v)", err)
 		}
 		tidy(t, s)
-		return s.shelf.bytes()
+		return s.cache.bytes()
 	}
 	const some = 8 << 10
 	full := read()
@@ -138,7 +138,7 @@ func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 		t.Errorf("asked for %d of %d bytes, it lacks %d and keeps %d", some, full, unmet, got)
 	}
 	unmet, least := s.Squeeze(full), read()
-	if unmet < s.shelf.fullBytes/3 || least == 0 {
+	if unmet < s.cache.fullBytes/3 || least == 0 {
 		t.Errorf("asked for all, it lacks %d and keeps %d, want it to keep its third", unmet, least)
 	}
 	if s.Squeeze(-full); read() <= least {
@@ -156,7 +156,7 @@ func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
 			v = seal(t, s, v, puts(n, n+100, value))
 			tidy(t, s)
 		}
-		s.shelf.binder(0).empty()
+		s.cache.shard(0).empty()
 		before := s.Stats().ReadBytes
 		p, err := s.PageAt(old, 0)
 		check(t, err)

@@ -52,13 +52,13 @@ func (s *Store) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 		h.holds = slices.DeleteFunc(h.holds, func(x hold) bool { return x.untilEpoch < oldestEpoch })
 		if floor := h.stepAt(oldestEpoch); floor >= 0 {
 			s.pruneSteps(h, floor, pinnedEpochs)
-			h.forgetBefore(&s.shelf.history, h.floor)
+			h.forgetBefore(&s.cache.history, h.floor)
 			set, needs, newestSeq = h.set, h.needs(), h.steps[len(h.steps)-1].seq
 		}
 	})
 	if set != nil {
 		set.Review(needs)
-		s.shelf.binder(shard).age(needs.Floor, newestSeq)
+		s.cache.shard(shard).age(needs.Floor, newestSeq)
 	}
 }
 
@@ -123,7 +123,7 @@ func (s *Store) drop(shard uint32, unwanted func(*history) bool) error {
 		for i := range h.steps {
 			s.release(&h.steps[i])
 		}
-		h.forget(&s.shelf.history, len(h.kept))
+		h.forget(&s.cache.history, len(h.kept))
 	})
 	if gone == nil {
 		return nil
@@ -134,7 +134,7 @@ func (s *Store) drop(shard uint32, unwanted func(*history) bool) error {
 		err = nil
 	}
 	gone.set.Drop()
-	s.shelf.binder(shard).empty()
+	s.cache.shard(shard).empty()
 	if err = errors.Join(err, s.dir.Sweep()); err != nil {
 		return fmt.Errorf("store: dropping shard %d: %w", shard, err)
 	}

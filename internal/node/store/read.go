@@ -35,7 +35,7 @@ func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(
 
 // pageAt hashes every cell, since its caller may serve any.
 func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
-	b, h := s.shelf.binder(v.shard), newHasher()
+	b, h := s.cache.shard(v.shard), newHasher()
 	defer h.release()
 	if b.noteRead(v.Seq()); !s.recall(b, h, v, i, entries.DropLeaves) {
 		g := s.newGatherer(v)
@@ -65,7 +65,7 @@ func (v *Version) find(key []byte) (int, error) {
 // recall puts page i of v in h.spare if memory has it, checked against its slot, and
 // leaves its tree in h.Forest. distrust drops the leaves of the cells that the caller
 // will rely on, so that they are checked too.
-func (s *Store) recall(b *binder, h *hasher, v *Version, i int, distrust func(entries)) (ok bool) {
+func (s *Store) recall(b *shardCache, h *hasher, v *Version, i int, distrust func(entries)) (ok bool) {
 	if h.spare, ok = b.recall(h.spare[:0], v.dir.slots[i], v.Seq()); !ok {
 		return false
 	}
@@ -82,8 +82,8 @@ func (g *gatherer) readPage(h *hasher, i int, items []rows.Item, distrust func(e
 	if err := h.check(&s.params, v, i, h.spare); err != nil {
 		return g.explain(err)
 	}
-	if b, slot := s.shelf.binder(v.shard), v.dir.slots[i]; !s.superseded(v, slot) && b.admits(slot, len(h.spare)) {
-		b.offer(slot, newSheet(v.values.Get(slot), h.spare, v.Seq()))
+	if b, slot := s.cache.shard(v.shard), v.dir.slots[i]; !s.superseded(v, slot) && b.admits(slot, len(h.spare)) {
+		b.offer(slot, newCachedPage(v.values.Get(slot), h.spare, v.Seq()))
 	}
 	return nil
 }

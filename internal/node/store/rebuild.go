@@ -94,8 +94,8 @@ func (r *Rebuild) know(i uint32, e entries) {
 	t.add(e.Totals())
 	r.known[i] = t
 	s, v, slot := r.store, r.to, r.to.dir.slots[i]
-	if s.shelf.hasRoom(len(e)) {
-		s.shelf.binder(v.shard).put(slot, newSheet(v.values.Get(slot), e, v.Seq()))
+	if s.cache.hasRoom(len(e)) {
+		s.cache.shard(v.shard).put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
 	}
 }
 

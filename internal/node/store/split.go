@@ -42,7 +42,7 @@ func (s *Store) middlePage(v *Version) int {
 
 // count returns how many records page i of v has.
 func (s *Store) count(v *Version, i int) (int, error) {
-	b, d := s.shelf.binder(v.shard), newDraft(v, i)
+	b, d := s.cache.shard(v.shard), newDraft(v, i)
 	b.mu.Lock()
 	d.find(b)
 	b.mu.Unlock()
@@ -75,8 +75,8 @@ func (s *Store) Split(v *Version, seq uint64, at []byte, child uint32) (left, ri
 	defer g.Release()
 	file := func(shard, slot uint32, lo, hi []byte, e entries) wire.PageInfo {
 		digest := h.digest(&s.params, shard, slot, lo, hi, e)
-		if b := s.shelf.binder(shard); b.admits(slot, len(e)) {
-			b.put(slot, newSheet(digest, e, seq))
+		if b := s.cache.shard(shard); b.admits(slot, len(e)) {
+			b.put(slot, newCachedPage(digest, e, seq))
 		}
 		return wire.PageInfo{Slot: slot, Lo: lo, Digest: digest}
 	}

@@ -220,13 +220,13 @@ func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 
 // verify reads, checks and counts all the pages of v, and caches those that there is room for.
 func (s *Store) verify(v *Version) (found totals, err error) {
-	b, h, g := s.shelf.binder(v.shard), newHasher(), s.newGatherer(v)
+	b, h, g := s.cache.shard(v.shard), newHasher(), s.newGatherer(v)
 	defer h.release()
 	defer g.Release()
 	b.empty()
 	err = g.eachPage(h, 0, v.dir.len(), rows.Heads, true, func(i int, e entries, _ []rows.Item) error {
-		if slot := v.dir.slots[i]; s.shelf.hasRoom(len(e)) {
-			b.put(slot, newSheet(v.values.Get(slot), e, v.Seq()))
+		if slot := v.dir.slots[i]; s.cache.hasRoom(len(e)) {
+			b.put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
 		}
 		found.add(e.Totals())
 		return nil

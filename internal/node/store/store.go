@@ -11,7 +11,7 @@
 // are durable before their step is written, so a crash leaves each shard at one of
 // its steps, with at worst some rows to spare (R9).
 //
-// Memory caches one sheet for each slot, from which recent versions of its page can
+// Memory caches one page for each slot, from which recent versions of its page can
 // be recalled. Every page that is read, from there or from disk, is hashed and
 // compared with its slot, and every value with its hash, so that no fault of the
 // disk and no wrong guess gives a wrong answer.
@@ -58,8 +58,8 @@ const (
 	label              = "shardroot store\x02"
 	stepsSuffix        = ".steps"
 	defaultMemoryBytes = 256 << 20
-	// The most of Options.MemoryBytes that each of these may take. Sheets get what they leave,
-	// and values whatever the sheets do not need.
+	// The most of Options.MemoryBytes that each of these may take. Cached pages get what they leave,
+	// and values whatever the cached pages do not need.
 	pendingPercent = 45
 	historyPercent = 20
 	valuesPercent  = 10
@@ -93,7 +93,7 @@ type Store struct {
 	dir         *disk.Dir
 	db          *rows.DB
 	steps       *seglog.Log
-	shelf       shelf
+	cache       pageCache
 	values      valueCache
 
 	pageReads, valueReads atomic.Uint64
@@ -154,7 +154,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 
 func (s *Store) start(options Options) (err error) {
 	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
-	s.values.init(share(valuesPercent), &s.shelf)
+	s.values.init(share(valuesPercent), &s.cache)
 	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(pendingPercent))/2)
 	lives, err := s.replaySteps()
 	if err != nil {
@@ -175,7 +175,7 @@ func (s *Store) start(options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	s.shelf.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
+	s.cache.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
 	s.adopt(lives)
 	s.cleanThrough = s.steps.Last().Segment()
 	return s.dir.Sweep()
@@ -207,12 +207,12 @@ func (s *Store) Newest(shard uint32) *Version {
 // Squeeze has the store give up bytes of memory, or if that is negative lets it grow by
 // as many, within its budget. It keeps a third of that, and returns what it could not give.
 func (s *Store) Squeeze(bytes int64) (unmetBytes int64) {
-	heldBytes := s.shelf.bytes()
-	limitBytes := min(max(heldBytes-bytes, s.shelf.fullBytes/3), s.shelf.fullBytes)
-	s.shelf.limitBytes.Store(limitBytes)
+	heldBytes := s.cache.bytes()
+	limitBytes := min(max(heldBytes-bytes, s.cache.fullBytes/3), s.cache.fullBytes)
+	s.cache.limitBytes.Store(limitBytes)
 	s.db.Limit(limitBytes * 2 / 3)
 	s.returnValueRoom()
-	s.shelf.evict()
+	s.cache.evict()
 	return max(0, bytes-max(0, heldBytes-limitBytes))
 }
 
@@ -236,7 +236,7 @@ func (s *Store) Stats() Stats {
 	pendingBytes, _ := s.db.MemoryBytes()
 	return Stats{
 		DiskBytes: s.dir.Bytes.Load(), Stats: s.db.Stats(),
-		PageCacheBytes: s.shelf.sheets.Load() + s.shelf.history.Load(), PendingMemoryBytes: pendingBytes,
+		PageCacheBytes: s.cache.pages.Load() + s.cache.history.Load(), PendingMemoryBytes: pendingBytes,
 		PageReads: s.pageReads.Load(), ValueReads: s.valueReads.Load(),
 		DiskReads: s.dir.Reads.Load(), ReadBytes: s.dir.ReadBytes.Load(), WrittenBytes: s.dir.WrittenBytes.Load(),
 	}

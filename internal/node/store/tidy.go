@@ -28,9 +28,9 @@ func (s *Store) Tidy() (more bool, err error) {
 	return cleaned || folded, nil
 }
 
-// returnValueRoom takes back what cached values have borrowed, once the sheets may need it.
+// returnValueRoom takes back what cached values have borrowed, once the cached pages may need it.
 func (s *Store) returnValueRoom() {
-	for s.shelf.values.Load() > 0 && s.shelf.bytes() > s.shelf.limitBytes.Load()/16*13 {
+	for s.cache.values.Load() > 0 && s.cache.bytes() > s.cache.limitBytes.Load()/16*13 {
 		if !s.values.shrink() {
 			return
 		}

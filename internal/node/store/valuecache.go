@@ -14,8 +14,8 @@ import (
 // where some of them start. Neither is ever cleaned: what get finds is a guess until it
 // matches its hash.
 type valueCache struct {
-	shelf *shelf
-	// A stripe may always have stripeBytes. It grows beyond that while the shelf has much room.
+	cache *pageCache
+	// A stripe may always have stripeBytes. It grows beyond that while the cache has much room.
 	stripeBytes int
 	stripes     []valueStripe
 	// crowded says that the last stripe to fill up could not grow.
@@ -43,8 +43,8 @@ const (
 	valueShare = 8
 )
 
-func (c *valueCache) init(sizeBytes int64, shelf *shelf) {
-	c.shelf, c.stripes = shelf, make([]valueStripe, min(max(sizeBytes/leastStripeBytes, 1), mostStripes))
+func (c *valueCache) init(sizeBytes int64, cache *pageCache) {
+	c.cache, c.stripes = cache, make([]valueStripe, min(max(sizeBytes/leastStripeBytes, 1), mostStripes))
 	c.stripeBytes = int(min(sizeBytes/int64(len(c.stripes))*placeBytes/(placeBytes+8), mostStripeBytes))
 }
 
@@ -112,7 +112,7 @@ func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
 // turnOver makes room in a stripe that is full: more of it, or by starting again from the
 // beginning. The caller holds its lock.
 func (c *valueCache) turnOver(s *valueStripe) {
-	grows := s.ring == nil || len(s.ring) < mostStripeBytes && c.shelf.bytes()+int64(len(s.ring)) < c.shelf.limitBytes.Load()/4*3
+	grows := s.ring == nil || len(s.ring) < mostStripeBytes && c.cache.bytes()+int64(len(s.ring)) < c.cache.limitBytes.Load()/4*3
 	if c.crowded.Store(!grows); !grows {
 		s.end = 0
 		return
@@ -125,7 +125,7 @@ func (c *valueCache) resize(s *valueStripe, sizeBytes int) {
 	ring, places, before := s.ring, s.places, max(len(s.ring), c.stripeBytes)
 	s.ring, s.places = make([]byte, sizeBytes), make([]placeSet, sizeBytes/placeBytes/len(placeSet{})+1)
 	s.end = copy(s.ring, ring)
-	c.shelf.values.add(sizeBytes + sizeBytes*8/placeBytes - before - before*8/placeBytes)
+	c.cache.values.add(sizeBytes + sizeBytes*8/placeBytes - before - before*8/placeBytes)
 	for i := range places {
 		for _, place := range slices.Backward(places[i][:]) {
 			if place != 0 && int(place>>32)+4 <= sizeBytes {

@@ -13,35 +13,35 @@ import (
 
 type entries = rows.Entries
 
-// A sheet is the newest page that memory has for a slot. Writes change it in
+// A cachedPage is the newest page that memory has for a slot. Writes change it in
 // place, and it keeps the records that they replace, so that the slot's earlier
 // pages can be recalled.
 //
-// A sheet is a guess. It may be of an abandoned batch, or have forgotten too
+// A cachedPage is a guess. It may be of an abandoned batch, or have forgotten too
 // much. It is believed only if its digest, or that of what is recalled from it,
 // is the one in the version's slot.
-type sheet struct {
+type cachedPage struct {
 	digest  scheme.Scalar // zero while a batch is changing it
 	entries entries
 	past    past
 	count   int32
 	asOf    uint64
-	// The keys above the sheet's went to the slot next in the batch cutIn, if any.
+	// The keys above the cached page's went to the slot next in the batch cutIn, if any.
 	next  uint32
 	cutIn uint64
 	// pastEnd is the batch that last added to past.
 	pastEnd uint64
-	// used says that the sheet has been asked for since the clock hand passed.
+	// used says that the cached page has been asked for since the clock hand passed.
 	present, used bool
 }
 
-func newSheet(digest scheme.Scalar, e entries, seq uint64) sheet {
+func newCachedPage(digest scheme.Scalar, e entries, seq uint64) cachedPage {
 	records, _ := e.Totals()
-	return sheet{digest: digest, entries: slices.Clone(e), count: int32(records), asOf: seq, present: true}
+	return cachedPage{digest: digest, entries: slices.Clone(e), count: int32(records), asOf: seq, present: true}
 }
 
 const (
-	// A sheet that is full grows by one part in growthShare, and by at least growthEntries.
+	// A cached page that is full grows by one part in growthShare, and by at least growthEntries.
 	growthShare   = 8
 	growthEntries = 3
 	// maxPastBytes bounds what a read scans of a page that is often overwritten.
@@ -50,7 +50,7 @@ const (
 
 // edit makes the changes of one batch, which leave the entries before the offset at alone.
 // They add growthBytes. spare is room to work in.
-func (p *sheet) edit(at int, changes []rows.Change, growthBytes int, batch uint64, spare *entries) {
+func (p *cachedPage) edit(at int, changes []rows.Change, growthBytes int, batch uint64, spare *entries) {
 	head, tail := p.entries[:at], p.entries[at:]
 	if size := len(p.entries) + growthBytes; size > cap(p.entries) || size < cap(p.entries)/4 {
 		slack := max(size/growthShare, growthEntries*(rows.EntryBytes+len(changes[0].Key)))
@@ -62,9 +62,9 @@ func (p *sheet) edit(at int, changes []rows.Change, growthBytes int, batch uint6
 	p.entries, p.digest, p.asOf = head.AddChanged(tail, changes), scheme.Scalar{}, batch
 }
 
-// recall appends to dst the sheet's records as they were after a batch. A
-// record keeps its leaf if it had the same two neighbours on the sheet then.
-func (p *sheet) recall(dst entries, after uint64) entries {
+// recall appends to dst the cached page's records as they were after a batch. A
+// record keeps its leaf if it had the same two neighbours on the cached page then.
+func (p *cachedPage) recall(dst entries, after uint64) entries {
 	if p.asOf <= after {
 		return append(dst, p.entries...)
 	}
@@ -73,7 +73,7 @@ func (p *sheet) recall(dst entries, after uint64) entries {
 		gone = append(gone, e)
 	}
 	slices.SortFunc(gone, func(a, b entries) int { return bytes.Compare(a.Key(), b.Key()) })
-	last, adjacent := -1, false // where dst's last record from the sheet is, and whether e follows it
+	last, adjacent := -1, false // where dst's last record from the cached page is, and whether e follows it
 	interrupt := func() {
 		if adjacent {
 			dst[last:].DropLeaf()
@@ -103,7 +103,7 @@ func (p *sheet) recall(dst entries, after uint64) entries {
 	return dst
 }
 
-// A past is the records that have left a sheet, oldest first. Each is an entry,
+// A past is the records that have left a cached page, oldest first. Each is an entry,
 // the batch that replaced it, and the entry's size (2 bytes), so
 // that it is read from its end.
 type past []byte
@@ -116,7 +116,7 @@ func (p past) pop() (rest past, e entries, died uint64) {
 	return p[:start], entries(p[start:end]), binary.LittleEndian.Uint64(p[end:])
 }
 
-// aliveAfter yields the records that were on the sheet after a batch.
+// aliveAfter yields the records that were on the cached page after a batch.
 func (p past) aliveAfter(batch uint64) iter.Seq[entries] {
 	return func(yield func(entries) bool) {
 		for len(p) > 0 {

@@ -1,0 +1,304 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// A pageCache holds the cached pages of all shards, in what the rest of the store leaves of a budget.
+type pageCache struct {
+	fullBytes  int64
+	limitBytes atomic.Int64 // fullBytes, less what Squeeze has taken
+	pages      meter
+	// history is what makes older versions cheap to read: the cached pages' pasts, and
+	// the steps that histories keep.
+	history           meter
+	historyLimitBytes int64
+	// indexes, of steps and of cached pages, and db cannot give way. values is what cached values have taken beyond their own share.
+	indexes, values meter
+	db              *rows.DB
+	misses          atomic.Uint32
+
+	mu      sync.RWMutex
+	byShard map[uint32]*shardCache
+	shards  []*shardCache
+
+	evicting sync.Mutex
+	hand     int // in shards
+}
+
+// A meter counts bytes.
+type meter struct{ atomic.Int64 }
+
+func (m *meter) add(bytes int) {
+	if bytes != 0 {
+		m.Add(int64(bytes))
+	}
+}
+
+// A shardCache holds one shard's cached pages.
+type shardCache struct {
+	cache *pageCache
+	// applying is held throughout an Apply. Only its holder changes the bytes of
+	// cached pages, under mu, so it alone may read them without.
+	applying sync.Mutex
+	// readAt is one more than the newest seq that a reader has asked for. Most
+	// replicas are never read, and keep no history.
+	readAt atomic.Uint64
+	// horizon is the batch at which the proof window starts.
+	horizon atomic.Uint64
+
+	mu    sync.Mutex
+	pages []*cachedPage // by slot
+	count int           // of cached pages
+	// missedAt has, by slot, the cache's count of misses when the page was last read from disk.
+	missedAt []uint32
+}
+
+const (
+	// A shard counts as read for readBatches batches after a read.
+	readBatches = 1024
+	// recentBatches of a past are kept even without a budget, since the sealed
+	// version, which most reads ask for, is that far behind at most.
+	recentBatches = 12
+	// maxRecalledSheets bounds how many cached pages one older page is put together from.
+	maxRecalledPages = 64
+	// evictBytes is how far under its budget an eviction takes the cache, at most.
+	evictBytes = 1 << 20
+	// A page is missed again soon if the pages missed since would fill one part in missShare of the cached pages.
+	missShare       = 4
+	cachedPageBytes = int(unsafe.Sizeof(cachedPage{}))
+)
+
+func (s *pageCache) init(fullBytes, historyLimitBytes int64, db *rows.DB) {
+	s.fullBytes, s.historyLimitBytes, s.db, s.byShard = fullBytes, historyLimitBytes, db, map[uint32]*shardCache{}
+	s.limitBytes.Store(fullBytes)
+}
+
+// bytes returns all that counts against the budget.
+func (s *pageCache) bytes() int64 {
+	pendingBytes, indexBytes := s.db.MemoryBytes()
+	return s.pages.Load() + s.history.Load() + s.indexes.Load() + s.values.Load() + pendingBytes + indexBytes
+}
+
+// hasRoom reports whether a cached page would fit, and leave room for those that there are to grow.
+func (s *pageCache) hasRoom(sizeBytes int) bool {
+	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15
+}
+
+// shortOfHistory reports whether the kept steps must shrink.
+func (s *pageCache) shortOfHistory() bool { return s.history.Load() > s.historyLimitBytes }
+
+// shortOfPasts reports whether the cached pages' pasts must. They give way before any cached page is
+// evicted, since the disk has them at the cost of one read.
+func (s *pageCache) shortOfPasts() bool {
+	return s.history.Load() > s.historyLimitBytes/4*3 || s.bytes() > s.limitBytes.Load()/8*7
+}
+
+func (s *pageCache) shard(shard uint32) *shardCache {
+	s.mu.RLock()
+	b := s.byShard[shard]
+	s.mu.RUnlock()
+	if b != nil {
+		return b
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b = s.byShard[shard]; b == nil {
+		b = &shardCache{cache: s}
+		s.byShard[shard], s.shards = b, append(s.shards, b)
+	}
+	return b
+}
+
+// evict brings the cache back within its budget, by the clock rule: a cached page that
+// was used since the hand passed gets another round. No shardCache's mu may be held.
+func (s *pageCache) evict() {
+	limitBytes := s.limitBytes.Load()
+	if s.bytes() <= limitBytes || s.pages.Load() == 0 || !s.evicting.TryLock() {
+		return
+	}
+	defer s.evicting.Unlock()
+	s.mu.RLock()
+	shards := s.shards
+	s.mu.RUnlock()
+	goal := limitBytes - min(evictBytes, limitBytes/16)
+	for turn := 0; turn < 2*len(shards) && s.bytes() > goal && s.pages.Load() > 0; turn++ {
+		s.hand = (s.hand + 1) % len(shards)
+		shards[s.hand].remove(func(_ uint32, p *cachedPage) bool {
+			used := p.used
+			p.used = false
+			return !used && s.bytes() > goal
+		})
+	}
+}
+
+// set replaces a slot's cached page with a copy of p. The caller holds mu, and evicts afterwards.
+func (b *shardCache) set(slot uint32, p *cachedPage) {
+	b.pages = reach(b.pages, slot, &b.cache.indexes)
+	old := b.pages[slot]
+	if old == nil {
+		old = new(cachedPage)
+		b.pages[slot], b.count = old, b.count+1
+		b.cache.pages.add(cachedPageBytes)
+	}
+	b.cache.pages.add(cap(p.entries) - cap(old.entries))
+	b.cache.history.add(cap(p.past) - cap(old.past))
+	if *old = *p; p.present {
+		old.used = true
+	} else {
+		b.pages[slot], b.count = nil, b.count-1
+		b.cache.pages.add(-cachedPageBytes)
+	}
+}
+
+// reach makes a table long enough to have a slot, and counts what that takes.
+func reach[T any](table []T, slot uint32, room *meter) []T {
+	if n, before := int(slot)+1, cap(table); n > len(table) {
+		table = slices.Grow(table, n-len(table))[:n]
+		room.add((cap(table) - before) * int(unsafe.Sizeof(table[0])))
+	}
+	return table
+}
+
+// at returns a slot's cached page, or nil. The caller holds mu.
+func (b *shardCache) at(slot uint32) *cachedPage {
+	if int(slot) >= len(b.pages) || b.pages[slot] == nil {
+		return nil
+	}
+	b.pages[slot].used = true
+	return b.pages[slot]
+}
+
+func (b *shardCache) put(slot uint32, p cachedPage) {
+	b.mu.Lock()
+	b.set(slot, &p)
+	b.mu.Unlock()
+	b.cache.evict()
+}
+
+// offer is put, unless the slot has a cached page that is as new.
+func (b *shardCache) offer(slot uint32, p cachedPage) {
+	b.mu.Lock()
+	if old := b.at(slot); old == nil || old.asOf < p.asOf {
+		b.set(slot, &p)
+	}
+	b.mu.Unlock()
+	b.cache.evict()
+}
+
+// remove lets go of the cached pages for which unwanted returns true.
+func (b *shardCache) remove(unwanted func(slot uint32, p *cachedPage) bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for slot := 0; slot < len(b.pages) && b.count > 0; slot++ {
+		if p := b.pages[slot]; p != nil && unwanted(uint32(slot), p) {
+			b.set(uint32(slot), &cachedPage{})
+		}
+	}
+}
+
+// empty lets go of everything.
+func (b *shardCache) empty() {
+	b.remove(func(uint32, *cachedPage) bool { return true })
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.count == 0 {
+		b.cache.indexes.add(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4)
+		b.pages, b.missedAt = nil, nil
+	}
+}
+
+// view lends f what a slot's page probably held after a batch, if memory has any guess. That is
+// the cached page itself if it has not changed since, and otherwise put together in spare.
+func (b *shardCache) view(slot uint32, after uint64, spare *entries, f func(entries)) {
+	b.mu.Lock()
+	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
+		defer b.mu.Unlock()
+		rows.Touch(p.entries)
+		f(p.entries)
+		return
+	}
+	b.mu.Unlock()
+	var ok bool
+	if *spare, ok = b.recall((*spare)[:0], slot, after); ok {
+		f(*spare)
+	}
+}
+
+// recall appends to dst what a slot's page probably held after a batch, from the cached pages
+// that it has become, and reports whether memory had them.
+func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for range maxRecalledPages {
+		p := b.at(slot)
+		if p == nil {
+			break
+		}
+		rows.Touch(p.entries)
+		if dst, slot = p.recall(dst, after), p.next; p.cutIn <= after {
+			return dst, true
+		}
+	}
+	return dst, false
+}
+
+// admits is told that a slot's page was read from disk, and reports whether to keep it.
+// A full cache takes only a page that is missed again soon, since under even traffic
+// each new cached page would push out one that is as good, and cost an allocation.
+func (b *shardCache) admits(slot uint32, sizeBytes int) bool {
+	s := b.cache
+	if s.hasRoom(sizeBytes) {
+		return true
+	}
+	now := s.misses.Add(1)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.missedAt = reach(b.missedAt, slot, &s.indexes)
+	last := b.missedAt[slot]
+	b.missedAt[slot] = now
+	// A cached page that is there already is out of date, and would be tried in vain each time.
+	return last != 0 && int64(now-last)*int64(sizeBytes) < s.pages.Load()/missShare || b.at(slot) != nil
+}
+
+func (b *shardCache) noteRead(seq uint64) {
+	if b.readAt.Load() <= seq {
+		b.readAt.Store(seq + 1)
+	}
+}
+
+// isRead reports whether the shard, which has reached seq, has been read lately.
+func (b *shardCache) isRead(seq uint64) bool {
+	at := b.readAt.Load()
+	return at > 0 && seq < at+readBatches
+}
+
+// pastHorizon returns the batch up to which pasts are not worth keeping at seq.
+func (b *shardCache) pastHorizon(seq uint64) uint64 {
+	switch {
+	case !b.isRead(seq):
+		return seq
+	case b.cache.shortOfPasts():
+		return max(b.horizon.Load(), seq-min(seq, recentBatches))
+	}
+	return b.horizon.Load()
+}
+
+// age moves the start of the window, and frees the pasts that end before it.
+func (b *shardCache) age(horizon, newestSeq uint64) {
+	b.horizon.Store(horizon)
+	end := b.pastHorizon(newestSeq)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, p := range b.pages {
+		if p != nil && p.past != nil && p.pastEnd <= end {
+			b.cache.history.add(-cap(p.past))
+			p.past = nil
+		}
+	}
+}
