@@ -27,10 +27,12 @@ const (
 	// A node for which longQueue reads wait is overrun, and may be silent for overrunSilence.
 	longQueue      = 8 * shortQueue
 	overrunSilence = 1500 * time.Millisecond
-	// Early hedges are limited to one in hedgeCost reads, with a burst, so that
-	// they cannot double the load on a cluster that is slow because of load.
-	hedgeCost  = 5
-	hedgeBurst = 50
+	// Early hedges are limited to one in hedgeCost reads, with a burst, so that they cannot
+	// double the load on a cluster that is slow because of load. Any member answers for a
+	// key at the latest epoch cheaply, so one in keyHedgeCost of those may be hedged.
+	hedgeCost    = 20
+	keyHedgeCost = 5
+	hedgeBurst   = 50
 
 	// A read goes through its nodes at most maxRounds times, with pauses that
 	// double from firstPause. A round asks at most maxRoundNodes.
@@ -46,12 +48,13 @@ const (
 type pace struct {
 	shortest time.Duration // the delay before which no read hedges
 	longest  time.Duration // the delay after which one does in any case
+	cost     int64         // of a hedge, in reads
 	usual    atomic.Int64
 	debt     atomic.Int64
 }
 
 func newPace(usual, longest time.Duration) *pace {
-	p := &pace{shortest: minHedgeDelay, longest: longest}
+	p := &pace{shortest: minHedgeDelay, longest: longest, cost: hedgeCost}
 	p.usual.Store(int64(usual))
 	return p
 }
@@ -72,10 +75,10 @@ func (p *pace) delay() time.Duration {
 func (p *pace) silence() time.Duration { return min(p.delay(), minHedgeDelay) }
 
 func (p *pace) mayHedge() bool {
-	if p.debt.Load() >= hedgeCost*hedgeBurst {
+	if p.debt.Load() >= p.cost*hedgeBurst {
 		return false
 	}
-	p.debt.Add(hedgeCost)
+	p.debt.Add(p.cost)
 	return true
 }
 

@@ -121,7 +121,7 @@ func New(config Config, options Options) (*Client, error) {
 	for _, p := range []**pace{&c.keyPace, &c.hotKeyPace, &c.oldKeyPace, &c.rangePace, &c.rootPace, &c.mapPace} {
 		*p = newPace(firstLatency, maxHedgeDelay)
 	}
-	c.keyPace.shortest = minKeyHedgeDelay
+	c.keyPace.shortest, c.keyPace.cost = minKeyHedgeDelay, keyHedgeCost
 	c.slowPace, c.bulkPace = newPace(maxHedgeDelay, maxHedgeDelay), newPace(maxHedgeDelay/2, maxBulkHedgeDelay)
 	return c, nil
 }

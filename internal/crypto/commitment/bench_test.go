@@ -113,6 +113,10 @@ func (n *node) epoch(b *testing.B) (states []state) {
 			if err := commitment.Adopt(n.copyTo); err != nil {
 				b.Fatal(err)
 			}
+			for _, s := range n.copyTo {
+				s.Prover.KeepCopy(s.Seq, s.Data, false)
+				s.Prover.Sealed(s.Seq)
+			}
 		})
 	}
 	for i, j := range n.jobs {
@@ -210,7 +214,7 @@ func BenchmarkOpen(b *testing.B) {
 	for _, l := range []load{registryLoad, {"full", 8, 4096, 250}} {
 		b.Run(l.name, func(b *testing.B) {
 			n := newNode(b, l)
-			var newest, gathered, kept, dropped, copying, copied, derived stopwatch
+			var newest, gathered, kept, dropped, copying, copied, coarse, derived stopwatch
 			var epochs [][]state
 			follower, backups := commitment.NewProver(n.slice, n.budget), make([]commitment.State, l.shards)
 			for i := range backups {
@@ -229,6 +233,9 @@ func BenchmarkOpen(b *testing.B) {
 					newest.time(1, func() { n.open(b, j.Prover, s, n.anySlot()) })
 					kept.time(1, func() { n.open(b, j.Prover, epochs[len(epochs)-age][i], n.anySlot()) })
 					copied.time(1, func() { n.open(b, backups[i].Prover, s, n.anySlot()) })
+					if l.used > 256 {
+						coarse.time(1, func() { n.open(b, backups[i].Prover, epochs[len(epochs)-age][i], n.anySlot()) })
+					}
 					requests = append(requests, commitment.Request{
 						State: commitment.State{Prover: j.Prover, Seq: s.seq, Data: s.Data}, Values: s.values, Slots: []uint32{uint32(n.anySlot())},
 					})
@@ -242,9 +249,11 @@ func BenchmarkOpen(b *testing.B) {
 				dropped.time(1, func() { n.open(b, n.jobs[0].Prover, distant, n.anySlot()) })
 			}
 			for name, watch := range map[string]*stopwatch{
-				"newest": &newest, "gathered": &gathered, "old": &kept, "dropped": &dropped, "copy": &copying, "copied": &copied, "derived": &derived,
+				"newest": &newest, "gathered": &gathered, "old": &kept, "dropped": &dropped, "copy": &copying, "copied": &copied, "coarse": &coarse, "derived": &derived,
 			} {
-				watch.report(b, name)
+				if watch.units > 0 {
+					watch.report(b, name)
+				}
 			}
 		})
 	}

@@ -103,7 +103,7 @@ func (p *Prover) base(data Point) *version {
 		}
 	}
 	for _, e := range lastOf(*p.versions.Load(), liveSealed+maxUnchecked) {
-		if e.version.data() == data {
+		if e.version.data() == data && !e.version.isCoarse(p.slice.checker) {
 			return e.version
 		}
 	}
@@ -182,11 +182,17 @@ func Adopt(states []State) error {
 }
 
 // KeepCopy keeps the copy of a sealed state, if one was adopted, as long as a primary
-// keeps its own terms. Other copies go after a few epochs, since few are ever read.
-func (p *Prover) KeepCopy(seq uint64, data Point) {
+// keeps its own terms. Few are ever read, so unless it is to be whole it keeps a coarse
+// one, or of a small shard none.
+func (p *Prover) KeepCopy(seq uint64, data Point, whole bool) {
 	v := p.findCopy(seq, data)
-	if v == nil {
+	if _, found := search(*p.versions.Load(), seq); v == nil || found {
 		return
+	}
+	if !whole {
+		if v = v.coarsened(p.slice.checker); v == nil {
+			return
+		}
 	}
 	p.change(func(all []entry) []entry {
 		if _, found := search(all, seq); found {

@@ -107,3 +107,13 @@ func (s *Slice) Unload() { s.unload() }
 
 // CombBytes returns how much of the budget combs take.
 func (b *Budget) CombBytes() int64 { return b.combBytes.Load() }
+
+// Coarse returns the seqs of p's coarse versions.
+func (p *Prover) Coarse() (seqs []uint64) {
+	for _, e := range *p.versions.Load() {
+		if e.version.isCoarse(p.slice.checker) {
+			seqs = append(seqs, e.seq)
+		}
+	}
+	return seqs
+}

@@ -25,14 +25,16 @@ const (
 )
 
 // A Budget bounds the memory that Provers spend on opening terms. They meet it by
-// dropping what is oldest: first the terms that writes have replaced, which a read
-// then multiplies again, and then whole versions, which it has to derive. Each keeps
-// its newest versions, and the last that it derived, regardless.
+// dropping first the oldest terms that writes have replaced, which a read then multiplies
+// again; then their combs; then the families' terms of the oldest versions; and last whole
+// versions, which a read has to derive. Each keeps its newest versions, and the last that
+// it derived, regardless.
 type Budget struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
-	combBytes  atomic.Int64 // the part of usedBytes that is combs
-	extraBytes atomic.Int64
+	limitBytes    int64
+	usedBytes     atomic.Int64
+	combBytes     atomic.Int64 // the part of usedBytes that is combs
+	replacedBytes atomic.Int64 // and replaced terms
+	extraBytes    atomic.Int64
 }
 
 // NewBudget returns a Budget for Provers to share.
@@ -44,6 +46,9 @@ func (b *Budget) Stretch(extraBytes int64) { b.extraBytes.Store(extraBytes) }
 
 // UsedBytes returns what the Provers held when each last changed.
 func (b *Budget) UsedBytes() int64 { return b.usedBytes.Load() }
+
+// firmBytes leaves out the replaced terms, which give way to everything else.
+func (b *Budget) firmBytes() int64 { return b.usedBytes.Load() - b.replacedBytes.Load() }
 
 // A Prover opens the lower levels of one replica's slots. It is a cache: its
 // answers never depend on which versions it was told of, only their cost does.
@@ -64,9 +69,10 @@ type Prover struct {
 	seals  atomic.Uint64 // how many states Sealed has named
 	// The version that was last derived stays whatever the budget, or an export
 	// would derive its epoch for every page.
-	derived      uint64
-	chargedBytes int64
-	closed       bool
+	derived       uint64
+	chargedBytes  int64
+	replacedBytes int64 // the part of those that is replaced terms
+	closed        bool
 }
 
 // An entry lists a version. It repeats what each change to the list looks at,
@@ -192,10 +198,13 @@ func insert(all []entry, v *version) []entry {
 // find returns the version of seq if it has the given data, or nil.
 func (p *Prover) find(seq uint64, data Point) *version {
 	all := *p.versions.Load()
+	var v *version
 	if i, found := search(all, seq); found && all[i].version.data() == data {
-		return all[i].version
+		if v = all[i].version; !v.isCoarse(p.slice.checker) {
+			return v
+		}
 	}
-	return p.findCopy(seq, data)
+	return cmp.Or(p.findCopy(seq, data), v)
 }
 
 // nearest returns the live version that is closest to seq, or nil.
@@ -239,6 +248,12 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	bytes := p.bytesOf(all)
 	p.budget.usedBytes.Add(bytes - p.chargedBytes)
 	p.chargedBytes = bytes
+	var replaced int64
+	for i := range all {
+		replaced += int64(len(all[i].replaced.marks) * replacedTermBytes)
+	}
+	p.budget.replacedBytes.Add(replaced - p.replacedBytes)
+	p.replacedBytes = replaced
 	p.versions.Store(&all)
 }
 
@@ -253,19 +268,30 @@ func thinned(all []entry) entry {
 	return e
 }
 
-// shed frees the oldest replaced terms of some thin versions, or failing those the
-// oldest versions, once the budget's stretch is used up too. It returns those that stay.
+// shed frees some memory of what is cheapest to do without, and returns the thin
+// versions that stay.
 func (p *Prover) shed(thin []entry) []entry {
-	left := dropsPerChange
+	b, left := p.budget, dropsPerChange
 	for i := 0; i < len(thin) && left > 0; i++ {
 		if len(thin[i].replaced.marks) > 0 {
 			thin[i].replaced, left = replacedTerms{}, left-1
 		}
 	}
-	if b := p.budget; left == 0 || b.UsedBytes() <= b.limitBytes+b.extraBytes.Load() {
+	if b.firmBytes() > b.limitBytes {
+		p.slice.DropCombs()
+	}
+	if left == 0 || b.firmBytes()-b.combBytes.Load() <= b.limitBytes+b.extraBytes.Load() {
 		return thin
 	}
 	left = dropsPerChange
+	for i := 0; i < len(thin) && left > 0; i++ {
+		if coarse := thin[i].version.coarsened(p.slice.checker); coarse != nil {
+			thin[i], left = entryOf(coarse), left-1
+		}
+	}
+	if left < dropsPerChange {
+		return thin
+	}
 	return slices.DeleteFunc(thin, func(e entry) bool {
 		if e.seq != p.derived {
 			left--

@@ -176,7 +176,7 @@ func TestReplacedTermsGoBeforeVersionsDo(t *testing.T) {
 	setup := committest.New(t, testShape)
 	ample := commitment.NewBudget(1 << 30)
 	history(t, commitment.NewProver(setup.Slice(t, testShard), ample), states, used)
-	p := commitment.NewProver(setup.Slice(t, testShard), commitment.NewBudget(ample.UsedBytes()-1000))
+	p := commitment.NewProver(setup.Slice(t, testShard), commitment.NewBudget(ample.UsedBytes()-ample.CombBytes()-1000))
 	oldest := history(t, p, states, used)[0]
 	if kept := p.ReplacedTerms(); len(kept) != states || kept[0] != 0 || kept[states-3] == 0 {
 		t.Errorf("the versions keep %v replaced terms, want %d versions of which only the oldest have none", kept, states)
@@ -418,7 +418,7 @@ func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 }
 
 func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
-	const used, limitBytes, batchBytes = 64, 32 << 10, 8 << 10
+	const used, limitBytes, batchBytes = 64, 128 << 10, 8 << 10
 	setup, random := committest.New(t, testShape), newRandom(9)
 	slice, err := setup.Folder.Slice(testShard)
 	if err != nil {
@@ -436,9 +436,18 @@ func TestCombsChangeNoResultAndKeepToHalfTheBudget(t *testing.T) {
 			t.Fatalf("batch %d has the wrong data", seq)
 		}
 		checkOpen(t, setup, p, testShard, seq, values, s.Report, uint32(random.Uint64()%used))
+		p.Forget(seq)
 	}
 	if got := budget.CombBytes(); got < limitBytes/2 || got > limitBytes/2+batchBytes {
 		t.Errorf("combs take %d bytes of %d", got, limitBytes)
+	}
+	for seq := uint64(40); seq < 70; seq++ {
+		values = dirtied(random, values, 3, used)
+		prepare(t, p, seq, values)
+		p.Sealed(seq)
+	}
+	if _, thin := p.Held(); budget.CombBytes() != 0 || len(thin) < 29 || len(p.Coarse()) > 0 {
+		t.Errorf("with a longer window, combs take %d bytes beside %d old versions; want the combs to give way", budget.CombBytes(), len(thin))
 	}
 	if p.Close(); budget.UsedBytes() != 0 {
 		t.Errorf("%d bytes are left after Close", budget.UsedBytes())

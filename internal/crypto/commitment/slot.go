@@ -39,10 +39,14 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 	c, rows, steps := r.Prover.slice.checker, len(o.rows), len(o.paths)
 	last, before := len(c.lower)-1, -1
 	var leaf []Point
+	kept := v
 	for _, number := range r.Slots {
 		slot := int(number)
 		shared := func(under int) bool { return before >= 0 && before/under == slot/under }
 		err := v.checkValue(r.Values, slot)
+		if err == nil && kept.isCoarse(c) && !shared(c.under(last-1)) {
+			v, err = r.Prover.refined(kept, r.Values, slot)
+		}
 		if err == nil && !shared(c.familySlots()) {
 			leaf, err = r.Prover.leafFor(v, r.Values, slot)
 		}

@@ -69,21 +69,21 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 // adoptCopies checks the terms that primaries have sent of a Notice's cuts, so that
 // a backup's first reader finds them ready.
 func (s *Service) adoptCopies(n *wire.Notice, v *view) error {
-	var states, hot []commitment.State
+	var states []commitment.State
+	var hot []bool
 	for i := range n.Shards {
 		sealed := &n.Shards[i]
 		if prover := s.cfg.Replica(sealed.Shard); prover != nil && sealed.Primary != s.cfg.Self {
 			states = append(states, commitment.State{Prover: prover, Seq: sealed.Cut.Seq, Data: sealed.Data})
-			if v.holdingOf(sealed.Shard).isHot() {
-				hot = append(hot, states[len(states)-1])
-			}
+			hot = append(hot, v.holdingOf(sealed.Shard).isHot())
 		}
 	}
 	if err := commitment.Adopt(states); err != nil {
 		return fmt.Errorf("reads: epoch %d: %w", n.Epoch, err)
 	}
-	for _, state := range hot { // Their readers are spread over all holders, at every epoch.
-		state.Prover.KeepCopy(state.Seq, state.Data)
+	for i, state := range states {
+		// A hot shard's readers are spread over all holders, at every epoch.
+		state.Prover.KeepCopy(state.Seq, state.Data, hot[i])
 	}
 	return nil
 }

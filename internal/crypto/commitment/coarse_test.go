@@ -1,0 +1,61 @@
+package commitment_test
+
+import (
+	"errors"
+	"reflect"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+)
+
+// checkWithoutDeriving opens all of a state's slots together, and then with wrong values.
+func checkWithoutDeriving(t *testing.T, setup *committest.Setup, p *commitment.Prover, s state) {
+	t.Helper()
+	r := commitment.Request{State: commitment.State{Prover: p, Seq: s.seq, Data: s.Data}, Values: s.values}
+	for slot := range s.values.All() {
+		r.Slots = append(r.Slots, slot)
+	}
+	wrong := r
+	wrong.Values, wrong.Slots = s.values.With([]commitment.Change{{Slot: 20, Value: number(1)}}), []uint32{20}
+	requests := []commitment.Request{r, wrong}
+	if commitment.OpenAll(requests); requests[0].Err != nil || !errors.Is(requests[1].Err, commitment.ErrMismatch) {
+		t.Fatalf("seq %d: got %v, and %v for wrong values; want nil and ErrMismatch", s.seq, requests[0].Err, requests[1].Err)
+	}
+	r.Prover = setup.Prover(t, testShard)
+	if commitment.OpenSlowly(&r); !reflect.DeepEqual(requests[0].Openings, r.Openings) {
+		t.Errorf("seq %d: the openings are not those of a new Prover", s.seq)
+	}
+}
+
+func TestATightBudgetKeepsEveryStateOfTheWindow(t *testing.T) {
+	const states, used = 100, 58
+	setup, budget := committest.New(t, testShape), commitment.NewBudget(160<<10)
+	p := commitment.NewProver(setup.Slice(t, testShard), budget)
+	all := history(t, p, states, used)
+	coarse := p.Coarse()
+	if _, thin := p.Held(); len(thin) != states-2 || len(coarse) < states/2 || budget.UsedBytes() > 170<<10 {
+		t.Fatalf("%d versions are thin, %d of them coarse, in %d bytes; want all, and most coarse", len(thin), len(coarse), budget.UsedBytes())
+	}
+	checkWithoutDeriving(t, setup, p, all[coarse[0]])
+	checkWithoutDeriving(t, setup, p, all[coarse[len(coarse)-1]])
+}
+
+func TestABackupKeepsCoarseCopiesOfOldStates(t *testing.T) {
+	p := newPair(t, 50)
+	var all []state
+	for slot := range uint32(12) {
+		if err := p.adopt(p.write(slot)); err != nil {
+			t.Fatal(err)
+		}
+		p.backup.KeepCopy(p.seq, p.Data, slot == 1)
+		p.backup.Sealed(p.seq)
+		all = append(all, p.state)
+	}
+	if got := p.backup.Coarse(); len(got) != len(all)-1 {
+		t.Errorf("the coarse versions are %v, want all but the one that was kept whole", got)
+	}
+	for _, s := range all {
+		checkWithoutDeriving(t, p.setup, p.backup, s)
+	}
+}
