@@ -22,10 +22,7 @@ const checkBytesPerCore = 256 << 10
 // Their newest roots differ, and they must not refuse what an honest primary took.
 const expiryGrace = 10 * time.Minute
 
-var (
-	errUnproven = errors.New("its writes come without their signatures")
-	errForged   = errors.New("a write is not signed by a publisher with a right to it")
-)
+var errForged = errors.New("a write is not signed by a publisher with a right to it")
 
 // An arrival is a batch from a peer, and what its check found.
 type arrival struct {
@@ -127,9 +124,9 @@ func (c *signatures) check(arrivals []arrival) {
 		if a.step, a.err = replica.Parse(a.Raw, a.from); a.err != nil {
 			continue
 		}
-		a.step.Evidence.Checked = true
-		if len(a.Proofs) != len(a.step.Batch.Writes) {
-			a.step.Evidence.Fault = errUnproven
+		// An honest primary leaves them out once it knows the batch to be sealed, which this
+		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
+		if a.step.Evidence.Checked = len(a.Proofs) == len(a.step.Batch.Writes); !a.step.Evidence.Checked {
 			continue
 		}
 		for j := range a.Proofs {
