@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/maphash"
 	"math/bits"
 	"slices"
 	"unsafe"
@@ -39,9 +41,29 @@ func (e idEntry) result(epoch uint64) wire.Result {
 type entries []idEntry
 
 // find returns the entry of a write, or nil.
+//
+// Ids are hashes, so the gap between two of them tells about how many entries lie between.
+// A few such guesses leave at most a handful to search, at two cache misses in place of
+// twenty. Ids that were made to cluster cost only the usual binary search.
 func (es entries) find(id wire.Fingerprint) *idEntry {
-	if i, found := slices.BinarySearchFunc(es, id, compareID); found {
-		return &es[i]
+	const guesses, handful = 6, 4
+	share := func(gap uint64) int {
+		entries, _ := bits.Mul64(gap, uint64(len(es)))
+		return int(entries)
+	}
+	want, lo, hi := binary.LittleEndian.Uint64(id[:]), 0, len(es)
+	for at, round := share(want), 0; round < guesses && hi-lo > handful; round++ {
+		at = min(max(at, lo), hi-1)
+		if got := binary.LittleEndian.Uint64(es[at].id[:]); got < want {
+			lo, at = at+1, at+1+share(want-got)
+		} else if got > want {
+			hi, at = at, at-1-share(got-want)
+		} else if es[at].id == id {
+			return &es[at]
+		}
+	}
+	if i, found := slices.BinarySearchFunc(es[lo:hi], id, compareID); found {
+		return &es[lo+i]
 	}
 	return nil
 }
@@ -105,10 +127,10 @@ func (es entries) merge(more entries) (all entries, repeated bool) {
 type draft struct {
 	base, head wire.Position
 	entries    entries
-	sum        wire.Hash                   // of the entries
-	judged     uint64                      // the oldest of its batches'
-	repeated   bool                        // some write is in it twice
-	lastTo     map[string]wire.Fingerprint // the last applied write to each key
+	sum        wire.Hash // of the entries
+	judged     uint64    // the oldest of its batches'
+	repeated   bool      // some write is in it twice
+	lastTo     lastWrites
 }
 
 // draftOf returns the draft of the chain's first n steps, which must be computed.
@@ -116,7 +138,7 @@ func (r *Replica) draftOf(n int) *draft {
 	d, steps := &r.draft, r.chain[:n]
 	done := slices.IndexFunc(steps, func(s *Step) bool { return s.Position == d.head }) + 1
 	if d.base != r.base.Position || done == 0 {
-		*d, done = draft{base: r.base.Position, judged: wire.NoEpoch, lastTo: make(map[string]wire.Fingerprint, len(steps[0].Batch.Writes))}, 0
+		*d, done = draft{base: r.base.Position, judged: wire.NoEpoch}, 0
 	}
 	for _, s := range steps[done:] {
 		d.add(s)
@@ -132,15 +154,15 @@ func (d *draft) add(s *Step) {
 	var room [64]idEntry
 	fresh := append(room[:0], make([]idEntry, len(s.Batch.Writes))...)
 	var superseded []wire.Fingerprint
+	d.lastTo.reserve(len(d.entries) + len(fresh))
 	for i := range s.Batch.Writes {
 		w := &s.Batch.Writes[i]
 		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
 		if s.Applied[i] {
-			key := unsafe.String(&w.Key[0], len(w.Key))
-			if earlier, ok := d.lastTo[key]; ok {
-				superseded = append(superseded, earlier)
+			if earlier := d.lastTo.swap(w); earlier != nil {
+				superseded = append(superseded, earlier.Fingerprint())
 			}
-			d.lastTo[key], fresh[i].outcome = fresh[i].id, wire.Sealed
+			fresh[i].outcome = wire.Sealed
 		}
 	}
 	d.head, d.judged = s.Position, min(d.judged, s.Batch.Judged)
@@ -148,4 +170,44 @@ func (d *draft) add(s *Step) {
 	for _, id := range superseded {
 		d.entries.find(id).outcome = wire.Superseded
 	}
+}
+
+// lastWrites is a hash table of the last applied write to each key. Unlike a map it
+// replaces a write in one probe, and grows without reading the keys again.
+type lastWrites []lastWrite
+
+type lastWrite struct {
+	keyHash uint64
+	write   *wire.Write
+}
+
+var keySeed = maphash.MakeSeed()
+
+// reserve makes room for n keys in all.
+func (t *lastWrites) reserve(n int) {
+	if old := *t; len(old) < n+n/2+1 {
+		*t = make(lastWrites, 1<<bits.Len(uint(n+n/2)))
+		for _, last := range old {
+			if last.write != nil {
+				*t.slot(last) = last
+			}
+		}
+	}
+}
+
+// slot returns the place of a write's key, which is empty if the key is new.
+func (t lastWrites) slot(of lastWrite) *lastWrite {
+	for i := of.keyHash; ; i++ {
+		if s := &t[i&uint64(len(t)-1)]; s.write == nil || s.keyHash == of.keyHash && bytes.Equal(s.write.Key, of.write.Key) {
+			return s
+		}
+	}
+}
+
+// swap makes w the last write to its key, and returns the one before, or nil.
+func (t lastWrites) swap(w *wire.Write) (earlier *wire.Write) {
+	next := lastWrite{maphash.Bytes(keySeed, w.Key), w}
+	s := t.slot(next)
+	earlier, *s = s.write, next
+	return earlier
 }
