@@ -12,26 +12,29 @@ import (
 	"testing"
 )
 
+// firstRelease is the commit of v0.1.0. Not every clone has the tags.
+const firstRelease = "167632a"
+
 // buildRelease builds the program of a release from this repository's history.
-func buildRelease(t *testing.T, tag string) string {
+func buildRelease(t *testing.T, commit string) string {
 	t.Helper()
 	Binary(t)
-	source, err := exec.Command("git", "-C", "../../..", "archive", tag).Output()
+	source, err := exec.Command("git", "-C", "../../..", "archive", commit).Output()
 	if err != nil {
-		t.Skipf("this checkout lacks the tag %s: %v", tag, err)
+		t.Skipf("this checkout lacks the commit %s: %v", commit, err)
 	}
 	dir := t.TempDir()
 	build := exec.Command("sh", "-c", "tar -x && go build -o shardroot ./cmd/shardroot")
 	build.Dir, build.Stdin = dir, bytes.NewReader(source)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", tag, err, out)
+		t.Fatalf("building %s: %v\n%s", commit, err, out)
 	}
 	return filepath.Join(dir, "shardroot")
 }
 
 func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 	t.Parallel()
-	old, dir := buildRelease(t, "v0.1.0"), t.TempDir()
+	old, dir := buildRelease(t, firstRelease), t.TempDir()
 	runOld := func(args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), old, append(args, "--json", "--config", filepath.Join(dir, "client.json"))...)
