@@ -31,15 +31,15 @@ func (p *Prover) refined(v *version, values Vector, slot int) (*version, error) 
 	group, width := slot/c.under(depth-1), c.under(depth-1)
 	fine := c.newVersion(v.seq, v.span)
 	copy(fine.upper, v.upper)
-	b := batches.Get()
-	d, err := b.keyed(p.slice, diffWithin(Vector{}, values, group*width, min((group+1)*width, v.span)))
+	b, d := batches.Get(), diffWithin(Vector{}, values, group*width, min((group+1)*width, v.span))
+	bases, keys, err := b.leanColumns(p.slice, d.slots, 1)
 	if err != nil {
 		return nil, err
 	}
-	families, keys := fine.level(c, depth), d.key(len(c.top)+depth)
+	families := fine.level(c, depth)
 	for lo, hi := range runs(d.slots, c.familySlots()) {
 		family := int(d.slots[lo]) / c.familySlots()
-		b.move(&families.u[family], d.bases[lo:hi], d.deltas[lo:hi])
+		b.move(&families.u[family], bases[lo:hi], d.deltas[lo:hi])
 		b.move(&families.p[family], keys[lo:hi], d.deltas[lo:hi])
 	}
 	b.run()

@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -107,15 +106,12 @@ func (b *sumSet) fillLeaf(leaf []Point, s *Slice, missing difference) error {
 		return err
 	}
 	t := split(leaf)
+	bases, keys, err := b.leanColumns(s, missing.slots, 0)
 	for i, slot := range missing.slots {
-		base, key, err := s.leafKeys(slot)
-		if err != nil {
-			return fmt.Errorf("opening key of shard %d: %w", s.shard, err)
-		}
-		b.move(&t.u[int(slot)%len(t.u)], base, missing.deltas[i:i+1])
-		b.move(&t.p[int(slot)%len(t.u)], key, missing.deltas[i:i+1])
+		b.move(&t.u[int(slot)%len(t.u)], bases[i:i+1], missing.deltas[i:i+1])
+		b.move(&t.p[int(slot)%len(t.u)], keys[i:i+1], missing.deltas[i:i+1])
 	}
-	return nil
+	return err
 }
 
 // addsUp reports whether total is the sum of points. It needs no inversion.

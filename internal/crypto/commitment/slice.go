@@ -1,6 +1,8 @@
 package commitment
 
 import (
+	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -30,8 +32,8 @@ type Slice struct {
 
 	loading sync.Mutex
 	chunks  [][Parts]atomic.Pointer[[]Point]
-	// lastKeys has each slot's W of the last level, for the chunks whose Keys are not loaded.
-	lastKeys []atomic.Pointer[[]Point]
+	// leanKeys has each slot's W of the last leanLevels, for the chunks whose Keys are not loaded.
+	leanKeys []atomic.Pointer[[]Point]
 	combs    combCache
 }
 
@@ -39,7 +41,7 @@ type Slice struct {
 // checked against the registry's manifest.
 func NewSlice(checker *Checker, shard uint32, load func(chunk int, part Part) ([]Point, error)) *Slice {
 	chunks := make([][Parts]atomic.Pointer[[]Point], ceilDiv(checker.slots(), ChunkSlots))
-	s := &Slice{checker: checker, shard: shard, load: load, chunks: chunks, lastKeys: make([]atomic.Pointer[[]Point], len(chunks))}
+	s := &Slice{checker: checker, shard: shard, load: load, chunks: chunks, leanKeys: make([]atomic.Pointer[[]Point], len(chunks))}
 	s.combs.chunks = make([]atomic.Pointer[[]atomic.Pointer[curve.Comb]], len(chunks))
 	return s
 }
@@ -67,34 +69,50 @@ func (s *Slice) chunk(i int, part Part) ([]Point, error) {
 // hasKeys reports whether the Keys of a slot are loaded.
 func (s *Slice) hasKeys(slot uint32) bool { return s.chunks[slot/ChunkSlots][Keys].Load() != nil }
 
-// leafKeys returns a slot's h and its W of the last level, each as a list of one. That is all
-// that a backup's reader needs, so it keeps a seventh of what a primary does.
-func (s *Slice) leafKeys(slot uint32) (base, key []Point, err error) {
-	chunk, at := int(slot/ChunkSlots), slot%ChunkSlots
+// leanLevels are the last levels, whose keys are all that a backup's readers need.
+const leanLevels = 2
+
+// leanKey returns a slot's h and its W of one of the last leanLevels, counted back from 0.
+// Unless the slot's Keys are loaded, it keeps only those levels' of them.
+func (s *Slice) leanKey(slot uint32, back int) (base, key Point, err error) {
+	chunk, at := int(slot/ChunkSlots), int(slot%ChunkSlots)
 	bases, err := s.chunk(chunk, Bases)
 	if err != nil {
-		return nil, nil, err
+		return base, key, fmt.Errorf("opening key of shard %d: %w", s.shard, err)
 	}
-	last := s.lastKeys[chunk].Load()
-	if last == nil {
+	width := 1 + s.checker.params.Levels()
+	if rows := s.chunks[chunk][Keys].Load(); rows != nil {
+		return bases[at], (*rows)[(at+1)*width-1-back], nil
+	}
+	lean := s.leanKeys[chunk].Load()
+	if lean == nil {
 		rows, err := s.load(chunk, Keys)
 		if err != nil {
-			return nil, nil, err
+			return base, key, fmt.Errorf("opening key of shard %d: %w", s.shard, err)
 		}
-		last = new(make([]Point, len(bases)))
-		for i := range *last {
-			(*last)[i] = rows[(i+1)*(1+s.checker.params.Levels())-1]
+		lean = new(make([]Point, 0, len(bases)*leanLevels))
+		for row := range slices.Chunk(rows, width) {
+			*lean = append(*lean, row[width-leanLevels:]...)
 		}
-		s.lastKeys[chunk].Store(last)
+		s.leanKeys[chunk].Store(lean)
 	}
-	return bases[at : at+1], (*last)[at : at+1], nil
+	return bases[at], (*lean)[(at+1)*leanLevels-1-back], nil
+}
+
+// leanColumns returns what leanKey does for some slots, in lists that last until b has run.
+func (b *sumSet) leanColumns(s *Slice, slots []uint32, back int) (bases, keys []Point, err error) {
+	bases, keys = b.room(len(slots)), b.room(len(slots))
+	for i := 0; i < len(slots) && err == nil; i++ {
+		bases[i], keys[i], err = s.leanKey(slots[i], back)
+	}
+	return bases, keys, err
 }
 
 // unload forgets what was loaded, because memory may have damaged it.
 func (s *Slice) unload() {
 	s.DropCombs()
 	for i := range s.chunks {
-		s.lastKeys[i].Store(nil)
+		s.leanKeys[i].Store(nil)
 		for part := range Parts {
 			s.chunks[i][part].Store(nil)
 		}

@@ -1,6 +1,10 @@
 package reads
 
-import "github.com/shardroot/shardroot/internal/sys/line"
+import (
+	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
 
 // This file is the one limit on the work of reads. A read waits in a line for a
 // turn, works, and gives the turn back. It holds none while it waits for an epoch,
@@ -11,6 +15,8 @@ const (
 	turnsPerCore = 4
 	// turnBytes is about the most that one turn holds: a large value, and its proof.
 	turnBytes = 2 << 20
+	// strayWait is short, since the reader has the primary to go back to.
+	strayWait = 50 * time.Millisecond
 )
 
 // A gate has a line for each kind of read, so that no kind can starve another.
@@ -19,11 +25,14 @@ type gate struct {
 	hot   *line.Line // reads of hot shards, which the node may pace
 	// slow has the reads that take milliseconds. It leaves nearly half of the cores to the rest.
 	slow *line.Line
+	// stray has those that find no terms on a node that does not lead their shard. They come
+	// when the primary is slow, which is often when all nodes are busy, so they get one core.
+	stray *line.Line
 }
 
 func newGate(cores int, memoryBytes int64) gate {
 	turns := max(2, min(turnsPerCore*cores, int(memoryBytes/turnBytes)))
-	return gate{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1))}
+	return gate{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)), stray: line.NewWithWait(1, strayWait)}
 }
 
 // lineOf returns the line for a short read of h, which may be nil.
@@ -32,4 +41,15 @@ func (g *gate) lineOf(h *holding) *line.Line {
 		return g.hot
 	}
 	return g.usual
+}
+
+// derivingLine returns the line in which to derive terms of h, which may be nil.
+func (s *Service) derivingLine(h *holding) *line.Line {
+	if h == nil || h.isHot() {
+		return s.gate.slow
+	}
+	if holders := h.holders.Load(); holders.member && holders.Primary != s.cfg.Self {
+		return s.gate.stray
+	}
+	return s.gate.slow
 }

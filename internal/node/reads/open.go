@@ -82,7 +82,7 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 }
 
 // openSlots answers all of wanted that have no error yet, with one batch of curve
-// work. If terms have to be derived, it moves t to the slow line.
+// work. If terms have to be derived, it moves t to a line for that.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 	var missing []*wantedSlot
 	for i := range wanted {
@@ -113,7 +113,7 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 	for i, group := range groups {
 		r := &requests[i]
 		if r.Err != nil && refusal == nil {
-			if refusal = t.Enter(s.gate.slow); refusal == nil {
+			if refusal = t.Enter(s.derivingLine(group[0].holding)); refusal == nil {
 				s.slowOpenings.Add(1)
 				commitment.OpenSlowly(r)
 			}

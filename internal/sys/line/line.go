@@ -8,24 +8,28 @@ import (
 )
 
 const (
-	// MaxWait is how long a request waits for a turn before it is refused.
+	// MaxWait is how long a request waits for a turn before it is refused, unless its line says otherwise.
 	MaxWait = time.Second
 	// minRest is the least that a paced request sleeps. Shorter rests add up until then.
 	minRest = time.Millisecond
 )
 
-// ErrBusy means that no turn came within MaxWait.
+// ErrBusy means that no turn came in time.
 var ErrBusy = errors.New("too many reads are waiting for a turn")
 
 // A Line gives out turns in the order of arrival.
 type Line struct {
 	free chan time.Time // for each turn that nobody has, when it may next begin
-	rest atomic.Int64   // the time that each read adds to that
+	wait time.Duration
+	rest atomic.Int64 // the time that each read adds to that
 }
 
 // New returns a Line in which so many turns can be under way.
-func New(turns int) *Line {
-	l := &Line{free: make(chan time.Time, turns)}
+func New(turns int) *Line { return NewWithWait(turns, MaxWait) }
+
+// NewWithWait is New for a Line that refuses a request after another time.
+func NewWithWait(turns int, wait time.Duration) *Line {
+	l := &Line{free: make(chan time.Time, turns), wait: wait}
 	for range turns {
 		l.free <- time.Time{}
 	}
@@ -58,7 +62,7 @@ func (t *Turn) Enter(l *Line) error {
 	select {
 	case t.due = <-l.free:
 	default:
-		timeout := time.NewTimer(MaxWait)
+		timeout := time.NewTimer(l.wait)
 		defer timeout.Stop()
 		select {
 		case t.due = <-l.free:
