@@ -82,7 +82,7 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 }
 
 // openSlots answers all of wanted that have no error yet, with one batch of curve
-// work. If terms have to be derived, it moves t to a line for that.
+// work. If terms have to be derived, it moves t to a line for that meanwhile.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 	var missing []*wantedSlot
 	for i := range wanted {
@@ -109,6 +109,8 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 		requests, groups, missing = append(requests, s.requestFor(missing[:n])), append(groups, missing[:n]), missing[n:]
 	}
 	commitment.OpenAll(requests)
+	// The slots that are ready are not refused for the others' sake, unless their own line is full.
+	defer func(home *line.Line) { _ = t.Enter(home) }(t.Line())
 	var refusal error
 	for i, group := range groups {
 		r := &requests[i]

@@ -102,7 +102,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 		s.openSlots(&t, wanted)
 	}
 	for i := range lookups {
-		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Held() {
+		if w := &wanted[i]; w.err == nil && b.refusal == nil && t.Line() != nil {
 			stored[i], w.err = s.storeLookup(w, lookups[i].Key)
 		}
 	}
@@ -122,8 +122,8 @@ func (b *keyBatch) answer(lookups []Lookup) {
 
 // prove appends the proof for a lookup whose slot is open.
 func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *Lookup) (err error) {
-	if b.refusal == nil && !t.Held() {
-		b.refusal = line.ErrBusy // It was given up for the slow line, in vain.
+	if b.refusal == nil && t.Line() == nil {
+		b.refusal = line.ErrBusy // It was given up to derive terms, and did not come back.
 	}
 	if b.refusal != nil {
 		return b.refusal

@@ -80,8 +80,8 @@ func (t *Turn) Enter(l *Line) error {
 	return nil
 }
 
-// Held reports whether t has a place in a line.
-func (t *Turn) Held() bool { return t.line != nil }
+// Line returns the line in which t has a place, or nil.
+func (t *Turn) Line() *Line { return t.line }
 
 // Leave ends the turn, if there is one.
 func (t *Turn) Leave() {
