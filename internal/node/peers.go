@@ -215,13 +215,17 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	if len(m.Batches) > 0 {
 		p.batchAt, p.batchEpoch = n.env.Now(), m.Epoch
 	}
-	for _, b := range m.Batches {
+	for i := range m.Batches {
 		// A node without room drops batches, and is repaired later.
 		if n.full() || !n.makeRoom() {
 			break
 		}
+		// The message has the proofs and other shards' batches too. Without a copy, a
+		// backup that falls behind would hold several times the bytes that it counts.
+		b := &m.Batches[i]
+		b.Raw = slices.Clone(b.Raw)
 		n.writes.heldBytes += int64(len(b.Raw))
-		n.signatures.add(from, b)
+		n.signatures.add(from, *b)
 	}
 	for _, r := range m.Resends {
 		if s := n.shards[r.Shard]; s != nil && s.listed {

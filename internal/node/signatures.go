@@ -116,6 +116,8 @@ func (c *signatures) start() {
 
 // check runs in a job. A batch whose proofs are false or missing still becomes a
 // step, since it needs none if it turns out to be sealed already.
+//
+// A step keeps no proof, since that would keep the whole message alive.
 func (c *signatures) check(arrivals []arrival) {
 	var writes []*wire.Write
 	var proven []*replica.Step
@@ -136,6 +138,9 @@ func (c *signatures) check(arrivals []arrival) {
 		proven = append(proven, a.step)
 	}
 	publishers, seen := c.checker.Check(writes), map[*signing.Publisher]bool{}
+	for _, w := range writes {
+		w.Proof = wire.WriteProof{}
+	}
 	for _, step := range proven {
 		n := len(step.Batch.Writes)
 		if slices.Contains(publishers[:n], nil) {

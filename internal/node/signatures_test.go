@@ -1,0 +1,26 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
+	"github.com/shardroot/shardroot/internal/net/signing"
+)
+
+func TestACheckedBatchKeepsNoProof(t *testing.T) {
+	raw := codec.Append(nil, &wire.Batch{Seq: 1, Writes: []wire.Write{{Key: []byte("k"), Value: []byte("v")}}})
+	arrivals := []arrival{{from: 2, ProvenBatch: wire.ProvenBatch{
+		Raw: raw, Proofs: []wire.WriteProof{{Group: &wire.Group{Signer: new(wire.Signer)}}},
+	}}}
+	checker, err := signing.NewChecker(pkitest.NewAuthority(t).KeyPair(t, pki.Identity{Role: pki.Publisher, Name: "a"}).Certificate)
+	if err != nil {
+		t.Fatal(err)
+	}
+	(&signatures{checker: checker}).check(arrivals)
+	if w := arrivals[0].step.Batch.Writes[0]; w.Proof.Group != nil {
+		t.Errorf("got %+v, want a write without its proof", w)
+	}
+}
