@@ -37,7 +37,7 @@ range of two or three runs; the release's is one.
 | At an old epoch | 147 | 39 to 48 | 239 | 42 to 55 |
 | A backup's first in an epoch | 1,625 | 126 | 15,258 | 177 |
 
-The figures for now include joining the top levels, which the release did afterwards with an inversion of its own.
+Of the 4,096 slots, 2,000 changed in each of the release's epochs and 1,000 in ours, which flatters the last figure. Ours include joining the top levels, which the release did afterwards with an inversion of its own.
 Eight together are at about twice the roofline. The rest is loading points into lanes, memory and the conversion to affine form.
 
 ## Decisions
@@ -103,13 +103,43 @@ One node of six was stopped for 80 ms in every 100, under 3,000 writes and 1,500
 The later runs also had signed writes, and the machine's load had risen to 90, so the last column shows little. Hedging alone would not
 do: 13% of all reads meet that node, each would wait 10 ms, and all would be sent twice. So a node that has left a request unanswered
 for that long is passed over, and again for four times as long as it was late. A fixed penalty would send half a second of reads to
-the backups for every pause of the collector. Old epochs and ranges are not hedged early, since backups keep no old terms and their limit is 100 ms.
+the backups for every pause of the collector. Old epochs and ranges are not hedged early, since a backup pays far more for them and their limit is 100 ms.
+
+We raised the share of reads that may be hedged from a twentieth to a fifth, and at first did so for every kind of read. That was wrong for
+old epochs, where each hedge could cost a derivation just when all nodes were busy.
+
+### Old epochs when memory is short
+
+On real machines with 96 full shards and 1.3 GiB, deriving took 18% of a node, and the cluster collapsed. Combs had taken 88 MB of the terms'
+199, and left 34 for the window's versions, which need 168. A read of a dropped epoch derived the whole shard, its garbage made the node short of
+memory, and a node that is short dropped more.
+
+| An old state of a full shard | Memory for 150 epochs | One read |
+|---|--:|--:|
+| With the terms that writes replaced | 25 MB, at 1,000 writes an epoch | 42 to 62 us |
+| The terms above the slots | 5.2 MB | 177 us |
+| **Coarse:** those above the families | 0.3 MB | 1.2 ms |
+| Nothing | 0 | 23 to 28 ms |
+
+Combs now give way before any version does, since a comb saves a write a few microseconds and a version saves a read a millisecond or more. Past that a
+version turns coarse, and its reader makes the terms of 256 slots. That is so small that every backup keeps a coarse copy of each epoch too. A backup
+that must still derive does so on one core, and refuses after 50 ms, since its reader has the primary to go back to. Its readers had also loaded all seven
+keys of each slot, 43 MB in one heap profile; it now keeps two.
 
 ### One cache of openings, and one of pages
 
 The release cached openings in the prover for its live versions, and again in a hot shard's two places for each slot, which held
 only the two newest epochs. Now one cache holds openings by shard, state and slot, and another pages by digest, for any shard and epoch.
 What was not used for an epoch goes. A slot's second reader loads its page whole, so no threshold decides what is cached.
+
+A key read 16,000 times a second, on three crowded cores, with one run of each:
+
+| Epochs that its readers name | The release: p99 | Refused | CPU-seconds | Now: p99 | Refused | CPU-seconds |
+|---|--:|--:|--:|--:|--:|--:|
+| One, six back | 51 ms | 0 | 29 | 18 ms | 0 | 10 |
+| Ten | never | 31,162 | 31 | 18 ms | 0 | 10 |
+
+Most of those 18 ms are the client's wait for company.
 
 We removed the prover's cache of upper shares with the rest, and then put it back: with full lanes, a share that need not be computed is time saved.
 
@@ -125,6 +155,22 @@ We removed the prover's cache of upper shares with the rest, and then put it bac
 That is 0.42 of the release, and 0.48 in the worst pairing. Where the release takes 140 us it would be 59, and the aim of 35 is missed.
 We did not find out why this machine shows the release at twice the study's figure. Its nodes were a quarter busy and under a minute old,
 so we suspect cold caches and fresh memory.
+
+We then ran half that load on four six-core machines, with some changes taken out one at a time. Each machine ran each variant once, in another order.
+Their hosts were busy, and one variant moved by half between machines.
+
+| us a read | The four machines | Mean |
+|---|---|--:|
+| The release, batched | 195, 185, 266, 145 | 198 |
+| Now, one read to a request | 119, 169, 238, 135 | 165 |
+| Now, batched | 66, 97, 159, 105 | 107 |
+| The same, keeping no replaced terms | 123, 104, 135, 104 | 117 |
+| The same, opening each shard's slots apart | 132, 95, 139, 85 | 113 |
+| The same, with no cache of openings | 80, 97, 129, 102 | 102 |
+
+So at 800 reads a second from one client to each node the ratio is 0.54, and without batching 0.83. **The target of 60 us is met only when a client sends each
+node some 1,600 reads a second.** Gathering in the client is the one gain that stands out of this noise. The others show in the table of openings above,
+and the cache of openings shows none here, where only a quarter of the reads could hit it.
 
 What is left, of 113 us in a later profile: HTTP 30, openings 28, ranges 18, values 16, pages 11, and finding the cut 7. A third of the stencil
 multiplies by the factor that all weights share. Scaling the keys would remove that, for 5 us, and was given up once for its cost at a cold start.
