@@ -32,19 +32,29 @@ func (m *mount) NewLock() sync.Locker { return &jobLock{mount: m} }
 
 // A jobLock is a lock whose waiters give way, so that its holder can run.
 type jobLock struct {
-	mount *mount
-	held  bool
+	mount  *mount
+	holder *job // nil if it is free, or if no job took it
 }
 
 func (l *jobLock) Lock() {
-	// The jobs of a boot that has ended run to their ends one by one, unseen.
-	for l.held && l.mount.live() {
-		l.mount.boot.world.running.sleep(writeTime + l.mount.boot.Disk.SyncTime)
+	b := l.mount.boot
+	if b == nil {
+		return
 	}
-	l.held = true
+	self := b.world.running
+	for l.holder != nil && l.mount.live() {
+		self.sleep(writeTime + b.Disk.SyncTime)
+	}
+	// The jobs of a boot that has ended run to their ends unseen, but must still take
+	// turns: their buffers go back to lists that every World shares.
+	if l.holder != nil {
+		l.holder.resume()
+		b.world.running = self
+	}
+	l.holder = self
 }
 
-func (l *jobLock) Unlock() { l.held = false }
+func (l *jobLock) Unlock() { l.holder = nil }
 
 func (m *mount) live() bool { return m.boot != nil && !m.boot.ended.Load() }
 
