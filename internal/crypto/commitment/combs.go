@@ -84,6 +84,10 @@ func (b *Budget) chargeCombs(bytes int64) {
 	b.usedBytes.Add(bytes)
 }
 
+// combsPay is false with vector instructions. Doublings are then so cheap that fetching
+// a comb from memory takes what it saves (journal/combs.md).
+var combsPay = curve.Lanes() == 1
+
 // roomForCombs leaves half of the budget to the terms of old epochs, and all of it if they
 // need that. The margin keeps combs from being made and dropped by turns.
 func (b *Budget) roomForCombs() bool {
@@ -112,7 +116,7 @@ func (b *sumSet) moveLower(to *Point, d *keyedDifference, column, lo, hi int) {
 	if column != baseColumn {
 		points = d.key(len(d.slice.checker.top) + column)
 	}
-	if hi-lo > maxCombTerms {
+	if hi-lo > maxCombTerms || !combsPay {
 		b.move(to, points[lo:hi], d.deltas[lo:hi])
 		return
 	}

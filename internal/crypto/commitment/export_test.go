@@ -1,5 +1,7 @@
 package commitment
 
+import "testing"
+
 // CachedPoints returns every point that p holds in memory, other than the identity.
 func (p *Prover) CachedPoints() (points []*Point) {
 	seen := map[*Point]bool{}
@@ -116,4 +118,11 @@ func (p *Prover) Coarse() (seqs []uint64) {
 		}
 	}
 	return seqs
+}
+
+// UseCombs has the rest of a test use combs, whatever the processor.
+func UseCombs(t *testing.T) {
+	was := combsPay
+	combsPay = true
+	t.Cleanup(func() { combsPay = was })
 }
