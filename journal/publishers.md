@@ -50,7 +50,7 @@ run that also watched the raw prefix, a reader without the recipe did see part o
 
 The test of "a node cannot speak for shards it does not hold" would pass for any malformed attestation. So the same
 two stand-ins send the same kind of forgery for a shard that they do hold, and that one must be sealed. It is: two
-dishonest replicas own their shard, as the threat model says.
+dishonest replicas own their shard, as the threat model says. One no longer does: see [signed-writes.md](signed-writes.md).
 
 ## `revoke` returned before it worked
 

@@ -1,0 +1,39 @@
+# Request ids that a backup can rely on
+
+A signature does not stop a primary from applying a write again, for example an old value over a newer one. In v0.1.0 only the
+primary looked ids up, replicas' tables reached back to different epochs, and a table was refilled on one peer's word.
+
+## What is bound, and where
+
+| Option | Why not |
+|---|---|
+| Take ids only when two peers agree | With one liar among two peers, a repaired replica gets none |
+| Put the ids in the batch's chain hash | It binds neither outcomes nor epochs, so a peer could make an honest primary acknowledge a write that had failed its condition |
+| The XOR of the cuts' hashes, which can be undone a cut at a time | Linear algebra forges it |
+| **Members attest a hash of the cut's ids and outcomes, and the sealers chain those** | Chosen: 32 bytes for each shard and cut |
+
+Each link also holds the epoch of the cut before, so a run of cuts proves from when it is complete. Both halves of a split inherit the chain.
+An id is now the start of the write's digest. The old one mixed the nonce with a CRC, and whoever had seen a write could have made another with its id.
+Ids of v0.1.0 are therefore dropped at the upgrade.
+
+A backup whose table does not reach back to a write neither attests nor accuses. The primary's does, or it would have refused the write, so the backup can always get the rest.
+
+## Memory
+
+Two minutes of ids were 255 MB on a node with a budget of 1.3 GiB, at 110,000 writes a second, and the largest thing in its heap.
+Nearly every write comes within three epochs of its id, and each cut's ids are already on disk as a note in the store.
+
+| Option | Why not |
+|---|---|
+| A shorter life for ids | v0.1.0 promises two minutes for a retry |
+| Four bytes of each old id in memory | Every hit needs the disk anyway, for the outcome |
+| **Six epochs in memory, and the rest recalled when a write needs them** | Chosen. By arithmetic that is a tenth; the heap was not measured again here |
+
+A recall is checked against the chain like a peer's ids. So it may try any notes, such as those of the shard that it was split from, and a
+missing or unwritten note can only leave the table short. The write waits up to 1.5 s for the store and then a peer, and is otherwise `id_too_old`. A stream of
+writes with old ids brings the whole two minutes back, and no more.
+
+## CPU
+
+A cut's ids are now sorted on every replica, and looked up on all three. In an import that was half of the node's loop. Ids are hashes, so they are sorted by their first bits
+and found by interpolation: 55 ns in place of 131 among 100 ids, and 185 in place of 419 among 100,000 (`BenchmarkFind`, one run each on a busy machine).
