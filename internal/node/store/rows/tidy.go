@@ -78,15 +78,14 @@ func (db *DB) pressure() pressure {
 	tablesBytes := db.tablesBytes.Load()
 	pendingLimit := max(tablesBytes/pendingShare, db.options.MemoryBytes, db.tableBytes)
 	pendingLimit = max(min(pendingLimit, (db.dir.FreeBytes()+logBytes)/roomShare), 1)
-	logLimit := logFactor * pendingLimit
-	if oldest.Number < db.expired.Load() {
-		// Only the window's history may take more than its share of the disk.
-		logLimit = min(logLimit, max(logFactor*tablesBytes/pendingShare, db.tableBytes))
-	}
+	// Only the window's history may take the log past its share of the tables.
+	expiredBytes := db.log.BytesBefore(db.expired.Load())
+	expiredLimit := max(logFactor*tablesBytes/pendingShare, db.tableBytes)
 	return pressure{
-		memory:  float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryLimitBytes.Load(), 1)),
-		pending: float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
-		log:     float64(logBytes) / float64(logLimit), oldestSegment: oldest.Number,
+		memory:        float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryLimitBytes.Load(), 1)),
+		pending:       float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
+		log:           max(float64(logBytes)/float64(logFactor*pendingLimit), float64(expiredBytes)/float64(expiredLimit)),
+		oldestSegment: oldest.Number,
 	}
 }
 

@@ -207,6 +207,16 @@ func (l *Log) Oldest() (first Segment, totalBytes int64) {
 	return first, totalBytes
 }
 
+// BytesBefore returns the size of the segments before the one with a number.
+func (l *Log) BytesBefore(segment uint32) (sizeBytes int64) {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	for i := 0; i < len(l.segments) && l.segments[i].Number < segment; i++ {
+		sizeBytes += l.segments[i].File.Size()
+	}
+	return sizeBytes
+}
+
 // Bodies reads the bodies of records again, and returns nil for those that are
 // damaged or trimmed. They are valid until b is reset. The caller is visiting the folder.
 func (l *Log) Bodies(b *disk.Batch, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
