@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
@@ -129,5 +130,70 @@ func TestOpenTablesKeepToTheirShareOfALowLimit(t *testing.T) {
 	check(t, err)
 	if tables := len(filesOf(t, disk, rows.TableSuffix)); disk.open > share || tables <= 2*share {
 		t.Errorf("%d files are open, of %d tables; want at most %d, of over twice as many", disk.open, tables, share)
+	}
+}
+
+// A process that dies before a sync, or at a failed one, leaves bytes that only the kernel's cache
+// has. The next one trims its WAL by them, so they must outlast a power cut.
+func TestWhatAStartFindsIsDurable(t *testing.T) {
+	for n := int32(1); ; n++ {
+		var left atomic.Int32
+		fs := vfs.NewCrashableMem()
+		s := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && left.Add(-1) == 0 {
+				return syscall.EIO
+			}
+			return nil
+		})), smallFiles())
+		left.Store(n)
+		v, err := s.Empty(0, nil, nil), error(nil)
+		for i := 0; i < 2 && err == nil; i++ {
+			v = apply(t, s, v, puts(5*i, 5*i+5, []byte("value")))
+			err = s.Commit([]Step{{To: v}})
+		}
+		if err == nil {
+			return
+		}
+		found, _, err := openStore(t, fs, smallFiles()).Load(0)
+		if errors.Is(err, ErrNotFound) {
+			continue
+		}
+		check(t, err)
+		if kept, _, err := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}), smallFiles()).Load(0); err != nil || kept.Seq() != found.Seq() {
+			t.Errorf("sync %d: a start found batch %d, which a power cut then lost (%v)", n, found.Seq(), err)
+		}
+	}
+}
+
+func TestAReaderKeepsTheFilesThatAFoldReplaces(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), smallFiles())
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("old")))
+	tidy(t, s)
+	g, folds := s.newGatherer(v), s.Stats().Folds
+	defer g.Release()
+	g.want(0, rows.Heads)
+	s.Prune(0, seal(t, s, v, puts(0, 600, []byte("new"))).Seq(), nil)
+	tidy(t, s)
+	check(t, g.Run())
+	if items := g.Rows(0); g.Lost || len(items) == 0 || s.Stats().Folds == folds {
+		t.Errorf("after %d folds the reader got %d rows, and lost some: %v", s.Stats().Folds-folds, len(items), g.Lost)
+	}
+}
+
+// A repair may store a deletion before the WAL brings the older put again.
+func TestAFoldKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
+	options := smallFiles()
+	options.MemoryBytes = 1 // Every row is folded at once.
+	s := openStore(t, vfs.NewMem(), options)
+	first := seal(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))
+	second := apply(t, s, first, puts(5, 6, []byte("x")))
+	check(t, s.putRows(s.shards[0], []rows.Change{{Record: page.Record{Key: numbered(5)}, Seq: 3, Deleted: true}}))
+	tidy(t, s)
+	check(t, s.Commit([]Step{{To: second}}))
+	r := s.db.NewReader()
+	defer r.Release()
+	r.Want(s.shards[0].set, nil, nil, 3, rows.Heads)
+	if check(t, r.Run()); len(r.Rows(0)) != 5 {
+		t.Errorf("batch 3 has %d records, want 5 without the deleted one", len(r.Rows(0)))
 	}
 }
