@@ -70,4 +70,4 @@ A request for writes cost the client about 300 us (48 nodes, under two writes in
 request about 10. With 3,000 nodes nearly every write has its own request unless it waits. A fixed longer wait would
 break the limit of 3 s where nodes are busy, but lightly loaded nodes answer in 2.3 s. So the wait grows from 100 ms to
 400 while 99 flights in 100 leave room for it. This has a test, but has not been measured at that size. One long request
-for each node, with writes streamed into it, would be cheaper still. It was not built.
+for each node, with writes streamed into it, would be cheaper still. [write-stream.md](write-stream.md) built it.

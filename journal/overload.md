@@ -1,5 +1,7 @@
 # Overload
 
+This is how v0.1.0 met overload. [write-stream.md](write-stream.md) has what replaced it.
+
 ## The problem
 
 Offered more than it could do, a cluster took up to 27 s to acknowledge a write, and refused most reads. A node's limits
