@@ -30,7 +30,9 @@ Nearly every write comes within three epochs of its id, and each cut's ids are a
 | **Six epochs in memory, and the rest recalled when a write needs them** | Chosen. By arithmetic that is a tenth; the heap was not measured again here |
 
 A recall is checked against the chain like a peer's ids. So it may try any notes, such as those of the shard that it was split from, and a
-missing or unwritten note can only leave the table short. The write waits up to 1.5 s for the store and then a peer, and is otherwise `id_too_old`. A stream of
+missing or unwritten note can only leave the table short. The write waits up to 1.5 s for the store and then a peer. At first it then got `id_too_old`, and a preload
+during a failover ended with such a write. We did not reproduce that run, but a peer sent one large cut each quarter of a second, so 1.5 s could not be enough. The next cut is now
+asked for at once, and the write is refused as `recovering` until a recall has brought nothing for 10 s. A stream of
 writes with old ids brings the whole two minutes back, and no more.
 
 ## CPU

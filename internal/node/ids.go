@@ -21,41 +21,51 @@ const (
 	idTries = 4
 )
 
-// askForIDs has shards ask their other members in turn, those first that this
-// node leads or is about to.
+// askForIDs has shards ask their other members in turn, those first whose
+// writes wait for it, or that this node leads or is about to.
 func (n *Node) askForIDs() {
-	now, oldest := n.env.Now(), n.oldestKeptID(n.epoch)
-	var first, rest []*shard
+	now := n.env.Now()
+	var urgent, first, rest []*shard
 	for _, s := range n.routes {
 		_, wanted := s.WantedIDs()
 		if wanted {
 			n.touch(s) // Its writes wait only for so long.
 		}
-		if s.IDsFrom() <= oldest && !wanted || now < s.idsAt || !s.ready() || !s.Holds() {
+		if n.missingIDs(s) == nil || now < s.idsAt || !s.ready() || !s.Holds() {
 			continue
 		}
-		if s.Leads() || s.State().Members[0] == n.config.Self {
+		if wanted {
+			urgent = append(urgent, s)
+		} else if s.Leads() || s.State().Members[0] == n.config.Self {
 			first = append(first, s)
 		} else {
 			rest = append(rest, s)
 		}
 	}
-	first = append(first, rest...)
+	first = slices.Concat(urgent, first, rest)
 	for _, s := range first[:min(len(first), maxIDRequests)] {
 		able := slices.DeleteFunc(slices.Clone(s.State().Members), func(id wire.Peer) bool { return !n.able(id, s.Shard()) })
 		if len(able) == 0 {
 			continue
 		}
-		after, wanted := s.WantedIDs()
-		if !wanted {
-			after = oldest
-		}
-		n.env.Send(able[s.idTries%len(able)], &wire.WantIDs{Shard: s.Shard(), After: after, Through: s.IDsFrom()})
+		n.env.Send(able[s.idTries%len(able)], n.missingIDs(s))
 		s.idsAt = now + idRetry
 		if s.idTries++; s.idTries%idTries == 0 {
 			s.idsAt = now + idRest
 		}
 	}
+}
+
+// missingIDs returns the request for what a shard's table lacks, or nil.
+func (n *Node) missingIDs(s *shard) *wire.WantIDs {
+	after := n.oldestKeptID(n.epoch)
+	if wantedAfter, wanted := s.WantedIDs(); wanted {
+		after = min(after, wantedAfter)
+	}
+	if s.IDsFrom() <= after {
+		return nil
+	}
+	return &wire.WantIDs{Shard: s.Shard(), After: after, Through: s.IDsFrom()}
 }
 
 // WantsIDs reads older ids from the store. Peers are asked if that is not enough.
@@ -99,8 +109,12 @@ func (n *Node) onWantIDs(from wire.Peer, m *wire.WantIDs) {
 
 func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
 	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m, &n.ids) {
-		s.idTries, s.idsAt = 0, 0
+		s.idTries, s.idsAt = 0, n.env.Now()+idRetry
 		n.touch(s)
+		// A busy shard's reply holds one cut, and writes may be waiting for the next.
+		if rest := n.missingIDs(s); rest != nil {
+			n.env.Send(from, rest)
+		}
 	}
 }
 

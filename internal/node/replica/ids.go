@@ -215,6 +215,6 @@ func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
 			cuts[i] = pool.share(cut)
 		}
 	}
-	t.from, t.cuts = m.Before.Epoch, cuts
+	t.from, t.cuts, r.want.since = m.Before.Epoch, cuts, r.host.Now()
 	return true
 }

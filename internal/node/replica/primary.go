@@ -23,6 +23,8 @@ const (
 	keptWrites = 128
 )
 
+var tooOld = wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
+
 // A Ticket is how the Host knows a write that awaits its answer.
 type Ticket struct {
 	Request any
@@ -91,12 +93,19 @@ func (r *Replica) Close() *Step {
 			r.host.Decide(t, result)
 		} else if r.host.Standing(w.Proof.Group.Signer, r.epoch) != InForce {
 			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
-		} else if oldest <= w.ID.Epoch && w.ID.Epoch < r.ids.from && r.wantIDs(w.ID.Epoch, true) {
-			r.intake[held], held = r.intake[taken], held+1
-			r.intakeBytes += w.Size()
-		} else if w.ID.Epoch < max(oldest, r.ids.from) {
+		} else if w.ID.Epoch < oldest {
+			r.host.Decide(t, tooOld)
+		} else if w.ID.Epoch < r.ids.from {
 			// It may have been sealed before the table begins (R7).
-			r.host.Decide(t, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
+			switch waited := r.wantIDs(w.ID.Epoch, true); {
+			case waited < recallPatience:
+				r.intake[held], held = r.intake[taken], held+1
+				r.intakeBytes += w.Size()
+			case waited < recallHope:
+				r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
+			default:
+				r.host.Decide(t, tooOld)
+			}
 		} else {
 			r.pending[id] = place{s, len(s.Batch.Writes)}
 			s.waiters = append(s.waiters, waiter{len(s.Batch.Writes), t})

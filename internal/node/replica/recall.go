@@ -16,6 +16,9 @@ const (
 	// recallPatience is how long a primary holds writes back for a recall. It lets a peer
 	// be asked twice, since that one may have to recall them too.
 	recallPatience = 1500 * time.Millisecond
+	// After that it refuses them in a way that has clients try again, and only when a recall
+	// has brought nothing for recallHope does it call their ids too old.
+	recallHope = 10 * time.Second
 	// maxAncestors is through how many splits a half looks for its parents' notes.
 	maxAncestors = 8
 )
@@ -27,14 +30,14 @@ type want struct {
 	// own says that this replica needs them. Otherwise a peer does, and only the store
 	// is asked, or two members could keep asking each other.
 	own       bool
-	since     time.Duration // when it last reached further back
+	since     time.Duration // when the wait began, or last brought something
 	lastEpoch uint64        // in which it was last felt
 	inStore   bool          // the store has yet to be tried
 }
 
-// wantIDs has the table extended back to an epoch, and reports whether that is still
-// worth waiting for.
-func (r *Replica) wantIDs(after uint64, own bool) (patient bool) {
+// wantIDs has the table extended back to an epoch, and returns for how long that
+// has brought nothing.
+func (r *Replica) wantIDs(after uint64, own bool) (waited time.Duration) {
 	w := &r.want
 	if w.lastEpoch = r.epoch; !w.active || after < w.after || own && !w.own {
 		// Writes with ever older ids must not put off each other's answers for good.
@@ -47,7 +50,7 @@ func (r *Replica) wantIDs(after uint64, own bool) (patient bool) {
 		w.active, w.own, w.inStore = true, w.own || own, true
 		r.host.WantsIDs(r)
 	}
-	return r.host.Now()-w.since < recallPatience
+	return r.host.Now() - w.since
 }
 
 // WantedIDs returns from after which epoch the replica itself needs ids that it lacks.
@@ -116,7 +119,9 @@ func (r *Replica) Recalled(rc *Recall, pool *IDPool) {
 			older, link = append(older, pool.share(cut)), cut.before
 		}
 	}
-	slices.Reverse(older)
+	if slices.Reverse(older); link.Epoch < t.from {
+		r.want.since = r.host.Now()
+	}
 	t.from, t.cuts = min(t.from, link.Epoch), append(older, newer...)
 }
 

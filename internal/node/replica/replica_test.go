@@ -78,7 +78,7 @@ func (b *bench) batch(id byte) *Step {
 
 // outwait lets a recall bring nothing.
 func (b *bench) outwait() {
-	b.passed += recallPatience
+	b.passed += recallHope
 	b.Close()
 }
 

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -205,4 +206,26 @@ func TestR7AHalfRecallsItsParentsIDs(t *testing.T) {
 		half.outwait()
 		half.want(0, test.want)
 	}
+}
+
+func TestR7ASlowRecallLeavesARetryOpen(t *testing.T) {
+	source := newBench(t, 1)
+	for id := range byte(3) {
+		for i := range sharedIDs { // Each cut takes a reply of its own.
+			source.put(100, id, fmt.Sprint(i))
+		}
+		source.seal(source.batch(id))
+	}
+	b := source.repaired()
+	for b.IDsFrom() > 0 {
+		b.batch(0)
+		b.passed += recallHope - 1
+		b.Close()
+		b.want(0, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
+		if !b.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: b.IDsFrom()}), new(IDPool)) {
+			t.Fatal("the ids were not taken")
+		}
+	}
+	b.batch(0)
+	b.want(0, wire.Result{Outcome: wire.Sealed, Epoch: 1})
 }
