@@ -140,7 +140,8 @@ func TestWhatAStartFindsIsDurable(t *testing.T) {
 		var left atomic.Int32
 		fs := vfs.NewCrashableMem()
 		s := openStore(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) && left.Add(-1) == 0 {
+			isSync := op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+			if isSync && left.Add(-1) == 0 || op.Kind == errorfs.OpRemove { // A dead process removes no file.
 				return syscall.EIO
 			}
 			return nil
