@@ -46,6 +46,7 @@ type pace struct {
 	// own, and burden the same for replicas.
 	handicap, burden float64
 	busyPercent      uint8
+	unreachable      bool
 	changedAt        uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom      uint64 // the end of a slow disk's probation
 	slowEpochs       uint64 // in which it was slow with nothing left to lead
@@ -58,7 +59,7 @@ func (r *round) weighPaces() {
 	meanLeads, epoch := r.meanWeight/placement.Replicas, r.state.Epoch
 	for _, n := range nodes {
 		h, p := r.host(n.Node), &r.paces[n.Node.Number()]
-		switch p.busyPercent = n.BusyPercent; {
+		switch p.busyPercent, p.unreachable = n.BusyPercent, n.Unreachable; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
 		case n.SlowDisk:

@@ -126,6 +126,10 @@ func (r *round) mayChangePrimary(s *shard) bool {
 
 // evensLeads reports whether it is worth having to lead s in place of its preferred member.
 func (r *round) evensLeads(s *shard, to *host) bool {
+	// A shard whose primary no client can reach takes no writes, so any load elsewhere is better.
+	if fromLost, toLost := r.paces[s.Members[0].Number()].unreachable, r.paces[to.ID.Number()].unreachable; fromLost || toLost {
+		return !toLost
+	}
 	return r.mayRelieve(s, to) && narrows(s.weight, r.host(s.Members[0]).leads, to.leads, r.meanWeight/placement.Replicas)
 }
 

@@ -21,6 +21,18 @@ func (c *Cluster) awaitStatus(t *testing.T, wanted func(*client.Status) bool) (s
 	return status
 }
 
+// awaitPrinted waits until the status command prints a text. Each node keeps a status
+// for a moment, so the one that it asks may be behind the one that was asked last.
+func (c *Cluster) awaitPrinted(t *testing.T, text string) {
+	t.Helper()
+	Eventually(t, func() error {
+		if out := c.Run(t, "", "status"); out.Code != 0 || !strings.Contains(out.Stdout, text) {
+			return fmt.Errorf("status printed\n%s%swant %q", out.Stdout, out.Stderr, text)
+		}
+		return nil
+	})
+}
+
 // A sealer that has just started knows only what the nodes that are up tell it.
 func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	t.Parallel()
@@ -42,16 +54,11 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	c.awaitStatus(t, func(s *client.Status) bool {
 		return s.ShardsWithoutQuorum > 0 && s.Records == records && s.ShardsUncounted == 0
 	})
-	sh := shell{config: c.ConfigPath()}
-	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, fmt.Sprintf("down     shard %d, from ", shard)) {
-		t.Errorf("status printed\n%swant the range of shard %d", out, shard)
-	}
+	c.awaitPrinted(t, fmt.Sprintf("down     shard %d, from ", shard))
 
 	loseWithTheSealer(holders[2])
 	c.awaitStatus(t, func(s *client.Status) bool { return s.ShardsUncounted > 0 })
-	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, "records  at least ") {
-		t.Errorf("status printed\n%swant it to say that the count is incomplete", out)
-	}
+	c.awaitPrinted(t, "records  at least ")
 }
 
 // The recorded address is one where nothing listens. The node still dials its peers.
@@ -69,9 +76,7 @@ func TestANodeThatClientsCannotReachIsNamedAndLosesItsPrimaries(t *testing.T) {
 		return s.Nodes[0].Trouble == "unreachable" && s.Nodes[0].Primaries == 0 && s.ShardsWithoutPrimary == 0
 	})
 	seal(t, c.Client, 0, records)
-	if out := sh.text(t, 0, "status").Stdout; !strings.Contains(out, "3 of 3 up (unreachable: node-1)") {
-		t.Errorf("status printed\n%swant it to name node-1", out)
-	}
+	c.awaitPrinted(t, "3 of 3 up (unreachable: node-1)")
 	sh.lines(t, 0, "members")[len(c.Sealers)].want(t, "name", "node-1", "trouble", "unreachable", "records", records, "primaries", 0)
 
 	sh.text(t, 0, "readdress", "node-1", "127.0.0.1")

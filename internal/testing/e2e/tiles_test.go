@@ -21,7 +21,7 @@ func TestAMonitorOfTransparencyLogsFollowsTheRootLog(t *testing.T) {
 	c := Start(t, func(o *devcluster.Options) { o.Spec.EpochInterval = 100 * time.Millisecond })
 	seal(t, c.Client, 0, 10)
 	var sealers []note.Verifier
-	for _, key := range strings.Fields(c.Run(t, "", "witness", "keys").Stdout)[1:] {
+	for _, key := range strings.Fields(c.Run(t, "", "witness", "keys", "--sealers").Stdout)[1:] {
 		v, err := note.NewVerifier(key)
 		Check(t, err)
 		sealers = append(sealers, v)
