@@ -36,7 +36,7 @@ func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * perce
 // negative how much more it may. If its caches cannot bring that down to slackBytes, it reports
 // that it is short, and takes few writes until a later call. Any goroutine may call it.
 func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
-	short = n.store.Squeeze(overBytes) > slackBytes
+	short = n.store.Squeeze(overBytes, slackBytes) > slackBytes
 	n.short.Store(short)
 	// The window's terms of full-size shards outgrow their part, and take what they lack from the page cache.
 	if short {

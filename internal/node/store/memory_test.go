@@ -134,14 +134,14 @@ func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 	}
 	const some = 8 << 10
 	full := read()
-	if unmet, got := s.Squeeze(some), read(); unmet != 0 || got > full-some {
+	if unmet, got := s.Squeeze(some, 0), read(); unmet != 0 || got > full-some {
 		t.Errorf("asked for %d of %d bytes, it lacks %d and keeps %d", some, full, unmet, got)
 	}
-	unmet, least := s.Squeeze(full), read()
+	unmet, least := s.Squeeze(full, 0), read()
 	if unmet < s.cache.fullBytes/3 || least == 0 {
 		t.Errorf("asked for all, it lacks %d and keeps %d, want it to keep its third", unmet, least)
 	}
-	if s.Squeeze(-full); read() <= least {
+	if s.Squeeze(-full, 0); read() <= least {
 		t.Error("it did not grow back")
 	}
 }
@@ -163,5 +163,28 @@ func TestAnOldPageIsReadWithoutAllThatWasAppendedSince(t *testing.T) {
 		if got, most := s.Stats().ReadBytes-before, uint64(16<<10); got > most || len(p.Records) != 10 {
 			t.Errorf("read %d bytes for %d records, want at most %d for 10", got, len(p.Records), most)
 		}
+	}
+}
+
+func TestASqueezeWithinTheSlackCostsFewerFolds(t *testing.T) {
+	options := testOptions(128, 16, 16)
+	options.MemoryBytes = 160 << 10
+	foldsAfter := func(slackBytes int64) uint64 {
+		s := openStore(t, vfs.NewMem(), options)
+		s.Squeeze(options.MemoryBytes, slackBytes)
+		const records, stride = 5000, 100
+		v := seal(t, s, s.Empty(0, nil, nil), puts(0, records, []byte("x")))
+		for first := range stride / 2 {
+			var scattered []wire.Write
+			for i := first; i < records; i += stride {
+				scattered = append(scattered, puts(i, i+1, []byte("y"))...)
+			}
+			v = seal(t, s, v, scattered)
+			tidy(t, s)
+		}
+		return s.Stats().Folds
+	}
+	if with, without := foldsAfter(2*options.MemoryBytes), foldsAfter(0); with >= without {
+		t.Errorf("got %d folds with slack and %d without, want fewer with", with, without)
 	}
 }

@@ -206,11 +206,12 @@ func (s *Store) Newest(shard uint32) *Version {
 
 // Squeeze has the store give up bytes of memory, or if that is negative lets it grow by
 // as many, within its budget. It keeps a third of that, and returns what it could not give.
-func (s *Store) Squeeze(bytes int64) (unmetBytes int64) {
+// Pending rows give way only by what passes slackBytes, since half as many cost twice the folds.
+func (s *Store) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 	heldBytes := s.cache.bytes()
 	limitBytes := min(max(heldBytes-bytes, s.cache.fullBytes/3), s.cache.fullBytes)
 	s.cache.limitBytes.Store(limitBytes)
-	s.db.Limit(limitBytes * 2 / 3)
+	s.db.Limit(max(heldBytes-bytes+slackBytes, limitBytes) * 2 / 3)
 	s.returnValueRoom()
 	s.cache.evict()
 	return max(0, bytes-max(0, heldBytes-limitBytes))
