@@ -61,6 +61,9 @@ One node with 3.2 million records and 32 epochs, on a busy 32-core machine, one 
 | 300 MiB spare, in memory | 973 MiB | 3.9 s. The new store took 978 MiB, since it folds sooner when room is short |
 | 150 MiB spare, in memory | 973 MiB | Stopped with "the disk is full" at the eighth of 64 shards |
 
+On three 8-core machines with 39 million records each, old stores of 17 GB with 7 GB free were converted in 38, 39 and 41 s, and the
+registry was ready a minute after it had stopped. One node's disk peaked 3.5 GB above its start, and ended 2.7 GB below it.
+
 We had guessed that one group, a sixteenth of the store, would be all the room needed. But each of the old store's
 recent flushes spans all keys in files of 16 MiB or more, and a file goes only with its last row.
 
