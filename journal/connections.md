@@ -35,8 +35,9 @@ A request now gives back its allowances before it waits for its client. So a str
 
 With all that, 300 unread ranges of 1 MiB took the node to 503 MiB, where the release reached 223. The release had held
 its 256 places for the whole wait, which happened to slow the builders down. The memory was in replies that were being
-built and then refused. They now take turns, 4 MiB of allowance to a turn. A single key's size is not known beforehand, so
-keys take turns only for a second after a large reply.
+built and then refused. So they took turns, 4 MiB of allowance to a turn. A single key's size is not known beforehand, so
+keys took turns only for a second after a large reply. The lines of [read-limits.md](read-limits.md) have since taken that over, and the
+peak below was 229 MiB in one run with them.
 
 ## Result
 

@@ -15,7 +15,7 @@ apart. Those machines differ by a factor of two, so only figures from one machin
 ## The roofline
 
 A lone write cannot cost a node less than waking a thread, one read that brings it, one that finds nothing more, and its
-decryption: about 15 us here. Its answer is nearly free if it shares a frame with the rest of the seal's. In a profile of the crowd
+decryption: we estimate 15 us here. Its answer is nearly free if it shares a frame with the rest of the seal's. In a profile of the crowd
 (9,000 writes a second, a busy machine) the stream took 8% of the nodes' time, or 26 us a write, and the three checks of its signature 37%.
 In the plain shape the stream took 1 us a write. So the signatures now bound the crowd, and no change to the stream can gain a tenth.
 
@@ -72,7 +72,7 @@ A crowd of 200 sent 1,000 writes a second to two server cores, while an unpaced 
 
 | | The loader took, s | The crowd's acknowledgement p99, s | Its writes refused |
 |---|--:|--:|--:|
-| v0.1.0 | 35, 54, 26 | over 16, over 14, 7.0 | 1,496, 1,258, 0 |
+| v0.1.0 | 35, 54, 26 | Over 1% refused, twice; 7.0 | 1,496, 1,258, 0 |
 | Credit | 22, 16, 17 | 3.9, 4.0, 4.4 | 0 |
 
 ## Five times the capacity
@@ -86,12 +86,12 @@ The same crowd, and for 20 s a second load of 100,000 writes and 25,000 reads a 
 | Credit alone | 4,400 | 8,300 | 10,200 |
 | Credit, and reads paced | 19,100 | 17,900 | 27,600 |
 
-**We had guessed that credit would be enough.** It is when only the writes are five times too many. But reads run ahead of jobs, so
+**We had guessed that credit would be enough.** It held up when only the writes were too many. But reads run ahead of jobs, so
 five times the reads took three quarters of the cores, the window shrank to match, and smaller batches cost more. So `pace.Flood` holds reads
 to a third of that rate while writers wait. It does nothing unless the reads are already queuing for cores.
 
 With it the crowd lost no write, where the release refused 570 to 4,922. Its acknowledgements were back under 3 s, and its reads under 25 ms, within
-6 s of the flood's end. The release took about 14 to 22 s.
+6 s of the flood's end. The release's acknowledgements took 4 to 16 s.
 
 What falls short:
 
