@@ -182,6 +182,8 @@ func TestR7AHalfRecallsItsParentsIDs(t *testing.T) {
 		parent.seal(parent.batch(id))
 		notes = append(notes, parent.ids.cuts[id].encode())
 	}
+	other := newBench(t, 1) // Its note is of the same epoch, and lacks the write.
+	other.seal(other.batch(9))
 	if parent.ForgetIDs(4); len(parent.ids.cuts) != 1 {
 		t.Fatalf("memory keeps %d cuts, want 1", len(parent.ids.cuts))
 	}
@@ -191,6 +193,7 @@ func TestR7AHalfRecallsItsParentsIDs(t *testing.T) {
 	}{
 		{notes, wire.Result{Outcome: wire.Sealed, Epoch: 1}},
 		{[][]byte{notes[0], notes[2], notes[3]}, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}},
+		{append([][]byte{other.ids.cuts[0].encode()}, notes[1:]...), wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}},
 	} {
 		half := parent.repaired()
 		half.ids = parent.ids.split(7, 4)
