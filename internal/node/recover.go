@@ -101,14 +101,19 @@ func (n *Node) startRecovery() {
 	}
 	for len(r.waiting) > 0 && r.running < limit {
 		size := min(recoveryGroup, (len(r.waiting)-1)/(limit-r.running)+1)
-		attempts := make([]*attempt, size)
+		var attempts []*attempt
 		class := machine.Patient // No reader or writer waits for a learner.
-		for i, s := range r.waiting[:size] {
-			if attempts[i] = n.newAttempt(s); !slices.Contains(s.State().Learners, n.config.Self) {
+		for _, s := range r.waiting[:size] {
+			a := n.newAttempt(s)
+			if attempts = append(attempts, a); !slices.Contains(s.State().Learners, n.config.Self) {
 				class = machine.Urgent
 			}
+			// A repair ends its job. It may take seconds, and all the job's shards gather batches until the last is done.
+			if !a.load && a.state.Cut.Seq > 0 {
+				break
+			}
 		}
-		r.waiting = r.waiting[size:]
+		r.waiting = r.waiting[len(attempts):]
 		r.running++
 		var err error
 		n.env.Go(class, func() { err = r.builder.build(attempts) }, func() {
