@@ -39,6 +39,15 @@ made its recipient busy with new terms, so that one looked slow next. Now nothin
 at most a quarter more, and one that has just gained is not judged for five epochs. A restarted node also looked slow, because repairs
 fill its cores, and led 11 of its 128 shards a minute and a half later. Reports with many unready shards no longer count.
 
+## On real machines
+
+Eight servers of four cores had 1,024 shards, and one node was confined to two cores. At 115,000 writes a second the p99 of acknowledgements was
+2.9 and 3.5 s in two runs, against 2.9 s with all cores, and no write was refused. The eager version had refused 3,147 at 95,000 with no fault.
+
+**A gain over v0.1.0 is not shown.** By a mistake in our script its node kept all its cores at that rate. Offered 150,000 for 24 s, the new build sealed 123,600 a second
+with all cores and 122,600 with the slow node, and v0.1.0 121,100 and 122,600. So the slow node was not what limited either. That relief
+raises the peak, and that replicas follow, rests on the planner's tests against a model of the nodes.
+
 ## Halves of a split
 
 While keys under one prefix grew at 20,000 writes a second, two of five nodes led 50% of the records each for the whole run. A primary

@@ -44,3 +44,32 @@ With the leader stopped too, the first build still took 6.8 s, though the grants
 for the shard map, and those calls held up the clients' map until the connection timed out. Leaving a home now ends its calls.
 
 Elections start after 0.6 s of silence, not 0.8 s.
+
+The second build, at 90,000 writes a second, took 3.3, 3.9 and 5.5 s with the leader, but 17.2, 7.0 and 4.2 s without. The quick failover
+had uncovered three faults, which the simulation had not met:
+
+- The next seal could hand a shard back to its dead primary, whose attestation of the cut being sealed had made it look well.
+- A backup that lacked the dead primary's last batches was repaired, and the shard had no quorum meanwhile. It now gets them from the other backup.
+- A repair could choose the dead node as its source, and wait for it.
+
+Two more things had counted epochs to mean time: a forced removal, and the wait before a dead node is replaced. Interim seals broke both, until they too skipped them.
+
+## Results
+
+Eight servers of four cores, five of them with a sealer, had 1,024 shards and were offered 70,000 writes a second. That is about 60% of
+their peak, and not the 70% of the design study. A machine died by having its processes stopped, so its connections stayed open.
+
+| Slowest write, s | v0.1.0 | Now |
+|---|---|---|
+| A machine dies | 4.8, 4.8, 4.8, 5.0 | 3.2, 3.9, 4.0 |
+| The leading sealer dies with it | 4.9, 5.4, 5.4, 6.9 | 3.6, **4.54**, **4.6**, **4.9** |
+| A disk drops to 10 MiB/s, one run | 8.7 | **4.7** |
+
+Bold figures miss the target. The run of 4.6 s began 11 s after a restart. In that of 4.9 s the grants came 0.8 s after the death, so the
+time is lost after them; we did not find where. The node with the slow disk also had only half its cores, and the first build had taken 3.5 s there.
+
+With no fault, no primary of the mended builds failed over, at up to 150,000 writes a second. We did not repeat the run at 190,000. The slowest write with
+no fault was 3.4 to 4.5 s, against 2.9 to 3.8 s for v0.1.0. Much else had changed by then, and we did not find what accounts for it.
+
+A restarted node took 33 to 74 s to repair its 384 shards, two at a time. When a second machine died within that time, the shards that
+the two shared had no quorum: writes took 12 to 19 s, and some were refused.

@@ -148,9 +148,9 @@ against 0.85 and 0.5 at 3,000, because most of the work is for each shard and no
 0.43 s after the seal falls due, and a relay would add a hop to that.
 [runs-v0.1.0/capacity.md](runs-v0.1.0/capacity.md#sealers) has the rest.
 
-### A paused home, left as it is
+### A paused home
 
-It costs 23 to 37% of the shards one epoch, and nothing after. We built none of the cures, for these reasons:
+It cost 23 to 37% of the shards one epoch, and nothing after. We built none of these cures:
 
 - Sending every report to two sealers doubles the connections and the socket work, always, for a rare fault.
 - An answer to each report, with a move when it is missed, has to fit between the last batch and the seal. That
@@ -158,6 +158,9 @@ It costs 23 to 37% of the shards one epoch, and nothing after. We built none of 
   a timeout would also fire whenever a sealer is busy, which is the feedback that we had just removed.
 - A peer cannot pass on an attestation, since only the connection says whose it is (R2). Signing each would cost the
   sealers up to 24,576 signature checks for every round.
+
+Since then the other sealers [report a silent one, and make interim seals](failover.md#who-is-dead). In one run with 9,000 stand-ins, the shards
+that were held up were sealed about 1 s later. Two more runs were starved of CPU and tell nothing, and we have not repeated the one with 30,000.
 
 ### Real nodes again
 
@@ -264,6 +267,12 @@ Sealing goes ahead of everything that nodes ask of a sealer, however many ask at
 | Other connections | A sixteenth of that limit each: HTTP (4,096 at most), unfinished handshakes (4,096) and operators or joining machines (1,024) | The longest unused is closed; a visit is refused |
 
 Those shares leave over an eighth of the limit for its disk and the other sealers, even if all are full at once.
+
+## The whole map
+
+With 30,000 nodes, a thousand of them took 29 s to fetch the whole shard map, since sealers ration it by the byte. It is mostly addresses that are much alike,
+so it is now deflated, to a sixth of its size or less. With 9,000 stand-ins on a crowded machine, 300 requests took 0.6 and 0.9 s, against 3.9 and 5.8 s for v0.1.0.
+We have not repeated the run with 30,000.
 
 ## The opening key on five sealers
 

@@ -78,6 +78,18 @@ We had expected the check of the attestations and the openings to be the whole c
 the openings are one step among several. If idle machines also miss the aim, the next thing to try is to compute
 sums and openings from the entry while it is being committed, and show them only afterwards.
 
+## CPU for each epoch
+
+The sealers' work counts toward the cost of a write. These are the CPU-ms that all five use for an epoch in which 8,192 shards change, in `BenchmarkSeal`.
+Each pair was run in turns, on a noisy machine.
+
+| Change | Before | After | |
+|---|---|---|---|
+| Allocate less in the decoder, the top sums and the archive's tables | 1,252, 1,383, 1,304 | 1,150, 1,248, 1,109 | Kept: 11% less |
+| Guess a list's encoded size from its first elements | 1,336, 1,386, 1,316 | 1,411, 1,351, 1,335 | No gain; dropped |
+
+That is 0.6 cores, or 1.5 us for each write at 400,000 a second.
+
 ## The past
 
 Rows in Pebble would have brought compactions and a second kind of corruption into the sealer. Plain files won,
