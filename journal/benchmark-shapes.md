@@ -27,3 +27,7 @@ That is harsher than a control group on a store that needs the cache, and can be
 | Direct, 16 GB of zeros | 1,400-3,000 | |
 | Direct, 1 GB of random bytes | 1,500-1,700 | 0.3-0.4 |
 | Buffered | 185-250 | 4.1-4.2 |
+
+## The file cache in the dense shape
+
+A node's files are dropped from the kernel's cache whenever that and the node hold over 64 bytes a record.

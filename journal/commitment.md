@@ -80,3 +80,17 @@ sum is the same kind of folder as a contribution, so sums can be added.
 
 Writing the manual showed a gap: a party could verify the combined folder, and the operator could still start
 the registry from another key. `ceremony verify --config` closes it.
+
+## A node's checks for faults
+
+A node checks the [lower terms](opening-terms.md#what-a-replica-keeps) that it serves, and each epoch's top openings, as one random sum with one multi-pairing. These weights
+are short: 4,096 draws, none zero and no value in more than two. That is enough, because no client relies on them.
+They keep a node from serving a proof that its client would reject.
+
+| Fault | Chance that one check misses it |
+|---|---|
+| One wrong term or key, or any damage to one shard's top opening | None |
+| A flipped bit in any number of points, which takes them off the curve | Negligible |
+| Errors that are small multiples of each other, such as two terms swapped by a bug | At most 1 in 2,048, with fresh weights for each check |
+
+The checks that face an attacker, a client's ([condition](../docs/commitment.md#conditions) 5) and the sealers' (condition 8), have 128-bit weights.

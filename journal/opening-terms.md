@@ -190,3 +190,24 @@ multiplier instructions or from profiles, and not built:
 | Keep old epochs' leaves, shared by slot | About 3 us a write, for 0.3 to 1.2 GB a node and millions of pointers |
 | Gather several readers' openings | An opening is now under 20 us, and at 7,000 reads a second on a node two seldom meet |
 | Fold a batch's pairing into the epoch's | 9 us a write on a node with eight replicas, which is a thousandth of its core |
+
+## What a replica keeps
+
+Slots that share a parent are a **family**, and a family's **leaf** is the U and P of each of its slots.
+
+| State of a shard | Terms in memory | A read at that state |
+|---|---|---|
+| Unsealed and the newest two sealed, on a primary or a mirror | Those above the slots, and a leaf for each family that has been read | Weighs the siblings' terms |
+| Older, in the window | Those above the slots, and the slots' terms that later writes replaced. When memory is short the oldest replaced terms go first | Gathers one leaf first, and multiplies the values whose terms are gone |
+| The last four sealed, on a backup; the whole window while the shard is hot | Those above the slots, which the primary sends | Makes one leaf from the values first |
+| Older still when memory is short, and the window on a backup, for a shard of over 256 slots | Those above the families, a sixteenth as many | Makes the terms of 16 families first, in about a millisecond |
+| Any other, and all after a restart | None | Makes the terms above the slots first, from the nearest state that has them |
+
+Without AVX-512 IFMA, a primary also keeps a **comb** of each lower key that its writes use: the key times 1, 2^15 and so on, in 448 bytes.
+A product with a comb needs a seventh of the doublings. Combs take at most half of the memory for terms,
+and give way to the terms above the slots.
+
+Every lower term that a batch moves is checked by pairing before it is served, and so are the last level's keys of
+the slots that have no leaf. A leaf that a reader makes from those keys must add up to its family's U. A backup checks
+the terms that it is sent by pairing too, and that they add up to the sealed D_s. For the last level's keys it relies on
+the manifest's hashes, and on the primary's check of the same keys.

@@ -80,3 +80,35 @@ rate gives a shard 50 writes an epoch, and 32 at once is near the flat part of t
   away, and the next restart took a pruned version for damage. The model test found it.
 - *A node that is out of memory can simply stop taking batches.* Writes under way carried it past any second threshold, and then
   the deletes that would have freed it were refused too. It now stops only while other members' room lets puts go on.
+
+## Layout
+
+A table has a block for each page: the keys, value hashes and cell hashes, then replaced rows, then the values. A page at any epoch is
+its block merged with its pending rows, and is compared with its digest before it is used. A split copies the upper half's records, and
+stores that half before its parent.
+
+No file lists the others. Each starts with the format's version and the registry's id, and one of a later version stops
+the start untouched. On Linux all reads and writes go around the file cache, and reads are issued in batches with native
+asynchronous I/O. On other systems, and on file systems without direct I/O, they are ordinary ones.
+
+## When tables are folded
+
+| Cause | Limit |
+|---|---|
+| Pending rows take too much memory | 45% of the store's part of the [budget](../docs/sizing.md#memory), at about 110 bytes a row |
+| They take too much disk | A fourteenth of the tables, or as many bytes as they have memory if that is more, and never over an eighth of the free room |
+| The log has grown | Three times that limit. Its part from before the proof window may be about a fifth of the tables |
+| A table has garbage | An eighth of it, once its rows have left the window |
+
+Folds run in the background. If they fall behind, commits help with them, which slows writers down.
+
+## What damage costs
+
+| Damage | Costs |
+|---|---|
+| A value | That record |
+| A block of a table | Its page |
+| One bit of a table's index, or of a log outside its values | Nothing: it is corrected as it is read |
+| A table's index, or a table that is cut short | Its pages |
+| More of the log of rows | The pages that those rows belong to |
+| More of the log of steps | The shard goes back to an earlier cut, and the epochs between are proved by other replicas |

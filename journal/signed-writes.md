@@ -113,3 +113,16 @@ Repairs, moves, grants and second attestations needed no change: pages are check
 
 `TestDishonestNodes` builds the program with lying methods laid over the real ones, so the product has no switch for it. Its second half runs two liars and requires every
 attack to succeed. Without that, an attack that was merely broken would pass for one that was stopped.
+
+## What stops one dishonest node
+
+A cut is sealed only if the primary and a backup attest it, so one of the two is honest. **One dishonest node, in any role, cannot:**
+
+| Attack | What stops it |
+|---|---|
+| Invent, alter or delete a record | The backup checks each write's signature and certificate, and computes the commitment itself |
+| Apply a write twice, also after a split, a move or a repair | A backup attests a write only if its table of ids reaches back to that write, and lacks it. A write expires before its id is forgotten |
+| Give a member false ids, or false pages in a repair | They must lead to the hash chain of ids, or the commitment, that the sealers hold |
+| Use a revoked credential for over four epochs and 8 s, or one that expired over ten minutes ago | Backups judge a batch by the epoch that it names, and sealers reject one that names an old epoch |
+| Attest twice, or grant itself a shard | Each takes two different members, in their current boots |
+| Have an honest primary called faulty | That takes both backups. A publisher cannot either: the primary refuses whatever they would |

@@ -87,3 +87,106 @@ The last column is why the directed tests exist. The fence matters only if the s
 before its old attestations arrive. The recovery check matters only for a store that is wrong and passes
 every checksum, so the test forges one through the store's own interface. Our first attempt to remove that
 check was not caught, rightly: it is made in three places, and we had left one.
+
+## What is covered
+
+A seed and a commit replay a run exactly; `TestASeedReplays` compares hashes of every message and
+answer. A seed picks 3 to 5 nodes, 3 or 5 sealers, 1 to 3 shards that may split into 8, the epoch
+interval, the window, the memory budget, and up to six kinds of fault. Half the seeds run the real
+planner with low thresholds. The others split, move and mirror shards at random.
+
+| Part | Faults |
+|---|---|
+| Process | Killed or cut from power, also before any change to its disk and just after any message; paused; in a crash loop; all restarted at once; started twice from copies of one disk; a clock that is hours out or runs 10% fast or slow; a bit flipped in a batch in memory |
+| Disk | Unsynced writes kept, lost or torn; slow, stalled or full; one failed fsync, whose bytes stay readable and are never written; bits flipped, files cut short; wiped; restored from an old copy; a store that is sound in itself but holds other records |
+| Network | Messages lost, doubled and reordered; partitions that are total, partial or one-way; a node without its sealers, or with only them |
+
+At most one node and one sealer at a time have lost data that they had synced. That is what the
+promises cover.
+
+Clients put and delete, with conditions, and retry with the same id. They read keys, ranges in both orders,
+diffs, pages and roots, at new and old epochs. A model takes only the order of writes from the cluster, and works out
+every key at every epoch.
+
+| When | What must hold |
+|---|---|
+| An attestation leaves | Its batch would outlast a power cut on that disk, and every member computed the same commitment. |
+| An epoch is committed | It follows the last. Each new cut descends from the one before, is of the generation in force, and was attested by two members. No write is applied twice, or after every attempt was refused. The shards tile the keys and add up to the root. |
+| A root is signed or shown | It is the committed one, and no sealer signs two for an epoch. |
+| A write is answered | The outcome and epoch are the model's. An acknowledged write is on two disks. |
+| A read is answered | The proof verifies against that epoch's root and matches the model. Pages add up to the sealed commitment. |
+| A process ends itself | The cause is a failed fsync, a full disk or a twin. After a failed fsync it must. |
+| The faults end | Each within a simulated minute: every shard takes a write, every process catches up, and every replica's records are the model's. If no disk was harmed, sampled epochs of the window are provable. |
+| One process stays faulty | Every shard still takes a write. Half the seeds end this way. |
+
+The simulation leaves out what a seed cannot order, which other tests cover.
+
+| Left out | Covered by |
+|---|---|
+| Direct and batched I/O, and a disk that fills up gradually | `internal/node/store`, `internal/testing/chaos` |
+| Two goroutines inside the store or the read path at once | `internal/node/store`, `internal/node/reads` |
+| Repairs that compete with a real load, and a heap at its limit | [`chaos` beside `bench`](../docs/testing.md#faults-under-a-real-load) |
+| TLS, HTTP, the Go client, joins and the replacement of sealers | `internal/testing/e2e` |
+
+### Safeguards that are removed on purpose
+
+`scripts/sabotage.sh [PATTERN]` removes one safeguard at a time through a build overlay, and requires that a
+test names the broken rule.
+
+| Removed | Caught by |
+|---|---|
+| The WAL's fsync, the generation fence, the second attestation, the recovery check, the check for a retried write | The simulation, as R1, R8, R2, R10 and R7 |
+| The sealers' roll call, or the majority's clock | The simulation, as an epoch signed twice or misdated |
+| The fsync of the store's logs or tables, or of their names | The store's tests, which cut the power at every change |
+| The order of rows and steps, or of a split's halves | The same |
+| The stop after a failed fsync, or the check of a page against its digest | The store's tests |
+| Backups' checks for a signature, a replay or a revoked publisher | `e2e.TestDishonestNodes`, as a false record |
+
+### Which test covers which fault
+
+A test without a package is in `internal/testing/sim`. Every seed also checks the rules marked *seeds*.
+
+| Fault | Tests |
+|---|---|
+| A crash between fsync, apply, attest, seal and flush | `TestCrashAtEachStepOfAWrite` |
+| A power cut just after an acknowledgement | `TestPowerCutJustAfterAnAcknowledgement` |
+| A damaged replica becomes primary | `TestDamagedReplicaBecomesPrimary`, `TestScrubFindsRotThatNobodyReads` |
+| A sealer's files are damaged | `TestDamagedSealerDropsNoShard`, `sealer.TestDamagedFilesDropNoShard` |
+| An old or empty disk rejoins while one peer is down and one lags | `TestForgetfulAndLaggingReplicasMoveNothing`, `sealer.TestForgetfulAndLaggingSealersElectNobody` |
+| A primary is paused past a failover | `TestPausedPrimaryAcknowledgesNothing` |
+| A crash while the log is trimmed and a shard lags | `TestCrashAtEachStepOfALogTrim` |
+| An fsync hangs | `TestHungFsyncMovesThePrimaryWhileRootsContinue`, `sealer.TestLeaderWithHungDiskGivesWay` |
+| An fsync fails | `TestFailedFsyncEndsTheProcessAndAcknowledgesNothing`, `TestBatchWhoseFsyncFailedIsWrittenAgain` |
+| Forged absence and range proofs | `verify.TestSplicedProofsNeverLie`, `verify.TestEveryByteMatters`, `verify.TestVectors` |
+| A bit flips in one replica's delta | `TestFlippedDeltaIsNeverSealed`, `sealer.TestWrongAttestationsAreNeverSealed` |
+| A sealer dies between computing, committing and signing | `sealer.TestRestoreAtEachMomentOfASeal` |
+| Pruning sticks, or fights with readers | `store.TestDiskUseLevelsOff`, `repair.TestRepairOutlastsTheWindow`, `e2e.TestExportOutlastsTheWindowAndSplits` |
+| One-way and partial partitions; a primary with only its backups, or only the sealers | `TestPartitionedPrimaryIsReplaced`, `TestLeaderThatOneSealerHearsAndAnotherReachesResigns`, `TestNodesLeaveAHomeThatTheLeaderCannotHear`, `TestLateNoticeStrandsNoNodeAtADeadHome` |
+| Two processes from copies of one disk | `TestTwinOfAPrimaryEndsTheFirst`, `sealer.TestTwinOfASealerIsOutlivedOrStopsIt` |
+| A crash loop | `TestCrashLoopCostsOnlyTime` |
+| A full disk | `TestFullDisksRefuseAndRecover`, `store.TestAFullDiskHealsItself`, `chaos.TestNodeStartsOnAFullDisk` |
+| A repair that is slower than the writes | `TestSlowRepairCostsOtherShardsNoBatches` |
+| Skewed clocks; lost, doubled and reordered messages; everything restarted at once | `TestSkewedClocksAndABadNetwork` |
+| A slow client | `chaos.TestSlowClientsDelayNobodyAndAreDropped` |
+| Overload | `TestALoaderIsSlowedAndOthersPassItsBacklog`, `TestStalledStrangersTakeNeitherMemoryNorRoomFromOthers`, `TestOverloadIsRefusedAtOnceAndPasses`, `chaos.TestOverloadIsRefusedWithinTheMemoryBudget` |
+| A crash around a split, and then a lost disk | `TestTwoSplitsInARowAreReplayed`, `TestSplitIsReplayedByANodeThatMissedItsSeal`, `TestSplitIsReplayedByANodeThatRetiredItLate`, `TestSplitIsReplayedByANodeThatItsParentHasLeft` |
+
+| Rule | Tests |
+|---|---|
+| R1 | *seeds*, `replica.TestR1AttestsOnlyWhatIsDurableAndComputed` |
+| R2 | *seeds*, `ledger.TestCutsAreTestedWhenApplied` |
+| R3 | *seeds*, `TestLastReplicaRefusesWritesAndServesProofs`, `sealer.TestEpochsKeepTimeWhenBusyAndIdle` |
+| R4 | *seeds*, `sealer.TestIsolatedLeaderSignsNothing` |
+| R5 | *seeds*, `replica.TestR5AnswersWaitForTheSeal`, `replica.TestR5ASeqAloneAcknowledgesNothing` |
+| R6 | *seeds* (the node's half), `client.TestOutcomes` |
+| R7 | *seeds*, `TestRetryAfterACrashIsAppliedOnce`, `TestR7ARetryIsAnsweredAfterEveryReplicaWasRepaired`, `replica.TestR7MissedCutsLeaveIDsUnknown` |
+| R8 | *seeds*, `TestOldGenerationIsFenced`, `TestIsolatedBackupSeizesNothing` |
+| R9 | `TestCrashAtEachStepOfALogTrim`, `replica.TestR9BatchesGoOnlyWhenTheyCannotBeSealed` |
+| R10 | *seeds*, `TestForgedStoreIsRepairedBeforeItAttestsOrLeads`, `TestScrubFindsRotThatNobodyReads` |
+| R11 | `TestForgetfulAndLaggingReplicasMoveNothing`, `repair.TestFalseRepliesAreRefused` |
+| R12 | `TestRemovedReplicaKeepsItsDataUntilTwoMembersHaveIt`, `ledger.TestMove` |
+| R13 | *seeds*, `TestFailedFsyncEndsTheProcessAndAcknowledgesNothing`, `sealer.TestCreatingARegistryIsExplicit` |
+| R14 | `sealer.TestForgottenAcknowledgementIsNotCounted`, `sealer.TestColdStartNeedsAllButOneOfFive`, `sealer.TestSealersStopWhenANodeShowsARootTheyLack` |
+| R15 | *seeds*, `reads.TestWrongStateIsNeverServed`, `reads.TestWrongTopOpeningIsNeverServed` |
+| R16 | *seeds*, `TestWindowOutlastsRestartsAndOlderEpochsAreRefused` |
+| R17 | `e2e.TestDishonestNodes`, which builds a node that lies; `replica.TestR17ABackupAttestsOnlyWhatAnHonestPrimaryWouldSend`, `sealer.TestR17OnlyBothBackupsMakeAPrimaryFaulty`, `signing.TestNoChangedBitPasses` |
