@@ -91,13 +91,13 @@ func (n *Node) replays(s *shard) bool {
 	return s.Base() != nil || s.life == stored || s.life == absent && n.awaitsSplit(s)
 }
 
-// startRecovery starts jobs. Loads use every core, since nothing is served
-// before them. Repairs use half, since the node is serving its other shards.
+// startRecovery starts jobs. Loads use every core, since nothing is served before them.
+// Repairs wait for peers and the disk most of the time, so as many leave room for the other shards.
 func (n *Node) startRecovery() {
 	r := &n.recovery
 	limit := n.env.Cores()
 	if r.loading == 0 {
-		limit = max(2, limit/2)
+		limit = max(2, limit)
 	}
 	for len(r.waiting) > 0 && r.running < limit {
 		size := min(recoveryGroup, (len(r.waiting)-1)/(limit-r.running)+1)

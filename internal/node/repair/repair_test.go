@@ -395,6 +395,27 @@ func TestARottenBlockCostsFewValues(t *testing.T) {
 	}
 }
 
+// Under a steady load the page with the damage has always moved on by the time of its repair.
+func TestARottenValueIsMendedInAPageThatIsAlsoBehind(t *testing.T) {
+	source, n := newNode(t, nil), newNode(t, nil)
+	writes := append(puts(0, 0, 1, "the value that rots"), puts(0, 1, 5, "v")...)
+	source.seal(0, writes)
+	old := n.seal(0, writes)
+	names, err := n.fs.List("store")
+	must(t, err)
+	log := "store/" + names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".rows") })]
+	data, err := durable.ReadFile(n.fs, log)
+	must(t, errors.Join(err, n.Close()))
+	must(t, durable.WriteFile(n.fs, log, bytes.Replace(data, []byte("rots"), []byte("rats"), 1)))
+	n = newNode(t, n.fs)
+	if _, err := n.Scrub(old, nil, 1<<30); !errors.Is(err, store.ErrDamaged) {
+		t.Fatalf("the scrub gave %v, want %v", err, store.ErrDamaged)
+	}
+	sealed := source.seal(0, puts(0, 1, 2, "new"))
+	must(t, n.repair(sealed, source.peer(nil)))
+	n.holds(sealed, source.contents(sealed))
+}
+
 // BenchmarkWipe counts both ends, on disks in memory, with pages of 128 records.
 func BenchmarkWipe(b *testing.B) {
 	const records = 100_000

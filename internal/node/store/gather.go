@@ -151,6 +151,9 @@ func (g *gatherer) explain(err error) error {
 	if err == nil {
 		return nil
 	}
+	if errors.Is(err, errBadValue) {
+		g.store.withHistory(g.base.shard, func(h *history) { h.badValue = true })
+	}
 	if errors.Is(err, ErrDamaged) && !g.store.keeps(g.base) {
 		err = ErrNotKept
 	}

@@ -26,6 +26,8 @@ type history struct {
 	holds []hold
 	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
 	savedSeq uint64
+	// badValue says that a value has failed its hash since the last repair.
+	badValue bool
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
 	// idleSince is where the window started when a shard without a step was first seen not to be written.

@@ -23,6 +23,10 @@ type Rebuild struct {
 	to    *Version
 	// known has the totals of the pages that are known to be right, by their indexes.
 	known map[uint32]totals
+	// rotten has the pages whose keys and hashes are right, but not all their values. Those of a page
+	// that is behind are checked only if one is known to be bad, since that costs a wait for each page.
+	rotten   map[uint32]bool
+	badValue bool
 	// bare says that the disk had no record of the shard, so that none can be stale.
 	bare    bool
 	losses  uint64        // of the store, before it began
@@ -49,27 +53,28 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.rebuilding = to
-	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, losses: s.losses.Load()}, nil
+	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: h.badValue, losses: s.losses.Load()}, nil
 }
 
-// eachStored lends yield the rows that the disk has of each of the pages, which ascend, and
-// those of them whose values are sound.
-func (r *Rebuild) eachStored(pages []uint32, yield func(k int, stored, sound []rows.Item)) error {
+// eachStored lends yield the rows that the disk has of each of the pages, which ascend. Calling
+// sound reads their values, and returns the rows whose values match their hashes.
+func (r *Rebuild) eachStored(pages []uint32, yield func(k int, stored []rows.Item, sound func() []rows.Item)) error {
 	g := r.store.newGatherer(r.to)
 	defer g.Release()
 	var sound []rows.Item
 	var failure error
 	err := g.each(len(pages), func(k int) int { return int(pages[k]) }, rows.Values, func(k int, items []rows.Item) bool {
-		if sound, failure = g.soundItems(append(sound[:0], items...)); failure == nil {
-			yield(k, items, sound)
-		}
+		yield(k, items, func() []rows.Item {
+			sound, failure = g.soundItems(append(sound[:0], items...))
+			return sound
+		})
 		return failure == nil
 	})
 	return g.explain(errors.Join(err, failure))
 }
 
-// Differing reads the whole shard from disk, values included, and returns the
-// indexes of the pages that are not yet as they should be.
+// Differing reads the whole shard from disk, and returns the indexes of the pages
+// that are not yet as they should be, values included.
 func (r *Rebuild) Differing() (pages []uint32, err error) {
 	all, h := make([]uint32, r.to.dir.len()), newHasher()
 	defer h.release()
@@ -77,12 +82,16 @@ func (r *Rebuild) Differing() (pages []uint32, err error) {
 		all[i] = uint32(i)
 	}
 	r.bare = true
-	err = r.eachStored(all, func(i int, stored, sound []rows.Item) {
+	err = r.eachStored(all, func(i int, stored []rows.Item, sound func() []rows.Item) {
 		r.bare, h.spare = r.bare && len(stored) == 0, rows.AppendEntries(h.spare[:0], stored)
-		if h.spare.DropLeaves(); len(sound) == len(stored) && h.matches(&r.store.params, r.to, i, h.spare) {
-			r.know(uint32(i), h.spare)
-		} else {
+		h.spare.DropLeaves()
+		switch {
+		case !h.matches(&r.store.params, r.to, i, h.spare):
 			pages = append(pages, uint32(i))
+		case len(sound()) < len(stored):
+			pages, r.rotten[uint32(i)] = append(pages, uint32(i)), true
+		default:
+			r.know(uint32(i), h.spare)
 		}
 	})
 	return pages, err
@@ -120,8 +129,11 @@ func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []p
 // compare returns the records that the disk lacks of the given pages, and the
 // deletions of those that it has and they lack.
 func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missing []page.Record, deletions []rows.Change, err error) {
-	err = r.eachStored(pages, func(k int, stored, sound []rows.Item) {
-		wanted := want(k)
+	err = r.eachStored(pages, func(k int, stored []rows.Item, check func() []rows.Item) {
+		wanted, sound := want(k), stored
+		if r.badValue || r.rotten[pages[k]] {
+			sound = check()
+		}
 		for _, record := range wanted {
 			if i, ok := findItem(sound, record.Key); !ok || *sound[i].Row.Hash() != record.ValueHash {
 				missing = append(missing, record)
@@ -263,5 +275,6 @@ func (r *Rebuild) Finish(epoch uint64, meta []byte) (v *Version, err error) {
 	if err := s.writeSteps([]*plan{&p}); err != nil {
 		return nil, v.errorf("%w", err)
 	}
+	s.withHistory(v.shard, func(h *history) { h.badValue = h.badValue && !r.badValue })
 	return v, nil
 }
