@@ -32,8 +32,13 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 	}
 	now := n.env.Now()
 
-	expected, missed := 0, 0
+	expected, missed, unsealed := 0, 0, 0
 	for _, s := range n.ordered {
+		if s.Leads() {
+			for _, step := range s.After(s.State().Cut.Seq) {
+				unsealed += len(step.Batch.Writes)
+			}
+		}
 		if s.expectedSeq == 0 {
 			continue
 		}
@@ -47,7 +52,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 		n.rounds.Missed()
 	}
 	n.rounds.Sealed(now-age, now)
-	n.writes.window.Sealed(now)
+	n.writes.window.Sealed(unsealed, now)
 }
 
 // due returns when tickRounds will have something to do.

@@ -5,12 +5,15 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // This file admits writes, and gives out their answers.
 
 const (
+	// lastBatchBytes bounds a shard's batch in the main round.
+	lastBatchBytes = 1 << 20
 	// A shard refuses writes once a batch has waited this long for its seal.
 	stallEpochs = 3
 	stallTime   = 4 * time.Second
@@ -162,11 +165,21 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	n.heat.writes++
 	n.rounds.Took()
 	n.writes.window.Took(w.Size())
-	if s.due || s.IntakeBytes() >= replica.MaxBatchBytes {
+	if s.due || s.IntakeBytes() >= n.fullBatchBytes() {
 		s.due = true
 		n.touch(s)
 	}
 	return true
+}
+
+// fullBatchBytes returns the size at which a batch closes without waiting for a round.
+// One batch is sent, checked and applied a step at a time, each on one core, and its
+// primary times only the last step. So the batch that a seal waits for is kept small.
+func (n *Node) fullBatchBytes() int {
+	if n.rounds.turn.Round == pace.Third {
+		return lastBatchBytes
+	}
+	return replica.MaxBatchBytes
 }
 
 // refusal returns why a write is not taken, if it is not.

@@ -55,7 +55,7 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			}
 			m.rounds.Sealed(m.now-m.delay, m.now)
 			m.rounds.Answered(m.now)
-			m.window.Sealed(m.now)
+			m.window.Sealed(len(m.closed)+len(m.finished), m.now)
 			if len(m.sealed) > 0 {
 				o.longest = max(o.longest, m.now-m.sealed[0])
 			}
@@ -135,6 +135,17 @@ func TestASuddenLoadMissesNoSeal(t *testing.T) {
 	}
 }
 
+func TestASuddenLoadOnColdCachesMissesNoSeal(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(10, 0)
+	m.slowdown = 2
+	got := m.run(1, 2500)
+	m.slowdown = 1
+	if got.longest = m.run(3, 2500).longest; got.longest > 2850*time.Millisecond {
+		t.Errorf("got %+v", got)
+	}
+}
+
 func TestAMissMovesMainForAWhile(t *testing.T) {
 	m := newModel(50 * time.Millisecond)
 	m.run(10, 100)
@@ -205,10 +216,29 @@ func TestAStallNarrowsTheWindowOnlyBriefly(t *testing.T) {
 	usual := w.Bytes()
 	w.Running(cores, 0)
 	w.Running(0, interval)
-	if w.Sealed(interval); w.Bytes() > usual/10 {
+	if w.Sealed(0, interval); w.Bytes() > usual/10 {
 		t.Errorf("the window has %d of %d bytes while nothing finishes", w.Bytes(), usual)
 	}
-	if w.Sealed(2 * interval); w.Bytes() != usual {
+	if w.Sealed(0, 2*interval); w.Bytes() != usual {
 		t.Errorf("the window has %d of %d bytes an epoch later", w.Bytes(), usual)
+	}
+}
+
+func TestTheWindowFindsTheLimitOfASlowLink(t *testing.T) {
+	const linkWrites = 100000 // an epoch; the cores could compute a hundred times that
+	w, sealed, unsealed := NewWindow(interval, cores), 0, 0
+	for epoch := range time.Duration(40) {
+		held := max(unsealed, int(w.Bytes()/assumedWriteBytes))
+		if held > 2*linkWrites {
+			t.Fatalf("in epoch %d the node holds %d writes, so some miss two seals", epoch, held)
+		}
+		w.Running(cores, epoch*interval)
+		w.Running(0, epoch*interval+interval/100)
+		w.Computed(held-unsealed, true)
+		sealed, unsealed = sealed+min(held, linkWrites), max(0, held-linkWrites)
+		w.Sealed(unsealed, (epoch+1)*interval)
+	}
+	if sealed < 40*linkWrites*9/10 {
+		t.Errorf("%d writes were sealed, of the %d that the link could carry", sealed, 40*linkWrites)
 	}
 }

@@ -99,7 +99,8 @@ func (r *Rounds) Sealed(sealedAt, now time.Duration) {
 func (r *Rounds) begin(sealedAt time.Duration) {
 	r.sealedAt, r.next = sealedAt, First
 	writes := max(1, r.past[0].writes)
-	work := r.cost(writes) * time.Duration(writes) * 100 / fillPercent
+	cost, _ := r.cost(writes)
+	work := cost * time.Duration(writes) * 100 / fillPercent
 	lead := max(min(r.transit()+work, r.percent(usualAnswerPercent)-r.delay), r.transit()+work/3)
 	least := r.transit() + r.percent(minLeadPercent-minTransitPercent)
 	r.lead = max(min(max(lead, least)+r.caution, r.percent(maxAnswerPercent)-r.delay), least)
@@ -173,7 +174,11 @@ func (r *Rounds) Next(now time.Duration) (turn Turn, ok bool) {
 	// Writes are expected to go on as they have since Main, and as in the last epoch.
 	passed := 100 - stepPercent*int(Main-r.next)
 	writes := max(1, r.writes*100/passed, r.current.writes, r.past[0].writes)
-	cost := r.cost(max(1, r.writes, r.past[0].writes))
+	cost, measured := r.cost(max(1, r.writes, r.past[0].writes))
+	if !measured && cost*time.Duration(r.open) > r.transit() {
+		// A new load finds caches cold, so the rest of this epoch is as careful as can be.
+		r.wary, r.lead = max(r.wary, 1), max(r.lead, r.percent(maxAnswerPercent)-r.delay)
+	}
 
 	turn = Turn{Round: r.next, Share: r.share(writes*(100-passed)/100, cost)}
 	closed := int(turn.Share * float64(r.open))
@@ -202,13 +207,13 @@ func (r *Rounds) share(coming int, cost time.Duration) float64 {
 
 // cost returns for how long one write keeps the node busy, in an epoch
 // of so many. An epoch with far fewer is no guide, since fixed costs weigh more in it.
-func (r *Rounds) cost(writes int) (most time.Duration) {
+func (r *Rounds) cost(writes int) (most time.Duration, measured bool) {
 	for _, e := range r.past {
 		if 2*e.writes >= writes {
 			most = max(most, e.busy/time.Duration(e.writes))
 		}
 	}
-	return cmp.Or(most, assumedWriteCost/time.Duration(r.cores))
+	return cmp.Or(most, assumedWriteCost/time.Duration(r.cores)), most > 0
 }
 
 // A gauge sums a level over time.

@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 const (
 	// targetUse is how much of its cores' time a node fills with jobs while senders
@@ -14,12 +17,22 @@ const (
 	assumedWriteBytes = 256
 	// replicas is how many nodes compute each write.
 	replicas = 3
+	// When over lateShare of a window misses its seal, later windows are at most backOff times
+	// as large. That bound grows by a factor of regrowth in each epoch that is on time.
+	lateShare = 0.25
+	backOff   = 0.7
+	regrowth  = 1.15
+	// queuedBytes of writes, with their proofs, fit in the queue for one peer.
+	queuedBytes = 16 << 20
 )
 
 // A Window is how many undecided writes a node wants to hold: as many as it can
 // compute in an epoch. A write keeps its place until it is sealed, so senders that
 // wait for a place get the node's capacity, and the node never has more work than
-// one epoch's. If batches miss their seal, fewer places come free.
+// one epoch's.
+//
+// The node cannot time its links or its backups. It finds their limit as TCP does: the
+// window is at most twice what was last used, and backs off when batches miss their seal.
 type Window struct {
 	interval time.Duration
 	cores    int
@@ -33,20 +46,39 @@ type Window struct {
 	taken, takenBytes     float64
 
 	writes float64
+	bound  float64 // from the last time that writes were late
+	late   bool    // in the last epoch
 	full   bool
 }
 
 // NewWindow returns the Window of a node that has computed nothing yet.
 func NewWindow(interval time.Duration, cores int) *Window {
-	w := &Window{interval: interval, cores: cores, taken: 1, takenBytes: assumedWriteBytes}
-	w.resize(w.assumedCapacity())
+	w := &Window{interval: interval, cores: cores, bound: math.Inf(1), taken: 1, takenBytes: assumedWriteBytes}
+	w.writes = w.writesFor(w.assumedCapacity())
 	return w
 }
 
 func (w *Window) assumedCapacity() float64 { return float64(w.cores) / assumedWriteCost.Seconds() }
 
-func (w *Window) resize(writesPerSecond float64) {
-	w.writes = max(minWindowWrites, writesPerSecond*targetUse*w.interval.Seconds())
+// writesFor returns the window of a node that can compute so many writes a second.
+func (w *Window) writesFor(capacity float64) float64 {
+	return capacity * targetUse * w.interval.Seconds()
+}
+
+// ceiling returns the most that the next window may be, given how many closed writes are
+// unsealed. It is never below what a link's queue can hold, nor below the first window,
+// so a miss that had another cause does little harm.
+func (w *Window) ceiling(unsealed int) float64 {
+	least := max(queuedBytes*w.taken/w.takenBytes, w.writesFor(w.assumedCapacity()))
+	wasLate := w.late
+	if w.late = float64(unsealed) > lateShare*w.writes; !w.late {
+		w.bound *= regrowth
+		return max(least, min(w.bound, 2*float64(w.led)))
+	}
+	if !wasLate && w.writes > least { // A lasting stall says no more about the limit.
+		w.bound = max(least, backOff*w.writes)
+	}
+	return max(least, backOff*w.writes)
 }
 
 // Took counts a write that the node has taken.
@@ -62,9 +94,10 @@ func (w *Window) Computed(writes int, leads bool) {
 	}
 }
 
-// Sealed sizes the window for the next epoch. Jobs are timed by the clock, so
+// Sealed sizes the window for the next epoch. Some writes may have been closed into
+// batches, and still be unsealed. Jobs are timed by the clock, so
 // whatever else takes the cores, or a disk that they wait for, makes it smaller.
-func (w *Window) Sealed(now time.Duration) {
+func (w *Window) Sealed(unsealed int, now time.Duration) {
 	elapsed := now - w.since
 	if elapsed < w.interval/2 {
 		return // Notices that come together say nothing of a rate.
@@ -78,7 +111,7 @@ func (w *Window) Sealed(now time.Duration) {
 		capacity = max(capacity, w.assumedCapacity())
 	}
 	w.full = float64(w.led) >= targetUse*w.writes
-	w.resize(capacity)
+	w.writes = max(minWindowWrites, min(w.writesFor(capacity), w.ceiling(unsealed)))
 	if w.taken >= 2 {
 		w.taken, w.takenBytes = w.taken/2, w.takenBytes/2
 	}
