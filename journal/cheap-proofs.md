@@ -92,7 +92,7 @@ A hot shard's backups no longer move terms of their own either. When every slot 
 
 ### Hedge after 10 ms
 
-One node of six was stopped for 80 ms in every 100, under 3,000 writes and 1,500 reads a second. There is one run of each.
+One node of six was stopped for 80 ms in every 100, under 3,000 writes and 1,500 reads a second. Two later pairs, run side by side, gave a p99 of 82 and 79 ms for the release, and 11.7 and 12.2 now.
 
 | | Read p50 | p99 | Old epochs' p99 | Ranges' p99 | Server CPU-seconds |
 |---|--:|--:|--:|--:|--:|
@@ -100,7 +100,7 @@ One node of six was stopped for 80 ms in every 100, under 3,000 writes and 1,500
 | Now | 1.0 | **11.5** | 75 | 82 | 25.5 |
 | Now, batched | 5.0 | **13.6** | 86 | 76 | 25.2 |
 
-The later runs also had signed writes, and the machine's load had risen to 90, so the last column shows little. Hedging alone would not
+The machine's load rose to 90 during the table's last two runs. In the pairs, CPU time was 20.3 and 19.4 s against 18.0. Hedging alone would not
 do: 13% of all reads meet that node, each would wait 10 ms, and all would be sent twice. So a node that has left a request unanswered
 for that long is passed over, and again for four times as long as it was late. A fixed penalty would send half a second of reads to
 the backups for every pause of the collector. Old epochs and ranges are not hedged early, since a backup pays far more for them and their limit is 100 ms.

@@ -1,5 +1,7 @@
 # Opening terms: when to make them, and which to keep
 
+The caches, limits and hedging described here were later replaced: see [cheap-proofs.md](cheap-proofs.md) and [read-limits.md](read-limits.md).
+
 ## The problem
 
 To open a slot, a replica needs two points, U and P, for each sibling at each lower level. Under the registry

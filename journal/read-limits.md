@@ -20,6 +20,7 @@ A read now waits in a `line.Line` for a turn, and is refused after a second. It 
 | Usual | Four a core, so that the disk can be busy too | Keys and short ranges |
 | Hot | As many, at a pace that the node may set | The same, of hot shards |
 | Slow | Half of the cores, and one | Pages, differences, long ranges, and deriving terms |
+| Stray | One, for 50 ms | Deriving terms on a backup |
 | One for each of five routes | Four | Replies that list a whole registry or log, and may wait for a sealer |
 
 One line for everything was the first plan. But a derivation takes as long as a hundred reads, so after a restart they would have every turn.
@@ -43,16 +44,17 @@ The Go client still has its own threshold for dividing a shard's keys among the 
 ## The count
 
 Constants are those declared in `node/reads`, the prover, the API's limits, the node's heat and the store's queue of readers, sizes of structures included.
+Those of the pace against a flood of all reads, which belongs to the flow of writes, are not counted.
 
 | | The release | Now |
 |---|--:|--:|
 | Ways to limit a read | 8, and the requests to sealers | 2, and the same |
-| Constants of those limits | 16 | 11 |
+| Constants of those limits | 16 | 12 |
 | Meanings of hot on a node | 5 | 1 |
-| All constants on the node | 58 | 58 |
-| Constants of the client's choice of a node | 31 | 35 |
+| All constants on the node | 58 | 60 |
+| Constants of the client's choice of a node | 31 | 36 |
 | Caches of openings and pages | 4: openings, shares, old leaves, and a hot shard's slots | 3: openings, shares and pages |
-| Other things kept for readers | 7: versions, made leaves, old cuts, old roots, commitments, the map and the status | 10: those, replaced terms, copies, and a backup's last keys |
+| Other things kept for readers | 7: versions, made leaves, old cuts, old roots, commitments, the map and the status | 11: those, replaced terms, copies, a backup's keys, and the last consistency proof |
 
 So the limits are fewer, but the read path as a whole is not smaller. What copies, replaced terms and hedging added is as much as the limits gave up.
 

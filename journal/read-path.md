@@ -1,5 +1,7 @@
 # The read path
 
+The caches, limits and hedging described here were later replaced: see [cheap-proofs.md](cheap-proofs.md) and [read-limits.md](read-limits.md).
+
 ## The problem
 
 Three loads pull in different directions. A hot shard wants 50,000 proofs a second on six cores, which is
