@@ -26,7 +26,7 @@ That is about 10 us. The second and third rows settled one question at once: eve
 
 **The store has a log of its own.** The design study kept newer writes in the WAL, so that a value is written once. The
 second copy costs 0.1 us a write by the table above. For that, the store holds only sealed history, knows nothing of batches,
-signatures or abandoned generations, and the WAL's format could change freely in the same weeks. Not built both ways.
+signatures or abandoned generations, and the WAL's format could change freely meanwhile. Not built both ways.
 
 **History lies in the tables, not in undo files.** The study proposed undo records grouped by page and time. Here a row
 carries its batch number, and a fold keeps a replaced row while any needed version can see it. Inserts, which are 70% of the load,
@@ -56,19 +56,65 @@ cost an idle node well under a thousandth of a core, and removed the flush, its 
 **Native asynchronous I/O, not io_uring.** The design study measured them alike, and containers often forbid io_uring. So there
 is one path, and `pread` for a single request.
 
-**A cold page is checked before it is edited.** That is 2 to 3 us of 25. Without it a wrong page would only give a
+**A cold page is checked before it is edited.** That is about 3 us of 30. Without it a wrong page would only give a
 commitment that the other replicas lack, which is safe unless two are wrong alike. Two replicas that had each lost the
 same block would be, so the check stays.
 
 **Reads within one shard's batch are enough.** The study wanted a round's reads issued across shards. Even Tessellate's
 rate gives a shard 50 writes an epoch, and 32 at once is near the flat part of the curve.
 
+## What it gained
+
+The store alone, in us of CPU for the whole process, in turns with v0.1.0 on a quiet 32-core machine. Each cell has all three runs.
+
+    CGO_ENABLED=0 GOMAXPROCS=3 go test ./internal/node/store -run xx -bench RegistryLoad -benchtime 1x \
+        -epochs 100 -window 60 -shards 300 -records 3700000 -page-records 64 -writes 110 -memory-mib 2100   # large pages
+        -epochs 100 -window 60 -shards 1536 -records 3750000 -page-records 16 -writes 14 -memory-mib 2100   # small pages
+        -epochs 30 -window 15 -shards 3 -records 1100000 -page-records 128 -writes 1000 -memory-mib 34      # dense
+
+| | v0.1.0 | Now |
+|---|--:|--:|
+| A write, dense (32 bytes of memory a record) | 149, 129, 149 | 46, 46, 50 |
+| A read of an old epoch, dense | 1,146, 1,156, 1,217 | 341, 346, 351 |
+| A write, ample memory, large pages | 12.9, 11.8, 11.6 | 11.8, 11.0, 11.3 |
+| The same with small pages | 10.9, 8.2, 7.8 | **11.0, 10.2, 10.9** |
+| A preloaded record, large pages | 6.5, 4.6, 4.6 | 4.0, 3.6, 3.8 |
+| Loading a record at a start | 1.4, 1.2, 1.2 | 0.9, 0.9, 0.8 |
+| A popular record whose value was never read before | 14, 16, 14 | **51, 46, 46** |
+
+The dense row flatters v0.1.0, whose tables the file cache held here, and charges the new store for tables of 0.6 MB, which is what
+34 MiB buys. It is from before the change to the log's limit below.
+
+**With ample memory the store alone is no cheaper in a short run, and with small pages it is dearer.** Pebble puts its work off, and these
+runs end before it is due. On 8 machines of 4 cores, with 25 million records and 7 minutes of as many deletes as inserts at 130,000 writes a
+second, one run each, the whole system sealed 8,000 for each CPU-second against 6,485. v0.1.0 refused 0.7% of the writes from the third
+minute on, and the new store 0.01%, all in the first. There Apply was 16% of a node, commits 3% and folds 3%. The last two make 8 us a write
+over three replicas where the design study had Pebble at 42 and budgeted 9. One node wrote 22 GB in all against 56.
+
+A value that memory lacks is now a real read, about 30 us, where the file cache made it 2. That is the price of one memory account. Values
+of led shards are cached as they are written, in whatever room the pages leave.
+
+| Change | Its own gain |
+|---|---|
+| Counting only the log's expired part against its share of the disk. Before, every table was folded once a window, however little it had been given | Bytes written for a write from 1,310 to 834 with large pages, and from 1,721 to 1,058 with small. In the runs above, 12.8 us to 11.3, and 13.7 to 10.9 |
+| Free lists, and a table of cached pages that stays (below) | Collection from 14% of a small dense node to 6% |
+| One round of disk reads, and one forest, for a batch of lookups; less copying in old page lists; sorting keys as numbers | Not timed apart. In one profile each, before and after the forest, lookups went from 8.4% of a node to 5.9%, at different loads |
+
+### Why a cold write is not at the roofline
+
+In a profile of the dense benchmark with tables of 2 MB, a write took 30 us: 7.3 in the kernel, 5.2 to check the block and merge it with its
+pending rows, 1.0 to copy it, 9.1 to hash it twice, 1.4 to edit it, 2.7 to fold and the rest to commit. The merge goes through a list of rows,
+so that one piece of code serves old versions, folds and repairs. A special path for the newest version would save about 2 us.
+
+Keeping each page's inner nodes was worked out and not built. An insert leaves about 60% of them as they were, which is 1.9 us with 44
+records a page, but finding them costs 0.5 and the tree adds half to the memory traffic that is already a fifth of Apply.
+
 ## Wrong guesses
 
 - *The disk would be the limit.* The first dense run on real machines sealed 8,000 writes a second of 48,000, at 508 for
   each CPU-second, with the disk nearly idle. The heap sat at its limit and collection took 52% of the CPU. Each collection emptied the
-  `sync.Pool`s that held megabyte buffers, and refilling them caused the next. The table of sheets was freed whenever a squeezed
-  shard's last sheet went, and made again by the next miss: 24 GB of allocation by itself. With free lists that outlast a collection
+  `sync.Pool`s that held megabyte buffers, and refilling them caused the next. The table of cached pages was freed whenever a squeezed
+  shard's last page went, and made again by the next miss: 24 GB of allocation by itself. With free lists that outlast a collection
   (`sys/spare`) and a table that stays, a small dense node allocated 47 MB a second where it had 115, and collection fell from 14% to 6%.
 - *The log would stay near twice what is pending.* When memory, and not the disk, sets how much may be pending, folds pick the fullest
   tables, and the emptier ones hold old segments. It reached 3 GB with 242 MB pending, so its limit went from three tenths of the tables to a fifth.
@@ -112,3 +158,6 @@ Folds run in the background. If they fall behind, commits help with them, which 
 | A table's index, or a table that is cut short | Its pages |
 | More of the log of rows | The pages that those rows belong to |
 | More of the log of steps | The shard goes back to an earlier cut, and the epochs between are proved by other replicas |
+- *A repair need not check the values of a page that is only behind.* Checking costs a wait for the disk on each page, twice over.
+  But under load a page with a rotten value is always behind too, so it would have been repaired for ever. The store now
+  remembers that a value has failed, and only then checks them all.

@@ -5,7 +5,7 @@ last 150 epochs readable, and survive its own disk. The aim was 12 us of CPU for
 each write on each replica, everything included. **The first version missed it: 18 us
 with pages of 12 records, and 27 us with pages of 63.** This file tells of that version.
 [store-speed.md](store-speed.md) tells how its page cache, value cache and reads of older
-epochs were then replaced.
+epochs were then replaced, and [page-store.md](page-store.md) how Pebble was.
 
 The figures here are CPU time of the whole process, from
 
