@@ -192,6 +192,16 @@ func TestASplitThatNeverComesIsCalledOff(t *testing.T) {
 	}
 }
 
+func TestAShardThatFilledUpWhenItCouldNotSplitSplitsLater(t *testing.T) {
+	w := newWorld(t, 3, 4)
+	w.run(2)
+	w.loads[0].Records = fullRecords // Its last growth.
+	w.planner.trends[0].splitAfter = w.Epoch + splitRest
+	if w.run(2 * splitRest); len(w.used()) != 5 {
+		t.Errorf("got %d shards after %v, want 5", len(w.used()), w.counts)
+	}
+}
+
 func TestMirrorsFollowTheHotSpot(t *testing.T) {
 	w := newWorld(t, 40, 64)
 	w.run(5)

@@ -14,7 +14,7 @@ const (
 	maxSplits = 32
 	// A shard is full when all but one in slackShare of its slots are used.
 	slackShare = 8
-	// A shard that has stopped growing is left alone, unless it has overfullPages
+	// A full shard that is not seen to grow is left alone, unless it has overfullPages
 	// times the records that its slots are meant for.
 	overfullPages = 2
 	// A shard is too large to place when it has oversize times the records that a
@@ -78,10 +78,8 @@ func (r *round) needToSplit(s *shard) (need float64) {
 	if s.records < 2 {
 		return 0
 	}
-	// Pages grow once the slots are used up, and then only the records tell.
-	crowding := float64(s.records) / float64(r.slots*r.pageRecords)
-	if s.grew || crowding >= overfullPages {
-		need = max(crowding, float64(s.slots)/float64(r.slots-r.slots/slackShare))
+	if fullness := r.fullness(s); s.outgrown || fullness >= overfullPages {
+		need = fullness
 	}
 	if s.hotEpochs >= hotEpochs {
 		need = max(need, 1, s.load/float64(r.policy.SplitWrites))
@@ -91,4 +89,10 @@ func (r *round) needToSplit(s *shard) (need float64) {
 		need = max(need, min(1, float64(s.records)*float64(hosts)/(oversize*float64(r.records))))
 	}
 	return need
+}
+
+// fullness returns how many times over a shard is full. Pages grow once the slots
+// are used up, and then only the records tell.
+func (r *round) fullness(s *shard) float64 {
+	return max(float64(s.records)/float64(r.slots*r.pageRecords), float64(s.slots)/float64(r.slots-r.slots/slackShare))
 }

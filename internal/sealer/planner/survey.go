@@ -41,8 +41,8 @@ const (
 type trend struct {
 	reports               uint64 // since its range last changed
 	slots, records, bytes uint64
-	grew                  bool    // at its last report
-	narrow                bool    // likewise
+	outgrown              bool    // it has grown while full, and is still full
+	narrow                bool    // at its last report
 	fromLog               bool    // it is a half of a narrow shard, and has yet to show whether it got the writes
 	writes                float64 // a second, at its last report
 	load                  float64 // writes a second, averaged, with reads at their cost
@@ -66,7 +66,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
-	t.reports = 0
+	t.reports, t.outgrown = 0, false
 	upper = trend{growth: t.growth, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
@@ -244,9 +244,10 @@ func (r *round) observe(s *shard, load wire.Load) {
 	if justSplit := s.splitEpochs > 0 && s.reports == 0; justSplit {
 		writes = 0
 	}
-	before := r.size(s)
-	s.grew, s.writes = s.reports > 0 && load.Records > s.records, writes
-	s.slots, s.records, s.bytes = uint64(load.SlotsUsed), load.Records, load.Bytes
+	before, grew := r.size(s), s.reports > 0 && load.Records > s.records
+	s.slots, s.records, s.bytes, s.writes = uint64(load.SlotsUsed), load.Records, load.Bytes, writes
+	// A move or a failover may keep the shard from splitting now, and it may not grow again.
+	s.outgrown = (grew || s.outgrown) && r.fullness(s) >= 1
 	if s.reports > 0 {
 		s.growth += (max(0, r.size(s)-before)/r.interval.Seconds() - s.growth) / growthEpochs
 	}
