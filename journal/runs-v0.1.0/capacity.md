@@ -90,7 +90,7 @@ All of this ran over loopback, so a full network link has not been tried.
 
 For 30,000 nodes give each sealer a machine of its own with 4 cores or more, 8 GB and 1 Gbit/s, and allow it 100,000
 open files. It is home to a fifth of the nodes, but after a disturbance most nodes may hold a connection to it for
-half a minute. [sealers.md](../../docs/sealers.md#crowds) has the limits that it puts on them.
+half a minute.
 
 | A sealer's disk | Figure | Basis |
 |---|--:|---|
