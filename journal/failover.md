@@ -73,3 +73,27 @@ no fault was 3.4 to 4.5 s, against 2.9 to 3.8 s for v0.1.0. Much else had change
 
 A restarted node took 33 to 74 s to repair its 384 shards, two at a time. When a second machine died within that time, the shards that
 the two shared had no quorum: writes took 12 to 19 s, and some were refused.
+
+## The timings
+
+Nodes that share a shard send each other a pulse twice a second, and four times while they are busy or anything is amiss.
+A pulse has its sender's boot and epoch, when the next is due, whether its disk is slow or stuck (full, or a record has
+waited for it for 1 s), the shards that it is not ready for, and `Deaf`: it takes the receiver for dead.
+
+A member complains about a primary when
+
+- its connection breaks, or its pulse is 0.55 s late. A peer that has lately been late gets twice that much more, up to 3 s;
+- its disk is stuck while no other in sight has been slow for 30 s, or it is stuck or epochs behind for 4 s;
+- it has been deaf to the member for 1.5 s;
+- it has sent a bad batch, or one that was judged too long ago to be sealed (R17);
+- its pulse shows another boot than the one granted, or that it is not ready for the shard; or
+- a batch stays unsealed for four epochs and 8 s.
+
+A primary complains about itself when it cannot lead, its disk is stuck, or it hears no healthy member that is
+ready for the shard. In the last case it refuses writes with `no_quorum`, as does any node whose notice is 6 s late.
+Two complaints within 1.5 s bring a grant at once, without waiting for a seal. A complaint is repeated four times a
+second at first, and once a second when it has stood for four. One that changes is sent at once.
+
+A sealer that is silent for 0.6 s is named to the others' nodes, which tell their peers, and its own nodes move at once.
+For an epoch after either fault the leader makes **interim seals**, a fifth of an epoch apart, and a new primary closes its
+batches at once. They are epochs like any other, and the regular ones keep their times.

@@ -127,3 +127,31 @@ a second, everything included, in us:
 In the plain shape the transport and its TLS took about 4 us of a write's 96. `BenchmarkBatches` puts both ends at 2.2 us a kilobyte, of which
 42% is the kernel and 21% AES. TLS makes a system call for each 16 KiB. Gathering its records into one call gave 1,992, 1,812 and 1,899 us a megabyte against
 2,223, 2,214 and 2,159. That is a quarter of a microsecond for each write, so it was dropped. What a message costs a small node is the waking of threads; see [fixed-costs.md](fixed-costs.md).
+
+## The limits
+
+A node has one **window**: the bytes of undecided writes that it wants to hold. A write has its place in it from when it
+is read until it is answered, and senders wait for room. The window is the least of
+
+- what the node computes in 90% of an epoch. That is timed by the clock, so reads, other processes and a slow disk all
+  narrow it. The metric `write_limit` shows it as a rate while senders fill it;
+- twice what was used in the last epoch, and less after a quarter of a window missed its seal. That finds the limit of a slow
+  link or backup. It never holds the window under 16 MiB;
+- half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 64 MiB a core and 512 MiB in all;
+- a quarter of what is left of twice the limit, after the sealed batches that wait for the store.
+
+Overload therefore slows senders and wastes no work. A write is refused with `overloaded` only when waiting would not help,
+or the window was ignored: the unsealed writes that the node leads reach the limit, those that wait for the store reach
+twice that, a record has waited 1 s for the disk, or the shard's oldest batch has waited three epochs and 4 s.
+
+The window is divided by max-min fairness. Every stream, and every publisher's requests together, may hold up to one
+**level** of credit, set 20 times a second so that the window is just full if light senders go on as in the last few seconds. So a
+crowd takes what it needs and loaders share the rest. Senders that all start at once are stopped at one and a half
+windows, except for those within an equal part of it.
+
+Reads run ahead of a node's jobs, so a flood of them would starve writes. When writers fill the window and over 4,000 reads a
+second for each core have queued for three pulses, the node lets a third of that rate through. It looks again every 10 s.
+
+A node that holds twice its limit, and at least 16 MiB, first gives up the batches that have gathered behind its repairs, so that only
+those shards are repaired again. Failing that it drops other primaries' batches, and is repaired later. A node that is
+short of disk or memory says so in its pulses, and [shards then refuse puts](../docs/store.md#running-out-of-room).
