@@ -75,6 +75,12 @@ func (h host) WantsIDs(r *replica.Replica) {
 	if recall == nil {
 		return
 	}
+	at, _ := slices.BinarySearchFunc(n.routes, s.State().Lo, compareLo)
+	for _, below := range n.routes[max(0, at-recall.Guesses):at] {
+		if !slices.Contains(recall.Shards, below.Shard()) {
+			recall.Shards = append(recall.Shards, below.Shard())
+		}
+	}
 	s.idsAt = n.env.Now() + idRetry
 	n.env.Go(machine.Patient, func() {
 		for _, number := range recall.Shards {

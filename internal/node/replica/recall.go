@@ -78,7 +78,10 @@ type Recall struct {
 	// Shards have the notes: the replica's own, and those that it was split from.
 	Shards     []uint32
 	SinceEpoch uint64
-	cuts       []*cutIDs
+	// Guesses is how many of the shards just below this one to try as well. A restart forgets
+	// a shard's ancestors, which are among those.
+	Guesses int
+	cuts    []*cutIDs
 }
 
 // NextRecall returns what to read from the store, or nil. There is no other until Recalled.
@@ -87,7 +90,11 @@ func (r *Replica) NextRecall() *Recall {
 		return nil
 	}
 	r.want.inStore, r.recalling = false, true
-	return &Recall{Shards: append([]uint32{r.Shard()}, r.ids.ancestors...), SinceEpoch: r.want.after + 1}
+	rc := &Recall{Shards: append([]uint32{r.Shard()}, r.ids.ancestors...), SinceEpoch: r.want.after + 1}
+	if r.want.after < r.ids.storedFrom {
+		rc.Guesses = maxAncestors - len(r.ids.ancestors)
+	}
+	return rc
 }
 
 // Add takes notes of one of the Shards. It may be called off the loop.
