@@ -117,6 +117,36 @@ func TestSumAgreesWithTheLibrary(t *testing.T) {
 	}
 }
 
+func FuzzAgainstTheLibrary(f *testing.F) {
+	var seed []byte
+	for _, encoding := range encodings(rand.NewChaCha8([32]byte{}), 0)[:2*lanes] {
+		seed = slices.Concat(seed, encoding[:], bytes.Repeat([]byte{0x78}, 31), []byte{0x0f})
+	}
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var good []*[32]byte
+		var scalars []*edwards25519.Scalar
+		var points []*edwards25519.Point
+		for ; len(data) >= 64; data = data[64:] {
+			encoding := (*[32]byte)(data)
+			want, err := new(edwards25519.Point).SetBytes(encoding[:])
+			if ok := Decode(make([]edwards25519.Point, 2), []*[32]byte{encoding, encoding}); ok != (err == nil) {
+				t.Fatalf("%x: decoded %v, and the library says %v", *encoding, ok, err)
+			} else if ok {
+				s, _ := edwards25519.NewScalar().SetUniformBytes(slices.Concat(data[32:64], make([]byte, 32)))
+				good, scalars, points = append(good, encoding), append(scalars, s), append(points, want)
+			}
+		}
+		decoded := make([]edwards25519.Point, len(good))
+		if !Decode(decoded, good) || !slices.EqualFunc(decoded, points, func(p edwards25519.Point, q *edwards25519.Point) bool { return p.Equal(q) == 1 }) {
+			t.Error("the points differ")
+		}
+		if want := edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points); len(points) > 0 && Sum(scalars, points).Equal(want) != 1 {
+			t.Error("the sums differ")
+		}
+	})
+}
+
 func BenchmarkSum(b *testing.B) {
 	random := rand.NewChaCha8([32]byte{})
 	for _, n := range []int{4, 8, 16, 128} {

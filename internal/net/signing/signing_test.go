@@ -165,7 +165,11 @@ func TestOnlyACertifiedPublisherWithARightIsAccepted(t *testing.T) {
 }
 
 func FuzzCheck(f *testing.F) {
-	writes := signed(signingtest.Signer(f, signingtest.All), 3)
+	// Each of the fuzzer's processes runs this, and all must sign the same writes.
+	writes := []*wire.Write{{Key: []byte("a"), Value: []byte("v")}, {Key: []byte("b"), Delete: true}, {Key: []byte("c"), Condition: wire.IfValueHash}}
+	signer := signingtest.Signer(f, signingtest.All)
+	signer.Sign(writes[:2])
+	signer.Sign(writes[2:])
 	f.Add(encode(writes))
 	checker := newChecker(f, signingtest.Authority())
 	f.Fuzz(func(t *testing.T, data []byte) {
