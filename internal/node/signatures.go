@@ -193,7 +193,10 @@ func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
 		n.revoked.Had(p.Fingerprints[0], judged) || n.revoked.Had(p.Fingerprints[1], judged) {
 		return replica.Barred
 	}
-	switch over := n.reads.Newest().Time.Sub(p.Expires); {
+	sealedAt := n.reads.Newest().Time
+	switch over := sealedAt.Sub(p.Expires); {
+	case sealedAt.IsZero():
+		return replica.Undated
 	case over > expiryGrace:
 		return replica.Expired
 	case over > 0:

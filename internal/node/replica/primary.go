@@ -91,7 +91,9 @@ func (r *Replica) Close() *Step {
 			at.step.waiters = append(at.step.waiters, waiter{at.index, t})
 		} else if result, ok := r.ids.find(id, w.ID.Epoch); ok {
 			r.host.Decide(t, result)
-		} else if r.host.Standing(w.Proof.Group.Signer, r.epoch) != InForce {
+		} else if standing := r.host.Standing(w.Proof.Group.Signer, r.epoch); standing == Undated {
+			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
+		} else if standing != InForce {
 			r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
 		} else if w.ID.Epoch < oldest {
 			r.host.Decide(t, tooOld)

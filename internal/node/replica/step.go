@@ -87,10 +87,11 @@ func Parse(raw []byte, from wire.Peer) (*Step, error) {
 
 // adopt takes from the primary's copy of a batch what s, an earlier copy, lacks. So
 // neither a restart nor a member that passes the batch on first can keep s from
-// being attested.
+// being attested. What was found wrong with another member's proofs is dropped even if
+// the primary sends none, since it would now be held against the primary.
 func (s *Step) adopt(primarys *Step) {
-	if s.from != 0 {
-		s.from = primarys.from
+	if s.from != 0 && s.from != primarys.from {
+		s.from, s.Evidence = primarys.from, Evidence{}
 	}
 	if primarys.Evidence.Checked {
 		s.Evidence = primarys.Evidence

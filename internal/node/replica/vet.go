@@ -24,7 +24,8 @@ const (
 	InForce  Standing = iota
 	Expiring          // a primary refuses its writes, and a backup still accepts them
 	Expired
-	Barred // it is revoked, or has not signed and must
+	Barred  // it is revoked, or has not signed and must
+	Undated // the node has checked no root since its start, and so does not know the time
 )
 
 var (
@@ -103,7 +104,7 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 		switch r.host.Standing(signer, b.Judged) {
 		case Barred:
 			return true, errBarred
-		case Expired:
+		case Expired, Undated:
 			known = false
 		}
 	}

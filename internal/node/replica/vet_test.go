@@ -94,6 +94,9 @@ func TestR17APrimaryLeavesOutWhatABackupWouldRefuse(t *testing.T) {
 		}
 		b.want(uint32(ticket), wire.Result{Outcome: wire.Refused, Reason: wire.Forbidden})
 	}
+	b.standing = Undated
+	b.batch(8)
+	b.want(8, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
 	b.standing, b.oldestID = InForce, 1
 	b.batch(9)
 	b.want(9, wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld})
@@ -115,6 +118,26 @@ func TestR17ABackupCannotSpoilThePrimarysBatch(t *testing.T) {
 		if got, why := b.attests(good.Position), b.Accusation(); got != (from == 1) || why != nil {
 			t.Errorf("with a copy from %v: attested: %v, and accused of %v", from, got, why)
 		}
+	}
+}
+
+// A primary sends no proofs with a batch that is sealed, which a backup may not know yet.
+func TestR17ABackupCannotFrameAPrimaryThatSendsNoProofs(t *testing.T) {
+	good, b := newBench(t, 1).batch(0), newBench(t, 2)
+	for _, from := range []wire.Peer{3, 1} {
+		s, err := Parse(good.Raw, from)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if s.Durable = true; from == 3 {
+			s.Evidence = Evidence{Checked: true, Fault: errors.New("bad signature")}
+		}
+		b.Receive(s)
+	}
+	b.Head().Durable = true
+	b.compute()
+	if got, why := b.attests(good.Position), b.Accusation(); got || why != nil || b.Head().Position != good.Position {
+		t.Errorf("attested: %v, and accused of %v", got, why)
 	}
 }
 

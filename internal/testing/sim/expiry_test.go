@@ -36,3 +36,26 @@ func TestBackupsAllowMinutesForAnExpiredCredential(t *testing.T) {
 		})
 	}
 }
+
+// A backup that has just started may have a batch ready before it has checked its first
+// root, which tells it the time. Notices without their roots hold it in that state.
+func TestABackupWaitsForTheTimeBeforeItJudgesExpiry(t *testing.T) {
+	c := scenario(t, oneShard)
+	checker, err := signing.NewChecker(signingtest.Authority())
+	c.must(err)
+	for _, p := range c.sealers {
+		p.Skew = checker.Publisher(c.newWrite(keyName(1)).Proof.Group.Signer).Expires.Add(time.Hour).Sub(c.TrueTime())
+	}
+	c.seals(3)
+	c.onSend = func(_, to wire.Peer, m wire.Message) {
+		if notice, ok := m.(*wire.Notice); ok && to == 2 {
+			notice.SignedRoot = nil
+		}
+	}
+	c.nodes[1].CutPower()
+	c.seals(6)
+	forged := c.sendAsPrimary(c.newWrite(keyName(1)))
+	if c.seals(3); len(forged.attested) > 0 {
+		t.Error("a backup attested a write whose credential expired an hour ago")
+	}
+}

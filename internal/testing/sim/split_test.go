@@ -16,9 +16,11 @@ import (
 // and in node 2's WAL, as the batches of its parent.
 
 // splitting returns a cluster, and a function that splits its last shard.
-func splitting(t *testing.T) (c *cluster, split func()) {
+func splitting(t *testing.T) (c *cluster, split func()) { return splittingWithWindow(t, 3) }
+
+func splittingWithWindow(t *testing.T, window uint64) (c *cluster, split func()) {
 	l, shards := oneShard, 1
-	l.nodes, l.window = 4, 3
+	l.nodes, l.window = 4, window
 	l.planner = func(c *cluster) sealer.Planner {
 		return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
 			all := shardsOf(s)
