@@ -191,3 +191,23 @@ checks in the changes, and `deadcode` nothing.
 | `TestTurns` | Follows the new constants, and checks the longest rest too | Stricter |
 | `TestSlowHoldersGetMirrorsOnOtherMachinesAndKeepThem` | 480 nodes for 240, as there are twice the mirrors | As strict |
 | `TestSealerShortOfFilesTurnsAwayNodesButNotSealers`, and the callers of changed signatures | Mechanical | As strict |
+
+## The fourth review, of signed writes and the new proofs
+
+A reader who had written none of it went through `edlanes`, `signing`, the proofs of many keys, descending ranges and diffs in Go and
+TypeScript, and each way in which one member might get a false write sealed.
+
+| The code assumed | What is true | Now |
+|---|---|---|
+| A node that vets a batch knows the time | It has the time from its newest checked root, and a job checks the first one after a start. Until then the time was zero, and a credential that had expired at any time passed. We held a backup in that state; we did not win the race for real. | A backup waits, and a primary says `recovering`. `TestABackupWaitsForTheTimeBeforeItJudgesExpiry` |
+| The primary's copy of a batch replaces what was found of another member's | Only if it had proofs. Otherwise a lying backup's bad proofs were held against the primary, and the liar could be the second accuser. We found no way for today's primary to send such a copy in its own generation. | They are dropped. `TestR17ABackupCannotFrameAPrimaryThatSendsNoProofs` |
+| `FuzzCheck` had been fuzzed | Each of the fuzzer's processes signed random writes of its own, so it failed on its seed as soon as it was really run. | Its writes are fixed |
+
+**Left as it is.** `import` sends a record again under a new id after a refusal for overload, so a dishonest primary can apply both, the first
+perhaps after a later line for that key. The threat model now says so. Older ids are recalled from the steps of the proof window, so with a window under two minutes
+they run out early. Backups then attest nothing and blame nobody. A publisher can vouch for a write key of small order, for which anyone can sign; ZIP 215 requires that it verify.
+
+**Sound, by reading and by test.** A product's limbs stay below 2^61 before the carry, and below 2^51 + 2^15 after it. A batch and a single check agree on all 196 pairs of
+small-order encodings, and on 196 signatures with torsion added, with and without the vector code (`TestABatchAndASingleCheckAgreeOnEdgeCases`). No backup attests a replay into a split's upper half, whether its ids are in memory, on disk or only
+at a peer, while both attest a first write that is as old (`TestR17NoBackupAttestsAReplayAfterASplit`). In the proofs, every key, fence and value hash goes into a digest, held records too, and only
+the verifier adds openings up. Three minutes each of `FuzzMany` (6.0 million runs), `FuzzDiff` (3.3), `FuzzCheck` (1.3) and `edlanes`' `FuzzAgainstTheLibrary` (1.2) found nothing. The TypeScript was read, not fuzzed.
