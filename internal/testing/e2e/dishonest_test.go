@@ -14,7 +14,9 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 // buildLiar builds the program with the methods in testdata/liar in place of the
@@ -74,21 +76,27 @@ func besiege(t *testing.T, program string, liars int) *siege {
 	return &siege{Cluster: c, t: t, liar: c.Nodes[0], want: map[string]string{}, ever: map[[2]string]bool{}}
 }
 
-// keys returns a key in each shard, of those that the liar leads and of the others.
-func (s *siege) keys() (led, others []string) {
-	layout, err := s.Client.Layout(s.t.Context())
+// keys returns a key in each shard whose route passes a test.
+func (s *siege) keys(test func(httpwire.RouteJSON) bool) (keys []string) {
+	body, err := daemon.Probe(s.t.Context(), s.liar.URL+httpwire.PathMap)
 	Check(s.t, err)
-	for _, shard := range layout.Shards {
+	var shards httpwire.MapJSON
+	Check(s.t, json.Unmarshal(body, &shards))
+	for _, route := range shards.Routes {
 		// The liar cuts a key at its first "!".
-		if key := string(shard.Lo) + "\x00k"; strings.Contains(key, "!") {
-			continue
-		} else if shard.Holders[0] == s.liar.URL {
-			led = append(led, key)
-		} else {
-			others = append(others, key)
+		if key := string(route.Lo) + "\x00k"; !strings.Contains(key, "!") && test(route) {
+			keys = append(keys, key)
 		}
 	}
-	return led, others
+	return keys
+}
+
+func (s *siege) leads(r httpwire.RouteJSON) bool { return r.Primary.String() == s.liar.Name }
+
+// keepsLeading leaves out the shards that the liar took in a failover. They would be
+// handed back during an attack, to a node that has not overheard the earlier writes.
+func (s *siege) keepsLeading(r httpwire.RouteJSON) bool {
+	return s.leads(r) && r.Primary == r.Members[0]
 }
 
 // put writes a value to keys, which must all be sealed.
@@ -111,7 +119,7 @@ func (s *siege) put(value string, keys ...string) (writes []client.Write, result
 // attackAsPrimary cues each attack once, and returns the keys that were attacked.
 func (s *siege) attackAsPrimary() (victims []string) {
 	Eventually(s.t, func() error {
-		if victims, _ = s.keys(); len(victims) < len(attacks) {
+		if victims = s.keys(s.keepsLeading); len(victims) < len(attacks) {
 			return fmt.Errorf("the liar leads only %d shards", len(victims))
 		}
 		return nil
@@ -173,14 +181,13 @@ func TestDishonestNodes(t *testing.T) {
 		t.Parallel()
 		s := besiege(t, program, 1)
 		s.attackAsPrimary()
-		var keys []string
 		Eventually(t, func() error {
-			var led []string
-			if led, keys = s.keys(); len(led) > 0 {
+			if led := s.keys(s.leads); len(led) > 0 {
 				return fmt.Errorf("the liar still leads %d shards", len(led))
 			}
 			return nil
 		})
+		keys := s.keys(func(httpwire.RouteJSON) bool { return true })
 		writes, results := s.put("honest, and first", keys...)
 		s.put("honest, and second", keys...)
 		s.checkHistory()
