@@ -232,12 +232,12 @@ func (s *Store) writeSteps(plans []*plan) error {
 	}
 	s.steps.Lock()
 	defer s.steps.Unlock()
-	written := make([]step, len(plans))
+	written := make([]stepRef, len(plans))
 	err := s.steps.Append(func() {
 		var body []byte
 		for i, p := range plans {
 			body = codec.Append(body[:0], &p.record)
-			written[i] = p.record.step(s.steps.Put(body, 0), len(body))
+			written[i] = p.record.ref(s.steps.Put(body, 0), len(body))
 		}
 	})
 	if err != nil {
@@ -250,7 +250,7 @@ func (s *Store) writeSteps(plans []*plan) error {
 }
 
 // record notes in memory that p has been written.
-func (s *Store) record(p *plan, written step) {
+func (s *Store) record(p *plan, written stepRef) {
 	v, h, b := p.to, p.history, s.cache.shard(p.to.shard)
 	if p.served {
 		b.noteRead(v.Seq())

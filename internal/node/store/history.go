@@ -15,8 +15,8 @@ import (
 // Store.mu guards it.
 type history struct {
 	set    *rows.Set
-	steps  []step // oldest first
-	ranges []era  // the key range of the steps, oldest first
+	steps  []stepRef // oldest first
+	ranges []era     // the key range of the steps, oldest first
 	newest *Version
 	kept   []keptStep // the latest steps of a shard that is read
 	// editsLeft is how many more bytes of edits may be stored before the whole page list is again.
@@ -38,8 +38,8 @@ func setID(life, shard uint32) rows.SetID { return rows.SetID(life)<<32 | rows.S
 func lifeOf(id rows.SetID) uint32         { return uint32(id >> 32) }
 func shardOf(id rows.SetID) uint32        { return uint32(id) }
 
-// A step is where a storedStep lies, and what must be known of it without reading it.
-type step struct {
+// A stepRef is where a storedStep lies, and what must be known of it without reading it.
+type stepRef struct {
 	seq, epoch uint64
 	at         seglog.Position
 	length     uint32
@@ -51,7 +51,7 @@ type step struct {
 	pruned bool
 }
 
-const stepMemoryBytes = int(unsafe.Sizeof(step{})) * 3 / 2
+const stepMemoryBytes = int(unsafe.Sizeof(stepRef{})) * 3 / 2
 
 // An era is a shard's range from one seq until the next era.
 type era struct {
@@ -66,7 +66,7 @@ type hold struct {
 }
 
 // addStep records a step, which is the shard's newest or replaces that. The caller holds mu.
-func (s *Store) addStep(h *history, st step, previousSeq uint64, lo, hi []byte) {
+func (s *Store) addStep(h *history, st stepRef, previousSeq uint64, lo, hi []byte) {
 	if n := len(h.steps) - 1; n >= 0 && h.steps[n].seq == st.seq {
 		s.release(&h.steps[n])
 		h.steps = h.steps[:n]
@@ -81,7 +81,7 @@ func (s *Store) addStep(h *history, st step, previousSeq uint64, lo, hi []byte) 
 }
 
 // account counts a step in, or with a sign of -1 out. The caller holds mu.
-func (s *Store) account(st *step, sign int) {
+func (s *Store) account(st *stepRef, sign int) {
 	s.stepCount += sign
 	s.cache.indexes.add(sign * stepMemoryBytes)
 	if s.stepBytes[st.at.Segment()] += int64(sign) * int64(st.length); s.stepBytes[st.at.Segment()] == 0 {
@@ -90,7 +90,7 @@ func (s *Store) account(st *step, sign int) {
 }
 
 // release lets go of a step for good. The caller holds mu.
-func (s *Store) release(st *step) {
+func (s *Store) release(st *stepRef) {
 	s.account(st, -1)
 	s.cleanThrough = s.steps.Last().Segment()
 }
@@ -119,7 +119,7 @@ func (h *history) needs() (n rows.Needs) {
 		n.FenceAfter = v.dir.fenceAfter
 	}
 	if len(h.steps) == 0 {
-		n.Spans = []rows.Span{{Last: rows.MaxSeq}}
+		n.Ranges = []rows.Need{{Last: rows.MaxSeq}}
 		return n
 	}
 	for _, st := range h.steps {
@@ -127,19 +127,19 @@ func (h *history) needs() (n rows.Needs) {
 			break
 		}
 		if e := &h.ranges[h.eraOf(st.seq)]; !st.pruned {
-			n.Spans = append(n.Spans, rows.Span{Lo: e.lo, Hi: e.hi, First: st.seq, Last: st.seq})
+			n.Ranges = append(n.Ranges, rows.Need{Lo: e.lo, Hi: e.hi, First: st.seq, Last: st.seq})
 		}
 	}
 	if v := h.rebuilding; v != nil {
 		lo, hi := v.Range()
-		n.Spans = append(n.Spans, rows.Span{Lo: lo, Hi: hi, First: v.Seq(), Last: rows.MaxSeq})
+		n.Ranges = append(n.Ranges, rows.Need{Lo: lo, Hi: hi, First: v.Seq(), Last: rows.MaxSeq})
 	}
 	for i := h.eraOf(h.floor); i < len(h.ranges); i++ {
 		e, last := &h.ranges[i], uint64(rows.MaxSeq)
 		if i+1 < len(h.ranges) {
 			last = h.ranges[i+1].seq
 		}
-		n.Spans = append(n.Spans, rows.Span{Lo: e.lo, Hi: e.hi, First: max(e.seq, h.floor), Last: last})
+		n.Ranges = append(n.Ranges, rows.Need{Lo: e.lo, Hi: e.hi, First: max(e.seq, h.floor), Last: last})
 	}
 	n.Floor = h.floor
 	return n
@@ -188,7 +188,7 @@ func (s *Store) historyOf(shard uint32) *history {
 	return s.shards[shard]
 }
 
-func (s *Store) head(shard uint32) (head step, ok bool) {
+func (s *Store) head(shard uint32) (head stepRef, ok bool) {
 	s.viewHistory(shard, func(h *history) {
 		if ok = len(h.steps) > 0; ok {
 			head = h.steps[len(h.steps)-1]
@@ -198,7 +198,7 @@ func (s *Store) head(shard uint32) (head step, ok bool) {
 }
 
 func (h *history) search(seq uint64) (int, bool) {
-	return slices.BinarySearchFunc(h.steps, seq, func(st step, seq uint64) int { return cmp.Compare(st.seq, seq) })
+	return slices.BinarySearchFunc(h.steps, seq, func(st stepRef, seq uint64) int { return cmp.Compare(st.seq, seq) })
 }
 
 func (h *history) hasStep(seq uint64) bool {

@@ -54,8 +54,8 @@ func (r *storedStep) Walk(c *codec.C) {
 	c.Bytes(&r.pages)
 }
 
-func (r *storedStep) step(at seglog.Position, length int) step {
-	return step{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
+func (r *storedStep) ref(at seglog.Position, length int) stepRef {
+	return stepRef{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
 }
 
 // A life is what the log of steps says of a shard's latest life.
@@ -66,7 +66,7 @@ type life struct {
 }
 
 type foundStep struct {
-	step
+	stepRef
 	previousSeq uint64
 	lo, hi      []byte
 }
@@ -85,7 +85,7 @@ func (s *Store) replaySteps() (map[uint32]*life, error) {
 		}
 		if l.id == r.set {
 			l.dropped = l.dropped || r.link == dropped
-			l.steps = append(l.steps, foundStep{r.step(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
+			l.steps = append(l.steps, foundStep{r.ref(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
 		}
 	})
 }
@@ -117,7 +117,7 @@ func (s *Store) adopt(lives map[uint32]*life) {
 		for i, st := range l.steps {
 			n := len(h.steps) - 1
 			if (i+1 == len(l.steps) || l.steps[i+1].seq != st.seq) && (st.whole || n >= 0 && h.steps[n].seq == st.previousSeq) {
-				s.addStep(h, st.step, st.previousSeq, st.lo, st.hi)
+				s.addStep(h, st.stepRef, st.previousSeq, st.lo, st.hi)
 				// A restart forgets what was pruned, but not what folds have thrown away.
 				h.floor = min(h.set.Floor(), st.seq)
 			}
@@ -126,11 +126,11 @@ func (s *Store) adopt(lives map[uint32]*life) {
 }
 
 // readSteps reads the steps that choose returns of a shard's history, and lends them to use.
-func (s *Store) readSteps(shard uint32, choose func(*history) []step, use func(steps []step, stored []*storedStep) error) error {
+func (s *Store) readSteps(shard uint32, choose func(*history) []stepRef, use func(steps []stepRef, stored []*storedStep) error) error {
 	defer s.dir.Leave(s.dir.Visit())
-	var steps []step
+	var steps []stepRef
 	s.viewHistory(shard, func(h *history) { steps = slices.Clone(choose(h)) })
-	batch := disk.NewBatch()
+	batch := disk.NewReadGroup()
 	defer batch.Release()
 	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {
@@ -147,7 +147,7 @@ func (s *Store) readSteps(shard uint32, choose func(*history) []step, use func(s
 
 // readVersion returns a committed version and its step without the pages. It reads no records.
 func (s *Store) readVersion(shard uint32, seq uint64) (v *Version, last storedStep, err error) {
-	err = s.readSteps(shard, func(h *history) []step {
+	err = s.readSteps(shard, func(h *history) []stepRef {
 		end, ok := h.search(seq)
 		if !ok || h.steps[end].pruned {
 			return nil
@@ -157,7 +157,7 @@ func (s *Store) readVersion(shard uint32, seq uint64) (v *Version, last storedSt
 			first--
 		}
 		return h.steps[first : end+1]
-	}, func(steps []step, stored []*storedStep) (err error) {
+	}, func(steps []stepRef, stored []*storedStep) (err error) {
 		if len(steps) == 0 {
 			return ErrNotKept
 		}
@@ -239,10 +239,10 @@ func (s *Store) verify(v *Version) (found totals, err error) {
 // missing from the epoch completeFrom on, which is at least sinceEpoch.
 func (s *Store) Notes(shard uint32, sinceEpoch uint64) (notes [][]byte, completeFrom uint64, err error) {
 	completeFrom = sinceEpoch
-	err = s.readSteps(shard, func(h *history) []step {
-		first, _ := slices.BinarySearchFunc(h.steps, sinceEpoch, func(st step, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
+	err = s.readSteps(shard, func(h *history) []stepRef {
+		first, _ := slices.BinarySearchFunc(h.steps, sinceEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
 		return h.steps[first:]
-	}, func(steps []step, stored []*storedStep) error {
+	}, func(steps []stepRef, stored []*storedStep) error {
 		for i, st := range steps {
 			if stored[i] == nil || st.link != Origin && !st.adjacent {
 				completeFrom = max(completeFrom, st.epoch+1)

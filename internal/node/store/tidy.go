@@ -95,7 +95,7 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 		s.steps.Roll()
 	}
 	var shards []uint32
-	var steps []step
+	var steps []stepRef
 	s.mu.RLock()
 	for _, shard := range slices.Sorted(maps.Keys(s.shards)) {
 		for _, st := range s.shards[shard].steps {
@@ -106,7 +106,7 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 	}
 	s.mu.RUnlock()
 	// Only this function deletes segments, so they need no Visit.
-	batch := disk.NewBatch()
+	batch := disk.NewReadGroup()
 	defer batch.Release()
 	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {

@@ -1,5 +1,5 @@
 // Package disk is the store's view of a folder: files that are written once, from
-// start to end, and read in batches.
+// start to end, and read in groups.
 //
 // On Linux both go around the kernel's file cache, so that the store's own caches
 // are all the memory that it uses. Elsewhere, on file systems without direct I/O
@@ -128,7 +128,7 @@ func (f *File) inspect() error {
 		return err
 	}
 	f.grew(info.Size())
-	b := NewBatch()
+	b := NewReadGroup()
 	defer b.Release()
 	start := b.Add(f, 0, int(min(info.Size(), mostLabelBytes)))
 	if err := b.Run(); err != nil {

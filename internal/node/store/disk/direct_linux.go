@@ -90,17 +90,17 @@ func takeQueue() *queue {
 	return q
 }
 
-// readDirect fills the spans. Those that the kernel will not queue are read in turn.
-func readDirect(spans []*span) {
-	if len(spans) > 1 {
+// readDirect fills the requests. Those that the kernel will not queue are read in turn.
+func readDirect(requests []*request) {
+	if len(requests) > 1 {
 		if q := takeQueue(); q != nil {
-			spans = spans[q.read(spans):]
+			requests = requests[q.read(requests):]
 			queues.Lock()
 			queues.idle = append(queues.idle, q)
 			queues.Unlock()
 		}
 	}
-	for _, s := range spans {
+	for _, s := range requests {
 		n, err := 0, error(unix.EINTR)
 		for errors.Is(err, unix.EINTR) {
 			n, err = unix.Pread(s.file.direct.fd, s.data, s.from)
@@ -109,17 +109,17 @@ func readDirect(spans []*span) {
 	}
 }
 
-// read fills as many of the first spans as the kernel takes, and returns how many.
-func (q *queue) read(spans []*span) int {
-	for i, s := range spans {
-		// The span keeps its buffer alive while the kernel has only the address.
+// read fills as many of the first requests as the kernel takes, and returns how many.
+func (q *queue) read(requests []*request) int {
+	for i, s := range requests {
+		// The request keeps its buffer alive while the kernel has only the address.
 		q.blocks[i] = iocb{
 			data: uint64(i), fd: uint32(s.file.direct.fd), offset: s.from,
 			buf: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(s.data)))), length: uint64(len(s.data)),
 		}
 		q.pointers[i] = &q.blocks[i]
 	}
-	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(spans)), uintptr(unsafe.Pointer(&q.pointers)))
+	taken, _, errno := unix.Syscall(unix.SYS_IO_SUBMIT, q.context, uintptr(len(requests)), uintptr(unsafe.Pointer(&q.pointers)))
 	if errno != 0 {
 		return 0
 	}
@@ -132,9 +132,9 @@ func (q *queue) read(spans []*span) int {
 		}
 		for _, e := range q.events[:n] {
 			if e.result < 0 {
-				spans[e.data].finish(0, unix.Errno(-e.result))
+				requests[e.data].finish(0, unix.Errno(-e.result))
 			} else {
-				spans[e.data].finish(int(e.result), nil)
+				requests[e.data].finish(int(e.result), nil)
 			}
 		}
 		left -= n

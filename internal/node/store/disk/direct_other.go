@@ -10,4 +10,4 @@ type direct struct{}
 func goDirect(vfs.File) direct { return direct{} }
 func (direct) on() bool        { return false }
 func (direct) alignment() int  { return 1 }
-func readDirect([]*span)       {}
+func readDirect([]*request)    {}

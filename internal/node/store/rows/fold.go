@@ -14,16 +14,16 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
-// A Span says that the keys in [Lo, Hi) must be readable as of every batch from First to Last.
-type Span struct {
+// A Need says that the keys in [Lo, Hi) must be readable as of every batch from First to Last.
+type Need struct {
 	Lo, Hi      []byte
 	First, Last uint64
 }
 
 // Needs says which rows of a Set are not garbage, and where its pages lie.
 type Needs struct {
-	// Spans ends with the one for the newest version, whose Last is MaxSeq.
-	Spans []Span
+	// Ranges ends with the one for the newest version, whose Last is MaxSeq.
+	Ranges []Need
 	// Floor is the batch at which the proof window starts. A step at or after it is
 	// durable, so no restart can need an earlier version.
 	Floor uint64
@@ -34,7 +34,7 @@ type Needs struct {
 // sum changes whenever anything but the passing of the window turns rows into garbage.
 func (n *Needs) sum() uint32 {
 	var data []byte
-	for _, s := range n.Spans {
+	for _, s := range n.Ranges {
 		data = append(append(data, s.Lo...), s.Hi...)
 		if s.Last != MaxSeq {
 			data = binary.AppendUvarint(data, s.First)
@@ -76,7 +76,7 @@ type fold struct {
 type foldScratch struct {
 	reader Reader
 	hasher Hasher
-	spans  []Span
+	ranges []Need
 	// items has the rows of the planned blocks, each head before its past.
 	items, past []Item
 	planned     []plannedBlock
@@ -192,12 +192,12 @@ func (f *fold) writeRound(r *Reader) {
 
 // plan cuts the rows of [lo, hi) that are not garbage into blocks.
 func (f *fold) plan(lo, hi []byte, items []Item) {
-	f.spans = f.spans[:0]
-	for _, s := range f.needs.Spans {
+	f.ranges = f.ranges[:0]
+	for _, s := range f.needs.Ranges {
 		if within(lo, hi, s.Lo, s.Hi) {
-			f.spans = append(f.spans, Span{First: s.First, Last: s.Last})
+			f.ranges = append(f.ranges, Need{First: s.First, Last: s.Last})
 		} else if page.Below(lo, s.Hi) && page.Below(s.Lo, hi) {
-			f.spans = append(f.spans, s)
+			f.ranges = append(f.ranges, s)
 		}
 	}
 	var rowBytes, valueBytes int64
@@ -245,8 +245,8 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 
 // needed reports whether any version that must be readable sees a row.
 func (f *fold) needed(row Row, until uint64) bool {
-	for i := len(f.spans) - 1; i >= 0; i-- {
-		if s := &f.spans[i]; s.First < until && row.Seq() <= s.Last && (s.Lo == nil && s.Hi == nil || page.Within(row.Key(), s.Lo, s.Hi)) {
+	for i := len(f.ranges) - 1; i >= 0; i-- {
+		if s := &f.ranges[i]; s.First < until && row.Seq() <= s.Last && (s.Lo == nil && s.Hi == nil || page.Within(row.Key(), s.Lo, s.Hi)) {
 			return true
 		}
 	}

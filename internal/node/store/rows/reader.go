@@ -33,7 +33,7 @@ const smallBlockBytes = 96 << 10
 type Reader struct {
 	db      *DB
 	visit   disk.Visit
-	batch   disk.Batch
+	batch   disk.ReadGroup
 	wants   []want
 	blocks  []wantedBlock
 	buckets [][]byte

@@ -134,7 +134,7 @@ func readTable(dir *disk.Dir, f *disk.File) (*table, error) {
 		at < 0 || length <= 0 || length > f.Size()-at {
 		return nil, nil
 	}
-	b := disk.NewBatch()
+	b := disk.NewReadGroup()
 	defer b.Release()
 	ticket := b.Add(f, at, int(length))
 	if err := b.Run(); err != nil || b.Bytes(ticket) == nil || !disk.Mend(b.Bytes(ticket), sum) {

@@ -35,7 +35,7 @@ func (db *DB) markDue(p *part) {
 
 // Review marks the parts that hold enough garbage, now that the Set's needs have shrunk.
 func (s *Set) Review(needs Needs) {
-	newest, sum := needs.Spans[len(needs.Spans)-1], needs.sum()
+	newest, sum := needs.Ranges[len(needs.Ranges)-1], needs.sum()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, p := range s.parts {

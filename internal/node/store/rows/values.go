@@ -13,7 +13,7 @@ type valueScratch struct {
 	// segment and its offset, and then its item. Sorted, they put neighbours side by side.
 	order      []uint64
 	tickets    []disk.Ticket
-	valueBatch disk.Batch
+	valueBatch disk.ReadGroup
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
@@ -59,7 +59,7 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 
 // askValues adds to batch the values that the first items lack, in the order that they
 // lie on disk, and returns how many items that covers.
-func (r *Reader) askValues(batch *disk.Batch, items []Item) int {
+func (r *Reader) askValues(batch *disk.ReadGroup, items []Item) int {
 	// Gaps and alignment make a small value take more memory than its length.
 	const overheadBytes = 256
 	r.order, r.tickets = r.order[:0], r.tickets[:0]

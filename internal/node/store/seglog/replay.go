@@ -36,7 +36,7 @@ func parseHeader(data []byte, offset int64, mend bool) (h header, ok bool) {
 // A window is the part of a file that a replay has in memory.
 type window struct {
 	file  *disk.File
-	batch *disk.Batch
+	batch *disk.ReadGroup
 	from  int64
 	data  []byte
 }
@@ -68,7 +68,7 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 // Replay lends yield the body of each intact record, in order, with the Position of
 // that body. Its tail follows it, and may be cut short. Everything replayed is durable.
 func (l *Log) Replay(yield func(at Position, body []byte)) error {
-	w := window{batch: disk.NewBatch()}
+	w := window{batch: disk.NewReadGroup()}
 	defer w.batch.Release()
 	var lastAppend int64
 	for _, s := range l.segments {

@@ -219,7 +219,7 @@ func (l *Log) BytesBefore(segment uint32) (sizeBytes int64) {
 
 // Bodies reads the bodies of records again, and returns nil for those that are
 // damaged or trimmed. They are valid until b is reset. The caller is visiting the folder.
-func (l *Log) Bodies(b *disk.Batch, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
+func (l *Log) Bodies(b *disk.ReadGroup, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
 	tickets, bodies := make([]disk.Ticket, count), make([][]byte, count)
 	for i := range count {
 		at, length := record(i)

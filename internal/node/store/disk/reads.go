@@ -13,78 +13,78 @@ import (
 const (
 	// blockBytes is an alignment that suits every disk.
 	blockBytes = 4096
-	// Reads at most gapBytes apart become one, of at most spanBytes. A request costs
+	// Reads at most gapBytes apart become one, of at most requestBytes. A request costs
 	// about as much as moving that gap.
-	gapBytes  = 12 << 10
-	spanBytes = 1 << 20
-	// queueDepth is how many requests one batch has with the device at once.
+	gapBytes     = 12 << 10
+	requestBytes = 1 << 20
+	// queueDepth is how many requests one group has with the device at once.
 	queueDepth = 64
-	// A released batch keeps its memory up to keptBytes.
+	// A released group keeps its memory up to keptBytes.
 	keptBytes = 8 << 20
 )
 
-// A Batch gathers reads and issues them together, which costs a fifth of the CPU
+// A ReadGroup gathers reads and issues them together, which costs a fifth of the CPU
 // time that they would take one by one. It is for one goroutine, and its zero value is empty.
-type Batch struct {
-	reads []read
-	spans []span
-	done  int // spans that have been run
-	arena []byte
-	taken int // of arena
+type ReadGroup struct {
+	reads    []read
+	requests []request
+	done     int // requests that have been run
+	arena    []byte
+	taken    int // of arena
 }
 
-// A Ticket names one read of a Batch.
+// A Ticket names one read of a ReadGroup.
 type Ticket int32
 
 type read struct {
-	at     int64
-	length int
-	span   int
+	at      int64
+	length  int
+	request int
 }
 
-// A span is one request to the device.
-type span struct {
+// A request is what the device is asked for: one read, or several that lie close.
+type request struct {
 	file     *File
 	from, to int64
 	data     []byte // what came, starting at from
 	err      error
 }
 
-var batches spare.List[Batch]
+var groups spare.List[ReadGroup]
 
-// NewBatch returns an empty Batch.
-func NewBatch() *Batch { return batches.Get() }
+// NewReadGroup returns an empty ReadGroup.
+func NewReadGroup() *ReadGroup { return groups.Get() }
 
 // Reset empties b. What Bytes returned is no longer valid.
-func (b *Batch) Reset() {
-	clear(b.spans)
-	b.reads, b.spans, b.done, b.taken = b.reads[:0], b.spans[:0], 0, 0
+func (b *ReadGroup) Reset() {
+	clear(b.requests)
+	b.reads, b.requests, b.done, b.taken = b.reads[:0], b.requests[:0], 0, 0
 }
 
 // Release lets b be reused.
-func (b *Batch) Release() {
+func (b *ReadGroup) Release() {
 	if b.Reset(); len(b.arena) <= keptBytes {
-		batches.Put(b)
+		groups.Put(b)
 	}
 }
 
 // Add asks for length bytes of f. Reads of one file are best added in ascending order.
-func (b *Batch) Add(f *File, at int64, length int) Ticket {
+func (b *ReadGroup) Add(f *File, at int64, length int) Ticket {
 	end := at + int64(length)
-	if n := len(b.spans) - 1; n >= b.done && b.spans[n].file == f &&
-		b.spans[n].from <= at && at <= b.spans[n].to+gapBytes && end-b.spans[n].from <= spanBytes {
-		b.spans[n].to = max(b.spans[n].to, end)
+	if n := len(b.requests) - 1; n >= b.done && b.requests[n].file == f &&
+		b.requests[n].from <= at && at <= b.requests[n].to+gapBytes && end-b.requests[n].from <= requestBytes {
+		b.requests[n].to = max(b.requests[n].to, end)
 	} else {
-		b.spans = append(b.spans, span{file: f, from: at, to: end})
+		b.requests = append(b.requests, request{file: f, from: at, to: end})
 	}
-	b.reads = append(b.reads, read{at, length, len(b.spans) - 1})
+	b.reads = append(b.reads, read{at, length, len(b.requests) - 1})
 	return Ticket(len(b.reads) - 1)
 }
 
 // Bytes returns the result of a read after Run, or nil if the disk has lost any of it.
-func (b *Batch) Bytes(t Ticket) []byte {
+func (b *ReadGroup) Bytes(t Ticket) []byte {
 	r := &b.reads[t]
-	s := &b.spans[r.span]
+	s := &b.requests[r.request]
 	from := int(r.at - s.from)
 	if from+r.length > len(s.data) {
 		return nil
@@ -94,24 +94,24 @@ func (b *Batch) Bytes(t Ticket) []byte {
 
 // Run does the reads that were added since the last Run. Bytes that are missing or
 // unreadable are no error: the error is one that may pass, such as a lack of descriptors.
-func (b *Batch) Run() error {
+func (b *ReadGroup) Run() error {
 	first := b.done
 	if err := b.runAll(); err != nil {
 		return err
 	}
 	// One bad sector must not cost the reads that only shared its request.
-	for t := len(b.reads) - 1; t >= 0 && b.reads[t].span >= first; t-- {
-		if r := &b.reads[t]; b.spans[r.span].err != nil {
-			b.spans = append(b.spans, span{file: b.spans[r.span].file, from: r.at, to: r.at + int64(r.length)})
-			r.span = len(b.spans) - 1
+	for t := len(b.reads) - 1; t >= 0 && b.reads[t].request >= first; t-- {
+		if r := &b.reads[t]; b.requests[r.request].err != nil {
+			b.requests = append(b.requests, request{file: b.requests[r.request].file, from: r.at, to: r.at + int64(r.length)})
+			r.request = len(b.requests) - 1
 		}
 	}
 	return b.runAll()
 }
 
-func (b *Batch) runAll() error {
-	for b.done < len(b.spans) {
-		group := b.spans[b.done:min(b.done+queueDepth, len(b.spans))]
+func (b *ReadGroup) runAll() error {
+	for b.done < len(b.requests) {
+		group := b.requests[b.done:min(b.done+queueDepth, len(b.requests))]
 		b.done += len(group)
 		b.run(group)
 		for i := range group {
@@ -123,9 +123,9 @@ func (b *Batch) runAll() error {
 	return nil
 }
 
-func (b *Batch) run(group []span) {
+func (b *ReadGroup) run(group []request) {
 	var held [queueDepth]*File
-	var queue [queueDepth]*span
+	var queue [queueDepth]*request
 	holding, queued := held[:0], queue[:0]
 	for i := range group {
 		s := &group[i]
@@ -153,14 +153,14 @@ func (b *Batch) run(group []span) {
 	}
 }
 
-func (s *span) finish(n int, err error) {
+func (s *request) finish(n int, err error) {
 	if s.data = s.data[:max(n, 0)]; !errors.Is(err, io.EOF) {
 		s.err = err
 	}
 }
 
 // room returns length bytes that stay b's until its Reset.
-func (b *Batch) room(length, align int) []byte {
+func (b *ReadGroup) room(length, align int) []byte {
 	if b.taken = roundUp(b.taken, align); b.taken+length > len(b.arena) {
 		b.arena, b.taken = aligned(max(b.taken+length, len(b.arena)*3/2, 64<<10)), 0
 	}
