@@ -38,7 +38,7 @@ clean-up function, which kept its whole world: 12 GB after 1,000 seeds. Without 
 ## What it found
 
 In the order met. Seeds are left out, since any change of the code changes what a seed does. Most faults
-now have a directed test, named in docs/testing.md.
+now have a directed test, named [below](#which-test-covers-which-fault).
 
 | Found by | Fault | Fix |
 |---|---|---|
