@@ -87,8 +87,9 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.paces = paces{*r.Pace, n.paces[0], n.paces[1]}
 			// Loading and repairing fill any node's cores and disk, and say nothing of its speed.
 			// A few unready shards are no sign of those: a busy node has some at every seal.
+			// They do not stall its loop, whereas a stalled node always has shards to repair.
 			if !n.known || max(len(n.unready), len(r.Unready)) > len(r.Loads)/recoveringPart {
-				n.paces[0] = n.paces[1]
+				n.paces[0].BusyPercent, n.paces[0].LogWait = n.paces[1].BusyPercent, n.paces[1].LogWait
 			}
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads

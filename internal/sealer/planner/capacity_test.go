@@ -141,6 +141,19 @@ func TestRecoveryIsNotSlowness(t *testing.T) {
 	}
 }
 
+// A node that is mostly paused misses batches, and so always has shards to repair.
+func TestRecoveryHidesNoStall(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 5, 8)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{} }
+	w.run(settleEpochs)
+	w.pace = func(wire.Peer) wire.Pace { return wire.Pace{StalledPercent: 90} }
+	w.run(3, func() { w.copying[1] = w.Node(1).Holds })
+	if nodes, _ := w.tracker.Nodes(&w.State); nodes[0].Node != 1 || nodes[0].Trouble() != "stalled" {
+		t.Errorf("got %+v, want node 1 stalled", nodes[0])
+	}
+}
+
 func TestInterimSealsDoNotRestartTheWaitForADeadNode(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 8, 16)
