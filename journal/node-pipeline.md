@@ -70,7 +70,51 @@ one-core node sealed 4,100 of 14,000 writes a second. It now never holds the win
 
 Offered 150,000 writes a second with their reads, four cores sealed 21,600 to 50,700 a second in four runs, where 24,000 met the limit on
 acknowledgements and 28,000 did not. The release sealed 31,000 to 52,000. Each run that followed at once was within the limits. The machines'
-speed varied twofold, but **in three of four turns the release sealed 1.6 to 2.1 times as much.** We did not find out why.
+speed varied twofold, but **in three of four turns the release sealed 1.6 to 2.1 times as much.** That did not recur in the runs below.
+
+### A second look at overload
+
+Two machines of 8 cores each ran three nodes and three sealers on four cores, with 128 shards and 300,000 records, and the same load on the other four.
+
+**The report's total flatters a long backlog.** It divides all that was sealed by the length of the load, including what was sealed afterwards. The
+release worked on for 10 to 16 s, and this design for 2 to 4. Thousands of writes decided a second, on each machine:
+
+| | By the total | From the 4th second to the load's end | Reads served in that time |
+|---|--:|--:|--:|
+| 24 s, the release | 49, 52 | 30, 32 | 12, 11 |
+| 24 s, now | 58, 57 | **49, 49** | 14, 11 |
+| 12 s, the release | 83, 62 | 44, 30 | |
+| 12 s, now | 69, 64 | **50, 57** | |
+| 24 s after a restart, 2,000 reads a second, the release | 75 | 53 | 2 |
+| The same, now | 59 | 55 | 2 |
+
+So compare overloads by `--interval`, never by the total. We had guessed that the release refuses more reads, but it served as many.
+The total accounts for a factor of 1.2 to 1.8 between the two, which may be most of the earlier gap. We did not have those runs' intervals to check.
+With few reads and no restart the release decided 70 and 63, for which we have no like runs, so it may still be ahead there.
+
+Two real losses remain, and **90% of the peak is not shown.**
+
+- **Epochs alternate between full and empty.** One run decided 93, 2, 77, 8, 94, 0 and 98 thousand a second. A whole window arrives after a seal,
+  and must be read, checked and sent before it is computed. Nearly every shard's batch then misses the next seal, and keeps its credit, so almost
+  nothing is taken for an epoch. The model in the tests has no such steps. Backing off cannot help, since these windows were at about their floor of 16 MiB.
+- **Reads are not paced.** They took 41 to 48% of a node's CPU, and computing 20 to 24%. `pace.Flood` needs 4,000 reads a second for each core that the node
+  believes it has. Here three nodes counted two each, on four, and each served about 4,500 in all.
+
+Two cures were tried, after restarts, in thousands of writes decided a second during the load. Neither was kept.
+
+| | As it is | Changed |
+|---|--:|--:|
+| Widen the window by the writes that missed their seal, five pairs | 38, 49, 56, 37, 37 | 62, 57, **36**, 57, 37 |
+| The same with 2,000 reads a second | 55 | 74 |
+| Pace reads from 1,000 a second for each core | 38 | 52, with half the reads |
+| Both | 38 | 66, with half the reads |
+
+Widening won three pairs and lost one, which is too little to accept the slower acknowledgements that [write-stream.md](write-stream.md) found. It could also
+double what waits for a peer. The lower threshold had one run, and would cut honest reads beside an import.
+
+**The dropped messages have a likely cause, which we read in the code and did not test.** A peer's queue holds at most 32 MiB, and with three nodes every batch goes to
+both peers. The window of an 8-core node may grow to 256 MiB, and backs off only after writes are late, not when a queue fills. The cure to try is
+to take no writes while a live peer's queue is over half full.
 
 ## The CPU of a write, and the cores that can be used
 
