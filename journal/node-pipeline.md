@@ -89,7 +89,7 @@ release worked on for 10 to 16 s, and this design for 2 to 4. Thousands of write
 | The same, now | 59 | 55 | 2 |
 
 So compare overloads by `--interval`, never by the total. We had guessed that the release refuses more reads, but it served as many.
-The total accounts for a factor of 1.2 to 1.8 between the two, which may be most of the earlier gap. We did not have those runs' intervals to check.
+The total accounts for a factor of 1.3 to 1.8 between the two, which may be most of the earlier gap. We did not have those runs' intervals to check.
 With few reads and no restart the release decided 70 and 63, for which we have no like runs, so it may still be ahead there.
 
 Two real losses remain, and **90% of the peak is not shown.**
