@@ -100,7 +100,8 @@ sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
 sabotage "backups' check of signatures" 'has .* = "forged"' \
-	internal/node/signatures.go 'slices.Contains(publishers[:n], nil)' 'false'
+	internal/node/signatures.go 'slices.Contains(publishers[:n], nil)' 'false' \
+	internal/node/signatures.go '!seen[p] {' 'p != nil && !seen[p] {'
 
 sabotage "backups' check for a replay" 'has .* = "honest, and old"' \
 	internal/node/replica/vet.go 'case sealed:' 'case sealed && false:'
