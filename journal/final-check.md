@@ -1,7 +1,8 @@
 # The final checks
 
-There were three. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
+There were four. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
 [The third](#the-third-check) followed the work on mirrors, moves and memory, and found one in the Go client.
+[The fourth](#the-fourth-check) followed the new store, signed writes and the write stream, and found four.
 
 ## The first check
 
@@ -308,3 +309,78 @@ One run on 14 machines, checked independently of the work on the code.
 - 32 reads were refused after the wipes, where we could tell for older epochs, which a wiped node cannot prove. We did not confirm that cause.
 
 Not injected there: old, damaged or full disks, failed fsyncs, clones and clock skew.
+
+## The fourth check
+
+After v0.1.0 came a new store, signed writes, the write stream, interim seals, the roll call and new read paths. They were
+checked independently of the work on them, in two passes: from `ba4b277` while the code still changed, and at `aa794a2`.
+No run lost an acknowledged write, applied one twice or served a false proof.
+
+### At `aa794a2`
+
+`bench` ran beside the recorder in each, and had no wrong answer. The writes and proofs are the recorder's, all judged by `check`.
+
+| Where | Cluster and load | Faults | Sealed writes | Proofs | Violations |
+|---|---|---|--:|--:|--:|
+| `chaos`, seed 5111 | 128 MiB; 1,500 writes a second of 1,500 bytes; 169 splits | 48 | 83,974 | 372,139 | 0 |
+| `chaos`, seed 5112 | 8 nodes of 160 MiB; a hot shard, mirrors allowed from 50 reads | 64 | 82,547 | 400,140 | 0 |
+| `chaos`, seed 5113 | Built with `-race`, which reported nothing | 58 | 16,183 | 66,504 | 0 |
+| Five machines | 256 MiB; 4,000 writes a second of 800 bytes | Power cuts of one and three times of all, once with a wipe; a partition; a clock a day ahead; a full disk; a disk of 60 operations a second | 46,717 | 217,519 | 0 |
+
+On the machines `audit --full` then recomputed the root from 1,093,629 records. In the first two runs, sampled for 80 s, nodes
+peaked at 117 and 136 MiB. Seeds 5,030,001 to 5,036,000 of `TestSeeds` passed, and the first 1,500 of `TestWideSeeds`.
+`scripts/sabotage.sh` caught all 18 removals, once one that made backups crash had been mended.
+
+### The first pass
+
+| What | Judged | Result |
+|---|---|---|
+| 12 runs of `chaos`, two with `-race` | 626 faults, 826,359 sealed writes, 3,728,269 proofs | The findings below. Four writes were `unproven` in a run with a window of 15 epochs, which had passed before their retries were answered |
+| Two runs on five machines | 122,053 writes and 616,153 proofs. Power cuts, six of them of all; pauses, a wipe, a partition, wrong clocks, a slow and a full disk | No violation. In the second a faulty script left machines down, and the sealers rightly waited for them |
+| v0.1.0's own recorder and `bench` across an upgrade, with everything killed before and during the conversion | 12,925 writes and 63,373 proofs | No violation. Some 12,000 of `bench`'s unsigned writes were `forbidden`, probably before `dev` had listed its credential |
+| Seeds 5,000,001 to 5,016,000, and 2,000 wide ones | | Two failures, both the simulation's own |
+
+| Found | Cause | Done |
+|---|---|---|
+| `remove --force` refused a node that had died 2 s before | Interim seals made it count as lagging before it counted as down | The status names the unhealthy members |
+| A data race in the check of signatures | The batches of one message share their groups, and the check wrote to them on several cores | It only reads them |
+| A data race at a start | A job read the judged lag while a notice set it | It is atomic |
+| A write from before a split was refused until it expired, or ended `unknown` | A restart forgot whose half a shard was, and so where its older ids were | The shards just below are tried too |
+| Seed 5,007,783 panicked, and passed alone | A killed process's jobs entered a held lock, and put a nil buffer on a list that all seeds share | They take turns |
+| Seed 5,008,429 misdated a root | It set a second sealer's clock wrong while the leader still went by the first one's | The fault waits 3 s, and the manual says that a clock counts as wrong for so long. Any reading has some age, so no leader could tell |
+
+The simulation cannot see races, and the package tests had not met these two. A `-race` build under `chaos` showed both within three minutes.
+
+### What no check covered
+
+The simulation and the recorder read only single keys and ascending ranges. Both now read many keys and descending ranges,
+and the simulation also diffs and changes. Beside the 18 removals of `sabotage.sh`, 25 guards were removed by hand. Two are
+redundant. Seven of all those were noticed by no test that was meant to, and now are:
+
+- the fsync of a table's name, since the crashes of a `vfs.MemFS` never keep a deletion and lose a rename;
+- the rewrite of a log's end at a start, and the fsync of the folder there;
+- the files that a reader keeps during a fold, and the deletions that a fold keeps;
+- the chain that tells a shard's own notes of ids from another's, and a backup's limit on expired credentials.
+
+### Changes to existing tests
+
+The changes since v0.1.0 were read, except that those to the curve's and commitment's tests were skimmed, and that the tests
+which went with the old pacing, retries and listener were matched with their successors only by name. No fault test's seed had been changed.
+
+| Test | What was lost | |
+|---|---|---|
+| `TestOldGenerationIsFenced` | Unchanged, it passed without the fence: its held attestations were now dropped for their age | Restored |
+| The seeds' flipped bit | It hit only values, which no longer give a wrong commitment | Restored |
+| The sealers' tests | Every clock had been wrong, and now only a minority was | Restored |
+| The old store's tests of descriptors, open files, mending and power cuts | They had no successors | Restored |
+| `TestAFlippedBitLosesNothing` | **The store is weaker.** A bit in a table's block now costs that page, which is fetched from a peer | It stays; the manual says so |
+| The store's memory tests, and the readers' pause for new mirrors | Budgets of 128 and 160 KiB for 64 and 96; a second more to resume | They follow the new designs |
+| The planner's new tests of a slow node | Twice the time to react, and 70% busy for 60% | They were eased as the planner changed |
+
+### What remains
+
+- **A write can still end `unknown` or refused with `id_too_old`** inside its two minutes. It ended one preload after the fix, amid a
+  restart of everything every 10 s and 1,768 moves. The likely cause, not confirmed, is that ids from a peer are not kept on disk.
+  v0.1.0's client gave a write that was never in doubt a new id; this one must not.
+- At 128 MiB with 400,000 records and a fault every 10 s, a third of `bench`'s writes ended `overloaded`. A node was short of memory.
+- Not checked: the dense shape under faults, a dishonest node or an upgrade on real machines, macOS, and the figures for speed.
