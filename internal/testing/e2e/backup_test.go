@@ -202,7 +202,8 @@ func loseShard(t *testing.T, c *Cluster, key []byte) (shard uint32, holders []*d
 
 func TestLostShardComesBackFromItsPart(t *testing.T) {
 	t.Parallel()
-	c, dir := Start(t), t.TempDir()
+	// With more nodes the large values set off a move, and its copy would survive.
+	c, dir := Start(t, func(o *devcluster.Options) { o.Nodes = 3 }), t.TempDir()
 	sealAssorted(t, c.Client)
 	want := contents(t, c.Client)
 	runBackup(t, c, 0, "export", dir)
