@@ -53,7 +53,8 @@ func (c *scrubber) tick(shards []*shard) {
 	}
 	c.running, c.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
 	shard, key := c.shard, c.key
-	c.env.Go(machine.Bulk, func() { shard, key = c.scrub(versions, shard, key) }, func() {
+	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
+	c.env.Go(machine.Patient, func() { shard, key = c.scrub(versions, shard, key) }, func() {
 		c.running, c.shard, c.key = false, shard, key
 		c.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
 	})
