@@ -40,3 +40,9 @@ certificate would be misdated; the visitor asks the next.
 With a sealer down *and* another's clock wrong there is no majority for the truth. A jump is still ignored. A clock that
 creeps away, or one that is slow by less than twice the length of an outage of all sealers, can be followed until the
 missing sealer returns. The second errs only into the past, where readers refuse a root as stale.
+
+## A minority over a span of time
+
+Simulated seed 5008429 misdated a root although no two of its three clocks were wrong at one instant: one was set right, and another went
+wrong within 3 s. The leader reads the clocks at different times, and no reading of remote clocks can avoid that. So the promise is about a
+minority over 3 s, and the simulation's fault now keeps to it.
