@@ -384,3 +384,6 @@ which went with the old pacing, retries and listener were matched with their suc
   v0.1.0's client gave a write that was never in doubt a new id; this one must not.
 - At 128 MiB with 400,000 records and a fault every 10 s, a third of `bench`'s writes ended `overloaded`. A node was short of memory.
 - Not checked: the dense shape under faults, a dishonest node or an upgrade on real machines, macOS, and the figures for speed.
+- On two cores, `TestANodeShortOfMemoryKeepsItsBudgetSaysWhyAndTakesDeletes` failed in one full run of two. A node decided nothing for 10 s, so a delete was
+  never sent. We suspect that a starved node takes more than it can seal within R17's 8 s.
+- Since this check, a stalled node is named even while it repairs, and the scrub holds no core while it waits for the disk. Only the test suite has run on those.
