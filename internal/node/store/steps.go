@@ -130,9 +130,9 @@ func (s *Store) readSteps(shard uint32, choose func(*history) []stepRef, use fun
 	defer s.dir.Leave(s.dir.Visit())
 	var steps []stepRef
 	s.viewHistory(shard, func(h *history) { steps = slices.Clone(choose(h)) })
-	batch := disk.NewReadGroup()
-	defer batch.Release()
-	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	reads := disk.NewReadGroup()
+	defer reads.Release()
+	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {
 		return err
 	}

@@ -106,9 +106,9 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 	}
 	s.mu.RUnlock()
 	// Only this function deletes segments, so they need no Visit.
-	batch := disk.NewReadGroup()
-	defer batch.Release()
-	bodies, err := s.steps.Bodies(batch, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
+	reads := disk.NewReadGroup()
+	defer reads.Release()
+	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {
 		return false, err
 	}

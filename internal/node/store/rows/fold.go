@@ -291,7 +291,7 @@ func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
 
 func (f *fold) create(lo []byte) {
 	t := &table{
-		number: f.db.lastTable.Add(1), set: f.set.ID, folded: f.folded, floor: f.needs.Floor, spansSum: f.needs.sum(),
+		number: f.db.lastTable.Add(1), set: f.set.ID, folded: f.folded, floor: f.needs.Floor, needsSum: f.needs.sum(),
 		fences: slices.Clone(lo), firstEnd: uint32(len(lo)),
 	}
 	if f.writer, f.err = f.db.dir.Create(fmt.Sprintf("%016x", t.number) + TableSuffix + durable.TempSuffix); f.err == nil {

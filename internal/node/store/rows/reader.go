@@ -28,12 +28,12 @@ const (
 // smallBlockBytes is up to where a block's values cost less to take along than to ask for.
 const smallBlockBytes = 96 << 10
 
-// A Reader reads several ranges of keys with one batch of requests: call Want for
+// A Reader reads several ranges of keys with one group of requests: call Want for
 // each, then Run, then Rows for each. It is for one goroutine.
 type Reader struct {
 	db      *DB
 	visit   disk.Visit
-	batch   disk.ReadGroup
+	reads   disk.ReadGroup
 	wants   []want
 	blocks  []wantedBlock
 	buckets [][]byte
@@ -90,7 +90,7 @@ func (r *Reader) clear() {
 	clear(r.blocks)
 	clear(r.buckets)
 	r.wants, r.blocks, r.buckets, r.Lost = r.wants[:0], r.blocks[:0], r.buckets[:0], false
-	r.batch.Reset()
+	r.reads.Reset()
 	r.db.dir.Leave(r.visit)
 }
 
@@ -150,14 +150,14 @@ func (r *Reader) wantPart(p *part, clip interval, seq uint64, depth Depth) (size
 		if depth == Values && b.bytes() <= smallBlockBytes || depth == everything && b.bytes() <= 2*r.db.tableBytes {
 			length = b.bytes()
 		}
-		r.blocks = append(r.blocks, wantedBlock{table: t, index: i, clip: clip, ticket: r.batch.Add(t.file, b.at, int(length)), past: past})
+		r.blocks = append(r.blocks, wantedBlock{table: t, index: i, clip: clip, ticket: r.reads.Add(t.file, b.at, int(length)), past: past})
 		sizeBytes += length
 	}
 	return sizeBytes
 }
 
 // Run reads all that has been wanted.
-func (r *Reader) Run() error { return r.batch.Run() }
+func (r *Reader) Run() error { return r.reads.Run() }
 
 // all returns the rows of a range up to its seq, by key and then newest first. Of two
 // with one key and seq, the later to be stored comes first. The next call overwrites the list.
@@ -198,7 +198,7 @@ func (r *Reader) all(number int) []Item {
 // scanBlock adds a block's rows in a range to r.heads, and those of its past to r.others.
 func (r *Reader) scanBlock(k int, w *want) {
 	wanted := &r.blocks[k]
-	t, data := wanted.table, r.batch.Bytes(wanted.ticket)
+	t, data := wanted.table, r.reads.Bytes(wanted.ticket)
 	b, lo, hi := &t.blocks[wanted.index], t.fence(wanted.index), t.fence(wanted.index+1)
 	if data == nil || disk.Sum(data[:b.headBytes]) != b.headSum {
 		r.Lost = true

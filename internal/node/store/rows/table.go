@@ -30,9 +30,9 @@ type table struct {
 	// folded is where the log stood for the Set when the table was made. Earlier
 	// rows in its range are in it, or were garbage.
 	folded seglog.Position
-	// floor and spansSum are those of the Needs by which garbage was told.
+	// floor and needsSum are those of the Needs by which garbage was told.
 	floor    uint64
-	spansSum uint32
+	needsSum uint32
 	maxSeq   uint64
 	// pastBytes counts the rows and values of all the pasts.
 	pastBytes int64
@@ -89,7 +89,7 @@ func (t *table) Walk(c *codec.C) {
 	codec.Uint(c, &t.set)
 	codec.Uint(c, &t.folded)
 	codec.Uint(c, &t.floor)
-	codec.Uint(c, &t.spansSum)
+	codec.Uint(c, &t.needsSum)
 	codec.Uint(c, &t.maxSeq)
 	codec.Int(c, &t.pastBytes)
 	c.Bytes(&t.fences)

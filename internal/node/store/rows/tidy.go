@@ -44,7 +44,7 @@ func (s *Set) Review(needs Needs) {
 			garbageBytes = p.garbageBytes / 2 // Some may have been replaced inside the window.
 		}
 		// A table is reviewed once all its rows have left the window, and again when a pin or a range goes.
-		if t := p.table; t != nil && max(t.maxSeq, newest.First) <= needs.Floor && (t.floor < t.maxSeq || t.spansSum != sum) {
+		if t := p.table; t != nil && max(t.maxSeq, newest.First) <= needs.Floor && (t.floor < t.maxSeq || t.needsSum != sum) {
 			garbageBytes += t.pastBytes + t.bytesOutside(newest.Lo, newest.Hi)
 		}
 		gone := !page.Below(p.key, newest.Hi) || !page.Below(newest.Lo, s.end(i))

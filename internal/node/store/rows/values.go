@@ -13,7 +13,7 @@ type valueScratch struct {
 	// segment and its offset, and then its item. Sorted, they put neighbours side by side.
 	order      []uint64
 	tickets    []disk.Ticket
-	valueBatch disk.ReadGroup
+	valueReads disk.ReadGroup
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
@@ -35,18 +35,18 @@ func (r *Reader) AtHand(item *Item) []byte {
 // EachValue lends yield the items' values in turn, until it returns false. It passes
 // nil for one that the disk has lost, and checks none against its hash.
 func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) error {
-	batch := &r.valueBatch
-	defer batch.Reset()
+	reads := &r.valueReads
+	defer reads.Reset()
 	for start := 0; start < len(items); {
-		batch.Reset()
-		end := start + r.askValues(batch, items[start:])
-		if err := batch.Run(); err != nil {
+		reads.Reset()
+		end := start + r.askValues(reads, items[start:])
+		if err := reads.Run(); err != nil {
 			return err
 		}
 		for i := start; i < end; i++ {
 			value := r.AtHand(&items[i])
 			if t := r.tickets[i-start]; t != noTicket {
-				value = batch.Bytes(t)
+				value = reads.Bytes(t)
 			}
 			if !yield(i, value) {
 				return nil
@@ -57,9 +57,9 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 	return nil
 }
 
-// askValues adds to batch the values that the first items lack, in the order that they
+// askValues adds to reads the values that the first items lack, in the order that they
 // lie on disk, and returns how many items that covers.
-func (r *Reader) askValues(batch *disk.ReadGroup, items []Item) int {
+func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 	// Gaps and alignment make a small value take more memory than its length.
 	const overheadBytes = 256
 	r.order, r.tickets = r.order[:0], r.tickets[:0]
@@ -82,7 +82,7 @@ func (r *Reader) askValues(batch *disk.ReadGroup, items []Item) int {
 		item := &items[i]
 		if item.block >= 0 {
 			wanted := &r.blocks[item.block]
-			r.tickets[i] = batch.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, item.Row.ValueBytes())
+			r.tickets[i] = reads.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, item.Row.ValueBytes())
 			continue
 		}
 		at := positionOf(item.Row)
@@ -90,7 +90,7 @@ func (r *Reader) askValues(batch *disk.ReadGroup, items []Item) int {
 			segment = seglog.Segment{Number: at.Segment(), File: r.db.log.File(at)}
 		}
 		if segment.File != nil {
-			r.tickets[i] = batch.Add(segment.File, at.Offset(), item.Row.ValueBytes())
+			r.tickets[i] = reads.Add(segment.File, at.Offset(), item.Row.ValueBytes())
 		}
 	}
 	return len(r.tickets)

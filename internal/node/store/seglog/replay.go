@@ -36,7 +36,7 @@ func parseHeader(data []byte, offset int64, mend bool) (h header, ok bool) {
 // A window is the part of a file that a replay has in memory.
 type window struct {
 	file  *disk.File
-	batch *disk.ReadGroup
+	reads *disk.ReadGroup
 	from  int64
 	data  []byte
 }
@@ -46,16 +46,16 @@ type window struct {
 func (w *window) at(offset, length int64) ([]byte, error) {
 	if offset < w.from || offset+length > w.from+int64(len(w.data)) {
 		end := min(offset+max(length, windowBytes), w.file.Size())
-		w.batch.Reset()
+		w.reads.Reset()
 		for at := offset; at < end; at += pieceBytes {
-			w.batch.Add(w.file, at, int(min(pieceBytes, end-at)))
+			w.reads.Add(w.file, at, int(min(pieceBytes, end-at)))
 		}
-		if err := w.batch.Run(); err != nil {
+		if err := w.reads.Run(); err != nil {
 			return nil, err
 		}
 		w.from, w.data = offset, w.data[:0]
 		for at, t := offset, disk.Ticket(0); at < end; at, t = at+pieceBytes, t+1 {
-			piece := w.batch.Bytes(t)
+			piece := w.reads.Bytes(t)
 			if piece == nil {
 				piece = make([]byte, min(pieceBytes, end-at))
 			}
@@ -68,8 +68,8 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 // Replay lends yield the body of each intact record, in order, with the Position of
 // that body. Its tail follows it, and may be cut short. Everything replayed is durable.
 func (l *Log) Replay(yield func(at Position, body []byte)) error {
-	w := window{batch: disk.NewReadGroup()}
-	defer w.batch.Release()
+	w := window{reads: disk.NewReadGroup()}
+	defer w.reads.Release()
 	var lastAppend int64
 	for _, s := range l.segments {
 		w.file, w.data, lastAppend = s.File, w.data[:0], 0
