@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sort"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
@@ -48,15 +49,7 @@ type pending struct {
 
 // find returns the index of the bucket for a key. There is at least one.
 func (p *pending) find(prefix uint64, key []byte) int {
-	lo, hi := 1, len(p.buckets)
-	for lo < hi {
-		if middle := (lo + hi) / 2; p.buckets[middle].reaches(prefix, key) {
-			lo = middle + 1
-		} else {
-			hi = middle
-		}
-	}
-	return lo - 1
+	return sort.Search(len(p.buckets)-1, func(i int) bool { return !p.buckets[i+1].reaches(prefix, key) })
 }
 
 // add takes a row whose value, or where that would be, is at a Position.

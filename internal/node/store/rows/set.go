@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -52,15 +53,7 @@ func (s *Set) Floor() uint64 {
 
 // find returns the index of the part that holds a key.
 func (s *Set) find(prefix uint64, key []byte) int {
-	lo, hi := 1, len(s.parts)
-	for lo < hi {
-		if middle := (lo + hi) / 2; s.parts[middle].reaches(prefix, key) {
-			lo = middle + 1
-		} else {
-			hi = middle
-		}
-	}
-	return lo - 1
+	return sort.Search(len(s.parts)-1, func(i int) bool { return !s.parts[i+1].reaches(prefix, key) })
 }
 
 // end returns the key at which part i ends.
