@@ -374,8 +374,9 @@ which went with the old pacing, retries and listener were matched with their suc
 | The sealers' tests | Every clock had been wrong, and now only a minority was | Restored |
 | The old store's tests of descriptors, open files, mending and power cuts | They had no successors | Restored |
 | `TestAFlippedBitLosesNothing` | **The store is weaker.** A bit in a table's block now costs that page, which is fetched from a peer | It stays; the manual says so |
-| The store's memory tests, and the readers' pause for new mirrors | Budgets of 128 and 160 KiB for 64 and 96; a second more to resume | They follow the new designs |
-| The planner's new tests of a slow node | Twice the time to react, and 70% busy for 60% | They were eased as the planner changed |
+| The readers' pause for new mirrors, and how busy a slow node may stay | A second more to resume; 70% for 60% | Restored |
+| The store's memory tests | Budgets of 128 and 160 KiB for 64 and 96 | They stay. Given 64 KiB the page store takes 101, and at 96 its cache does not give way |
+| The planner's new test of a slow processor | Twice the time to react | It stays. Since moves go only to nodes with room, ten more come after the first limit |
 
 ### What remains
 

@@ -93,7 +93,7 @@ func TestReplicasFollowIfSlownessLasts(t *testing.T) {
 	if w.run(20); w.counts[ledger.AddLearner] > 0 {
 		t.Errorf("%d replicas moved within a minute", w.counts[ledger.AddLearner])
 	}
-	if w.run(130); w.pace(1).BusyPercent > 70 || w.seats(1) == 0 {
+	if w.run(130); w.pace(1).BusyPercent > 60 || w.seats(1) == 0 {
 		t.Errorf("after five minutes it holds %d shards and is %d%% busy", w.seats(1), w.pace(1).BusyPercent)
 	}
 	w.movesNothingIn(50)

@@ -163,8 +163,8 @@ func TestAMembersReadersGiveWayUntilTheMirrorsHaveCopied(t *testing.T) {
 		paced, free time.Duration
 	}{
 		"cores to spare":          {time.Hour, false, 0, time.Second},
-		"quick mirrors":           {time.Millisecond, true, 0, 3 * time.Second},
-		"a mirror that is frozen": {time.Hour, true, 5 * time.Second, 9 * time.Second},
+		"quick mirrors":           {time.Millisecond, true, 0, 2 * time.Second},
+		"a mirror that is frozen": {time.Hour, true, 5 * time.Second, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := unmirrored(t)
