@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -68,7 +69,7 @@ func ParseConfig(data []byte) (Config, error) {
 	case len(c.RegistryKey) == 0:
 		return Config{}, errors.New("not a client config: it has no registry_key")
 	case c.Version != ConfigVersion:
-		return Config{}, fmt.Errorf("client config has version %d, want %d", c.Version, ConfigVersion)
+		return Config{}, fmt.Errorf("client config: %w %d, want %d", codec.ErrVersion, c.Version, ConfigVersion)
 	}
 	// A misspelt field must not be ignored: it may be the one that requires witnesses.
 	strict := json.NewDecoder(bytes.NewReader(data))

@@ -26,6 +26,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -228,6 +229,9 @@ func (c *Cluster) load(o Options) (err error) {
 	config, err := client.LoadConfig(filepath.Join(c.RegistryDir(), registry.ClientFile))
 	if err != nil {
 		return err
+	}
+	if _, err := client.LoadConfig(c.ConfigPath()); errors.Is(err, codec.ErrVersion) {
+		return err // A later release wrote it, and may have put more in it.
 	}
 	return config.Save(c.ConfigPath())
 }

@@ -94,6 +94,20 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 	}
 }
 
+func TestDevKeepsTheConfigOfALaterRelease(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	c.Close()
+	config, err := os.ReadFile(c.ConfigPath())
+	Check(t, err)
+	later := replacing(`"version": 1`, fmt.Sprint(`"version": `, laterVersion))(config)
+	Check(t, os.WriteFile(c.ConfigPath(), later, 0o600))
+	wantFailure(t, 1, "format version", "dev", "--dir", c.Dir)
+	if config, err := os.ReadFile(c.ConfigPath()); !bytes.Equal(config, later) {
+		t.Errorf("the config was changed to %s (%v)", config, err)
+	}
+}
+
 // A later release may store a shard's position in a new way, in a store that is otherwise the same.
 func TestAPositionOfALaterReleaseStopsTheNode(t *testing.T) {
 	t.Parallel()
