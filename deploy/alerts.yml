@@ -27,7 +27,7 @@ groups:
         annotations: {summary: "{{ $value }} shards have no primary, and refuse writes."}
       - alert: ShardrootWritesFailing
         expr: >-
-          sum(rate(shardroot_http_writes_total{outcome="unknown"}[1m]) or rate(shardroot_http_writes_total{reason=~"no_quorum|disk_full|memory_full|memory_full"}[1m]))
+          sum(rate(shardroot_http_writes_total{outcome="unknown"}[1m]) or rate(shardroot_http_writes_total{reason=~"no_quorum|disk_full|memory_full"}[1m]))
           > 0.001 * sum(rate(shardroot_http_writes_total[1m]))
         for: 1m
         labels: {severity: critical}

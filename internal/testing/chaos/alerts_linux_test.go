@@ -139,6 +139,17 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 	w.finish(t, paused, w.Sealers[0], w.Sealers[1])
 }
 
+func TestEachAlertFiresForItsOwnFault(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip(err)
+	}
+	t.Parallel()
+	cmd := exec.CommandContext(t.Context(), "promtool", "test", "rules", "../../../deploy/alerts_test.yml")
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, out)
+	}
+}
+
 // checkReference requires that the manual lists exactly the metrics that the processes
 // have, and that the alerts use no other and each has its advice.
 func checkReference(t *testing.T, processes ...process) {
@@ -163,6 +174,7 @@ func checkReference(t *testing.T, processes ...process) {
 		{exported, listed, "is not in docs/metrics.md"},
 		{append(listed, all(`shardroot_(\w+)`, alerts)...), exported, "is not a metric"},
 		{all(`alert: Shardroot(\w+)`, alerts), all("`(\\w+)`", checkoutFile(t, "docs/troubleshooting.md")), "is not in docs/troubleshooting.md"},
+		{all(`alert: Shardroot(\w+)`, alerts), all(`- name: (\w+)`, checkoutFile(t, "deploy/alerts_test.yml")), "is not in deploy/alerts_test.yml"},
 	} {
 		for _, name := range c.names {
 			if !slices.Contains(c.among, name) {

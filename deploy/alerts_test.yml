@@ -1,0 +1,171 @@
+# Each alert of alerts.yml, at its shipped thresholds and waits: `promtool test rules alerts_test.yml`.
+# In each case the fault begins after five healthy minutes, and no other alert may fire.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+tests:
+  - name: SealingStopped
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_root_age_seconds{job="shardroot",instance="a",process="node-1"}', values: 1x10 60x40}
+      - {series: 'shardroot_root_age_seconds{job="shardroot",instance="b",process="node-2"}', values: 1x10 60x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootSealingStopped"}', value: 1}]}
+  - name: NoLeader
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x10 60x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNoLeader"}', value: 1}]}
+  - name: QuorumLost
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_shards_without_quorum{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootQuorumLost"}', value: 1}]}
+  - name: NoPrimary
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_shards_without_primary{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNoPrimary"}', value: 1}]}
+  - name: UnderReplicated
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_shards_under_replicated{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 17m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootUnderReplicated"}', value: 1}]}
+  - name: NodeUnreachable
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_nodes_unreachable{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNodeUnreachable"}', value: 1}]}
+  - name: NodeFaulty
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_nodes_faulty{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNodeFaulty"}', value: 1}]}
+  - name: NodeSlow
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_nodes_slow{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 2x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 17m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNodeSlow"}', value: 1}]}
+  - name: NodeBehind
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_root_age_seconds{job="shardroot",instance="a",process="node-1"}', values: 1x10 60x40}
+      - {series: 'shardroot_root_age_seconds{job="shardroot",instance="b",process="node-2"}', values: 1x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootNodeBehind",process="node-1"}', value: 1}]}
+  - name: WritesFailing
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_http_writes_total{job="shardroot",instance="a",process="node-1",outcome="sealed"}', values: 0+3000x10 33000+3000x40}
+      - {series: 'shardroot_http_writes_total{job="shardroot",instance="a",process="node-1",outcome="refused",reason="memory_full"}', values: 0+0x10 30+30x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 9m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootWritesFailing"}', value: 1}]}
+  - name: ProcessDown
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'up{job="shardroot",instance="a",process="node-1"}', values: 1x10 0x40}
+      - {series: 'up{job="shardroot",instance="b",process="node-2"}', values: 1x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootProcessDown",process="node-1"}', value: 1}]}
+  - name: SlowDisk
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_disk_sync_seconds_total{job="shardroot",instance="a",process="node-1"}', values: 0+0.5x10 20+15x40}
+      - {series: 'shardroot_disk_syncs_total{job="shardroot",instance="a",process="node-1"}', values: 0+30x10 330+30x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootSlowDisk",process="node-1"}', value: 1}]}
+  - name: DiskFilling
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_disk_free_bytes{job="shardroot",instance="a",process="node-1"}', values: 20x10 5x40}
+      - {series: 'shardroot_disk_size_bytes{job="shardroot",instance="a",process="node-1"}', values: 100x10 100x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDiskFilling",process="node-1"}', value: 1}]}
+  - name: ProcessStalled
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_stalled_seconds_total{job="shardroot",instance="a",process="node-1"}', values: 0+0.5x10 20+15x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootProcessStalled",process="node-1"}', value: 1}]}
+  - name: MemoryShort
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_memory_short{job="shardroot",instance="a",process="node-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootMemoryShort",process="node-1"}', value: 1}]}
+  - name: Overloaded
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_http_refusals_total{job="shardroot",instance="a",process="node-1",error="overloaded"}', values: 0+0x10 30+30x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 10m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootOverloaded",process="node-1"}', value: 1}]}
+  - name: WritesSlow
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_late_batches_total{job="shardroot",instance="a",process="node-1"}', values: 0+0.5x10 15+10x40}
+      - {series: 'shardroot_batches_total{job="shardroot",instance="a",process="node-1"}', values: 0+50x10 550+50x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 10m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootWritesSlow",process="node-1"}', value: 1}]}
+  - name: DataDamaged
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_damaged_replicas_total{job="shardroot",instance="a",process="node-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDataDamaged",process="node-1"}', value: 1}]}
+  - name: CertificateExpiring
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_certificate_expiry_timestamp_seconds{job="shardroot",instance="a",process="node-1"}', values: 2678400x10 2505600x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootCertificateExpiring",process="node-1"}', value: 1}]}
+  - name: ClockWrong
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_clock_error_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x10 -9x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootClockWrong",process="sealer-1"}', value: 1}]}
