@@ -40,7 +40,7 @@ func (w *writer) flush() {
 	epoch := w.client.log.have().N
 	for _, d := range departures {
 		for _, p := range d.writes {
-			if p.attempts == 0 && !p.inDoubt && p.ID.Epoch+maxIDEpochLag < epoch {
+			if p.attempts == 0 && !p.signedBefore && p.ID.Epoch+maxIDEpochLag < epoch {
 				p.renew(epoch) // It has waited long, and nodes forget old ids.
 			}
 			all = append(all, &p.Write)

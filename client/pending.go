@@ -41,7 +41,9 @@ type pending struct {
 	// inDoubt is set once an attempt is unresolved. From then on a refusal
 	// covers only its own attempt, and the outcome is Unknown (R6).
 	inDoubt bool
-	last    verdict
+	// signedBefore is set if the write brought its id from an earlier submission.
+	signedBefore bool
+	last         verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int
@@ -97,7 +99,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	switch {
 	case p.decided(), v.reason == Forbidden:
 		return false
-	case v.reason == reasonOf(wire.IDTooOld):
+	case v.reason == IDTooOld:
 		if p.inDoubt {
 			return false
 		}
@@ -118,7 +120,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
 }
 
-// renew gives p a newer id. No attempt under the old one may be in doubt.
+// renew gives p a newer id. It must never have been sent under the old one.
 func (p *pending) renew(sealedEpoch uint64) {
 	p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
 	p.Hash()

@@ -32,6 +32,9 @@ type Write struct {
 	// RetryOf is the Result.ID of this same write, if it has ended Unknown
 	// before. The two are then applied at most once.
 	RetryOf RequestID
+	// ResendOf is the Result.ID of this same write, if it has only ended Refused before.
+	// Under a new id, a dishonest primary could apply the refused copy as well.
+	ResendOf RequestID
 }
 
 // A RequestID tells the attempts at one write from other writes (R7).
@@ -84,6 +87,7 @@ const (
 	DiskFull        Reason = "disk_full"   // deletes are still taken
 	MemoryFull      Reason = "memory_full" // likewise
 	RateLimited     Reason = "rate_limited"
+	IDTooOld        Reason = "id_too_old" // the nodes may have forgotten the write's id
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
@@ -176,7 +180,9 @@ func increment(nonce *[16]byte) {
 func (p *pending) prepare(w *Write, id wire.RequestID) error {
 	p.Write = wire.Write{ID: id, Key: w.Key, Value: w.Value, Delete: w.Delete}
 	if w.RetryOf != (RequestID{}) {
-		p.ID, p.inDoubt = wire.RequestID(w.RetryOf), true
+		p.ID, p.inDoubt, p.signedBefore = wire.RequestID(w.RetryOf), true, true
+	} else if w.ResendOf != (RequestID{}) {
+		p.ID, p.signedBefore = wire.RequestID(w.ResendOf), true
 	}
 	switch {
 	case w.IfAbsent && w.IfValueHash != nil:

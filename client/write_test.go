@@ -104,6 +104,19 @@ func TestRetryOfIsAppliedOnce(t *testing.T) {
 	}
 }
 
+func TestResendOfKeepsTheIDAndStaysRefused(t *testing.T) {
+	f := newFake(t, nil)
+	f.nodes[0].set(script(answer(wire.Refused, wire.Overloaded), answer(wire.Refused, wire.Overloaded), honest))
+	w := client.Write{Key: []byte("k"), Value: []byte("v")}
+	for i, want := range []client.Outcome{client.Refused, client.Refused, client.Sealed} {
+		got := must(f.client(client.Options{WritePatience: -1}).Write(t.Context(), w))[0]
+		if got.Outcome != want || i > 0 && got.ID != w.ResendOf {
+			t.Fatalf("got %+v, want %v under the id %v", got, want, w.ResendOf)
+		}
+		w.ResendOf = got.ID
+	}
+}
+
 func TestWriteFollowsAFailover(t *testing.T) {
 	f := newFake(t, nil)
 	f.nodes[0].set(faults{stall: httpwire.PathWrites})

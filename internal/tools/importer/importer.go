@@ -25,6 +25,10 @@ const (
 	// maxStall is how long a record that is refused for overload is sent again
 	// while no record at all is sealed.
 	maxStall = time.Minute
+
+	// idLife is a little longer than any node takes a write under one request id. A
+	// refused record keeps its id for so long, so that at most one copy is applied.
+	idLife = 2*time.Minute + 15*time.Second
 )
 
 // A Writer is what Run needs of a client.Client.
@@ -60,6 +64,7 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 		writer: w, events: events,
 		inbox:    newInbox(),
 		busy:     map[string]*Record{},
+		refused:  map[string]refusal{},
 		sealedAt: time.Now(),
 	}
 	go r.inbox.fill(source)
@@ -96,12 +101,19 @@ type run struct {
 
 	// busy holds the keys with a write under way, each with its next record or nil.
 	busy            map[string]*Record
+	refused         map[string]refusal // for the keys whose record is being sent again
 	ready           []Record
 	unfinishedBytes int
 	sealedAt        time.Time
 
 	summary Summary
 	err     error // why reading stopped
+}
+
+// A refusal is the first one under a request id.
+type refusal struct {
+	id client.RequestID
+	at time.Time
 }
 
 func (r *Record) weight() int { return len(r.Key) + len(r.Value) + recordOverheadBytes }
@@ -142,7 +154,7 @@ func (r *run) send(ctx context.Context) {
 		r.ready = nil
 		writes := make([]client.Write, len(records))
 		for i, record := range records {
-			writes[i] = client.Write{Key: record.Key, Value: record.Value}
+			writes[i] = client.Write{Key: record.Key, Value: record.Value, ResendOf: r.refused[string(record.Key)].id}
 		}
 		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{&records[i], result}) })
 		if err == nil {
@@ -156,6 +168,10 @@ func (r *run) send(ctx context.Context) {
 }
 
 func (r *run) end(e ending) {
+	if r.resend(e) {
+		return
+	}
+	delete(r.refused, string(e.Key))
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:
@@ -164,9 +180,6 @@ func (r *run) end(e ending) {
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
 	case e.Outcome == client.Refused && next != nil:
 		r.summary.Replaced++
-	case e.Outcome == client.Refused && (e.Reason == client.Overloaded || e.Reason == client.RateLimited) && time.Since(r.sealedAt) < maxStall:
-		r.ready = append(r.ready, *e.Record)
-		return
 	case e.Outcome == client.Superseded:
 		r.unsealed(e, &r.summary.Superseded)
 	case e.Outcome == client.Refused:
@@ -181,6 +194,22 @@ func (r *run) end(e ending) {
 		r.busy[string(e.Key)] = nil
 		r.ready = append(r.ready, *next)
 	}
+}
+
+// resend queues a record again if its refusal may pass. It does so even if a later
+// line has the key, since a dishonest primary could apply the refused one after that.
+func (r *run) resend(e ending) bool {
+	passes := e.Reason == client.Overloaded || e.Reason == client.RateLimited || e.Reason == client.IDTooOld
+	if e.Outcome != client.Refused || !passes || time.Since(r.sealedAt) >= maxStall {
+		return false
+	}
+	if first, again := r.refused[string(e.Key)]; !again {
+		r.refused[string(e.Key)] = refusal{e.ID, time.Now()}
+	} else if time.Since(first.at) > idLife {
+		delete(r.refused, string(e.Key))
+	}
+	r.ready = append(r.ready, *e.Record)
+	return true
 }
 
 func (r *run) unsealed(e ending, count *int) {
