@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,6 +21,9 @@ const (
 	pollInterval = 200 * time.Millisecond
 )
 
+// anyCertificate suits members that sign their own, on the loopback address.
+var anyCertificate = &tls.Config{InsecureSkipVerify: true}
+
 // A cluster is the running members, and a client of their leader.
 type cluster struct {
 	dir       string
@@ -28,7 +32,7 @@ type cluster struct {
 	version   string
 }
 
-func start(ctx context.Context, binary, parent string, port int) (_ *cluster, err error) {
+func start(ctx context.Context, binary, parent string, port int, window time.Duration) (_ *cluster, err error) {
 	c := new(cluster)
 	if c.dir, err = os.MkdirTemp(parent, "etcd"); err != nil {
 		return nil, err
@@ -38,7 +42,7 @@ func start(ctx context.Context, binary, parent string, port int) (_ *cluster, er
 			c.stop()
 		}
 	}()
-	url := func(n int) string { return fmt.Sprintf("http://127.0.0.1:%d", port+n) }
+	url := func(n int) string { return fmt.Sprintf("https://127.0.0.1:%d", port+n) }
 	// Names that no other cluster has keep the load off a stranger on these ports.
 	name := func(i int) string { return fmt.Sprint(filepath.Base(c.dir), "-", i) }
 	var peers, endpoints []string
@@ -50,6 +54,7 @@ func start(ctx context.Context, binary, parent string, port int) (_ *cluster, er
 			"--listen-client-urls", url(i), "--advertise-client-urls", url(i),
 			"--listen-peer-urls", url(members+i), "--initial-advertise-peer-urls", url(members+i),
 			"--initial-cluster", strings.Join(peers, ","), "--quota-backend-bytes", "8589934592",
+			"--auto-tls", "--peer-auto-tls", "--auto-compaction-retention", window.String(),
 			// A long election timeout keeps one leader on a busy machine.
 			"--election-timeout", "5000", "--logger", "zap", "--log-level", "fatal")
 		p.Stderr = os.Stderr
@@ -58,7 +63,7 @@ func start(ctx context.Context, binary, parent string, port int) (_ *cluster, er
 		}
 		c.processes = append(c.processes, p)
 	}
-	if c.leader, err = clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()}); err != nil {
+	if c.leader, err = clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: anyCertificate, Logger: zap.NewNop()}); err != nil {
 		return nil, err
 	}
 	return c, c.awaitLeader(ctx, endpoints)

@@ -1,11 +1,13 @@
-// Command etcd measures a three-member etcd on the writes of the registry load,
-// as writes for each server CPU-second. It starts the members itself, on the
-// loopback address, and deletes their data afterwards. It needs Linux.
+// Command etcd measures a three-member etcd on the registry load, as writes for each
+// server CPU-second. It starts the members itself, on the loopback address, and
+// deletes their data afterwards. It needs Linux.
 //
 //	GOMAXPROCS=2 GOGC=400 go run . -etcd /usr/bin/etcd
 //
-// Every choice favours etcd: no TLS, no reads, no compaction, all requests sent
-// to the leader, and enough clients that it can group its commits. Fsync stays on.
+// The terms are those of `shardroot bench --batched`: the same records at the same
+// rates, TLS to clients and among members, fsync, and history that expires after a
+// window. What still differs favours etcd: it proves and signs nothing, every request
+// goes to its leader, and reads are of the latest revision and ask no quorum.
 // The members inherit the two variables, which about double etcd's result on a
 // machine with many cores.
 package main
@@ -19,7 +21,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 	"time"
 
@@ -31,20 +32,12 @@ var (
 	dir      = flag.String("dir", "", "where to put the members' data (default: the temporary folder)")
 	port     = flag.Int("port", 29000, "the first of six ports")
 	records  = flag.Int("records", 1_000_000, "records to preload")
-	duration = flag.Duration("duration", 8*time.Second, "of each measurement")
-	rounds   = flag.Int("rounds", 2, "measurements of each mode")
+	rate     = flag.Float64("rate", 20_000, "writes a second")
+	duration = flag.Duration("duration", time.Minute, "of each measurement")
+	window   = flag.Duration("window", 5*time.Minute, "how long replaced records are kept")
+	batch    = flag.Int("batch", 128, "operations in a request; 128 is etcd's default limit")
+	clients  = flag.Int("clients", 16, "requests under way, for writes and again for reads")
 )
-
-// A mode is one way to send the writes.
-type mode struct{ batch, clients int }
-
-var (
-	single  = mode{batch: 1, clients: 1000}
-	batched = mode{batch: 128, clients: 64} // 128 is etcd's default limit.
-)
-
-// unreachedRate makes a load longer than any closed loop will finish.
-const unreachedRate = 1e7
 
 func main() {
 	flag.Parse()
@@ -57,42 +50,39 @@ func main() {
 }
 
 func run(ctx context.Context) error {
-	if *records < 1 || *duration <= 0 {
-		return errors.New("-records and -duration must be positive")
+	if *records < 1 || *duration <= 0 || *rate <= 0 || *batch < 1 || *clients < 1 {
+		return errors.New("-records, -duration, -rate, -batch and -clients must be positive")
 	}
-	c, err := start(ctx, *server, *dir, *port)
+	c, err := start(ctx, *server, *dir, *port, *window)
 	if err != nil {
 		return err
 	}
 	defer c.stop()
 	spec := bench.Spec{
-		Seed: rand.Uint64(), Records: *records, Duration: *duration, WriteRate: unreachedRate,
-		ValueBytes: 200, Keys: bench.RandomKeys(nil, 32), Parts: 1, Lanes: batched.clients,
+		Seed: rand.Uint64(), Records: *records, Duration: *duration, WriteRate: *rate,
+		ValueBytes: 200, Keys: bench.RandomKeys(nil, 32), Parts: 1, Lanes: *clients,
 	}
-	if _, err := send(ctx, c.leader, spec.Registry().Preload, batched.batch, nil); err != nil {
+	if _, err := send(ctx, c.leader, spec.Registry().Preload, *batch); err != nil {
 		return fmt.Errorf("preload: %w", err)
 	}
 	fmt.Printf("etcd %s, %d members, %d records preloaded, seed %d\n\n", c.version, members, *records, spec.Seed)
-	fmt.Println("| Writes a request | Clients | Writes/s | Server CPU-s | Writes/CPU-s | Load average |\n|--:|--:|--:|--:|--:|--:|")
-	for range *rounds {
-		for _, m := range []mode{single, batched} {
-			spec.Round, spec.Lanes = spec.Round+1, m.clients
-			if err := measure(ctx, c, &spec, m); err != nil {
-				return err
-			}
+	fmt.Println("| Reads offered/s | Writes/s | Server CPU-s | Writes/CPU-s |\n|--:|--:|--:|--:|")
+	for _, readRate := range []float64{*rate / 4, 0} {
+		spec.Round, spec.ReadRate = spec.Round+1, readRate
+		if err := measure(ctx, c, &spec); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func measure(ctx context.Context, c *cluster, spec *bench.Spec, m mode) error {
+func measure(ctx context.Context, c *cluster, spec *bench.Spec) error {
 	before, err := c.cpuSeconds()
 	if err != nil {
 		return err
 	}
-	began, done := time.Now(), make(chan struct{})
-	time.AfterFunc(spec.Duration, func() { close(done) })
-	writes, err := send(ctx, c.leader, spec.Registry().Run, m.batch, done)
+	began := time.Now()
+	writes, err := send(ctx, c.leader, spec.Registry().Run, *batch)
 	if err != nil {
 		return err
 	}
@@ -101,11 +91,6 @@ func measure(ctx context.Context, c *cluster, spec *bench.Spec, m mode) error {
 	if err != nil {
 		return err
 	}
-	load, err := os.ReadFile("/proc/loadavg")
-	if err != nil {
-		return err
-	}
-	fmt.Printf("| %d | %d | %.0f | %.1f | %.0f | %s |\n", m.batch, m.clients,
-		float64(writes)/took.Seconds(), after-before, float64(writes)/(after-before), strings.Fields(string(load))[0])
+	fmt.Printf("| %.0f | %.0f | %.1f | %.0f |\n", spec.ReadRate, float64(writes)/took.Seconds(), after-before, float64(writes)/(after-before))
 	return nil
 }

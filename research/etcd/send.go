@@ -4,8 +4,10 @@ import (
 	"context"
 	"encoding/binary"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
@@ -13,26 +15,34 @@ import (
 	"github.com/shardroot/shardroot/internal/tools/bench"
 )
 
-// send runs each lane as a closed loop until it ends or done closes, and returns
-// how many writes were acknowledged. Any refusal ends the run.
-func send(ctx context.Context, kv clientv3.KV, lanes []iter.Seq[bench.Op], batch int, done <-chan struct{}) (int64, error) {
+// A request waits for company at most this long. A read must meet its service limit.
+const writeLinger, readLinger = 150 * time.Millisecond, 10 * time.Millisecond
+
+// A request is operations of one lane, and when the last of them is due.
+type request struct {
+	ops []clientv3.Op
+	at  time.Duration
+}
+
+// send runs the lanes on their schedule, and returns how many writes were acknowledged.
+// A lane has one request under way, so it falls behind if etcd does. Any refusal ends the run.
+func send(ctx context.Context, kv clientv3.KV, lanes []iter.Seq[bench.Op], batch int) (int64, error) {
 	var writes atomic.Int64
+	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, lane := range lanes {
 		group.Go(func() error {
-			for ops := range batches(lane, batch) {
-				request := ops[0]
-				if batch > 1 {
-					request = clientv3.OpTxn(nil, ops, nil)
+			for r := range requests(lane, batch) {
+				time.Sleep(r.at - time.Since(began))
+				op := r.ops[0]
+				if len(r.ops) > 1 {
+					op = clientv3.OpTxn(nil, r.ops, nil)
 				}
-				if _, err := kv.Do(ctx, request); err != nil {
+				if _, err := kv.Do(ctx, op); err != nil {
 					return err
 				}
-				writes.Add(int64(len(ops)))
-				select {
-				case <-done:
-					return nil
-				default:
+				if !r.ops[0].IsGet() {
+					writes.Add(int64(len(r.ops)))
 				}
 			}
 			return nil
@@ -42,35 +52,52 @@ func send(ctx context.Context, kv clientv3.KV, lanes []iter.Seq[bench.Op], batch
 	return writes.Load(), err
 }
 
-// batches groups a lane's writes. A transaction may name a key only once, so a
-// later write replaces an earlier one, and the two count as one.
-func batches(lane iter.Seq[bench.Op], size int) iter.Seq[[]clientv3.Op] {
-	return func(yield func([]clientv3.Op) bool) {
-		var ops []clientv3.Op
-		at := map[string]int{}
+// requests groups a lane's operations, which are all reads or all writes. A transaction may
+// write a key only once, so a later write replaces an earlier one, and the two count as one.
+func requests(lane iter.Seq[bench.Op], size int) iter.Seq[request] {
+	return func(yield func(request) bool) {
+		var r request
+		var leaveBy time.Duration
+		written := map[string]int{}
 		for op := range lane {
-			if i, ok := at[string(op.Key)]; ok {
-				ops[i] = convert(op)
-				continue
-			}
-			at[string(op.Key)], ops = len(ops), append(ops, convert(op))
-			if len(ops) == size {
-				if !yield(ops) {
+			if len(r.ops) == size || len(r.ops) > 0 && op.At > leaveBy {
+				if !yield(r) {
 					return
 				}
-				ops = nil
-				clear(at)
+				r.ops = nil
+				clear(written)
+			}
+			next := convert(op)
+			if len(r.ops) == 0 {
+				if leaveBy = op.At + writeLinger; next.IsGet() {
+					leaveBy = op.At + readLinger
+				}
+			}
+			r.at = op.At
+			if i, again := written[string(op.Key)]; again && !next.IsGet() {
+				r.ops[i] = next
+			} else {
+				written[string(op.Key)], r.ops = len(r.ops), append(r.ops, next)
 			}
 		}
-		if len(ops) > 0 {
-			yield(ops)
+		if len(r.ops) > 0 {
+			yield(r)
 		}
 	}
 }
 
 func convert(op bench.Op) clientv3.Op {
-	if op.Kind == bench.Delete {
+	switch op.Kind {
+	case bench.Delete:
 		return clientv3.OpDelete(string(op.Key))
+	case bench.Get, bench.GetAbsent:
+		return clientv3.OpGet(string(op.Key), clientv3.WithSerializable())
+	case bench.Range:
+		// etcd counts every key up to a range's end, whatever the limit. This end is
+		// about twice the limit's worth of the preloaded keys away.
+		span := min(math.MaxUint64/uint64(*records)*2*uint64(op.Limit), ^binary.BigEndian.Uint64(op.Key))
+		end := binary.BigEndian.AppendUint64(nil, binary.BigEndian.Uint64(op.Key)+span)
+		return clientv3.OpGet(string(op.Key), clientv3.WithSerializable(), clientv3.WithRange(string(end)), clientv3.WithLimit(int64(op.Limit)))
 	}
 	var seed [32]byte
 	binary.LittleEndian.PutUint64(seed[:], op.ValueSeed)

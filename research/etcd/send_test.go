@@ -12,9 +12,9 @@ func TestABatchNamesEachKeyOnceAndKeepsTheLastWrite(t *testing.T) {
 	put := func(key string, size int) bench.Op { return bench.Op{Key: []byte(key), ValueSize: size} }
 	lane := []bench.Op{put("a", 1), put("a", 2), {Kind: bench.Delete, Key: []byte("b")}, put("a", 3)}
 	var got []string
-	for ops := range batches(slices.Values(lane), 2) {
+	for r := range requests(slices.Values(lane), 2) {
 		text := ""
-		for _, op := range ops {
+		for _, op := range r.ops {
 			text += fmt.Sprintf("%s:%v:%d ", op.KeyBytes(), op.IsPut(), len(op.ValueBytes()))
 		}
 		got = append(got, text)
