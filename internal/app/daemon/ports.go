@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
 )
@@ -81,6 +82,21 @@ func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.URL.Path != httpwire.PathLive {
 		api.WriteRefusal(w, httpwire.Errorf(httpwire.Recovering, "%v", errStarting))
 	}
+}
+
+// ServeGet implements server.Shortcut.
+func (h *lateHandler) ServeGet(g *server.Get) {
+	if handler := h.Load(); handler != nil {
+		if shortcut, ok := (*handler).(server.Shortcut); ok {
+			shortcut.ServeGet(g)
+		}
+	}
+}
+
+// A nodeSite is a node's API behind its status page, with the API's shortcut.
+type nodeSite struct {
+	http.Handler
+	server.Shortcut
 }
 
 // metrics returns the figures that every process has.

@@ -46,12 +46,13 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.governMemory(ctx, n)
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
-	return n, webui.Wrap(api.New(api.Config{
+	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
 		Metrics: func() []api.Metric {
 			return slices.Concat(p.metrics(), p.hostMetrics(disk), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()))
 		},
-	})), nil
+	})
+	return n, nodeSite{webui.Wrap(site), site}, nil
 }
 
 func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler, error) {

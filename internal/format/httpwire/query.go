@@ -157,12 +157,16 @@ func (e *queryEncoder) flag(name string, on bool) { e.optional(name, Optional{N:
 // parameter is an error: a misspelt epoch or condition must not be ignored.
 func (q *Query) Parse(raw string) error {
 	var prefix []byte
+	escapes := strings.Contains(raw, "%") || strings.Contains(raw, "+")
 	for pair := range strings.SplitSeq(raw, "&") {
 		if pair == "" {
 			continue
 		}
-		name, escaped, _ := strings.Cut(pair, "=")
-		value, err := url.QueryUnescape(escaped)
+		name, value, _ := strings.Cut(pair, "=")
+		var err error
+		if escapes {
+			value, err = url.QueryUnescape(value)
+		}
 		if err == nil {
 			err = q.set(name, value, &prefix)
 		}

@@ -175,14 +175,21 @@ func (x *exchange) sendJSON(status int, reply any) error {
 
 func (x *exchange) setCacheControl(answered bool) {
 	policy := cacheNever
-	switch {
-	case !answered || x.r.Method == http.MethodPost:
-	case x.immutable && x.q.Attempt == 0:
-		policy = cacheForEver
-	case x.q.Forward && x.q.Registry != "":
-		policy = cacheBriefly
+	if answered && x.r.Method != http.MethodPost {
+		policy = x.answerPolicy()
 	}
 	x.w.Header()["Cache-Control"] = policy
+}
+
+// answerPolicy returns the Cache-Control of the answer to a GET.
+func (x *exchange) answerPolicy() []string {
+	switch {
+	case x.immutable && x.q.Attempt == 0:
+		return cacheForEver
+	case x.q.Forward && x.q.Registry != "":
+		return cacheBriefly
+	}
+	return cacheNever
 }
 
 // send writes a whole reply. A slow client keeps it in memory, so its connection

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"net/http"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -20,15 +21,18 @@ var errNoKey = httpwire.Errorf(httpwire.BadInput, "give key or key_hex, with 1 t
 // epoch returns the one epoch from which the request is answered. key, if there
 // is one, decides whom a node that is behind recommends in its place.
 func (s *Server) epoch(x *exchange, key []byte) (uint64, error) {
-	// Another registry may come to have this address, as after a restore, and has
-	// epochs of the same numbers. So only a URL that names both has one answer.
-	x.immutable = x.q.Epoch.Set && x.q.Registry != ""
+	x.immutable = namesOneAnswer(&x.q)
 	epoch, err := s.cfg.Reads.Await(x.r.Context(), key, x.q.Epoch, x.q.MinEpoch)
 	if err != nil {
 		return 0, err
 	}
 	return epoch, x.awaitTurn()
 }
+
+// namesOneAnswer reports whether a read's answer can never change. Another registry may
+// come to have this address, as after a restore, and has epochs of the same numbers.
+// So only a URL that names both has one answer.
+func namesOneAnswer(q *httpwire.Query) bool { return q.Epoch.Set && q.Registry != "" }
 
 // head returns the start of an answer at epoch, with as much of the root log as
 // the client says that it lacks.
@@ -128,18 +132,29 @@ func (s *Server) registryKey(x *exchange) error {
 }
 
 func (s *Server) key(x *exchange) error {
-	key := x.q.Key
-	if len(key) == 0 {
+	if len(x.q.Key) == 0 {
 		return errNoKey
 	}
-	epoch, err := s.epoch(x, key)
+	epoch, found, err := s.findKey(x.r.Context(), x)
 	if err != nil {
 		return err
 	}
-	found, err := s.cfg.Reads.Key(x.proof, epoch, key)
-	if err != nil {
-		return err
+	return s.sendKey(x, epoch, found)
+}
+
+// findKey proves the query's key, in the memory of x.proof.
+func (s *Server) findKey(ctx context.Context, x *exchange) (epoch uint64, found reads.Found, err error) {
+	x.immutable = namesOneAnswer(&x.q)
+	if epoch, err = s.cfg.Reads.Await(ctx, x.q.Key, x.q.Epoch, x.q.MinEpoch); err == nil {
+		found, err = s.cfg.Reads.Key(x.proof, epoch, x.q.Key)
 	}
+	if err == nil {
+		x.proof = found.Proof
+	}
+	return epoch, found, err
+}
+
+func (s *Server) sendKey(x *exchange, epoch uint64, found reads.Found) (err error) {
 	x.proof = found.Proof
 	if err := x.holdProof(); err != nil {
 		return err
@@ -154,7 +169,7 @@ func (s *Server) key(x *exchange) error {
 	if reply.RootJSON, err = s.headJSON(x, epoch); err != nil {
 		return err
 	}
-	reply.Key, reply.KeyHex = httpwire.TextOrHex(key)
+	reply.Key, reply.KeyHex = httpwire.TextOrHex(x.q.Key)
 	if found.Present {
 		reply.Value, reply.ValueHex = httpwire.TextOrHex(found.Value)
 	}

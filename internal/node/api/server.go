@@ -51,6 +51,7 @@ type Config struct {
 type Server struct {
 	cfg         Config
 	routes      map[string]*route
+	keyRoute    *route
 	replyBytes  *allowance
 	publishers  publishers
 	senders     *senders
@@ -104,6 +105,7 @@ func New(cfg Config) *Server {
 	for path, r := range s.routes {
 		r.meter = s.meters.durations.WithLabelValues(path)
 	}
+	s.keyRoute = s.routes[httpwire.PathKey]
 	return s
 }
 
@@ -116,6 +118,10 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		s.serveOther(w, r)
 		return
 	}
+	s.serveRoute(route, w, r)
+}
+
+func (s *Server) serveRoute(route *route, w http.ResponseWriter, r *http.Request) {
 	start := time.Now()
 	s.keepFresh()
 	x := s.newExchange(w, r)
@@ -153,19 +159,27 @@ func (s *Server) serve(route *route, x *exchange) error {
 
 // understand parses the request, and refuses it unless all of it will be acted on.
 func (s *Server) understand(route *route, x *exchange) error {
-	raw := x.r.URL.RawQuery
-	if err := cmp.Or(httpwire.CheckParameters(x.r.Method, x.r.URL.Path, raw), x.q.Parse(raw)); err != nil {
-		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	if err := s.parseQuery(&x.q, x.r.Method, x.r.URL.Path, x.r.URL.RawQuery); err != nil {
+		return err
 	}
 	switch {
 	case x.q.Binary && (route.jsonOnly || x.r.Method == http.MethodPut || x.r.Method == http.MethodDelete):
 		return httpwire.Errorf(httpwire.BadInput, "%s %s replies only in JSON", x.r.Method, x.r.URL.Path)
-	case !strings.HasPrefix(s.fingerprint(), x.q.Registry):
-		return httpwire.Errorf(httpwire.WrongRegistry, "this node serves the registry %s", s.fingerprint())
 	case x.r.Header["If-Match"] != nil && x.r.URL.Path != httpwire.PathKey:
 		return httpwire.Errorf(httpwire.BadInput, "If-Match is not supported here: only records have an ETag")
 	}
 	return x.checkHeaders()
+}
+
+// parseQuery fills q, unless the query is malformed or meant for another registry.
+func (s *Server) parseQuery(q *httpwire.Query, method, path, raw string) error {
+	if err := cmp.Or(httpwire.CheckParameters(method, path, raw), q.Parse(raw)); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	}
+	if !strings.HasPrefix(s.fingerprint(), q.Registry) {
+		return httpwire.Errorf(httpwire.WrongRegistry, "this node serves the registry %s", s.fingerprint())
+	}
+	return nil
 }
 
 // serveOther answers the paths that take no part in the limits.

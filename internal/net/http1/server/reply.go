@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,15 +20,12 @@ var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 type reply struct {
 	conn   *conn
 	header http.Header
-
-	dateSecond int64
-	date       []byte
-
 	progress
 }
 
 type progress struct {
 	request  *http.Request
+	began    time.Time
 	body     *body // the request's, or nil
 	status   int
 	length   int64 // as the handler declared it, or -1
@@ -40,10 +38,24 @@ type progress struct {
 
 func (w *reply) begin(r *http.Request, b *body, now time.Time) {
 	clear(w.header)
-	w.progress = progress{request: r, body: b}
-	if now.Unix() != w.dateSecond {
-		w.dateSecond, w.date = now.Unix(), now.UTC().AppendFormat(w.date[:0], http.TimeFormat)
+	w.progress = progress{request: r, began: now, body: b}
+}
+
+type date struct {
+	second int64
+	text   string
+}
+
+var lastDate atomic.Pointer[date]
+
+// dateAt returns the value of a Date field.
+func dateAt(now time.Time) string {
+	d := lastDate.Load()
+	if d == nil || d.second != now.Unix() {
+		d = &date{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		lastDate.Store(d)
 	}
+	return d.text
 }
 
 // Header implements http.ResponseWriter.
@@ -57,8 +69,7 @@ func (w *reply) SetWriteDeadline(t time.Time) error { return w.conn.SetWriteDead
 func (w *reply) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	c := w.conn
 	w.err = http.ErrHijacked
-	c.account.Free(c.requestBytes)
-	c.requestBytes = 0
+	c.settle()
 	return c.Conn, &bufio.ReadWriter{Reader: c.in}, nil
 }
 
@@ -164,7 +175,7 @@ func (w *reply) send(body []byte) {
 func (w *reply) writeHead(out *bytes.Buffer) {
 	b := strconv.AppendInt(append(out.AvailableBuffer(), "HTTP/1.1 "...), int64(w.status), 10)
 	b = append(append(b, ' '), http.StatusText(w.status)...)
-	b = append(append(b, "\r\nDate: "...), w.date...)
+	b = append(append(b, "\r\nDate: "...), dateAt(w.began)...)
 	if w.statusHasBody() {
 		switch {
 		case !w.flushed:

@@ -29,7 +29,7 @@ const (
 //
 // A request's context ends when its client has gone, provided that its body has been read,
 // and conns.FromContext finds its connection there. A reply without a Content-Length is
-// kept in memory until the handler returns or flushes.
+// kept in memory until the handler returns or flushes. The Handler may be a Shortcut too.
 type Server struct {
 	Handler http.Handler
 	Log     *slog.Logger
@@ -49,11 +49,38 @@ type conn struct {
 	client  *presence
 	// requestBytes is the part of the account that the request in progress holds.
 	requestBytes int64
+	// readBy and writeBy are the socket's deadlines.
+	readBy, writeBy time.Time
+}
+
+// SetReadDeadline implements net.Conn.
+func (c *conn) SetReadDeadline(t time.Time) error {
+	c.readBy = t
+	return c.Conn.SetReadDeadline(t)
+}
+
+// SetWriteDeadline implements net.Conn.
+func (c *conn) SetWriteDeadline(t time.Time) error {
+	c.writeBy = t
+	return c.Conn.SetWriteDeadline(t)
+}
+
+// serves reports whether a deadline will do for a timeout that starts now. It may be
+// a little early, so that a busy connection seldom moves the runtime's timers.
+func serves(deadline, now time.Time, timeout time.Duration) bool {
+	left := deadline.Sub(now)
+	return left <= timeout && left > timeout-timeout/64
 }
 
 func (c *conn) charge(bytes int64) {
 	c.requestBytes += bytes
 	c.account.Charge(bytes)
+}
+
+// settle frees all that the request in progress was charged.
+func (c *conn) settle() {
+	c.account.Free(c.requestBytes)
+	c.requestBytes = 0
 }
 
 // Serve serves a connection without TLS, and closes it.
@@ -73,14 +100,15 @@ func (s *Server) ServeTLS(account *conns.Conn, socket net.Conn, state *tls.Conne
 	defer c.client.end()
 	// A deadline fails only on a closed connection, and then so does the next read.
 	for more := true; more; {
-		_ = c.SetReadDeadline(time.Now().Add(s.IdleTimeout))
+		if now := time.Now(); !serves(c.readBy, now, s.IdleTimeout) {
+			_ = c.SetReadDeadline(now.Add(s.IdleTimeout))
+		}
 		if !c.awaitRequest() {
 			return
 		}
 		account.Use(0)
 		more = s.serveRequest(c)
-		account.Free(c.requestBytes)
-		c.requestBytes = 0
+		c.settle()
 	}
 	if half, ok := socket.(interface{ CloseWrite() error }); ok && half.CloseWrite() == nil {
 		_ = c.SetReadDeadline(time.Now().Add(lingerTime))
@@ -112,8 +140,17 @@ func (c *conn) readRequest() (*http.Request, error) {
 // serveRequest makes one exchange, and reports whether another may follow.
 func (s *Server) serveRequest(c *conn) bool {
 	w, began := &c.reply, time.Now()
-	_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
-	_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
+	if !serves(c.writeBy, began, s.ReplyTimeout) {
+		_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
+	}
+	head := c.bufferedHead()
+	if head == nil {
+		_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
+	}
+	handler, err := s.tryShortcut(c, head, began)
+	if handler == nil {
+		return err == nil
+	}
 	r, err := c.readRequest()
 	if err != nil {
 		if status, refused := errors.AsType[refusal](err); refused {
@@ -132,7 +169,7 @@ func (s *Server) serveRequest(c *conn) bool {
 		r.Body = b
 	}
 	w.begin(r, b, began)
-	s.Handler.ServeHTTP(w, r)
+	handler.ServeHTTP(w, r)
 	c.client.stopWatching()
 	more := w.finish() && !r.Close && (b == nil || b.skip())
 	c.client.stopWatching() // The end of a body that was skipped allows it again.
