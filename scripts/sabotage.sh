@@ -59,6 +59,9 @@ sabotage "the recovery check" ': R10:' \
 	internal/node/replica/seal.go 'r.base.Data != r.state.Data' 'false' \
 	internal/node/replica/seal.go 'last.Data != r.state.Data' 'false'
 
+sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
+	internal/node/shard.go '!s.unchecked &&' ''
+
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 

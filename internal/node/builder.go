@@ -30,7 +30,7 @@ type builder struct {
 type attempt struct {
 	shard   *shard
 	state   wire.ShardState
-	load    bool
+	chore   chore
 	empty   bool // the store has nothing of the shard
 	sources []source
 	slice   *commitment.Slice
@@ -39,6 +39,8 @@ type attempt struct {
 	base *replica.Step
 	ids  replica.IDs
 	err  error
+	// early says that a repair failed, and that some peer has yet to store its cut.
+	early bool
 }
 
 // build makes the attempts. What it builds is durable before anything can be attested
@@ -48,8 +50,10 @@ func (b *builder) build(attempts []*attempt) error {
 	for _, a := range attempts {
 		a.stages.end("wait")
 		switch {
-		case a.load:
+		case a.chore == loading:
 			a.err = b.load(a)
+		case a.chore == checking:
+			_, _, a.err = b.store.Load(a.state.Shard)
 		case a.state.Cut.Seq > 0:
 			a.err = b.repair(a)
 		default:
@@ -61,14 +65,15 @@ func (b *builder) build(attempts []*attempt) error {
 	return b.store.Commit(founded)
 }
 
-// load recomputes a shard's commitment from its stored keys and value hashes.
-// The replica compares it with the sealers' before it does anything (R10).
+// load computes a shard's commitment from its stored page list. Before the replica
+// attests or serves, it compares that with the sealers', and a check or a repair
+// compares the list with the stored keys and value hashes (R10).
 func (b *builder) load(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
 		return err
 	}
 	number := a.state.Shard
-	version, rawMeta, err := b.store.Load(number)
+	version, rawMeta, err := b.store.Head(number)
 	if err != nil {
 		return err
 	}
@@ -130,7 +135,7 @@ func (b *builder) repair(a *attempt) error {
 		}
 		return err
 	}
-	errs := errors.New("no peer supplied the sealed cut")
+	errs, early := errors.New("no peer supplied the sealed cut"), false
 	for _, source := range a.sources {
 		if source.peer != nil && source.peer.gone.Load() {
 			continue
@@ -140,11 +145,12 @@ func (b *builder) repair(a *attempt) error {
 		if err == nil || errors.Is(err, errNoKey) {
 			return err
 		}
-		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
+		errs, early = fmt.Errorf("%w; %v: %w", errs, source.id, err), early || repair.TooEarly(err)
 	}
 	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state.Shard, run) {
 		return nil
 	}
+	a.early = early
 	return errs
 }
 

@@ -81,6 +81,7 @@ func (n *Node) adopt(r *replica.Retirement) *shard {
 		return nil
 	}
 	child.commits++
+	child.unchecked = n.shards[r.Steps[0].To.Shard()].unchecked
 	n.setBase(child, r.Child, r.ChildIDs)
 	return child
 }

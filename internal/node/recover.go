@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -17,6 +19,10 @@ const (
 	recoveryGroup = 32
 	// recoveryRetry is the wait after a failed attempt.
 	recoveryRetry = 300 * time.Millisecond
+	// A repair that came before the peers had stored its cut is tried again after earlyRetry,
+	// and keeps its turn for earlyTurn. Others would only come too early as well.
+	earlyRetry = 50 * time.Millisecond
+	earlyTurn  = time.Second
 	// behindGrace is how long a sealed batch may still be on its way.
 	behindGrace = 500 * time.Millisecond
 	// idMemory is how long a shard remembers request ids (R7).
@@ -28,8 +34,58 @@ const (
 type recovery struct {
 	builder builder
 	waiting []*shard
-	running int // jobs
-	loading int // shards being read from the store
+	sorted  bool // waiting is in the order of rank
+	running int  // jobs
+	loading int  // shards whose page lists are being read
+}
+
+// A repairPlan is what a shard's next repair takes over from the last, and from the reviews.
+type repairPlan struct {
+	// target, unless nil, is a cut that the peers had yet to store. The shard keeps to it, since
+	// peers whose stores lag by an epoch never have the newest.
+	target      *wire.ShardState
+	targetEpoch uint64
+	turnUntil   time.Duration
+	// vital says that the shard has no quorum without this replica.
+	vital bool
+}
+
+// rank orders the shards that wait. The first are loaded or repaired first.
+func rank(s *shard) int {
+	switch {
+	case s.chore == loading:
+		return 0
+	case s.repair.vital:
+		return 1
+	case s.chore == checking || s.repair.target != nil:
+		return 2 // They gather batches while they wait.
+	}
+	return 3
+}
+
+func (r *recovery) enqueue(s *shard, c chore) {
+	if s.chore = c; c == loading {
+		r.loading++
+	}
+	r.waiting, r.sorted = append(r.waiting, s), false
+}
+
+// vital reports whether fewer than two other members could attest for s.
+func (n *Node) vital(s *shard) bool {
+	able := 0
+	for _, id := range s.State().Members {
+		if n.able(id, s.Shard()) {
+			able++
+		}
+	}
+	return able < 2 && s.Member()
+}
+
+// reviewCheck queues the check of a loaded shard, once it is clear that no repair will make one.
+func (n *Node) reviewCheck(s *shard) {
+	if s.unchecked && s.atRest() && s.listed && s.Base() != nil && (s.Linked() || !s.Follows()) {
+		n.recovery.enqueue(s, checking)
+	}
 }
 
 // reviewRecovery queues a shard that needs a base, or a newer one.
@@ -39,6 +95,9 @@ func (n *Node) reviewRecovery(s *shard) {
 		s.behindSince = 0
 	} else if s.behindSince == 0 {
 		s.behindSince, s.behindEpoch = now, n.epoch
+	}
+	if vital := s.chore >= checking && n.vital(s); vital != s.repair.vital {
+		s.repair.vital, n.recovery.sorted = vital, false
 	}
 	if !s.atRest() || s.life == damaged || now < s.retryAt {
 		return
@@ -52,7 +111,6 @@ func (n *Node) reviewRecovery(s *shard) {
 		return
 	case s.life == stored:
 		chore = loading
-		n.recovery.loading++
 	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuck():
 		return
 	case s.Base() != nil && !n.leftBehind(s):
@@ -60,8 +118,8 @@ func (n *Node) reviewRecovery(s *shard) {
 	case s.life == absent && (n.recovery.loading > 0 || n.awaitsSplit(s)):
 		return
 	}
-	s.chore = chore
-	n.recovery.waiting = append(n.recovery.waiting, s)
+	n.recovery.enqueue(s, chore)
+	s.repair.vital = n.vital(s)
 }
 
 // leftBehind reports whether a replica lacks sealed batches that will not come.
@@ -91,46 +149,68 @@ func (n *Node) replays(s *shard) bool {
 	return s.Base() != nil || s.life == stored || s.life == absent && n.awaitsSplit(s)
 }
 
-// startRecovery starts jobs. Loads use every core, since nothing is served before them.
-// Repairs wait for peers and the disk most of the time, so as many leave room for the other shards.
+// startRecovery starts jobs, one for each core. They wait for peers and the disk much of the
+// time, which leaves room for the other shards. Vital ones do not wait for the others to end.
 func (n *Node) startRecovery() {
-	r := &n.recovery
-	limit := n.env.Cores()
-	if r.loading == 0 {
-		limit = max(2, limit)
+	r, now := &n.recovery, n.env.Now()
+	if !r.sorted {
+		slices.SortStableFunc(r.waiting, func(a, b *shard) int { return cmp.Compare(rank(a), rank(b)) })
+		r.sorted = true
 	}
-	for len(r.waiting) > 0 && r.running < limit {
-		size := min(recoveryGroup, (len(r.waiting)-1)/(limit-r.running)+1)
-		var attempts []*attempt
-		class := machine.Patient // No reader or writer waits for a learner.
-		for _, s := range r.waiting[:size] {
-			a := n.newAttempt(s)
-			if attempts = append(attempts, a); !slices.Contains(s.State().Learners, n.config.Self) {
-				class = machine.Urgent
-			}
-			// A repair ends its job. It may take seconds, and all the job's shards gather batches until the last is done.
-			if !a.load && a.state.Cut.Seq > 0 {
-				break
-			}
+	turns, kept := max(2, n.env.Cores()), 0
+	for i := 0; i < len(r.waiting); {
+		s := r.waiting[i]
+		free := turns - r.running - kept
+		if s.repair.vital && s.chore != loading {
+			free += turns
 		}
-		r.waiting = r.waiting[len(attempts):]
-		r.running++
-		var err error
-		n.env.Go(class, func() { err = r.builder.build(attempts) }, func() {
-			r.running--
-			if err != nil {
-				n.storeFailed(err)
+		if free <= 0 {
+			break
+		}
+		if now < s.retryAt {
+			if i++; now < s.repair.turnUntil {
+				kept++
 			}
-			for _, a := range attempts {
-				n.finishAttempt(a, errors.Join(a.err, err))
-			}
-		})
+			continue
+		}
+		end := i + 1
+		for size := min(recoveryGroup, (len(r.waiting)-i-1)/free+1); end < i+size && quick(s) && quick(r.waiting[end]); {
+			end++
+		}
+		n.startAttempts(r.waiting[i:end])
+		r.waiting = slices.Delete(r.waiting, i, end)
 	}
 	for _, s := range r.waiting {
-		if s.chore != loading {
+		if s.chore == repairing && s.repair.target == nil {
 			s.Shed()
 		}
 	}
+}
+
+// quick reports whether the chore of s may share a job. The others may take seconds,
+// and all of a job's shards gather batches until the last is done.
+func quick(s *shard) bool { return s.chore == loading || s.State().Cut.Seq == 0 }
+
+func (n *Node) startAttempts(shards []*shard) {
+	r := &n.recovery
+	attempts := make([]*attempt, len(shards))
+	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
+	for i, s := range shards {
+		if attempts[i] = n.newAttempt(s); quick(s) || s.repair.vital || n.mirrors(s) {
+			class = machine.Urgent
+		}
+	}
+	r.running++
+	var err error
+	n.env.Go(class, func() { err = r.builder.build(attempts) }, func() {
+		r.running--
+		if err != nil {
+			n.storeFailed(err)
+		}
+		for _, a := range attempts {
+			n.finishAttempt(a, errors.Join(a.err, err))
+		}
+	})
 }
 
 // makeRoom reports whether the node can take another batch. At its limit it gives
@@ -160,35 +240,49 @@ func (n *Node) makeRoom() bool {
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
-	a := &attempt{shard: s, state: *s.State(), load: s.chore == loading, empty: s.life == absent, stages: s.start}
-	if s.life == serving {
+	a := &attempt{shard: s, state: *s.State(), chore: s.chore, empty: s.life == absent, stages: s.start}
+	if s.life == serving || s.unchecked {
 		a.slice = s.slice
 	}
-	if !a.load {
-		// Batches after the cut gather meanwhile, so the repair converges however
-		// fast the shard is written.
-		s.Reset()
-		s.chore, a.sources = repairing, n.sources(s)
-		n.askResend(s, a.state.Cut.Seq)
+	if s.chore == loading || s.chore == checking {
+		return a
 	}
+	a.chore, a.sources, s.unchecked = repairing, n.sources(s), false
+	if plan := &s.repair; plan.target != nil {
+		a.state = *plan.target
+		return a
+	}
+	// Batches after the cut gather meanwhile, so the repair converges however
+	// fast the shard is written.
+	s.Reset()
+	n.askResend(s, a.state.Cut.Seq)
 	return a
 }
 
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
-	s.chore = idle
-	a.stages.end("flush")
 	n.touch(s)
-	if a.load {
+	if a.early && n.keepTarget(a) {
+		return
+	}
+	s.chore, s.repair = idle, repairPlan{}
+	a.stages.end("flush")
+	switch a.chore {
+	case checking:
+		if s.unchecked = false; err != nil {
+			n.damage(s, err)
+		}
+		return
+	case loading:
 		n.recovery.loading--
-		if !errors.Is(err, errNoKey) {
+		if s.unchecked = err == nil; !errors.Is(err, errNoKey) {
 			s.life = recovering
 		}
-	}
-	if a.load && errors.Is(err, codec.ErrVersion) {
-		// The next attempt would be a repair, which replaces what is stored.
-		n.env.Fail(fmt.Errorf("shard %d: run the release that wrote it: %w", s.Shard(), err))
-		return
+		if errors.Is(err, codec.ErrVersion) {
+			// The next attempt would be a repair, which replaces what is stored.
+			n.env.Fail(fmt.Errorf("shard %d: run the release that wrote it: %w", s.Shard(), err))
+			return
+		}
 	}
 	if err != nil {
 		n.env.Log().Debug("a replica did not recover, and will try again", "shard", s.Shard(), "error", err)
@@ -196,11 +290,28 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 		s.retryAt = n.env.Now() + recoveryRetry
 		return
 	}
-	if !a.load && a.state.Cut.Seq > 0 {
+	if a.chore == repairing && a.state.Cut.Seq > 0 {
 		n.counts.Repairs++
 		n.showCounts()
 	}
 	n.setBase(s, a.base, a.ids)
+}
+
+// keepTarget queues a repair that came too early again, toward the same cut. It gives that
+// up long before the peers prune it, in case the one that has yet to store it never will.
+func (n *Node) keepTarget(a *attempt) bool {
+	s, plan, now := a.shard, &a.shard.repair, n.env.Now()
+	if plan.target == nil {
+		plan.target, plan.targetEpoch, plan.turnUntil = &a.state, n.epoch, now+earlyTurn
+	}
+	if !s.listed || !s.Follows() || s.life == damaged || n.epoch-plan.targetEpoch > n.config.Settings.WindowEpochs/2 {
+		return false
+	}
+	if s.retryAt = now + recoveryRetry; now < plan.turnUntil {
+		s.retryAt = now + earlyRetry
+	}
+	n.recovery.enqueue(s, s.chore)
+	return true
 }
 
 func (n *Node) setBase(s *shard, base *replica.Step, ids replica.IDs) {

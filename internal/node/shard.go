@@ -36,7 +36,8 @@ type chore uint8
 const (
 	idle chore = iota
 	computing
-	loading
+	loading  // its page list, which is quick
+	checking // all its pages against that list
 	repairing
 	outrun // repairing, but it has given up the batches since its cut, and takes no more
 )
@@ -53,6 +54,10 @@ type shard struct {
 	retryAt time.Duration // when a chore that failed may be tried again
 	listed  bool          // the newest notice names this node for it
 	touched bool          // it is on the agenda
+
+	repair repairPlan
+	// unchecked says that its pages have not been compared with the page list that it was loaded from.
+	unchecked bool
 
 	behindSince time.Duration // when it lost its link to the sealed cut, or zero
 	behindEpoch uint64
@@ -105,7 +110,7 @@ func (n *Node) advance(s *shard) {
 	}
 	// A replica serves once it has reproduced the sealed commitment (R10). One
 	// that is leaving is no longer told of it, and is checked read by read.
-	if s.life == recovering && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
+	if s.life == recovering && !s.unchecked && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
 		s.life = serving
 		n.readers.open(s)
 		n.logStart(s)
@@ -115,10 +120,13 @@ func (n *Node) advance(s *shard) {
 	} else {
 		s.Evict()
 	}
+	n.reviewCheck(s)
 	if s.chore == idle && s.Advances() && s.Head().Version == nil && n.env.Now() >= s.retryAt {
 		n.computer.enqueue(s, s.life == serving && !n.standsBy(s))
 	}
-	n.session.report.Attestations = s.Attest(n.session.report.Attestations)
+	if s.life == serving {
+		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
+	}
 }
 
 // damage takes a replica out of service until it is repaired.

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{}, &RepairWhole{})
+	register(60, &RepairRequest{}, &RepairPages{}, &RepairRecords{}, &RepairValues{}, &RepairWhole{}, &RepairChanges{})
 }
 
 // A PageInfo is one entry of a shard's page list. The page ends where the next
@@ -47,6 +47,7 @@ const (
 	RecordsPart                   // answered by RepairRecords
 	ValuesPart                    // answered by RepairValues
 	WholePart                     // answered by RepairWhole, in place of the last two
+	ChangesPart                   // answered by RepairChanges, in place of the same two
 )
 
 // A RepairRequest asks a peer for a piece of a shard as it was after batch Seq
@@ -56,11 +57,12 @@ type RepairRequest struct {
 	Seq   uint64
 	Part  RepairPart
 	// Skip is how many pages of the list, or records of Pages[0], to leave out.
-	// With WholePart it counts chunks of pages.
+	// With WholePart it counts chunks of pages, and with ChangesPart pages.
 	Skip    uint32
 	Pages   []uint32      // with RecordsPart: indexes into the page list
 	Records []page.Record // with ValuesPart
 	From    Peer          // with WholePart: unless zero, the holder whose reply is to be passed on
+	Since   uint64        // with ChangesPart: the last batch that the asker has
 }
 
 // Walk implements codec.Walker.
@@ -72,6 +74,7 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Each(c, &r.Pages, codec.Uint[uint32])
 	codec.Each(c, &r.Records, walkRecord)
 	codec.Uint(c, &r.From)
+	codec.Uint(c, &r.Since)
 }
 
 // RepairPages is a piece of a page list, in key order.
@@ -110,3 +113,10 @@ type RepairWhole struct{ Data []byte }
 
 // Walk implements codec.Walker.
 func (r *RepairWhole) Walk(c *codec.C) { c.Bytes(&r.Data) }
+
+// RepairChanges holds, for the first few pages that were asked for, the keys that
+// were written after a batch, each with its value or its deletion.
+type RepairChanges struct{ Data []byte }
+
+// Walk implements codec.Walker.
+func (r *RepairChanges) Walk(c *codec.C) { c.Bytes(&r.Data) }

@@ -4,7 +4,9 @@
 // The peer is not trusted. Its page list is checked against the sealed
 // commitment, its records against that list, and its values against those
 // records, each before anything is written. Only the pages that differ from
-// what the disk really holds are fetched, and only their differing values.
+// what the disk really holds are fetched, and only their differing values. A
+// replica that is only behind first asks for what has changed, and one that has
+// nothing for whole pages.
 package repair
 
 import (
@@ -96,7 +98,12 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if r.rebuild, err = s.Rebuild(v); err != nil {
 		return nil, err
 	}
-	pages, err := r.rebuild.Differing()
+	var pages []uint32
+	if since, behind := r.rebuild.Behind(); behind {
+		pages, err = r.catchUp(since, len(list))
+	} else {
+		pages, err = r.rebuild.Differing()
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -139,7 +139,9 @@ func countValues(count *int) func(wire.Message) error {
 		if reply, ok := m.(*wire.RepairValues); ok {
 			*count += len(reply.Values)
 		}
-		return nil
+		return onChanges(func(pages *changedPages) {
+			*count += len(slices.DeleteFunc(slices.Concat(*pages...), func(c store.Change) bool { return c.Deleted }))
+		})(m)
 	}
 }
 
@@ -215,7 +217,8 @@ func TestFalseRepliesAreRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n := newNode(t, nil)
 			n.seal(0, puts(0, 0, 100, "old"))
-			if err := n.repair(sealed, source.peer(lie)); err == nil {
+			withheld := onChanges(func(pages *changedPages) { clear(*pages) }) // so that the rounds are needed
+			if err := n.repair(sealed, source.peer(func(m wire.Message) error { return errors.Join(withheld(m), lie(m)) })); err == nil {
 				t.Fatal("the repair succeeded")
 			}
 			n = n.holds(old, source.contents(old))
@@ -446,6 +449,7 @@ func FuzzServe(f *testing.F) {
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.RecordsPart, Skip: 3, Pages: []uint32{1, 9}}))
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.ValuesPart, Records: p.Records}))
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.WholePart}))
+	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.ChangesPart, Skip: 1}))
 	f.Add(wire.Append(nil, &wire.RepairRequest{Seq: 1, Part: wire.WholePart, Skip: 1 << 31}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		request, err := wire.As[*wire.RepairRequest](wire.Decode(data))
@@ -464,13 +468,18 @@ func FuzzServe(f *testing.F) {
 // Whatever a peer writes over its replies, a repair fails or ends with the sealed records.
 func FuzzReplies(f *testing.F) {
 	source := newNode(f, nil)
-	sealed := source.seal(0, puts(0, 0, 40, "v"))
+	source.seal(0, puts(0, 10, 50, "old"))
+	sealed := source.seal(0, puts(0, 0, 40, "v"), puts(0, 40, 50, ""))
 	want := source.contents(sealed)
 	for nth := range uint8(3) {
-		f.Add(nth, uint16(9), []byte{1})
+		f.Add(false, nth, uint16(9), []byte{1})
+		f.Add(true, nth, uint16(9), []byte{1})
 	}
-	f.Fuzz(func(t *testing.T, nth uint8, at uint16, patch []byte) {
+	f.Fuzz(func(t *testing.T, behind bool, nth uint8, at uint16, patch []byte) {
 		n, honest, replies := newNode(t, nil), node{t, source.Store, source.fs}.peer(nil), uint8(0)
+		if behind {
+			n.seal(0, puts(0, 10, 50, "old"))
+		}
 		err := n.repair(sealed, func(request wire.Message) (wire.Message, error) {
 			reply, err := honest(request)
 			if replies++; err != nil || replies != nth+1 {

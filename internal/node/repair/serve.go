@@ -22,13 +22,21 @@ func recordBytes(r page.Record) int { return len(r.Key) + itemBytes }
 // store.ErrDamaged if this replica needs a repair itself.
 func Serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
 	reply, err := serve(s, request)
-	if errors.Is(err, store.ErrNotKept) {
+	if errors.Is(err, store.ErrNotYet) {
+		err = &wire.Failure{Code: wire.Busy, Detail: err.Error()}
+	} else if errors.Is(err, store.ErrNotKept) {
 		err = &wire.Failure{Code: wire.NotHeld, Detail: err.Error()}
 	}
 	if err != nil {
 		return nil, err
 	}
 	return reply, nil
+}
+
+// TooEarly reports whether a Run failed because the peer has yet to store the target.
+func TooEarly(err error) bool {
+	failure, ok := errors.AsType[*wire.Failure](err)
+	return ok && failure.Code == wire.Busy
 }
 
 func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
@@ -45,6 +53,8 @@ func serve(s *store.Store, request *wire.RepairRequest) (wire.Message, error) {
 		return serveValues(s, v, request.Records)
 	case wire.WholePart:
 		return serveWhole(s, v, request.Skip)
+	case wire.ChangesPart:
+		return serveChanges(s, v, request.Since, int(request.Skip))
 	}
 	return nil, invalid("no such part of a shard")
 }

@@ -56,29 +56,54 @@ func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, e
 	}
 	var pages wholePages
 	var records []store.Pair
-	kept, size := make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4)), 0
-	keep := func(lent []byte) []byte {
-		kept = append(kept, lent...)
-		return kept[len(kept)-len(lent):]
-	}
+	room := replyRoom{kept: make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4))}
 	err := s.Dump(v, first, min(first+chunkPages, v.SlotsUsed()), func(key, value []byte) {
-		if size += len(key) + len(value) + lengthsBytes; size <= ChunkBytes {
-			records = append(records, store.Pair{Key: keep(key), Value: keep(value)})
+		if r := (store.Pair{Key: key, Value: value}); room.keep(&r) {
+			records = append(records, r)
 		}
 	}, func() bool {
-		if size <= ChunkBytes {
+		fits := room.endPage()
+		if fits {
 			pages, records = append(pages, records), make([]store.Pair, 0, len(records))
 		}
-		return size <= ChunkBytes
+		return fits
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &wire.RepairWhole{Data: codec.Append(make([]byte, 0, min(size, ChunkBytes)+lengthsBytes*chunkPages), &pages)}, nil
+	return &wire.RepairWhole{Data: room.encode(&pages)}, nil
 }
 
-// lengthsBytes is the most that the lengths of a key and a value take.
+// A replyRoom holds the keys and values of one reply, up to ChunkBytes.
+type replyRoom struct {
+	kept      []byte
+	usedBytes int
+}
+
+// lengthsBytes is the most that a record takes beside its key and value, or a page beside its records.
 const lengthsBytes = 6
+
+// keep replaces a lent key and value by copies, and reports whether they fit.
+func (r *replyRoom) keep(p *store.Pair) bool {
+	if r.usedBytes += len(p.Key) + len(p.Value) + lengthsBytes; r.usedBytes > ChunkBytes {
+		return false
+	}
+	for _, lent := range []*[]byte{&p.Key, &p.Value} {
+		r.kept = append(r.kept, *lent...)
+		*lent = r.kept[len(r.kept)-len(*lent):]
+	}
+	return true
+}
+
+// endPage reports whether all of the page has fitted.
+func (r *replyRoom) endPage() bool {
+	r.usedBytes += lengthsBytes
+	return r.usedBytes <= ChunkBytes
+}
+
+func (r *replyRoom) encode(pages codec.Walker) []byte {
+	return codec.Append(make([]byte, 0, min(r.usedBytes, ChunkBytes)), pages)
+}
 
 func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
 	return wire.RepairRequest{Shard: r.target.Shard, Seq: r.target.Seq, Part: wire.WholePart, Skip: chunk}

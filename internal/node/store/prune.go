@@ -17,9 +17,15 @@ const (
 	maxHolds = 8
 )
 
+// ErrNotYet is the ErrNotKept of a version that is later than the shard's last. It may yet be committed.
+var ErrNotYet = fmt.Errorf("%w yet", ErrNotKept)
+
 // Hold is At, and keeps the version from being pruned for a while. Calling it again
 // is cheap and extends the time, so a repair that outlasts the proof window still finishes.
 func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
+	if head, ok := s.head(shard); ok && head.seq < seq {
+		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, ErrNotYet)
+	}
 	v := s.inMemory(shard, seq)
 	if v == nil {
 		// New mirrors all ask for one version at once, and one of them reads it.

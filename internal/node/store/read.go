@@ -116,13 +116,22 @@ func (s *Store) Dump(v *Version, from, to int, record func(key, value []byte), e
 // eachRecord lends record the rows that the disk has of the pages [from, to), with their
 // values, and calls endPage after each page, until that returns false.
 func (g *gatherer) eachRecord(from, to int, record func(row rows.Row, value []byte), endPage func() bool) error {
+	return g.eachRow(from, to, 2*groupPages, func(i int) int64 {
+		_, sizeBytes := g.want(i, rows.Values)
+		return sizeBytes
+	}, g.Rows, record, endPage)
+}
+
+// eachRow is eachRecord for the rows that want asks for and found returns, of up to so many pages at once.
+func (g *gatherer) eachRow(from, to, pages int, want func(i int) (sizeBytes int64), found func(number int) []rows.Item,
+	record func(row rows.Row, value []byte), endPage func() bool,
+) error {
 	var items []rows.Item
 	var ends []int
 	for more := true; more && from < to; g.Reset() {
 		count := 0
-		for sizeBytes := int64(0); from < to && count < 2*groupPages && sizeBytes < groupBytes; from, count = from+1, count+1 {
-			_, pageBytes := g.want(from, rows.Values)
-			sizeBytes += pageBytes
+		for sizeBytes := int64(0); from < to && count < pages && sizeBytes < groupBytes; from, count = from+1, count+1 {
+			sizeBytes += want(from)
 		}
 		if err := g.Run(); err != nil {
 			return err
@@ -130,7 +139,7 @@ func (g *gatherer) eachRecord(from, to int, record func(row rows.Row, value []by
 		// The values of all these pages that lie in the log are read together.
 		items, ends = items[:0], ends[:0]
 		for k := range count {
-			items = append(items, g.Rows(k)...)
+			items = append(items, found(k)...)
 			ends = append(ends, len(items))
 		}
 		left := ends

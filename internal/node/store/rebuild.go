@@ -240,20 +240,34 @@ func (r *Rebuild) put(changes []rows.Change) error {
 	return s.putRows(h, changes)
 }
 
-// check returns the version's totals once its rows are known to be right. It reads them
-// back, as Load would, unless every page was found right or written whole, and no fold
-// has lost a block since.
+// check returns the version's totals once its rows are known to be right. It reads back
+// the pages that were neither found right nor written whole, or all if a fold has lost a block since.
 func (r *Rebuild) check() (found totals, err error) {
 	if err := r.put(nil); err != nil {
 		return totals{}, err
 	}
-	if len(r.known) < r.to.dir.len() || r.store.losses.Load() != r.losses {
-		return r.store.verify(r.to)
+	s, v, h := r.store, r.to, newHasher()
+	defer h.release()
+	if s.losses.Load() != r.losses {
+		return s.verify(v)
+	}
+	g := s.newGatherer(v)
+	defer g.Release()
+	for first, end := 0, 0; first < v.dir.len() && err == nil; first = end + 1 {
+		for end = first; end < v.dir.len(); end++ {
+			if _, ok := r.known[uint32(end)]; ok {
+				break
+			}
+		}
+		err = g.eachPage(h, first, end, rows.Heads, true, func(i int, e entries, _ []rows.Item) error {
+			r.know(uint32(i), e)
+			return nil
+		})
 	}
 	for _, t := range r.known {
 		found.add(t.records, t.bytes)
 	}
-	return found, nil
+	return found, err
 }
 
 // Finish checks the version's rows, and durably commits it as one step.

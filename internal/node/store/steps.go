@@ -192,9 +192,8 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	return v, err
 }
 
-// Load returns a shard's last committed version and the Meta of that step. It recomputes
-// every page's digest from the stored keys and value hashes, and trusts no stored leaf (R10).
-func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
+// Head returns a shard's last committed version and the Meta of that step. It reads no records.
+func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
 		return nil, nil, fmt.Errorf("store: shard %d: %w", shard, ErrNotFound)
@@ -207,15 +206,24 @@ func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 	if err := s.checkList(lo, hi, v.pageList()); err != nil {
 		return nil, nil, v.errorf("%w: %w", ErrDamaged, err)
 	}
-	if _, err := s.verify(v); err != nil {
-		return nil, nil, err
-	}
 	s.withHistory(shard, func(h *history) {
-		if h.newest == nil && h.steps[len(h.steps)-1].seq == v.Seq() {
-			h.newest = v
+		if h.steps[len(h.steps)-1].seq == v.Seq() {
+			h.newest = cmp.Or(h.newest, v)
 		}
 	})
 	return v, step.meta, nil
+}
+
+// Load is Head, but also recomputes every page's digest from the stored keys and
+// value hashes. It trusts no stored leaf (R10).
+func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
+	if v, meta, err = s.Head(shard); err == nil {
+		_, err = s.verify(v)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return v, meta, nil
 }
 
 // verify reads, checks and counts all the pages of v, and caches those that there is room for.

@@ -24,6 +24,9 @@ type Disk struct {
 	// An fsync takes SyncTime and up to SyncJitter more. None ends while Stalled is set.
 	SyncTime, SyncJitter time.Duration
 	Stalled              bool
+	// The files whose paths contain SlowPart, unless that is empty, take SlowTime more.
+	SlowPart string
+	SlowTime time.Duration
 	// Full leaves no room for anything.
 	Full bool
 	// FailSync makes the next fsync fail. As on Linux, its bytes stay readable

@@ -3,6 +3,7 @@ package sim
 import (
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -91,8 +92,11 @@ func (j *job) await(start func(wake func())) {
 func (j *job) sleep(d time.Duration) { j.await(func(wake func()) { j.boot.world.After(d, wake) }) }
 
 // awaitSync gives way for the time of an fsync, and while the disk is stalled.
-func (j *job) awaitSync() {
+func (j *job) awaitSync(name string) {
 	b := j.boot
+	if b.Disk.SlowPart != "" && strings.Contains(name, b.Disk.SlowPart) {
+		j.sleep(b.Disk.SlowTime)
+	}
 	j.sleep(b.Disk.SyncTime + b.world.UpTo(writeTime+b.Disk.SyncJitter))
 	for b.Disk.Stalled && !b.ended.Load() {
 		j.sleep(machine.TickInterval)

@@ -63,7 +63,7 @@ func (m *mount) live() bool { return m.boot != nil && !m.boot.ended.Load() }
 func (m *mount) change(name string, isSync bool, op func() error) error {
 	if m.live() && m.boot.world.running != nil {
 		if j := m.boot.world.running; isSync {
-			j.awaitSync()
+			j.awaitSync(name)
 		} else {
 			j.sleep(m.boot.world.UpTo(writeTime))
 		}

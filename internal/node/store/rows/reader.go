@@ -21,6 +21,8 @@ const (
 	Heads
 	// Values fetches the values in the same request, if they are small.
 	Values
+	// deletions fetches the past with the head.
+	deletions
 	// everything is for a fold: every row, with the values that fit in a table.
 	everything
 )
@@ -47,7 +49,7 @@ type Reader struct {
 // A want ends its blocks and buckets where the next one's start.
 type want struct {
 	interval
-	seq                 uint64
+	since, seq          uint64
 	blockEnd, bucketEnd int
 }
 
@@ -110,20 +112,30 @@ func (r *Reader) Release() {
 // Want asks for the keys of s in [lo, hi) as they were after the batch seq, and returns
 // the number of the range. A nil Set has no keys. sizeBytes is what will be read.
 func (r *Reader) Want(s *Set, lo, hi []byte, seq uint64, depth Depth) (number int, sizeBytes int64) {
-	w := want{interval: intervalOf(lo, hi), seq: seq}
-	if s != nil {
+	sizeBytes = r.want(s, want{interval: intervalOf(lo, hi), seq: seq}, depth)
+	return len(r.wants) - 1, sizeBytes
+}
+
+// WantNewer is Want for the keys that were written after the batch since. It reads
+// only the blocks that have any. Newest gives its rows.
+func (r *Reader) WantNewer(s *Set, lo, hi []byte, since, seq uint64) (sizeBytes int64) {
+	return r.want(s, want{interval: intervalOf(lo, hi), since: since, seq: seq}, deletions)
+}
+
+func (r *Reader) want(s *Set, w want, depth Depth) (sizeBytes int64) {
+	if lo, hi := w.lo.key, w.hi.key; s != nil {
 		s.mu.RLock()
 		for i := s.find(w.lo.prefix, lo); i < len(s.parts) && page.Below(s.parts[i].key, hi); i++ {
-			sizeBytes += r.wantPart(s.parts[i], intervalOf(maxKey(lo, s.parts[i].key), page.MinBound(hi, s.end(i))), seq, depth)
+			sizeBytes += r.wantPart(s.parts[i], intervalOf(maxKey(lo, s.parts[i].key), page.MinBound(hi, s.end(i))), w.since, w.seq, depth)
 		}
 		s.mu.RUnlock()
 	}
 	w.blockEnd, w.bucketEnd = len(r.blocks), len(r.buckets)
 	r.wants = append(r.wants, w)
-	return len(r.wants) - 1, sizeBytes
+	return sizeBytes
 }
 
-func (r *Reader) wantPart(p *part, clip interval, seq uint64, depth Depth) (sizeBytes int64) {
+func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth) (sizeBytes int64) {
 	if p.minSeq <= seq {
 		for _, b := range p.overlapping(&clip, len(p.buckets)) {
 			if b.minSeq <= seq {
@@ -139,12 +151,12 @@ func (r *Reader) wantPart(p *part, clip interval, seq uint64, depth Depth) (size
 		b := &t.blocks[i]
 		// The head alone has the newest row of each record. An older version needs the
 		// past, and so does a pending row that a deletion there may be newer than.
-		past := depth == everything || seq < b.maxSeq || p.buckets != nil && p.minSeq < b.maxSeq
+		past := depth >= deletions || seq < b.maxSeq || p.buckets != nil && p.minSeq < b.maxSeq
 		length := int64(b.headBytes)
 		if past {
 			length = b.rowBytes()
 		}
-		if length == 0 || seq < b.minSeq {
+		if length == 0 || seq < b.minSeq || b.maxSeq <= since {
 			continue
 		}
 		if depth == Values && b.bytes() <= smallBlockBytes || depth == everything && b.bytes() <= 2*r.db.tableBytes {
@@ -177,7 +189,7 @@ func (r *Reader) all(number int) []Item {
 	for _, rows := range r.buckets[before.bucketEnd:w.bucketEnd] {
 		Touch(rows)
 		for row := Row(rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
-			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq {
+			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
 				r.others = append(r.others, Item{Row: row, prefix: prefix, block: -1})
 			}
 		}
@@ -267,6 +279,13 @@ func (r *Reader) Rows(number int) []Item {
 		}
 	}
 	return items[:n]
+}
+
+// Newest returns in key order the newest row of each key that a WantNewer has found,
+// deletions included. The next call overwrites the list.
+func (r *Reader) Newest(number int) []Item {
+	items := slices.CompactFunc(r.all(number), func(a, b Item) bool { return sameKey(&a, &b) })
+	return slices.DeleteFunc(items, func(item Item) bool { return item.Row.Seq() <= r.wants[number].since })
 }
 
 // follows reports whether b came right after a in one head.
