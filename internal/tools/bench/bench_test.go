@@ -2,7 +2,9 @@ package bench
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -12,6 +14,13 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/verify"
 )
+
+func opsOf(lanes []iter.Seq[Op]) (ops []Op) {
+	for _, lane := range lanes {
+		ops = slices.AppendSeq(ops, lane)
+	}
+	return ops
+}
 
 func TestLedgerCatchesWrongAnswers(t *testing.T) {
 	key := []byte("k")
@@ -76,6 +85,17 @@ func TestRefusalsAreInfinitelySlow(t *testing.T) {
 	s := h.snapshot()
 	if p50, p99 := s.quantileMS(0.5), s.quantileMS(0.99); p50 < 10 || p50 > 10.2 || p99 != Never {
 		t.Errorf("got p50 %v and p99 %v, want 10 and Never", p50, p99)
+	}
+}
+
+func TestABacklogIsNoThroughput(t *testing.T) {
+	var m meter
+	m.sealed.Add(100)
+	inTime := m.reading()
+	m.sealed.Add(400)
+	m.latency[acks].fail()
+	if f := m.reading().total(inTime, 10*time.Second); f.SealedPerS != 10 || f.Refused != 1 {
+		t.Errorf("got %v sealed a second and %d refused, want 10 and 1", f.SealedPerS, f.Refused)
 	}
 }
 
@@ -161,9 +181,9 @@ func TestPartsWithOwnRangesTileTheKeysEvenly(t *testing.T) {
 			}
 		}
 		var last time.Duration
-		for op := range load.Preload[0] {
+		for _, op := range opsOf(load.Preload) {
 			sixteenths[op.Key[0]>>4]++
-			last = op.At
+			last = max(last, op.At)
 		}
 		if last.Round(time.Second) != 10*time.Second {
 			t.Errorf("part %d: the preload ends at %v, want 10 s", part, last)
@@ -179,7 +199,7 @@ func TestPartsWithOwnRangesTileTheKeysEvenly(t *testing.T) {
 func TestThePreloadIsJudgedWithoutBeingKept(t *testing.T) {
 	spec := Spec{Seed: 1, Records: 20_000, ValueBytes: 20, Keys: RandomKeys(nil, 32), Parts: 1, Lanes: 1}
 	preload := spec.Registry().Preload
-	ops := slices.Collect(preload[0])
+	ops := opsOf(preload)
 	right, changed, lost, omitted := ops[0], ops[1], ops[2], ops[3]
 	l := newLedger()
 	l.saw(right.Key, right.appendValue(nil), true, 5)
@@ -200,14 +220,19 @@ func TestThePreloadIsJudgedWithoutBeingKept(t *testing.T) {
 }
 
 func TestASortedPreloadSweepsAllKeysEvenly(t *testing.T) {
-	const parts, records = 3, 100_000
+	// Each sweep has two turns.
+	const parts, records = 2, 2 * sweeps * (maxStretch + 2)
 	var sixteenths [16]int
 	for part := range parts {
 		spec := Spec{Seed: 1, Records: records, Keys: RandomKeys(nil, 32), Sorted: true, Part: part, Parts: parts, Lanes: 1}
-		ops := slices.Collect(spec.Registry().Preload[0])
-		for n, op := range ops {
-			if sixteenths[op.Key[0]>>4]++; n >= sweeps && bytes.Compare(op.Key, ops[n-sweeps].Key) >= 0 {
-				t.Fatalf("part %d: key %d is not below the one before it in its sweep", part, n)
+		var lowest [sweeps * parts][]byte
+		for _, lane := range spec.Registry().Preload {
+			for op := range lane {
+				sweep := binary.BigEndian.Uint64(op.Key) / (math.MaxUint64 / records * (maxStretch + 2))
+				if sixteenths[op.Key[0]>>4]++; int(sweep)%parts != part || lowest[sweep] != nil && bytes.Compare(op.Key, lowest[sweep]) >= 0 {
+					t.Fatalf("part %d: key %x is not below the one before it in a sweep of its own", part, op.Key)
+				}
+				lowest[sweep] = op.Key
 			}
 		}
 	}

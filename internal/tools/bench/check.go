@@ -125,6 +125,9 @@ func (l *ledger) addPreload(lanes []iter.Seq[Op], epoch uint64) {
 		slices.Sort(met[i])
 		met[i] = slices.Clone(slices.Compact(met[i]))
 	})
+	if !slices.ContainsFunc(met[:], func(keys []uint64) bool { return len(keys) > 0 }) {
+		return // A command that only preloads has nothing to judge.
+	}
 	eachLane(lanes, func(lane iter.Seq[Op]) {
 		var value []byte
 		for op := range lane {

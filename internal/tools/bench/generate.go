@@ -87,17 +87,31 @@ func (s *Spec) key(space, n int) []byte {
 	return key
 }
 
-// sweeps is at how many places each part of a sorted preload works at once, to keep all nodes busy.
-const sweeps = 256
+const (
+	// A sorted preload works at sweeps places of each part in turn, to keep all nodes equally busy.
+	sweeps = 1024
+	// It puts up to maxStretch neighbouring records at each turn, so a batch makes whole pages.
+	maxStretch = 1024
+	// preloadLanes divides sweeps, so that one lane sends all of a sweep, in order.
+	preloadLanes = 16
+)
+
+// stretches returns how many turns each sweep has, and how many records it puts in one.
+func (s *Spec) stretches() (turns, records int) {
+	steps := (s.Records-1)/(sweeps*s.Parts) + 1
+	turns = (steps-1)/maxStretch + 1
+	return turns, (steps-1)/turns + 1
+}
 
 // swept returns the place among all keys of a sorted preload's record n. Sweeps go
 // downwards, which leaves pages about as full as random inserts do. Appends would leave
 // them quite full, and the run would begin by splitting every one.
 func (s *Spec) swept(n int, random uint64) uint64 {
-	steps := (s.Records-1)/(sweeps*s.Parts) + 1
+	turns, stretch := s.stretches()
+	steps := turns * stretch
 	stride := math.MaxUint64 / uint64(steps*sweeps*s.Parts)
-	sweep := n%sweeps*s.Parts + s.Part
-	return uint64((sweep+1)*steps-1-n/sweeps)*stride + random%stride
+	sweep, step := n/stretch%sweeps*s.Parts+s.Part, n/stretch/sweeps*stretch+n%stretch
+	return uint64((sweep+1)*steps-1-step)*stride + random%stride
 }
 
 // within scales a place among all keys down to the same place in a part's range.
@@ -146,20 +160,29 @@ func (s *Spec) ranked(rank int) int {
 	return int(bits.Rem64(hi, lo, uint64(s.ownRecords())))
 }
 
-// stream returns lanes that between them hold count operations, rate a second.
-// Each operation has randomness of its own, so the lanes do not affect the load.
-func (s *Spec) stream(id, count int, rate float64, op func(r *rand.Rand, n int) Op) []iter.Seq[Op] {
-	lanes := make([]iter.Seq[Op], s.Lanes)
+// A stream is count operations, rate a second. Its lanes take turns, each with a stretch of them.
+type stream struct {
+	id, count      int
+	rate           float64
+	lanes, stretch int
+}
+
+// lanes returns the lanes of a stream. Each operation has randomness of its own, so the
+// lanes do not affect the load.
+func (s *Spec) lanes(of stream, op func(r *rand.Rand, n int) Op) []iter.Seq[Op] {
+	lanes := make([]iter.Seq[Op], of.lanes)
 	for lane := range lanes {
 		lanes[lane] = func(yield func(Op) bool) {
 			var source rand.PCG
 			r := rand.New(&source)
-			for n := lane; n < count; n += s.Lanes {
-				source.Seed(mix(s.Seed+uint64(id)), mix(uint64(n*s.Parts+s.Part)))
-				next := op(r, n)
-				next.At = time.Duration(float64(n) / rate * float64(time.Second))
-				if !yield(next) {
-					return
+			for first := lane * of.stretch; first < of.count; first += of.lanes * of.stretch {
+				for n := first; n < min(first+of.stretch, of.count); n++ {
+					source.Seed(mix(s.Seed+uint64(of.id)), mix(uint64(n*s.Parts+s.Part)))
+					next := op(r, n)
+					next.At = time.Duration(float64(n) / of.rate * float64(time.Second))
+					if !yield(next) {
+						return
+					}
 				}
 			}
 		}
@@ -170,13 +193,14 @@ func (s *Spec) stream(id, count int, rate float64, op func(r *rand.Rand, n int) 
 func (s *Spec) load(write, read func(r *rand.Rand, n int) Op) Load {
 	paced := func(id int, rate float64, op func(*rand.Rand, int) Op) []iter.Seq[Op] {
 		rate /= float64(s.Parts)
-		return s.stream(2*s.Round+id, int(rate*s.Duration.Seconds()), rate, op)
+		return s.lanes(stream{id: 2*s.Round + id, count: int(rate * s.Duration.Seconds()), rate: rate, lanes: s.Lanes, stretch: 1}, op)
 	}
 	start, end := s.bounds()
-	preloadRate := cmp.Or(s.PreloadRate, math.Inf(1)) / float64(s.Parts)
+	_, stretch := s.stretches()
+	preload := stream{count: s.ownRecords(), rate: cmp.Or(s.PreloadRate, math.Inf(1)) / float64(s.Parts), lanes: preloadLanes, stretch: stretch}
 	return Load{
 		Start: start, End: end,
-		Preload:      s.stream(0, s.ownRecords(), preloadRate, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
+		Preload:      s.lanes(preload, func(r *rand.Rand, n int) Op { return s.put(r, s.preloaded(n)) }),
 		Run:          append(paced(1, s.WriteRate, write), paced(2, s.ReadRate, read)...),
 		Duration:     s.Duration,
 		PreloadCount: s.ownRecords(),

@@ -90,6 +90,14 @@ func (r *reading) since(earlier *reading, elapsed time.Duration) Figures {
 	}
 }
 
+// total returns a whole run's figures. Its write rates are those of the reading inTime, or
+// a backlog that was sealed after the load had ended would count as throughput.
+func (r *reading) total(inTime *reading, elapsed time.Duration) Figures {
+	counted := *r
+	counted.sealed, counted.superseded = inTime.sealed, inTime.superseded
+	return counted.since(&reading{}, elapsed)
+}
+
 // A Report describes a whole run. The server figures are the whole cluster's,
 // even when this machine sent a part of the load, and zero with Options.SkipSurvey.
 type Report struct {

@@ -1,9 +1,7 @@
 package bench
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -12,22 +10,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const (
-	// The preload is sent in groups, with at most preloadWindow writes under way.
-	preloadGroup  = 512
-	preloadWindow = 1 << 19
 	// An open loop cannot slow down, so it gives up a write that has had no credit for
 	// maxCreditWait. That one would miss the limit on acknowledgements anyway.
 	maxCreditWait = 2 * time.Second
-	// preloadPatience is for how long a preloaded write is sent again.
-	preloadPatience = 2 * time.Minute
-	connectAhead    = 40 * time.Second
+	connectAhead  = 40 * time.Second
 	// pace is the step in which due operations are sent.
 	pace = time.Millisecond
 )
@@ -99,12 +90,12 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	if err != nil {
 		return nil, err
 	}
-	r.send(ctx, load)
+	inTime := r.send(ctx, load)
 	after, err := r.survey(ctx)
 	if err != nil {
 		return nil, err
 	}
-	report.Figures = r.meter.reading().since(&reading{}, max(load.Duration, pace))
+	report.Figures = r.meter.reading().total(inTime, max(load.Duration, pace))
 	report.StartedAt, report.Sealed, report.Reads = r.start.Unix(), r.meter.sealed.Load(), r.meter.read.Load()
 
 	r.readBack(ctx, load)
@@ -139,53 +130,6 @@ func (op *Op) write() client.Write {
 	return client.Write{Key: op.Key, Value: op.appendValue(make([]byte, 0, op.ValueSize))}
 }
 
-// preload makes each write when it is due and the cluster takes it, and waits for the seals.
-func (r *runner) preload(ctx context.Context, config client.Config, load Load) error {
-	c, err := client.New(config, client.Options{WritePatience: preloadPatience})
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	var done atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(preloadWindow / preloadGroup)
-	submit := func(writes []client.Write) {
-		group.Go(func() error {
-			results, err := c.Write(ctx, writes...)
-			for i, result := range results {
-				if result.Outcome != client.Sealed && result.Outcome != client.Superseded {
-					return fmt.Errorf("a write ended %v: %s", result.Outcome, result.Reason)
-				}
-				if !load.Distinct {
-					r.ledger.wrote(&writes[i], result)
-				}
-			}
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.options.Progress(int(done.Add(int64(len(writes)))), load.PreloadCount)
-			return err
-		})
-	}
-	began := time.Now()
-	eachLane(load.Preload, func(lane iter.Seq[Op]) {
-		var writes []client.Write
-		for op := range lane {
-			if writes = append(writes, op.write()); len(writes) == preloadGroup {
-				sleepUntil(ctx, began.Add(op.At))
-				submit(writes)
-				writes = nil
-			}
-			if ctx.Err() != nil {
-				return
-			}
-		}
-		if len(writes) > 0 {
-			submit(writes)
-		}
-	})
-	return group.Wait()
-}
-
 func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 	var wg sync.WaitGroup
 	for _, lane := range lanes {
@@ -196,6 +140,12 @@ func eachLane(lanes []iter.Seq[Op], f func(iter.Seq[Op])) {
 
 // prepare does everything that comes between the preload and the first request.
 func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
+	// Going through a large preload can take longer than connectAhead.
+	assumed := r.options.SkipPreload && r.options.Untouched
+	var preloadEnds []client.Write
+	if assumed {
+		preloadEnds = lastWrites(load.Preload)
+	}
 	// Connections that were made long before the start would be closed as idle.
 	sleepUntil(ctx, r.options.StartAt.Add(-connectAhead))
 	if err := r.crowd.connect(ctx, load.Start, load.End); err != nil {
@@ -214,8 +164,8 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	if load.Round > 0 && load.wasRun(func(key []byte) []byte { return r.valueOf(ctx, key) }) {
 		return nil, fmt.Errorf("round %d was already run on this preload; choose a new one", load.Round)
 	}
-	if r.options.SkipPreload && r.options.Untouched {
-		if err := r.assumePreload(ctx, load, root.Epoch); err != nil {
+	if assumed {
+		if err := r.assumePreload(ctx, load, preloadEnds, root.Epoch); err != nil {
 			return nil, err
 		}
 	}
@@ -237,41 +187,25 @@ func (r *runner) prepare(ctx context.Context, load Load) (servers, error) {
 	return before, nil
 }
 
-// assumePreload looks for each lane's last record of an earlier command's preload,
-// since every missing one would count as a wrong answer. It enters a trace's in the ledger.
-func (r *runner) assumePreload(ctx context.Context, load Load, epoch uint64) error {
-	var missing atomic.Bool
-	eachLane(load.Preload, func(lane iter.Seq[Op]) {
-		var last Op
-		for last = range lane {
-			if !load.Distinct {
-				w := last.write()
-				r.ledger.add(w.Key, w.Value, !w.Delete, epoch, sealedWrite)
-			}
-		}
-		if w := last.write(); w.Key != nil && !bytes.Equal(r.valueOf(ctx, w.Key), w.Value) {
-			missing.Store(true)
-		}
-	})
-	if missing.Load() {
-		return errors.New("the preload is missing or incomplete; first run this with --duration 0 and no --round")
-	}
-	return nil
-}
-
 func sleepUntil(ctx context.Context, t time.Time) { wait.For(ctx, time.Until(t)) }
 
-// send runs the timed part, and waits for the last answer.
-func (r *runner) send(ctx context.Context, load Load) {
+// send runs the timed part, and waits for the last answer. It returns the meter as it stood
+// when the last write should have been acknowledged.
+func (r *runner) send(ctx context.Context, load Load) (inTime *reading) {
 	r.start = time.Now()
 	watching, stop := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	watchers.Go(func() { r.followRoots(watching) })
 	watchers.Go(func() { r.reportIntervals(watching) })
+	watchers.Go(func() {
+		sleepUntil(watching, r.start.Add(load.Duration+ackLimit))
+		inTime = r.meter.reading()
+	})
 	eachLane(load.Run, func(lane iter.Seq[Op]) { r.sendLane(ctx, lane) })
 	r.underWay.Wait()
 	stop()
 	watchers.Wait()
+	return inTime
 }
 
 // sendLane sends each operation at its time, whatever has become of the earlier ones.
