@@ -73,5 +73,6 @@ sixth ran Prometheus on the shipped files, unchanged. They had no systemd, so `s
 
 `TestPrometheusFindsEachFault` runs Prometheus on the shipped files, with only the waits shortened, against real processes:
 a delayed fsync, a node paused 90% of the time, a lost quorum and a lost majority of sealers. It runs every query of the
-dashboard, and requires that the manual lists exactly the metrics that exist. Grafana itself was not at hand, so the
-dashboard's layout has not been seen.
+dashboard, and requires that the manual lists exactly the metrics that exist. `deploy/alerts_test.yml` then has `promtool` fire
+all twenty alerts at their shipped thresholds and waits, each alone and none before its fault. Grafana itself was not at hand, so the
+dashboard's layout has not been seen. The file passes the strict parser of Grafana's Foundation SDK, which found one missing field.
