@@ -203,8 +203,8 @@ TypeScript, and each way in which one member might get a false write sealed.
 | The primary's copy of a batch replaces what was found of another member's | Only if it had proofs. Otherwise a lying backup's bad proofs were held against the primary, and the liar could be the second accuser. We found no way for today's primary to send such a copy in its own generation. | They are dropped. `TestR17ABackupCannotFrameAPrimaryThatSendsNoProofs` |
 | `FuzzCheck` had been fuzzed | Each of the fuzzer's processes signed random writes of its own, so it failed on its seed as soon as it was really run. | Its writes are fixed |
 
-**Left as it is.** `import` sends a record again under a new id after a refusal for overload, so a dishonest primary can apply both, the first
-perhaps after a later line for that key. The threat model now says so. Older ids are recalled from the steps of the proof window, so with a window under two minutes
+**Left as it is.** `import` sent a record again under a new id after a refusal for overload, so a dishonest primary could apply both, the first
+perhaps after a later line for that key. It has since kept the id until that expires, with `Write.ResendOf`. `RetryOf` would not do, since it turns each later refusal into `unknown`. Older ids are recalled from the steps of the proof window, so with a window under two minutes
 they run out early. Backups then attest nothing and blame nobody. A publisher can vouch for a write key of small order, for which anyone can sign; ZIP 215 requires that it verify.
 
 **Sound, by reading and by test.** A product's limbs stay below 2^61 before the carry, and below 2^51 + 2^15 after it. A batch and a single check agree on all 196 pairs of
