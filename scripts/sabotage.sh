@@ -99,6 +99,9 @@ sabotage "the end of writing after a failed fsync" 'failures told' \
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
 
+sabotage "the check of a known page's leaves" 'want ErrDamaged' \
+	internal/node/store/pagecache.go 'b.marks[slot] == digest[0]^leafSum' 'true'
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/spare"
@@ -146,13 +145,15 @@ func (b *application) editGroup(g *pageGroup) error {
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
 	b.hasher.GiveLeaves()
-	for k := first; k < len(b.dirty); k++ {
+	for k, n := first, 0; k < len(b.dirty); k++ {
 		if d := &b.dirty[k]; d.hashed {
-			if d.digest, digests = digests[0], digests[1:]; d.present {
+			if d.digest = digests[n]; d.present {
 				b.cache.set(d.slot, &d.cachedPage)
 			} else {
 				d.entries = nil
+				b.cache.remember(d.slot, &d.digest, b.hasher.Sums[n])
 			}
+			n++
 		}
 	}
 	return nil
@@ -199,18 +200,19 @@ func (b *application) readPages(g *gatherer, drafts []*draft) error {
 	h.Reset()
 	for k, d := range drafts {
 		// If b.read moves as it grows, the earlier pages stay whole where they were.
-		start, cells := len(b.read), h.Forest.Cells()
-		b.read = g.page(b.read, h, d.from, g.Rows(k))
+		start := len(b.read)
+		b.read = g.page(b.read, h, d.from, g.Stretches(k))
 		d.entries = slices.Clip(b.read[start:])
-		if h.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries); len(d.entries) > 0 {
-			d.count = int32(h.Forest.Cells() - cells)
-		}
+		d.count = int32(h.AddBare(v.dir.fence(d.from), v.dir.fence(d.to), d.entries))
 	}
-	var digests [groupPages]scheme.Scalar
-	copy(digests[:], h.Digests(&s.params, v.shard))
+	h.Forest.Hash()
 	h.GiveLeaves()
+	var known [groupPages]bool
 	for k, d := range drafts {
-		if digests[k] != d.digest {
+		known[k] = b.cache.knows(d.slot, &d.digest, h.Sums[k])
+	}
+	for k, d := range drafts {
+		if !known[k] {
 			if err := h.check(&s.params, v, d.from, d.entries); err != nil {
 				return err
 			}

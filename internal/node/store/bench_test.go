@@ -26,6 +26,7 @@ var (
 	benchValueBytes  = flag.Int("value-bytes", 200, "length of a value")
 	benchMemoryMiB   = flag.Int64("memory-mib", 2048, "the store's memory budget")
 	benchEpochs      = flag.Uint64("epochs", 100, "epochs measured")
+	benchWarmEpochs  = flag.Uint64("warm-epochs", 10, "epochs before those")
 	benchWrites      = flag.Int("writes", 24, "writes to each shard in an epoch")
 	benchWindow      = flag.Uint64("window", 30, "epochs kept")
 )
@@ -116,7 +117,10 @@ func BenchmarkRegistryLoad(b *testing.B) {
 		Params:      scheme.Params{Shape: scheme.Shape{Top: []int{32, 16, 16}, Lower: []int{16, 16, 16}}},
 		PageRecords: *benchPageRecords, MemoryBytes: *benchMemoryMiB << 20,
 	}
-	s, err := Open(vfs.Default, dir, options)
+	// The preload has ample memory, which saves a minute where the run has little.
+	ample := options
+	ample.MemoryBytes = max(options.MemoryBytes, 2<<30)
+	s, err := Open(vfs.Default, dir, ample)
 	check(b, err)
 	l := registryLoad{source: rand.NewChaCha8([32]byte{}), inserted: make([]uint64, *benchShards)}
 	l.rng = rand.New(l.source)
@@ -134,9 +138,22 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	}
 	report(*benchRecords, "us/preloaded")
 
+	check(b, s.Close())
+	s, err = Open(vfs.Default, dir, options)
+	check(b, err)
+	for shard := range l.versions {
+		l.versions[shard], _, err = s.Load(uint32(shard))
+		check(b, err)
+	}
+	report(*benchRecords, "us/loaded")
+	for end := epoch + *benchWarmEpochs; epoch < end; epoch++ {
+		l.epoch(b, s, epoch, *benchWrites, 70)
+	}
+
+	start = cpuTime()
 	before := s.Stats()
 	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "writes")))
-	for ; epoch <= preloadEpochs+*benchEpochs; epoch++ {
+	for end := epoch + *benchEpochs; epoch < end; epoch++ {
 		start += l.epoch(b, s, epoch, *benchWrites, 70)
 	}
 	report(int(*benchEpochs)**benchShards**benchWrites, "us/write")
@@ -161,7 +178,8 @@ func BenchmarkRegistryLoad(b *testing.B) {
 		check(b, one[0].Err)
 	}
 	anyShard := func() uint32 { return l.rng.Uint32N(uint32(*benchShards/readShare)) * readShare }
-	const reads = 20_000
+	const reads = 10_000
+	pprof.SetGoroutineLabels(pprof.WithLabels(b.Context(), pprof.Labels("phase", "reads")))
 	start = cpuTime()
 	for range reads {
 		read(l.versions[anyShard()])
@@ -187,15 +205,5 @@ func BenchmarkRegistryLoad(b *testing.B) {
 	report(ranges, "us/range")
 	b.ReportMetric(float64(s.Stats().PageReads), "pages-from-disk")
 	b.ReportMetric(float64(s.Stats().ValueReads), "values-from-disk")
-
-	check(b, s.Close())
-	start = cpuTime()
-	s, err = Open(vfs.Default, dir, options)
-	check(b, err)
-	for _, shard := range s.Shards() {
-		_, _, err := s.Load(shard)
-		check(b, err)
-	}
-	report(records, "us/loaded")
 	check(b, s.Close())
 }

@@ -198,3 +198,16 @@ func TestAFoldKeepsADeletionThatAnOlderRowMayFollow(t *testing.T) {
 		t.Errorf("batch 3 has %d records, want 5 without the deleted one", len(r.Rows(0)))
 	}
 }
+
+// A write hashes no tree for a page whose leaves it knows by their sum.
+func TestAWriteFindsThatAPageWhichItKnowsHasChanged(t *testing.T) {
+	options := smallFiles()
+	options.MemoryBytes = 1 // No page is cached.
+	s := openStore(t, vfs.NewMem(), options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))
+	v = seal(t, s, v, puts(0, 1, []byte("y")))
+	check(t, s.putRows(s.shards[0], []rows.Change{{Record: page.Record{Key: numbered(3)}, Seq: v.Seq(), Deleted: true}}))
+	if _, _, err := s.Apply(v, v.Seq()+1, puts(0, 1, []byte("z"))); !errors.Is(err, ErrDamaged) {
+		t.Errorf("a write to a page that has lost a record gave %v, want ErrDamaged", err)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
@@ -57,6 +58,8 @@ type shardCache struct {
 	count int           // of cached pages
 	// missedAt has, by slot, the cache's count of misses when the page was last read from disk.
 	missedAt []uint32
+	// marks has, by slot, a digest mixed with the sum of that page's leaves.
+	marks []uint64
 }
 
 const (
@@ -208,8 +211,8 @@ func (b *shardCache) empty() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.count == 0 {
-		b.cache.indexes.add(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4)
-		b.pages, b.missedAt = nil, nil
+		b.cache.indexes.add(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4 - cap(b.marks)*8)
+		b.pages, b.missedAt, b.marks = nil, nil, nil
 	}
 }
 
@@ -264,6 +267,21 @@ func (b *shardCache) admits(slot uint32, sizeBytes int) bool {
 	b.missedAt[slot] = now
 	// A cached page that is there already is out of date, and would be tried in vain each time.
 	return last != 0 && int64(now-last)*int64(sizeBytes) < s.pages.Load()/missShare || b.at(slot) != nil
+}
+
+// remember notes the sum of the leaves from which a digest was computed. The caller holds mu.
+func (b *shardCache) remember(slot uint32, digest *scheme.Scalar, leafSum uint64) {
+	b.marks = reach(b.marks, slot, &b.cache.indexes)
+	b.marks[slot] = digest[0] ^ leafSum
+}
+
+// knows reports whether leaves with that sum have given the digest before, so that their tree
+// need not be hashed again. Leaves are hashes, so a page that has lost or gained a record
+// by a fault of the disk passes with a chance of one in 2^64.
+func (b *shardCache) knows(slot uint32, digest *scheme.Scalar, leafSum uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return int(slot) < len(b.marks) && b.marks[slot] == digest[0]^leafSum
 }
 
 func (b *shardCache) noteRead(seq uint64) {

@@ -44,7 +44,7 @@ func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 		if err := g.Run(); err != nil {
 			return nil, g.explain(err)
 		}
-		if err := g.readPage(h, i, g.Rows(0), entries.DropLeaves); err != nil {
+		if err := g.readPage(h, i, g.Stretches(0), entries.DropLeaves); err != nil {
 			return nil, err
 		}
 	}

@@ -235,6 +235,10 @@ func (s *Store) verify(v *Version) (found totals, err error) {
 	err = g.eachPage(h, 0, v.dir.len(), rows.Heads, true, func(i int, e entries, _ []rows.Item) error {
 		if slot := v.dir.slots[i]; s.cache.hasRoom(len(e)) {
 			b.put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
+		} else {
+			b.mu.Lock()
+			b.remember(slot, new(v.values.Get(slot)), h.Sums[0])
+			b.mu.Unlock()
 		}
 		found.add(e.Totals())
 		return nil

@@ -9,7 +9,8 @@ import (
 )
 
 // Entries are a page's records in key order, as both memory and tables hold them.
-// Each is a Row and then its leaf: the hash of its cell, or else zeros.
+// Each is a Row and then its leaf: the hash of its cell, or else one that starts with eight
+// zeros. A true leaf that does so is only computed again.
 //
 // The methods from Row to Rest concern the first entry.
 type Entries []byte
@@ -28,9 +29,6 @@ func (e Entries) Key() []byte { return Row(e).Key() }
 
 // Leaf returns the hash of the record's cell.
 func (e Entries) Leaf() *page.Hash { return (*page.Hash)(e[Row(e).Size():]) }
-
-// HasLeaf may rarely be false of a true leaf, which is then computed again.
-func (e Entries) HasLeaf() bool { return binary.LittleEndian.Uint64(e[Row(e).Size():]) != 0 }
 
 // DropLeaf must be called when either fence of the cell moves. e may be empty.
 func (e Entries) DropLeaf() {

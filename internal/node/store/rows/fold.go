@@ -164,7 +164,9 @@ func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
 func (f *fold) writeRound(r *Reader) {
 	f.items, f.planned = f.items[:0], f.planned[:0]
 	for i := range r.wants {
-		f.plan(r.wants[i].lo.key, r.wants[i].hi.key, r.all(i))
+		// A row that is the only one of its key is needed if the newest version has that key.
+		lo, hi, newest := r.wants[i].lo.key, r.wants[i].hi.key, &f.needs.Ranges[len(f.needs.Ranges)-1]
+		f.plan(lo, hi, r.all(i, within(lo, hi, newest.Lo, newest.Hi)))
 	}
 	next, start := 0, 0
 	// begin writes the rows of every block that starts at or before an item.
@@ -177,7 +179,7 @@ func (f *fold) writeRound(r *Reader) {
 	}
 	err := r.EachValue(f.items, func(i int, value []byte) bool {
 		if begin(i); value == nil {
-			value, r.Lost = make([]byte, f.items[i].Row.ValueBytes()), true
+			value, r.Lost = make([]byte, f.items[i].valueBytes), true
 		}
 		if f.err == nil {
 			f.writer.Write(value)
@@ -218,7 +220,7 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 			end++
 		}
 		if rowBytes >= blockRowBytes || valueBytes >= f.db.tableBytes/2 {
-			endBlock(page.Fence(items[i-1].Row.Key(), items[i].Row.Key()))
+			endBlock(page.Fence(items[i-1].last().Key(), items[i].Row.Key()))
 		}
 		// The versions that see a row are those before the next row of its key.
 		until, firstItem, firstPast := uint64(MaxSeq+1), len(f.items), len(f.past)
@@ -230,7 +232,7 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 				} else {
 					f.past = append(f.past, items[k])
 				}
-				rowBytes, valueBytes = rowBytes+int64(row.Size()), valueBytes+int64(row.ValueBytes())
+				rowBytes, valueBytes = rowBytes+int64(items[k].rowBytes()), valueBytes+int64(items[k].valueBytes)
 			}
 			until = row.Seq()
 		}
@@ -266,16 +268,17 @@ func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
 	}
 	t := f.tables[len(f.tables)-1]
 	rows := AppendEntries(f.rows[:0], head)
-	f.hasher.fillLeaves(lo, hi, rows)
+	f.hasher.Reset()
+	f.hasher.AddBare(lo, hi, rows)
+	f.hasher.Forest.Hash()
+	f.hasher.GiveLeaves()
 	b := block{at: f.writer.Offset(), headBytes: uint32(len(rows)), headSum: disk.Sum(rows), minSeq: MaxSeq}
-	for _, items := range [][]Item{head, past} {
-		for i := range items {
-			row := items[i].Row
-			b.minSeq, b.maxSeq, b.valueBytes = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq()), b.valueBytes+int64(row.ValueBytes())
-		}
+	for e := rows; len(e) > 0; e = e.Rest() {
+		b.count(e.Row())
 	}
 	for i := range past {
 		row := past[i].Row
+		b.count(row)
 		rows, t.pastBytes = append(rows, row[:row.Size()]...), t.pastBytes+int64(row.Size()+row.ValueBytes())
 	}
 	b.pastBytes, b.pastSum, f.rows = uint32(len(rows))-b.headBytes, disk.Sum(rows[b.headBytes:]), rows
@@ -287,6 +290,11 @@ func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
 	t.fences = append(t.fences, hi...)
 	b.fenceEnd = uint32(len(t.fences))
 	t.blocks, t.maxSeq = append(t.blocks, b), max(t.maxSeq, b.maxSeq)
+}
+
+// count notes that b has a row.
+func (b *block) count(row Row) {
+	b.minSeq, b.maxSeq, b.valueBytes = min(b.minSeq, row.Seq()), max(b.maxSeq, row.Seq()), b.valueBytes+int64(row.ValueBytes())
 }
 
 func (f *fold) create(lo []byte) {

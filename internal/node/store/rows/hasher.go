@@ -1,6 +1,8 @@
 package rows
 
 import (
+	"encoding/binary"
+
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
@@ -10,11 +12,14 @@ import (
 type Hasher struct {
 	Forest *page.Forest
 	bare   []bareEntry
+	// Sums has, after GiveLeaves, a checksum of the leaves of each page.
+	Sums []uint64
 }
 
 type bareEntry struct {
 	leaf *page.Hash
-	cell int // in the forest
+	cell int32 // in the forest
+	page int32
 }
 
 // NewHasher returns an empty Hasher.
@@ -24,7 +29,7 @@ func NewHasher() Hasher { return Hasher{Forest: page.NewForest()} }
 func (h *Hasher) Reset() {
 	h.Forest.Reset()
 	clear(h.bare)
-	h.bare = h.bare[:0]
+	h.bare, h.Sums = h.bare[:0], h.Sums[:0]
 }
 
 // Add takes the page that holds e between lo and hi.
@@ -36,28 +41,38 @@ func (h *Hasher) Add(slot uint32, lo, hi []byte, e Entries) {
 	h.Forest.EndPage(slot)
 }
 
-func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) {
-	var previous Entries
+// AddBare takes only those cells of a page that have no leaf, and returns how many
+// records it has. Such a page gets its leaves and their sum, but no digest.
+func (h *Hasher) AddBare(lo, hi []byte, e Entries) (records int) { return h.addCells(lo, hi, e, false) }
+
+func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	var c page.Cell
-	for afterLeaf := true; len(e) > 0; previous, e = e, e.Rest() {
-		if e.HasLeaf() {
-			if afterLeaf = true; known {
-				h.Forest.AddLeaf(e.Leaf())
+	var sum uint64
+	for previous, at, afterLeaf := 0, 0, true; at < len(e); records++ {
+		leafAt := at + Row(e[at:]).Size()
+		leaf, next := (*page.Hash)(e[leafAt:]), leafAt+page.HashBytes
+		if word := binary.LittleEndian.Uint64(leaf[:]); word != 0 {
+			if sum, afterLeaf = sum+word, true; known {
+				h.Forest.AddLeaf(leaf)
 			}
+			previous, at = at, next
 			continue
 		}
-		c.Lo, c.Hi, c.Key, c.ValueHash = c.Hi, hi, e.Key(), *e.Row().Hash()
-		if previous == nil {
+		c.Lo, c.Hi, c.Key, c.ValueHash = c.Hi, hi, e[at:].Key(), *e[at:].Row().Hash()
+		if at == 0 {
 			c.Lo = lo
 		} else if afterLeaf {
-			c.Lo = page.Fence(previous.Key(), c.Key)
+			c.Lo = page.Fence(e[previous:].Key(), c.Key)
 		}
-		if next := e.Rest(); len(next) > 0 {
-			c.Hi = page.Fence(c.Key, next.Key())
+		if next < len(e) {
+			c.Hi = page.Fence(c.Key, e[next:].Key())
 		}
-		h.bare, afterLeaf = append(h.bare, bareEntry{e.Leaf(), h.Forest.Cells()}), false
+		h.bare = append(h.bare, bareEntry{leaf, int32(h.Forest.Cells()), int32(len(h.Sums))})
 		h.Forest.AddCell(&c)
+		previous, at, afterLeaf = at, next, false
 	}
+	h.Sums = append(h.Sums, sum)
+	return records
 }
 
 // Digests returns those of the pages added. They are valid until the next Reset.
@@ -69,14 +84,7 @@ func (h *Hasher) Digests(params *scheme.Params, shard uint32) []scheme.Scalar {
 // GiveLeaves gives the entries the leaves that Digests computed.
 func (h *Hasher) GiveLeaves() {
 	for _, b := range h.bare {
-		*b.leaf = *h.Forest.Leaf(b.cell)
+		*b.leaf = *h.Forest.Leaf(int(b.cell))
+		h.Sums[b.page] += binary.LittleEndian.Uint64(b.leaf[:])
 	}
-}
-
-// fillLeaves gives every entry of a page its leaf, and hashes nothing above them.
-func (h *Hasher) fillLeaves(lo, hi []byte, e Entries) {
-	h.Reset()
-	h.addCells(lo, hi, e, false)
-	h.Forest.Hash()
-	h.GiveLeaves()
 }

@@ -1,10 +1,6 @@
 package rows
 
 import (
-	"bytes"
-	"cmp"
-	"slices"
-
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/spare"
@@ -42,7 +38,7 @@ type Reader struct {
 	// Lost says that some block was left out because it is damaged.
 	Lost bool
 
-	heads, others, merged []Item
+	pending, pasts, others, merged []Item
 	valueScratch
 }
 
@@ -61,19 +57,6 @@ type wantedBlock struct {
 	ticket disk.Ticket
 	past   bool
 	data   []byte // set by Rows
-}
-
-// An Item is a Row that a Reader has found. It is valid until the Reader's Reset.
-type Item struct {
-	// Row is followed by its leaf if it comes from a head, and by a Position if it is pending.
-	Row    Row
-	prefix uint64
-	// offset is that of the value within its block.
-	offset int64
-	block  int32 // in Reader.blocks, or -1
-	// A head's leaf holds while its cell's fences stay: while its neighbours are
-	// those of the head, or it is at an edge that the block shares with the range.
-	fromHead, atLo, atHi bool
 }
 
 var readers spare.List[Reader]
@@ -170,152 +153,3 @@ func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth
 
 // Run reads all that has been wanted.
 func (r *Reader) Run() error { return r.reads.Run() }
-
-// all returns the rows of a range up to its seq, by key and then newest first. Of two
-// with one key and seq, the later to be stored comes first. The next call overwrites the list.
-func (r *Reader) all(number int) []Item {
-	w, before := &r.wants[number], want{}
-	if number > 0 {
-		before = r.wants[number-1]
-	}
-	r.heads, r.others = r.heads[:0], r.others[:0]
-	for k := before.blockEnd; k < w.blockEnd; k++ {
-		r.scanBlock(k, w)
-	}
-	if len(r.others) > 0 {
-		r.heads, r.merged = merge(r.merged[:0], r.others, r.heads), r.heads
-		r.others = r.others[:0]
-	}
-	for _, rows := range r.buckets[before.bucketEnd:w.bucketEnd] {
-		Touch(rows)
-		for row := Row(rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
-			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
-				r.others = append(r.others, Item{Row: row, prefix: prefix, block: -1})
-			}
-		}
-	}
-	if len(r.others) == 0 {
-		return r.heads
-	}
-	slices.SortFunc(r.others, func(a, b Item) int {
-		if order := compareItems(&a, &b); order != 0 {
-			return order
-		}
-		return cmp.Compare(positionOf(b.Row), positionOf(a.Row))
-	})
-	r.merged = merge(r.merged[:0], r.others, r.heads)
-	return r.merged
-}
-
-// scanBlock adds a block's rows in a range to r.heads, and those of its past to r.others.
-func (r *Reader) scanBlock(k int, w *want) {
-	wanted := &r.blocks[k]
-	t, data := wanted.table, r.reads.Bytes(wanted.ticket)
-	b, lo, hi := &t.blocks[wanted.index], t.fence(wanted.index), t.fence(wanted.index+1)
-	if data == nil || disk.Sum(data[:b.headBytes]) != b.headSum {
-		r.Lost = true
-		return
-	}
-	wanted.data = data
-	inside, offset := within(lo, hi, wanted.clip.lo.key, wanted.clip.hi.key), b.rowBytes()
-	scan := func(items []Item, rows Row, trailerBytes int) []Item {
-		for item := (Item{block: int32(k), fromHead: trailerBytes > 0, atLo: bytes.Equal(lo, w.lo.key)}); len(rows) > 0; item.atLo = false {
-			if !rows.sound(trailerBytes) {
-				r.Lost = true
-				break
-			}
-			item.Row, item.prefix, item.offset = rows, PrefixOf(rows.Key()), offset
-			offset += int64(rows.ValueBytes())
-			rows = rows[rows.Size()+trailerBytes:]
-			if (inside || wanted.clip.holds(item.prefix, item.Row.Key())) && item.Row.Seq() <= w.seq {
-				item.atHi = len(rows) == 0 && bytes.Equal(hi, w.hi.key)
-				items = append(items, item)
-			}
-		}
-		return items
-	}
-	r.heads = scan(r.heads, data[:b.headBytes], page.HashBytes)
-	if !wanted.past {
-		return
-	}
-	if past := data[b.headBytes:b.rowBytes()]; disk.Sum(past) == b.pastSum {
-		r.others = scan(r.others, past, 0)
-	} else {
-		r.Lost = true
-	}
-}
-
-func compareItems(a, b *Item) int {
-	if a.prefix != b.prefix {
-		return cmp.Compare(a.prefix, b.prefix)
-	}
-	return cmp.Or(bytes.Compare(a.Row.Key(), b.Row.Key()), cmp.Compare(b.Row.Seq(), a.Row.Seq()))
-}
-
-func sameKey(a, b *Item) bool { return a.prefix == b.prefix && bytes.Equal(a.Row.Key(), b.Row.Key()) }
-
-// merge appends two sorted lists in order. Those of few come before their equals in many.
-func merge(dst, few, many []Item) []Item {
-	for i := range few {
-		n := 0
-		for n < len(many) && (many[n].prefix < few[i].prefix || compareItems(&many[n], &few[i]) < 0) {
-			n++
-		}
-		dst, many = append(append(dst, many[:n]...), few[i]), many[n:]
-	}
-	return append(dst, many...)
-}
-
-// Rows returns the records of a range in key order. The next call overwrites the list.
-func (r *Reader) Rows(number int) []Item {
-	items := r.all(number)
-	var previous Item
-	n := 0
-	for i := range items {
-		newest := i == 0 || !sameKey(&items[i], &previous)
-		if previous = items[i]; newest && !previous.Row.Deleted() {
-			items[n] = previous
-			n++
-		}
-	}
-	return items[:n]
-}
-
-// Newest returns in key order the newest row of each key that a WantNewer has found,
-// deletions included. The next call overwrites the list.
-func (r *Reader) Newest(number int) []Item {
-	items := slices.CompactFunc(r.all(number), func(a, b Item) bool { return sameKey(&a, &b) })
-	return slices.DeleteFunc(items, func(item Item) bool { return item.Row.Seq() <= r.wants[number].since })
-}
-
-// follows reports whether b came right after a in one head.
-func follows(a, b *Item) bool {
-	return a.fromHead && b.fromHead && a.block == b.block && len(a.Row)-Entries(a.Row).Size() == len(b.Row)
-}
-
-// AppendEntries appends all the records of one range, with the leaves that still hold.
-func AppendEntries(dst Entries, items []Item) Entries {
-	for i := 0; i < len(items); {
-		first := &items[i]
-		if !first.fromHead {
-			dst = dst.Add(first.Row)
-			i++
-			continue
-		}
-		end := i + 1
-		for end < len(items) && follows(&items[end-1], &items[end]) {
-			end++
-		}
-		last, start := &items[end-1], len(dst)
-		lastAt := len(first.Row) - len(last.Row)
-		dst = append(dst, first.Row[:lastAt+Entries(last.Row).Size()]...)
-		if i > 0 || !first.atLo {
-			dst[start:].DropLeaf()
-		}
-		if end < len(items) || !last.atHi {
-			dst[start+lastAt:].DropLeaf()
-		}
-		i = end
-	}
-	return dst
-}

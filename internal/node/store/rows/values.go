@@ -22,7 +22,7 @@ const noTicket = -1
 
 // AtHand returns an item's value if that came with its block, and otherwise nil.
 func (r *Reader) AtHand(item *Item) []byte {
-	length := int64(item.Row.ValueBytes())
+	length := int64(item.valueBytes)
 	if length == 0 {
 		return []byte{}
 	}
@@ -72,7 +72,7 @@ func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 				at := positionOf(item.Row)
 				place = uint64(at.Segment())<<orderOffsetBits | uint64(at.Offset())%(1<<orderOffsetBits)
 			}
-			r.order, sizeBytes = append(r.order, place<<orderItemBits|uint64(i)), sizeBytes+int64(item.Row.ValueBytes()+overheadBytes)
+			r.order, sizeBytes = append(r.order, place<<orderItemBits|uint64(i)), sizeBytes+int64(item.valueBytes+overheadBytes)
 		}
 	}
 	slices.Sort(r.order)
@@ -82,7 +82,7 @@ func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 		item := &items[i]
 		if item.block >= 0 {
 			wanted := &r.blocks[item.block]
-			r.tickets[i] = reads.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, item.Row.ValueBytes())
+			r.tickets[i] = reads.Add(wanted.table.file, wanted.table.blocks[wanted.index].at+item.offset, int(item.valueBytes))
 			continue
 		}
 		at := positionOf(item.Row)
@@ -90,7 +90,7 @@ func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 			segment = seglog.Segment{Number: at.Segment(), File: r.db.log.File(at)}
 		}
 		if segment.File != nil {
-			r.tickets[i] = reads.Add(segment.File, at.Offset(), item.Row.ValueBytes())
+			r.tickets[i] = reads.Add(segment.File, at.Offset(), int(item.valueBytes))
 		}
 	}
 	return len(r.tickets)

@@ -1,0 +1,276 @@
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sort"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+)
+
+// This file merges what a Reader has read with the pending rows. A page has about
+// twenty rows in its head for each that is pending, so the head is passed on in stretches.
+
+// An Item is a Row that a Reader has found, or a stretch: several that follow each
+// other in one head. It is valid until the Reader's Reset.
+type Item struct {
+	// Row is followed by its leaf if it comes from a head, and by a Position if it is pending.
+	Row    Row
+	prefix uint64
+	// offset is that of the values within their block.
+	offset     int64
+	valueBytes int32
+	// lastAt is how far after Row the last row of a stretch starts.
+	lastAt int32
+	block  int32 // in Reader.blocks, or -1
+	// A head's leaf holds while its cell's fences stay: while its neighbours are
+	// those of the head, or it is at an edge that the block shares with the range.
+	fromHead, atLo, atHi bool
+}
+
+// A stretch ends at these sizes, since a fold can cut a block only between items.
+const stretchRowBytes, stretchValueBytes = 4 << 10, 16 << 10
+
+func itemOf(row Row, prefix uint64, block int, offset int64) Item {
+	return Item{Row: row, prefix: prefix, offset: offset, valueBytes: int32(row.ValueBytes()), block: int32(block)}
+}
+
+func (item *Item) last() Row { return item.Row[item.lastAt:] }
+
+// rowBytes returns the length of the rows, with the leaves between them.
+func (item *Item) rowBytes() int { return int(item.lastAt) + item.last().Size() }
+
+// all returns the rows of a range up to its seq, by key and then newest first. Of two
+// with one key and seq, the later to be stored comes first. With stretches, the keys after
+// the first of an item have no other rows. The next call overwrites the list.
+func (r *Reader) all(number int, stretches bool) []Item {
+	w, before := &r.wants[number], &want{}
+	if number > 0 {
+		before = &r.wants[number-1]
+	}
+	r.pasts = r.pasts[:0]
+	for k := before.blockEnd; k < w.blockEnd; k++ {
+		r.openBlock(k, w)
+	}
+	others := r.pendingRows(r.buckets[before.bucketEnd:w.bucketEnd], w)
+	if len(r.pasts) > 0 {
+		r.others = merge(r.others[:0], others, r.pasts)
+		others = r.others
+	}
+	r.merged = r.merged[:0]
+	for k := before.blockEnd; k < w.blockEnd; k++ {
+		others = r.mergeHead(k, w, others, stretches)
+	}
+	r.merged = append(r.merged, others...)
+	return r.merged
+}
+
+// pendingRows returns in order the rows that some buckets have of a range.
+func (r *Reader) pendingRows(buckets [][]byte, w *want) []Item {
+	r.pending = r.pending[:0]
+	for _, rows := range buckets {
+		Touch(rows)
+		for at := 0; at < len(rows); {
+			row := Row(rows[at:])
+			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
+				r.pending = append(r.pending, itemOf(row, prefix, -1, 0))
+			}
+			at += row.Size() + positionBytes
+		}
+	}
+	slices.SortFunc(r.pending, func(a, b Item) int {
+		if order := compareItems(&a, &b); order != 0 {
+			return order
+		}
+		return cmp.Compare(positionOf(b.Row), positionOf(a.Row))
+	})
+	return r.pending
+}
+
+// openBlock checks a block, and adds the rows that its past has of a range to r.pasts.
+func (r *Reader) openBlock(k int, w *want) {
+	wanted := &r.blocks[k]
+	b := &wanted.table.blocks[wanted.index]
+	if wanted.data == nil {
+		data := r.reads.Bytes(wanted.ticket)
+		Touch(data[:min(len(data), int(b.headBytes))])
+		if data == nil || disk.Sum(data[:b.headBytes]) != b.headSum {
+			r.Lost = true
+			return
+		}
+		wanted.data = data
+	}
+	if !wanted.past {
+		return
+	}
+	past := Row(wanted.data[b.headBytes:b.rowBytes()])
+	if disk.Sum(past) != b.pastSum {
+		r.Lost = true
+		return
+	}
+	first, valueBytes := len(r.pasts), int64(0)
+	for ; past.sound(0); past = past[past.Size():] {
+		if prefix := PrefixOf(past.Key()); wanted.clip.holds(prefix, past.Key()) && past.Seq() <= w.seq {
+			r.pasts = append(r.pasts, itemOf(past, prefix, k, valueBytes))
+		}
+		valueBytes += int64(past.ValueBytes())
+	}
+	if len(past) > 0 || valueBytes > b.valueBytes {
+		r.pasts, r.Lost = r.pasts[:first], true
+	}
+	// The past's values end the block.
+	for i := first; i < len(r.pasts); i++ {
+		r.pasts[i].offset += b.bytes() - valueBytes
+	}
+}
+
+// mergeHead adds to r.merged the rows that a block's head has of a range, with the others
+// that come before them. It returns the rest of those.
+func (r *Reader) mergeHead(k int, w *want, others []Item, stretches bool) []Item {
+	wanted := &r.blocks[k]
+	if wanted.data == nil {
+		return others
+	}
+	t, clip := wanted.table, &wanted.clip
+	b := &t.blocks[wanted.index]
+	atLo, atHi := bytes.Equal(t.fence(wanted.index), w.lo.key), bytes.Equal(t.fence(wanted.index+1), w.hi.key)
+	for head, offset := Row(wanted.data[:b.headBytes]), b.rowBytes(); len(head) > 0; atLo = false {
+		if !head.sound(page.HashBytes) {
+			r.Lost = true
+			break
+		}
+		item := itemOf(head, PrefixOf(head.Key()), k, offset)
+		inside := clip.holds(item.prefix, head.Key()) && head.Seq() <= w.seq
+		if inside {
+			for ; len(others) > 0 && compareItems(&others[0], &item) <= 0; others = others[1:] {
+				r.merged = append(r.merged, others[0])
+			}
+			if n := len(r.merged); stretches && (n == 0 || !sameKey(&r.merged[n-1], &item)) {
+				item.stretch(clip, others, w.seq)
+			}
+		}
+		head, offset = head[item.rowBytes()+page.HashBytes:], offset+int64(item.valueBytes)
+		if inside {
+			item.fromHead, item.atLo, item.atHi = true, atLo, atHi && len(head) == 0
+			r.merged = append(r.merged, item)
+		}
+	}
+	return others
+}
+
+// stretch has an item take the entries that follow it, for as long as their prefixes alone show
+// that they lie inside clip and before the others, and they are no newer than seq.
+func (item *Item) stretch(clip *interval, others []Item, seq uint64) {
+	stop := ^uint64(0)
+	if len(clip.hi.key) > 0 {
+		stop = clip.hi.prefix
+	}
+	if len(others) > 0 {
+		stop = min(stop, others[0].prefix)
+	}
+	head, lastAt, valueBytes := item.Row, 0, int(item.valueBytes)
+	for at := Entries(head).Size(); at < min(len(head), stretchRowBytes) && valueBytes < stretchValueBytes; {
+		row := head[at:]
+		if !row.sound(page.HashBytes) || PrefixOf(row.Key()) >= stop || row.Seq() > seq {
+			break
+		}
+		lastAt, at, valueBytes = at, at+Entries(row).Size(), valueBytes+row.ValueBytes()
+	}
+	item.lastAt, item.valueBytes = int32(lastAt), int32(valueBytes)
+}
+
+func compareItems(a, b *Item) int {
+	if a.prefix != b.prefix {
+		return cmp.Compare(a.prefix, b.prefix)
+	}
+	return cmp.Or(bytes.Compare(a.Row.Key(), b.Row.Key()), cmp.Compare(b.Row.Seq(), a.Row.Seq()))
+}
+
+func sameKey(a, b *Item) bool { return a.prefix == b.prefix && bytes.Equal(a.Row.Key(), b.Row.Key()) }
+
+// merge appends two sorted lists in order. Those of first come before their equals in second.
+func merge(dst, first, second []Item) []Item {
+	for i := range first {
+		n := 0
+		for n < len(second) && compareItems(&second[n], &first[i]) < 0 {
+			n++
+		}
+		dst, second = append(append(dst, second[:n]...), first[i]), second[n:]
+	}
+	return append(dst, second...)
+}
+
+// Rows returns the records of a range in key order. The next call overwrites the list.
+func (r *Reader) Rows(number int) []Item { return records(r.all(number, false)) }
+
+// Stretches is Rows in far fewer items, for AppendEntries and Find.
+func (r *Reader) Stretches(number int) []Item { return records(r.all(number, true)) }
+
+// records keeps the newest row of each key, unless that is a deletion.
+func records(items []Item) []Item {
+	kept := items[:0]
+	for i := 0; i < len(items); {
+		newest := items[i]
+		for i++; i < len(items) && sameKey(&items[i], &newest); {
+			i++
+		}
+		if !newest.Row.Deleted() {
+			kept = append(kept, newest)
+		}
+	}
+	return kept
+}
+
+// Newest returns in key order the newest row of each key that a WantNewer has found,
+// deletions included. The next call overwrites the list.
+func (r *Reader) Newest(number int) []Item {
+	items := slices.CompactFunc(r.all(number, false), func(a, b Item) bool { return sameKey(&a, &b) })
+	return slices.DeleteFunc(items, func(item Item) bool { return item.Row.Seq() <= r.wants[number].since })
+}
+
+// Find returns the one record that has a key, from Rows or Stretches.
+func Find(items []Item, key []byte) (_ Item, ok bool) {
+	i := sort.Search(len(items), func(i int) bool { return bytes.Compare(items[i].last().Key(), key) >= 0 })
+	if i == len(items) {
+		return Item{}, false
+	}
+	row, offset := items[i].Row, items[i].offset
+	for bytes.Compare(row.Key(), key) < 0 {
+		row, offset = Row(Entries(row).Rest()), offset+int64(row.ValueBytes())
+	}
+	return itemOf(row, PrefixOf(key), int(items[i].block), offset), bytes.Equal(row.Key(), key)
+}
+
+// follows reports whether b came right after a in one head.
+func follows(a, b *Item) bool {
+	return a.fromHead && b.fromHead && a.block == b.block && len(a.Row)-a.rowBytes()-page.HashBytes == len(b.Row)
+}
+
+// AppendEntries appends all the records of one range, with the leaves that still hold.
+func AppendEntries(dst Entries, items []Item) Entries {
+	for i := 0; i < len(items); {
+		first := &items[i]
+		if !first.fromHead {
+			dst = dst.Add(first.Row)
+			i++
+			continue
+		}
+		end := i + 1
+		for end < len(items) && follows(&items[end-1], &items[end]) {
+			end++
+		}
+		last, start := &items[end-1], len(dst)
+		lastAt := len(first.Row) - len(last.last())
+		dst = append(dst, first.Row[:lastAt+Entries(last.last()).Size()]...)
+		if i > 0 || !first.atLo {
+			dst[start:].DropLeaf()
+		}
+		if end < len(items) || !last.atHi {
+			dst[start+lastAt:].DropLeaf()
+		}
+		i = end
+	}
+	return dst
+}
