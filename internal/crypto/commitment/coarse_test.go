@@ -3,6 +3,7 @@ package commitment_test
 import (
 	"errors"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -58,4 +59,66 @@ func TestABackupKeepsCoarseCopiesOfOldStates(t *testing.T) {
 	for _, s := range all {
 		checkWithoutDeriving(t, p.setup, p.backup, s)
 	}
+}
+
+func TestOldStatesArePackedBeforeAnyLosesTerms(t *testing.T) {
+	const states, used = 100, 58
+	setup, ample := committest.New(t, testShape), commitment.NewBudget(0)
+	ample.Stretch(1 << 30)
+	p := commitment.NewProver(setup.Slice(t, testShard), ample)
+	all := history(t, p, states, used)
+	if got := p.Packed(); len(got) != states-2 {
+		t.Fatalf("the packed versions are %v, want all but the live ones", got)
+	}
+	checkWithoutDeriving(t, setup, p, all[0])
+	checkWithoutDeriving(t, setup, p, all[states-3])
+
+	tight := commitment.NewBudget(ample.UsedBytes() + 8<<10)
+	p = commitment.NewProver(setup.Slice(t, testShard), tight)
+	if history(t, p, states, used); len(p.Packed()) == 0 || !slices.Equal(p.Packed(), p.Coarse()) {
+		t.Errorf("%v are coarse and %v packed, want some versions packed and none without its terms", p.Coarse(), p.Packed())
+	}
+}
+
+func TestAFlippedBitInAPackedTermIsNeverServed(t *testing.T) {
+	setup, budget := committest.New(t, testShape), commitment.NewBudget(0)
+	budget.Stretch(1 << 30)
+	p := commitment.NewProver(setup.Slice(t, testShard), budget)
+	all := history(t, p, 8, 58)
+	points := p.PackedPoints(3)
+	for i := range points {
+		// The sign always gives another point, and the lowest bit half of the time.
+		for _, at := range []struct{ index, bit byte }{{0, 1 << 6}, {31, 1}} {
+			points[i][at.index] ^= at.bit
+			checkLikeFresh(t, p, setup.Slice(t, testShard), all[3], uint32(4*(i+1)%16))
+			points[i][at.index] ^= at.bit
+		}
+	}
+}
+
+func TestAFollowerLetsGoOfKeysThatLieIdle(t *testing.T) {
+	setup := committest.New(t, testShape)
+	keys, err := setup.Folder.ShardKeys(testShard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var loads [commitment.Parts]int
+	slice := commitment.NewSlice(setup.Checker, testShard, func(_ int, part commitment.Part) ([]Point, error) {
+		loads[part]++
+		return [][]Point{keys.Bases, keys.Keys}[part], nil
+	})
+	values := filled(newRandom(1), 50)
+	use := func(batches int, want [commitment.Parts]int) {
+		t.Helper()
+		for range batches {
+			slice.Follow()
+		}
+		if prepare(t, commitment.NewProver(slice, commitment.NewBudget(0)), 1, values); loads != want {
+			t.Fatalf("after %d batches: got %v loads of the bases and the keys, want %v", batches, loads, want)
+		}
+	}
+	for range 10 {
+		use(20, [...]int{1, 1})
+	}
+	use(100, [...]int{1, 2})
 }

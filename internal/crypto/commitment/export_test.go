@@ -120,6 +120,23 @@ func (p *Prover) Coarse() (seqs []uint64) {
 	return seqs
 }
 
+// Packed returns the seqs of those coarse versions that are packed.
+func (p *Prover) Packed() (seqs []uint64) {
+	for _, e := range *p.versions.Load() {
+		if e.version.groups != nil {
+			seqs = append(seqs, e.seq)
+		}
+	}
+	return seqs
+}
+
+// PackedPoints returns the compressed terms of a packed version's first group.
+func (p *Prover) PackedPoints(seq uint64) [][32]byte {
+	all := *p.versions.Load()
+	i, _ := search(all, seq)
+	return all[i].version.groups[0].points
+}
+
 // UseCombs has the rest of a test use combs, whatever the processor.
 func UseCombs(t *testing.T) {
 	was := combsPay

@@ -25,10 +25,11 @@ type madeLeaf struct {
 
 // leafFor returns the terms of a slot's family in v, whose values the caller holds.
 func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
-	radix := p.slice.checker.familySlots()
-	family := slot / radix
+	c := p.slice.checker
+	family := slot / c.familySlots()
+	total := &v.level(c, c.familyDepth()).u[family]
 	if v.live == nil {
-		return p.makeLeaf(v, values, family)
+		return p.makeLeaf(v.seq, values, family, total)
 	}
 	if leaf := v.live.leaves[family]; leaf != nil {
 		return leaf, nil
@@ -43,14 +44,14 @@ func (p *Prover) leafFor(v *version, values Vector, slot int) ([]Point, error) {
 	}
 	leaf := cell.Load()
 	leaf.once.Do(func() {
-		if terms, err := p.makeLeaf(v, v.live.values, family); err == nil {
+		if terms, err := p.makeLeaf(v.seq, v.live.values, family, total); err == nil {
 			leaf.values, leaf.terms = v.live.values, terms
 			leaf.good.Store(true)
 		}
 	})
 	if !leaf.good.Load() {
 		// The fault may have passed, so each reader finds out for itself.
-		return p.makeLeaf(v, v.live.values, family)
+		return p.makeLeaf(v.seq, v.live.values, family, total)
 	}
 	return leaf.terms, nil
 }
@@ -77,11 +78,11 @@ func (p *Prover) toAdopt(v *version) (leaves []*madeLeaf) {
 
 // makeLeaf gathers a family's terms from wherever the Prover still has them for
 // these values, and multiplies the other values by their keys. The values are
-// right if their U's add up to their parent's, which was checked.
-func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error) {
+// right if their U's add up to the family's total, which was checked.
+func (p *Prover) makeLeaf(seq uint64, values Vector, family int, total *Point) ([]Point, error) {
 	c := p.slice.checker
 	g := newGathering(values, family, c.familySlots())
-	g.search(*p.versions.Load(), v.seq)
+	g.search(*p.versions.Load(), seq)
 	if missing := g.missing(); len(missing.slots) > 0 {
 		b := batches.Get()
 		if err := b.fillLeaf(g.leaf, p.slice, missing); err != nil {
@@ -90,7 +91,7 @@ func (p *Prover) makeLeaf(v *version, values Vector, family int) ([]Point, error
 		b.run()
 		batches.Put(b)
 	}
-	if !addsUp(split(g.leaf).u, &v.level(c, len(c.lower)-1).u[family]) {
+	if !addsUp(split(g.leaf).u, total) {
 		return nil, ErrMismatch
 	}
 	return g.leaf, nil

@@ -41,6 +41,12 @@ type SlotOpening struct {
 	Whole scheme.Opening
 }
 
+// Holds reports whether p has terms of a state after batch seq, so that it probably need not derive any.
+func (p *Prover) Holds(seq uint64) bool {
+	_, found := search(*p.versions.Load(), seq)
+	return found
+}
+
 // OpenAll answers the requests, of one registry, whose terms are ready. They share
 // vector lanes and an inversion, so a slot costs half as much as it does alone.
 // A request with an error goes to OpenSlowly.

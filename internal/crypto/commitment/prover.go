@@ -26,9 +26,9 @@ const (
 
 // A Budget bounds the memory that Provers spend on opening terms. They meet it by
 // dropping first the oldest terms that writes have replaced, which a read then multiplies
-// again; then their combs; then the families' terms of the oldest versions; and last whole
-// versions, which a read has to derive. Each keeps its newest versions, and the last that
-// it derived, regardless.
+// again; then their combs. Next they compress the families' terms of the oldest versions, and
+// then drop those. Last go whole versions, which a read has to derive. Each keeps its newest
+// versions, and the last that it derived, regardless.
 type Budget struct {
 	limitBytes    int64
 	usedBytes     atomic.Int64
@@ -78,15 +78,15 @@ type Prover struct {
 // An entry lists a version. It repeats what each change to the list looks at,
 // so that a change does not miss the processor's cache once for every epoch.
 type entry struct {
-	seq         uint64
-	upperPoints int32
-	isLive      bool
-	version     *version
-	replaced    replacedTerms // of a thin version, while the budget lasts
+	seq        uint64
+	upperBytes int32
+	isLive     bool
+	version    *version
+	replaced   replacedTerms // of a thin version, while the budget lasts
 }
 
 func entryOf(v *version) entry {
-	return entry{seq: v.seq, upperPoints: int32(len(v.upper)), isLive: v.live != nil, version: v}
+	return entry{seq: v.seq, upperBytes: int32(v.upperBytes()), isLive: v.live != nil, version: v}
 }
 
 // NewProver returns a Prover that holds nothing yet.
@@ -280,18 +280,14 @@ func (p *Prover) shed(thin []entry) []entry {
 	if b.firmBytes() > b.limitBytes {
 		p.slice.DropCombs()
 	}
-	if left == 0 || b.firmBytes()-b.combBytes.Load() <= b.limitBytes+b.extraBytes.Load() {
+	overBytes := b.firmBytes() - b.combBytes.Load() - b.limitBytes
+	if left == 0 || overBytes <= 0 || p.shrink(thin, (*version).packed) == dropsPerChange {
+		return thin
+	}
+	if overBytes <= b.extraBytes.Load() || p.shrink(thin, (*version).coarsened) > 0 {
 		return thin
 	}
 	left = dropsPerChange
-	for i := 0; i < len(thin) && left > 0; i++ {
-		if coarse := thin[i].version.coarsened(p.slice.checker); coarse != nil {
-			thin[i], left = entryOf(coarse), left-1
-		}
-	}
-	if left < dropsPerChange {
-		return thin
-	}
 	return slices.DeleteFunc(thin, func(e entry) bool {
 		if e.seq != p.derived {
 			left--
@@ -300,12 +296,22 @@ func (p *Prover) shed(thin []entry) []entry {
 	})
 }
 
+// shrink replaces the oldest few versions that have a smaller form, and counts them.
+func (p *Prover) shrink(thin []entry, smaller func(*version, *Checker) *version) (n int) {
+	for i := 0; i < len(thin) && n < dropsPerChange; i++ {
+		if v := smaller(thin[i].version, p.slice.checker); v != nil {
+			thin[i], n = entryOf(v), n+1
+		}
+	}
+	return n
+}
+
 // bytesOf estimates the memory that the versions hold.
 func (p *Prover) bytesOf(all []entry) int64 {
 	c := p.slice.checker
 	bytes, shares := 0, false
 	for _, e := range all {
-		bytes += versionBytes + int(e.upperPoints)*pointBytes + len(e.replaced.marks)*replacedTermBytes
+		bytes += versionBytes + int(e.upperBytes) + len(e.replaced.marks)*replacedTermBytes
 		if !e.isLive {
 			shares = false
 			continue
@@ -319,7 +325,7 @@ func (p *Prover) bytesOf(all []entry) int64 {
 			leaves += int(made.count.Load())
 		}
 		shares = true
-		bytes += int(e.upperPoints) * pointBytes // for its shares, if it is read
+		bytes += int(e.upperBytes) // for its shares, if it is read
 		bytes += leaves * 2 * c.familySlots() * pointBytes
 	}
 	return int64(bytes)

@@ -34,7 +34,10 @@ type Slice struct {
 	chunks  [][Parts]atomic.Pointer[[]Point]
 	// leanKeys has each slot's W of the last leanLevels, for the chunks whose Keys are not loaded.
 	leanKeys []atomic.Pointer[[]Point]
-	combs    combCache
+	// wanted marks the chunks whose Keys or leanKeys have been used since Follow last looked.
+	wanted  []atomic.Bool
+	follows atomic.Uint32 // calls of Follow
+	combs   combCache
 }
 
 // NewSlice returns a shard's slice. load must return only points that it has
@@ -42,6 +45,7 @@ type Slice struct {
 func NewSlice(checker *Checker, shard uint32, load func(chunk int, part Part) ([]Point, error)) *Slice {
 	chunks := make([][Parts]atomic.Pointer[[]Point], ceilDiv(checker.slots(), ChunkSlots))
 	s := &Slice{checker: checker, shard: shard, load: load, chunks: chunks, leanKeys: make([]atomic.Pointer[[]Point], len(chunks))}
+	s.wanted = make([]atomic.Bool, len(chunks))
 	s.combs.chunks = make([]atomic.Pointer[[]atomic.Pointer[curve.Comb]], len(chunks))
 	return s
 }
@@ -49,7 +53,33 @@ func NewSlice(checker *Checker, shard uint32, load func(chunk int, part Part) ([
 // Shard returns the number of the shard that s belongs to.
 func (s *Slice) Shard() uint32 { return s.shard }
 
+// idleBatches is how long a replica that moves only its data keeps keys that nobody uses.
+const idleBatches = 32
+
+// Follow says that a batch moves the shard's data alone, as on a backup. That needs only the
+// bases, so the keys that are left from leading the shard, or from stray reads, go once they lie idle.
+func (s *Slice) Follow() {
+	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 {
+		return
+	}
+	for i := range s.chunks {
+		if !s.wanted[i].Swap(false) {
+			s.chunks[i][Keys].Store(nil)
+			s.leanKeys[i].Store(nil)
+		}
+	}
+}
+
+func (s *Slice) want(chunk int) {
+	if !s.wanted[chunk].Load() {
+		s.wanted[chunk].Store(true)
+	}
+}
+
 func (s *Slice) chunk(i int, part Part) ([]Point, error) {
+	if part == Keys {
+		s.want(i)
+	}
 	cell := &s.chunks[i][part]
 	if points := cell.Load(); points != nil {
 		return *points, nil
@@ -80,6 +110,7 @@ func (s *Slice) leanKey(slot uint32, back int) (base, key Point, err error) {
 	if err != nil {
 		return base, key, fmt.Errorf("opening key of shard %d: %w", s.shard, err)
 	}
+	s.want(chunk)
 	width := 1 + s.checker.params.Levels()
 	if rows := s.chunks[chunk][Keys].Load(); rows != nil {
 		return bases[at], (*rows)[(at+1)*width-1-back], nil

@@ -39,15 +39,20 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 	c, rows, steps := r.Prover.slice.checker, len(o.rows), len(o.paths)
 	last, before := len(c.lower)-1, -1
 	var leaf []Point
-	kept := v
+	var group terms // the families around the slot's, if v is coarse
+	coarse := v.isCoarse(c)
 	for _, number := range r.Slots {
 		slot := int(number)
 		shared := func(under int) bool { return before >= 0 && before/under == slot/under }
 		err := v.checkValue(r.Values, slot)
-		if err == nil && kept.isCoarse(c) && !shared(c.under(last-1)) {
-			v, err = r.Prover.refined(kept, r.Values, slot)
+		if err == nil && coarse && !shared(c.under(last-1)) {
+			group, err = r.Prover.groupTerms(v, r.Values, slot)
 		}
-		if err == nil && !shared(c.familySlots()) {
+		switch family := slot / c.familySlots(); {
+		case err != nil || shared(c.familySlots()):
+		case coarse:
+			leaf, err = r.Prover.makeLeaf(v.seq, r.Values, family, &group.u[family%c.lower[last-1].radix])
+		default:
 			leaf, err = r.Prover.leafFor(v, r.Values, slot)
 		}
 		if err != nil {
@@ -57,17 +62,25 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 			return err
 		}
 		for i, l := range c.lower[:last] {
-			if shared(l.under) {
+			switch {
+			case shared(l.under):
 				o.paths = append(o.paths, o.paths[len(o.paths)-len(c.lower)])
-			} else {
+			case coarse && i == last-1:
+				o.weighAmong(group, slot/l.under%l.radix, l.radix)
+			default:
 				o.paths = append(o.paths, o.upperStep(c, v, i, slot/l.under))
 			}
 		}
-		o.paths = append(o.paths, pathStep{number: len(o.rows) / 2})
-		o.add(split(leaf), slot%c.familySlots(), c.familySlots())
+		o.weighAmong(split(leaf), slot%c.familySlots(), c.familySlots())
 		before = slot
 	}
 	return nil
+}
+
+// weighAmong adds a step for the share of one of some siblings.
+func (o *slotOpener) weighAmong(siblings terms, digit, radix int) {
+	o.paths = append(o.paths, pathStep{number: len(o.rows) / 2})
+	o.add(siblings, digit, radix)
 }
 
 // upperStep finds or arranges the share of a node above the slots. All the slots under

@@ -18,9 +18,10 @@ type version struct {
 	seq  uint64
 	span int // no slot from here on was ever used
 	// upper holds each depth in turn, from 0, in the layout that split reads.
-	upper []Point
-	live  *liveTerms // nil if thin
-	made  atomic.Pointer[madeLeaves]
+	upper  []Point
+	groups []packedGroup // nil unless packed
+	live   *liveTerms    // nil if thin
+	made   atomic.Pointer[madeLeaves]
 }
 
 // liveTerms are what a version loses when it is thinned.
