@@ -34,10 +34,13 @@ const (
 	quickestCreep = 10 * time.Microsecond
 
 	// A request costs a node more than the proof in it. So a patient read that comes
-	// within twice gatherDelay of the last request waits that long for company. Reads
-	// of named epochs are rarer and less urgent, and wait namedGatherDelay.
-	gatherDelay      = 4 * time.Millisecond
-	namedGatherDelay = 4 * gatherDelay
+	// within twice gatherDelay of the last request waits that long for company. If it has
+	// then found some, but fewer than gatherReads, they wait as long again.
+	gatherDelay = 4 * time.Millisecond
+	gatherReads = 8
+	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
+	// with the first gathering of other reads.
+	namedGatherDelay = 3 * gatherDelay
 	// A node that has stalled is passed over for slowFactor times as long again.
 	slowFactor = 4
 )
@@ -156,12 +159,7 @@ func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
 		return nil
 	case !q.gathering:
 		q.senders, q.gathering = q.senders+1, true
-		time.AfterFunc(delay, func() {
-			q.mu.Lock()
-			q.gathering = false
-			q.mu.Unlock()
-			c.sendReads(n, q, q.take(most, keys))
-		})
+		time.AfterFunc(delay, func() { c.sendReads(n, q, n.gathered(q, most, keys)) })
 	case len(q.reads)%keys == keys-1:
 		q.senders++
 		go func() { c.sendReads(n, q, q.take(most, keys)) }()
@@ -174,6 +172,44 @@ func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
 	return read.ticket
 }
 
+// gathered ends the gathering in one of n's queues, and returns its batch.
+func (n *node) gathered(q *readQueue, requests, keys int) []keyRead {
+	q.mu.Lock()
+	if q == &n.latestReads && len(q.reads) > 1 && len(q.reads) < gatherReads {
+		q.mu.Unlock()
+		time.Sleep(gatherDelay)
+		q.mu.Lock()
+	}
+	q.gathering = false
+	q.mu.Unlock()
+	batch := q.take(requests, keys)
+	if q == &n.latestReads && len(batch) > 0 {
+		batch = n.namedReads.lend(batch, keys)
+	}
+	return batch
+}
+
+// lend fills another queue's batch with the reads that are gathering in q.
+func (q *readQueue) lend(batch []keyRead, keys int) []keyRead {
+	q.mu.Lock()
+	defer q.unlock()
+	// Even with none to lend, the next read had better wait for the next such batch.
+	if q.sentAt = now(); q.gathering {
+		batch = q.fill(batch, keys)
+	}
+	return batch
+}
+
+// fill moves reads from q to batch, until that has so many keys. The caller holds q.mu.
+func (q *readQueue) fill(batch []keyRead, keys int) []keyRead {
+	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
+		if read := &q.reads[0]; read.wanted() && read.ticket.claim() {
+			batch = append(batch, *read)
+		}
+	}
+	return batch
+}
+
 // take returns the next batch. When that is empty, the caller stops sending.
 func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 	q.mu.Lock()
@@ -182,12 +218,7 @@ func (q *readQueue) take(requests, keys int) (batch []keyRead) {
 		q.senders--
 		return nil
 	}
-	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
-		if read := &q.reads[0]; read.wanted() && read.ticket.claim() {
-			batch = append(batch, *read)
-		}
-	}
-	if len(batch) == 0 {
+	if batch = q.fill(nil, keys); len(batch) == 0 {
 		q.reads = nil
 		q.senders--
 	} else {
@@ -217,7 +248,8 @@ func (c *Client) sendRead(ctx context.Context, n *node, read keyRead) {
 }
 
 func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
-	q := httpwire.Query{Local: true, Have: c.log.have()}
+	// Reads of the latest epoch come first, and must not wait for the others.
+	q := httpwire.Query{Local: true, Have: c.log.have(), AtHand: batch[0].query.Epoch.Set != batch[len(batch)-1].query.Epoch.Set}
 	questions := httpwire.Questions{Items: make([]httpwire.Question, len(batch))}
 	for i := range batch {
 		asked := batch[i].query
@@ -233,7 +265,7 @@ func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
 		switch {
 		case err != nil:
 		case answers.Items[i].Code == httpwire.TooLarge, answers.Items[i].Code == httpwire.NotHeld:
-			// A reply of its own has room for the value, or names who holds the key.
+			// A reply of its own has room for the value, time for an old epoch, or names who holds the key.
 			go c.sendRead(read.ctx, n, read)
 			continue
 		case answers.Items[i].Code != "":

@@ -130,7 +130,7 @@ func TestPatientReadsOfABusyQueueTravelTogether(t *testing.T) {
 				t.Errorf("read %d did not wait", i)
 			}
 		}
-		if time.Sleep(gatherDelay); q.length.Load() != 0 {
+		if time.Sleep(2 * gatherDelay); q.length.Load() != 0 {
 			t.Errorf("after the delay %d reads and senders are left", q.length.Load())
 		}
 	})
@@ -161,4 +161,39 @@ func TestANodeThatStallsIsPassedOverInProportion(t *testing.T) {
 		expect(silence, other, "just after its late reply")
 		expect(2*silence, n, "once the stall is long past")
 	})
+}
+
+// gatheringNode returns a node with so many reads gathering in each of its queues.
+func gatheringNode(t *testing.T, latest, named int) *node {
+	n := new(node)
+	n.latestReads.gathering, n.namedReads.gathering, n.latestReads.senders = true, true, 1
+	for i := range latest + named {
+		q, query := &n.latestReads, new(httpwire.Query)
+		if i >= latest {
+			q, query.Epoch = &n.namedReads, httpwire.Some(1)
+		}
+		q.reads = append(q.reads, keyRead{ctx: t.Context(), query: query, patient: true, ticket: new(ticket)})
+	}
+	return n
+}
+
+func TestAGatheringWaitsLongerOnlyIfItIsSmallAndGrowing(t *testing.T) {
+	for reads, want := range map[int]time.Duration{1: 0, 2: gatherDelay, gatherReads - 1: gatherDelay, gatherReads: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			n, began := gatheringNode(t, reads, 0), time.Now()
+			if batch := n.gathered(&n.latestReads, maxReadRequests, maxReadBatch); len(batch) != reads || time.Since(began) != want {
+				t.Errorf("got %d reads after %v, want %d after %v", len(batch), time.Since(began), reads, want)
+			}
+		})
+	}
+}
+
+func TestReadsOfNamedEpochsLeaveWithTheLatest(t *testing.T) {
+	for _, c := range []struct{ latest, named, want int }{{gatherReads, 3, gatherReads + 3}, {maxReadBatch - 1, 3, maxReadBatch}, {0, 3, 0}} {
+		n := gatheringNode(t, c.latest, c.named)
+		batch := n.gathered(&n.latestReads, maxReadRequests, maxReadBatch)
+		if left := len(n.namedReads.reads); len(batch) != c.want || len(batch)+left != c.latest+c.named {
+			t.Errorf("%d latest and %d named reads: got a batch of %d and %d left, want a batch of %d", c.latest, c.named, len(batch), left, c.want)
+		}
+	}
 }

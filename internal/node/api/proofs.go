@@ -217,6 +217,8 @@ func (s *Server) keys(x *exchange) error {
 		}
 		if len(q.Key) == 0 || len(q.Key) > wire.MaxKeyBytes {
 			lookups[i].Err = errNoKey
+		} else if q.Epoch.Set && x.q.AtHand && !s.cfg.Reads.AtHand(q.Epoch.N, q.Key) {
+			lookups[i].Err = errNotAtHand
 		}
 	}
 	s.lookUp(x, lookups)
@@ -234,7 +236,10 @@ func (s *Server) keys(x *exchange) error {
 	return x.sendBinary(&reply)
 }
 
-var errAnswersFull = httpwire.Errorf(httpwire.TooLarge, "the reply is full")
+var (
+	errAnswersFull = httpwire.Errorf(httpwire.TooLarge, "the reply is full")
+	errNotAtHand   = httpwire.Errorf(httpwire.NotHeld, "that epoch is not at hand")
+)
 
 // lookUp answers as many of the lookups as fit a reply. Their proofs are in x.proof.
 func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {

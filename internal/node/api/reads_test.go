@@ -238,3 +238,27 @@ func TestDescriptions(t *testing.T) {
 	s.Nodes[0].Recovering.Store(true)
 	s.get("/readyz").refused(httpwire.Recovering)
 }
+
+func TestABatchAtHandWaitsForNoOldEpoch(t *testing.T) {
+	s := newSite(t)
+	for range 5 {
+		s.Seal(readstest.Put("a/1", "two"))
+	}
+	key := []byte("a/1")
+	expect := func(query string, want httpwire.Code) {
+		t.Helper()
+		var got httpwire.Answers
+		questions := httpwire.Questions{Items: []httpwire.Question{{Key: key}, {Key: key, Epoch: httpwire.Some(1)}}}
+		s.do(http.DefaultClient, http.MethodPost, s.public[0].URL+"/v1/keys"+query, codec.Append(nil, &questions)).binary(&got)
+		if got.Items[0].Code != "" || got.Items[1].Code != want {
+			t.Fatalf("%q: got the codes %q and %q, want none and %q", query, got.Items[0].Code, got.Items[1].Code, want)
+		}
+		if want == "" {
+			check(t, s.Verifier.CheckRecord(s.Root(1), key, []byte("one"), got.Items[1].Proof))
+		}
+	}
+	expect("?at_hand=1", "")
+	s.Nodes[0].Prover(0).Forget(3)
+	expect("?at_hand=1", httpwire.NotHeld)
+	expect("", "")
+}

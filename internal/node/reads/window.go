@@ -50,6 +50,27 @@ func (s *Service) pack(state *epochState) *epochState {
 	return &epochState{root: state.root, layout: state.layout, packed: packed}
 }
 
+// AtHand reports whether a read of key at epoch will probably be quick: whether it needs
+// no sealer, and no terms derived.
+func (s *Service) AtHand(epoch uint64, key []byte) bool {
+	state := s.view.Load().state(epoch)
+	if state == nil {
+		return false
+	}
+	var seq uint64
+	i := state.layout.find(key)
+	switch {
+	case i >= 0 && state.cuts != nil:
+		seq = state.cuts[i].seq
+	case i >= 0 && len(state.packed) > 0:
+		seq = binary.BigEndian.Uint64(state.packed[i*s.packedCutBytes():])
+	default:
+		return false
+	}
+	prover := s.cfg.Replica(state.layout[i].shard)
+	return prover != nil && prover.Holds(seq)
+}
+
 func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {
 	packed := state.packed[i*s.packedCutBytes():][:s.packedCutBytes()]
 	points := make([]commitment.Point, 2+len(s.params.Top))

@@ -155,6 +155,9 @@ func (c *Cluster) Restart(n *Node) {
 	}
 }
 
+// Prover returns n's prover of a shard.
+func (n *Node) Prover(shard uint32) *commitment.Prover { return n.provers[shard].Load() }
+
 // Wait moves the nodes' clock on.
 func (c *Cluster) Wait(d time.Duration) { c.elapsed.Add(int64(d)) }
 
