@@ -35,6 +35,8 @@ type attempt struct {
 	sources []source
 	slice   *commitment.Slice
 	stages  *stages
+	// oldestID is the oldest epoch that a request id may still name.
+	oldestID uint64
 
 	base *replica.Step
 	ids  replica.IDs
@@ -114,8 +116,11 @@ func (b *builder) repair(a *attempt) error {
 	state := &a.state
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
-		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch}),
+		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
 		Reached: a.stages.end,
+	}
+	if !slices.Contains(state.Mirrors, b.config.Self) {
+		target.Note = func() []byte { return b.skippedIDs(a) }
 	}
 	check := func(values commitment.Vector) error {
 		if err := b.fetchKey(a); err != nil {
@@ -131,17 +136,14 @@ func (b *builder) repair(a *attempt) error {
 		version, err := repair.Run(b.store, target, check, call)
 		if err == nil {
 			a.base = newBase(state.Cut, version, state.Data, a.slice)
-			a.ids = replica.NoIDs(state.CutEpoch)
+			a.ids = replica.IDsAt(state)
 		}
 		return err
 	}
 	errs, early := errors.New("no peer supplied the sealed cut"), false
 	for _, source := range a.sources {
-		if source.peer != nil && source.peer.gone.Load() {
-			continue
-		}
 		target.Supply = b.supply(a, source.id)
-		err := run(func(m wire.Message) (wire.Message, error) { return b.env.Call(source.id, m) })
+		err := run(func(m wire.Message) (wire.Message, error) { return source.call(b.env, m) })
 		if err == nil || errors.Is(err, errNoKey) {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -13,115 +14,119 @@ import (
 // missed notices cut it short, and older ones when a write with such an id comes.
 
 const (
-	// maxIDRequests is how many shards ask in one review.
+	// maxIDRequests is how many shards begin a recall in one review.
 	maxIDRequests = 32
-	// A shard asks again after idRetry, and after idRest once idTries brought nothing.
+	// A shard tries again after idRetry. If no write waits for it, it rests for idRest
+	// once idTries brought nothing.
 	idRetry = 500 * time.Millisecond
 	idRest  = 10 * time.Second
 	idTries = 4
+	// recallEpochs is how many epochs' notes are read at once.
+	recallEpochs = 16
+	// maxRepairIDBytes bounds the ids that a repair goes through. It has the newest first.
+	maxRepairIDBytes = 8 << 20
 )
 
-// askForIDs has shards ask their other members in turn, those first whose
-// writes wait for it, or that this node leads or is about to.
+// askForIDs begins recalls, first for the shards whose writes wait for one, and then
+// for those that this node leads or is about to.
 func (n *Node) askForIDs() {
 	now := n.env.Now()
 	var urgent, first, rest []*shard
 	for _, s := range n.routes {
-		_, wanted := s.WantedIDs()
+		wanted := s.WantsIDs()
 		if wanted {
 			n.touch(s) // Its writes wait only for so long.
 		}
-		if n.missingIDs(s) == nil || now < s.idsAt || !s.ready() || !s.Holds() {
-			continue
-		}
-		if wanted {
+		switch {
+		case now < s.idsAt || !s.ready() || !s.Member() || !wanted && s.IDsFrom() <= n.oldestKeptID(n.epoch):
+		case wanted:
 			urgent = append(urgent, s)
-		} else if s.Leads() || s.State().Members[0] == n.config.Self {
+		case s.Leads() || s.State().Members[0] == n.config.Self:
 			first = append(first, s)
-		} else {
+		default:
 			rest = append(rest, s)
 		}
 	}
 	first = slices.Concat(urgent, first, rest)
 	for _, s := range first[:min(len(first), maxIDRequests)] {
-		able := slices.DeleteFunc(slices.Clone(s.State().Members), func(id wire.Peer) bool { return !n.able(id, s.Shard()) })
-		if len(able) == 0 {
-			continue
-		}
-		n.env.Send(able[s.idTries%len(able)], n.missingIDs(s))
-		s.idsAt = now + idRetry
-		if s.idTries++; s.idTries%idTries == 0 {
-			s.idsAt = now + idRest
-		}
+		n.recallIDs(s)
 	}
 }
 
-// missingIDs returns the request for what a shard's table lacks, or nil.
-func (n *Node) missingIDs(s *shard) *wire.WantIDs {
-	after := n.oldestKeptID(n.epoch)
-	if wantedAfter, wanted := s.WantedIDs(); wanted {
-		after = min(after, wantedAfter)
-	}
-	if s.IDsFrom() <= after {
-		return nil
-	}
-	return &wire.WantIDs{Shard: s.Shard(), After: after, Through: s.IDsFrom()}
-}
+// WantsIDs implements replica.Host.
+func (h host) WantsIDs(r *replica.Replica) { h.n.recallIDs(h.n.shards[r.Shard()]) }
 
-// WantsIDs reads older ids from the store. Peers are asked if that is not enough.
-func (h host) WantsIDs(r *replica.Replica) {
-	n, s := h.n, h.n.shards[r.Shard()]
-	recall := s.NextRecall()
-	if recall == nil {
+// recallIDs takes the table of s further back, a piece at a time.
+func (n *Node) recallIDs(s *shard) {
+	rc := s.NextRecall(n.oldestKeptID(n.epoch))
+	if rc == nil {
 		return
 	}
-	at, _ := slices.BinarySearchFunc(n.routes, s.State().Lo, compareLo)
-	for _, below := range n.routes[max(0, at-recall.Guesses):at] {
-		if !slices.Contains(recall.Shards, below.Shard()) {
-			recall.Shards = append(recall.Shards, below.Shard())
-		}
-	}
-	s.idsAt = n.env.Now() + idRetry
+	sources := n.sources(s)
+	var answered []wire.Peer
 	n.env.Go(machine.Patient, func() {
-		for _, number := range recall.Shards {
-			notes, _, _ := n.store.Notes(number, recall.SinceEpoch) // What cannot be read is left to the peers.
-			recall.Add(notes)
+		if !recallStored(n.store, rc) {
+			answered = recallFrom(n.env, sources, rc)
 		}
 	}, func() {
-		s.idTries, s.idsAt = 0, 0
-		if n.shards[s.Shard()] == s {
-			s.Recalled(recall, &n.ids)
-			n.touch(s)
-			h.WantsIDs(r)
+		everyone := !slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return id != n.config.Self && !slices.Contains(answered, id) })
+		if n.shards[s.Shard()] != s {
+			return
+		}
+		n.touch(s)
+		if s.Recalled(rc, &n.ids, everyone) {
+			s.idTries = 0
+			n.recallIDs(s)
+			return
+		}
+		s.idsAt = n.env.Now() + idRetry
+		if s.idTries++; s.idTries%idTries == 0 && !s.WantsIDs() {
+			s.idsAt = n.env.Now() + idRest
 		}
 	})
 }
 
-// sharedWith returns a ready shard of which from is a member, or nil.
-func (n *Node) sharedWith(from wire.Peer, number uint32) *shard {
-	if s := n.shards[number]; s != nil && s.listed && s.ready() && slices.Contains(s.State().Members, from) {
-		return s
-	}
-	return nil
+// recallStored gives rc its next cuts from a store, and reports whether that had any.
+func recallStored(s *store.Store, rc *replica.Recall) bool {
+	last := rc.Through.Epoch
+	return rc.Add(s.NotesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
 }
 
-func (n *Node) onWantIDs(from wire.Peer, m *wire.WantIDs) {
-	if s := n.sharedWith(from, m.Shard); s != nil {
-		if reply := s.ShareIDs(m); reply != nil {
-			n.env.Send(from, reply)
+// recallFrom asks sources in turn until one has the next cuts of rc, and returns those that had none.
+func recallFrom(env machine.Env, sources []source, rc *replica.Recall) (lacking []wire.Peer) {
+	for _, source := range sources {
+		reply, err := wire.As[*wire.IDs](source.call(env, new(rc.WantIDs)))
+		if err == nil && rc.Add(reply.Cuts) {
+			break
+		} else if err == nil {
+			lacking = append(lacking, source.id)
 		}
 	}
+	return lacking
 }
 
-func (n *Node) onIDs(from wire.Peer, m *wire.IDs) {
-	if s := n.sharedWith(from, m.Shard); s != nil && s.TakeIDs(m, &n.ids) {
-		s.idTries, s.idsAt = 0, n.env.Now()+idRetry
-		n.touch(s)
-		// A busy shard's reply holds one cut, and writes may be waiting for the next.
-		if rest := n.missingIDs(s); rest != nil {
-			n.env.Send(from, rest)
+// skippedIDs returns the note of a repair: the unexpired ids that peers have and this store lacks.
+// Without it, each repair would leave one copy fewer of them.
+func (b *builder) skippedIDs(a *attempt) []byte {
+	rc := replica.NewRecall(&wire.WantIDs{Lo: a.state.Lo, After: a.oldestID, Through: a.state.IDChain()})
+	var note replica.Note
+	for through := rc.Through; !rc.Done() && rc.Bytes() < maxRepairIDBytes; through = rc.Through {
+		if recallStored(b.store, rc) {
+			continue
 		}
+		if recallFrom(b.env, a.sources, rc); rc.Through == through {
+			break
+		}
+		note.Add(rc, through.Epoch)
 	}
+	return note.Encode()
+}
+
+// answerIDs gives a peer the ids that the store has, however many gaps lie before or after them.
+func (n *Node) answerIDs(want *wire.WantIDs) *wire.IDs {
+	rc := replica.NewRecall(want)
+	recallStored(n.store, rc)
+	return rc.Share()
 }
 
 // oldestID returns the oldest epoch that a request id may name, in a batch that is

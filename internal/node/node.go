@@ -171,10 +171,6 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.Replicate:
 			n.onReplicate(from, m)
-		case *wire.WantIDs:
-			n.onWantIDs(from, m)
-		case *wire.IDs:
-			n.onIDs(from, m)
 		case *wire.WantFeed:
 			n.onWantFeed(from, m)
 		case *wire.Terms:

@@ -240,7 +240,7 @@ func (n *Node) makeRoom() bool {
 }
 
 func (n *Node) newAttempt(s *shard) *attempt {
-	a := &attempt{shard: s, state: *s.State(), chore: s.chore, empty: s.life == absent, stages: s.start}
+	a := &attempt{shard: s, state: *s.State(), chore: s.chore, empty: s.life == absent, stages: s.start, oldestID: n.oldestID(n.epoch)}
 	if s.life == serving || s.unchecked {
 		a.slice = s.slice
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/repair"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // sources lists the nodes to repair a shard from, best first: those known to
@@ -40,6 +41,16 @@ type source struct {
 	peer *peer
 }
 
+var errGone = errors.New("it has gone silent")
+
+// call is Env.Call, but does not wait for a source that is taken for dead.
+func (s source) call(env machine.Env, request wire.Message) (wire.Message, error) {
+	if s.peer != nil && s.peer.gone.Load() {
+		return nil, errGone
+	}
+	return env.Call(s.id, request)
+}
+
 // mirrors reports whether the node is a mirror of s.
 func (n *Node) mirrors(s *shard) bool { return slices.Contains(s.State().Mirrors, n.config.Self) }
 
@@ -55,8 +66,11 @@ func (n *Node) startMirrors() {
 	}
 }
 
-// Answer implements machine.Machine. A node answers other nodes' repairs.
+// Answer implements machine.Machine. A node answers other nodes' repairs and recalls.
 func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
+	if want, ok := request.(*wire.WantIDs); ok {
+		return n.answerIDs(want), nil
+	}
 	r, ok := request.(*wire.RepairRequest)
 	if !ok {
 		return nil, wire.Failf(wire.Invalid, "a node does not answer a %T", request)

@@ -129,18 +129,19 @@ func (r *Replicate) Walk(c *codec.C) {
 // IsHeartbeat implements Heartbeat. Batches stay in order.
 func (r *Replicate) IsHeartbeat() bool { return len(r.Batches) == 0 }
 
-// WantIDs asks another member for the request ids that a shard sealed in the
-// epochs after After, up to and including Through (R7).
+// WantIDs asks a node for the request ids that lead to a link of a shard's chain, back
+// to the epoch After (R7).
 type WantIDs struct {
-	Shard          uint32
-	After, Through uint64
+	Lo      []byte // the shard's first key, which the shards that it was split from held too
+	After   uint64
+	Through IDChain
 }
 
 // Walk implements codec.Walker.
 func (w *WantIDs) Walk(c *codec.C) {
-	codec.Uint(c, &w.Shard)
+	c.Bytes(&w.Lo)
 	codec.Uint(c, &w.After)
-	codec.Uint(c, &w.Through)
+	w.Through.Walk(c)
 }
 
 // An IDChain binds the request ids and outcomes of all a shard's cuts, up to the one
@@ -164,19 +165,10 @@ func (l *IDChain) Walk(c *codec.C) {
 	codec.Uint(c, &l.Epoch)
 }
 
-// IDs answers a WantIDs with every cut after Before, up to the epoch Through. Those
-// may be only the newest of the cuts that were asked for.
+// IDs answers a WantIDs. It may have only the newest of the cuts that were asked for.
 type IDs struct {
-	Shard   uint32
-	Before  IDChain
-	Through uint64
-	Cuts    [][]byte // as the store keeps them, oldest first
+	Cuts [][]byte // as the store keeps them, newest first
 }
 
 // Walk implements codec.Walker.
-func (m *IDs) Walk(c *codec.C) {
-	codec.Uint(c, &m.Shard)
-	m.Before.Walk(c)
-	codec.Uint(c, &m.Through)
-	codec.Each(c, &m.Cuts, (*codec.C).Bytes)
-}
+func (m *IDs) Walk(c *codec.C) { codec.Each(c, &m.Cuts, (*codec.C).Bytes) }

@@ -39,6 +39,8 @@ type Target struct {
 	Seq    uint64
 	Epoch  uint64 // an epoch in which it is the shard's cut, best the first
 	Meta   []byte // to store with it, as in store.Step
+	// Note, unless nil, is asked for the step's note once the pages have come.
+	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
 	// replica that has nothing of the shard.
 	Supply Supply
@@ -126,9 +128,13 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 		pages = pages[len(records):]
 	}
 	// A crash before this leaves the shard where it was, with some rows to spare.
+	var note []byte
+	if t.Note != nil {
+		note = t.Note()
+	}
 	t.Reached("rest")
 	defer t.Reached("finish")
-	return r.rebuild.Finish(t.Epoch, t.Meta)
+	return r.rebuild.Finish(t.Epoch, t.Meta, note)
 }
 
 func (r *run) fetchList() (list []wire.PageInfo, err error) {

@@ -22,12 +22,17 @@ type IDs struct {
 	// chain binds the cuts up to the replica's base. It is nil after a gap in them,
 	// until the replica holds the sealed cut again and has it from the sealers.
 	chain *wire.IDChain
-	// ancestors are the shards that this one was split from, the latest first.
-	ancestors []uint32
 }
 
 // NoIDs returns a table that knows nothing of epochs up to the given one.
 func NoIDs(epoch uint64) IDs { return IDs{from: epoch, storedFrom: epoch} }
+
+// IDsAt returns the table of a replica that has been repaired to a sealed cut.
+func IDsAt(state *wire.ShardState) IDs {
+	t := NoIDs(state.CutEpoch)
+	t.chain = new(state.IDChain())
+	return t
+}
 
 // LoadIDs rebuilds a table from a shard's stored position and the notes of its
 // cuts from the epoch since on.
@@ -35,8 +40,8 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 	t := NoIDs(max(meta.IDsFrom, max(since, 1)-1))
 	t.chain = meta.IDChain
 	for _, note := range notes {
-		if len(note) == 0 {
-			continue
+		if len(note) == 0 || ofRepair(note) {
+			continue // The table starts after a repair.
 		}
 		cut := new(cutIDs)
 		if err := codec.Decode(note, cut); err != nil {
@@ -83,10 +88,13 @@ func (cut *cutIDs) Walk(c *codec.C) {
 	}
 }
 
-func (cut *cutIDs) encode() []byte {
+// bytes returns about the length of its encoding.
+func (cut *cutIDs) bytes() int {
 	const headerBytes, entryBytes = 64, 17
-	return codec.Append(make([]byte, 0, headerBytes+entryBytes*len(cut.entries)), cut)
+	return headerBytes + entryBytes*len(cut.entries)
 }
+
+func (cut *cutIDs) encode() []byte { return codec.Append(make([]byte, 0, cut.bytes()), cut) }
 
 // add takes the next sealed cut.
 func (t *IDs) add(cut *cutIDs) {
@@ -119,47 +127,7 @@ func (t *IDs) find(id wire.Fingerprint, idEpoch uint64) (wire.Result, bool) {
 // IDsFrom returns the epoch after which the table has every sealed write.
 func (r *Replica) IDsFrom() uint64 { return r.ids.from }
 
-// A reply takes no further cut once it has sharedIDs, and never one of over maxSharedIDs.
-const sharedIDs, maxSharedIDs = 4096, 1 << 19
-
-// ShareIDs returns the newest part of what another member wants, or nil if the
-// replica has none of it.
-func (r *Replica) ShareIDs(want *wire.WantIDs) *wire.IDs {
-	if !r.Holds() || r.epoch < want.Through {
-		return nil
-	}
-	if want.After < r.ids.from {
-		r.wantIDs(want.After, false) // For when it asks again.
-	}
-	// The reply starts after the oldest point in the chain that this replica knows.
-	before, count := new(r.state.IDChain()), 0
-	var cuts []*cutIDs
-	var bound int // how many of them follow before
-	for _, cut := range slices.Backward(r.ids.cuts) {
-		if cut.epoch <= max(want.After, r.ids.from) {
-			break
-		}
-		if cut.epoch <= want.Through {
-			if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
-				break
-			}
-			cuts, count = append(cuts, cut), count+len(cut.entries)
-		}
-		if cut.before != nil {
-			before, bound = cut.before, len(cuts)
-		}
-	}
-	if before.Epoch >= want.Through {
-		return nil
-	}
-	reply := &wire.IDs{Shard: want.Shard, Before: *before, Through: want.Through}
-	for _, cut := range slices.Backward(cuts[:bound]) {
-		reply.Cuts = append(reply.Cuts, cut.encode())
-	}
-	return reply
-}
-
-// An IDPool has one copy of each cut that a node's replicas took from peers. Every
+// An IDPool has one copy of each cut that a node's replicas have recalled. Every
 // half of a split needs its parent's cuts, and there may be hundreds of halves.
 type IDPool struct {
 	byEpoch map[uint64]map[wire.Hash]*cutIDs
@@ -183,38 +151,4 @@ func (p *IDPool) share(cut *cutIDs) *cutIDs {
 // Forget drops the cuts sealed before the given epoch.
 func (p *IDPool) Forget(before uint64) {
 	maps.DeleteFunc(p.byEpoch, func(epoch uint64, _ map[wire.Hash]*cutIDs) bool { return epoch < before })
-}
-
-// TakeIDs extends the table into the past, and reports whether m let it. The
-// disk does not get these ids, so a restart asks for them again.
-//
-// The peer is not believed. Its cuts, and then the table's own, must lead to the
-// chain that the sealers keep. So it can neither hide a write, to have it replayed,
-// nor make one up, to have it answered without being applied.
-func (r *Replica) TakeIDs(m *wire.IDs, pool *IDPool) bool {
-	t := &r.ids
-	if !r.Holds() || m.Through != t.from || m.Before.Epoch >= t.from {
-		return false
-	}
-	cuts := make([]*cutIDs, len(m.Cuts))
-	for i, raw := range m.Cuts {
-		if cuts[i] = new(cutIDs); codec.Decode(raw, cuts[i]) != nil {
-			return false
-		}
-	}
-	cuts = append(cuts, t.vouchedCuts()...)
-	chains := []wire.IDChain{m.Before}
-	for i, cut := range cuts {
-		chains = append(chains, chains[i].Next(cut.epoch, cut.sum))
-	}
-	if chains[len(cuts)] != r.state.IDChain() {
-		return false
-	}
-	for i, cut := range cuts {
-		if cut.before = &chains[i]; i < len(m.Cuts) {
-			cuts[i] = pool.share(cut)
-		}
-	}
-	t.from, t.cuts, r.want.since = m.Before.Epoch, cuts, r.host.Now()
-	return true
 }

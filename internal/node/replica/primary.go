@@ -99,11 +99,11 @@ func (r *Replica) Close() *Step {
 			r.host.Decide(t, tooOld)
 		} else if w.ID.Epoch < r.ids.from {
 			// It may have been sealed before the table begins (R7).
-			switch waited := r.wantIDs(w.ID.Epoch, true); {
+			switch waited := r.wantIDs(w.ID.Epoch); {
 			case waited < recallPatience:
 				r.intake[held], held = r.intake[taken], held+1
 				r.intakeBytes += w.Size()
-			case waited < recallHope:
+			case waited < recallHope || !r.want.hopeless:
 				r.host.Decide(t, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
 			default:
 				r.host.Decide(t, tooOld)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file keeps a table of ids small. An id is good for two minutes, but nearly every
@@ -13,50 +14,42 @@ import (
 // the rare older id has the rest recalled: from the store's notes, or else from a peer.
 
 const (
-	// recallPatience is how long a primary holds writes back for a recall. It lets a peer
-	// be asked twice, since that one may have to recall them too.
+	// recallPatience is how long a primary holds writes back for a recall. It lets the
+	// peers be asked more than once.
 	recallPatience = 1500 * time.Millisecond
-	// After that it refuses them in a way that has clients try again, and only when a recall
-	// has brought nothing for recallHope does it call their ids too old.
+	// After that it refuses them in a way that has clients try again. It calls their ids too old
+	// only when recalls have brought nothing for recallHope, and every member has said that it has none.
 	recallHope = 10 * time.Second
-	// maxAncestors is through how many splits a half looks for its parents' notes.
-	maxAncestors = 8
+	// A reply takes no further cut once it has sharedIDs, and never one of over maxSharedIDs.
+	sharedIDs, maxSharedIDs = 1 << 15, 1 << 19
 )
 
 // A want is a wish for the ids that were sealed after an epoch.
 type want struct {
-	active bool
-	after  uint64
-	// own says that this replica needs them. Otherwise a peer does, and only the store
-	// is asked, or two members could keep asking each other.
-	own       bool
+	active    bool
+	after     uint64
 	since     time.Duration // when the wait began, or last brought something
 	lastEpoch uint64        // in which it was last felt
-	inStore   bool          // the store has yet to be tried
+	hopeless  bool          // no member had anything for the last recall
 }
 
 // wantIDs has the table extended back to an epoch, and returns for how long that
 // has brought nothing.
-func (r *Replica) wantIDs(after uint64, own bool) (waited time.Duration) {
+func (r *Replica) wantIDs(after uint64) (waited time.Duration) {
 	w := &r.want
-	if w.lastEpoch = r.epoch; !w.active || after < w.after || own && !w.own {
-		// Writes with ever older ids must not put off each other's answers for good.
-		if !w.active || w.after >= r.ids.from || !w.own {
-			w.since = r.host.Now()
-		}
-		if !w.active || after < w.after {
-			w.after = after
-		}
-		w.active, w.own, w.inStore = true, w.own || own, true
+	// Writes with ever older ids must not put off each other's answers for good.
+	if !r.WantsIDs() {
+		*w = want{since: r.host.Now()}
+	}
+	if w.lastEpoch = r.epoch; !w.active || after < w.after {
+		w.active, w.after = true, after
 		r.host.WantsIDs(r)
 	}
 	return r.host.Now() - w.since
 }
 
-// WantedIDs returns from after which epoch the replica itself needs ids that it lacks.
-func (r *Replica) WantedIDs() (after uint64, wanted bool) {
-	return r.want.after, r.want.own && r.want.after < r.ids.from
-}
+// WantsIDs reports whether a write has lately needed ids that the table still lacks.
+func (r *Replica) WantsIDs() bool { return r.want.active && r.want.after < r.ids.from }
 
 // ForgetIDs drops the ids sealed before the given epoch from memory. Until they expire
 // it keeps those that have been wanted since, and those that could not be recalled.
@@ -73,63 +66,159 @@ func (r *Replica) ForgetIDs(before uint64) {
 	}
 }
 
-// A Recall brings ids back from the store.
+// A Recall goes back along a shard's chain of ids, from the link Through.
+//
+// It believes no note. Each cut must lead to the link after it, and the last to the chain that
+// the sealers keep. So neither a disk nor a peer can hide a write, to have it replayed, or
+// make one up, to have it answered without being applied. A Recall may be used off the loop.
 type Recall struct {
-	// Shards have the notes: the replica's own, and those that it was split from.
-	Shards     []uint32
-	SinceEpoch uint64
-	// Guesses is how many of the shards just below this one to try as well. A restart forgets
-	// a shard's ancestors, which are among those.
-	Guesses int
-	cuts    []*cutIDs
+	wire.WantIDs           // what it still lacks
+	cuts         []*cutIDs // newest first
 }
 
-// NextRecall returns what to read from the store, or nil. There is no other until Recalled.
-func (r *Replica) NextRecall() *Recall {
-	if r.recalling || !r.want.inStore || r.want.after >= r.ids.from {
-		return nil
+// NewRecall returns a Recall that has nothing yet.
+func NewRecall(want *wire.WantIDs) *Recall { return &Recall{WantIDs: *want} }
+
+// Done reports whether it has all that it was to.
+func (rc *Recall) Done() bool { return rc.Through.Epoch <= rc.After }
+
+// Bytes returns about how large its cuts are.
+func (rc *Recall) Bytes() (sizeBytes int) {
+	for _, cut := range rc.cuts {
+		sizeBytes += cut.bytes()
 	}
-	r.want.inStore, r.recalling = false, true
-	rc := &Recall{Shards: append([]uint32{r.Shard()}, r.ids.ancestors...), SinceEpoch: r.want.after + 1}
-	if r.want.after < r.ids.storedFrom {
-		rc.Guesses = maxAncestors - len(r.ids.ancestors)
-	}
-	return rc
+	return sizeBytes
 }
 
-// Add takes notes of one of the Shards. It may be called off the loop.
-func (rc *Recall) Add(notes [][]byte) {
+// Add goes on for as far as some notes lead, and reports whether they had the next cut.
+func (rc *Recall) Add(notes [][]byte) bool {
+	var cuts []*cutIDs
 	for _, note := range notes {
-		if cut := new(cutIDs); codec.Decode(note, cut) == nil && cut.before != nil {
-			rc.cuts = append(rc.cuts, cut)
+		for _, cut := range decodeNote(note) {
+			cuts = append(cuts, &cut)
+		}
+	}
+	slices.SortStableFunc(cuts, func(a, b *cutIDs) int { return cmp.Compare(b.epoch, a.epoch) })
+	return rc.follow(cuts)
+}
+
+// follow is Add for cuts that are sorted newest first.
+func (rc *Recall) follow(cuts []*cutIDs) bool {
+	had := len(rc.cuts)
+	for _, cut := range cuts {
+		if !rc.Done() && cut.before != nil && cut.before.Next(cut.epoch, cut.sum) == rc.Through {
+			rc.cuts, rc.Through = append(rc.cuts, cut), *cut.before
+		}
+	}
+	return len(rc.cuts) > had
+}
+
+// Share returns the newest of its cuts, for the peer that asked for them.
+func (rc *Recall) Share() *wire.IDs {
+	reply, count := new(wire.IDs), 0
+	for _, cut := range rc.cuts {
+		if count >= sharedIDs || len(cut.entries) > maxSharedIDs {
+			break
+		}
+		reply.Cuts, count = append(reply.Cuts, cut.encode()), count+len(cut.entries)
+	}
+	return reply
+}
+
+// A Note holds the ids of the cuts that a repair skipped. The store keeps it with the repair's step.
+type Note []cutIDs
+
+// noteVersion tells a Note from the note of one cut.
+const noteVersion = cutVersion + 1
+
+// Walk implements codec.Walker.
+func (n *Note) Walk(c *codec.C) {
+	c.Version(noteVersion)
+	codec.List(c, (*[]cutIDs)(n))
+}
+
+// Add takes the cuts of rc up to an epoch.
+func (n *Note) Add(rc *Recall, lastEpoch uint64) {
+	for _, cut := range rc.cuts {
+		if cut.epoch <= lastEpoch {
+			*n = append(*n, *cut)
 		}
 	}
 }
 
-// Recalled extends the table into the past, for as far as each cut leads to the next.
-// So a note that is missing, or is another shard's, cannot make it vouch for too much.
-func (r *Replica) Recalled(rc *Recall, pool *IDPool) {
-	r.recalling = false
-	t := &r.ids
-	newer := t.vouchedCuts()
-	link := t.chain
+// Encode returns nothing for an empty Note.
+func (n *Note) Encode() []byte {
+	if len(*n) == 0 {
+		return nil
+	}
+	return codec.Append(nil, n)
+}
+
+func ofRepair(note []byte) bool { return len(note) > 0 && note[0] == noteVersion }
+
+// decodeNote returns the cuts in a note of either kind, or none if it is malformed.
+func decodeNote(note []byte) Note {
+	if cuts := new(Note); ofRepair(note) && codec.Decode(note, cuts) == nil {
+		return *cuts
+	}
+	if cut := new(cutIDs); codec.Decode(note, cut) == nil {
+		return Note{*cut}
+	}
+	return nil
+}
+
+// start returns a Recall of what the table lacks after an epoch, and the cuts that follow those.
+// It returns nil while the replica knows no link of the chain.
+func (r *Replica) start(after uint64) (rc *Recall, newer []*cutIDs) {
+	link := r.ids.chain
+	newer = r.ids.vouchedCuts()
+	for len(newer) > 0 && newer[0].before == nil {
+		newer = newer[1:]
+	}
 	if len(newer) > 0 {
 		link = newer[0].before
 	}
 	if link == nil {
-		return
+		return nil, nil
 	}
-	slices.SortFunc(rc.cuts, func(a, b *cutIDs) int { return cmp.Compare(b.epoch, a.epoch) })
-	var older []*cutIDs
-	for _, cut := range rc.cuts {
-		if cut.epoch == link.Epoch && cut.before.Next(cut.epoch, cut.sum) == *link {
-			older, link = append(older, pool.share(cut)), cut.before
-		}
+	return NewRecall(&wire.WantIDs{Lo: r.state.Lo, After: after, Through: *link}), newer
+}
+
+// NextRecall returns a Recall of the ids after an epoch, and of any older ones that are
+// wanted. It returns nil if the table has them, and from then until Recalled.
+func (r *Replica) NextRecall(after uint64) *Recall {
+	if r.want.active {
+		after = min(after, r.want.after)
 	}
-	if slices.Reverse(older); link.Epoch < t.from {
-		r.want.since = r.host.Now()
+	if r.recalling || after >= r.ids.from {
+		return nil
 	}
-	t.from, t.cuts = min(t.from, link.Epoch), append(older, newer...)
+	rc, _ := r.start(after)
+	r.recalling = rc != nil
+	return rc
+}
+
+// Recalled extends the table into the past, and reports whether rc let it. askedAll says
+// that every other member was asked for the cuts that rc lacks.
+func (r *Replica) Recalled(rc *Recall, pool *IDPool, askedAll bool) bool {
+	// The table may have been trimmed or replaced meanwhile.
+	now, newer := r.start(rc.After)
+	if r.recalling = false; now == nil {
+		return false
+	}
+	t := &r.ids
+	if !now.follow(rc.cuts) && now.Through.Epoch >= t.from {
+		r.want.hopeless = askedAll
+		return false
+	}
+	// Cuts that the table has without their links stay until the recall has passed them.
+	cuts := slices.DeleteFunc(slices.Clone(t.vouchedCuts()), func(cut *cutIDs) bool { return cut.epoch > now.Through.Epoch })
+	for _, cut := range slices.Backward(now.cuts) {
+		cuts = append(cuts, pool.share(cut))
+	}
+	t.from, t.cuts = min(t.from, now.Through.Epoch), append(cuts, newer...)
+	r.want.since, r.want.hopeless = r.host.Now(), false
+	return true
 }
 
 // vouchedCuts returns the cuts after from, among which none is missing.
@@ -138,8 +227,7 @@ func (t *IDs) vouchedCuts() []*cutIDs {
 	return t.cuts[first:]
 }
 
-// split returns the table of the upper half of parent, which split in the given epoch.
-func (t *IDs) split(parent uint32, epoch uint64) IDs {
-	ancestors := append([]uint32{parent}, t.ancestors[:min(len(t.ancestors), maxAncestors-1)]...)
-	return IDs{from: t.from, storedFrom: epoch, cuts: slices.Clone(t.cuts), chain: t.chain, ancestors: ancestors}
+// split returns the table of the upper half of a shard that split in the given epoch.
+func (t *IDs) split(epoch uint64) IDs {
+	return IDs{from: t.from, storedFrom: epoch, cuts: slices.Clone(t.cuts), chain: t.chain}
 }

@@ -24,7 +24,7 @@ type Host interface {
 	Readmit(t Ticket, w *wire.Write)
 	// Accused tells of a bad batch from the shard's primary.
 	Accused(r *Replica)
-	// WantsIDs tells that NextRecall or WantedIDs has something new.
+	// WantsIDs tells that NextRecall has something new.
 	WantsIDs(r *Replica)
 	// OldestID returns the oldest epoch that a request id may name, in a batch that
 	// is judged by the given one.

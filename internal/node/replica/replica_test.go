@@ -76,8 +76,35 @@ func (b *bench) batch(id byte) *Step {
 	return s
 }
 
-// outwait lets a recall bring nothing.
+// notes returns what the store would have of b's cuts.
+func (b *bench) notes() (notes [][]byte) {
+	for _, cut := range b.ids.cuts {
+		notes = append(notes, cut.encode())
+	}
+	return notes
+}
+
+// share is a peer's reply to rc.
+func (b *bench) share(rc *Recall) [][]byte {
+	own := NewRecall(&rc.WantIDs)
+	own.Add(b.notes())
+	return own.Share().Cuts
+}
+
+// recall has every member asked, with the result that notes gives, and reports whether the table grew.
+func (b *bench) recall(pool *IDPool, notes func(*Recall) [][]byte) bool {
+	rc := b.NextRecall(0)
+	if rc == nil {
+		return false
+	}
+	rc.Add(notes(rc))
+	return b.Recalled(rc, pool, true)
+}
+
+// outwait lets recalls bring nothing.
 func (b *bench) outwait() {
+	for b.recall(new(IDPool), func(*Recall) [][]byte { return nil }) {
+	}
 	b.passed += recallHope
 	b.Close()
 }
@@ -114,7 +141,7 @@ func (b *bench) repaired() *bench {
 	r := newBench(b.t, 2)
 	r.state, r.epoch = b.state, b.epoch
 	r.state.Generation, r.state.Primary = 2, 2
-	r.SetBase(b.Base(), NoIDs(b.epoch))
+	r.SetBase(b.Base(), IDsAt(&b.state))
 	r.hear()
 	return r
 }
@@ -243,16 +270,14 @@ func TestR7AMemberFillsAnothersTable(t *testing.T) {
 	}
 	repaired := source.repaired()
 
-	if got := source.ShareIDs(&wire.WantIDs{Through: source.epoch + 1}); got != nil {
-		t.Errorf("the source vouched for an epoch that it has not heard of: %+v", got.Before)
-	}
-	if repaired.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch - 1}), new(IDPool)) {
+	if repaired.recall(new(IDPool), func(*Recall) [][]byte { return source.notes()[:2] }) {
 		t.Error("the table took ids that leave a gap")
 	}
 	for _, want := range []uint64{1, 0} {
-		reply := source.ShareIDs(&wire.WantIDs{Through: repaired.IDsFrom()})
-		if !repaired.TakeIDs(reply, new(IDPool)) || repaired.IDsFrom() != want || repaired.TakeIDs(reply, new(IDPool)) {
-			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of %+v", repaired.IDsFrom(), want, reply.Before)
+		var reply [][]byte
+		took := repaired.recall(new(IDPool), func(rc *Recall) [][]byte { reply = source.share(rc); return reply })
+		if !took || repaired.IDsFrom() != want || repaired.recall(new(IDPool), func(*Recall) [][]byte { return reply }) {
+			t.Fatalf("the table is complete after epoch %d, want %d, from one copy of the reply", repaired.IDsFrom(), want)
 		}
 	}
 	for id := range byte(3) {
@@ -269,7 +294,7 @@ func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
 	source.seal(source.batch(100))
 	take := func() *cutIDs {
 		half := source.repaired()
-		if !half.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: source.epoch}), pool) {
+		if !half.recall(pool, source.share) {
 			t.Fatal("the ids were not taken")
 		}
 		return half.ids.cuts[0]

@@ -153,7 +153,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		note = cut.encode()
 	} else {
 		r.release(last, false)
-		r.ids = NoIDs(mark.Epoch)
+		r.ids, r.want = NoIDs(mark.Epoch), want{}
 	}
 	for _, s := range steps {
 		out.Raw, out.Bytes = append(out.Raw, s.Raw), out.Bytes+len(s.Raw)
@@ -165,7 +165,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
 		out.Child = &Step{Position: wire.ChildPosition(last.Position, last.Batch.SplitTo), Computed: *last.Child}
-		out.ChildIDs = r.ids.split(r.Shard(), mark.Epoch)
+		out.ChildIDs = r.ids.split(mark.Epoch)
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
 	r.chain = slices.Delete(r.chain, 0, len(steps))

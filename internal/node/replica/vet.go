@@ -121,7 +121,7 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 			return true, errReplay
 		case w.ID.Epoch < r.ids.from:
 			// If the store lacks those ids, the primary has them, or it would not have taken the write.
-			r.wantIDs(w.ID.Epoch, true)
+			r.wantIDs(w.ID.Epoch)
 			known = false
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -173,12 +174,15 @@ func TestR7FalseIDsAreNotTaken(t *testing.T) {
 		"another epoch":       changeCut(func(cut *cutIDs) { cut.epoch-- }),
 		"a cut left out":      func(m *wire.IDs) { m.Cuts = slices.Delete(m.Cuts, 1, 2) },
 		"no cuts at all":      func(m *wire.IDs) { m.Cuts = nil },
-		"the oldest left out": func(m *wire.IDs) { m.Cuts, m.Before.Hash = m.Cuts[1:], source.ids.cuts[1].before.Hash },
+		"the oldest left out": func(m *wire.IDs) { m.Cuts = m.Cuts[1:] },
+		"an earlier link":     changeCut(func(cut *cutIDs) { cut.before.Epoch-- }),
 	} {
-		reply := source.ShareIDs(&wire.WantIDs{Through: source.epoch})
+		reply, b := &wire.IDs{Cuts: source.notes()}, source.repaired()
 		lie(reply)
-		if got := source.repaired().TakeIDs(reply, new(IDPool)); got != (name == "") {
-			t.Errorf("%q: taken: %v", name, got)
+		b.recall(new(IDPool), func(*Recall) [][]byte { return reply.Cuts })
+		// It may take the true cuts that follow the false one, and vouches for no more.
+		if got := b.IDsFrom(); (got == 0) != (name == "") || !reflect.DeepEqual(b.notes(), source.notes()[got:]) && len(b.notes()) > 0 || len(b.notes()) != 3-int(got) {
+			t.Errorf("%q: the table has %d cuts, and is complete after epoch %d", name, len(b.notes()), got)
 		}
 	}
 }
@@ -219,16 +223,11 @@ func TestR7AHalfRecallsItsParentsIDs(t *testing.T) {
 		{append([][]byte{other.ids.cuts[0].encode()}, notes[1:]...), wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}},
 	} {
 		half := parent.repaired()
-		half.ids = parent.ids.split(7, 4)
+		half.ids = parent.ids.split(4)
 		if half.batch(0) != nil || len(half.results) > 0 {
 			t.Fatalf("a write with an old id did not wait: %v", half.results)
 		}
-		recall := half.NextRecall()
-		if !slices.Contains(recall.Shards, 7) {
-			t.Errorf("it looks for notes in the shards %v", recall.Shards)
-		}
-		recall.Add(test.notes)
-		half.Recalled(recall, new(IDPool))
+		half.recall(new(IDPool), func(*Recall) [][]byte { return test.notes })
 		half.outwait()
 		half.want(0, test.want)
 	}
@@ -248,7 +247,7 @@ func TestR7ASlowRecallLeavesARetryOpen(t *testing.T) {
 		b.passed += recallHope - 1
 		b.Close()
 		b.want(0, wire.Result{Outcome: wire.Refused, Reason: wire.Recovering})
-		if !b.TakeIDs(source.ShareIDs(&wire.WantIDs{Through: b.IDsFrom()}), new(IDPool)) {
+		if !b.recall(new(IDPool), source.share) {
 			t.Fatal("the ids were not taken")
 		}
 	}

@@ -311,7 +311,7 @@ func (m *model) repair(t *rapid.T) {
 			ok(t, r.PutValues(missing[k:], [][]byte{[]byte(c.records[string(missing[k].Key)])}))
 		}
 	}
-	v, err = r.Finish(c.epoch, metaOf(c))
+	v, err = r.Finish(c.epoch, metaOf(c), nil)
 	ok(t, err)
 	m.advance(v, c)
 }

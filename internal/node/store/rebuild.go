@@ -271,14 +271,14 @@ func (r *Rebuild) check() (found totals, err error) {
 }
 
 // Finish checks the version's rows, and durably commits it as one step.
-func (r *Rebuild) Finish(epoch uint64, meta []byte) (v *Version, err error) {
+func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error) {
 	s := r.store
 	v = new(*r.to)
 	if v.totals, err = r.check(); err != nil {
 		return nil, err
 	}
 	p := s.newPlan(v, epoch, meta)
-	p.record.link = Rebuilt
+	p.record.link, p.record.note = Rebuilt, note
 	p.setPages(nil)
 	// A step that is only being mended keeps its place in the history.
 	if _, old, err := s.readVersion(v.shard, v.Seq()); err == nil {

@@ -39,3 +39,76 @@ func TestOldIDsAreRecalled(t *testing.T) {
 		})
 	}
 }
+
+// TestOldIDsOutliveTheirReplicas has a write sealed and another held back, lets their ids
+// leave memory, and sends both once every replica has had a gap or a new disk.
+func TestOldIDsOutliveTheirReplicas(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]func(*cluster, *process){
+		"each is wiped in turn": func(c *cluster, p *process) { c.replaceDisk(p, sim.NewFiles()) },
+		"each misses cuts in turn": func(c *cluster, p *process) {
+			p.stop()
+			for range 3 {
+				c.put(keyName(2))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.window = 150
+			c := scenario(t, l)
+			late := c.newWrite(keyName(0))
+			sealed := c.put(keyName(1))[0]
+			for range c.genesis.JudgedLag() + 4 {
+				c.put(keyName(2))
+			}
+			for _, p := range c.nodes {
+				fault(c, p)
+				p.resume()
+				c.everyReplicaServes()
+				for range 20 {
+					c.put(keyName(2))
+				}
+			}
+			c.awaitPrimary(1)
+			for _, w := range []*write{sealed, late} {
+				if got := c.attempt(1, w); got.Outcome != wire.Sealed {
+					t.Errorf("%v got %v/%v", w, got.Outcome, got.Reason)
+				}
+			}
+			c.finish()
+		})
+	}
+}
+
+func TestAnIDIsNotTooOldWhileItsOnlyHolderIsDown(t *testing.T) {
+	l := oneShard
+	l.window = 150
+	c := scenario(t, l)
+	sealed := c.put(keyName(1))[0]
+	for range c.genesis.JudgedLag() + 4 {
+		c.put(keyName(2))
+	}
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		_, ids := m.(*wire.IDs)
+		return ids
+	}
+	for _, p := range c.nodes[:2] {
+		c.replaceDisk(p, sim.NewFiles())
+		c.everyReplicaServes()
+	}
+	c.awaitPrimary(1)
+	c.nodes[2].stop()
+	c.Blocked = nil
+	for range 10 {
+		if got := c.attempt(1, sealed); got.Reason != wire.Recovering {
+			t.Fatalf("%v got %v/%v", sealed, got.Outcome, got.Reason)
+		}
+		c.seals(2)
+	}
+	c.nodes[2].resume()
+	c.everyReplicaServes()
+	if got := c.attempt(1, sealed); got.Outcome != wire.Sealed {
+		t.Errorf("%v got %v/%v", sealed, got.Outcome, got.Reason)
+	}
+}

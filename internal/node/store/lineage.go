@@ -1,0 +1,39 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+)
+
+// NotesOf returns, in no order, the notes that steps have left in the given epochs in any
+// shard that held key just before. Those of later repairs are among them, since a repair's
+// note stands for the steps that it skipped. What cannot be read is left out.
+func (s *Store) NotesOf(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byte) {
+	holds := func(e era) bool { return page.Within(key, e.lo, e.hi) }
+	s.mu.RLock()
+	holders := maps.Clone(s.shards)
+	maps.DeleteFunc(holders, func(_ uint32, h *history) bool { return len(h.steps) == 0 || !holds(h.ranges[0]) })
+	s.mu.RUnlock()
+	for _, shard := range slices.Sorted(maps.Keys(holders)) {
+		_ = s.readSteps(shard, func(h *history) (chosen []stepRef) {
+			first, _ := slices.BinarySearchFunc(h.steps, firstEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
+			for _, st := range h.steps[first:] {
+				if (st.epoch <= lastEpoch || st.link == Rebuilt) && holds(h.ranges[h.eraOf(st.seq-min(st.seq, 1))]) {
+					chosen = append(chosen, st)
+				}
+			}
+			return chosen
+		}, func(_ []stepRef, stored []*storedStep) error {
+			for _, st := range stored {
+				if st != nil && len(st.note) > 0 {
+					notes = append(notes, slices.Clone(st.note))
+				}
+			}
+			return nil
+		})
+	}
+	return notes
+}
