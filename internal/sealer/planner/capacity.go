@@ -3,6 +3,7 @@ package planner
 import (
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
@@ -15,10 +16,11 @@ const (
 	// maxHandicap takes every primary from one of six nodes or more. A slow disk gets
 	// diskHandicap, which does so from one of three.
 	maxHandicap, diskHandicap = 1.5, 2
-	// A slow processor is relieved until it is busy for easyPercent of the time, or as
-	// the median one is. The others take on at most maxGain of an even share.
-	easyPercent = 55
-	maxGain     = 0.25
+	// A slow processor is relieved until it is busy for reliefPercent of the time, or as the median
+	// one is. That leaves room for its first reports to have been too low. The others take on at most
+	// maxGain of an even share, and only while they are busy for up to easyPercent.
+	reliefPercent, easyPercent = 50, 55
+	maxGain                    = 0.25
 	// Up to idlePercent a node has time to spare, however it compares.
 	idlePercent = 45
 	// A handicap is raised at most every reactionEpochs, the time until primaries have
@@ -66,9 +68,11 @@ func (r *round) weighPaces() {
 			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
 			// So much of its work is to go that it has time to spare.
-			excess := (1 - float64(max(medianBusy, easyPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
+			excess := (1 - float64(max(medianBusy, reliefPercent))/float64(n.BusyPercent)) * (h.weight + health.LeadCost*h.leads)
 			wanted := h.leads - excess/health.LeadCost
-			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance-wanted/meanLeads, maxHandicap)), epoch
+			// Evening out compares it with the nodes that take its shards, as they will be afterwards.
+			gain := min((h.leads-wanted)/meanLeads/float64(r.backupsOf(h)), maxGain)
+			p.handicap, p.changedAt = max(p.handicap, min(1+tolerance+gain-wanted/meanLeads, maxHandicap)), epoch
 		case !n.SlowProcessor && n.BusyPercent <= max(medianBusy, idlePercent) && epoch >= p.forgiveFrom:
 			p.handicap = max(0, p.handicap-r.interval.Seconds()/forgiveTime.Seconds())
 			p.burden = max(0, p.burden-r.interval.Seconds()/burdenTime.Seconds())
@@ -86,6 +90,19 @@ func (r *round) weighPaces() {
 		h := &r.hosts[i]
 		h.leads, h.weight = h.leads+p.handicap*meanLeads, h.weight+p.burden*r.meanWeight
 	}
+}
+
+// backupsOf returns how many nodes back up the shards that h is to lead, or 1 if none does.
+func (r *round) backupsOf(h *host) int {
+	backups := map[wire.Peer]bool{}
+	for _, number := range h.Holds {
+		if members := r.numbered[number].Members; members[0] == h.ID {
+			for _, p := range members[1:] {
+				backups[p] = true
+			}
+		}
+	}
+	return max(1, len(backups))
 }
 
 // mayRelieve reports whether to may take s from a host that has a handicap. A new primary

@@ -50,10 +50,10 @@ func TestPrimariesLeaveASlowProcessorAndReturn(t *testing.T) {
 	w := pacedWorld(t, 0.45, &slowness)
 	w.movesNothingIn(20)
 	slowness = 2
-	if w.run(4); w.leads(1) > paceShards/paceNodes/2 {
+	if w.run(4); w.leads(1) > paceShards/paceNodes/4 {
 		t.Errorf("after 4 epochs it leads %d shards", w.leads(1))
 	}
-	w.run(2 * reactionEpochs)
+	w.run(reactionEpochs)
 	w.movesNothingIn(100)
 	slowness = 1
 	if w.run(90); w.leads(1) < paceShards/paceNodes*2/3 {
