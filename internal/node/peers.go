@@ -15,9 +15,11 @@ import (
 // Timing and limits among nodes.
 const (
 	// pulseInterval is how often shards are reviewed. A peer gets every pulse
-	// while something is amiss or the node is busy, and otherwise one in calmPulses.
+	// while something is amiss or the node is busy. Otherwise it gets one in calmPulses if
+	// it follows this node in a shard, and one in sparsePulses if no failover rests on them.
 	pulseInterval = 250 * time.Millisecond
 	calmPulses    = 2
+	sparsePulses  = 6
 	// A node is busy if it takes writesPerPulse for each pulse that it would send.
 	writesPerPulse = 8
 	// A peer is taken for dead when its pulse is pulseGrace late, and twice as much
@@ -54,7 +56,8 @@ type peer struct {
 	broken     bool          // its connection broke after that pulse
 	batchAt    time.Duration // when its last batch came
 	batchEpoch uint64        // and the epoch that it knew on sending it
-	calm       bool          // the last pulse to it had nothing amiss
+	owedPulse  uint64        // the number of the pulse that it was last told to expect
+	led        bool          // it follows this node in some shard, as of the last pulse
 	out        wire.Replicate
 	outSize    int
 	terms      outgoingTerms
@@ -82,7 +85,7 @@ func (p *peer) deadline() time.Duration {
 	if p.pulse.Boot == 0 {
 		return p.wellAt + peerSilence
 	}
-	quiet := min(p.pulse.Next, calmPulses*pulseInterval) + p.grace()
+	quiet := min(p.pulse.Next, sparsePulses*pulseInterval) + p.grace()
 	return min(p.heardAt+quiet, p.wellAt+max(quiet, maxUnwell))
 }
 
@@ -203,7 +206,10 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		if !p.pulse.Deaf {
 			p.hearsAt = n.env.Now()
 		}
-		p.pulse, p.calm = *pulse, p.calm && pulse.Boot == p.pulse.Boot
+		if pulse.Boot != p.pulse.Boot {
+			p.owedPulse = 0
+		}
+		p.pulse = *pulse
 		if p.lateness -= p.lateness / latenessMemory; pulse.Stuck && !p.suspected {
 			n.peers.reviewAt = 0
 		}
@@ -285,28 +291,47 @@ func (n *Node) tickPeers() {
 	n.sendToPeers()
 	defer n.sendToPeers()
 	for _, p := range n.peers.ordered {
-		p.out.Pulse = &wire.Pulse{
-			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, Next: pulseInterval,
+		p.led, p.out.Pulse = false, &wire.Pulse{
+			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch,
 			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p),
 		}
 	}
 	for _, s := range n.ordered {
-		if !s.listed || s.ready() && !s.Abdicated() {
+		if !s.listed {
+			continue
+		}
+		unready, leads := !s.ready() || s.Abdicated(), s.State().Primary == n.config.Self || n.mirrors(s)
+		if !unready && (busy || !leads) {
 			continue
 		}
 		for _, id := range s.State().Followers() {
 			if p := n.peers.byID[id]; p != nil {
-				p.out.Pulse.Unready = append(p.out.Pulse.Unready, s.Shard())
+				if p.led = p.led || leads; unready {
+					p.out.Pulse.Unready = append(p.out.Pulse.Unready, s.Shard())
+				}
 			}
 		}
 	}
 	for _, p := range n.peers.ordered {
-		pulse, promised := p.out.Pulse, !p.calm
-		p.calm = !busy && !pulse.Stuck && !pulse.Deaf && len(pulse.Unready) == 0 && p.pulse.Boot != 0 && !p.pulse.Deaf
-		if p.calm && !promised && pulse.Count%calmPulses != 0 {
-			p.out.Pulse = nil
-		} else if p.calm {
-			pulse.Next *= calmPulses
-		}
+		p.spacePulse(busy)
 	}
+}
+
+// spacePulse says in the pulse for p when the next will come, or drops it if p
+// expects none yet and it has no news. Waking for pulses is much of a small node's work.
+func (p *peer) spacePulse(busy bool) {
+	pulse, every := p.out.Pulse, uint64(sparsePulses)
+	switch {
+	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready) > 0 || p.pulse.Boot == 0 || p.pulse.Deaf:
+		every = 1
+	case p.led:
+		every = calmPulses
+	}
+	// Pulses for different peers fall together, so that fewer ticks have any to send.
+	next := pulse.Count - pulse.Count%every + every
+	if pulse.Count < p.owedPulse && p.owedPulse <= next {
+		p.out.Pulse = nil
+		return
+	}
+	p.owedPulse, pulse.Next = next, time.Duration(next-pulse.Count)*pulseInterval
 }

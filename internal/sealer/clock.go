@@ -11,8 +11,9 @@ import (
 // minority of them can misdate a root. See journal/clocks.md.
 
 const (
-	// checkInInterval is how often a sealer asks each of the others for a CheckIn.
-	checkInInterval = 250 * time.Millisecond
+	// checkInInterval is how often a sealer asks each of the others for a CheckIn. That
+	// waits for a tick, so all do it at every third heartbeat, and wake each other once.
+	checkInInterval = 220 * time.Millisecond
 	// checkInLife is how long an answer counts, from when it was asked for.
 	checkInLife = 3 * time.Second
 	// maxRootLead is how far ahead of the clocks the last root may be for the next

@@ -60,6 +60,8 @@ type Sealer struct {
 	ledger *ledger.Ledger // nil until an empty sealer gets a snapshot
 	// current is the group's Current, as of the last step.
 	current bool
+	// stirred says that more than heartbeats and check-ins has happened since the last tick.
+	stirred bool
 	// public is all that Answer may see of the above.
 	public atomic.Pointer[public]
 
@@ -151,6 +153,7 @@ func (s *Sealer) Close() error { return errors.Join(s.group.Close(), s.roots.Clo
 func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	defer s.step()
 	if !from.IsSealer() {
+		s.stirred = true
 		s.host(from, m)
 		return
 	}
@@ -165,12 +168,14 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		}
 		s.group.Receive(from, m)
 	case *wire.RootSignature:
+		s.stirred = true
 		s.takeSignature(from, m)
 	case *wire.CheckInRequest:
 		s.answerCheckIn(from, m)
 	case *wire.CheckIn:
 		s.takeCheckIn(from, m)
 	case *wire.Relay:
+		s.stirred = true
 		s.takeWitness(m.Witness)
 		s.learnSeats(m.Seats)
 		s.gather(m)
@@ -186,6 +191,7 @@ func (s *Sealer) PeerDown(p wire.Peer) {
 
 // Tick implements machine.Machine.
 func (s *Sealer) Tick() {
+	s.stirred = false
 	s.group.Tick()
 	s.step()
 	s.checkIn()
@@ -199,6 +205,25 @@ func (s *Sealer) Tick() {
 	s.lead()
 	s.backfill()
 	s.publish()
+}
+
+// TickDue implements machine.Sleeper. Retries and checks ahead of a seal ride on the
+// ticks that the log needs, which are at most a tenth of a second apart.
+func (s *Sealer) TickDue() time.Duration {
+	if s.stirred || !s.current || s.outbox.items > 0 || s.group.Leader() != s.public.Load().leader || s.group.Leading() != s.term {
+		return 0
+	}
+	due := s.group.TickDue()
+	for _, at := range s.heardAt {
+		due = min(due, at+sealerSilence)
+	}
+	switch {
+	case s.term == 0:
+		return due
+	case s.env.Now() < s.hurryUntil:
+		return 0
+	}
+	return min(due, s.sealAt)
 }
 
 // step starts whatever the last event made possible.
@@ -219,6 +244,7 @@ func (s *Sealer) step() {
 func (s *Sealer) background(class machine.Class, work, done func()) {
 	s.env.Go(class, work, func() {
 		done()
+		s.stirred = true
 		s.step()
 	})
 }
@@ -228,6 +254,7 @@ type replicated Sealer
 
 func (r *replicated) Restore(snapshot []byte) (err error) {
 	s := (*Sealer)(r)
+	s.stirred = true
 	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
 		return err
 	}
@@ -248,6 +275,7 @@ func (r *replicated) Apply(data []byte) error {
 	if s.ledger == nil {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
+	s.stirred = true
 	s.noteGrants(entry.Grants)
 	effects := s.ledger.Apply(&entry)
 	s.pool.ledgerChanged()

@@ -2,15 +2,21 @@ package api
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node/credit"
 	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
-// reviewInterval is how often credit is divided anew and streams are told of news.
-// It bounds how late a publisher hears of a failover.
-const reviewInterval = 50 * time.Millisecond
+const (
+	// reviewInterval is how often credit is divided anew and streams are told of news.
+	// While no sender is near its limit that is calmInterval, which lets a small node sleep.
+	reviewInterval = 50 * time.Millisecond
+	calmInterval   = 800 * time.Millisecond
+	// A new map is told after mapDelay, unless the results of its seal have told it by then.
+	mapDelay = 4 * gatherDelay
+)
 
 // senders are those who may be sending writes now. Each stream has an account of its
 // own. Requests share one with the others of their publisher.
@@ -21,7 +27,9 @@ type senders struct {
 	mu         sync.Mutex
 	streams    map[*stream]struct{}
 	requesters map[string]*requester // by name
-	reviewing  bool
+	reviewer   *time.Timer
+	reviewing  bool        // reviewer is set, or its review is about to run
+	calm       atomic.Bool // it is set for calmInterval
 }
 
 type requester struct {
@@ -31,10 +39,14 @@ type requester struct {
 }
 
 func newSenders(cfg Config) *senders {
-	return &senders{
+	ss := &senders{
 		pool: credit.NewPool(func() int64 { return cfg.Writer.Window() }), reads: cfg.Reads,
 		streams: map[*stream]struct{}{}, requesters: map[string]*requester{},
 	}
+	ss.reviewer = time.AfterFunc(time.Hour, ss.review)
+	ss.reviewer.Stop()
+	cfg.Reads.OnNewMap(func() { ss.hasten(mapDelay) })
+	return ss
 }
 
 func (ss *senders) addStream(st *stream) (remove func()) {
@@ -71,7 +83,26 @@ func (ss *senders) addRequest(publisher string) (_ *credit.Account, remove func(
 func (ss *senders) startReviewing() {
 	if !ss.reviewing {
 		ss.reviewing = true
-		time.AfterFunc(reviewInterval, ss.review)
+		ss.reviewer.Reset(reviewInterval)
+	}
+}
+
+// hasten has the next review come after delay, unless there are no senders.
+func (ss *senders) hasten(delay time.Duration) {
+	ss.mu.Lock()
+	defer ss.mu.Unlock()
+	if ss.calm.Store(false); ss.reviewing {
+		ss.reviewer.Reset(delay)
+	}
+}
+
+// pressed reports whether some sender may soon have to wait.
+func (ss *senders) pressed() bool { return 4*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0 }
+
+// took is called when a sender has taken credit.
+func (ss *senders) took() {
+	if ss.calm.Load() && ss.pressed() {
+		ss.hasten(0)
 	}
 }
 
@@ -80,8 +111,12 @@ func (ss *senders) review() {
 	now, level, mapVersion := time.Now(), ss.pool.Level(), ss.reads.Newest().MapVersion
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
+	interval := calmInterval
+	if ss.pressed() {
+		interval = reviewInterval
+	}
 	for st := range ss.streams {
-		st.review(now, level, mapVersion)
+		st.review(now.Add(interval-reviewInterval), level, mapVersion) // Its silence may last until the next review.
 	}
 	// An account outlasts its requests, so that its demand is not forgotten between them.
 	for name, r := range ss.requesters {
@@ -90,7 +125,8 @@ func (ss *senders) review() {
 			delete(ss.requesters, name)
 		}
 	}
-	if ss.reviewing = false; len(ss.streams)+len(ss.requesters) > 0 {
-		ss.startReviewing()
+	ss.reviewing = len(ss.streams)+len(ss.requesters) > 0
+	if ss.calm.Store(ss.reviewing && interval == calmInterval); ss.reviewing {
+		ss.reviewer.Reset(interval)
 	}
 }

@@ -46,6 +46,7 @@ func sizeOf(writes []wire.Write) (bytes int64) {
 // writes. The caller has taken their credit. Each gets a result within patience, which
 // returns its credit whether or not the publisher is still there.
 func (s *Server) submit(sub *submission, p *publisher, writes []wire.Write, patience time.Duration) {
+	s.senders.took()
 	sub.slots, sub.undecided = make([]slot, len(writes)), len(writes)
 	for i := range writes {
 		sub.slots[i].bytes = int32(writes[i].Size())

@@ -24,7 +24,7 @@ func (w *silentWriter) Window() int64                                         { 
 func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := new(silentWriter)
-		s, pool := &Server{cfg: Config{Writer: node}}, credit.NewPool(node.Window)
+		s, pool := &Server{cfg: Config{Writer: node}, senders: new(senders)}, credit.NewPool(node.Window)
 		p := &publisher{credential: &credential{id: pki.Identity{Role: pki.Publisher}, cert: new(x509.Certificate), unsigned: signing.Unsigned(nil)}}
 		writes := []wire.Write{readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3")}
 		sub := &submission{account: pool.Open(), ready: func(*submission) {}}

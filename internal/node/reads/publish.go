@@ -63,6 +63,9 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	s.view.Store(v)
 	s.Heard(n.Epoch)
 	close(old.replaced)
+	if v.mapVersion > old.mapVersion {
+		s.tellOfMap()
+	}
 	return err
 }
 
@@ -147,4 +150,5 @@ func (s *Service) Assign(a *wire.Assignment) {
 		}
 	}
 	raise(&s.assigned, a.MapVersion)
+	s.tellOfMap()
 }

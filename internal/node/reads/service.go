@@ -59,6 +59,7 @@ type Service struct {
 	key             atomic.Pointer[verify.RegistryKey]
 	heard           atomic.Uint64 // the newest epoch known to be sealed
 	assigned        atomic.Uint64 // the newest map version of an Assignment
+	onNewMap        atomic.Pointer[func()]
 	lastConsistency atomic.Pointer[consistency]
 	refreshed       atomic.Pointer[time.Time]
 
@@ -119,6 +120,15 @@ func (s *Service) Newest() Newest {
 		return Newest{}
 	}
 	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time}
+}
+
+// OnNewMap has f called whenever the map's version may have risen. It must not block.
+func (s *Service) OnNewMap(f func()) { s.onNewMap.Store(&f) }
+
+func (s *Service) tellOfMap() {
+	if f := s.onNewMap.Load(); f != nil {
+		(*f)()
+	}
 }
 
 // RegistryKey returns the registry key with every change of sealers so far.

@@ -101,7 +101,7 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 		}
 	}
 	g.facts.Boots = append(g.facts.Boots, make([]wire.SealerBoot, len(config.Sealers))...)[:len(config.Sealers)]
-	g.lastTick = env.Now()
+	g.clockAt = env.Now()
 	g.newBoot()
 
 	// What was read may never have been synced, and may end in a torn record.
@@ -159,6 +159,7 @@ func (g *Group) Receive(from wire.Peer, m *wire.Consensus) {
 		return
 	}
 	defer g.advance()
+	g.runClock()
 	g.learnBoots(m.Boots)
 	switch {
 	case m.Boots[seat] != g.facts.Boots[seat]: // The sender has been replaced.

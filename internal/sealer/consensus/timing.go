@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 const (
@@ -31,15 +32,18 @@ const (
 	diskTimeout = 800 * time.Millisecond
 	// snapshotTimeout is when an unanswered snapshot counts as lost.
 	snapshotTimeout = 2 * time.Second
-	// maxTickStep is the most that one tick moves the clock. A process that was
+	// A follower ticks when a heartbeat wakes it anyway, and at least every maxTickGap.
+	maxTickGap = heartbeatInterval + machine.TickInterval
+	// maxClockStep is the most that the clock moves at once. A process that was
 	// starved or paused thus reads its messages before it blames its peers.
-	maxTickStep = 60 * time.Millisecond
+	maxClockStep = maxTickGap + 2*machine.TickInterval
 
 	never = -time.Hour
 )
 
 type timing struct {
-	clock    time.Duration // the time for which this process was responsive
+	clock    time.Duration // the time for which this process was responsive, until clockAt
+	clockAt  time.Duration
 	lastTick time.Duration
 
 	role        raft.StateType
@@ -57,9 +61,8 @@ func (g *Group) Tick() {
 	if g.failed {
 		return
 	}
-	now := g.env.Now()
-	g.clock += min(now-g.lastTick, maxTickStep)
-	g.lastTick = now
+	g.runClock()
+	g.lastTick = g.clockAt
 	g.poll()
 	switch {
 	case g.raft == nil:
@@ -71,10 +74,27 @@ func (g *Group) Tick() {
 	g.advance()
 }
 
+func (g *Group) runClock() {
+	now := g.env.Now()
+	g.clock, g.clockAt = g.clock+min(now-g.clockAt, maxClockStep), now
+}
+
+// TickDue returns the Env.Now before which no Tick is needed.
+func (g *Group) TickDue() time.Duration {
+	switch leader := g.Leader(); {
+	case leader == g.Self:
+		return g.nextBeat
+	case leader == 0, g.leaderHeard == g.clock && g.clockAt-g.lastTick > heartbeatInterval/2:
+		return 0
+	}
+	return min(g.lastTick+maxTickGap, g.clockAt+g.campaignAt-g.clock)
+}
+
 // PeerDown takes a hint that a sealer is gone. If it was the leader, this
 // sealer stops waiting for it; others that still hear it will not join in.
 func (g *Group) PeerDown(p wire.Peer) {
 	if p != g.Self && p == g.Leader() {
+		g.runClock()
 		g.leaderHeard = never
 		g.campaignIn(0, retrySpread)
 	}

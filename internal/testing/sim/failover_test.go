@@ -28,6 +28,7 @@ func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest tim
 		*write
 		at         time.Duration
 		generation uint64
+		unanswered int // the attempts that were given up when the primary changed
 	}
 	var open []*sent
 	c.seals(1)
@@ -47,8 +48,8 @@ func (c *cluster) slowestWrite(faultAt time.Duration, fault func()) (slowest tim
 			if w.answer.Epoch != 0 {
 				continue
 			}
-			if s := shardOf(c.current, w.Key); s.Generation != w.generation || w.answers == w.attempts {
-				w.generation = s.Generation
+			if s := shardOf(c.current, w.Key); s.Generation != w.generation || w.answers+w.unanswered >= w.attempts {
+				w.generation, w.unanswered = s.Generation, w.attempts-w.answers
 				c.submit(s.Primary, w.write)
 			}
 			waiting = append(waiting, w)

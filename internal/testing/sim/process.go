@@ -40,6 +40,8 @@ type Process struct {
 	JobTime time.Duration
 	// Stepped, if set, is called after everything that the loop runs.
 	Stepped func()
+	// Ticks counts those that its machines were given.
+	Ticks int
 	// Exited, if set, is called after each boot has ended, with the error if it
 	// ended itself.
 	Exited func(error)
@@ -165,6 +167,7 @@ func (b *boot) wake() {
 
 func (b *boot) tick() {
 	if s, ok := b.machine.(machine.Sleeper); !ok || b.Now() >= s.TickDue() {
+		b.Ticks++
 		b.machine.Tick()
 	}
 	b.world.After(machine.TickInterval, func() { b.loop(b.tick) })

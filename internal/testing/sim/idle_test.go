@@ -1,0 +1,48 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+func TestACalmNodePulsesOftenOnlyToThoseThatItLeads(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.seals(3)
+	self, pulses := c.shard().Primary, map[wire.Peer]int{}
+	sent := c.Sent
+	c.Sent = func(from, to wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Replicate); ok && r.Pulse != nil && from == self {
+			pulses[to]++
+		}
+		sent(from, to, m)
+	}
+	c.Run(12 * time.Second)
+	for _, p := range c.nodes {
+		least, most := 7, 8
+		if slices.Contains(c.shard().Members, p.ID) {
+			least, most = 22, 24
+		}
+		if got := pulses[p.ID]; p.ID != self && (got < least || got > most) {
+			t.Errorf("%v got %d pulses, want %d to %d", p.ID, got, least, most)
+		}
+	}
+}
+
+func TestIdleSealersSleepBetweenHeartbeats(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.seals(3)
+	for _, p := range c.sealers {
+		p.Ticks = 0
+	}
+	const chances = 500
+	c.Run(chances * machine.TickInterval)
+	for _, p := range c.sealers {
+		if p.Ticks > chances/2 {
+			t.Errorf("%v took %d ticks of %d", p.ID, p.Ticks, chances)
+		}
+	}
+}
