@@ -14,6 +14,11 @@ const (
 	// A message costs a node about as much as a few writes do, so within those limits
 	// the wait is for goodMessageWrites to each node.
 	goodMessageWrites = 16
+	// When over wideLanes have writes, those that are short of that leave one by one, as
+	// each has waited maxLinger, in steps of wideStep. Thousands of messages at once would keep
+	// the client's reads waiting in the network, and their nodes gain little from one signature.
+	wideLanes = 64
+	wideStep  = 10 * time.Millisecond
 
 	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
 	maxIDEpochLag = 2
@@ -89,11 +94,22 @@ func lingerAfter(departures []departure, took time.Duration) time.Duration {
 	return min(max(took*time.Duration(goodMessageWrites*len(departures))/time.Duration(writes), minLinger), maxLinger)
 }
 
+// ripe reports whether a lane with writes has enough of them, or has waited long enough for more.
+func (l *lane) ripe(at time.Duration) bool {
+	return len(l.again) > 0 || len(l.fresh) >= goodMessageWrites || at-l.fresh[0].queuedAt > maxLinger-wideStep
+}
+
 // board takes the writes that are to leave now from their lanes, and those that never will.
 func (w *writer) board() (departures []departure, ended []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at, blocked := now(), false
+	at, blocked, waiting := now(), false, 0
+	for _, l := range w.lanes {
+		if l.waiting() {
+			waiting++
+		}
+	}
+	lingering := false
 	for url, l := range w.lanes {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
@@ -105,7 +121,9 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			}
 			continue
 		}
-		if s := w.openStream(l); s.open() && at >= w.flushAt {
+		if s := w.openStream(l); s.open() && waiting > wideLanes && !l.ripe(at) {
+			lingering = true
+		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {
 				departures = append(departures, departure{stream: s, writes: writes})
 			}
@@ -114,10 +132,12 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 		// Otherwise a frame from the node brings the next chance.
 		blocked = blocked || l.waiting() && l.stream.open() && (at < w.flushAt || l.restingBytes > 0)
 	}
-	if len(departures) > 0 {
+	if lingering && at >= w.flushAt {
+		w.flushedAt, w.flushAt = at, at+wideStep
+	} else if len(departures) > 0 {
 		w.flushedAt, w.flushAt = at, at+lingerAfter(departures, at-w.flushedAt)
 	}
-	if blocked && at < w.flushAt {
+	if (blocked || lingering) && at < w.flushAt {
 		w.wakeToFlush()
 	} else if blocked {
 		w.wakeBy(at + minLinger)

@@ -37,6 +37,8 @@ type table struct {
 	version uint64
 	routes  []route // in key order; the first starts at the empty key
 	nodes   []*node
+	// byWriteURL has the same nodes. After a change of the map each of their streams asks for its own.
+	byWriteURL map[string]*node
 
 	shards map[uint32]wire.Route
 	peers  map[wire.Peer]wire.PeerInfo
@@ -219,9 +221,10 @@ func buildTable(base *table, changes *wire.Map, d *directory) (*table, error) {
 		return nil, fmt.Errorf("the shard map has more than %d nodes", maxKnownNodes)
 	}
 	byID := map[wire.Peer]*node{}
+	t.byWriteURL = make(map[string]*node, len(t.peers))
 	for id, p := range t.peers {
 		if n, err := d.node(p.URL); err == nil && !id.IsSealer() {
-			byID[id], t.nodes = n, append(t.nodes, n)
+			byID[id], t.byWriteURL[p.WriteURL], t.nodes = n, n, append(t.nodes, n)
 		}
 	}
 	t.routes = make([]route, 0, len(t.shards))

@@ -257,10 +257,8 @@ func (w *writer) noteNewMap(n []*node, version uint64) {
 
 // readerAt returns the node that has a write URL, if there is one.
 func (t *table) readerAt(writeURL string) []*node {
-	for i := range t.routes {
-		if r := &t.routes[i]; r.writeURL == writeURL && len(r.holders) > 0 {
-			return r.holders[:1]
-		}
+	if n := t.byWriteURL[writeURL]; n != nil {
+		return []*node{n}
 	}
 	return nil
 }
