@@ -76,7 +76,7 @@ the two shared had no quorum: writes took 12 to 19 s, and some were refused.
 
 ## The timings
 
-Nodes that share a shard send each other a pulse twice a second, and four times while they are busy or anything is amiss.
+A primary sends its followers a pulse twice a second. Other nodes that share a shard send one every 1.5 s, and all send four a second while they are busy or anything is amiss.
 A pulse has its sender's boot and epoch, when the next is due, whether its disk is slow or stuck (full, or a record has
 waited for it for 1 s), the shards that it is not ready for, and `Deaf`: it takes the receiver for dead.
 
