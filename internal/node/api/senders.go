@@ -97,7 +97,9 @@ func (ss *senders) hasten(delay time.Duration) {
 }
 
 // pressed reports whether some sender may soon have to wait.
-func (ss *senders) pressed() bool { return 4*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0 }
+func (ss *senders) pressed() bool {
+	return 4*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0
+}
 
 // took is called when a sender has taken credit.
 func (ss *senders) took() {
