@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file tells the sealers of hot shards between the reports of each epoch, so
@@ -78,6 +79,9 @@ func (n *Node) reportHeat() {
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
 		s, rate, last := n.shards[number], rates[number], h.rates[number]
+		if job := n.reads.Warm(number); job != nil {
+			n.env.Go(machine.Patient, job, nil)
+		}
 		if last == 0 {
 			continue
 		}

@@ -17,7 +17,8 @@ const (
 	termsMemoryPercent = 15
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
-	relayMemoryPercent = 5 // only while shards are copied
+	relayMemoryPercent = 5  // only while shards are copied
+	hotMemoryPercent   = 20 // only while a shard is hot
 )
 
 // What a replica holds however small the caches are, once it has led and been read.
@@ -38,11 +39,14 @@ func (n *Node) memory(percent int64) int64 { return n.config.MemoryBytes * perce
 func (n *Node) Squeeze(overBytes, slackBytes int64) (short bool) {
 	short = n.store.Squeeze(overBytes, slackBytes) > slackBytes
 	n.short.Store(short)
-	// The window's terms of full-size shards outgrow their part, and take what they lack from the page cache.
+	// The window's terms of full-size shards outgrow their part, and take what they lack
+	// from the page cache. So do a hot shard's pages.
 	if short {
 		n.terms.Stretch(0)
+		n.reads.Stretch(0)
 	} else {
 		n.terms.Stretch(n.memory(termsMemoryPercent))
+		n.reads.Stretch(n.memory(hotMemoryPercent))
 	}
 	return short
 }

@@ -43,7 +43,7 @@ type benchFlags struct {
 	load, trace        string
 	keys, prefix, part string
 	startAt            int64
-	keyBytes           int
+	keyBytes, epochs   int
 	publishers         int
 	rate               float64
 	zipf               bool
@@ -71,6 +71,7 @@ func benchCommand(a *app) *cobra.Command {
 	f.StringVar(&b.keys, "keys", "random", "random, ascending, or a file of names, one a line, to which versions are added")
 	f.StringVar(&b.prefix, "prefix", "", "start every random or ascending key with this")
 	f.BoolVar(&b.zipf, "zipf", false, "hot-shard: draw records by Zipf's law")
+	f.IntVar(&b.epochs, "epochs", 1, "hot-shard: spread the reads over this many of the newest epochs")
 	f.BoolVar(&b.options.BatchedReads, "batched", false, "let waiting reads share an HTTP request")
 	f.DurationVar(&b.options.WritePatience, "patience", client.DefaultWritePatience, "send a refused write again for this long")
 	f.Float64Var(&b.options.VerifyShare, "verify", 0, "share of proofs to verify (default all, or 0.01 where this machine cannot keep up)")
@@ -137,6 +138,8 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	switch {
 	case s.Records < s.Parts || b.rate <= 0 || s.WriteRate < 0 || s.ReadRate < 0 || s.PreloadRate < 0 || s.Duration < 0 || s.Round < 0 || b.publishers < 0:
 		return bench.Load{}, usageErrorf("--records and --rate must be positive, and no figure negative")
+	case b.epochs < 1:
+		return bench.Load{}, usageErrorf("--epochs must be 1 or more")
 	case s.ValueBytes < 0 || s.ValueBytes*3/2 > client.MaxValueBytes:
 		return bench.Load{}, usageErrorf("--value-bytes must be 0 to %d", client.MaxValueBytes*2/3)
 	case b.trace == "" && !given("seed") && (s.Parts > 1 || s.Round > 0):
@@ -164,7 +167,7 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	case "delete":
 		return s.Delete(), nil
 	case "hot-shard":
-		return s.HotShard(b.zipf), nil
+		return s.HotShard(b.zipf, b.epochs), nil
 	case "append":
 		return s.Append(), nil
 	}

@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -49,17 +48,17 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 		if !mine(info.Slot) {
 			continue
 		}
-		before, read := s.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo)))
-		if !read {
+		if _, read := s.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo))); !read {
 			continue
 		}
 		if !wanted() {
 			return
 		}
 		if s.cachedPage(next, info.Slot) == nil && s.pages.hasRoom() {
-			if after, err := s.loadPage(next, info.Lo, true); err != nil || s.touchNewValues(next, before, after) != nil {
+			if _, err := s.loadPage(next, info.Lo, true); err != nil {
 				return
 			}
+			s.cfg.Store.WarmUnsaved(next.state, i)
 		}
 		if s.cachedOpening(next, info.Slot) == nil {
 			slots = append(slots, info.Slot)
@@ -81,19 +80,40 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 	}
 }
 
-// touchNewValues reads the values that a page has gained, so that the store caches
-// them while their batch is in memory. Later each would take a read of the disk.
-func (s *Service) touchNewValues(next source, before, after *hashedPage) error {
-	old := before.Records
-	for _, r := range after.Records {
-		for len(old) > 0 && old[0].ValueHash != r.ValueHash && bytes.Compare(old[0].Key, r.Key) < 0 {
-			old = old[1:]
-		}
-		if len(old) > 0 && old[0].ValueHash == r.ValueHash {
-			old = old[1:]
-		} else if _, err := s.cfg.Store.Value(next.state, r); err != nil {
-			return err
+// maxWarmedRecords bounds the memory of one job of Warm's.
+const maxWarmedRecords = 1 << 18
+
+// Warm returns a job that has the store cache the values of a hot shard's pages that are being
+// read, or nil if there are no new ones. It has the caller of TakeReadCounts.
+//
+// A client divides a hot shard's keys among the holders, so a holder leaves most pages alone.
+func (s *Service) Warm(shard uint32) func() {
+	v := s.view.Load()
+	h, c := v.holdingOf(shard), v.newestCut(shard)
+	if !h.isHot() || c == nil || h.warming.Load() {
+		return nil
+	}
+	state := c.version.Load()
+	if state == nil {
+		return nil
+	}
+	if h.warmed == nil {
+		h.warmed = make([]bool, s.params.Slots())
+	}
+	var pages []int
+	for i, records := 0, 0; i < state.SlotsUsed() && records < maxWarmedRecords; i++ {
+		if info := state.PageInfo(i); !h.warmed[info.Slot] {
+			if p, read := s.pages.fresh(info.Digest); read {
+				pages, records, h.warmed[info.Slot] = append(pages, i), records+len(p.heads), true
+			}
 		}
 	}
-	return nil
+	if len(pages) == 0 {
+		return nil
+	}
+	h.warming.Store(true)
+	return func() {
+		defer h.warming.Store(false)
+		_ = s.cfg.Store.Warm(state, pages)
+	}
 }

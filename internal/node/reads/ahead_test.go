@@ -66,3 +66,28 @@ func TestAnticipate(t *testing.T) {
 		t.Error("readers hashed no page of an epoch that was not anticipated")
 	}
 }
+
+func TestWarmTakesEachReadPageOfAHotShardOnce(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n := c.Nodes[0]
+	epoch := c.Seal(put("a1", "one"), put("a2", "two"))
+	for range 100 {
+		wantRead(t, c, n, epoch, "a0", absent)
+	}
+	if n.Reads.Warm(0) != nil {
+		t.Error("a shard that is not hot is warmed")
+	}
+	n.Reads.TakeReadCounts(time.Second / 4)
+	job := n.Reads.Warm(0)
+	if job == nil {
+		t.Fatal("a hot shard is not warmed")
+	}
+	job()
+	before := n.Store.Stats().DiskReads
+	if wantRead(t, c, n, epoch, "a2", "two"); n.Store.Stats().DiskReads != before {
+		t.Error("a value of a warm page came from the disk")
+	}
+	if n.Reads.Warm(0) != nil {
+		t.Error("a page is warmed twice")
+	}
+}

@@ -9,7 +9,8 @@ type cache[K comparable, V any] struct {
 	mu                     sync.Mutex
 	newer, older           map[K]sized[V]
 	newerBytes, olderBytes int64
-	limitBytes             int64
+	// limitBytes is shareBytes, unless the cache is stretched.
+	limitBytes, shareBytes int64
 }
 
 type sized[V any] struct {
@@ -18,7 +19,15 @@ type sized[V any] struct {
 }
 
 func newCache[K comparable, V any](limitBytes int64) *cache[K, V] {
-	return &cache[K, V]{newer: map[K]sized[V]{}, limitBytes: limitBytes}
+	return &cache[K, V]{newer: map[K]sized[V]{}, limitBytes: limitBytes, shareBytes: limitBytes}
+}
+
+// stretch lets c hold extraBytes beyond its share.
+func (c *cache[K, V]) stretch(extraBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.limitBytes = c.shareBytes + extraBytes
+	c.makeRoom(0)
 }
 
 func (c *cache[K, V]) get(key K) (V, bool) {
@@ -45,6 +54,12 @@ func (c *cache[K, V]) fresh(key K) (V, bool) {
 func (c *cache[K, V]) put(key K, value V, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.makeRoom(bytes)
+	c.newerBytes += bytes - c.newer[key].bytes
+	c.newer[key] = sized[V]{value, bytes}
+}
+
+func (c *cache[K, V]) makeRoom(bytes int64) {
 	for !c.fits(bytes) && len(c.newer)+len(c.older) > 0 {
 		if len(c.older) == 0 {
 			c.turn()
@@ -58,8 +73,6 @@ func (c *cache[K, V]) put(key K, value V, bytes int64) {
 			c.olderBytes -= entry.bytes
 		}
 	}
-	c.newerBytes += bytes - c.newer[key].bytes
-	c.newer[key] = sized[V]{value, bytes}
 }
 
 func (c *cache[K, V]) fits(bytes int64) bool { return c.newerBytes+c.olderBytes+bytes <= c.limitBytes }

@@ -1,6 +1,9 @@
 package reads
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // This file says which shards are hot, and paces their readers when the node asks.
 //
@@ -16,13 +19,19 @@ const (
 	paceFall = 4
 )
 
-// heat is what TakeReadCounts and Yield remember. Only their caller uses it.
+// heat is what TakeReadCounts and Yield remember.
 type heat struct {
+	extraBytes atomic.Int64 // as given to Stretch
+
 	rate float64 // reads a second of all hot shards, at the last count
 	pace float64 // how many are let through, or zero for all
 }
 
 func (h *holding) isHot() bool { return h != nil && h.hot.Load() }
+
+// Stretch lets the cache of pages take extraBytes beyond its share while a shard is hot.
+// That shard's pages are needed for each epoch that is read, and most change in every one.
+func (s *Service) Stretch(extraBytes int64) { s.heat.extraBytes.Store(extraBytes) }
 
 // Hot reports whether a shard was hot at the last TakeReadCounts.
 func (s *Service) Hot(shard uint32) bool { return s.view.Load().holdingOf(shard).isHot() }
@@ -37,6 +46,7 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		}
 	}
 	s.heat.rate = 0
+	var extraBytes int64
 	for _, h := range holdings {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
@@ -44,8 +54,12 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.hot.Load() && (s.heat.pace > 0 || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		if h.hot.Store(hot); hot {
 			s.heat.rate += rate
+			extraBytes = s.heat.extraBytes.Load()
+		} else {
+			h.warmed = nil
 		}
 	}
+	s.pages.stretch(extraBytes)
 	return counts
 }
 

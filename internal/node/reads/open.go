@@ -1,11 +1,8 @@
 package reads
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -43,7 +40,7 @@ type opening struct {
 }
 
 type foundPage struct {
-	hashedPage
+	keptPage
 	epoch uint64
 }
 
@@ -202,66 +199,25 @@ func (s *Service) checkState(t *line.Turn, src source, key []byte) error {
 type hashedPage struct {
 	*page.Page
 	tree page.Tree
-	// heads has, for each record, the first bytes of its key after the skip that all share.
-	// A search among them touches a tenth of the memory that one among the keys does.
-	heads []uint64
-	skip  int
-}
-
-func newHashedPage(p *page.Page, tree page.Tree) *hashedPage {
-	h := &hashedPage{Page: p, tree: tree, heads: make([]uint64, len(p.Records)), skip: page.Shared(p.Lo, p.Hi)}
-	for i := range p.Records {
-		h.heads[i] = h.headOf(p.Records[i].Key)
-	}
-	return h
-}
-
-func (p *hashedPage) headOf(key []byte) uint64 {
-	var head [8]byte
-	copy(head[:], key[min(p.skip, len(key)):])
-	return binary.BigEndian.Uint64(head[:])
-}
-
-// excerpt returns the cell that holds key, which lies in p's range.
-func (p *hashedPage) excerpt(key []byte) store.Excerpt {
-	// It is that of the first record at or after key, or of the one before.
-	head := p.headOf(key)
-	i := sort.Search(len(p.heads)-1, func(i int) bool {
-		return head < p.heads[i] || head == p.heads[i] && bytes.Compare(key, p.Records[i].Key) <= 0
-	})
-	cell := p.Cell(i)
-	if bytes.Compare(key, cell.Lo) < 0 {
-		i--
-		cell = p.Cell(i)
-	}
-	return store.Excerpt{Index: i, Cell: cell, Tree: p.tree}
-}
-
-func (p *hashedPage) bytes() int64 {
-	const pageBytes, recordBytes = 256, 56 + 52 + 8 // a record is in the page, its tree and heads
-	n := pageBytes + len(p.Lo) + len(p.Hi) + recordBytes*p.Cells()
-	for i := range p.Records {
-		n += len(p.Records[i].Key)
-	}
-	return int64(n)
 }
 
 // cachedPage returns the page in a slot of src, or nil.
-func (s *Service) cachedPage(src source, slot uint32) *hashedPage {
+func (s *Service) cachedPage(src source, slot uint32) *keptPage {
 	p, _ := s.pages.get(src.state.Values().Get(slot))
 	return p
 }
 
 // pageOf returns the page of an open slot that holds key, or nil. A slot's first reader
 // takes only its own cell from the store, and the second loads the page for the rest.
-func (s *Service) pageOf(w *wantedSlot, key []byte) (p *hashedPage, err error) {
+func (s *Service) pageOf(w *wantedSlot, key []byte) (p *keptPage, err error) {
 	// The cache is asked once an epoch, which keeps the page there.
 	epoch := s.view.Load().epoch
 	if found := w.opening.page.Load(); found != nil && found.epoch == epoch {
-		return &found.hashedPage, nil
+		return &found.keptPage, nil
 	}
 	if p = s.cachedPage(w.source, w.slot); p == nil && w.reread && s.pages.hasRoom() {
-		p, err = s.loadPage(w.source, key, true)
+		_, err = s.loadPage(w.source, key, true)
+		p = s.cachedPage(w.source, w.slot)
 	}
 	if p == nil {
 		w.opening.page.Store(nil)
@@ -279,9 +235,10 @@ func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, erro
 	if err != nil {
 		return nil, err
 	}
-	loaded := newHashedPage(p, tree)
+	loaded := &hashedPage{p, tree}
 	if keep && s.pages.hasRoom() {
-		s.pages.put(src.state.Values().Get(slot), loaded, loaded.bytes())
+		kept := newKeptPage(loaded)
+		s.pages.put(src.state.Values().Get(slot), kept, kept.bytes())
 	}
 	return loaded, nil
 }

@@ -55,8 +55,10 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 	}
 	for from := q.First(); len(slots) < maxSegmentPages && len(records) < expected; {
 		slot := src.state.Slot(from)
-		o := s.cachedPage(src, slot)
-		if o == nil {
+		var o *hashedPage
+		if kept := s.cachedPage(src, slot); kept != nil {
+			o = kept.whole()
+		} else {
 			var err error
 			if o, err = s.loadPage(src, from, src.holding.isHot()); err != nil {
 				return nil, err

@@ -68,7 +68,7 @@ type Service struct {
 	gate      gate
 	heat      heat
 	openings  *cache[slotName, *opening]
-	pages     *cache[scheme.Scalar, *hashedPage] // by digest
+	pages     *cache[scheme.Scalar, *keptPage] // by digest
 	oldCuts   *cache[cutName, *cut]
 	oldRoots  *cache[uint64, *Root]
 	listed    listing
@@ -98,7 +98,7 @@ func New(cfg Config) (*Service, error) {
 		tail:      rootlog.NewTail(tailEpochs),
 		gate:      newGate(cfg.Cores, cfg.MemoryBytes),
 		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
-		pages:     newCache[scheme.Scalar, *hashedPage](cfg.MemoryBytes / 16 * pagesShare),
+		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),
 		oldRoots:  newCache[uint64, *Root](oldRootsBytes),
 	}

@@ -109,6 +109,8 @@ type holding struct {
 	reported uint64        // reads at the last TakeReadCounts
 	hot      atomic.Bool
 	guesses  atomic.Uint64 // calls of Anticipate
+	warmed   []bool        // for each slot, whether Warm has seen to it since the shard turned hot
+	warming  atomic.Bool
 }
 
 // countRead counts a read of h, unless that is nil.

@@ -77,6 +77,14 @@ func (c *valueCache) get(dst []byte, hash *[sha256.Size]byte) []byte {
 	return dst
 }
 
+// mayHave reports whether get will probably find a value.
+func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool {
+	s, tag := c.locate(hash)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.find(tag) != nil
+}
+
 // find returns a value, unless its place has been overwritten for certain. The caller holds mu.
 func (s *valueStripe) find(tag uint32) []byte {
 	if s.ring == nil {

@@ -274,15 +274,19 @@ func (s *Spec) read(r *rand.Rand, n int) (op Op) {
 
 // HotShard returns the hot-shard load, given Keys that fall in one shard. Half
 // of its reads are of records, drawn evenly or by Zipf's law, and half of absent keys.
-func (s *Spec) HotShard(zipf bool) Load {
-	return s.load(s.write, func(r *rand.Rand, n int) Op {
+// They are spread evenly over so many of the newest epochs.
+func (s *Spec) HotShard(zipf bool, epochs int) Load {
+	return s.load(s.write, func(r *rand.Rand, n int) (op Op) {
 		switch {
 		case r.IntN(2) == 0:
-			return Op{Kind: GetAbsent, Key: s.absent(n)}
+			op = Op{Kind: GetAbsent, Key: s.absent(n)}
 		case zipf:
-			return Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
+			op = Op{Kind: Get, Key: s.preloaded(s.zipf(r))}
+		default:
+			op = Op{Kind: Get, Key: s.preloaded(r.IntN(s.ownRecords()))}
 		}
-		return Op{Kind: Get, Key: s.preloaded(r.IntN(s.ownRecords()))}
+		op.EpochsBehind = r.IntN(epochs)
+		return op
 	})
 }
 

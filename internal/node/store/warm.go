@@ -1,0 +1,64 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// This file fills the cache of values for a hot shard, whose readers would otherwise
+// fetch them from the disk one at a time. It checks nothing, since the cache is believed
+// only where it matches a hash.
+
+// warmedTogether bounds the memory of one group of reads, which includes the gaps between them.
+const warmedTogether = 512
+
+// Warm caches the values that the disk has of some ascending pages of v, in as few and as
+// long reads as it can. It stops when that would push other values out.
+func (s *Store) Warm(v *Version, pages []int) error {
+	g := s.newGatherer(v)
+	defer g.Release()
+	err := g.each(len(pages), func(k int) int { return pages[k] }, rows.Values, func(_ int, items []rows.Item) bool {
+		for i := range items {
+			s.values.put(items[i].Row.Hash(), g.AtHand(&items[i]))
+		}
+		return s.values.roomy()
+	})
+	if err != nil || !s.values.roomy() {
+		return g.explain(err)
+	}
+	// The values of pending rows lie in the log in the order of their writing. Those of
+	// one page are far apart, and those of many pages side by side.
+	var pending []rows.Item
+	for _, i := range pages {
+		number, _ := g.want(i, rows.Pending)
+		for _, item := range g.Rows(number) {
+			if item.Row.ValueBytes() <= shortValueBytes && !s.values.mayHave(item.Row.Hash()) {
+				pending = append(pending, item)
+			}
+		}
+	}
+	rows.SortPending(pending)
+	for items := range slices.Chunk(pending, warmedTogether) {
+		s.valueReads.Add(uint64(len(items)))
+		err = g.EachValue(items, func(i int, value []byte) bool {
+			s.values.put(items[i].Row.Hash(), value)
+			return true
+		})
+		if err != nil || !s.values.roomy() {
+			break
+		}
+	}
+	return g.explain(err)
+}
+
+// WarmUnsaved caches the values that v's unsaved batches gave page i, while memory has them.
+func (s *Store) WarmUnsaved(v *Version, i int) {
+	_, deltas := v.unsaved()
+	for _, d := range deltas {
+		changes := within(d.changes, v.dir.fence(i), v.dir.fence(i+1))
+		for k := range changes {
+			s.values.put(&changes[k].ValueHash, changes[k].Value)
+		}
+	}
+}
