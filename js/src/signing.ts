@@ -50,6 +50,13 @@ function digestOf(s: Statement): Uint8Array {
   return sha256(uint(8, s.epoch), termsOf(s), sha256(s.value ?? EMPTY), s.key);
 }
 
+/** Returns the length of the longest common suffix. */
+function sharedEnd(a: Uint8Array, b: Uint8Array): number {
+  let n = 0;
+  while (n < a.length && a[a.length - 1 - n] === b[b.length - 1 - n]) n++;
+  return n;
+}
+
 /** One publisher's means to sign for one registry. */
 export class Signer {
   private readonly key: KeyObject;
@@ -93,14 +100,15 @@ export class Signer {
   /** Encodes a request to /v1/writes with any of the writes that this signer signed. */
   encode(writes: readonly Signed[]): Uint8Array {
     const numbers = new Map<Uint8Array, number>();
-    const items = writes.map(({ statement, group, index, path }) => {
+    const items = writes.map(({ statement, group, index, path }, i) => {
       const parts = [varint(statement.epoch), termsOf(statement), withLength(statement.key), withLength(statement.value ?? EMPTY)];
       parts.push(varint(numbers.get(group) ?? numbers.size));
       if (!numbers.has(group)) {
         parts.push(varint(0), numbers.size === 0 ? this.identity : EMPTY, group);
         numbers.set(group, numbers.size);
       }
-      return concat([...parts, varint(index), withLength(path)]);
+      const kept = sharedEnd(path, writes[i - 1]?.path ?? EMPTY);
+      return concat([...parts, varint(index), varint(kept), withLength(path.subarray(0, path.length - kept))]);
     });
     return concat([varint(2), list(items)]);
   }

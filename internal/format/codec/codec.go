@@ -40,7 +40,9 @@ type C struct {
 	decoding bool
 	// roomBytes is how much more memory the decoded lists may take.
 	roomBytes uint64
-	err       error
+	// joined is room for the strings that BytesAfter puts together.
+	joined []byte
+	err    error
 }
 
 // Append appends the encoding of w to dst.
@@ -168,6 +170,48 @@ func (c *C) Bytes(v *[]byte) {
 	}
 }
 
+// BytesAfter walks a byte string that may end as previous does: the length of their longest
+// common ending, and then the bytes before it. An empty one decodes as nil.
+func (c *C) BytesAfter(v *[]byte, previous []byte) {
+	var kept uint64
+	var head []byte
+	if !c.decoding {
+		kept = uint64(sharedEnd(*v, previous))
+		head = (*v)[:uint64(len(*v))-kept]
+	}
+	Uint(c, &kept)
+	if c.Bytes(&head); !c.decoding {
+		return
+	}
+	switch dropped := len(previous) - int(kept); {
+	case kept > uint64(len(previous)) || sharedEnd(head, previous[:dropped]) > 0:
+		c.Fail("not the longest common ending")
+	case kept == 0:
+		*v = head
+	case reserve[byte](c, uint64(len(head))+kept):
+		size := len(head) + int(kept)
+		if cap(c.joined) < size {
+			c.joined = make([]byte, 0, max(size, joinedBytes))
+		}
+		whole := append(append(c.joined, head...), previous[dropped:]...)
+		*v, c.joined = whole[:size:size], whole[size:]
+	}
+}
+
+// sharedEnd returns the length of the longest common suffix of a and b.
+func sharedEnd(a, b []byte) int {
+	const word = 8
+	n := min(len(a), len(b))
+	a, b = a[len(a)-n:], b[len(b)-n:]
+	for n >= word && [word]byte(a[n-word:]) == [word]byte(b[n-word:]) {
+		n -= word
+	}
+	for n > 0 && a[n-1] == b[n-1] {
+		n--
+	}
+	return len(a) - n
+}
+
 // String walks a string.
 func (c *C) String(v *string) {
 	b := []byte(*v)
@@ -203,6 +247,8 @@ const (
 	// from an input may take maxGrowth times its size, and spareBytes more.
 	maxGrowth  = 4
 	spareBytes = 32 << 20
+	// joinedBytes is how much room BytesAfter takes at a time.
+	joinedBytes = 4 << 10
 )
 
 // reserve reports whether there is room for n values of type T, and takes it.

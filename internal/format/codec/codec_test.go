@@ -61,3 +61,22 @@ func FuzzOneEncoding(f *testing.F) {
 		}
 	})
 }
+
+func TestAStringAfterAnotherHasOneEncoding(t *testing.T) {
+	previous := []byte("0123456789abcdefghij")
+	after := func(v *[]byte) Func { return func(c *C) { c.BytesAfter(v, previous) } }
+	for text, want := range map[string]string{
+		"": "\x00\x00", "x": "\x00\x01x", "j": "\x01\x00", "x3456789abcdefghij": "\x11\x01x", "++0123456789abcdefghij": "\x14\x02++",
+	} {
+		var got []byte
+		data := Append(nil, after(new([]byte(text))))
+		if err := Decode(data, after(&got)); string(data) != want || err != nil || string(got) != text {
+			t.Errorf("%q: got %q, decoded as %q (%v), want %q", text, data, got, err, want)
+		}
+	}
+	for _, data := range []string{"\x00\x01j", "\x01\x02xi", "\x15\x00", "\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01\x00"} {
+		if err := Decode([]byte(data), after(new([]byte))); !errors.Is(err, ErrMalformed) {
+			t.Errorf("%q: got %v, want it malformed", data, err)
+		}
+	}
+}

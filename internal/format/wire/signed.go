@@ -62,10 +62,12 @@ func (m *ProofMeter) Add(p *WriteProof) {
 }
 
 // A ProofCodec walks the proofs of one message. Many of them share a group, and
-// many groups a signer, so each of those is spelled out only at its first use.
+// many groups a signer, so each of those is spelled out only at its first use. The paths
+// of neighbouring leaves differ only near the leaves, so each is told from the one before.
 type ProofCodec struct {
 	groups  shared[Group]
 	signers shared[Signer]
+	path    []byte // of the last proof
 }
 
 // Walk walks the message's next proof.
@@ -80,7 +82,8 @@ func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
 		c.Fixed(g.Signature[:])
 	}
 	codec.Uint(c, &p.Index)
-	c.Bytes(&p.Path)
+	c.BytesAfter(&p.Path, pc.path)
+	pc.path = p.Path
 }
 
 // shared numbers the values that a message refers to, in order of first use.

@@ -105,6 +105,35 @@ func TestNoChangedBitPasses(t *testing.T) {
 	}
 }
 
+// A write whose path meets a good neighbour's must not pass on that one's strength, nor spoil it.
+func TestNeighboursAreJudgedEachByItsOwnProof(t *testing.T) {
+	const count, depth = 300, 9
+	signer, checker := signingtest.Signer(t, signingtest.All), newChecker(t, signingtest.Authority())
+	for _, bad := range []int{0, 1, 6, 255, 256, count - 1} {
+		for level := -1; level < depth; level++ {
+			writes := signed(signer, count)
+			if level < 0 {
+				writes[bad].Key = []byte("another")
+			} else {
+				writes[bad].Proof.Path[level*wire.GroupHashBytes] ^= 1
+			}
+			for i, p := range checker.Check(sent(t, writes...)) {
+				if (p == nil) != (i == bad) {
+					t.Fatalf("with write %d changed at level %d: write %d got the publisher %v", bad, level, i, p)
+				}
+			}
+		}
+	}
+}
+
+func TestNeighboursShareMostOfTheirPaths(t *testing.T) {
+	writes := signed(signingtest.Signer(t, signingtest.All), 4096)
+	ownBytes := len(codec.Append(nil, writes[0]))
+	if got := len(encode(writes))/len(writes) - ownBytes; got > 3*wire.GroupHashBytes {
+		t.Errorf("a proof takes %d bytes, want about two hashes", got)
+	}
+}
+
 func TestABadSignatureCostsOnlyItsOwnWrites(t *testing.T) {
 	signers := []*signing.Signer{signingtest.Signer(t, signingtest.All), signingtest.Signer(t, signingtest.Acme)}
 	var writes []*wire.Write
@@ -199,7 +228,7 @@ func BenchmarkCheck(b *testing.B) {
 		name                string
 		group, part, atOnce int
 	}{
-		{"plain", 1024, 64, atOnce}, {"thin", 256, 8, atOnce}, {"crowd", 1, 1, atOnce}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
+		{"bulk", 4096, 256, atOnce}, {"plain", 1024, 64, atOnce}, {"thin", 256, 8, atOnce}, {"crowd", 1, 1, atOnce}, {"crowd-by-8", 1, 1, 8}, {"alone", 1, 1, 1},
 	} {
 		b.Run(shape.name, func(b *testing.B) {
 			checker, next := newChecker(b, authority.Certificate()), 0

@@ -7,7 +7,9 @@
 package signing
 
 import (
+	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -57,40 +59,75 @@ func hashLeaves(h *page.LaneHasher, writes []*wire.Write) {
 	h.Hash(len(writes))
 }
 
-// climb returns the root that each write's proof leads to. It takes several paths up
-// together, so that they are hashed side by side.
+// climbersAtOnce is how many paths are taken up together. Their climbers fit in the processor's cache.
+const climbersAtOnce = 256
+
+// A climber is a write on its way to its root. It has reached one node, whose hash
+// comes from the two halves of below.
+type climber struct {
+	write, number int
+	group         *wire.Group
+	below         [2 * hashBytes]byte
+	path          []byte // what is left of it
+}
+
+// joins reports whether c and other have the same hashing left to do.
+func (c *climber) joins(other *climber) bool {
+	return c.number == other.number && c.group == other.group && c.below == other.below && bytes.Equal(c.path, other.path)
+}
+
+// climb returns the root that each write's proof leads to. It takes the paths up level by
+// level, so that they are hashed side by side. A path that has joined the one before it gets
+// that one's root, so a run of neighbouring leaves costs two hashes each, whatever the depth.
 func climb(writes []*wire.Write) []treeHash {
 	h := page.NewLaneHasher(len(nodeInput{}))
 	defer h.Release()
 	roots := make([]treeHash, len(writes))
-	for first := 0; first < len(writes); first += page.Lanes {
-		some := writes[first:min(len(writes), first+page.Lanes)]
-		var numbers [page.Lanes]int // zero once the lane has its root
-		var paths [page.Lanes][]byte
-		for lane, w := range some {
-			if wellFormed(&w.Proof) {
-				numbers[lane], paths[lane] = leafNumber(&w.Proof), w.Proof.Path
-			}
-		}
-		for hashLeaves(h, some); ; {
-			climbing := 0 // up to which lane
-			for lane, number := range numbers[:len(some)] {
-				if at := h.Sum(lane)[:]; number == 1 {
-					roots[first+lane] = treeHash(at)
-				} else if number > 1 {
-					sides := [2][]byte{at, paths[lane]}
-					inputOf(h, lane).set(number/2, sides[number&1], sides[number&1^1])
-					paths[lane], climbing = paths[lane][hashBytes:], lane+1
-				}
-				numbers[lane] = number / 2
-			}
-			if climbing == 0 {
-				break
-			}
-			h.Hash(climbing)
-		}
+	room := make([]climber, 0, min(len(writes), climbersAtOnce))
+	for first := 0; first < len(writes); first += climbersAtOnce {
+		end := min(len(writes), first+climbersAtOnce)
+		climbSome(h, writes[first:end], roots[first:end], room)
 	}
 	return roots
+}
+
+func climbSome(h *page.LaneHasher, writes []*wire.Write, roots []treeHash, climbers []climber) {
+	var leaders [climbersAtOnce]int // the earlier write whose root each gets, or else itself
+	for i, w := range writes {
+		if leaders[i] = i; wellFormed(&w.Proof) {
+			climbers = append(climbers, climber{i, leafNumber(&w.Proof), w.Proof.Group, w.Digest(), w.Proof.Path})
+		}
+	}
+	for len(climbers) > 0 {
+		higher := climbers[:0]
+		for some := range slices.Chunk(climbers, page.Lanes) {
+			for lane := range some {
+				c, in := &some[lane], inputOf(h, lane)
+				in.setSalt(c.group)
+				in.set(c.number, c.below[:], c.below[hashBytes:])
+			}
+			h.Hash(len(some))
+			for lane := range some {
+				c, at := &some[lane], treeHash(h.Sum(lane)[:])
+				if c.number == 1 {
+					roots[c.write] = at
+					continue
+				}
+				side := c.number & 1
+				*(*treeHash)(c.below[side*hashBytes:]), *(*treeHash)(c.below[(side^1)*hashBytes:]) = at, treeHash(c.path)
+				c.number, c.path = c.number/2, c.path[hashBytes:]
+				if last := len(higher) - 1; last >= 0 && c.joins(&higher[last]) {
+					leaders[c.write] = higher[last].write
+				} else {
+					higher = append(higher, *c)
+				}
+			}
+		}
+		climbers = higher
+	}
+	for i := range roots {
+		roots[i] = roots[leaders[i]]
+	}
 }
 
 // plant gives each write its place and path in g's tree, and returns the root.
