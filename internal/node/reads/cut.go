@@ -26,7 +26,13 @@ type cut struct {
 	former     []wire.Peer // its holders at the epoch, if a sealer named them
 	// version is what the node believes the state at seq to be. It is nil until found.
 	version atomic.Pointer[store.Version]
+	// glances counts the reads that have asked for only a part of it.
+	glances atomic.Int32
 }
+
+// maxGlances is after how many reads of single keys an old cut gets its whole version.
+// By then their parts have cost as much.
+const maxGlances = 4
 
 func (c *cut) fill(sp shardRange, epoch uint64, sealed *wire.SealedShard, h *holding) {
 	c.shardRange, c.epoch, c.seq, c.data, c.holding = sp, epoch, sealed.Cut.Seq, sealed.Data, h
@@ -60,6 +66,11 @@ type source struct {
 
 // source returns the source of key's shard at epoch, and never at another.
 func (s *Service) source(epoch uint64, key []byte) (source, error) {
+	return s.findSource(epoch, key, false)
+}
+
+// findSource is source. With oneKey, its state may be a partial one.
+func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, error) {
 	v := s.view.Load()
 	if err := s.provable(v, epoch); err != nil {
 		return source{}, err
@@ -70,10 +81,10 @@ func (s *Service) source(epoch uint64, key []byte) (source, error) {
 	}
 	switch {
 	case i >= 0 && state.cuts != nil:
-		return s.sourceOf(&state.cuts[i], key)
+		return s.sourceOf(&state.cuts[i], key, false)
 	case i >= 0 && len(state.packed) > 0:
 		shard := state.layout[i].shard
-		return s.oldSource(cutName{epoch, shard}, key, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
+		return s.oldSource(cutName{epoch, shard}, key, oneKey, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
 	}
 	// The node was not told of the key at that epoch, or has forgotten. A sealer knows
 	// which shard had it: perhaps one on this disk, which has since split the key off.
@@ -82,21 +93,23 @@ func (s *Service) source(epoch uint64, key []byte) (source, error) {
 		h = v.holdingBelow(key)
 	}
 	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, func() (*cut, error) { return s.fetchCut(v, epoch, key) })
+		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.fetchCut(v, epoch, key) })
 	}
 	return source{}, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
 }
 
 // oldSource is sourceOf for a cut that costs something to make.
-func (s *Service) oldSource(name cutName, key []byte, makeCut func() (*cut, error)) (source, error) {
-	if c, ok := s.oldCuts.get(name); ok && c.covers(key) {
-		return s.sourceOf(c, key)
+func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func() (*cut, error)) (source, error) {
+	c, ok := s.oldCuts.get(name)
+	if ok = ok && c.covers(key); ok && c.version.Load() != nil {
+		return s.sourceOf(c, key, false)
+	} else if !ok {
+		var err error
+		if c, err = makeCut(); err != nil {
+			return source{}, err
+		}
 	}
-	c, err := makeCut()
-	if err != nil {
-		return source{}, err
-	}
-	src, err := s.sourceOf(c, key)
+	src, err := s.sourceOf(c, key, oneKey && c.glances.Add(1) <= maxGlances)
 	size := int64(cutBytes)
 	if err == nil {
 		size += slotBytes * int64(src.state.SlotsUsed())
@@ -154,7 +167,7 @@ func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
 	return fetched.former
 }
 
-func (s *Service) sourceOf(c *cut, key []byte) (source, error) {
+func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {
 	src := source{cut: c, prover: s.cfg.Replica(c.shard)}
 	if src.prover == nil {
 		if c.holding == nil || !c.holding.holders.Load().follower {
@@ -163,7 +176,12 @@ func (s *Service) sourceOf(c *cut, key []byte) (source, error) {
 		return src, s.elsewhere(key, c.former, httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
 	}
 	var err error
-	if src.state, err = s.versionOf(c); err != nil {
+	if !glance {
+		src.state, err = s.versionOf(c)
+	} else if src.state, err = s.cfg.Store.Around(c.shard, c.seq, key); err == nil && !src.state.Partial() {
+		c.attach(src.state)
+	}
+	if err != nil {
 		return src, s.failed(src, key, err)
 	}
 	return src, nil
@@ -178,6 +196,18 @@ func (s *Service) versionOf(c *cut) (*store.Version, error) {
 		c.attach(version)
 	}
 	return version, err
+}
+
+// widen gives a request that failed the whole of a partial state, from which terms can be derived.
+func (s *Service) widen(src source, r *commitment.Request) error {
+	if !src.state.Partial() {
+		return nil
+	}
+	whole, err := s.cfg.Store.At(src.shard, src.seq)
+	if err == nil {
+		r.Values = whole.Values()
+	}
+	return err
 }
 
 // newestCut returns the latest epoch's cut of a shard, or nil.

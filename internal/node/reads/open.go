@@ -114,7 +114,9 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 		if r.Err != nil && refusal == nil {
 			if refusal = t.Enter(s.derivingLine(group[0].holding)); refusal == nil {
 				s.slowOpenings.Add(1)
-				commitment.OpenSlowly(r)
+				if r.Err = s.widen(group[0].source, r); r.Err == nil {
+					commitment.OpenSlowly(r)
+				}
 			}
 		}
 		if r.Err != nil {

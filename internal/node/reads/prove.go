@@ -82,7 +82,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
 		if l.Err == nil {
-			w.source, l.Err = s.source(l.Epoch, l.Key)
+			w.source, l.Err = s.findSource(l.Epoch, l.Key, true)
 		}
 		if w.err = l.Err; l.Err == nil {
 			w.slot = w.state.Slot(l.Key)

@@ -33,6 +33,7 @@ type plan struct {
 	to        *Version
 	history   *history
 	record    storedStep
+	trace     *trace
 	served    bool
 	editsLeft int
 	// splitOff says that the shard's rows are still its parent's.
@@ -166,7 +167,7 @@ func (s *Store) newPlan(v *Version, epoch uint64, meta []byte) plan {
 	return p
 }
 
-func wholeBytes(v *Version) int { return v.dir.len()*(slotDigestBytes+4) + len(v.dir.fences) }
+func wholeBytes(v *Version) int { return v.dir.len()*(slotDigestBytes+8) + len(v.dir.fences) }
 
 // setPages gives the step its edits of the version before, or else, and if that is nil, its whole page list.
 func (p *plan) setPages(before *Version) {
@@ -178,6 +179,7 @@ func (p *plan) setPages(before *Version) {
 	if p.record.pages == nil || p.editsLeft < 0 {
 		p.record.whole, p.record.pages, p.editsLeft = true, wholeList(v), listEdits*wholeBytes(v)
 	}
+	p.trace = newTrace(&p.record, before, v)
 }
 
 // copyRows gives a split's upper half rows of its own. It checks nothing: Split has
@@ -259,7 +261,8 @@ func (s *Store) record(p *plan, written stepRef) {
 	s.mu.Lock()
 	before := h.newest
 	s.addStep(h, written, p.record.previousSeq, p.record.lo, p.record.hi)
-	h.keep(&s.cache, &p.record, read)
+	h.keep(&s.cache, &p.record, read && p.trace == nil)
+	h.extendTrail(&s.cache.history, p)
 	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
 	s.mu.Unlock()
 	if before != nil && !sameRange(before, v) {

@@ -18,7 +18,8 @@ type history struct {
 	steps  []stepRef // oldest first
 	ranges []era     // the key range of the steps, oldest first
 	newest *Version
-	kept   []keptStep // the latest steps of a shard that is read
+	kept   []keptStep // the latest steps of a small shard that is read
+	trail  []*trace   // those of a large one
 	// editsLeft is how many more bytes of edits may be stored before the whole page list is again.
 	editsLeft int
 	// floor is the seq of the step in force when the window starts.

@@ -6,7 +6,7 @@ import (
 	"unsafe"
 )
 
-// This file keeps the steps of shards that are read in memory too, so that
+// This file keeps the steps of small shards that are read in memory too, so that
 // At need not read them from the disk.
 
 // A keptStep is a storedStep without its meta and note. A history's kept steps
@@ -47,7 +47,7 @@ func (h *history) forget(room *meter, n int) {
 	h.kept = slices.Delete(h.kept, 0, n)
 }
 
-// forgetBefore lets go of the kept steps that no version from seq on needs.
+// forgetBefore lets go of the kept steps and traces that no version from seq on needs.
 func (h *history) forgetBefore(room *meter, seq uint64) {
 	n := 0
 	for i := 0; i < len(h.kept) && h.kept[i].seq <= seq; i++ {
@@ -56,6 +56,13 @@ func (h *history) forgetBefore(room *meter, seq uint64) {
 		}
 	}
 	h.forget(room, n)
+	n = 0
+	for i := 0; i < len(h.trail) && h.trail[i].seq <= seq; i++ {
+		if h.trail[i].whole {
+			n = i
+		}
+	}
+	h.cutTrail(room, n)
 }
 
 // keptChain returns the steps from a whole page list up to seq, or nil.

@@ -18,12 +18,12 @@ import (
 // This file is the encoding of a step's pages. A read of an old epoch replays thousands of
 // entries, so they have fixed sizes, and digests are their four words in Montgomery form.
 //
-//	a whole list: the count of pages (4 bytes), each page's slot (4) and digest (32),
-//	              where each fence ends (4), and the fences
+//	a whole list: the count of pages (4 bytes), each slot in use (4) and its digest (32); then in
+//	              key order each page's slot (4), where each fence ends (4), and the fences
 //	edits:        a count (4), each changed slot (4) and its digest, which is zero if it was
 //	              freed; and for each page with a new lower fence, its slot (4), the fence's length (2) and the fence
 //
-// All numbers are little-endian.
+// Digests are in the order of their slots. All numbers are little-endian.
 
 const slotDigestBytes = 4 + 32
 
@@ -41,13 +41,20 @@ func appendSlotDigest(dst []byte, slot uint32, digest *scheme.Scalar) []byte {
 	return dst
 }
 
+// digestOf returns the digest that appendSlotDigest put in e.
+func digestOf(e []byte) scheme.Scalar {
+	return scheme.Scalar{le.Uint64(e[4:]), le.Uint64(e[12:]), le.Uint64(e[20:]), le.Uint64(e[28:])}
+}
+
 // wholeList encodes all of v's pages.
 func wholeList(v *Version) []byte {
 	d := v.dir
-	dst := le.AppendUint32(make([]byte, 0, 8+d.len()*(slotDigestBytes+4)+len(d.fences)), uint32(d.len()))
-	for _, slot := range d.slots {
-		digest := v.values.Get(slot)
+	dst := le.AppendUint32(make([]byte, 0, 8+wholeBytes(v)), uint32(d.len()))
+	for slot, digest := range v.values.All() {
 		dst = appendSlotDigest(dst, slot, &digest)
+	}
+	for _, slot := range d.slots {
+		dst = le.AppendUint32(dst, slot)
 	}
 	for _, end := range d.ends {
 		dst = le.AppendUint32(dst, end)
@@ -148,7 +155,7 @@ func (r *replayer) takeDigests(data []byte) (list, rest []byte, ok bool) {
 		if slot >= len(r.values) {
 			r.values = append(r.values, make([]scheme.Scalar, slot+1-len(r.values))...)
 		}
-		r.values[slot] = scheme.Scalar{le.Uint64(e[4:]), le.Uint64(e[12:]), le.Uint64(e[20:]), le.Uint64(e[28:])}
+		r.values[slot] = digestOf(e)
 	}
 	return data[4:end], data[end:], true
 }
@@ -156,15 +163,17 @@ func (r *replayer) takeDigests(data []byte) (list, rest []byte, ok bool) {
 func (r *replayer) start(data []byte) bool {
 	list, rest, ok := r.takeDigests(data)
 	count := len(list) / slotDigestBytes
-	if !ok || len(rest) < 4*(count+1) {
+	if !ok || len(rest) < 8*count+4 {
 		return false
 	}
-	r.dir = directory{slices.Grow(r.dir.slots[:0], count)[:count], slices.Grow(r.dir.ends[:0], count+1)[:count+1], rest[4*(count+1):]}
+	r.dir = directory{slices.Grow(r.dir.slots[:0], count)[:count], slices.Grow(r.dir.ends[:0], count+1)[:count+1], rest[8*count+4:]}
 	for i := range r.dir.slots {
-		r.dir.slots[i] = le.Uint32(list[i*slotDigestBytes:])
+		if r.dir.slots[i] = le.Uint32(rest[4*i:]); uint64(r.dir.slots[i]) >= uint64(len(r.values)) {
+			return false
+		}
 	}
 	for i := range r.dir.ends {
-		r.dir.ends[i] = le.Uint32(rest[4*i:])
+		r.dir.ends[i] = le.Uint32(rest[4*(count+i):])
 	}
 	return slices.IsSorted(r.dir.ends) && int(r.dir.ends[count]) == len(r.dir.fences)
 }

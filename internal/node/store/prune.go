@@ -130,6 +130,7 @@ func (s *Store) drop(shard uint32, unwanted func(*history) bool) error {
 			s.release(&h.steps[i])
 		}
 		h.forget(&s.cache.history, len(h.kept))
+		h.cutTrail(&s.cache.history, len(h.trail))
 	})
 	if gone == nil {
 		return nil

@@ -20,7 +20,8 @@ type Version struct {
 	dir    *directory
 	values commitment.Vector
 	totals
-	top *layer
+	top     *layer
+	partial bool
 }
 
 type totals struct{ records, bytes int64 }
@@ -35,6 +36,9 @@ func (v *Version) Shard() uint32 { return v.shard }
 
 // Seq returns the number of the last batch applied.
 func (v *Version) Seq() uint64 { return v.top.seq }
+
+// Partial reports whether v has only what Around found for one key: one page, some digests and no totals.
+func (v *Version) Partial() bool { return v.partial }
 
 // Range returns the keys that the shard owns. An empty hi means no bound.
 func (v *Version) Range() (lo, hi []byte) { return v.dir.fence(0), v.dir.fence(v.dir.len()) }

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// largeShard seals batches of all sizes that split and merge the pages of a large shard.
+func largeShard(t *testing.T, s *Store, rng *rand.Rand, keys int) (versions []*Version) {
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, keys/2, []byte("x")))
+	for range 90 {
+		var writes []wire.Write
+		for range rng.IntN(1 << rng.IntN(9)) {
+			first, value := rng.IntN(keys), [][]byte{nil, binaryValue(rng, 3)}[rng.IntN(2)]
+			writes = append(writes, puts(first, first+1+rng.IntN(6), value)...)
+		}
+		v = seal(t, s, v, writes)
+		versions = append(versions, v)
+	}
+	return versions
+}
+
+func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
+	const keys = 6000
+	s, rng := openStore(t, vfs.NewMem(), testOptions(4, 8, 16, 16)), rand.New(rand.NewPCG(1, 1))
+	versions := largeShard(t, s, rng, keys)
+	s.Prune(0, versions[30].Seq(), nil)
+	tidy(t, s)
+	if _, err := s.Around(0, versions[29].Seq(), numbered(0)); !errors.Is(err, ErrNotKept) {
+		t.Errorf("a pruned version gave %v, want ErrNotKept", err)
+	}
+	for _, whole := range versions[30 : len(versions)-1] {
+		for range 100 {
+			key, before := numbered(rng.IntN(keys+10)), s.Stats().ReadBytes
+			part, err := s.Around(0, whole.Seq(), key)
+			check(t, err)
+			if got, most := s.Stats().ReadBytes-before, uint64((1+listEdits)*wholeBytes(whole)); !part.Partial() || got > most {
+				t.Fatalf("batch %d: read %d bytes, want a partial version from at most %d", whole.Seq(), got, most)
+			}
+			i := whole.PageOf(key)
+			if lo, hi := part.Range(); part.Slot(key) != whole.Slot(key) || !bytes.Equal(lo, whole.dir.fence(i)) || !bytes.Equal(hi, whole.dir.fence(i+1)) {
+				t.Fatalf("batch %d: %s is in slot %d from %s to %s, want %+v", whole.Seq(), key, part.Slot(key), lo, hi, whole.PageInfo(i))
+			}
+			for slot := whole.Slot(key) / runSlots * runSlots; slot/runSlots == whole.Slot(key)/runSlots; slot++ {
+				if part.values.Get(slot) != whole.values.Get(slot) {
+					t.Fatalf("batch %d: slot %d has the wrong digest", whole.Seq(), slot)
+				}
+			}
+			if got, want := look(s, part, key), look(s, whole, key); got.Err != nil || !bytes.Equal(got.Value, want.Value) {
+				t.Fatalf("batch %d: %s is %q (%v), want %q", whole.Seq(), key, got.Value, got.Err, want.Value)
+			}
+		}
+	}
+	if check(t, s.Drop(0)); s.cache.history.Load() != 0 {
+		t.Errorf("a dropped shard has %d bytes of history", s.cache.history.Load())
+	}
+}
