@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"crypto/sha256"
 	"sync"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -95,29 +96,45 @@ func (s *Service) firstKey(shard uint32) ([]byte, error) {
 	return nil, httpwire.Errorf(httpwire.NotFound, "there is no shard %d", shard)
 }
 
+// listPages loads as many pages as will probably fit, and then reads all their values together.
 func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
 	const overheadBytes = 48 // of a page or a record in memory
+	valueBytes := int(src.state.Bytes() / max(1, src.state.Records()))
+	if keysOnly {
+		valueBytes = sha256.Size
+	}
+	var records []page.Record
+	var ends []int
+	next = from
 	for size := 0; size < maxPagesBytes; {
-		o, err := s.loadPage(src, from, false)
+		o, err := s.loadPage(src, next, false)
 		if err != nil {
 			return nil, nil, err
 		}
-		records := o.Within(from, nil)
-		values, added, err := s.values(src, records, keysOnly, maxPagesBytes-size)
-		if err != nil {
-			return nil, nil, err
+		pages = append(pages, httpwire.Page{Slot: src.state.Slot(next), Lo: o.Lo, Hi: o.Hi})
+		for _, r := range o.Within(next, nil) {
+			records, size = append(records, r), size+len(r.Key)+valueBytes+overheadBytes
 		}
-		listed := httpwire.Page{Slot: src.state.Slot(from), Lo: o.Lo, Hi: o.Hi, Records: make([]httpwire.Record, len(values))}
-		for i, value := range values {
-			listed.Records[i] = httpwire.Record{Key: records[i].Key, Value: value}
-		}
-		if pages = append(pages, listed); len(values) < len(records) {
-			return pages, records[len(values)].Key, nil
-		}
-		size += added + len(listed.Lo) + len(listed.Hi) + overheadBytes*(1+len(values))
-		if from = listed.Hi; len(from) == 0 || !page.Below(from, src.hi) {
-			return pages, nil, nil
+		ends, size = append(ends, len(records)), size+len(o.Lo)+len(o.Hi)+overheadBytes
+		if next = o.Hi; len(next) == 0 || !page.Below(next, src.hi) {
+			next = nil
+			break
 		}
 	}
-	return pages, from, nil
+	values, _, err := s.values(src, records, keysOnly, maxPagesBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	listed := make([]httpwire.Record, len(values))
+	for i, value := range values {
+		listed[i] = httpwire.Record{Key: records[i].Key, Value: value}
+	}
+	start := 0
+	for i, end := range ends {
+		if pages[i].Records = listed[start:min(end, len(listed))]; end > len(listed) {
+			return pages[:i+1], records[len(listed)].Key, nil
+		}
+		start = end
+	}
+	return pages, next, nil
 }
