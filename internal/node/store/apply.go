@@ -64,15 +64,16 @@ type application struct {
 
 // scratch is the room that one Apply leaves to the next.
 type scratch struct {
-	hasher *hasher
-	dirty  []draft
-	fresh  []cachedPage // given to the hasher, and not filed yet
-	pages  []wire.PageInfo
-	// read and edited hold a group's pages that are not cached, before and after its writes.
+	// hasher gets the new pages, and checker one old page at a time.
+	hasher, checker *hasher
+	dirty           []draft
+	fresh           []cachedPage // given to the hasher, and not filed yet
+	pages           []wire.PageInfo
+	// read and edited hold a page that is not cached, before and after its writes.
 	read, edited entries
 }
 
-var applications = spare.List[application]{New: func() *application { return &application{scratch: scratch{hasher: newHasher()}} }}
+var applications = spare.List[application]{New: func() *application { return &application{scratch: scratch{hasher: newHasher(), checker: newHasher()}} }}
 
 func (s *Store) newApplication(v *Version, seq uint64) *application {
 	b := applications.Get()
@@ -86,10 +87,11 @@ func (b *application) end() {
 	b.cache.applying.Unlock()
 	b.store.cache.evict()
 	b.hasher.Reset()
+	b.checker.Reset()
 	clear(b.dirty[:min(len(b.dirty)+groupPages, cap(b.dirty))])
 	clear(b.pages)
 	clear(b.fresh)
-	*b = application{scratch: scratch{b.hasher, b.dirty[:0], b.fresh[:0], b.pages[:0], b.read, b.edited}}
+	*b = application{scratch: scratch{b.hasher, b.checker, b.dirty[:0], b.fresh[:0], b.pages[:0], b.read, b.edited}}
 	applications.Put(b)
 }
 
@@ -116,23 +118,18 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32
 // editGroup applies the writes to a group's pages, and adds those that change to b.dirty.
 //
 // A page that will probably keep its fences is hashed at once, while it is in the
-// processor's cache. One without a cached page is then forgotten, so that a batch needs
-// memory for only one group of them.
+// processor's cache. One without a cached page is then forgotten, and the next takes its memory.
 func (b *application) editGroup(g *pageGroup) error {
 	first, v := len(b.dirty), b.from
 	for _, i := range g.pages[:g.n] {
 		b.dirty = append(b.dirty, newDraft(v, i))
 	}
 	fetched := b.dirty[first:]
-	if err := b.fetch(fetched); err != nil {
-		return err
-	}
-	b.dirty, b.edited = b.dirty[:first], b.edited[:0]
+	b.dirty = b.dirty[:first]
 	b.hasher.Reset()
-	for k := range fetched {
-		d := &fetched[k]
+	err := b.fetch(fetched, func(k int, d *draft) {
 		if !b.edit(d, g.orders[k]) {
-			continue
+			return
 		}
 		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
 			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
@@ -140,6 +137,9 @@ func (b *application) editGroup(g *pageGroup) error {
 			d.entries, d.present = slices.Clone(d.entries), true
 		}
 		b.dirty = append(b.dirty, *d)
+	})
+	if err != nil {
+		return err
 	}
 	digests := b.hasher.Digests(&b.store.params, v.shard)
 	b.cache.mu.Lock()
@@ -159,67 +159,62 @@ func (b *application) editGroup(g *pageGroup) error {
 	return nil
 }
 
-// fetch gives each draft its entries. Those that get no cached page are valid until the next call.
-func (b *application) fetch(drafts []draft) error {
-	var room [groupPages]*draft
-	missing := room[:0]
+// fetch gives each draft its entries, and then passes it to use. Unless it has a cached
+// page, they are only lent, so that each such page is worked on in the same few kilobytes.
+func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	b.cache.mu.Lock()
 	for k := range drafts {
 		drafts[k].find(b.cache)
 	}
 	b.cache.mu.Unlock()
+	var g gatherer
 	for k := range drafts {
 		d := &drafts[k]
 		if d.present {
 			rows.Touch(d.entries)
-		} else if b.store.recall(b.cache, b.hasher, b.from, d.from, entries.DropLeaves) {
-			d.cachedPage = newCachedPage(d.digest, b.hasher.spare, b.from.Seq())
+		} else if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
+			d.cachedPage = newCachedPage(d.digest, b.checker.spare, b.from.Seq())
 		} else {
-			missing = append(missing, d)
+			if g.Reader == nil {
+				g = b.store.newGatherer(b.from)
+				defer g.Release()
+			}
+			g.want(d.from, rows.Heads)
 		}
 	}
-	if len(missing) == 0 {
-		return nil
+	if g.Reader != nil {
+		if err := g.Run(); err != nil {
+			return g.explain(err)
+		}
 	}
-	g := b.store.newGatherer(b.from)
-	defer g.Release()
-	return g.explain(b.readPages(&g, missing))
+	number := 0
+	for k := range drafts {
+		if d := &drafts[k]; !d.present {
+			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
+				return g.explain(err)
+			}
+			number++
+		}
+		use(k, &drafts[k])
+	}
+	return nil
 }
 
-// readPages gives drafts their entries from the disk, checked against their slots.
-func (b *application) readPages(g *gatherer, drafts []*draft) error {
-	s, v, h := b.store, b.from, b.hasher
-	s.pageReads.Add(uint64(len(drafts)))
-	for _, d := range drafts {
-		g.want(d.from, rows.Heads)
-	}
-	if err := g.Run(); err != nil {
-		return err
-	}
-	b.read = b.read[:0]
+// readPage gives a draft its entries from the disk, checked against its slot.
+func (b *application) readPage(g *gatherer, d *draft, items []rows.Item) error {
+	s, v, h := b.store, b.from, b.checker
+	s.pageReads.Add(1)
+	b.read = g.page(b.read[:0], h, d.from, items)
 	h.Reset()
-	for k, d := range drafts {
-		// If b.read moves as it grows, the earlier pages stay whole where they were.
-		start := len(b.read)
-		b.read = g.page(b.read, h, d.from, g.Stretches(k))
-		d.entries = slices.Clip(b.read[start:])
-		d.count = int32(h.AddBare(v.dir.fence(d.from), v.dir.fence(d.to), d.entries))
-	}
+	d.entries, d.count = b.read, int32(h.AddBare(v.dir.fence(d.from), v.dir.fence(d.to), b.read))
 	h.Forest.Hash()
-	h.GiveLeaves()
-	var known [groupPages]bool
-	for k, d := range drafts {
-		known[k] = b.cache.knows(d.slot, &d.digest, h.Sums[k])
+	if h.GiveLeaves(); !b.cache.knows(d.slot, &d.digest, h.Sums[0]) {
+		if err := h.check(&s.params, v, d.from, d.entries); err != nil {
+			return err
+		}
 	}
-	for k, d := range drafts {
-		if !known[k] {
-			if err := h.check(&s.params, v, d.from, d.entries); err != nil {
-				return err
-			}
-		}
-		if b.cache.admits(d.slot, len(d.entries)) {
-			d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
-		}
+	if b.cache.admits(d.slot, len(d.entries)) {
+		d.cachedPage = newCachedPage(d.digest, d.entries, v.Seq())
 	}
 	return nil
 }
@@ -234,10 +229,11 @@ func (d *draft) find(b *shardCache) {
 // loadDraft returns a draft of one more page, with entries of its own.
 func (b *application) loadDraft(i int) (draft, error) {
 	drafts := []draft{newDraft(b.from, i)}
-	err := b.fetch(drafts)
-	if d := &drafts[0]; !d.present {
-		d.entries, d.present = slices.Clone(d.entries), true
-	}
+	err := b.fetch(drafts, func(_ int, d *draft) {
+		if !d.present {
+			d.entries, d.present = slices.Clone(d.entries), true
+		}
+	})
 	return drafts[0], err
 }
 
@@ -321,9 +317,8 @@ func (b *application) edit(d *draft, order []int32) bool {
 	d.count += int32(b.records - oldRecords)
 	d.shrunk, d.asOf = b.records < oldRecords, b.seq
 	if !d.present {
-		start := len(b.edited)
-		b.edited = append(b.edited, d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
-		d.entries = slices.Clip(b.edited[start:])
+		b.edited = append(b.edited[:0], d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
+		d.entries = b.edited
 		return true
 	}
 	b.cache.mu.Lock()

@@ -138,9 +138,6 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 		b.pages = append(b.pages, wire.PageInfo{Slot: d.slot, Lo: v.dir.fence(d.from), Digest: d.digest})
 		return nil
 	}
-	if !d.present {
-		b.file() // The hasher is about to check a page.
-	}
 	if err := b.restore(d); err != nil {
 		return err
 	}

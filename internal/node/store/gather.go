@@ -60,6 +60,7 @@ type gatherer struct {
 	base    *layer
 	set     *rows.Set
 	deltas  []*delta
+	saved   *Version // that of base, if it is at hand
 }
 
 func (s *Store) newGatherer(v *Version) gatherer { return s.gatherWith(s.db.NewReader(), v) }
@@ -72,7 +73,9 @@ func (s *Store) gatherWith(r *rows.Reader, v *Version) gatherer {
 	defer s.mu.RUnlock()
 	// No shard starts with records, and rows of a later batch are never wanted for it.
 	if h := s.shards[g.base.shard]; h != nil && g.base.seq > 0 {
-		g.set = h.set
+		if g.set = h.set; h.newest != nil && h.newest.top == g.base {
+			g.saved = h.newest
+		}
 	}
 	return g
 }
@@ -86,6 +89,9 @@ func (g *gatherer) want(i int, depth rows.Depth) (number int, sizeBytes int64) {
 func (g *gatherer) page(dst entries, h *hasher, i int, items []rows.Item) entries {
 	start := len(dst)
 	dst = rows.AppendEntries(dst, items)
+	if slot := g.version.dir.slots[i]; g.saved != nil && g.saved.values.Get(slot) == g.version.values.Get(slot) {
+		return dst // Most pages are as they were saved.
+	}
 	for _, d := range g.deltas {
 		if changes := within(d.changes, g.version.dir.fence(i), g.version.dir.fence(i+1)); len(changes) > 0 {
 			h.other = append(h.other[:0], dst[start:]...)

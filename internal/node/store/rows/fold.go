@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -46,9 +47,11 @@ func (n *Needs) sum() uint32 {
 const (
 	// A block ends at the next key once it has blockRowBytes of rows, or a table's worth of values.
 	blockRowBytes = 32 << 10
-	// A fold takes a page in pieces of at most stepBlocks old blocks and stepBuckets buckets.
-	stepBlocks  = 16
-	stepBuckets = 64
+	// A fold takes a page in pieces of at most stepBlocks old blocks and about stepRows pending rows.
+	stepBlocks = 16
+	stepRows   = 2048
+	// pendingItemBytes is what a fold takes for each pending row of a round.
+	pendingItemBytes = int(unsafe.Sizeof(Row{}) + unsafe.Sizeof(Item{}))
 )
 
 // A fold merges some neighbouring parts with their pending rows into new tables.
@@ -104,9 +107,9 @@ func (f *fold) run() error {
 	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
 		// Each round holds about a table in memory.
 		for sizeBytes := int64(0); !done && sizeBytes < f.db.tableBytes*5/4; {
-			hi, pendingBytes := f.stepEnd(lo)
+			hi, pending := f.stepEnd(lo), len(r.rows)
 			_, blockBytes := r.Want(f.set, lo, hi, MaxSeq, everything)
-			lo, done, sizeBytes = hi, bytes.Equal(hi, f.hi), sizeBytes+blockBytes+pendingBytes
+			lo, done, sizeBytes = hi, bytes.Equal(hi, f.hi), sizeBytes+blockBytes+int64((len(r.rows)-pending)*pendingItemBytes)
 		}
 		if f.err = r.Run(); f.err == nil {
 			f.writeRound(r)
@@ -127,8 +130,8 @@ func (f *fold) run() error {
 	return f.err
 }
 
-// stepEnd returns where the piece that starts at lo ends, and the size of its buckets.
-func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
+// stepEnd returns where the piece that starts at lo ends.
+func (f *fold) stepEnd(lo []byte) (hi []byte) {
 	if hi = f.hi; f.needs.FenceAfter != nil {
 		hi = page.MinBound(hi, f.needs.FenceAfter(lo))
 	}
@@ -136,7 +139,7 @@ func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if len(s.parts) == 0 {
-		return f.hi, 0
+		return f.hi
 	}
 	at := s.find(PrefixOf(lo), lo)
 	if t := s.parts[at].table; t != nil {
@@ -148,16 +151,7 @@ func (f *fold) stepEnd(lo []byte) (hi []byte, pendingBytes int64) {
 			hi = page.MinBound(hi, t.fence(i))
 		}
 	}
-	rest := intervalOf(lo, hi)
-	buckets := s.parts[at].overlapping(&rest, stepBuckets+1)
-	if len(buckets) > stepBuckets {
-		hi = buckets[stepBuckets].key
-	}
-	// The first bucket is shared with the piece before.
-	for _, b := range buckets[min(1, len(buckets)):] {
-		pendingBytes += int64(len(b.rows))
-	}
-	return hi, pendingBytes
+	return page.MinBound(hi, s.parts[at].keyAfter(lo, stepRows))
 }
 
 // writeRound writes the blocks for all that r has read.
@@ -347,8 +341,8 @@ func (f *fold) install() {
 	s.parts = slices.Replace(s.parts, first, first+len(f.parts), fresh...)
 	for _, p := range f.parts {
 		s.discard(p)
-		for i := 0; s.logged > f.folded && i < len(p.buckets); i++ {
-			for row := Row(p.buckets[i].rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
+		for i := 0; s.logged > f.folded && i < len(p.chunks); i++ {
+			for row := Row(p.chunks[i].rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
 				if at := positionOf(row); at >= f.folded {
 					s.take(row[:row.Size()], at, 0)
 				}

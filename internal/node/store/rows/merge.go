@@ -54,7 +54,7 @@ func (r *Reader) all(number int, stretches bool) []Item {
 	for k := before.blockEnd; k < w.blockEnd; k++ {
 		r.openBlock(k, w)
 	}
-	others := r.pendingRows(r.buckets[before.bucketEnd:w.bucketEnd], w)
+	others := r.pendingRows(r.rows[before.rowEnd:w.rowEnd], w)
 	if len(r.pasts) > 0 {
 		r.others = merge(r.others[:0], others, r.pasts)
 		others = r.others
@@ -67,17 +67,12 @@ func (r *Reader) all(number int, stretches bool) []Item {
 	return r.merged
 }
 
-// pendingRows returns in order the rows that some buckets have of a range.
-func (r *Reader) pendingRows(buckets [][]byte, w *want) []Item {
+// pendingRows returns in order those of some pending rows that belong to a range.
+func (r *Reader) pendingRows(rows []Row, w *want) []Item {
 	r.pending = r.pending[:0]
-	for _, rows := range buckets {
-		Touch(rows)
-		for at := 0; at < len(rows); {
-			row := Row(rows[at:])
-			if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
-				r.pending = append(r.pending, itemOf(row, prefix, -1, 0))
-			}
-			at += row.Size() + positionBytes
+	for _, row := range rows {
+		if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
+			r.pending = append(r.pending, itemOf(row, prefix, -1, 0))
 		}
 	}
 	slices.SortFunc(r.pending, func(a, b Item) int {

@@ -2,44 +2,27 @@ package rows
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
+	"math"
+	"math/bits"
 	"slices"
-	"sort"
 	"unsafe"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
-// A bucket holds pending rows from its bound up to the next bucket's, in the order
-// of their arrival. Each is followed by the Position of its value. The bytes never
-// change once they are written, so a reader may keep the slice without a lock.
-type bucket struct {
-	bound
-	rows []byte
-	// minSeq is at most the seq of any row, so a read of an old version skips what was appended since.
-	minSeq uint64
-}
-
-const (
-	positionBytes = 8
-	// A bucket that must grow is halved instead if it has this many bytes and rows.
-	// A reader scans whole buckets, and a writer searches the list of them.
-	bucketBytes = 2560
-	bucketRows  = 12
-	sampleRows  = 7
-
-	bucketOverheadBytes = int(unsafe.Sizeof(bucket{})) * 3 / 2
-)
-
-func positionOf(r Row) seglog.Position {
-	return seglog.Position(binary.LittleEndian.Uint64(r[r.Size():]))
-}
-
-// pending is the rows of a part that are in the log and not in its table.
+// pending is the rows of a part that are in the log and not in its table. They lie in
+// the order of their arrival and never move, so a reader may keep one without a lock.
 type pending struct {
-	buckets []bucket
-	// memoryBytes is what the buckets take, and logBytes what the rows and values do.
+	chunks []chunk
+	// index has a ref for each row. The first sorted are in key order, and the few others are not yet.
+	index  []ref
+	sorted int
+	// All the keys start with common.
+	common []byte
+
+	// memoryBytes is what all that takes, and logBytes what the rows and values do in the log.
 	memoryBytes, logBytes int64
 	// garbageBytes is the size of the records that these rows replace.
 	garbageBytes int64
@@ -47,102 +30,149 @@ type pending struct {
 	minSeq       uint64
 }
 
-// find returns the index of the bucket for a key. There is at least one.
-func (p *pending) find(prefix uint64, key []byte) int {
-	return sort.Search(len(p.buckets)-1, func(i int) bool { return !p.buckets[i+1].reaches(prefix, key) })
+// A chunk has some rows, each followed by the Position of its value.
+type chunk struct {
+	rows []byte
+	// minSeq lets a read of an old version skip what was appended since.
+	minSeq uint64
+}
+
+// A ref is the first bits of a key after the common ones, and then its row's chunk and offset.
+// Those bits settle most comparisons, so a search touches few rows.
+type ref uint64
+
+const (
+	positionBytes = 8
+	offsetBits    = 13
+	placeBits     = offsetBits + 24
+	// Chunks have few sizes, so that freed ones leave no holes in the heap that nothing fits.
+	minChunkBytes, maxChunkBytes = 128, 1 << offsetBits
+	// Each chunk is about one part in chunkShare of those before it, and the index grows by as much.
+	chunkShare = 8
+)
+
+func (r ref) keyBits() uint64 { return uint64(r >> placeBits) }
+
+func positionOf(r Row) seglog.Position {
+	return seglog.Position(binary.LittleEndian.Uint64(r[r.Size():]))
+}
+
+func (p *pending) empty() bool { return len(p.index) == 0 }
+
+func (p *pending) chunkOf(r ref) *chunk { return &p.chunks[r%(1<<placeBits)>>offsetBits] }
+
+func (p *pending) row(r ref) Row { return p.chunkOf(r).rows[r%(1<<offsetBits):] }
+
+// keyBits is ref.keyBits for any key. A lower key never has greater ones.
+func (p *pending) keyBits(key []byte) uint64 {
+	if n := len(p.common); bytes.HasPrefix(key, p.common) {
+		return PrefixOf(key[n:]) >> placeBits
+	} else if bytes.Compare(key, p.common) < 0 {
+		return 0
+	}
+	return math.MaxUint64 >> placeBits
 }
 
 // add takes a row whose value, or where that would be, is at a Position.
 func (p *pending) add(r Row, at seglog.Position) {
-	if p.buckets == nil {
-		p.buckets, p.oldest, p.minSeq = []bucket{{minSeq: MaxSeq}}, at, MaxSeq
-		p.memoryBytes += int64(bucketOverheadBytes)
-	}
 	key, size := r.Key(), r.Size()+positionBytes
-	i := p.find(PrefixOf(key), key)
-	if b := &p.buckets[i]; len(b.rows)+size > cap(b.rows) && len(b.rows) >= bucketBytes && p.halve(i) {
-		i = p.find(PrefixOf(key), key)
+	if n := len(p.chunks); n == 0 || len(p.chunks[n-1].rows)+size > cap(p.chunks[n-1].rows) {
+		p.addChunk(max(size, int(p.memoryBytes/chunkShare)))
 	}
-	b := &p.buckets[i]
-	if len(b.rows)+size > cap(b.rows) {
-		grown := append(roomFor(len(b.rows)+size), b.rows...)
-		p.memoryBytes, b.rows = p.memoryBytes+int64(cap(grown)-cap(b.rows)), grown
+	c := &p.chunks[len(p.chunks)-1]
+	place := ref((len(p.chunks)-1)<<offsetBits | len(c.rows))
+	c.rows = binary.LittleEndian.AppendUint64(append(c.rows, r[:r.Size()]...), uint64(at))
+	if p.empty() {
+		p.common, p.oldest, p.minSeq = p.row(place).Key(), at, MaxSeq
+	} else if !bytes.HasPrefix(key, p.common) {
+		p.common = p.common[:page.Shared(p.common, key)]
+		for i, old := range p.index {
+			p.index[i] = ref(p.keyBits(p.row(old).Key())<<placeBits) | old%(1<<placeBits)
+		}
 	}
-	b.rows = binary.LittleEndian.AppendUint64(append(b.rows, r[:r.Size()]...), uint64(at))
+	if before := cap(p.index); len(p.index) == before {
+		p.index = append(slices.Grow([]ref(nil), before+before/chunkShare+4), p.index...)
+		p.memoryBytes += int64(cap(p.index)-before) * int64(unsafe.Sizeof(place))
+	}
+	p.index = append(p.index, ref(PrefixOf(key[len(p.common):])>>placeBits<<placeBits)|place)
 	p.logBytes += int64(r.Size() + r.ValueBytes())
-	p.oldest, p.minSeq, b.minSeq = min(p.oldest, at), min(p.minSeq, r.Seq()), min(b.minSeq, r.Seq())
+	p.oldest, p.minSeq, c.minSeq = min(p.oldest, at), min(p.minSeq, r.Seq()), min(c.minSeq, r.Seq())
 }
 
-// roomFor leaves a half more, so that each row is copied about three times in all.
-func roomFor(bytes int) []byte { return slices.Grow([]byte(nil), bytes+bytes/2) }
-
-// halve cuts a bucket near its median key, unless it has few rows or only one key.
-func (p *pending) halve(i int) bool {
-	var room [64]bound
-	keys, all := room[:0], p.buckets[i].rows
-	for r := Row(all); len(r) > 0; r = r[r.Size()+positionBytes:] {
-		keys = append(keys, boundOf(r.Key()))
-	}
-	if len(keys) < bucketRows {
-		return false
-	}
-	// A sample will do, unless one key has most of the rows.
-	var sample [sampleRows]bound
-	for k := range sample {
-		sample[k] = keys[(2*k+1)*len(keys)/(2*sampleRows)]
-	}
-	cut, below := median(sample[:])
-	if below == sampleRows {
-		if cut, below = median(keys); below == len(keys) {
-			return false
-		}
-	}
-	below = 0
-	for r := Row(all); len(r) > 0; r = r[r.Size()+positionBytes:] {
-		if !cut.reaches(PrefixOf(r.Key()), r.Key()) {
-			below += r.Size() + positionBytes
-		}
-	}
-	lower := bucket{p.buckets[i].bound, roomFor(below), MaxSeq}
-	upper := bucket{boundOf(slices.Clone(cut.key)), roomFor(len(all) - below), MaxSeq}
-	for r := Row(all); len(r) > 0; r = r[r.Size()+positionBytes:] {
-		half := &lower
-		if upper.reaches(PrefixOf(r.Key()), r.Key()) {
-			half = &upper
-		}
-		half.rows, half.minSeq = append(half.rows, r[:r.Size()+positionBytes]...), min(half.minSeq, r.Seq())
-	}
-	p.buckets = slices.Replace(p.buckets, i, i+1, lower, upper)
-	p.memoryBytes += int64(bucketOverheadBytes + cap(upper.key) + cap(lower.rows) + cap(upper.rows) - cap(all))
-	return true
+func (p *pending) addChunk(sizeBytes int) {
+	sizeBytes = min(max(1<<bits.Len(uint(sizeBytes-1)), minChunkBytes), maxChunkBytes)
+	before := cap(p.chunks)
+	p.chunks = append(p.chunks, chunk{make([]byte, 0, sizeBytes), MaxSeq})
+	p.memoryBytes += int64(sizeBytes + (cap(p.chunks)-before)*int(unsafe.Sizeof(chunk{})))
 }
 
-// median sorts keys, and returns the first from the middle on that is above the least, with
-// its index. That is len(keys) if all are alike.
-func median(keys []bound) (bound, int) {
-	slices.SortFunc(keys, func(a, b bound) int {
-		if a.prefix != b.prefix {
-			return cmp.Compare(a.prefix, b.prefix)
+// settle follows the adds. Every reader scans the refs that are out of order, and to
+// put them in order moves all the others, so that is done when the two cost alike.
+func (p *pending) settle() {
+	if n := len(p.index) - p.sorted; n < 16 || n*n < 4*p.sorted {
+		return
+	}
+	fresh := append(make([]ref, 0, 512), p.index[p.sorted:]...)
+	slices.Sort(fresh)
+	for start, end := 0, 1; start < len(fresh); start, end = end, end+1 {
+		for end < len(fresh) && fresh[end].keyBits() == fresh[start].keyBits() {
+			end++
 		}
-		return bytes.Compare(a.key, b.key)
-	})
-	for i := len(keys) / 2; i < len(keys); i++ {
-		if !bytes.Equal(keys[i].key, keys[0].key) {
-			return keys[i], i
+		if end-start > 1 {
+			slices.SortFunc(fresh[start:end], func(a, b ref) int { return bytes.Compare(p.row(a).Key(), p.row(b).Key()) })
 		}
 	}
-	return bound{}, len(keys)
+	Touch(p.index[:p.sorted])
+	for i, r := range slices.Backward(fresh) {
+		at := p.search(r.keyBits(), func() []byte { return p.row(r).Key() })
+		copy(p.index[at+i+1:], p.index[at:p.sorted])
+		p.index[at+i], p.sorted = r, at
+	}
+	p.sorted = len(p.index)
 }
 
-// overlapping returns the buckets that may have keys in v, or the first few of them.
-func (p *pending) overlapping(v *interval, most int) []bucket {
-	if len(p.buckets) == 0 {
-		return nil
+// search returns how many of the sorted refs have keys below the one that key returns, given its
+// bits. To call key may mean a wait for memory.
+func (p *pending) search(keyBits uint64, key func() []byte) int {
+	lo, hi := 0, p.sorted
+	for lo < hi {
+		mid := int(uint(lo+hi) / 2)
+		if r := p.index[mid]; r.keyBits() < keyBits || r.keyBits() == keyBits && bytes.Compare(p.row(r).Key(), key()) < 0 {
+			lo = mid + 1
+		} else {
+			hi = mid
+		}
 	}
-	first := p.find(v.lo.prefix, v.lo.key)
-	end := first + 1
-	for end < len(p.buckets) && end-first < most && v.holds(p.buckets[end].prefix, p.buckets[end].key) {
-		end++
+	return lo
+}
+
+// appendRows appends the rows that have keys in v, and a few others. It may leave out those after seq.
+func (p *pending) appendRows(dst []Row, v *interval, seq uint64) []Row {
+	if p.empty() || p.minSeq > seq {
+		return dst
 	}
-	return p.buckets[first:end]
+	loBits, hiBits, end := p.keyBits(v.lo.key), uint64(math.MaxUint64>>placeBits), p.sorted
+	if len(v.hi.key) > 0 {
+		hiBits = p.keyBits(v.hi.key)
+		end = p.search(hiBits, func() []byte { return v.hi.key })
+	}
+	start := p.search(loBits, func() []byte { return v.lo.key })
+	for _, refs := range [][]ref{p.index[min(start, end):end], p.index[p.sorted:]} {
+		for _, r := range refs {
+			if r.keyBits()-loBits <= hiBits-loBits && p.chunkOf(r).minSeq <= seq {
+				dst = append(dst, p.row(r))
+			}
+		}
+	}
+	return dst
+}
+
+// keyAfter returns the key that is about count rows after lo, or nil if there are too few.
+func (p *pending) keyAfter(lo []byte, count int) []byte {
+	for i := p.search(p.keyBits(lo), func() []byte { return lo }) + count; i < p.sorted; i += count {
+		if key := p.row(p.index[i]).Key(); !bytes.Equal(key, lo) {
+			return slices.Clone(key)
+		}
+	}
+	return nil
 }

@@ -29,12 +29,12 @@ const smallBlockBytes = 96 << 10
 // A Reader reads several ranges of keys with one group of requests: call Want for
 // each, then Run, then Rows for each. It is for one goroutine.
 type Reader struct {
-	db      *DB
-	visit   disk.Visit
-	reads   disk.ReadGroup
-	wants   []want
-	blocks  []wantedBlock
-	buckets [][]byte
+	db     *DB
+	visit  disk.Visit
+	reads  disk.ReadGroup
+	wants  []want
+	blocks []wantedBlock
+	rows   []Row // pending
 	// Lost says that some block was left out because it is damaged.
 	Lost bool
 
@@ -42,11 +42,11 @@ type Reader struct {
 	valueScratch
 }
 
-// A want ends its blocks and buckets where the next one's start.
+// A want ends its blocks and rows where the next one's start.
 type want struct {
 	interval
-	since, seq          uint64
-	blockEnd, bucketEnd int
+	since, seq       uint64
+	blockEnd, rowEnd int
 }
 
 type wantedBlock struct {
@@ -73,8 +73,8 @@ func (r *Reader) begin(db *DB) { r.db, r.visit = db, db.dir.Visit() }
 func (r *Reader) clear() {
 	clear(r.wants)
 	clear(r.blocks)
-	clear(r.buckets)
-	r.wants, r.blocks, r.buckets, r.Lost = r.wants[:0], r.blocks[:0], r.buckets[:0], false
+	clear(r.rows)
+	r.wants, r.blocks, r.rows, r.Lost = r.wants[:0], r.blocks[:0], r.rows[:0], false
 	r.reads.Reset()
 	r.db.dir.Leave(r.visit)
 }
@@ -113,19 +113,13 @@ func (r *Reader) want(s *Set, w want, depth Depth) (sizeBytes int64) {
 		}
 		s.mu.RUnlock()
 	}
-	w.blockEnd, w.bucketEnd = len(r.blocks), len(r.buckets)
+	w.blockEnd, w.rowEnd = len(r.blocks), len(r.rows)
 	r.wants = append(r.wants, w)
 	return sizeBytes
 }
 
 func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth) (sizeBytes int64) {
-	if p.minSeq <= seq {
-		for _, b := range p.overlapping(&clip, len(p.buckets)) {
-			if b.minSeq <= seq {
-				r.buckets = append(r.buckets, b.rows)
-			}
-		}
-	}
+	r.rows = p.appendRows(r.rows, &clip, seq)
 	t := p.table
 	if t == nil || depth == Pending {
 		return 0
@@ -134,7 +128,7 @@ func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth
 		b := &t.blocks[i]
 		// The head alone has the newest row of each record. An older version needs the
 		// past, and so does a pending row that a deletion there may be newer than.
-		past := depth >= deletions || seq < b.maxSeq || p.buckets != nil && p.minSeq < b.maxSeq
+		past := depth >= deletions || seq < b.maxSeq || !p.empty() && p.minSeq < b.maxSeq
 		length := int64(b.headBytes)
 		if past {
 			length = b.rowBytes()

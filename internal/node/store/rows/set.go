@@ -69,8 +69,20 @@ func (s *Set) end(i int) []byte {
 func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 	var memoryBytes, logBytes int64
 	start, size := at, int64(len(rows))
+	// The rows usually come in key order, so each part's come together.
+	var p *part
+	var keys interval
+	settle := func() {
+		if p != nil {
+			p.settle()
+		}
+	}
 	for ; len(s.parts) > 0 && rows.sound(0); rows = rows[rows.Size():] {
-		p := s.parts[s.find(PrefixOf(rows.Key()), rows.Key())]
+		if prefix := PrefixOf(rows.Key()); p == nil || !keys.holds(prefix, rows.Key()) {
+			settle()
+			i := s.find(prefix, rows.Key())
+			p, keys = s.parts[i], interval{s.parts[i].bound, boundOf(s.end(i))}
+		}
 		if p.table == nil || start >= p.table.folded {
 			memoryBytes, logBytes = memoryBytes-p.memoryBytes, logBytes-p.logBytes
 			p.add(rows, at)
@@ -82,6 +94,7 @@ func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 		}
 		at += seglog.Position(rows.ValueBytes())
 	}
+	settle()
 	s.logged = max(s.logged, at+1)
 	s.db.pendingMemoryBytes.Add(memoryBytes)
 	s.db.pendingLogBytes.Add(logBytes)

@@ -40,7 +40,7 @@ func (s *Set) Review(needs Needs) {
 	defer s.mu.Unlock()
 	for i, p := range s.parts {
 		var garbageBytes int64
-		if p.buckets != nil && p.minSeq <= needs.Floor {
+		if !p.empty() && p.minSeq <= needs.Floor {
 			garbageBytes = p.garbageBytes / 2 // Some may have been replaced inside the window.
 		}
 		// A table is reviewed once all its rows have left the window, and again when a pin or a range goes.
@@ -48,7 +48,7 @@ func (s *Set) Review(needs Needs) {
 			garbageBytes += t.pastBytes + t.bytesOutside(newest.Lo, newest.Hi)
 		}
 		gone := !page.Below(p.key, newest.Hi) || !page.Below(newest.Lo, s.end(i))
-		if garbageBytes > 0 && garbageBytes*garbageShare >= p.tableBytes() || gone && p.buckets != nil && newest.First <= needs.Floor {
+		if garbageBytes > 0 && garbageBytes*garbageShare >= p.tableBytes() || gone && !p.empty() && newest.First <= needs.Floor {
 			s.db.markDue(p)
 		}
 	}
@@ -152,9 +152,9 @@ func (db *DB) worth(p *part, now pressure) float64 {
 	const first = 1 << 20
 	cost := float64(p.tableBytes() + p.logBytes + fileBytes)
 	switch {
-	case p.folding || p.buckets == nil && !p.due:
+	case p.folding || p.empty() && !p.due:
 		return 0
-	case now.memory > 1 && p.buckets != nil:
+	case now.memory > 1 && !p.empty():
 		return first * float64(p.memoryBytes) / cost
 	case p.due:
 		return 2 + float64(p.logBytes)/cost
@@ -210,7 +210,7 @@ func (db *DB) trim() {
 	for _, s := range db.Sets() {
 		s.mu.RLock()
 		for _, p := range s.parts {
-			if p.buckets != nil {
+			if !p.empty() {
 				oldest = min(oldest, p.oldest)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 // says which one is next. It uses nothing that it reads.
 //
 //go:norace
-func Touch[T byte | uint32](data []T) {
+func Touch[T byte | uint32 | ref](data []T) {
 	const lineBytes, mostLines = 64, 256
 	var sum T
 	perLine := lineBytes / int(unsafe.Sizeof(sum))
