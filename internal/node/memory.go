@@ -18,7 +18,7 @@ const (
 	readsMemoryPercent = 10
 	batchMemoryPercent = 10
 	relayMemoryPercent = 5  // only while shards are copied
-	hotMemoryPercent   = 20 // only while a shard is hot
+	hotMemoryPercent   = 15 // up to twice, and only while a shard is hot
 )
 
 // What a replica holds however small the caches are, once it has led and been read.

@@ -22,7 +22,7 @@ func AppendCell(dst []byte, o *Opened, i int, cell page.Cell, key, value []byte)
 	k := keyProofs.Get().(*keyProof)
 	k.key, k.cell[0] = key, Cell{Cell: cell, HasValue: bytes.Equal(cell.Key, key), Value: value}
 	k.run = o.runWith(i, k.cell[:], k.path[:0])
-	dst = codec.Append(dst, k)
+	dst = k.encoder.Append(dst, k)
 	k.run, k.key, k.cell[0] = Run{}, nil, Cell{}
 	keyProofs.Put(k)
 	return dst
@@ -34,6 +34,8 @@ type keyProof struct {
 	key  []byte
 	cell [1]Cell
 	path [16]page.Hash
+
+	encoder codec.Encoder
 }
 
 var keyProofs = sync.Pool{New: func() any { return new(keyProof) }}

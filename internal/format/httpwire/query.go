@@ -31,9 +31,11 @@ type Query struct {
 	// first digits. A node of any other registry refuses the request.
 	Registry string // registry
 
-	Key    []byte // key
-	Shared bool   // shared: answer a binary batch of keys with Parts
-	AtHand bool   // at_hand: in a batch of Questions, refuse those of named epochs that would be slow
+	Key []byte // key
+	// KeyRoom is no parameter. Parse puts Key there if it fits.
+	KeyRoom []byte
+	Shared  bool // shared: answer a binary batch of keys with Parts
+	AtHand  bool // at_hand: in a batch of Questions, refuse those of named epochs that would be slow
 
 	// Start and End bound a range; an empty End has no bound. The parameter
 	// prefix narrows them to its own keys. Start also continues a shard's pages.
@@ -155,7 +157,7 @@ func (e *queryEncoder) nonzero(name string, n uint64) { e.optional(name, Optiona
 
 func (e *queryEncoder) flag(name string, on bool) { e.optional(name, Optional{N: 1, Set: on}) }
 
-// Parse fills q, which must be a zero value, from a URL's query. An unknown
+// Parse fills q, which must be a zero value but for KeyRoom, from a URL's query. An unknown
 // parameter is an error: a misspelt epoch or condition must not be ignored.
 func (q *Query) Parse(raw string) error {
 	var prefix []byte
@@ -194,13 +196,13 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 			return fmt.Errorf("want at least %d hex digits of the registry key's fingerprint", RegistryDigits)
 		}
 	case "key", "key_hex":
-		return parseBytes(&q.Key, name, value, wire.MaxKeyBytes)
+		return parseBytes(&q.Key, q.KeyRoom, name, value, wire.MaxKeyBytes)
 	case "start", "start_hex":
-		return parseBytes(&q.Start, name, value, maxBoundBytes)
+		return parseBytes(&q.Start, nil, name, value, maxBoundBytes)
 	case "end", "end_hex":
-		return parseBytes(&q.End, name, value, maxBoundBytes)
+		return parseBytes(&q.End, nil, name, value, maxBoundBytes)
 	case "prefix", "prefix_hex":
-		return parseBytes(prefix, name, value, wire.MaxKeyBytes)
+		return parseBytes(prefix, nil, name, value, wire.MaxKeyBytes)
 	case "limit":
 		q.Limit, err = parseNumber(value, MaxRangeRecords)
 	case "keys_only":
@@ -273,13 +275,16 @@ const (
 	maxUint32 = 1<<32 - 1
 )
 
-func parseBytes(dst *[]byte, name, value string, maxBytes int) (err error) {
+func parseBytes(dst *[]byte, room []byte, name, value string, maxBytes int) (err error) {
 	if *dst != nil {
 		return errors.New("given twice")
 	}
+	if room == nil {
+		room = []byte{} // An empty value is given too.
+	}
 	if !strings.HasSuffix(name, "_hex") {
-		*dst = []byte(value)
-	} else if *dst, err = hex.DecodeString(value); err != nil {
+		*dst = append(room[:0], value...)
+	} else if *dst, err = hex.AppendDecode(room[:0], []byte(value)); err != nil {
 		return errors.New("want pairs of hex digits")
 	}
 	if len(*dst) > maxBytes {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 )
@@ -33,32 +34,61 @@ func transfer(call, fd uintptr, p []byte) (int, syscall.Errno) {
 	}
 }
 
-func (c *quietConn) Read(p []byte) (n int, err error) {
+// A call is one Read or Write. Calls are reused with their functions, which would
+// otherwise be allocated each time.
+type call struct {
+	p           []byte
+	n           int
+	errno       syscall.Errno
+	read, write func(fd uintptr) (done bool)
+}
+
+var calls = sync.Pool{New: func() any {
+	c := new(call)
+	c.read = func(fd uintptr) bool {
+		c.n, c.errno = transfer(syscall.SYS_READ, fd, c.p)
+		return c.errno != syscall.EAGAIN
+	}
+	c.write = func(fd uintptr) bool {
+		for c.errno = 0; c.errno == 0 && c.n < len(c.p); {
+			var n int
+			n, c.errno = transfer(syscall.SYS_WRITE, fd, c.p[c.n:])
+			c.n += n
+		}
+		return c.errno != syscall.EAGAIN
+	}
+	return c
+}}
+
+func newCall(p []byte) *call {
+	c := calls.Get().(*call)
+	c.p, c.n, c.errno = p, 0, 0
+	return c
+}
+
+func (c *call) release() {
+	c.p = nil
+	calls.Put(c)
+}
+
+func (c *quietConn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil
 	}
-	var errno syscall.Errno
-	err = c.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = transfer(syscall.SYS_READ, fd, p)
-		return errno != syscall.EAGAIN
-	})
-	if err = c.failure("read", err, errno); err == nil && n == 0 {
+	k := newCall(p)
+	defer k.release()
+	err := c.raw.Read(k.read)
+	if err = c.failure("read", err, k.errno); err == nil && k.n == 0 {
 		return 0, io.EOF
 	}
-	return n, err
+	return k.n, err
 }
 
-func (c *quietConn) Write(p []byte) (written int, err error) {
-	var errno syscall.Errno
-	err = c.raw.Write(func(fd uintptr) (done bool) {
-		for errno = 0; errno == 0 && written < len(p); {
-			var n int
-			n, errno = transfer(syscall.SYS_WRITE, fd, p[written:])
-			written += n
-		}
-		return errno != syscall.EAGAIN
-	})
-	return written, c.failure("write", err, errno)
+func (c *quietConn) Write(p []byte) (int, error) {
+	k := newCall(p)
+	defer k.release()
+	err := c.raw.Write(k.write)
+	return k.n, c.failure("write", err, k.errno)
 }
 
 // failure returns the error that package net would, given how the wait and the call ended.

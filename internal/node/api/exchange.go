@@ -38,6 +38,8 @@ type exchange struct {
 
 	answer      httpwire.Answer
 	proof, body []byte
+	encoder     codec.Encoder
+	keyRoom     [128]byte
 }
 
 var exchanges = sync.Pool{New: func() any { return new(exchange) }}
@@ -155,7 +157,7 @@ func decodeBody(body []byte, into codec.Walker) error {
 }
 
 func (x *exchange) sendBinary(reply codec.Walker) error {
-	x.body = codec.Append(x.body[:0], reply)
+	x.body = x.encoder.Append(x.body[:0], reply)
 	return x.send(http.StatusOK, typeBinary, x.body)
 }
 

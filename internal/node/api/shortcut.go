@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
 	"github.com/shardroot/shardroot/internal/node/reads"
@@ -19,6 +18,7 @@ func (s *Server) ServeGet(g *server.Get) {
 	}
 	x := exchanges.Get().(*exchange)
 	defer x.release()
+	x.q.KeyRoom = x.keyRoom[:]
 	// A read that has to wait for its epoch needs a context, to notice a client that goes.
 	if s.parseQuery(&x.q, http.MethodGet, g.Path, g.Query) != nil || !x.q.Binary || len(x.q.Key) == 0 ||
 		max(x.q.Epoch.N, x.q.MinEpoch) > s.cfg.Reads.Newest().Epoch {
@@ -29,7 +29,7 @@ func (s *Server) ServeGet(g *server.Get) {
 	if err == nil && len(found.Proof) <= server.ShortBodyBytes {
 		x.answer.Proof = found.Proof
 		if x.answer.Head, err = s.head(x, epoch); err == nil {
-			g.Body = codec.Append(g.Body, &x.answer)
+			g.Body = x.encoder.Append(g.Body, &x.answer)
 			g.Fields = append(g.Fields, "Access-Control-Allow-Origin: *\r\nCache-Control: "...)
 			g.Fields = append(append(g.Fields, x.answerPolicy()[0]...), "\r\nContent-Type: "+httpwire.TypeBinary+"\r\n"...)
 			s.keyRoute.meter.Observe(time.Since(g.Began).Seconds())

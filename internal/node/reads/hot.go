@@ -22,6 +22,7 @@ const (
 // heat is what TakeReadCounts and Yield remember.
 type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
+	ready      readyTables
 
 	rate float64 // reads a second of all hot shards, at the last count
 	pace float64 // how many are let through, or zero for all
@@ -29,7 +30,7 @@ type heat struct {
 
 func (h *holding) isHot() bool { return h != nil && h.hot.Load() }
 
-// Stretch lets the cache of pages take extraBytes beyond its share while a shard is hot.
+// Stretch lets the cache of pages, and the tables of ready slots, each take extraBytes beyond its share while a shard is hot.
 // That shard's pages are needed for each epoch that is read, and most change in every one.
 func (s *Service) Stretch(extraBytes int64) { s.heat.extraBytes.Store(extraBytes) }
 
@@ -60,6 +61,7 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		}
 	}
 	s.pages.stretch(extraBytes)
+	s.trimReady(elapsed, extraBytes)
 	return counts
 }
 

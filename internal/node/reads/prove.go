@@ -32,13 +32,17 @@ type Lookup struct {
 const keysPerTurn = 64
 
 // Key appends to dst the proof of key's record, or of its absence, at epoch.
-// The Proof that it returns begins with dst.
+// The Proof that it returns begins with dst. It does not keep key.
 func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
-	one := []Lookup{{Epoch: epoch, Key: key}}
+	if found, ok := s.readyKey(dst, epoch, key); ok {
+		return found, nil
+	}
+	one := []Lookup{{Epoch: epoch, Key: bytes.Clone(key)}} // A request to a sealer may outlast the call.
 	dst = s.Keys(dst, one, nil)
 	if one[0].Err != nil {
 		return Found{}, one[0].Err
 	}
+	s.keepReady(epoch, one[0].Key)
 	one[0].Proof = dst
 	return one[0].Found, nil
 }

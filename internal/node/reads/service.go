@@ -146,7 +146,7 @@ func (s *Service) Counts() Counts {
 	return Counts{
 		Proofs: s.proofs.Load(), PageMisses: s.pageMisses.Load(),
 		OpeningMisses: s.openingMisses.Load(), SlowOpenings: s.slowOpenings.Load(), SealerRequests: s.sealerRequests.Load(),
-		CacheBytes: s.openings.bytes() + s.pages.bytes() + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
+		CacheBytes: s.openings.bytes() + max(s.pages.bytes(), s.heat.ready.bytes()) + s.view.Load().windowBytes + s.oldCuts.bytes() + s.oldRoots.bytes(),
 	}
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/node/store/rows"
@@ -61,4 +62,9 @@ func (s *Store) WarmUnsaved(v *Version, i int) {
 			s.values.put(&changes[k].ValueHash, changes[k].Value)
 		}
 	}
+}
+
+// CachedValue appends to dst the value that has a hash, or returns nil if the cache lacks it.
+func (s *Store) CachedValue(dst []byte, hash [sha256.Size]byte) []byte {
+	return s.values.get(dst, &hash)
 }

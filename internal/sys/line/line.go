@@ -45,6 +45,9 @@ func (l *Line) Pace(perSecond float64) {
 	l.rest.Store(int64(rest))
 }
 
+// Paced reports whether the line has a pace.
+func (l *Line) Paced() bool { return l.rest.Load() != 0 }
+
 // A Turn is a request's right to work. The zero Turn is in no line.
 type Turn struct {
 	Reads int // how many the request makes, for a line's pace

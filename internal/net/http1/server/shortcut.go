@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unsafe"
 )
 
 // This file answers the simplest requests without an http.Request, a URL or a map of
@@ -24,7 +25,7 @@ type Shortcut interface {
 }
 
 // A Get is a GET of HTTP/1.1 that has no body, condition or expectation, and keeps its
-// connection. It must not be used once ServeGet has returned.
+// connection. Neither it nor its strings may be used once ServeGet has returned.
 type Get struct {
 	Path, Query string // as they were sent
 	Began       time.Time
@@ -55,7 +56,8 @@ func (s *Server) tryShortcut(c *conn, head []byte, began time.Time) (http.Handle
 	if !ok || !bytes.HasPrefix(head, []byte("GET /")) {
 		return s.Handler, nil
 	}
-	target, ok := parseGet(string(head))
+	// The buffer stays as it is until ServeGet has returned.
+	target, ok := parseGet(unsafe.String(&head[0], len(head)))
 	if !ok {
 		return s.Handler, nil
 	}
