@@ -35,6 +35,7 @@ type attempt struct {
 	sources []source
 	slice   *commitment.Slice
 	stages  *stages
+	beside  int // other repairs
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
 
@@ -117,7 +118,7 @@ func (b *builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end,
+		Reached: a.stages.end, Beside: a.beside,
 	}
 	if !slices.Contains(state.Mirrors, b.config.Self) {
 		target.Note = func() []byte { return b.skippedIDs(a) }

@@ -157,7 +157,7 @@ func (n *Node) startRecovery() {
 		slices.SortStableFunc(r.waiting, func(a, b *shard) int { return cmp.Compare(rank(a), rank(b)) })
 		r.sorted = true
 	}
-	turns, kept := max(2, n.env.Cores()), 0
+	turns, kept := n.recoveryTurns(), 0
 	for i := 0; i < len(r.waiting); {
 		s := r.waiting[i]
 		free := turns - r.running - kept
@@ -186,6 +186,8 @@ func (n *Node) startRecovery() {
 		}
 	}
 }
+
+func (n *Node) recoveryTurns() int { return max(2, n.env.Cores()) }
 
 // quick reports whether the chore of s may share a job. The others may take seconds,
 // and all of a job's shards gather batches until the last is done.
@@ -248,6 +250,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		return a
 	}
 	a.chore, a.sources, s.unchecked = repairing, n.sources(s), false
+	a.beside = min(n.recovery.running+len(n.recovery.waiting), n.recoveryTurns()) - 1
 	if plan := &s.repair; plan.target != nil {
 		a.state = *plan.target
 		return a

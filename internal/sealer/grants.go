@@ -65,11 +65,15 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 }
 
 // successor returns the index of the complaint whose sender should lead, or -1.
-// Members are taken in order, but faulty ones and the boot that has just failed to lead
-// come last.
+// The preferred member comes first, and faulty ones and the boot that has just failed to lead
+// last. The shard's number picks among the others, so that they share a dead node's shards.
 func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
 	chosen := -1
-	for _, member := range shard.Members {
+	members := slices.Clone(shard.Members)
+	if shard.Shard%2 == 1 {
+		slices.Reverse(members[1:])
+	}
+	for _, member := range members {
 		i := slices.IndexFunc(complaints, func(c complaint) bool { return c.by.Node == member && c.Able && c.Holds == shard.Cut })
 		if i < 0 {
 			continue

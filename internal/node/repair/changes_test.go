@@ -6,10 +6,11 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
+
+type changedPages = [][]store.Change
 
 func onChanges(edit func(*changedPages)) func(wire.Message) error {
 	return func(m wire.Message) error {
@@ -17,10 +18,16 @@ func onChanges(edit func(*changedPages)) func(wire.Message) error {
 		if !ok {
 			return nil
 		}
-		var pages changedPages
-		err := codec.Decode(reply.Data, &pages)
+		pages, err := new(pageReader).read(reply.Data)
 		edit(&pages)
-		reply.Data = codec.Append(nil, &pages)
+		var w pageWriter
+		for _, page := range pages {
+			for _, c := range page {
+				w.add(c)
+			}
+			w.endPage()
+		}
+		reply.Data = w.pages()
 		return err
 	}
 }
@@ -71,11 +78,10 @@ func TestFalseChangesAreNotStored(t *testing.T) {
 		"a change left out": func(p changedPages) { p[0] = p[0][1:] },
 		"a false deletion":  func(p changedPages) { p[0][0].Deleted = true },
 		"out of order":      func(p changedPages) { slices.Reverse(p[0]) },
-		"a key twice":       func(p changedPages) { p[0] = slices.Insert(p[0], 0, store.Change{Pair: p[0][0].Pair, Deleted: true}) },
+		"a key twice":       func(p changedPages) { p[0] = slices.Insert(p[0], 0, store.Change{Key: p[0][0].Key, Deleted: true}) },
 		"another page's key": func(p changedPages) {
-			p[0] = append(p[0], store.Change{Pair: store.Pair{Key: puts(0, 400, 401, "")[0].Key}, Deleted: true})
+			p[0] = append(p[0], store.Change{Key: puts(0, 400, 401, "")[0].Key, Deleted: true})
 		},
-		"an empty key": func(p changedPages) { p[0] = slices.Insert(p[0], 0, store.Change{Deleted: true}) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			source, n, sealed := behind(t, "new")

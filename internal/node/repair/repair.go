@@ -44,6 +44,8 @@ type Target struct {
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
 	// replica that has nothing of the shard.
 	Supply Supply
+	// Beside is how many other repairs the node makes meanwhile.
+	Beside int
 	// Reached, unless nil, is told the name of each stage as it ends.
 	Reached func(stage string)
 }
@@ -72,6 +74,7 @@ type run struct {
 	target  Target
 	call    Call
 	rebuild *store.Rebuild
+	replies pageReader
 }
 
 func ask[Reply wire.Message](r *run, request wire.RepairRequest) (Reply, error) {
@@ -111,6 +114,9 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	}
 	if t.Supply != nil {
 		pages = r.copyWhole(t.Supply, pages)
+		if err := r.rebuild.EndPages(); err != nil {
+			return nil, err
+		}
 		t.Reached("pages")
 	}
 	for len(pages) > 0 {

@@ -3,7 +3,6 @@ package repair
 import (
 	"slices"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
@@ -15,7 +14,7 @@ const (
 	// chunkPages is how many pages one request asks for. It is the same for every
 	// replica, so that a Relay can give one reply to many.
 	chunkPages = 32
-	// ChunkBytes bounds the keys and values of one reply.
+	// ChunkBytes bounds one reply.
 	ChunkBytes = 5 << 18
 	// maxChunkTries is how often a chunk is asked for.
 	maxChunkTries = 4
@@ -36,73 +35,18 @@ type Supply interface {
 	Window() int
 }
 
-// wholePages is the content of a wire.RepairWhole.
-type wholePages [][]store.Pair
-
-func (w *wholePages) Walk(c *codec.C) {
-	codec.Each(c, (*[][]store.Pair)(w), func(c *codec.C, records *[]store.Pair) {
-		codec.Each(c, records, func(c *codec.C, r *store.Pair) {
-			c.Bytes(&r.Key)
-			c.Bytes(&r.Value)
-		})
-	})
-}
-
 // serveWhole returns the first pages of a chunk, as many as fit.
 func serveWhole(s *store.Store, v *store.Version, chunk uint32) (wire.Message, error) {
 	first := int(chunk) * chunkPages
 	if first >= v.SlotsUsed() {
 		return nil, invalid("no such page")
 	}
-	var pages wholePages
-	var records []store.Pair
-	room := replyRoom{kept: make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4))}
-	err := s.Dump(v, first, min(first+chunkPages, v.SlotsUsed()), func(key, value []byte) {
-		if r := (store.Pair{Key: key, Value: value}); room.keep(&r) {
-			records = append(records, r)
-		}
-	}, func() bool {
-		fits := room.endPage()
-		if fits {
-			pages, records = append(pages, records), make([]store.Pair, 0, len(records))
-		}
-		return fits
-	})
+	w := pageWriter{data: make([]byte, 0, min(ChunkBytes, v.Bytes()/int64(v.SlotsUsed())*chunkPages*5/4))}
+	err := s.Dump(v, first, min(first+chunkPages, v.SlotsUsed()), func(key, value []byte) { w.add(store.Change{Key: key, Value: value}) }, w.endPage)
 	if err != nil {
 		return nil, err
 	}
-	return &wire.RepairWhole{Data: room.encode(&pages)}, nil
-}
-
-// A replyRoom holds the keys and values of one reply, up to ChunkBytes.
-type replyRoom struct {
-	kept      []byte
-	usedBytes int
-}
-
-// lengthsBytes is the most that a record takes beside its key and value, or a page beside its records.
-const lengthsBytes = 6
-
-// keep replaces a lent key and value by copies, and reports whether they fit.
-func (r *replyRoom) keep(p *store.Pair) bool {
-	if r.usedBytes += len(p.Key) + len(p.Value) + lengthsBytes; r.usedBytes > ChunkBytes {
-		return false
-	}
-	for _, lent := range []*[]byte{&p.Key, &p.Value} {
-		r.kept = append(r.kept, *lent...)
-		*lent = r.kept[len(r.kept)-len(*lent):]
-	}
-	return true
-}
-
-// endPage reports whether all of the page has fitted.
-func (r *replyRoom) endPage() bool {
-	r.usedBytes += lengthsBytes
-	return r.usedBytes <= ChunkBytes
-}
-
-func (r *replyRoom) encode(pages codec.Walker) []byte {
-	return codec.Append(make([]byte, 0, min(r.usedBytes, ChunkBytes)), pages)
+	return &wire.RepairWhole{Data: w.pages()}, nil
 }
 
 func (r *run) chunkRequest(chunk uint32) wire.RepairRequest {
@@ -125,8 +69,10 @@ func (r *run) copyWhole(supply Supply, pages []uint32) (left []uint32) {
 		chunks, wanted[i/chunkPages] = append(chunks, i/chunkPages), append(wanted[i/chunkPages], i)
 	}
 	var underWay []request
+	// The node's repairs share one window. More would only fill the peers' memory and queues.
+	window := max(min(2, supply.Window()), supply.Window()/(1+r.target.Beside))
 	for chunks = supply.Order(slices.Compact(chunks)); len(chunks)+len(underWay) > 0; {
-		for ; len(chunks) > 0 && len(underWay) < supply.Window(); chunks = chunks[1:] {
+		for ; len(chunks) > 0 && len(underWay) < window; chunks = chunks[1:] {
 			underWay = append(underWay, ask(chunks[0], 0))
 		}
 		next := underWay[0]
@@ -160,11 +106,11 @@ func (r *run) storeWhole(pages []uint32, reply Pending) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	var got wholePages
-	if err := codec.Decode(m.Data, &got); err != nil {
+	got, err := r.replies.read(m.Data)
+	if err != nil {
 		return 0, err
 	}
-	var pairs [][]store.Pair
+	var pairs [][]store.Change
 	for _, i := range pages {
 		if int(i%chunkPages) < len(got) {
 			pairs = append(pairs, got[i%chunkPages])

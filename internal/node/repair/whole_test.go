@@ -9,8 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // A swarm is one source, which stands for the holders 1 to 3, and the relays of
@@ -158,6 +161,8 @@ func TestACopyNoticesWhatAFoldLostOfIt(t *testing.T) {
 	s, n := newSwarm(t), newNodeOf(t, nil, []int{8, 8}, 16, 32<<10)
 	sealed, replies := s.source.seal(0, puts(0, 0, 900, "value")), 0
 	supply := s.relays[4].Supply(4, holders[:1], nil)
+	// A shard that has any row takes its pages through the log, and so through folds.
+	must(t, n.Restore(0, nil, []rows.Change{{Record: page.Record{Key: []byte{1}}, Seq: 1, Deleted: true}}))
 	err := n.repairWith(sealed, interrupted{supply, func() {
 		if replies++; replies != 2 {
 			return
@@ -177,4 +182,61 @@ func TestACopyNoticesWhatAFoldLostOfIt(t *testing.T) {
 	}
 	must(t, n.repairWith(sealed, supply, s.source.peer(nil)))
 	n.holds(sealed, s.source.contents(sealed))
+}
+
+func TestACopyIsWrittenOnceAndSurvivesACrashAtEachReply(t *testing.T) {
+	s, n := newSwarm(t), newNode(t, nil)
+	// The large values leave a gap among the tables, which the rounds fill.
+	sealed := s.source.seal(0, puts(0, 0, 900, strings.Repeat("v", 500)), puts(0, 400, 402, strings.Repeat("v", wire.MaxValueBytes)))
+	want := s.source.contents(sealed)
+	var crashes []*vfs.MemFS
+	crash := func() { crashes = append(crashes, n.fs.CrashClone(vfs.CrashCloneCfg{})) }
+	supply := s.relays[5].Supply(5, holders, sharers)
+	must(t, n.repairWith(sealed, interrupted{supply, crash}, s.source.peer(func(wire.Message) error { crash(); return nil })))
+	n.holds(sealed, want)
+	for _, fs := range crashes {
+		n := newNode(t, fs)
+		must(t, n.repairWith(sealed, supply, s.source.peer(nil)))
+		n.holds(sealed, want)
+	}
+
+	n, sealed = newNode(t, nil), s.source.seal(1, puts(1, 0, 900, strings.Repeat("v", 500)))
+	must(t, n.repairWith(sealed, supply, s.source.peer(nil)))
+	if n.tidy(); n.Stats().Folds > 0 || n.Stats().LogBytes > 0 {
+		t.Errorf("a copy went through the log: %+v", n.Stats())
+	}
+}
+
+// A counted is a Supply that notes the most requests that were under way.
+type counted struct {
+	Supply
+	underWay, most *int
+}
+
+func (counted) Window() int { return maxWindow }
+
+func (s counted) Ask(request wire.RepairRequest, failures int) Pending {
+	reply := s.Supply.Ask(request, failures)
+	*s.underWay++
+	*s.most = max(*s.most, *s.underWay)
+	return func() (wire.Message, error) {
+		*s.underWay--
+		return reply()
+	}
+}
+
+func TestRepairsShareOneWindow(t *testing.T) {
+	open := func() node { return newNodeOf(t, nil, []int{32, 32}, 2, 1<<20) }
+	s := newSwarm(t)
+	s.source = open()
+	sealed := s.source.seal(0, puts(0, 0, 1500, "v"))
+	for beside, want := range map[int]int{0: maxWindow, 3: maxWindow / 4, 100: 2} {
+		supply := counted{s.relays[4].Supply(4, holders, nil), new(int), new(int)}
+		target := Target{Supply: supply, Beside: beside, Seq: sealed.Seq()}
+		target.Lo, target.Hi = sealed.Range()
+		_, err := Run(open().Store, target, func(commitment.Vector) error { return nil }, s.source.peer(nil))
+		if must(t, err); *supply.most != want {
+			t.Errorf("beside %d others it had %d requests under way, want %d", beside, *supply.most, want)
+		}
+	}
 }

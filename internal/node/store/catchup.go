@@ -12,10 +12,10 @@ import (
 // This file lets a replica that is only behind catch up from what has changed. Rows
 // say when they were written, so any replica can tell what came after a given batch.
 
-// A Change is the newest state of a key that has been written.
+// A Change is a key with its value, or its deletion.
 type Change struct {
-	Pair
-	Deleted bool
+	Key, Value []byte
+	Deleted    bool
 }
 
 // changePages is how many pages DumpChanges reads at once, at most. The values that
@@ -32,7 +32,7 @@ func (s *Store) DumpChanges(v *Version, since uint64, from int, change func(Chan
 	}
 	return g.explain(g.eachRow(from, v.dir.len(), changePages, func(i int) int64 {
 		return g.WantNewer(g.set, v.dir.fence(i), v.dir.fence(i+1), since, v.Seq())
-	}, g.Newest, func(row rows.Row, value []byte) { change(Change{Pair{row.Key(), value}, row.Deleted()}) }, endPage))
+	}, g.Newest, func(row rows.Row, value []byte) { change(Change{row.Key(), value, row.Deleted()}) }, endPage))
 }
 
 // Behind returns the batch at which the shard stands, if all that is known to be

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -30,6 +31,7 @@ type Rebuild struct {
 	// bare says that the disk had no record of the shard, so that none can be stale.
 	bare    bool
 	losses  uint64        // of the store, before it began
+	ingest  *rows.Ingest  // unless nil, it takes whole pages
 	changes []rows.Change // room to work in
 }
 
@@ -152,52 +154,58 @@ func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missi
 	return missing, deletions, err
 }
 
-// A Pair is a record with its value.
-type Pair struct{ Key, Value []byte }
-
-// PutPages checks and stores pairs[k] as the whole of page pages[k], where pages
-// ascend. It hashes everything once, and keeps the pages in memory for their readers.
-func (r *Rebuild) PutPages(pages []uint32, pairs [][]Pair) error {
+// PutPages checks and stores records[k] as the whole of page pages[k], where pages ascend. It hashes
+// everything once, and keeps the pages in memory for their readers. EndPages must follow the last call.
+func (r *Rebuild) PutPages(pages []uint32, records [][]Change) error {
 	s, v, h := r.store, r.to, newHasher()
 	defer h.release()
-	changes, records, ends := r.changes[:0], make([][]page.Record, len(pages)), make([]int, len(pages))
-	h.spare = h.spare[:0]
+	r.changes, h.spare = r.changes[:0], h.spare[:0]
+	// Each page is its range of r.changes and of h.spare.
+	type extent struct{ changes, entries int }
+	starts := make([]extent, 1, len(pages)+1)
 	for k, i := range pages {
-		p, start := page.Page{Lo: v.dir.fence(int(i)), Hi: v.dir.fence(int(i) + 1), Records: make([]page.Record, len(pairs[k]))}, len(h.spare)
-		for j, pair := range pairs[k] {
-			if p.Records[j] = (page.Record{Key: pair.Key, ValueHash: sha256.Sum256(pair.Value)}); len(pair.Value) > wire.MaxValueBytes {
-				return r.mismatch(i)
-			}
-		}
-		if !wellFormed(&p) {
+		ok := false
+		r.changes, ok = r.appendChanges(r.changes, int(i), records[k])
+		h.spare = h.spare.AddChanged(nil, r.changes[starts[k].changes:])
+		if !ok || !h.matches(&s.params, v, int(i), h.spare[starts[k].entries:]) || slices.ContainsFunc(records[k], func(c Change) bool { return c.Deleted }) {
 			return r.mismatch(i)
 		}
-		for j, record := range p.Records {
-			changes = append(changes, rows.Change{Record: record, Value: pairs[k][j].Value, Seq: v.Seq()})
-			h.spare = h.spare.AddChange(&changes[len(changes)-1])
+		starts = append(starts, extent{len(r.changes), len(h.spare)})
+	}
+	entriesOf := func(k int) entries { return h.spare[starts[k].entries:starts[k+1].entries] }
+	if r.bare && r.ingest == nil && len(pages) > 0 {
+		_, sizeBytes := h.spare.Totals()
+		r.ingest = s.historyOf(v.shard).set.Ingest(sizeBytes * int64(v.dir.len()/len(pages)))
+	}
+	var err error
+	if r.ingest != nil {
+		err = r.put(nil)
+		for k := 0; k < len(pages) && err == nil; k++ {
+			err = r.ingest.Add(v.dir.fence(int(pages[k])), v.dir.fence(int(pages[k])+1), entriesOf(k), func(j int) []byte { return records[k][j].Value })
 		}
-		if records[k], ends[k] = p.Records, len(h.spare); !h.matches(&s.params, v, int(i), h.spare[start:]) {
-			return r.mismatch(i)
+	} else {
+		var stale []rows.Change
+		if !r.bare {
+			// The disk may have records of these pages that they lack.
+			_, stale, err = r.compare(pages, func(k int) []page.Record { return entriesOf(k).Records(len(records[k])) })
+		}
+		if err == nil {
+			err = r.put(append(r.changes, stale...))
 		}
 	}
-	if !r.bare {
-		// The disk may have records of these pages that they lack.
-		_, stale, err := r.compare(pages, func(k int) []page.Record { return records[k] })
-		if err != nil {
-			return err
-		}
-		changes = append(changes, stale...)
+	for k := 0; k < len(pages) && err == nil; k++ {
+		r.know(pages[k], entriesOf(k))
 	}
-	r.changes = changes
-	if err := r.put(changes); err != nil {
-		return err
+	return err
+}
+
+// EndPages makes the pages of PutPages durable. After an error the Rebuild must be given up.
+func (r *Rebuild) EndPages() error {
+	ingest := r.ingest
+	if r.ingest = nil; ingest == nil {
+		return nil
 	}
-	start := 0
-	for k, i := range pages {
-		r.know(i, h.spare[start:ends[k]])
-		start = ends[k]
-	}
-	return nil
+	return ingest.Close()
 }
 
 func (r *Rebuild) mismatch(i uint32) error {
@@ -236,6 +244,9 @@ func (r *Rebuild) put(changes []rows.Change) error {
 	s.viewHistory(r.to.shard, func(h *history) { current = h.rebuilding == r.to })
 	if !current {
 		return r.to.errorf("the repair was overtaken: %w", ErrNotKept)
+	}
+	if len(changes) == 0 {
+		return nil
 	}
 	return s.putRows(h, changes)
 }

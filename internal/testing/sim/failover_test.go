@@ -170,3 +170,14 @@ func TestBackupGetsADeadPrimarysLastBatchesFromTheOther(t *testing.T) {
 		t.Errorf("the backup made %d repairs, or its helper was blamed", status.Repairs)
 	}
 }
+
+func TestBackupsShareADeadNodesShards(t *testing.T) {
+	l := oneShard
+	l.shards = 8
+	c := scenario(t, l)
+	c.nodes[1].stop() // It leads the shards 1, 4 and 7.
+	c.put(keys(0, keyCount)...)
+	if a, b := c.current[1].Primary, c.current[4].Primary; a == b {
+		t.Errorf("%v got both", a)
+	}
+}

@@ -50,7 +50,14 @@ func TestShardsWithoutAQuorumAreRepairedFirst(t *testing.T) {
 	c.replaceDisk(c.harm(wiped), sim.NewFiles())
 	c.await("the node to start", func() bool { return wiped.node() != nil })
 	wiped.slowStore(time.Second)
-	c.seals(2)
+	repairing := false
+	c.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
+		_, asks := m.(*wire.RepairRequest)
+		repairing = repairing || asks
+		return false
+	}
+	c.await("the first repair", func() bool { return repairing })
+	c.Blocked = nil
 	c.nodes[4].stop()
 	c.await("the shared shards", func() bool { return slices.Contains(wiped.ready(), 2) && slices.Contains(wiped.ready(), 7) })
 	if got := wiped.ready(); slices.Contains(got, 5) || slices.Contains(got, 6) {

@@ -1,0 +1,78 @@
+package rows
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+)
+
+// An Ingest writes whole pages straight to tables, for a Set that has nothing yet. Through
+// the log each byte would be written twice and read once, and each row held in memory.
+//
+// Nothing else may put rows in the Set until Close. It then has none pending, and so no fold.
+type Ingest struct {
+	fold
+	page []Item
+}
+
+// Ingest begins an Ingest of about so many bytes. It returns nil if the Set
+// has rows, or if that is too little to be worth a file.
+func (s *Set) Ingest(sizeBytes int64) *Ingest {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.parts) != 1 || s.parts[0].table != nil || s.logged > 0 || sizeBytes < s.db.tableBytes/8 {
+		return nil
+	}
+	return &Ingest{fold: fold{
+		db: s.db, set: s, needs: Needs{Ranges: []Need{{Last: MaxSeq}}},
+		targetBytes: s.db.tableBytes * 3 / 4, foldScratch: &foldScratch{hasher: NewHasher()},
+	}}
+}
+
+// Add writes all the records of [lo, hi), which no earlier call has overlapped. They have
+// their leaves, and value returns the value of each in turn. After an error it writes nothing more.
+func (g *Ingest) Add(lo, hi []byte, records Entries, value func(i int) []byte) error {
+	if g.writer != nil && !bytes.Equal(lo, g.hi) {
+		g.publish() // A table has no gaps.
+	}
+	g.page, g.items, g.planned, g.hi = g.page[:0], g.items[:0], g.planned[:0], hi
+	for e := records; len(e) > 0; e = e.Rest() {
+		item := itemOf(e.Row(), PrefixOf(e.Key()), 0, 0)
+		item.fromHead, item.atLo, item.atHi = true, len(g.page) == 0, len(e.Rest()) == 0
+		g.page = append(g.page, item)
+	}
+	g.plan(lo, hi, g.page)
+	tables, next := len(g.tables), 0
+	for _, b := range g.planned {
+		for g.beginBlock(b.lo, b.hi, g.items[next:b.end], nil); next < b.end && g.err == nil; next++ {
+			g.writer.Write(value(next))
+		}
+	}
+	// A table that ran out of room would take with it the room that folds need to make more.
+	if g.err == nil && len(g.tables) > tables && g.db.dir.FreeBytes() < g.db.tableBytes+g.db.FoldRoomBytes() {
+		g.err = disk.ErrFull
+	}
+	return g.err
+}
+
+// Close makes the records durable and readable. A crash before it leaves some of the tables, each whole.
+func (g *Ingest) Close() error {
+	if g.writer != nil {
+		g.publish()
+	}
+	s := g.set
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.parts) == 0 {
+		g.err = errors.Join(g.err, errDropped)
+	}
+	for _, t := range g.tables {
+		if g.err == nil {
+			s.cover(t)
+		} else {
+			g.db.dir.Retire(t.file)
+		}
+	}
+	return g.err
+}
