@@ -70,11 +70,12 @@ func (r *recovery) enqueue(s *shard, c chore) {
 	r.waiting, r.sorted = append(r.waiting, s), false
 }
 
-// vital reports whether fewer than two other members could attest for s.
+// vital reports whether fewer than two other members could attest for s. One that
+// has yet to be heard from is taken to be well, or all shards would be vital at a start.
 func (n *Node) vital(s *shard) bool {
 	able := 0
 	for _, id := range s.State().Members {
-		if n.able(id, s.Shard()) {
+		if p := n.peers.byID[id]; p != nil && !n.silent(p) && !p.lacks(s.Shard()) {
 			able++
 		}
 	}
