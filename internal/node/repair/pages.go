@@ -43,7 +43,9 @@ func (w *pageWriter) endPage() bool {
 	return !w.full
 }
 
-func (w *pageWriter) pages() []byte { return binary.LittleEndian.AppendUint32(w.data[:w.ended], w.count) }
+func (w *pageWriter) pages() []byte {
+	return binary.LittleEndian.AppendUint32(w.data[:w.ended], w.count)
+}
 
 // A pageReader decodes replies. Each overwrites the lists of the last.
 type pageReader struct {
