@@ -65,6 +65,9 @@ sabotage "the check of a loaded shard's pages" 'serves damaged pages' \
 sabotage "the check for a retried write" ': R7:' \
 	internal/node/replica/ids.go 'cut.epoch <= idEpoch {' 'true {'
 
+sabotage "waiting for a backup that lags" 'and its backup has' \
+	internal/node/allowance.go '-a.overdueBytes' ''
+
 sabotage "the sealers' roll call" ': R4:' \
 	internal/sealer/rollcall.go 's.vouched = s.sealersVouch()' 's.vouched = true'
 

@@ -12,7 +12,8 @@ const (
 	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
 	unsealedBytesPerCore = 64 << 20
 	maxUnsealedBytes     = 512 << 20
-	minWindowBytes       = 64 << 10
+	// minWindowBytes are always taken, so that a node can find out that it has room again.
+	minWindowBytes = 32 << 10
 	// A node that is short of memory takes one part in shortShare of that. If it took
 	// nothing, it might stay short for as long as it remembers request ids.
 	shortShare = 16
@@ -24,11 +25,14 @@ const (
 type allowance struct {
 	limitBytes int64
 	short      *atomic.Bool // the node is short of memory
-	window     *pace.Window
+	speed      *pace.Speed
 
-	// ownBytes is the unsealed writes that this node leads, and heldBytes all the
-	// batches it holds. They are counted afresh at each review and each seal.
+	// ownBytes is the size of the unsealed writes that this node leads, and heldBytes the
+	// memory of all the batches that it holds. They are counted afresh at each review and each seal.
 	ownBytes, heldBytes int64
+	// finishedBytes is the part of ownBytes that only waits for its seal, and
+	// overdueBytes what a lagging backup owes. See refunds.go.
+	finishedBytes, overdueBytes int64
 
 	// Any goroutine may use these.
 	windowBytes atomic.Int64
@@ -66,10 +70,13 @@ func (a *allowance) post(bytes int64) bool {
 func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 	a.ownBytes, a.heldBytes = ownBytes, ownBytes+othersBytes
 	for _, s := range shards {
-		held := int64(s.IntakeBytes())
-		s.Steps(func(step *replica.Step) { held += int64(len(step.Raw)) })
-		if a.heldBytes += held; s.Leads() {
-			a.ownBytes += held
+		size := int64(s.IntakeBytes())
+		a.heldBytes += size
+		s.Steps(func(step *replica.Step) {
+			size, a.heldBytes = size+int64(len(step.Raw)), a.heldBytes+step.MemoryBytes()
+		})
+		if s.Leads() {
+			a.ownBytes += size
 		}
 	}
 }
@@ -78,6 +85,12 @@ func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 // so a quarter of the room for batches is a safe share for its own. Sealed batches that
 // wait for the store take from that room, so a slow store slows the senders.
 func (a *allowance) sizeWindow(unstoredBytes int64) {
-	room := min((a.heldLimit()-unstoredBytes)/4, a.ownLimit()/2)
-	a.windowBytes.Store(max(minWindowBytes, min(a.window.Bytes(), room)))
+	size := a.speed.WriteBytes()
+	room := min(int64(float64((a.heldLimit()-unstoredBytes)/4)*size/(size+float64(replica.DecodedWriteBytes))), a.ownLimit()/2)
+	a.windowBytes.Store(max(minWindowBytes, min(a.finishedBytes+a.speed.Window(), room)-a.overdueBytes))
+}
+
+// full reports whether senders are filling the window.
+func (a *allowance) full() bool {
+	return a.ownBytes-a.finishedBytes >= (a.windowBytes.Load()-a.finishedBytes)*3/4
 }

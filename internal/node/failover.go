@@ -73,7 +73,8 @@ func (n *Node) keepSealed(s *shard, batches [][]byte) {
 	}
 }
 
-// reviewLastSealed lets old batches go, and asks the other backup for those that a quiet primary owes.
+// reviewLastSealed lets old batches go, and asks the other backup for those that a quiet
+// primary owes, or that were sealed while this node was starting.
 func (n *Node) reviewLastSealed(s *shard) {
 	k, now, state := &s.lastSealed, n.env.Now(), s.State()
 	if now >= k.until {
@@ -86,7 +87,7 @@ func (n *Node) reviewLastSealed(s *shard) {
 		p := n.peers.byID[id]
 		return p != nil && p.pulse.Boot != 0 && (p.broken || now-p.heardAt > p.pulse.Next+quietAfter)
 	}
-	if !slices.ContainsFunc(state.Members, quiet) {
+	if s.life == serving && !slices.ContainsFunc(state.Members, quiet) {
 		return
 	}
 	k.asked, s.behindSince = state.Cut.Seq, 0 // The wait before a repair starts again.

@@ -73,7 +73,7 @@ func (n *Node) reportHeat() {
 	}
 	crowded := len(counts) > 0 && n.config.Crowded != nil && n.config.Crowded()
 	n.reads.Pace(h.flood.Pace(pace.Sign{
-		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: crowded, WindowFull: n.writes.ownBytes >= n.Window()*3/4,
+		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: crowded, WindowFull: n.writes.full(),
 	}, now))
 	r, before := &n.session.report, h.overrun
 	r.Heat, h.overrun = nil, nil

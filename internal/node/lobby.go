@@ -12,6 +12,7 @@ type lobby struct {
 	mu       sync.Mutex
 	requests []*request
 	writes   int
+	bytes    int64
 	// crowded says that several requests came before the last tick. A quiet node takes
 	// each at once, so that it refuses as quickly as it can.
 	crowded  bool
@@ -23,8 +24,8 @@ func (l *lobby) enter(r *request) (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.requests, l.writes, l.arrivals = append(l.requests, r), l.writes+len(r.writes), l.arrivals+1
-	if l.writes >= lobbyWrites || !l.crowded {
-		company, l.requests, l.writes = l.requests, nil, 0
+	if l.bytes += r.bytes; l.writes >= lobbyWrites || l.bytes >= checkBytesPerCore || !l.crowded {
+		company, l.requests, l.writes, l.bytes = l.requests, nil, 0, 0
 	}
 	return company
 }
@@ -34,6 +35,6 @@ func (l *lobby) tick() (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	company, l.crowded = l.requests, l.arrivals > 1
-	l.requests, l.writes, l.arrivals = nil, 0, 0
+	l.requests, l.writes, l.bytes, l.arrivals = nil, 0, 0, 0
 	return company
 }

@@ -205,7 +205,7 @@ func (n *Node) Tick() {
 // TickDue implements machine.Sleeper. Retries and upkeep are not urgent, and
 // ride on the ticks that review the shards.
 func (n *Node) TickDue() time.Duration {
-	return min(n.peers.due(), n.rescue.due(), n.rounds.due(), n.session.link.Due(&n.session.report))
+	return min(n.peers.due(), n.rescue.due(), n.rounds.Due(), n.session.link.Due(&n.session.report))
 }
 
 // pass does everything that the events since the last one made possible.
@@ -223,6 +223,7 @@ func (n *Node) advanceTouched() {
 	for len(n.touched) > 0 || len(n.writes.readmitted) > 0 {
 		for _, s := range n.takeTouched() {
 			n.advance(s)
+			n.countFinished(s)
 		}
 		n.readmit()
 	}

@@ -112,8 +112,8 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 		// the new primary's first batches may have come too early to be kept.
 		s.Evict()
 		s.split.at, s.split.due, s.quorum = nil, false, n.hasQuorum(s)
+		s.flow.refundSeq, s.turn.warm = 0, s.turn.warm && old.Primary == state.Primary
 		if s.Leads() {
-			n.rounds.ResetEstimate()
 			n.tookOver(s, old.Primary)
 		}
 	}

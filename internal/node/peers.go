@@ -61,6 +61,8 @@ type peer struct {
 	out        wire.Replicate
 	outSize    int
 	terms      outgoingTerms
+	refunds    owedRefunds
+	debt       debt
 	wantsFeed  []uint32      // the shards whose batches it last asked for, as a mirror
 	wantsUntil time.Duration // when that request lapses
 }
@@ -233,6 +235,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		n.writes.heldBytes += int64(len(b.Raw))
 		n.signatures.add(from, *b)
 	}
+	n.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {
 		if s := n.shards[r.Shard]; s != nil && s.listed {
 			n.resend(s, p, r.Seq)
@@ -255,7 +258,9 @@ func (n *Node) sendBatch(p *peer, s *shard, step *replica.Step) {
 }
 
 func (n *Node) sendTo(p *peer) {
-	if m := p.out; m.Pulse != nil || len(m.Batches) > 0 || len(m.Resends) > 0 {
+	leaving := p.out.Pulse != nil || len(p.out.Batches) > 0 || len(p.out.Resends) > 0
+	n.attachRefunds(p, leaving)
+	if m := p.out; leaving || len(m.Refunds) > 0 {
 		p.out, p.outSize = wire.Replicate{}, 0
 		m.Epoch = n.epoch
 		n.env.Send(p.id, &m)

@@ -23,7 +23,7 @@ const computeRetry = 250 * time.Millisecond
 type pipeline struct {
 	writes     admission
 	signatures signatures
-	rounds     batcher
+	rounds     *pace.Rounds[*shard]
 	log        writeAhead
 	computer   computer
 	commits    committer
@@ -33,10 +33,10 @@ type pipeline struct {
 func (n *Node) connectPipeline(checker *signing.Checker) {
 	interval, cores := n.config.Settings.EpochInterval, n.env.Cores()
 	n.writes.allowance = allowance{
-		limitBytes: unsealedLimit(cores, n.memory(batchMemoryPercent)), short: &n.short, window: pace.NewWindow(interval, cores),
+		limitBytes: unsealedLimit(cores, n.memory(batchMemoryPercent)), short: &n.short, speed: pace.NewSpeed(interval, cores),
 	}
 	n.writes.sizeWindow(0)
-	n.rounds = batcher{Rounds: pace.NewRounds(interval, cores)}
+	n.rounds = pace.NewRounds[*shard](n.writes.speed)
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
 	n.log = writeAhead{agenda: &n.agenda}
 	n.computer = computer{
@@ -48,12 +48,10 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
-	now := n.env.Now()
 	n.signatures.start()
 	n.log.start()
 	n.computer.start()
-	n.rounds.Working(n.computer.holdsUpSeal(), now)
-	n.writes.window.Running(n.computer.running, now)
+	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
 	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.commits.checkpointDue(n.memory(checkpointMemoryPercent)) {
 		n.checkpoint()
@@ -68,7 +66,6 @@ func (n *Node) keepsTerms(s *shard) bool {
 
 // finishTask takes what a job computed for a shard.
 func (n *Node) finishTask(t *task) {
-	n.writes.window.Computed(t.writes, t.attests)
 	switch s := t.shard; {
 	case errors.Is(t.err, errNoKey):
 		s.retryAt = n.env.Now() + computeRetry
@@ -77,7 +74,9 @@ func (n *Node) finishTask(t *task) {
 	default:
 		for i, step := range t.steps {
 			step.Computed = t.results[i]
+			n.writes.speed.Computed(len(step.Batch.Writes), t.attests)
 		}
+		n.giveRefunds(s, t.steps)
 		n.sendTerms(s, t.steps[len(t.steps)-1].Seq)
 		// So late in the epoch, this state will probably be the cut.
 		if n.rounds.Closing() {

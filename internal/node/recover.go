@@ -94,8 +94,8 @@ func (n *Node) reviewRecovery(s *shard) {
 	now := n.env.Now()
 	if s.Linked() || s.Base() == nil || !s.listed {
 		s.behindSince = 0
-	} else if s.behindSince == 0 {
-		s.behindSince, s.behindEpoch = now, n.epoch
+	} else if s.behindSince == 0 || s.Head().Seq > s.behindSeq {
+		s.behindSince, s.behindEpoch, s.behindSeq = now, n.epoch, s.Head().Seq
 	}
 	if vital := s.chore >= checking && n.vital(s); vital != s.repair.vital {
 		s.repair.vital, n.recovery.sorted = vital, false

@@ -22,6 +22,7 @@ func (n *Node) review() {
 	n.askForIDs()
 	n.session.report.Complaints = nil
 	n.reviewPeers()
+	n.reviewDebts()
 	n.reviewRoom()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {
@@ -49,7 +50,10 @@ func (n *Node) review() {
 		}
 	}
 	status.UnsealedBytes, status.ComputeDelay = n.writes.heldBytes, n.computer.delay()
-	status.WriteLimit, status.ShortOfMemory = n.writes.window.Limit(), n.short.Load() || n.outgrown != nil
+	status.ShortOfMemory = n.short.Load() || n.outgrown != nil
+	if n.writes.full() {
+		status.WriteLimit = n.writes.speed.PerSecond()
+	}
 	n.status.Store(&status)
 }
 
@@ -90,7 +94,9 @@ func (n *Node) reviewGaps(s *shard) {
 	case s.Leads():
 		s.askAt = now + n.config.Settings.EpochInterval
 		for _, step := range s.After(s.State().Cut.Seq) {
-			n.feed(s, step)
+			if !n.inLine(s, step) {
+				n.feed(s, step)
+			}
 		}
 	default:
 		s.askAt = now + n.config.Settings.EpochInterval/2

@@ -59,19 +59,21 @@ type shard struct {
 	// unchecked says that its pages have not been compared with the page list that it was loaded from.
 	unchecked bool
 
-	behindSince time.Duration // when it lost its link to the sealed cut, or zero
+	behindSince time.Duration // when it lost its link to the sealed cut or last gained on it, or zero
 	behindEpoch uint64
+	behindSeq   uint64
 	askAt       time.Duration // when to ask the primary for missing batches, or zero
 	idsAt       time.Duration // when it may next ask for request ids
 	idTries     int
 	lastSealed  lastSealed
 
-	quorum      bool        // another member can attest
-	lack        wire.Reason // why it takes no puts for want of room, if so
-	due         bool        // its intake is to be closed as soon as it can be
-	expectedSeq uint64      // the batch that the next seal should take, or zero
-	focus       focus
-	split       splitPlan
+	quorum bool        // another member can attest
+	lack   wire.Reason // why it takes no puts for want of room, if so
+	due    bool        // its intake is to be closed as soon as it can be
+	turn   turn
+	flow   shardFlow
+	focus  focus
+	split  splitPlan
 
 	start *stages // of a mirror that does not serve yet
 

@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
 // This file admits writes, and gives out their answers.
 
 const (
-	// lastBatchBytes bounds a shard's batch in the main round.
-	lastBatchBytes = 1 << 20
 	// A shard refuses writes once a batch has waited this long for its seal.
 	stallEpochs = 3
 	stallTime   = 4 * time.Second
@@ -163,23 +160,9 @@ func (n *Node) admit(w *wire.Write, t replica.Ticket, busy wire.Reason) (taken b
 	s.Admit(w, t)
 	s.writes++
 	n.heat.writes++
-	n.rounds.Took()
-	n.writes.window.Took(w.Size())
-	if s.due || s.IntakeBytes() >= n.fullBatchBytes() {
-		s.due = true
-		n.touch(s)
-	}
+	n.writes.speed.Took(w.Size())
+	n.awaitTurn(s, w.Size())
 	return true
-}
-
-// fullBatchBytes returns the size at which a batch closes without waiting for a round.
-// One batch is sent, checked and applied a step at a time, each on one core, and its
-// primary times only the last step. So the batch that a seal waits for is kept small.
-func (n *Node) fullBatchBytes() int {
-	if n.rounds.turn.Round == pace.Third {
-		return lastBatchBytes
-	}
-	return replica.MaxBatchBytes
 }
 
 // refusal returns why a write is not taken, if it is not.
@@ -249,6 +232,7 @@ func (n *Node) published() {
 	if !n.session.interim {
 		n.rounds.Answered(n.env.Now())
 	}
-	n.countHeld() // The answers make senders fill the window again.
+	n.countHeld()
+	n.writes.sizeWindow(n.commits.bytes) // The answers make senders fill it again.
 	n.releaseAnswers()
 }

@@ -70,6 +70,18 @@ func (r *Resend) Walk(c *codec.C) {
 	codec.Uint(c, &r.Seq)
 }
 
+// A Refund tells a primary that a backup has computed a batch, and has room for more.
+type Refund struct {
+	Shard uint32
+	Seq   uint64
+}
+
+// Walk implements codec.Walker.
+func (r *Refund) Walk(c *codec.C) {
+	codec.Uint(c, &r.Shard)
+	codec.Uint(c, &r.Seq)
+}
+
 // A Pulse tells the nodes that share a shard with its sender how it is doing.
 type Pulse struct {
 	Boot        Boot
@@ -112,6 +124,7 @@ type Replicate struct {
 	Pulse   *Pulse
 	Batches []ProvenBatch
 	Resends []Resend
+	Refunds []Refund
 }
 
 // Walk implements codec.Walker.
@@ -124,6 +137,7 @@ func (r *Replicate) Walk(c *codec.C) {
 		codec.Each(c, &b.Proofs, proofs.Walk)
 	})
 	codec.List(c, &r.Resends)
+	codec.List(c, &r.Refunds)
 }
 
 // IsHeartbeat implements Heartbeat. Batches stay in order.

@@ -21,8 +21,8 @@ const (
 	idleAfter = 30 * time.Second
 
 	// A lane takes no more messages once it holds this much.
-	maxOrderedBytes = 32 << 20
-	maxExpressBytes = 4 << 20
+	defaultOrderedBytes = 32 << 20
+	maxExpressBytes     = 4 << 20
 )
 
 var errIdle = errors.New("the connection was idle")

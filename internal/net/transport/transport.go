@@ -65,7 +65,7 @@ type Config struct {
 	// Admit, if set, says why the holder of a key may not speak as a peer. It is
 	// asked for every message, so a refusal ends open connections too.
 	Admit func(p wire.Peer, key wire.Hash) error
-	// QueueBytes, unless zero, lowers how much may wait to be sent to one peer.
+	// QueueBytes, unless zero, is how much may wait to be sent to one peer.
 	QueueBytes int
 	// StrangerBytes, unless zero, is the memory for connections that are not yet known to be a peer's.
 	StrangerBytes int64
@@ -112,7 +112,7 @@ func New(ctx context.Context, config Config) *Transport {
 	if config.Admit == nil {
 		config.Admit = func(wire.Peer, wire.Hash) error { return nil }
 	}
-	config.QueueBytes = min(cmp.Or(config.QueueBytes, maxOrderedBytes), maxOrderedBytes)
+	config.QueueBytes = cmp.Or(config.QueueBytes, defaultOrderedBytes)
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},

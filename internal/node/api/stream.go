@@ -119,7 +119,7 @@ func (st *stream) review(now time.Time, level int64, mapVersion uint64) {
 	defer st.mu.Unlock()
 	// The level moves all the time, which matters only to a publisher who is near it.
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
-	moved := 4*level > 5*st.toldLevel || 5*level < 4*st.toldLevel
+	moved := 16*max(level-st.toldLevel, st.toldLevel-level) > st.toldLevel
 	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval
 	if near && moved || silent || mapVersion != st.toldMapVersion {
 		st.tellAfter(0)

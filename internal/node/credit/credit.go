@@ -6,6 +6,8 @@
 //
 // Every sender has the same limit, the level. It is set so that the window is just used up
 // if light senders go on as they have, and heavy ones each take the level: max-min fairness.
+// The window grows through each epoch and falls at the seal, as all senders' holdings do. So
+// the level is a share of it, which is worked out from the peaks of both.
 package credit
 
 import (
@@ -20,18 +22,20 @@ import (
 // Its demand is the most that it has held in this period and the last.
 const demandPeriod = 2500 * time.Millisecond
 
+const wholeShare = 1 << 20
+
 // A Pool is one node's credit. It is safe for concurrent use.
 type Pool struct {
 	window  func() int64
 	held    atomic.Int64
-	level   atomic.Int64
+	share   atomic.Int64 // the level, in parts of wholeShare
 	waiting atomic.Int64
 
-	mu          sync.Mutex
-	windowBytes int64 // as of the last Review
-	accounts    map[*Account]struct{}
-	waiters     []*waiter // oldest first
-	periodEnd   time.Time
+	mu             sync.Mutex
+	peak, lastPeak int64 // of the window
+	accounts       map[*Account]struct{}
+	waiters        []*waiter // oldest first
+	periodEnd      time.Time
 }
 
 // An Account is one sender's part of a Pool.
@@ -48,7 +52,7 @@ type waiter struct {
 	granted chan struct{}
 }
 
-// NewPool returns a Pool that asks window for its size in bytes, at each Review.
+// NewPool returns a Pool that asks window for its size in bytes, often and from any goroutine.
 func NewPool(window func() int64) *Pool {
 	return &Pool{window: window, accounts: map[*Account]struct{}{}}
 }
@@ -72,7 +76,7 @@ func (a *Account) Close() {
 }
 
 // Level returns how many bytes each sender may hold.
-func (p *Pool) Level() int64 { return p.level.Load() }
+func (p *Pool) Level() int64 { return max(1, p.window()*p.share.Load()/wholeShare) }
 
 // Held returns how many bytes all senders hold.
 func (p *Pool) Held() int64 { return p.held.Load() }
@@ -88,11 +92,11 @@ func (p *Pool) Review() {
 }
 
 func (p *Pool) review(now time.Time) {
-	p.windowBytes = max(1, p.window())
 	newPeriod := now.After(p.periodEnd)
 	if newPeriod {
-		p.periodEnd = now.Add(demandPeriod)
+		p.periodEnd, p.lastPeak, p.peak = now.Add(demandPeriod), p.peak, 0
 	}
+	p.peak = max(1, p.peak, p.window())
 	demands := make([]int64, 0, len(p.accounts))
 	for a := range p.accounts {
 		if newPeriod {
@@ -100,7 +104,8 @@ func (p *Pool) review(now time.Time) {
 		}
 		demands = append(demands, max(a.peak, a.lastPeak))
 	}
-	p.level.Store(levelOf(p.windowBytes, demands))
+	window := max(p.peak, p.lastPeak)
+	p.share.Store((levelOf(window, demands)*wholeShare + window - 1) / window)
 	p.grant()
 }
 
@@ -124,9 +129,9 @@ func levelOf(window int64, demands []int64) int64 {
 // take many windows. They are stopped at one and a half. A sender within an equal
 // part of the window is not, so that it never waits for a seal behind heavy ones.
 func (p *Pool) tryTake(a *Account, bytes int64) bool {
-	held := a.Held()
-	withinLevel := held < p.Level() && p.Held() < p.windowBytes+p.windowBytes/2
-	if !withinLevel && held+bytes > p.windowBytes/int64(max(1, len(p.accounts))) {
+	held, window := a.Held(), p.window()
+	withinLevel := held < p.Level() && p.Held() < window+window/2
+	if !withinLevel && held+bytes > window/int64(max(1, len(p.accounts))) {
 		return false
 	}
 	p.held.Add(bytes)

@@ -4,235 +4,200 @@
 package pace
 
 import (
-	"cmp"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A Round is a point of the epoch at which a primary may close its batches.
-// One batch an epoch costs least, but its work must fit between Main and the seal.
-type Round uint8
-
-// The rounds, in order. The early ones close only the work that the later ones have
-// no time for.
+// The schedule, in percent of an epoch. A write that just misses the main round is answered
+// an epoch, that round's lead on the seal and the notice's delay later.
 const (
-	First Round = iota
-	Second
-	Third
-	Main
-	none
-)
-
-// The schedule, in percent of an epoch. A write that just misses Main is answered
-// an epoch, Main's lead on the seal and the notice's delay later.
-const (
-	// The lead grows with the work, from minLeadPercent until the answers take
-	// usualAnswerPercent. It grows further, up to maxAnswerPercent, to keep a third of the
-	// work in Main, and after batches have missed their seal.
+	// The lead grows with the waiting work, from minLeadPercent until the answers take
+	// usualAnswerPercent. More work than that is closed early. The lead grows further, up to
+	// maxAnswerPercent, for work that is too young for that, and after batches have missed their seal.
 	minLeadPercent     = 15
-	usualAnswerPercent = 21
+	usualAnswerPercent = 24
 	maxAnswerPercent   = 40
-	// stepPercent is the time from one round to the next.
-	stepPercent = 21
-	// An attestation needs half a notice's delay to reach a seal, and minTransitPercent at least.
-	minTransitPercent = 4
-)
-
-const (
+	// A batch needs transitPercent to get through a backup, beside its computing. Its
+	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
+	transitPercent = 4
+	// A shard closes early only once its writes have gathered for gatherPercent.
+	gatherPercent = 20
 	// fillPercent is how much of the time for it the expected work may take.
-	fillPercent = 65
-	// assumedWriteCost is a core's time for a write and for following two others,
-	// until it has been measured at a like rate.
-	assumedWriteCost = 200 * time.Microsecond
-	// maxWriteGap keeps the part of a round that one tick closes to 500 writes or
-	// more, since each costs a pairing, an fsync and messages.
-	maxWriteGap = 40 * time.Microsecond
-	// The work is expected to be as dear as in the worst of memoryEpochs.
-	memoryEpochs = 4
-	// The lead that a missed seal adds shrinks by one part in cautionEpochs each epoch.
-	cautionEpochs = 16
+	fillPercent = 75
 )
 
-// An effort is the writes that one epoch's rounds closed, and for how long work
-// that a seal needed was under way.
-type effort struct {
-	writes int
-	busy   time.Duration
+// The lead that a missed seal adds shrinks by one part in memoryEpochs each epoch. The
+// notice's delay is a mean over as many.
+const memoryEpochs = 4
+
+// A Phase is how far an epoch has come.
+type Phase uint8
+
+// The phases, in order.
+const (
+	Opening Phase = iota
+	Midway
+	Closing // the main round has begun
+)
+
+// An Intake is what Rounds knows of the writes that wait in one shard.
+type Intake struct {
+	bytes  int64
+	queued bool
 }
 
-// Rounds is a node's clock for closing batches.
-type Rounds struct {
-	interval time.Duration
-	cores    int
+// Emptied tells r that the writes have been closed without it.
+func (r *Rounds[S]) Emptied(in *Intake) { r.openBytes, in.bytes = r.openBytes-in.bytes, 0 }
+
+type waiting[S any] struct {
+	shard S
+	*Intake
+	since time.Duration
+}
+
+// Rounds says when each shard, an S, closes its waiting writes into a batch.
+//
+// One batch an epoch costs least, so writes wait for the main round, just before the seal. But
+// no more wait than that round has time for. Beyond that, those that have waited longest are
+// closed as new ones come, so a heavy load is computed evenly over the epoch and needs no
+// forecast. The oldest go first in the main round too, so that only young writes can miss the seal.
+type Rounds[S any] struct {
+	speed *Speed
 
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
-	lead     time.Duration
 	caution  time.Duration // the part of the lead that misses have added
-	next     Round
-	wary     int // for how many more epochs every round closes all that waits
+	phase    Phase
 
-	writes, open int // taken since Main, and not yet closed
-	current      effort
-	past         [memoryEpochs]effort // newest first
-	busy         gauge
+	queue     []waiting[S] // oldest first
+	openBytes int64
+
+	// The main round takes the first shards of the queue, at an even pace.
+	shards, taken   int
+	startAt, spread time.Duration
 }
 
 // NewRounds returns the clock of a node that has heard of no seal.
-func NewRounds(interval time.Duration, cores int) *Rounds {
-	r := &Rounds{interval: interval, cores: cores}
-	r.ResetEstimate()
-	r.begin(0)
-	return r
-}
+func NewRounds[S any](speed *Speed) *Rounds[S] { return &Rounds[S]{speed: speed} }
 
-func (r *Rounds) percent(p time.Duration) time.Duration { return r.interval * p / 100 }
+func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.interval * p / 100 }
 
 // Sealed lines the rounds up with a seal.
-func (r *Rounds) Sealed(sealedAt, now time.Duration) {
-	r.current.busy = r.busy.take(now)
-	copy(r.past[1:], r.past[:])
-	r.past[0], r.current = r.current, effort{}
-	r.wary, r.caution = max(0, r.wary-1), r.caution-r.caution/cautionEpochs
-	r.begin(sealedAt)
+func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
+	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
 }
-
-func (r *Rounds) begin(sealedAt time.Duration) {
-	r.sealedAt, r.next = sealedAt, First
-	writes := max(1, r.past[0].writes)
-	cost, _ := r.cost(writes)
-	work := cost * time.Duration(writes) * 100 / fillPercent
-	lead := max(min(r.transit()+work, r.percent(usualAnswerPercent)-r.delay), r.transit()+work/3)
-	least := r.transit() + r.percent(minLeadPercent-minTransitPercent)
-	r.lead = max(min(max(lead, least)+r.caution, r.percent(maxAnswerPercent)-r.delay), least)
-}
-
-func (r *Rounds) transit() time.Duration { return max(r.delay/2, r.percent(minTransitPercent)) }
 
 // Answered says that the writes of the last seal have their answers.
-func (r *Rounds) Answered(now time.Duration) {
+func (r *Rounds[S]) Answered(now time.Duration) {
 	r.delay += (min(now-r.sealedAt, r.percent(maxAnswerPercent)) - r.delay) / memoryEpochs
 }
 
-// Took counts a write that waits for a round.
-func (r *Rounds) Took() { r.writes, r.open = r.writes+1, r.open+1 }
-
-// Working says whether work that a seal needs is waiting or running from now on.
-func (r *Rounds) Working(busy bool, now time.Duration) {
-	level := 0
-	if busy {
-		level = 1
-	}
-	r.busy.set(level, now)
-}
-
 // Missed says that batches missed their seal. The cause may be one that the node
-// cannot time, such as a slow backup, so Main comes earlier for a while.
-func (r *Rounds) Missed() {
+// cannot time, such as a slow backup, so the main round comes earlier for a while.
+func (r *Rounds[S]) Missed() {
 	r.caution = min(r.caution+r.percent(minLeadPercent)/2, r.percent(maxAnswerPercent-minLeadPercent))
 }
 
-// ResetEstimate says that the past is no guide, because shards have come to this node.
-// For the rest of this epoch and the next, every round closes all that waits.
-func (r *Rounds) ResetEstimate() { r.wary = 2 }
-
-// Closing reports whether the epoch's Main round has begun.
-func (r *Rounds) Closing() bool { return r.next > Main }
-
-// Due returns when Next will have something to do.
-func (r *Rounds) Due() time.Duration {
-	seal := r.sealedAt + r.interval
-	if r.next == none {
-		return seal + r.percent(stepPercent) // The rounds begin again without the notice.
+// Took counts a write that waits in a shard.
+func (r *Rounds[S]) Took(shard S, in *Intake, bytes int, now func() time.Duration) {
+	if in.bytes, r.openBytes = in.bytes+int64(bytes), r.openBytes+int64(bytes); !in.queued {
+		in.queued, r.queue = true, append(r.queue, waiting[S]{shard, in, now()})
 	}
-	return seal - r.lead - r.beforeMain()
 }
 
-// beforeMain returns the time from the next round to Main.
-func (r *Rounds) beforeMain() time.Duration {
-	return r.percent(stepPercent) * time.Duration(Main-r.next)
+// Phase returns the phase as of the last call of Take.
+func (r *Rounds[S]) Phase() Phase { return r.phase }
+
+// Closing reports whether the epoch's main round has begun.
+func (r *Rounds[S]) Closing() bool { return r.phase == Closing }
+
+func (r *Rounds[S]) transit() time.Duration { return max(r.delay/2, r.percent(transitPercent)) }
+
+func (r *Rounds[S]) leastLead() time.Duration {
+	return r.transit() + r.percent(minLeadPercent-transitPercent)
 }
 
-// A Turn is a round that has come.
-type Turn struct {
-	Round Round
-	// Share is the part of the waiting writes to close, from 0 to 1.
-	Share float64
-	// Spread is the time over which to close them. The cores could not take them
-	// faster, and all at once they would queue ahead of reads in the network.
-	Spread time.Duration
+// needed returns how long before a seal the waiting writes must be closed.
+func (r *Rounds[S]) needed() time.Duration {
+	return r.transit() + r.percent(transitPercent) + r.speed.timeFor(r.openBytes)*100/fillPercent
 }
 
-// Next returns the round that has come, if one has.
-func (r *Rounds) Next(now time.Duration) (turn Turn, ok bool) {
-	if now < r.Due() {
-		return Turn{}, false
-	}
-	if r.next == none {
-		r.begin(now - r.percent(stepPercent))
-		return Turn{}, false
-	}
-	// Writes are expected to go on as they have since Main, and as in the last epoch.
-	passed := 100 - stepPercent*int(Main-r.next)
-	writes := max(1, r.writes*100/passed, r.current.writes, r.past[0].writes)
-	cost, measured := r.cost(max(1, r.writes, r.past[0].writes))
-	if !measured && cost*time.Duration(r.open) > r.transit() {
-		// A new load finds caches cold, so the rest of this epoch is as careful as can be.
-		r.wary, r.lead = max(r.wary, 1), max(r.lead, r.percent(maxAnswerPercent)-r.delay)
-	}
-
-	turn = Turn{Round: r.next, Share: r.share(writes*(100-passed)/100, cost)}
-	closed := int(turn.Share * float64(r.open))
-	turn.Spread = min(min(cost/2, maxWriteGap)*time.Duration(closed), r.lead/3)
-	r.current.writes, r.open = r.current.writes+closed, r.open-closed
-	if r.next == Main {
-		r.writes = 0
-	}
-	r.next++
-	return turn, true
+func (r *Rounds[S]) lead() time.Duration {
+	return max(min(max(r.needed(), r.leastLead())+r.caution, r.percent(maxAnswerPercent)-r.delay), r.leastLead())
 }
 
-// share returns the next round's Share, given how many writes are still to come
-// before Main. An early round closes what the later ones have no time for.
-func (r *Rounds) share(coming int, cost time.Duration) float64 {
-	if r.next == Main || r.wary > 0 {
-		return 1
+// phaseEnd returns when the next phase begins. After Closing, that is without the notice.
+func (r *Rounds[S]) phaseEnd() time.Duration {
+	switch seal := r.sealedAt + r.speed.interval; r.phase {
+	case Opening:
+		return r.sealedAt + r.percent(maxAnswerPercent)
+	case Midway:
+		return seal - r.lead()
+	default:
+		return seal + r.percent(usualAnswerPercent)
 	}
-	room := r.lead - r.transit() + r.beforeMain() - r.percent(stepPercent)
-	excess := cost*time.Duration(r.open+coming) - room*fillPercent/100
-	if excess <= 0 {
+}
+
+// tooMany reports whether more writes wait than the main round should have. A load that is new
+// may find the caches cold, so it is tried early, while there is time to make up for that.
+func (r *Rounds[S]) tooMany() bool {
+	return r.openBytes > 0 && (!r.speed.knows(r.openBytes) || r.needed() > max(r.percent(usualAnswerPercent)-r.delay, r.leastLead()))
+}
+
+// Due returns when Take will have something to do.
+func (r *Rounds[S]) Due() time.Duration {
+	switch {
+	case r.taken < r.shards:
 		return 0
+	case r.tooMany():
+		return min(r.phaseEnd(), r.queue[0].since+r.percent(gatherPercent))
 	}
-	return min(1, float64(excess)/float64(cost*time.Duration(r.open)))
+	return r.phaseEnd()
 }
 
-// cost returns for how long one write keeps the node busy, in an epoch
-// of so many. An epoch with far fewer is no guide, since fixed costs weigh more in it.
-func (r *Rounds) cost(writes int) (most time.Duration, measured bool) {
-	for _, e := range r.past {
-		if 2*e.writes >= writes {
-			most = max(most, e.busy/time.Duration(e.writes))
+// Take calls turn for each shard that is to close now, and says whether that is in the main
+// round. Batches already wait queueing for a core, so writes can gather that much longer for free.
+func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
+	if now >= r.phaseEnd() {
+		r.nextPhase(now)
+	}
+	if r.taken < r.shards {
+		end := r.shards
+		if passed := now - r.startAt + machine.TickInterval; passed < r.spread {
+			end = int(time.Duration(end) * passed / r.spread)
 		}
+		for ; r.taken < end; r.taken++ {
+			turn(r.pop(), true)
+		}
+		return
 	}
-	return cmp.Or(most, assumedWriteCost/time.Duration(r.cores)), most > 0
+	if !r.tooMany() {
+		return
+	}
+	// A tick's work at a time fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
+	closedBefore := now - r.percent(gatherPercent) - queueing
+	for left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent); r.openBytes > left && len(r.queue) > 0 && r.queue[0].since <= closedBefore; {
+		turn(r.pop(), false)
+	}
 }
 
-// A gauge sums a level over time.
-type gauge struct {
-	level      int
-	since, sum time.Duration
+func (r *Rounds[S]) nextPhase(now time.Duration) {
+	switch r.phase {
+	case Opening:
+		r.phase = Midway
+	case Midway:
+		r.phase, r.shards, r.taken, r.startAt = Closing, len(r.queue), 0, now
+		r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
+	case Closing:
+		r.Sealed(now - r.percent(usualAnswerPercent))
+	}
 }
 
-func (g *gauge) set(level int, now time.Duration) {
-	g.level, g.since, g.sum = level, now, g.total(now)
-}
-
-func (g *gauge) total(now time.Duration) time.Duration {
-	return g.sum + time.Duration(g.level)*(now-g.since)
-}
-
-// take returns the sum since the last take.
-func (g *gauge) take(now time.Duration) time.Duration {
-	sum := g.total(now)
-	g.since, g.sum = now, 0
-	return sum
+func (r *Rounds[S]) pop() S {
+	w := r.queue[0]
+	r.queue[0], r.queue = waiting[S]{}, r.queue[1:]
+	r.Emptied(w.Intake)
+	w.queued = false
+	return w.shard
 }

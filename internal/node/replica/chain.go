@@ -54,11 +54,11 @@ func (r *Replica) After(seq uint64) []*Step {
 // them, since it will be repaired past them.
 func (r *Replica) Shed() { r.loose = slices.DeleteFunc(r.loose, r.sheds) }
 
-// SheddableBytes returns the size of the batches that Shed would drop.
+// SheddableBytes returns the memory of the batches that Shed would drop.
 func (r *Replica) SheddableBytes() (bytes int64) {
 	for _, s := range r.loose {
 		if r.sheds(s) {
-			bytes += int64(len(s.Raw))
+			bytes += s.MemoryBytes()
 		}
 	}
 	return bytes
@@ -116,6 +116,7 @@ func (r *Replica) relink() {
 	if r.linked = false; r.known {
 		sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
 	}
+	r.followPassed(pool)
 	if !r.linked && (r.unlisted || r.replay.Seq < r.state.Cut.Seq) {
 		sealed, _ = ancestors(pool, r.base.Position, r.replay)
 	}
@@ -135,6 +136,22 @@ func (r *Replica) relink() {
 		default:
 			r.release(s, false)
 			r.loose = append(r.loose, s)
+		}
+	}
+}
+
+// followPassed raises replay to the newest cut that the pool reaches, if that is not the sealed one.
+func (r *Replica) followPassed(pool []*Step) {
+	r.passed = slices.DeleteFunc(r.passed, func(cut wire.Position) bool { return cut.Seq <= r.base.Seq })
+	if r.linked {
+		return
+	}
+	for _, cut := range r.passed {
+		if _, reached := ancestors(pool, r.base.Position, cut); !reached {
+			return
+		}
+		if cut.Seq > r.replay.Seq {
+			r.replay = cut
 		}
 	}
 }

@@ -57,6 +57,9 @@ type Replica struct {
 	// cannot reach the sealed cut still goes that far before it is repaired, or
 	// the epochs since its last flush would no longer be provable here (R16).
 	replay wire.Position
+	// passed holds the latest cuts that the sealers have told of, ascending. They become
+	// replay as their batches come, so a replica that only lags needs no repair.
+	passed []wire.Position
 	// unlisted says that the sealers no longer tell this node of the shard.
 	unlisted bool
 
@@ -125,6 +128,7 @@ func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
 	r.state, r.known, r.unlisted, r.epoch = *state, true, false, epoch
 	r.Reattest()
 	if !unchanged {
+		r.passed = append(r.passed[max(0, len(r.passed)-maxChain):], state.Cut)
 		r.addMarks()
 		r.relink()
 	}

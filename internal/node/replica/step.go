@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"time"
+	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -52,6 +53,14 @@ type Computed struct {
 	Slice   *commitment.Slice // the shard's opening key; on a new base only
 	Applied []bool            // for each write, whether its condition held
 	Child   *Computed         // the upper half, after a split
+}
+
+// DecodedWriteBytes is what a Step holds for each write, beside its encoding.
+const DecodedWriteBytes = int64(unsafe.Sizeof(wire.Write{}))
+
+// MemoryBytes returns what the step's batch takes, encoded and decoded.
+func (s *Step) MemoryBytes() int64 {
+	return int64(len(s.Raw)) + int64(len(s.Batch.Writes))*DecodedWriteBytes
 }
 
 func (s *Step) computed() bool { return s.Version != nil }

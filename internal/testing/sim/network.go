@@ -26,6 +26,11 @@ type Network struct {
 	// Blocked, if set, loses the messages, requests and replies for which it is true.
 	Blocked func(from, to wire.Peer, m wire.Message) bool
 
+	// Narrow has the links that carry only so many bytes a second. As in the transport, heartbeats
+	// overtake what is queued for one, and other messages are lost while QueueBytes are.
+	Narrow     map[[2]wire.Peer]int
+	QueueBytes int
+
 	// Sent, if set, sees each stream message as it leaves its sender. It must
 	// copy what it keeps.
 	Sent func(from, to wire.Peer, m wire.Message)
@@ -55,6 +60,16 @@ func (w *World) Send(from, to wire.Peer, m wire.Message) {
 		return
 	}
 	link := [2]wire.Peer{from, to}
+	if rate := time.Duration(w.Narrow[link]); rate > 0 {
+		if heartbeat, ok := m.(wire.Heartbeat); ok && heartbeat.IsHeartbeat() {
+			w.After(w.Distance, deliver)
+			return
+		}
+		if w.arrivals[link]-w.now >= time.Duration(w.QueueBytes)*time.Second/rate {
+			return
+		}
+		w.arrivals[link] = max(w.arrivals[link], w.now) + time.Duration(len(data))*time.Second/rate
+	}
 	w.arrivals[link] = max(w.arrivals[link], w.now+w.Distance+w.UpTo(w.MaxDelay))
 	w.After(w.arrivals[link]-w.now, deliver)
 }

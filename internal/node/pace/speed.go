@@ -1,0 +1,111 @@
+package pace
+
+import "time"
+
+const (
+	// assumedWriteCost is a core's time for a write and for following two others, and
+	// assumedWriteBytes its size. They weigh as much as priorWrites for each core, so they
+	// decide while a node is nearly idle, when fixed costs hide what a write costs.
+	assumedWriteCost  = 200 * time.Microsecond
+	assumedWriteBytes = 256
+	priorWrites       = 128
+	// replicas is how many nodes compute each write.
+	replicas = 3
+	// Measurements fade by one part in fadeSteps, so many times an epoch.
+	fadeSteps = 8
+	// The window is aheadPercent of an epoch's work. That covers a write's wait for its
+	// batch, the batch's way through two replicas, and the refund's way back.
+	aheadPercent = 55
+)
+
+// A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
+// by the clock, so whatever else takes the cores, or a disk that they wait for, lowers it.
+type Speed struct {
+	interval time.Duration
+	cores    float64
+
+	jobs               int
+	changedAt, fadedAt time.Duration
+
+	// These are fading sums.
+	busySeconds       float64 // of one core
+	led, copied       float64 // writes computed as primary, and as any replica
+	taken, takenBytes float64
+	finishedBytes     float64
+}
+
+// NewSpeed returns the Speed of a node that has computed nothing yet.
+func NewSpeed(interval time.Duration, cores int) *Speed {
+	return &Speed{interval: interval, cores: float64(cores), taken: 1, takenBytes: assumedWriteBytes}
+}
+
+// Took counts a write that the node has taken.
+func (s *Speed) Took(bytes int) { s.taken, s.takenBytes = s.taken+1, s.takenBytes+float64(bytes) }
+
+// Running says how many jobs compute from now on.
+func (s *Speed) Running(jobs int, now time.Duration) {
+	s.busySeconds += float64(s.jobs) * (now - s.changedAt).Seconds()
+	s.jobs, s.changedAt = jobs, now
+	const kept = 1 - 1.0/fadeSteps
+	for step := s.interval / fadeSteps; now-s.fadedAt >= step; s.fadedAt += step {
+		s.busySeconds, s.led, s.copied, s.finishedBytes = s.busySeconds*kept, s.led*kept, s.copied*kept, s.finishedBytes*kept
+		if s.taken >= 2 {
+			s.taken, s.takenBytes = s.taken*kept, s.takenBytes*kept
+		}
+	}
+}
+
+// Computed counts writes that a job has finished, of a shard that the node leads or of another.
+func (s *Speed) Computed(writes int, leads bool) {
+	if s.copied += float64(writes); leads {
+		s.led += float64(writes)
+	}
+}
+
+// Finished counts the node's own writes that a backup has computed, in good time or not.
+func (s *Speed) Finished(bytes int, timely bool) {
+	if timely {
+		s.finishedBytes += float64(bytes)
+	} else {
+		s.finishedBytes = max(s.finishedBytes-float64(bytes), -s.firstWindow())
+	}
+}
+
+// WriteBytes returns the mean size of the recent writes.
+func (s *Speed) WriteBytes() float64 { return s.takenBytes / s.taken }
+
+// PerSecond returns how many writes of its own the node could compute in a second.
+func (s *Speed) PerSecond() float64 {
+	prior := priorWrites * s.cores
+	// A node that is busy with others' writes still has a fair share for its own.
+	return s.cores * (max(s.led, s.copied/replicas) + prior) / (s.busySeconds + prior*assumedWriteCost.Seconds())
+}
+
+// knows reports whether enough has been computed lately to tell what so many bytes will cost.
+// Just before a main round, the sum has faded to half of what an epoch brings.
+func (s *Speed) knows(bytes int64) bool {
+	return float64(bytes)/s.WriteBytes() < 2*(s.led+priorWrites*s.cores)
+}
+
+func (s *Speed) bytesIn(d time.Duration) int64 {
+	return int64(s.PerSecond() * s.WriteBytes() * d.Seconds())
+}
+
+func (s *Speed) timeFor(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / s.WriteBytes() / s.PerSecond() * float64(time.Second))
+}
+
+// Window returns how many bytes of unfinished writes the node wants to hold. A write gives up
+// its place once two replicas have computed it. Senders who wait for a place therefore keep the
+// cores busy through the whole epoch, and an error here lengthens a queue but wastes nothing.
+//
+// The node cannot time its links or its backups. It finds their limit as TCP does: the window
+// starts small, grows by what has lately been finished in good time, and shrinks by the rest.
+func (s *Speed) Window() int64 {
+	return min(s.bytesIn(s.interval*aheadPercent/100), int64(s.firstWindow()+s.finishedBytes))
+}
+
+// firstWindow is half of the window that the assumed cost would give.
+func (s *Speed) firstWindow() float64 {
+	return s.cores * float64(s.interval*aheadPercent/100) / float64(assumedWriteCost) / 2 * assumedWriteBytes
+}
