@@ -84,11 +84,11 @@ func (h *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// ServeGet implements server.Shortcut.
-func (h *lateHandler) ServeGet(g *server.Get) {
+// ServeBrief implements server.Shortcut.
+func (h *lateHandler) ServeBrief(b *server.Brief) {
 	if handler := h.Load(); handler != nil {
 		if shortcut, ok := (*handler).(server.Shortcut); ok {
-			shortcut.ServeGet(g)
+			shortcut.ServeBrief(b)
 		}
 	}
 }

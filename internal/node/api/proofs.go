@@ -182,11 +182,7 @@ const (
 	fullAnswersBytes = 4 << 20
 )
 
-func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
-	body, err := x.readBody(maxQuestionsBytes)
-	if err != nil {
-		return nil, err
-	}
+func parseQuestions(body []byte) ([]httpwire.Question, error) {
 	var batch httpwire.Questions
 	if err := decodeBody(body, &batch); err != nil {
 		return nil, err
@@ -197,19 +193,30 @@ func (s *Server) readQuestions(x *exchange) ([]httpwire.Question, error) {
 	return batch.Items, nil
 }
 
-// keys answers a batch. If this node holds none of its keys, it is redirected
-// as its first key would be.
 func (s *Server) keys(x *exchange) error {
-	questions, err := s.readQuestions(x)
+	body, err := x.readBody(maxQuestionsBytes)
 	if err != nil {
 		return err
 	}
-	epoch, err := s.epoch(x, questions[0].Key)
+	questions, err := parseQuestions(body)
 	if err != nil {
 		return err
 	}
-	x.immutable = false // The URL does not name the keys.
-	reply := httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
+	answers, err := s.answerAll(x.r.Context(), x, questions)
+	if err != nil {
+		return err
+	}
+	return x.sendBinary(answers)
+}
+
+// answerAll answers a batch, in the memory of x.proof. If this node holds none of its
+// keys, it is redirected as its first key would be.
+func (s *Server) answerAll(ctx context.Context, x *exchange, questions []httpwire.Question) (*httpwire.Answers, error) {
+	epoch, err := s.cfg.Reads.Await(ctx, questions[0].Key, x.q.Epoch, x.q.MinEpoch)
+	if err != nil {
+		return nil, err
+	}
+	reply := &httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
 	lookups := make([]reads.Lookup, len(questions))
 	for i, q := range questions {
 		if lookups[i] = (reads.Lookup{Epoch: epoch, Key: q.Key}); q.Epoch.Set {
@@ -228,12 +235,10 @@ func (s *Server) keys(x *exchange) error {
 		}
 	}
 	if len(x.proof) == 0 && !x.q.Local && len(asRefusal(lookups[0].Err).Nodes) > 0 {
-		return lookups[0].Err
+		return nil, lookups[0].Err
 	}
-	if reply.Head, err = s.head(x, epoch); err != nil {
-		return err
-	}
-	return x.sendBinary(&reply)
+	reply.Head, err = s.head(x, epoch)
+	return reply, err
 }
 
 var (

@@ -52,6 +52,7 @@ type Server struct {
 	cfg         Config
 	routes      map[string]*route
 	keyRoute    *route
+	keysRoute   *route
 	replyBytes  *allowance
 	publishers  publishers
 	senders     *senders
@@ -105,7 +106,7 @@ func New(cfg Config) *Server {
 	for path, r := range s.routes {
 		r.meter = s.meters.durations.WithLabelValues(path)
 	}
-	s.keyRoute = s.routes[httpwire.PathKey]
+	s.keyRoute, s.keysRoute = s.routes[httpwire.PathKey], s.routes[httpwire.PathKeys]
 	return s
 }
 

@@ -1,54 +1,90 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/http1/server"
-	"github.com/shardroot/shardroot/internal/node/reads"
 )
 
-// ServeGet implements server.Shortcut, for the request that a hot shard gets by the
-// hundred thousand: one key, in binary. Its reply is the one that ServeHTTP would give.
-func (s *Server) ServeGet(g *server.Get) {
-	if g.Path != httpwire.PathKey {
+// This file serves the two requests that a node gets by the thousand: one key and a batch
+// of keys, both in binary. The replies are those that ServeHTTP would give. A refusal or a
+// long reply goes the long way, but is not worked out a second time.
+
+// ServeBrief implements server.Shortcut.
+func (s *Server) ServeBrief(b *server.Brief) {
+	one := b.Method == http.MethodGet && b.Path == httpwire.PathKey
+	if !one && (b.Method != http.MethodPost || b.Path != httpwire.PathKeys || b.ContentType != httpwire.TypeBinary) {
 		return
 	}
 	x := exchanges.Get().(*exchange)
 	defer x.release()
-	x.q.KeyRoom = x.keyRoom[:]
+	x.replyBytes, x.q.KeyRoom = s.replyBytes, x.keyRoom[:]
 	// A read that has to wait for its epoch needs a context, to notice a client that goes.
-	if s.parseQuery(&x.q, http.MethodGet, g.Path, g.Query) != nil || !x.q.Binary || len(x.q.Key) == 0 ||
+	if s.parseQuery(&x.q, b.Method, b.Path, b.Query) != nil || !x.q.Binary || x.q.Shared || one && len(x.q.Key) == 0 ||
 		max(x.q.Epoch.N, x.q.MinEpoch) > s.cfg.Reads.Newest().Epoch {
 		return
 	}
-	s.keepFresh()
+	if s.keepFresh(); one {
+		s.briefKey(b, x)
+	} else {
+		s.briefKeys(b, x)
+	}
+}
+
+func (s *Server) briefKey(b *server.Brief, x *exchange) {
 	epoch, found, err := s.findKey(context.Background(), x)
-	if err == nil && len(found.Proof) <= server.ShortBodyBytes {
+	if err == nil && len(found.Proof) <= server.ShortReplyBytes {
 		x.answer.Proof = found.Proof
 		if x.answer.Head, err = s.head(x, epoch); err == nil {
-			g.Body = x.encoder.Append(g.Body, &x.answer)
-			g.Fields = append(g.Fields, "Access-Control-Allow-Origin: *\r\nCache-Control: "...)
-			g.Fields = append(append(g.Fields, x.answerPolicy()[0]...), "\r\nContent-Type: "+httpwire.TypeBinary+"\r\n"...)
-			s.keyRoute.meter.Observe(time.Since(g.Began).Seconds())
+			x.answerBrief(b, s.keyRoute, &x.answer, x.answerPolicy())
 			return
 		}
 	}
-	// A refusal or a long proof goes the long way, but is not looked for a second time.
 	x.proof = nil
-	g.Handler = s.finishing(epoch, found, err)
+	kept := found // Only this copy is moved to the heap.
+	b.Handler = s.finishing(s.keyRoute, err, func(x *exchange) error {
+		x.immutable = namesOneAnswer(&x.q)
+		return s.sendKey(x, epoch, kept)
+	})
 }
 
-// finishing returns the Handler for a read of one key whose outcome is known.
-func (s *Server) finishing(epoch uint64, found reads.Found, err error) http.Handler {
-	route := &route{meter: s.keyRoute.meter, get: func(x *exchange) error {
-		if err != nil {
-			return err
-		}
-		x.immutable = namesOneAnswer(&x.q)
-		return s.sendKey(x, epoch, found)
-	}}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveRoute(route, w, r) })
+func (s *Server) briefKeys(b *server.Brief, x *exchange) {
+	// A request to a sealer may hold a key for longer than the body is lent.
+	questions, err := parseQuestions(bytes.Clone(b.Body))
+	if err != nil {
+		return
+	}
+	answers, err := s.answerAll(context.Background(), x, questions)
+	if err == nil && len(x.proof) <= server.ShortReplyBytes {
+		x.answerBrief(b, s.keysRoute, answers, cacheNever)
+		return
+	}
+	proofs := x.proof
+	x.proof = nil
+	b.Handler = s.finishing(s.keysRoute, err, func(x *exchange) error {
+		x.proof = proofs
+		return x.sendBinary(answers)
+	})
+}
+
+func (x *exchange) answerBrief(b *server.Brief, r *route, reply codec.Walker, policy []string) {
+	b.Reply = x.encoder.Append(b.Reply, reply)
+	b.Fields = append(append(b.Fields, "Access-Control-Allow-Origin: *\r\nCache-Control: "...), policy[0]...)
+	b.Fields = append(b.Fields, "\r\nContent-Type: "+httpwire.TypeBinary+"\r\n"...)
+	r.meter.Observe(time.Since(b.Began).Seconds())
+}
+
+// finishing returns the Handler that refuses a request of r with err, or if that is nil has send reply.
+func (s *Server) finishing(r *route, err error, send handler) http.Handler {
+	if err != nil {
+		send = func(*exchange) error { return err }
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		s.serveRoute(&route{get: send, post: send, meter: r.meter}, w, request)
+	})
 }

@@ -2,11 +2,14 @@ package api_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"reflect"
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -26,13 +29,36 @@ func TestTheShortcutRepliesAsTheLongWayDoes(t *testing.T) {
 		if made := s.Nodes[0].Reads.Counts().Proofs - before; made > 1 {
 			t.Errorf("%s: the proof was made %d times", query, made)
 		}
-		want := s.do(http.DefaultClient, http.MethodGet, url, nil, "Connection", "close")
-		got.header.Del("Date")
-		want.header.Del("Date")
-		// A refusal names the other holders in a random order.
-		alike := got.status != http.StatusOK || bytes.Equal(got.body, want.body)
-		if got.status != want.status || !reflect.DeepEqual(got.header, want.header) || !alike {
-			t.Errorf("%s: got %d %v %.80q, want %d %v %.80q", query, got.status, got.header, got.body, want.status, want.header, want.body)
+		wantAlike(t, query, got, s.do(http.DefaultClient, http.MethodGet, url, nil, "Connection", "close"))
+	}
+}
+
+func TestABatchTakesTheShortcutToTheSameReply(t *testing.T) {
+	s := newSite(t)
+	s.Seal(readstest.Put("a/long", strings.Repeat("x", 100_000)))
+	for _, keys := range [][]string{{"a/1", "absent", "h", ""}, {"a/long", "a/1"}, {"h"}, {}} {
+		var batch httpwire.Questions
+		for i, key := range keys {
+			batch.Items = append(batch.Items, httpwire.Question{Key: []byte(key), Epoch: httpwire.Optional{N: 1, Set: i == 1}})
 		}
+		url, body := s.public[0].URL+"/v1/keys?format=bin&have=0&local=1", codec.Append(nil, &batch)
+		post := func(agent string) reply {
+			// Any further field sends a POST the long way.
+			client := &http.Client{Transport: &http.Transport{DisableCompression: true}}
+			defer client.CloseIdleConnections()
+			return s.do(client, http.MethodPost, url, body, "Content-Type", httpwire.TypeBinary, "User-Agent", agent)
+		}
+		wantAlike(t, fmt.Sprint(keys), post(""), post("a test"))
+	}
+}
+
+func wantAlike(t *testing.T, what string, got, want reply) {
+	t.Helper()
+	got.header.Del("Date")
+	want.header.Del("Date")
+	// A refusal names the other holders in a random order.
+	alike := got.status != http.StatusOK || bytes.Equal(got.body, want.body)
+	if got.status != want.status || !reflect.DeepEqual(got.header, want.header) || !alike {
+		t.Errorf("%s: got %d %v %.80q, want %d %v %.80q", what, got.status, got.header, got.body, want.status, want.header, want.body)
 	}
 }

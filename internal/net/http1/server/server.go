@@ -143,11 +143,11 @@ func (s *Server) serveRequest(c *conn) bool {
 	if !serves(c.writeBy, began, s.ReplyTimeout) {
 		_ = c.SetWriteDeadline(began.Add(s.ReplyTimeout))
 	}
-	head := c.bufferedHead()
-	if head == nil {
+	data, headBytes := c.buffered()
+	if headBytes == 0 {
 		_ = c.SetReadDeadline(began.Add(s.HeadTimeout))
 	}
-	handler, err := s.tryShortcut(c, head, began)
+	handler, err := s.tryShortcut(c, data, headBytes, began)
 	if handler == nil {
 		return err == nil
 	}

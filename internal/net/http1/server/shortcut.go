@@ -14,103 +14,116 @@ import (
 // fields, which cost more than a cached proof does (journal/hot-shard.md). It refuses
 // nothing. Whatever it is not sure of goes the long way, so one parser decides what is malformed.
 
-// ShortBodyBytes is about the most that a Get's Body may have, since its connection is charged no more.
-const ShortBodyBytes = maxCopiedBytes
+// ShortReplyBytes is about the most that a Brief's Reply may have, since its connection is charged no more.
+const ShortReplyBytes = requestBytes / 2
 
-// A Shortcut is a Handler that answers some requests more cheaply from their target alone.
+// A Shortcut is a Handler that answers some requests more cheaply.
 type Shortcut interface {
-	// ServeGet is offered each request that is a Get. It sets g's Fields and Body, or
+	// ServeBrief is offered each request that is a Brief. It sets b's Fields and Reply, or
 	// its Handler, or leaves it to ServeHTTP.
-	ServeGet(g *Get)
+	ServeBrief(b *Brief)
 }
 
-// A Get is a GET of HTTP/1.1 that has no body, condition or expectation, and keeps its
-// connection. Neither it nor its strings may be used once ServeGet has returned.
-type Get struct {
+// A Brief is a request of HTTP/1.1 that has come whole, and keeps its connection. It is a
+// GET with no body, condition or expectation, or a POST whose fields only name its host
+// and its body. None of its memory may be used once ServeBrief has returned.
+type Brief struct {
+	Method      string
 	Path, Query string // as they were sent
+	ContentType string
+	Body        []byte
 	Began       time.Time
 
 	// Unless Fields is empty, they are the lines of a reply of status 200, each with its
-	// CRLF, and Body is its short body. Both come empty, with room to append to.
-	Fields, Body []byte
+	// CRLF, and Reply is its body. Both come empty, with room to append to.
+	Fields, Reply []byte
 	// Handler, unless nil, serves the request in place of the server's.
 	Handler http.Handler
 
 	out []byte
 }
 
-var gets = sync.Pool{New: func() any { return new(Get) }}
+var briefs = sync.Pool{New: func() any { return new(Brief) }}
 
-// bufferedHead returns the next head with its empty line, if all of it has come and it is of the usual size.
-func (c *conn) bufferedHead() []byte {
-	buffered, _ := c.in.Peek(min(c.in.Buffered(), usualHeadBytes)) // So much is there.
-	if end := bytes.Index(buffered, []byte("\r\n\r\n")); end >= 0 {
-		return buffered[:end+4]
+// buffered returns all that has come, and the length of the head that it starts with.
+// That is zero unless the head is whole, and of the usual size.
+func (c *conn) buffered() (data []byte, headBytes int) {
+	data, _ = c.in.Peek(c.in.Buffered()) // So much is there.
+	if end := bytes.Index(data[:min(len(data), usualHeadBytes)], []byte("\r\n\r\n")); end >= 0 {
+		headBytes = end + 4
 	}
-	return nil
+	return data, headBytes
 }
 
-// tryShortcut answers the request that has head, or returns the Handler that is to.
-func (s *Server) tryShortcut(c *conn, head []byte, began time.Time) (http.Handler, error) {
+// tryShortcut answers the request that data starts with, or returns the Handler that is to.
+func (s *Server) tryShortcut(c *conn, data []byte, headBytes int, began time.Time) (http.Handler, error) {
 	shortcut, ok := s.Handler.(Shortcut)
-	if !ok || !bytes.HasPrefix(head, []byte("GET /")) {
+	if !ok || headBytes == 0 {
 		return s.Handler, nil
 	}
-	// The buffer stays as it is until ServeGet has returned.
-	target, ok := parseGet(unsafe.String(&head[0], len(head)))
-	if !ok {
-		return s.Handler, nil
-	}
-	c.charge(RequestBytes(len(head), 0))
-	g := gets.Get().(*Get)
+	b := briefs.Get().(*Brief)
 	defer func() {
-		*g = Get{Fields: g.Fields[:0], Body: g.Body[:0], out: g.out}
-		gets.Put(g)
+		*b = Brief{Fields: b.Fields[:0], Reply: b.Reply[:0], out: b.out}
+		briefs.Put(b)
 	}()
-	g.Path, g.Query, _ = strings.Cut(target, "?")
-	g.Began = began
-	if shortcut.ServeGet(g); len(g.Fields) == 0 {
+	// The buffer stays as it is until ServeBrief has returned.
+	if !b.parse(unsafe.String(&data[0], headBytes), data[headBytes:]) {
+		return s.Handler, nil
+	}
+	c.charge(RequestBytes(headBytes, 0))
+	b.Began = began
+	if shortcut.ServeBrief(b); len(b.Fields) == 0 {
 		c.settle()
-		if g.Handler != nil {
-			return g.Handler, nil
+		if b.Handler != nil {
+			return b.Handler, nil
 		}
 		return s.Handler, nil
 	}
-	_, _ = c.in.Discard(len(head)) // It is in the buffer.
-	out := append(append(g.out[:0], "HTTP/1.1 200 OK\r\nDate: "...), dateAt(began)...)
-	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(g.Body)), 10)
-	out = append(append(out, "\r\n"...), g.Fields...)
-	g.out = append(append(out, "\r\n"...), g.Body...)
-	_, err := c.Write(g.out)
+	_, _ = c.in.Discard(headBytes + len(b.Body)) // They are in the buffer.
+	out := append(append(b.out[:0], "HTTP/1.1 200 OK\r\nDate: "...), dateAt(began)...)
+	out = strconv.AppendInt(append(out, "\r\nContent-Length: "...), int64(len(b.Reply)), 10)
+	out = append(append(out, "\r\n"...), b.Fields...)
+	b.out = append(append(out, "\r\n"...), b.Reply...)
+	_, err := c.Write(b.out)
 	return nil, err
 }
 
 var targetBytes = newAlphabet('~', "\t ")
 
-// parseGet returns the target of a head, and whether that is a Get's.
-func parseGet(head string) (target string, ok bool) {
+// parse fills b from a head and what follows it, and reports whether the request is a Brief.
+func (b *Brief) parse(head string, after []byte) bool {
 	line, rest, _ := strings.Cut(head, "\r\n")
-	if target, ok = strings.CutSuffix(line[len("GET "):], " HTTP/1.1"); !ok || !targetBytes.spell(target) {
-		return "", false
+	b.Method, line, _ = strings.Cut(line, " ")
+	target, ok := strings.CutSuffix(line, " HTTP/1.1")
+	post := b.Method == http.MethodPost
+	if !ok || !post && b.Method != http.MethodGet || !strings.HasPrefix(target, "/") || !targetBytes.spell(target) {
+		return false
 	}
-	hosts := 0
+	b.Path, b.Query, _ = strings.Cut(target, "?")
+	var hosts, lengths, types int
 	for fields := 1; rest != "\r\n"; fields++ {
 		line, rest, _ = strings.Cut(rest, "\r\n")
 		name, value, ok := parseField(line)
 		switch {
 		case !ok, fields > MaxFields:
-			return "", false
+			return false
 		case isToken(name, "Host"):
 			hosts, ok = hosts+1, value != "" && hostBytes.spell(value)
 		case isToken(name, "Connection"):
 			ok = isToken(value, "keep-alive")
+		case isToken(name, "Content-Type"):
+			types, b.ContentType = types+1, value
+		case isToken(name, "Content-Length"):
+			n, err := strconv.ParseUint(value, 10, 63)
+			if lengths, ok = lengths+1, post && err == nil && n <= uint64(len(after)); ok {
+				b.Body = after[:n]
+			}
 		default:
-			ok = !isToken(name, "Content-Length") && !isToken(name, "Transfer-Encoding") && !isToken(name, "Expect") &&
-				!isToken(name[:min(3, len(name))], "If-")
+			ok = !post && !isToken(name, "Transfer-Encoding") && !isToken(name, "Expect") && !isToken(name[:min(3, len(name))], "If-")
 		}
 		if !ok {
-			return "", false
+			return false
 		}
 	}
-	return target, hosts == 1
+	return hosts == 1 && lengths <= 1 && types <= 1
 }

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-// A greeter is testHandler with a shortcut for the path /.
+// A greeter is testHandler with a shortcut for the paths / and /echo.
 type greeter struct{ shortcuts int }
 
 func (*greeter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -21,14 +21,17 @@ func (*greeter) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *greeter) ServeGet(g *Get) {
+func (h *greeter) ServeBrief(b *Brief) {
 	switch {
-	case g.Path != "/":
-	case g.Query == "other":
-		g.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "goodbye") })
+	case b.Path == "/echo":
+		h.shortcuts++
+		b.Fields, b.Reply = append(b.Fields, "Content-Type: text/plain\r\n"...), append(b.Reply, b.Body...)
+	case b.Path != "/":
+	case b.Query == "other":
+		b.Handler = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "goodbye") })
 	default:
 		h.shortcuts++
-		g.Fields, g.Body = append(g.Fields, "Content-Type: text/plain\r\n"...), append(g.Body, "hello"...)
+		b.Fields, b.Reply = append(b.Fields, "Content-Type: text/plain\r\n"...), append(b.Reply, "hello"...)
 	}
 }
 
@@ -39,19 +42,23 @@ func repliesOf(h http.Handler, sent string) []string {
 	return replies(&c.out)
 }
 
-func TestOnlyAGetTakesTheShortcut(t *testing.T) {
-	for fields, want := range map[string]int{
-		"": 1,
-		"connection: Keep-Alive\r\nAccept: *\r\n": 1,
-		"Connection: close\r\n":                   0,
-		"if-none-match: *\r\n":                    0,
-		"Content-Length: 0\r\n":                   0,
-		"Expect: 100-continue\r\n":                0,
-		"Host: b\r\n":                             0,
+func TestOnlyABriefTakesTheShortcut(t *testing.T) {
+	const start = "GET /?a=b HTTP/1.1\r\nHost: a\r\n"
+	for sent, want := range map[string]int{
+		start + "\r\n": 1,
+		start + "connection: Keep-Alive\r\nAccept: *\r\n\r\n":                   1,
+		start + "Connection: close\r\n\r\n":                                     0,
+		start + "if-none-match: *\r\n\r\n":                                      0,
+		start + "Content-Length: 0\r\n\r\n":                                     0,
+		start + "Expect: 100-continue\r\n\r\n":                                  0,
+		start + "Host: b\r\n\r\n":                                               0,
+		post("/echo", "Content-Length: 2\r\nContent-Type: a/b\r\n\r\nab") + get: 2,
+		post("/echo", "Content-Length: 3\r\n\r\nab"):                            0,
+		post("/echo", "Content-Length: 2\r\nContent-Encoding: gzip\r\n\r\nab"):  0,
 	} {
 		var h greeter
-		if repliesOf(&h, "GET /?a=b HTTP/1.1\r\nHost: a\r\n"+fields+"\r\n"); h.shortcuts != want {
-			t.Errorf("with %q: got %d shortcuts, want %d", fields, h.shortcuts, want)
+		if repliesOf(&h, sent); h.shortcuts != want {
+			t.Errorf("in %q: got %d shortcuts, want %d", sent, h.shortcuts, want)
 		}
 	}
 }
@@ -61,6 +68,7 @@ func FuzzShortcut(f *testing.F) {
 	for _, test := range conversations {
 		if len(test.sent) < 1000 {
 			f.Add(get + strings.Replace(test.sent, "POST", "GET", 1) + get)
+			f.Add(get + test.sent + get)
 		}
 	}
 	f.Add("GET /?other HTTP/1.1\r\nHost: a\r\n\r\nGET /?\x7f HTTP/1.1\r\nHost: a\r\n\r\n")
