@@ -149,8 +149,6 @@ func (s *Service) keepReady(epoch uint64, key []byte) {
 	}
 }
 
-var valueRooms = sync.Pool{New: func() any { return new([]byte) }}
-
 // readyKey is Key for a slot that is ready, and a value that memory has.
 func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bool) {
 	t := s.heat.ready.find(epoch, key)
@@ -167,18 +165,12 @@ func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bo
 	var value []byte
 	present := bytes.Equal(e.Cell.Key, key)
 	if present {
-		room := valueRooms.Get().(*[]byte)
-		defer valueRooms.Put(room)
-		if value = s.cfg.Store.CachedValue((*room)[:0], e.Cell.ValueHash); value == nil {
+		if value = s.cfg.Store.CachedValue(e.Cell.ValueHash); value == nil {
 			return Found{}, false
 		}
-		*room = value
 	}
 	opened := proof.Opened{Shard: t.shard, Slot: slot, DeedLo: t.lo, DeedHi: t.hi, Tree: e.Tree, Compressed: &r.opening}
-	found := Found{Proof: proof.AppendCell(dst, &opened, e.Index, e.Cell, key, value), Present: present}
-	if present {
-		found.Value = found.Proof[len(found.Proof)-len(value):] // A record's proof ends with its value.
-	}
+	found := Found{Proof: proof.AppendCell(dst, &opened, e.Index, e.Cell, key, value), Present: present, Value: value}
 	if !t.used.Load() {
 		t.used.Store(true)
 	}

@@ -254,10 +254,11 @@ func (s *Store) writeSteps(plans []*plan) error {
 // record notes in memory that p has been written.
 func (s *Store) record(p *plan, written stepRef) {
 	v, h, b := p.to, p.history, s.cache.shard(p.to.shard)
-	if p.served {
-		b.noteRead(v.Seq())
+	writes := 0
+	for _, d := range p.unsaved {
+		writes += len(d.changes)
 	}
-	read := b.isRead(v.Seq())
+	read := b.noteStep(v.Seq(), writes, p.served)
 	s.mu.Lock()
 	before := h.newest
 	s.addStep(h, written, p.record.previousSeq, p.record.lo, p.record.hi)

@@ -22,7 +22,7 @@ type Lookup struct {
 	// The caller may give the Excerpt, if it has the page already.
 	Excerpt
 	// Value is that of the key's record, checked against its hash. It is nil if there is no
-	// record, and may be for a long value, which Store.Value then gives.
+	// record, and may be for a long value, which Store.Value then gives. It must not be changed.
 	Value []byte
 	Err   error
 
@@ -55,7 +55,7 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 			continue
 		}
 		if l.Tree != nil {
-			if l.Value = s.values.get(nil, &l.Cell.ValueHash); l.Value != nil {
+			if l.Value = s.values.get(&l.Cell.ValueHash); l.Value != nil {
 				continue
 			}
 		}
@@ -109,7 +109,7 @@ func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
 			continue
 		}
 		v, b := l.Version, s.cache.shard(l.Version.shard)
-		if b.noteRead(v.Seq()); l.Tree != nil {
+		if b.noteRead(); l.Tree != nil {
 			continue
 		}
 		i, err := v.find(l.Key)

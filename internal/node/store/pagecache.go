@@ -47,9 +47,11 @@ type shardCache struct {
 	// applying is held throughout an Apply. Only its holder changes the bytes of
 	// cached pages, under mu, so it alone may read them without.
 	applying sync.Mutex
-	// readAt is one more than the newest seq that a reader has asked for. Most
-	// replicas are never read, and keep no history.
-	readAt atomic.Uint64
+	// Most replicas are seldom read, and keep no history. servedAt is one more than the last
+	// seq at which readers asked this one first. Otherwise each read earns it the history of a
+	// few more writes, and earnedWrites is how many are left.
+	servedAt     atomic.Uint64
+	earnedWrites atomic.Int64
 	// horizon is the batch at which the proof window starts.
 	horizon atomic.Uint64
 
@@ -63,8 +65,12 @@ type shardCache struct {
 }
 
 const (
-	// A shard counts as read for readBatches batches after a read.
-	readBatches = 1024
+	// A shard counts as read for servedBatches batches after it was served, since its readers
+	// still come here for those epochs.
+	servedBatches = 1024
+	// A read earns the history of writesPerRead writes, up to mostEarnedWrites.
+	writesPerRead    = 32
+	mostEarnedWrites = 1 << 16
 	// recentBatches of a past are kept even without a budget, since the sealed
 	// version, which most reads ask for, is that far behind at most.
 	recentBatches = 12
@@ -284,16 +290,27 @@ func (b *shardCache) knows(slot uint32, digest *scheme.Scalar, leafSum uint64) b
 	return int(slot) < len(b.marks) && b.marks[slot] == digest[0]^leafSum
 }
 
-func (b *shardCache) noteRead(seq uint64) {
-	if b.readAt.Load() <= seq {
-		b.readAt.Store(seq + 1)
+func (b *shardCache) noteRead() {
+	if b.earnedWrites.Load() < mostEarnedWrites {
+		b.earnedWrites.Add(writesPerRead)
 	}
 }
 
-// isRead reports whether the shard, which has reached seq, has been read lately.
+// noteStep is told of the writes in each committed step, and reports whether to keep their history.
+func (b *shardCache) noteStep(seq uint64, writes int, served bool) (read bool) {
+	if served {
+		b.servedAt.Store(seq + 1)
+	}
+	if read = b.isRead(seq); b.earnedWrites.Load() > 0 {
+		b.earnedWrites.Add(-int64(writes))
+	}
+	return read
+}
+
+// isRead reports whether the shard, which has reached seq, is read enough for its history to be worth keeping.
 func (b *shardCache) isRead(seq uint64) bool {
-	at := b.readAt.Load()
-	return at > 0 && seq < at+readBatches
+	at := b.servedAt.Load()
+	return at > 0 && seq < at+servedBatches || b.earnedWrites.Load() > 0
 }
 
 // pastHorizon returns the batch up to which pasts are not worth keeping at seq.

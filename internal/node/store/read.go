@@ -37,7 +37,7 @@ func (s *Store) PageAt(v *Version, i int) (*page.Page, error) { return s.pageAt(
 func (s *Store) pageAt(v *Version, i int, keep *page.Tree) (*page.Page, error) {
 	b, h := s.cache.shard(v.shard), newHasher()
 	defer h.release()
-	if b.noteRead(v.Seq()); !s.recall(b, h, v, i, entries.DropLeaves) {
+	if b.noteRead(); !s.recall(b, h, v, i, entries.DropLeaves) {
 		g := s.newGatherer(v)
 		defer g.Release()
 		g.want(i, rows.Heads)

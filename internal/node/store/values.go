@@ -54,25 +54,24 @@ func (s *Store) EachValue(v *Version, records []page.Record, yield func(value []
 	return nil
 }
 
+// groupRecords bounds the records whose values are looked for at once.
+const groupRecords = 4096
+
 // someValues is EachValue for the records of the first few pages, and returns how many those are.
 func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bool) (int, error) {
 	dir, cache := g.version.dir, &g.store.values
 	// Memory has some of the values. For the others, numbers has their pages in the Reader.
-	known, numbers := make([][]byte, 0, min(len(records), 1024)), make([]int, 0, min(len(records), 1024))
-	h := newHasher()
-	defer h.release()
-	cached := []byte(h.spare[:0])
-	defer func() { h.spare = cached }()
+	records = records[:min(len(records), groupRecords)]
+	guesses := cache.guessAll(records)
+	known, numbers := guesses[:0], make([]int, 0, len(records))
 	number, last := -1, -1
 	for sizeBytes := int64(0); len(known) < len(records) && sizeBytes < groupBytes && number < 2*groupPages; {
 		r := &records[len(known)]
-		value := g.unsavedValue(r.Key)
-		if value == nil {
-			if grown := cache.get(cached, &r.ValueHash); grown != nil {
-				value, cached, sizeBytes = grown[len(cached):], grown, sizeBytes+int64(len(grown)-len(cached))
+		value := cache.confirmed(guesses[len(known)], &r.ValueHash)
+		if sizeBytes += int64(len(value)); value == nil {
+			if unsaved := g.unsavedValue(r.Key); holds(unsaved, &r.ValueHash) {
+				value = unsaved
 			}
-		} else if !holds(value, &r.ValueHash) {
-			value = nil
 		}
 		if value == nil && (last < 0 || !page.Within(r.Key, dir.fence(last), dir.fence(last+1))) {
 			var pageBytes int64

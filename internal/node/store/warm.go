@@ -64,7 +64,5 @@ func (s *Store) WarmUnsaved(v *Version, i int) {
 	}
 }
 
-// CachedValue appends to dst the value that has a hash, or returns nil if the cache lacks it.
-func (s *Store) CachedValue(dst []byte, hash [sha256.Size]byte) []byte {
-	return s.values.get(dst, &hash)
-}
+// CachedValue returns the value that has a hash, which must not be changed, or nil if the cache lacks it.
+func (s *Store) CachedValue(hash [sha256.Size]byte) []byte { return s.values.get(&hash) }
