@@ -21,8 +21,8 @@ import (
 
 const (
 	// stateCount is how many commitments a shard goes round. It is more than the
-	// batches of an epoch, so every cut changes the root.
-	stateCount    = 4
+	// epochs between two of its cuts, so every cut changes the root.
+	stateCount    = 7
 	flushInterval = 200 * time.Millisecond
 	// One stand-in in mapShare is asked for the whole shard map, as by a client.
 	mapShare = 30

@@ -207,6 +207,10 @@ func (d *driver) pauseFollower() error {
 	if err != nil {
 		return err
 	}
+	d.mu.Lock()
+	at := d.epochs[len(d.epochs)-1].SealedAt.Add(d.spec.EpochInterval + d.spec.EpochInterval*time.Duration(*pauseAt)/100)
+	d.mu.Unlock()
+	time.Sleep(time.Until(at))
 	err = d.sealers[i].Process.Signal(syscall.SIGSTOP)
 	time.Sleep(pauseTime)
 	return errors.Join(err, d.sealers[i].Process.Signal(syscall.SIGCONT))

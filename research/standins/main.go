@@ -1,6 +1,6 @@
 // Standins runs five real sealers against a crowd of stand-in nodes, over TLS on
 // loopback, and prints how they fare through starts, failovers and fetches. The
-// stand-ins send valid attestations for every shard, three times an epoch.
+// stand-ins send valid attestations for every shard, once an epoch.
 //
 //	go build -o shardroot ../../cmd/shardroot
 //	go run . -dir /tmp/crowd -nodes 30000
@@ -38,6 +38,7 @@ var (
 	cores   = flag.Int("cores", 4, "cores for each sealer")
 	profile = flag.Int("pprof-port", 0, "serve the sealers' profiles from this port up")
 	steps   = flag.String("steps", "found,steady,map,kill,pause,restart", "what to do, beginning with found or restart")
+	pauseAt = flag.Int("pause-at", 80, "the `percent` of an epoch at which a sealer is paused; attestations come at 86")
 	verbose = flag.Bool("v", false, "print every epoch")
 	part    = flag.Int("part", -1, "internal: run this part of the stand-ins")
 	run     = flag.Int("run", 0, "internal: names the stand-ins' boots")

@@ -84,7 +84,8 @@ func (d *driver) printEpochs(since time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var gaps []float64
-	var cuts, lastDelaysMs []int
+	var lastDelaysMs []int
+	var cuts []string
 	for i, e := range d.epochs {
 		if e.SealedAt.Before(since) {
 			continue
@@ -92,7 +93,7 @@ func (d *driver) printEpochs(since time.Time) {
 		gap := e.SealedAt.Sub(d.epochs[max(0, i-1)].SealedAt).Seconds()
 		slices.Sort(e.DelaysMs)
 		n := len(e.DelaysMs)
-		gaps, cuts, lastDelaysMs = append(gaps, gap), append(cuts, e.Cuts), append(lastDelaysMs, e.DelaysMs[n-1])
+		gaps, cuts, lastDelaysMs = append(gaps, gap), append(cuts, fmt.Sprintf("%.1fs:%d", e.SealedAt.Sub(since).Seconds(), e.Cuts)), append(lastDelaysMs, e.DelaysMs[n-1])
 		if *verbose {
 			fmt.Printf("  epoch %d: gap %.2f s, %d nodes, %d cuts, ms %d median %d last\n", e.Epoch, gap, n, e.Cuts, e.DelaysMs[n/2], e.DelaysMs[n-1])
 		}

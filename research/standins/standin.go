@@ -20,16 +20,15 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// These intervals and roundPercents are those of a lightly loaded node.
+// These are the times of a lightly loaded node.
 const (
 	complaintInterval = 250 * time.Millisecond
 	retryInterval     = 300 * time.Millisecond
+	roundPercent      = 86 // of an epoch, when its batches are attested
 )
 
-var roundPercents = [...]time.Duration{47, 72, 90}
-
 // A standIn has a real node's certificate, transport and link to its home, and
-// no records or peers. Each of its shards closes a batch in every round.
+// no records or peers. Each of its shards closes a batch in every regular epoch.
 type standIn struct {
 	*crowd
 	id  wire.Peer
@@ -44,8 +43,10 @@ type standIn struct {
 	witness []byte
 	shards  []wire.ShardState
 
-	sealedAt   time.Duration
-	round      int // rounds closed since then
+	// A batch has the number of the epoch that follows the last regular seal, so that all
+	// members agree on it. head is the newest, and next is closed at roundAt.
+	head, next uint64
+	roundAt    time.Duration
 	complainAt time.Duration
 	// A new stand-in cannot lead or attest until it has fetched its slices of the opening key.
 	keyless, fetching bool
@@ -60,7 +61,7 @@ func (c *crowd) newStandIn(ctx context.Context, p *registry.Process) (*standIn, 
 	if err != nil {
 		return nil, err
 	}
-	n := &standIn{crowd: c, id: p.Self.ID, epoch: wire.NoEpoch, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
+	n := &standIn{crowd: c, id: p.Self.ID, epoch: wire.NoEpoch, roundAt: never, link: home.New(p.Self.ID, c.bootOf(p.Self.ID), p.Settings)}
 	n.net = transport.New(ctx, transport.Config{Credential: credential, Handler: n, Log: slog.New(slog.DiscardHandler)})
 	n.key = keyshare.NewFetcher(n.id, n.net.Call, slog.New(slog.DiscardHandler))
 	n.net.Learn(p.Settings.Sealers)
@@ -94,8 +95,8 @@ func (n *standIn) step(event func(now time.Duration)) {
 	if n.link.Tick(now) {
 		n.attest()
 	}
-	for n.roundDue() <= now {
-		n.round++
+	if n.roundAt <= now {
+		n.head, n.roundAt = n.next, never
 		n.attest()
 	}
 	if n.complainAt <= now {
@@ -107,30 +108,23 @@ func (n *standIn) step(event func(now time.Duration)) {
 		}
 		n.net.Send(to, m)
 	}
-	n.timer.Reset(min(n.link.Due(&n.report), n.roundDue(), n.complainAt) - now)
+	n.timer.Reset(min(n.link.Due(&n.report), n.roundAt, n.complainAt) - now)
 }
 
 const never = time.Duration(1 << 62)
-
-func (n *standIn) roundDue() time.Duration {
-	if len(n.shards) == 0 || n.round == len(roundPercents) {
-		return never
-	}
-	return n.sealedAt + n.interval*roundPercents[n.round]/100
-}
 
 func (n *standIn) led(s *wire.ShardState) bool { return s.PrimaryBoot == n.bootOf(s.Primary) }
 
 func (n *standIn) attest() {
 	for i := range n.shards {
 		s := &n.shards[i]
-		if n.round == 0 || n.keyless || !n.led(s) || !slices.Contains(s.Members, n.id) {
+		if n.head <= s.Cut.Seq || n.keyless || !n.led(s) || !slices.Contains(s.Members, n.id) {
 			continue
 		}
-		seq := s.Cut.Seq + uint64(n.round)
+		seq := n.head
 		a := wire.Attestation{
 			Shard: s.Shard, Generation: s.Generation, Base: s.Cut, Commitment: n.states[s.Shard][seq%stateCount],
-			Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Shard, seq))}, Judged: n.epoch,
+			Head: wire.Position{Seq: seq, Hash: sha256.Sum256(fmt.Append(nil, s.Shard, seq))}, Judged: seq - 1,
 		}
 		if s.Primary != n.id {
 			a.Terms = nil
@@ -199,7 +193,7 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) 
 	n.epoch, n.witness, n.shards = m.Epoch, m.SignedRoot, n.shards[:0]
 	n.report, n.complainAt = wire.Report{HasHealth: true, Cores: 1}, now
 	if !m.Interim {
-		n.sealedAt, n.round = now-min(delay, n.interval*2/5), 0
+		n.next, n.roundAt = m.Epoch+1, now-min(delay, n.interval*2/5)+n.interval*roundPercent/100
 	}
 	cuts := 0
 	for _, s := range m.Shards {
@@ -211,6 +205,7 @@ func (n *standIn) takeNotice(from wire.Peer, m *wire.Notice, now time.Duration) 
 			cuts++
 		}
 	}
+	n.attest()
 	n.tally(m.Epoch, root.Time, delay, cuts)
 	if n.keyless && !n.fetching {
 		n.fetching = true
