@@ -6,6 +6,9 @@ import "sync"
 // under half the time, and the loop is woken once for all of them.
 const lobbyWrites = 64
 
+// crowdedTicks outlasts a few ticks in quick succession, between which little can come.
+const crowdedTicks = 4
+
 // A lobby holds small requests until enough have come, or until the node's next tick.
 // That delays no write, since only a tick starts a round. It is safe for concurrent use.
 type lobby struct {
@@ -13,9 +16,9 @@ type lobby struct {
 	requests []*request
 	writes   int
 	bytes    int64
-	// crowded says that several requests came before the last tick. A quiet node takes
-	// each at once, so that it refuses as quickly as it can.
-	crowded  bool
+	// crowded counts down from when several requests came between two ticks. A quiet node
+	// takes each at once, so that it refuses as quickly as it can.
+	crowded  int
 	arrivals int
 }
 
@@ -24,7 +27,7 @@ func (l *lobby) enter(r *request) (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.requests, l.writes, l.arrivals = append(l.requests, r), l.writes+len(r.writes), l.arrivals+1
-	if l.bytes += r.bytes; l.writes >= lobbyWrites || l.bytes >= checkBytesPerCore || !l.crowded {
+	if l.bytes += r.bytes; l.writes >= lobbyWrites || l.bytes >= checkBytesPerCore || l.crowded == 0 {
 		company, l.requests, l.writes, l.bytes = l.requests, nil, 0, 0
 	}
 	return company
@@ -34,7 +37,9 @@ func (l *lobby) enter(r *request) (company []*request) {
 func (l *lobby) tick() (company []*request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	company, l.crowded = l.requests, l.arrivals > 1
+	if company, l.crowded = l.requests, max(0, l.crowded-1); l.arrivals > 1 {
+		l.crowded = crowdedTicks
+	}
 	l.requests, l.writes, l.bytes, l.arrivals = nil, 0, 0, 0
 	return company
 }

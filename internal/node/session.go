@@ -64,6 +64,9 @@ func (n *Node) sendReport() {
 	if m != nil {
 		n.env.Send(to, m)
 	}
+	if to, m := s.link.Standby(n.env.Now()); m != nil {
+		n.env.Send(to, m)
+	}
 }
 
 // Ask sends a request to the home sealer, and to the others if that one cannot

@@ -18,6 +18,10 @@ const (
 	// A gap between ticks beyond ownPause shows that this sealer was the silent one.
 	ownPause = 200 * time.Millisecond
 
+	// From standbyNodes on, nodes keep a connection to a second sealer. With fewer
+	// their handshakes are quick, and it would only keep them awake.
+	standbyNodes = 128
+
 	// Interim seals are 1/interimPart of an epoch from each other and from the regular ones.
 	interimPart = 5
 	// They go on for an epoch after a fault. Each costs every node a notice, so a run
@@ -30,6 +34,7 @@ const (
 type failover struct {
 	heardAt  map[wire.Peer]time.Duration // the other sealers that are not silent
 	lastTick time.Duration
+	standbys map[wire.Peer]wire.Peer // the home of each node that would come here next
 
 	hurryFrom, hurryUntil time.Duration
 	interimAt             time.Duration
@@ -40,8 +45,8 @@ type failover struct {
 	regulars []uint64
 }
 
-// watchSealers tells the nodes here of a sealer that has fallen silent. They tell
-// their peers, and so its nodes hear of it long before they would miss a notice.
+// watchSealers tells nodes of a sealer that has fallen silent. They tell their
+// peers, and so its own nodes hear of it long before they would miss a notice.
 func (s *Sealer) watchSealers() {
 	now := s.env.Now()
 	paused := now-s.lastTick > ownPause
@@ -61,11 +66,33 @@ func (s *Sealer) watchSealers() {
 	for _, p := range silent {
 		delete(s.heardAt, p)
 		m := &wire.SealerDown{Sealer: p}
-		for _, g := range s.sessionList {
-			s.env.Send(g.node, m)
+		for _, node := range s.toTell(p) {
+			s.env.Send(node, m)
 		}
 	}
 	s.hurry()
+}
+
+// toTell returns the nodes of a silent sealer that stand by here, or if there are none those that are at home here.
+func (s *Sealer) toTell(silent wire.Peer) (nodes []wire.Peer) {
+	for node, home := range s.standbys {
+		if home == silent {
+			nodes = append(nodes, node)
+		}
+	}
+	if slices.Sort(nodes); len(nodes) > 0 {
+		return nodes
+	}
+	for _, g := range s.sessionList {
+		nodes = append(nodes, g.node)
+	}
+	return nodes
+}
+
+// wantsStandbys reports whether so many nodes are to keep a second connection. They
+// are not if those would take the places that first ones need.
+func (s *Sealer) wantsStandbys(nodes int) bool {
+	return nodes >= standbyNodes && (s.MaxConnections == 0 || 2*nodes/len(s.seats) <= s.MaxConnections*15/16)
 }
 
 // noteGrants logs the failovers of an entry that is about to be applied, and hurries for them.

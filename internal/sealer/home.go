@@ -100,6 +100,8 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.takeReport(s.session(from), m)
+	case *wire.Standby:
+		s.standbys[from] = m.Home
 	}
 }
 

@@ -199,7 +199,7 @@ func (s *Sealer) notify() {
 		s.notifying = false
 		age := s.env.Wall().Sub(time.UnixMilli(e.state.UnixMilli)) - s.clockError
 		for i, n := range nodes {
-			out[i].Age, out[i].JudgedLag = age, s.judgedLag()
+			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
 			s.env.Send(n.ID, out[i])
 			s.assignSince(e.state, n)
 		}

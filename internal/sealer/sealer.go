@@ -36,6 +36,8 @@ type Config struct {
 	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
 	// Override lets a bare majority of sealers start; see consensus.Config.
 	Override bool
+	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
+	MaxConnections int
 	// Planner, if set, decides splits and moves.
 	Planner Planner
 	// Amended, if set, is told on the loop of each amendment that is applied,
@@ -106,6 +108,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.pool = make(pool, key.Params().Shards())
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.checkIns, s.heardAt = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}
+	s.standbys = map[wire.Peer]wire.Peer{}
 	s.seats = config.Settings.Sealers
 	s.newestKey.Store(key)
 	s.public.Store(&public{})

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"os"
 	"slices"
 	"sync"
@@ -27,7 +28,7 @@ const (
 	// One stand-in in mapShare is asked for the whole shard map, as by a client.
 	mapShare = 30
 	// standInPeers is how many others each tells of a silent sealer.
-	standInPeers = 8
+	standInPeers = 2
 )
 
 // The lines that a crowd takes on its standard input. It answers each with a done event.
@@ -60,7 +61,9 @@ type crowd struct {
 }
 
 // bootOf lets a stand-in tell a live primary from a dead one without any pulses.
-func (c *crowd) bootOf(p wire.Peer) wire.Boot { return wire.Boot(c.run)<<32 | wire.Boot(p) }
+func (c *crowd) bootOf(p wire.Peer) wire.Boot {
+	return wire.Boot(rand.NewPCG(uint64(c.run), uint64(p)).Uint64() | 1)
+}
 
 func (c *crowd) tally(epoch uint64, sealedAt time.Time, delay time.Duration, cuts int) {
 	c.eventsMu.Lock()

@@ -108,6 +108,9 @@ func (n *standIn) step(event func(now time.Duration)) {
 		}
 		n.net.Send(to, m)
 	}
+	if to, m := n.link.Standby(now); m != nil {
+		n.net.Send(to, m)
+	}
 	n.timer.Reset(min(n.link.Due(&n.report), n.roundAt, n.complainAt) - now)
 }
 

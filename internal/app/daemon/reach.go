@@ -20,33 +20,55 @@ import (
 
 const (
 	// A pass over the nodes begins every reachEpochs, unless the last is still under
-	// way. It tries a node every reachGap.
+	// way. It tries a node every reachGap. A boot that has answered is tried again only after
+	// wellPasses, since the handshake costs a small node as much as ten reads.
 	reachEpochs  = 3
+	wellPasses   = 10
 	reachGap     = 10 * time.Millisecond
 	reachTimeout = 3 * time.Second
 )
 
+// A trial is what the last try of a node found.
+type trial struct {
+	boot          wire.Boot
+	url           string
+	pass          int
+	reads, writes bool // the ports that answered
+}
+
 func (p *process) watchReach(ctx context.Context, s *sealer.Sealer) {
-	for wait.For(ctx, reachEpochs*p.Settings.EpochInterval) {
+	trials := map[wire.Peer]*trial{}
+	for pass := 0; wait.For(ctx, reachEpochs*p.Settings.EpochInterval); pass++ {
 		state := s.State()
 		if state == nil || !s.Leading() {
 			continue
 		}
-		var nodes []wire.PeerInfo
+		var all []*trial
+		tried := map[wire.Peer]*trial{}
+		var trying sync.WaitGroup
 		for _, n := range state.Nodes {
-			if n != nil && n.Standing != ledger.Gone {
-				nodes = append(nodes, n.PeerInfo)
+			if n == nil || n.Standing == ledger.Gone {
+				continue
 			}
+			t := trials[n.ID]
+			if t == nil || !t.reads || !t.writes || t.boot != n.Boot || t.url != n.URL || pass >= t.pass+wellPasses {
+				t = &trial{boot: n.Boot, url: n.URL, pass: pass}
+				trials[n.ID], tried[n.ID] = t, t
+				trying.Go(func() { t.run(ctx, &n.PeerInfo) })
+				wait.For(ctx, reachGap)
+			}
+			all = append(all, t)
 		}
-		for i, reached := range reach(ctx, nodes) {
-			s.Probed(nodes[i].ID, reached)
+		trying.Wait()
+		// A port on which most nodes fail does not count, since a firewall may keep it from sealers alone.
+		readsCount, writesCount := mostly(all, func(t *trial) bool { return t.reads }), mostly(all, func(t *trial) bool { return t.writes })
+		for id, t := range tried {
+			s.Probed(id, (t.reads || !readsCount) && (t.writes || !writesCount))
 		}
 	}
 }
 
-// reach reports for each node whether it answers on both ports. A port on which most
-// nodes fail does not count, since a firewall may keep it from sealers alone.
-func reach(ctx context.Context, nodes []wire.PeerInfo) []bool {
+func (t *trial) run(ctx context.Context, n *wire.PeerInfo) {
 	dialer := &net.Dialer{Timeout: reachTimeout}
 	connected := func(c net.Conn, err error) bool {
 		if err == nil {
@@ -54,29 +76,16 @@ func reach(ctx context.Context, nodes []wire.PeerInfo) []bool {
 		}
 		return err == nil
 	}
-	reads, writes := make([]bool, len(nodes)), make([]bool, len(nodes))
-	var trying sync.WaitGroup
-	for i, n := range nodes {
-		trying.Go(func() {
-			reads[i] = connected(dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.URL, "http://")))
-			// The key shows that the address has not passed to another machine.
-			secure := &tls.Dialer{NetDialer: dialer, Config: pki.KnownServer(nil, n.Key)}
-			writes[i] = connected(secure.DialContext(ctx, "tcp", strings.TrimPrefix(n.WriteURL, "https://")))
-		})
-		wait.For(ctx, reachGap)
-	}
-	trying.Wait()
-	readsCount, writesCount := mostly(reads), mostly(writes)
-	for i := range reads {
-		reads[i] = (reads[i] || !readsCount) && (writes[i] || !writesCount)
-	}
-	return reads
+	t.reads = connected(dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.URL, "http://")))
+	// The key shows that the address has not passed to another machine.
+	secure := &tls.Dialer{NetDialer: dialer, Config: pki.KnownServer(nil, n.Key)}
+	t.writes = connected(secure.DialContext(ctx, "tcp", strings.TrimPrefix(n.WriteURL, "https://")))
 }
 
-func mostly(all []bool) bool {
+func mostly(all []*trial, answered func(*trial) bool) bool {
 	n := 0
-	for _, b := range all {
-		if b {
+	for _, t := range all {
+		if answered(t) {
 			n++
 		}
 	}

@@ -11,7 +11,7 @@ import (
 // This file holds the stream messages from a sealer to a node. Each shows
 // committed state only.
 
-func init() { register(20, &BootIs{}, &Notice{}, &Assignment{}, &SealerDown{}) }
+func init() { register(20, &BootIs{}, &Notice{}, &Assignment{}, &SealerDown{}, &Standby{}) }
 
 // BootIs tells a node which of its boots is current. A boot that was current
 // and learns of a higher Count has been replaced, and stops.
@@ -54,6 +54,8 @@ type Notice struct {
 	// the seal came between two regular ones, whose times it does not change.
 	Age     time.Duration
 	Interim bool
+	// Standby asks the node to keep a connection open to a second sealer.
+	Standby bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
 	JudgedLag uint64
 	// Shards are all that list the node as a member, learner, mirror or leaving,
@@ -77,6 +79,7 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bytes(&n.SignedRoot)
 	codec.Int(c, &n.Age)
 	c.Bool(&n.Interim)
+	c.Bool(&n.Standby)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
 	codec.List(c, &n.Peers)
@@ -113,3 +116,9 @@ func (*SealerDown) IsHeartbeat() bool { return true }
 
 // Walk implements codec.Walker.
 func (d *SealerDown) Walk(c *codec.C) { codec.Uint(c, &d.Sealer) }
+
+// Standby keeps a node's connection to its second sealer in use, and asks to be told if Home falls silent.
+type Standby struct{ Home Peer }
+
+// Walk implements codec.Walker.
+func (s *Standby) Walk(c *codec.C) { codec.Uint(c, &s.Home) }

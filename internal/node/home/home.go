@@ -28,6 +28,8 @@ const (
 	// A node that is away from its own sealer calls on it every so many epochs,
 	// and goes back when it answers. Otherwise the quickest would gather them all.
 	callEpochs = 4
+	// standbyInterval is shorter than the time after which an unused connection is closed.
+	standbyInterval = 20 * time.Second
 	// reportGap spaces reports, so that each carries many attestations.
 	reportGap = 15 * time.Millisecond
 	// Complaints that have stood unchanged for some time are repeated after a part
@@ -57,6 +59,8 @@ type Link struct {
 
 	own    wire.Peer     // the home that spreads the nodes evenly
 	callAt time.Duration // when to call on it, if it is not the home
+
+	standbyAt time.Duration // when to speak to the second sealer; zero unless the notices ask for that
 
 	current    wire.BootIs // the newest word on this node's boots
 	registered bool
@@ -190,6 +194,23 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
 	l.Current(from)
+	if !m.Standby {
+		l.standbyAt = 0
+	} else if l.standbyAt == 0 {
+		l.standbyAt = now + time.Duration(uint64(l.boot)%uint64(standbyInterval)) // The handshakes are spread out.
+	}
+}
+
+// Standby returns a message for the sealer that would be the next home, or nil. In a large
+// registry a node keeps that connection open, since the handshakes of all the nodes that lose
+// one home would take seconds. A node that is away makes no third.
+func (l *Link) Standby(now time.Duration) (wire.Peer, wire.Message) {
+	order := l.Sealers()
+	if l.standbyAt == 0 || now < l.standbyAt || order[0] != l.own || len(order) == 1 {
+		return 0, nil
+	}
+	l.standbyAt = now + standbyInterval
+	return order[1], &wire.Standby{Home: l.own}
 }
 
 // Current says that a sealer has sent a notice of the node's newest epoch,

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -44,5 +45,34 @@ func TestIdleSealersSleepBetweenHeartbeats(t *testing.T) {
 		if p.Ticks > chances/2 {
 			t.Errorf("%v took %d ticks of %d", p.ID, p.Ticks, chances)
 		}
+	}
+}
+
+func TestNodesOfALargeRegistryHearOfASilentHomeFromTheirNext(t *testing.T) {
+	l := fiveByFive
+	l.nodes = 130
+	c := scenario(t, l)
+	silent := c.sealers[c.leadingSealer().ID.Number()%5]
+	next, told := map[wire.Peer]wire.Peer{}, map[wire.Peer]wire.Peer{}
+	sent := c.Sent
+	c.Sent = func(from, to wire.Peer, m wire.Message) {
+		switch m := m.(type) {
+		case *wire.Standby:
+			if m.Home == silent.ID {
+				next[from] = to
+			}
+		case *wire.SealerDown:
+			if from.IsSealer() {
+				told[to] = from
+			}
+		}
+		sent(from, to, m)
+	}
+	c.Run(25 * time.Second)
+	if slowest := c.slowestWrite(1600*time.Millisecond, func() { silent.Pause(time.Minute) }); slowest > 3500*time.Millisecond {
+		t.Errorf("the slowest write took %v", slowest)
+	}
+	if len(next) != l.nodes/l.sealers || !maps.Equal(told, next) {
+		t.Errorf("%d nodes stood by at %v, and were told by %v", len(next), next, told)
 	}
 }
