@@ -39,6 +39,10 @@ made its recipient busy with new terms, so that one looked slow next. Now nothin
 at most a quarter more, and one that has just gained is not judged for five epochs. A restarted node also looked slow, because repairs
 fill its cores, and led 11 of its 128 shards a minute and a half later. Reports with many unready shards no longer count.
 
+That version aimed a slow node at 55%, and so needed a second round: the test's node still led 24 of its 64 shards after four epochs, and ten more
+moved at the tenth. The median of three reports is the lower of the first two high ones, and the handicap ignored that the recipients gain what it sheds. Counting
+that gain alone left 18. Aiming at 50% alone passes that test, but lets a node that is only 1.4 times as slow give up one more shard much later. With both it leads 9 after three epochs, and rests.
+
 ## On real machines
 
 Eight servers of four cores had 1,024 shards, and one node was confined to two cores. At 115,000 writes a second the p99 of acknowledgements was

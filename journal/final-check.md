@@ -376,13 +376,13 @@ which went with the old pacing, retries and listener were matched with their suc
 | `TestAFlippedBitLosesNothing` | **The store is weaker.** A bit in a table's block now costs that page, which is fetched from a peer | It stays; the manual says so |
 | The readers' pause for new mirrors, and how busy a slow node may stay | A second more to resume; 70% for 60% | Restored |
 | The store's memory tests | Budgets of 128 and 160 KiB for 64 and 96 | They stay. Given 64 KiB the page store takes 101, and at 96 its cache does not give way |
-| The planner's new test of a slow processor | Twice the time to react | It stays. Since moves go only to nodes with room, ten more come after the first limit |
+| The planner's new test of a slow processor | Twice the time to react | Put back, as is its limit of a quarter of the primaries. [The planner now relieves in one step](capacity.md#where-it-was-too-eager) |
 
 ### What remains
 
 - **A write can still end `unknown` or refused with `id_too_old`** inside its two minutes. It ended one preload after the fix, amid a
   restart of everything every 10 s and 1,768 moves. The likely cause, not confirmed, is that ids from a peer are not kept on disk.
-  v0.1.0's client gave a write that was never in doubt a new id; this one must not.
+  v0.1.0's client gave a write that was never in doubt a new id; this one must not. [Since mended](request-ids.md#ids-that-outlive-their-replicas).
 - At 128 MiB with 400,000 records and a fault every 10 s, a third of `bench`'s writes ended `overloaded`. A node was short of memory.
 - Not checked: the dense shape under faults, a dishonest node or an upgrade on real machines, macOS, and the figures for speed.
 - On two cores, `TestANodeShortOfMemoryKeepsItsBudgetSaysWhyAndTakesDeletes` failed in one full run of two. A node decided nothing for 10 s, so a delete was

@@ -35,6 +35,23 @@ during a failover ended with such a write. We did not reproduce that run, but a 
 asked for at once, and the write is refused as `recovering` until a recall has brought nothing for 10 s. A stream of
 writes with old ids brings the whole two minutes back, and no more.
 
+## Ids that outlive their replicas
+
+One preload ended with `id_too_old` inside its two minutes, amid a restart of everything every 10 s. We had guessed that ids from a peer were
+not stored. That was one of three causes, and the simulation shows each on the old code (`TestOldIDsOutliveTheirReplicas`, `TestAnIDIsNotTooOld...`):
+
+| Cause | Change |
+|---|---|
+| A repair skipped the notes of the cuts that it passed. Three wipes or moves in two minutes left no copy | The repair fetches them, and stores them in its own step. It goes back 8 MiB at most, which is half a million writes |
+| A peer answered from its table, which ended at its own newest gap. With a gap on each replica, ids that were on two disks could not be reached | A peer answers from its notes, wherever they lie. The asker checks each cut against the link after it |
+| After 10 s without an answer an id was called too old, though the one member that had it was only down | It is too old only once every member has said that it has none. Until then the write is `recovering` |
+
+Fetching them in the background after a repair would need a record of its own in the store, and a move could end before it. In the repair's step
+they are atomic with it. The two paths, a job for the store and messages for peers, became one walk along the chain. The store finds a half's
+ancestors by their key ranges, where a restart used to guess at them.
+
+Notes go with their steps, so a proof window of under two minutes shortens the life of ids too.
+
 ## CPU
 
 A cut's ids are now sorted on every replica, and looked up on all three. In an import that was half of the node's loop. Ids are hashes, so they are sorted by their first bits

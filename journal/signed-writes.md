@@ -97,6 +97,19 @@ certificates that say so, and every curl user of v0.1.0 would have needed a new 
 A batch does not prove who sent it, and signing each would cost a signature for every few writes. So a primary is faulty only when both backups say so, which one liar cannot arrange.
 A primary that sends its bad batch to one backup only is not caught. It gets nothing sealed, and could as well have kept silent.
 
+We looked for a safe way to unseat those two, and found none that gains anything:
+
+| Rule | Why not |
+|---|---|
+| One accusation hands the shard to the third member | A lying backup could then change an honest primary at will, and each change costs the shard its unsealed batches. A lying primary would just keep silent |
+| The accuser passes the batch on, or the other backup asks the primary for it | The first proves nothing, and the second gets no answer |
+| Primaries sign their batches, so that one backup has proof | A signature for every few writes, and again silence is left |
+| Primaries must seal a batch in every few epochs, empty if need be | Every idle shard would cost a cut, and a liar seals empty ones |
+| Clients appeal to the backups, which pass the write on and complain if it is not sealed, as in PBFT | Under overload honest primaries refuse too, so appeals must skip the queue and be few. A liar then takes just those, and still drops the rest |
+| Primaries rotate | Each new one derives its shard's terms, which for full-size shards took dense nodes past their memory. It would only slow a liar down |
+
+Backups cannot tell a write that was dropped from one that was never sent, or refused for want of room. So it stays with the operator, and in the threat model.
+
 ## Found on the way
 
 | Hole | Now |
