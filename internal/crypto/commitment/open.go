@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/shardroot/shardroot/internal/crypto/scheme"
 )
 
 // ErrMismatch means that a replica's slot values are not those of the sealed
@@ -26,19 +24,14 @@ type State struct {
 type Request struct {
 	State
 	Values Vector
-	// Top is the shard's top opening, which must have been checked for Data (R15).
-	// Without one, only the lower openings are of use.
-	Top   Opening
+	// TopB is the B of the shard's top opening, which must have been checked for Data (R15).
+	TopB  Point
 	Slots []uint32 // neighbours share work, so sort them
 
-	Openings []SlotOpening // one for each slot, unless there is an error
+	// Openings has one for each slot, unless there is an error. Each has the lower
+	// levels' A's, and a B that includes TopB.
+	Openings []Opening
 	Err      error
-}
-
-// A SlotOpening may be shared, and must not be changed.
-type SlotOpening struct {
-	Lower Opening // it stays good until the shard changes
-	Whole scheme.Opening
 }
 
 // Holds reports whether p has terms of a state after batch seq, so that it probably need not derive any.
@@ -57,7 +50,7 @@ func OpenAll(requests []Request) {
 	o := slotOpeners.Get()
 	for i := range requests {
 		r := &requests[i]
-		r.Openings, r.Err = r.Openings[:0], ErrNoTerms
+		r.Openings, r.Err = nil, ErrNoTerms
 		if v := r.Prover.find(r.Seq, r.Data); v != nil {
 			r.Err = o.arrange(r, v)
 		}
@@ -103,7 +96,7 @@ func (p *Prover) Open(seq uint64, values Vector, data Point, slot uint32) (Openi
 	if OpenSlowly(&r); r.Err != nil {
 		return Opening{}, r.Err
 	}
-	return r.Openings[0].Lower, nil
+	return r.Openings[0], nil
 }
 
 // derive returns the version of a sealed state, which it makes if need be. It makes

@@ -14,6 +14,16 @@ func Join(top, lower Opening) scheme.Opening {
 	return whole
 }
 
+// Rejoin returns the B of a slot's opening under another top opening, given its B under an
+// old one. The rest of its lower levels stays good until the shard changes.
+func Rejoin(b, oldTopB, topB *Point) Point {
+	var sum [1]curve.Jacobian
+	var point [1]Point
+	sum[0].FromAffine(oldTopB).Neg(&sum[0]).AddMixed(b).AddMixed(topB)
+	curve.Affine(point[:], sum[:])
+	return point[0]
+}
+
 // terms are the U and P of neighbouring nodes of one level.
 type terms struct{ u, p []Point }
 

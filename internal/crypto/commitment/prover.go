@@ -182,7 +182,14 @@ func (p *Prover) Close() {
 	p.editCopies(func(held *copies) { held.closed = true })
 }
 
+// search returns where seq is or would be among all. It looks at the last few first, which
+// most callers want, since each step of a binary search would wait for memory.
 func search(all []entry, seq uint64) (int, bool) {
+	for i := len(all) - 1; i >= max(0, len(all)-4); i-- {
+		if all[i].seq == seq {
+			return i, true
+		}
+	}
 	return slices.BinarySearchFunc(all, seq, func(e entry, seq uint64) int { return cmp.Compare(e.seq, seq) })
 }
 

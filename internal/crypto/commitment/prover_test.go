@@ -393,7 +393,7 @@ func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 	top := commitment.Opening{A: []Point{states[0].Data}, B: states[1].Data}
 	var requests []commitment.Request
 	for i, s := range states {
-		r := commitment.Request{State: commitment.State{Prover: p, Seq: s.seq, Data: s.Data}, Values: s.values, Top: top}
+		r := commitment.Request{State: commitment.State{Prover: p, Seq: s.seq, Data: s.Data}, Values: s.values, TopB: top.B}
 		for slot := uint32(i); slot < used; slot += uint32(1 + 2*i) {
 			r.Slots = append(r.Slots, slot)
 		}
@@ -408,7 +408,8 @@ func TestOpeningsMadeTogetherEqualThoseMadeAlone(t *testing.T) {
 		}
 		for j, got := range r.Openings {
 			want, err := setup.Prover(t, testShard).Open(r.Seq, r.Values, r.Data, r.Slots[j])
-			if err != nil || !reflect.DeepEqual(got, commitment.SlotOpening{Lower: want, Whole: commitment.Join(top, want)}) {
+			lowerB := commitment.Rejoin(&got.B, &top.B, new(Point))
+			if err != nil || !slices.Equal(got.A, want.A) || got.B != commitment.Join(top, want).B || lowerB != want.B {
 				t.Errorf("seq %d, slot %d: got %v; want %v, %v", r.Seq, r.Slots[j], got, want, err)
 			}
 		}

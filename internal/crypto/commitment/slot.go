@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"iter"
 	"slices"
 	"sync/atomic"
 
@@ -15,17 +14,17 @@ type slotOpener struct {
 	weighing
 	// paths has an entry for each slot and lower level.
 	paths []pathStep
-	// results are the sums that become points: the A and B of each share, and then for
-	// each slot its lower B and its whole B.
+	// cells has, for each share of the weighing, where to cache it, or nil.
+	cells []*atomic.Pointer[share]
+	// results are the sums that become points: each share's A, each slot's B, and then
+	// the B of each share that is cached.
 	results []curve.Jacobian
 }
 
 // A pathStep says where one level's share of an opening comes from.
 type pathStep struct {
 	known  *share // or if that is nil,
-	number int    // which of the weighing it is,
-	// and where to cache it, unless that is nil.
-	cell *atomic.Pointer[share]
+	number int    // which of the weighing it is
 }
 
 // noShare is the share of a node without siblings.
@@ -57,8 +56,9 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 		}
 		if err != nil {
 			clear(o.rows[rows:])
+			clear(o.cells[rows/2:])
 			clear(o.paths[steps:])
-			o.rows, o.paths = o.rows[:rows], o.paths[:steps]
+			o.rows, o.cells, o.paths = o.rows[:rows], o.cells[:rows/2], o.paths[:steps]
 			return err
 		}
 		for i, l := range c.lower[:last] {
@@ -66,104 +66,104 @@ func (o *slotOpener) arrange(r *Request, v *version) error {
 			case shared(l.under):
 				o.paths = append(o.paths, o.paths[len(o.paths)-len(c.lower)])
 			case coarse && i == last-1:
-				o.weighAmong(group, slot/l.under%l.radix, l.radix)
+				o.weigh(group, slot/l.under%l.radix, l.radix, nil)
 			default:
-				o.paths = append(o.paths, o.upperStep(c, v, i, slot/l.under))
+				o.upperStep(c, v, i, slot/l.under)
 			}
 		}
-		o.weighAmong(split(leaf), slot%c.familySlots(), c.familySlots())
+		o.weigh(split(leaf), slot%c.familySlots(), c.familySlots(), nil)
 		before = slot
 	}
 	return nil
 }
 
-// weighAmong adds a step for the share of one of some siblings.
-func (o *slotOpener) weighAmong(siblings terms, digit, radix int) {
-	o.paths = append(o.paths, pathStep{number: len(o.rows) / 2})
-	o.add(siblings, digit, radix)
+// weigh adds a step for the share of one of a level's nodes.
+func (o *slotOpener) weigh(level terms, node, radix int, cell *atomic.Pointer[share]) {
+	o.paths, o.cells = append(o.paths, pathStep{number: len(o.cells)}), append(o.cells, cell)
+	o.add(level, node, radix)
 }
 
-// upperStep finds or arranges the share of a node above the slots. All the slots under
-// it have the same, so a live version keeps it.
-func (o *slotOpener) upperStep(c *Checker, v *version, level, node int) pathStep {
-	if !c.hasSiblings(level+1, v.span) {
-		return pathStep{known: &noShare}
-	}
-	step := pathStep{number: len(o.rows) / 2}
-	if l := v.live; l != nil {
-		l.reading.Do(func() { l.shares = make([]atomic.Pointer[share], len(v.upper)/2) })
-		step.cell = &l.shares[c.nodesAbove(level+1, v.span)+node]
-		if known := step.cell.Load(); known != nil {
-			return pathStep{known: known}
+// upperStep adds the step of a node above the slots. All the slots under it have the
+// same share, so a live version keeps it.
+func (o *slotOpener) upperStep(c *Checker, v *version, level, node int) {
+	var cell *atomic.Pointer[share]
+	known := &noShare
+	if c.hasSiblings(level+1, v.span) {
+		if known = nil; v.live != nil {
+			l := v.live
+			l.reading.Do(func() { l.shares = make([]atomic.Pointer[share], len(v.upper)/2) })
+			cell = &l.shares[c.nodesAbove(level+1, v.span)+node]
+			known = cell.Load()
 		}
 	}
-	o.add(v.level(c, level+1), node, c.lower[level].radix)
-	return step
+	if known != nil {
+		o.paths = append(o.paths, pathStep{known: known})
+	} else {
+		o.weigh(v.level(c, level+1), node, c.lower[level].radix, cell)
+	}
 }
 
 // finish computes what was arranged, and fills in the requests that have no error.
 func (o *slotOpener) finish(c *Checker, requests []Request) {
-	o.run(c.stencil)
 	levels := len(c.lower)
-	o.results = append(o.results[:0], o.sums...)
-	for r, paths := range o.arranged(requests, levels) {
-		for path := range slices.Chunk(paths, levels) {
+	o.run(c.stencil)
+	o.addUp(requests, levels)
+	o.points = slices.Grow(o.points[:0], len(o.results))[:len(o.results)]
+	curve.Affine(o.points, o.results)
+
+	openings, as := make([]Opening, len(o.paths)/levels), make([]Point, len(o.paths))
+	for i, step := range o.paths {
+		if step.known != nil {
+			as[i] = step.known.a
+		} else {
+			as[i] = o.points[step.number]
+		}
+	}
+	bs := o.points[len(o.cells):]
+	for i := range requests {
+		if r := &requests[i]; r.Err == nil {
+			r.Openings, openings = slices.Clip(openings[:len(r.Slots)]), openings[len(r.Slots):]
+			for k := range r.Openings {
+				r.Openings[k], as, bs = Opening{A: as[:levels:levels], B: bs[0]}, as[levels:], bs[1:]
+				if !onCurve(r.Openings[k].B) || !onCurve(r.Openings[k].A...) {
+					r.Err = ErrDamaged
+				}
+			}
+		}
+	}
+	for n, cell := range o.cells {
+		if cell != nil {
+			cell.Store(&share{o.points[n], bs[0]})
+			bs = bs[1:]
+		}
+	}
+	o.paths, o.cells = emptied(o.paths), emptied(o.cells)
+}
+
+// addUp turns the sums of the weighing into results.
+func (o *slotOpener) addUp(requests []Request, levels int) {
+	o.results = o.results[:0]
+	for n := range o.cells {
+		o.results = append(o.results, o.sums[2*n])
+	}
+	paths := o.paths
+	for i := range requests {
+		for k := 0; requests[i].Err == nil && k < len(requests[i].Slots); k++ {
 			var b curve.Jacobian
-			for _, step := range path {
+			// The slot's own share comes first. It is never known, and to start with it saves a full addition.
+			for _, step := range slices.Backward(paths[:levels]) {
 				if step.known != nil {
 					b.AddMixed(&step.known.minusB)
 				} else {
 					b.AddAssign(&o.sums[2*step.number+1])
 				}
 			}
-			whole := *b.Neg(&b)
-			o.results = append(o.results, b, *whole.AddMixed(&r.Top.B))
+			o.results, paths = append(o.results, *b.Neg(&b).AddMixed(&requests[i].TopB)), paths[levels:]
 		}
 	}
-	o.points = slices.Grow(o.points[:0], len(o.results))[:len(o.results)]
-	curve.Affine(o.points, o.results)
-
-	bs := o.points[len(o.sums):]
-	for r, paths := range o.arranged(requests, levels) {
-		for path := range slices.Chunk(paths, levels) {
-			a := append(make([]Point, 0, len(r.Top.A)+levels), r.Top.A...)
-			for _, step := range path {
-				a = append(a, o.resolve(step))
-			}
-			opened := SlotOpening{Lower: Opening{A: a[len(r.Top.A):], B: bs[0]}}
-			opened.Whole.A, opened.Whole.B, bs = a, bs[1], bs[2:]
-			if !onCurve(opened.Lower.B) || !onCurve(opened.Lower.A...) {
-				r.Err = ErrDamaged
-			}
-			r.Openings = append(r.Openings, opened)
-		}
-	}
-	clear(o.paths) // The pool must not keep old versions alive.
-	o.paths = o.paths[:0]
-}
-
-// resolve returns the A of a step, and caches its share.
-func (o *slotOpener) resolve(step pathStep) Point {
-	if step.known != nil {
-		return step.known.a
-	}
-	if step.cell != nil && step.cell.Load() == nil {
-		step.cell.Store(new(o.share(step.number)))
-	}
-	return o.points[2*step.number]
-}
-
-// arranged yields each request that has no error, with the paths of its slots.
-func (o *slotOpener) arranged(requests []Request, levels int) iter.Seq2[*Request, []pathStep] {
-	return func(yield func(*Request, []pathStep) bool) {
-		rest := o.paths
-		for i := range requests {
-			if r := &requests[i]; r.Err == nil {
-				if !yield(r, rest[:len(r.Slots)*levels]) {
-					return
-				}
-				rest = rest[len(r.Slots)*levels:]
-			}
+	for n, cell := range o.cells {
+		if cell != nil {
+			o.results = append(o.results, o.sums[2*n+1])
 		}
 	}
 }

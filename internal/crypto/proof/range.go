@@ -70,7 +70,14 @@ func AppendRange(dst []byte, pages []Opened, q Question, value func(page.Record)
 			return nil, errors.New("the pages of a range do not touch")
 		}
 		first := o.Page.Find(at)
-		var shown []Cell
+		most := o.Page.Cells() - first
+		if q.Descending {
+			most = first + 1
+		}
+		if q.Limit > 0 {
+			most = min(most, q.Limit-records+1)
+		}
+		shown := make([]Cell, 0, most)
 		for i := first; i >= 0 && i < o.Page.Cells() && !done; i += step {
 			cell := Cell{Cell: o.Page.Cell(i)}
 			if len(cell.Key) > 0 && page.Within(cell.Key, q.Start, q.End) {

@@ -76,7 +76,7 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 		if commitment.OpenAll(requests); requests[0].Err != nil {
 			return // A backup's terms may be on their way, and it then guesses again.
 		}
-		s.keepOpenings(next, &requests[0])
+		s.keepOpenings(next, &requests[0], nil)
 	}
 }
 

@@ -62,11 +62,31 @@ func TestAKeyReadOverManyEpochsIsOpenedOnceForEach(t *testing.T) {
 		c.Seal(put("a", fmt.Sprint(i)))
 	}
 	n := c.Nodes[0]
+	heatUp(t, n, "a")
+	before := n.Reads.Counts()
 	for i := range 10 * epochs {
 		wantRead(t, c, n, uint64(1+i%epochs), "a", fmt.Sprint(1+i%epochs))
 	}
-	if got := n.Reads.Counts(); got.OpeningMisses != epochs || got.PageMisses > 2*epochs {
-		t.Errorf("got %d openings and %d pages, want %d and at most twice that", got.OpeningMisses, got.PageMisses, epochs)
+	if openings, pages := n.Reads.Counts().OpeningMisses-before.OpeningMisses, n.Reads.Counts().PageMisses-before.PageMisses; openings != epochs || pages > 2*epochs {
+		t.Errorf("got %d openings and %d pages, want %d and at most twice that", openings, pages, epochs)
+	}
+}
+
+// Under the registry load most slots that are read twice in an epoch are not read again.
+func TestACoolShardKeepsAPageOnlyForManyReaders(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n, epoch := c.Nodes[0], c.Seal(put("a", "one"))
+	reads := func(count int) reads.Counts {
+		for range count {
+			wantRead(t, c, n, epoch, "a", "one")
+		}
+		return n.Reads.Counts()
+	}
+	if first, third := reads(1), reads(2); third.CacheBytes != first.CacheBytes {
+		t.Errorf("three readers took the caches from %d to %d bytes", first.CacheBytes, third.CacheBytes)
+	}
+	if tenth, later := reads(7), reads(50); later.PageMisses != tenth.PageMisses || later.OpeningMisses != 1 {
+		t.Errorf("got %d more pages from the store and %d openings in all, want 0 and 1", later.PageMisses-tenth.PageMisses, later.OpeningMisses)
 	}
 }
 
@@ -129,7 +149,7 @@ func TestACachedPageProvesWhatTheStoreDoes(t *testing.T) {
 	}
 	epoch, n := c.Seal(writes...), c.Nodes[0]
 	cached := n.Reads
-	for _, key := range slices.Concat(keys, keys) {
+	for _, key := range slices.Repeat(keys, 8) {
 		_, _ = cached.Key(nil, epoch, []byte(key))
 	}
 	misses := cached.Counts().PageMisses

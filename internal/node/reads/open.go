@@ -30,10 +30,12 @@ type opening struct {
 	state *store.Version
 	// page is the slot's, as found in the cache of pages during an epoch.
 	page       atomic.Pointer[foundPage]
+	rereads    atomic.Int32 // the readers after the first who did not find it there
 	compressed proof.Opening
 	points     [scheme.MaxLevels]proof.Point // the memory of compressed.A
 
-	lower commitment.Opening
+	// b is compressed.B, which includes topB.
+	b, topB commitment.Point
 	// What it was checked against (R15). Two states may have one seq.
 	data  commitment.Point
 	value scheme.Scalar
@@ -44,24 +46,21 @@ type foundPage struct {
 	epoch uint64
 }
 
-// newOpening returns the opening of a slot of src.
-func (s *Service) newOpening(src source, slot uint32, made commitment.SlotOpening) *opening {
-	o := &opening{epoch: src.epoch, lower: made.Lower, data: src.data, value: src.state.Values().Get(slot)}
-	if src.epoch == wire.NoEpoch {
-		return o
-	}
+// newOpening returns the opening of a slot of src, whose caller fills in the lower levels' A's.
+func (s *Service) newOpening(src source, slot uint32, b *commitment.Point) *opening {
+	o := &opening{epoch: src.epoch, b: *b, topB: src.top.B, data: src.data, value: src.state.Values().Get(slot)}
 	if src.epoch == s.view.Load().epoch { // An older state would stay in memory for its sake.
 		o.state = src.state
 	}
-	o.compressed = proof.Opening{A: o.points[:len(made.Whole.A)], B: made.Whole.B.Bytes()}
-	for i := range made.Whole.A {
-		o.points[i] = made.Whole.A[i].Bytes()
+	o.compressed = proof.Opening{A: o.points[:s.params.Levels()], B: b.Bytes()}
+	for i := range src.top.A {
+		o.points[i] = src.top.A[i].Bytes()
 	}
 	return o
 }
 
-// openingBytes is what an opening of six levels takes, with its place in the cache.
-const openingBytes = 1152
+// openingBytes is what an opening takes, with its place in the cache.
+const openingBytes = 768
 
 // A wantedSlot asks for the opening of a slot in a source, and holds the answer.
 type wantedSlot struct {
@@ -81,7 +80,8 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 // openSlots answers all of wanted that have no error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
-	var missing []*wantedSlot
+	var room [keysPerTurn]*wantedSlot
+	missing := room[:0]
 	for i := range wanted {
 		if w := &wanted[i]; w.err == nil {
 			if w.opening = s.cachedOpening(w.source, w.slot); w.opening == nil {
@@ -96,20 +96,22 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 	slices.SortFunc(missing, func(a, b *wantedSlot) int {
 		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(a.epoch, b.epoch), cmp.Compare(a.slot, b.slot))
 	})
-	var requests []commitment.Request
-	var groups [][]*wantedSlot
-	for len(missing) > 0 {
-		n := 1
-		for n < len(missing) && missing[n].source == missing[0].source {
-			n++
-		}
-		requests, groups, missing = append(requests, s.requestFor(missing[:n])), append(groups, missing[:n]), missing[n:]
+	requests, slots := make([]commitment.Request, 0, len(missing)), make([]uint32, 0, len(missing))
+	for rest := missing; len(rest) > 0; {
+		var group []*wantedSlot
+		group, rest = cutSource(rest)
+		r, start := group[0].request(), len(slots)
+		slots = s.appendSlots(slots, group)
+		r.Slots = slots[start:]
+		requests = append(requests, r)
 	}
 	commitment.OpenAll(requests)
 	// The slots that are ready are not refused for the others' sake, unless their own line is full.
 	defer func(home *line.Line) { _ = t.Enter(home) }(t.Line())
 	var refusal error
-	for i, group := range groups {
+	for i := range requests {
+		var group []*wantedSlot
+		group, missing = cutSource(missing)
 		r := &requests[i]
 		if r.Err != nil && refusal == nil {
 			if refusal = t.Enter(s.derivingLine(group[0].holding)); refusal == nil {
@@ -125,18 +127,23 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 			}
 			continue
 		}
-		openings := s.keepOpenings(group[0].source, r)
-		for _, w := range group {
-			at, _ := slices.BinarySearch(r.Slots, w.slot)
-			w.opening = openings[at]
-		}
+		s.keepOpenings(group[0].source, r, group)
 	}
 }
 
-// requestFor returns the request for some ascending slots of one source. A hot
+// cutSource returns the first slots that have one source, and the rest.
+func cutSource(slots []*wantedSlot) (group, rest []*wantedSlot) {
+	n := 1
+	for n < len(slots) && slots[n].source == slots[0].source {
+		n++
+	}
+	return slots[:n], slots[n:]
+}
+
+// appendSlots appends what to open for some ascending slots of one source. A hot
 // shard's come with their whole families, which share most of the work.
-func (s *Service) requestFor(group []*wantedSlot) commitment.Request {
-	r, width := group[0].request(), uint32(1)
+func (s *Service) appendSlots(dst []uint32, group []*wantedSlot) []uint32 {
+	width := uint32(1)
 	if group[0].holding.isHot() && s.openings.hasRoom() {
 		width = uint32(s.params.Lower[len(s.params.Lower)-1])
 	}
@@ -144,28 +151,32 @@ func (s *Service) requestFor(group []*wantedSlot) commitment.Request {
 	for _, w := range group {
 		first := w.slot - w.slot%width
 		for slot := max(first, next); slot < first+width; slot++ {
-			if slot == w.slot || r.Values.Get(slot) != (scheme.Scalar{}) {
-				r.Slots = append(r.Slots, slot)
+			if slot == w.slot || w.state.Values().Get(slot) != (scheme.Scalar{}) {
+				dst = append(dst, slot)
 			}
 		}
 		next = first + width
 	}
-	return r
+	return dst
 }
 
 func (src source) request() commitment.Request {
-	return commitment.Request{State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Values: src.state.Values(), Top: src.top}
+	return commitment.Request{State: commitment.State{Prover: src.prover, Seq: src.seq, Data: src.data}, Values: src.state.Values(), TopB: src.top.B}
 }
 
-// keepOpenings caches the answers to r, and returns them.
-func (s *Service) keepOpenings(src source, r *commitment.Request) []*opening {
+// keepOpenings caches the answers to r, and gives them to those who wait, in the order of their slots.
+func (s *Service) keepOpenings(src source, r *commitment.Request, waiting []*wantedSlot) {
 	s.openingMisses.Add(uint64(len(r.Slots)))
-	openings := make([]*opening, len(r.Slots))
 	for i, slot := range r.Slots {
-		openings[i] = s.newOpening(src, slot, r.Openings[i])
-		s.openings.put(slotName{src.shard, slot, r.Seq}, openings[i], openingBytes)
+		o := s.newOpening(src, slot, &r.Openings[i].B)
+		for level, a := range r.Openings[i].A {
+			o.points[len(s.params.Top)+level] = a.Bytes()
+		}
+		s.openings.put(slotName{src.shard, slot, r.Seq}, o, openingBytes)
+		for ; len(waiting) > 0 && waiting[0].slot == slot; waiting = waiting[1:] {
+			waiting[0].opening = o
+		}
 	}
-	return openings
 }
 
 // cachedOpening returns a slot's opening in src, or nil.
@@ -182,7 +193,8 @@ func (s *Service) cachedOpening(src source, slot uint32) *opening {
 		return o
 	}
 	// The shard is the same in both epochs, so only the top levels differ.
-	joined := s.newOpening(src, slot, commitment.SlotOpening{Lower: o.lower, Whole: commitment.Join(src.top, o.lower)})
+	joined := s.newOpening(src, slot, new(commitment.Rejoin(&o.b, &o.topB, &src.top.B)))
+	copy(joined.points[len(s.params.Top):], o.points[len(s.params.Top):])
 	if o.epoch < src.epoch || o.epoch == wire.NoEpoch {
 		s.openings.put(name, joined, openingBytes)
 	}
@@ -209,15 +221,18 @@ func (s *Service) cachedPage(src source, slot uint32) *keptPage {
 	return p
 }
 
-// pageOf returns the page of an open slot that holds key, or nil. A slot's first reader
-// takes only its own cell from the store, and the second loads the page for the rest.
+// loadRereads is how many readers of a slot spend as much on their own cells as one does on the whole page.
+const loadRereads = 6
+
+// pageOf returns the page of an open slot that holds key, or nil. A slot's first readers take only
+// their own cells from the store, and then one loads the page for the rest: the second, if the shard is hot.
 func (s *Service) pageOf(w *wantedSlot, key []byte) (p *keptPage, err error) {
 	// The cache is asked once an epoch, which keeps the page there.
 	epoch := s.view.Load().epoch
 	if found := w.opening.page.Load(); found != nil && found.epoch == epoch {
 		return &found.keptPage, nil
 	}
-	if p = s.cachedPage(w.source, w.slot); p == nil && w.reread && s.pages.hasRoom() {
+	if p = s.cachedPage(w.source, w.slot); p == nil && w.reread && (w.holding.isHot() || w.opening.rereads.Add(1) >= loadRereads) && s.pages.hasRoom() {
 		_, err = s.loadPage(w.source, key, true)
 		p = s.cachedPage(w.source, w.slot)
 	}

@@ -47,12 +47,12 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Question) ([]byte, error) {
 	var hashed []*hashedPage
 	var slots []wantedSlot
-	var records []page.Record
 	// Pages are opened only for the records that will probably fit.
 	expected := q.Limit
 	if recordBytes := src.state.Bytes() / max(1, src.state.Records()); !q.KeysOnly {
 		expected = min(expected, int(maxSegmentBytes/max(1, recordBytes))+1)
 	}
+	records := make([]page.Record, 0, min(expected, maxShortRange))
 	for from := q.First(); len(slots) < maxSegmentPages && len(records) < expected; {
 		slot := src.state.Slot(from)
 		var o *hashedPage
@@ -66,6 +66,11 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		}
 		hashed, slots = append(hashed, o), append(slots, wantedSlot{source: src, slot: slot})
 		wanted := o.Within(q.Start, q.End)
+		if extra := len(records) + len(wanted) - q.Limit; extra > 0 && q.Descending {
+			wanted = wanted[extra:]
+		} else if extra > 0 {
+			wanted = wanted[:len(wanted)-extra]
+		}
 		if records = append(records, wanted...); q.Descending {
 			slices.Reverse(records[len(records)-len(wanted):])
 		}
@@ -81,7 +86,6 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		}
 		pages[i] = slots[i].opened(hashed[i].Page, hashed[i].tree)
 	}
-	records = records[:min(len(records), q.Limit)]
 	values, _, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
 	if err != nil {
 		return nil, err

@@ -34,8 +34,9 @@ func (v *view) latest() *epochState { return v.epochs[len(v.epochs)-1] }
 
 // state returns what the node remembers of an epoch, or nil.
 func (v *view) state(epoch uint64) *epochState {
-	if !v.empty() && epoch == v.epoch {
-		return v.latest()
+	// Unless there is a gap, it is as far from the end as from the newest epoch.
+	if back := v.epoch - epoch; back < uint64(len(v.epochs)) && (back == 0 || v.epochs[len(v.epochs)-1-int(back)].root.Epoch == epoch) {
+		return v.epochs[len(v.epochs)-1-int(back)]
 	}
 	i, ok := slices.BinarySearchFunc(v.epochs, epoch, func(e *epochState, epoch uint64) int { return cmp.Compare(e.root.Epoch, epoch) })
 	if !ok {

@@ -25,18 +25,34 @@ type epochState struct {
 	root   *Root
 	layout layout
 	cuts   []cut  // one for each span
-	packed []byte // for each span: seq, then data, B and the A's, compressed
+	packed []byte // for each span: seq, then data, B and the A's
 }
 
-const pointBytes = bn254.SizeOfG1AffineCompressed
+const wholePointBytes, compressedPointBytes = bn254.SizeOfG1AffineUncompressed, bn254.SizeOfG1AffineCompressed
 
-func (s *Service) packedCutBytes() int { return 8 + pointBytes*(2+len(s.params.Top)) }
+func (e *epochState) packedCut(i int) []byte {
+	size := len(e.packed) / len(e.layout)
+	return e.packed[i*size:][:size]
+}
 
+func (s *Service) mostWindowBytes() int64 { return s.cfg.MemoryBytes / 16 * windowShare }
+
+// pack compresses the points only if the window needs that to fit well, since each reader
+// must then take their square roots.
 func (s *Service) pack(state *epochState) *epochState {
-	packed := make([]byte, 0, len(state.cuts)*s.packedCutBytes())
+	sizeWith := func(pointBytes int) int { return len(state.cuts) * (8 + pointBytes*(2+len(s.params.Top))) }
+	size := sizeWith(wholePointBytes)
+	whole := int64(size)*int64(s.cfg.Settings.WindowEpochs) <= s.mostWindowBytes()/2
+	if !whole {
+		size = sizeWith(compressedPointBytes)
+	}
+	packed := make([]byte, 0, size)
 	add := func(p *commitment.Point) {
-		b := p.Bytes()
-		packed = append(packed, b[:]...)
+		if whole {
+			packed = append(packed, new(p.RawBytes())[:]...)
+		} else {
+			packed = append(packed, new(p.Bytes())[:]...)
+		}
 	}
 	for i := range state.cuts {
 		c := &state.cuts[i]
@@ -63,7 +79,7 @@ func (s *Service) AtHand(epoch uint64, key []byte) bool {
 	case i >= 0 && state.cuts != nil:
 		seq = state.cuts[i].seq
 	case i >= 0 && len(state.packed) > 0:
-		seq = binary.BigEndian.Uint64(state.packed[i*s.packedCutBytes():])
+		seq = binary.BigEndian.Uint64(state.packedCut(i))
 	default:
 		return false
 	}
@@ -72,19 +88,31 @@ func (s *Service) AtHand(epoch uint64, key []byte) bool {
 }
 
 func (s *Service) unpack(state *epochState, i int, h *holding) (*cut, error) {
-	packed := state.packed[i*s.packedCutBytes():][:s.packedCutBytes()]
-	points := make([]commitment.Point, 2+len(s.params.Top))
-	encoded := make([]curve.Compressed, len(points))
-	for j := range encoded {
-		copy(encoded[j][:], packed[8+j*pointBytes:])
-	}
-	if !curve.Decompress(points, encoded) {
+	packed, points := state.packedCut(i), make([]commitment.Point, 2+len(s.params.Top))
+	if !decodePoints(points, packed[8:]) {
 		return nil, fmt.Errorf("the record of epoch %d is damaged", state.root.Epoch)
 	}
 	return &cut{
 		shardRange: state.layout[i], epoch: state.root.Epoch, holding: h, seq: binary.BigEndian.Uint64(packed),
 		data: points[0], top: commitment.Opening{B: points[1], A: points[2:]},
 	}, nil
+}
+
+// decodePoints fills points from their encodings, whole or compressed, and reports whether all are on the curve.
+func decodePoints(points []commitment.Point, data []byte) bool {
+	if len(data) == len(points)*wholePointBytes {
+		for j := range points {
+			if n, err := points[j].SetBytes(data[j*wholePointBytes:][:wholePointBytes]); err != nil || n != wholePointBytes {
+				return false
+			}
+		}
+		return true
+	}
+	encoded := make([]curve.Compressed, len(points))
+	for j := range encoded {
+		encoded[j] = curve.Compressed(data[j*compressedPointBytes:])
+	}
+	return curve.Decompress(points, encoded)
 }
 
 // remember gives v the newest epoch, and as many earlier ones as the window and
@@ -101,7 +129,7 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 			if after := v.epochs[len(v.epochs)-1].layout; len(state.layout) > 0 && (len(after) == 0 || &after[0] != &state.layout[0]) {
 				size += len(state.layout) * spanOverheadBytes
 			}
-			if v.windowBytes+int64(size) > s.cfg.MemoryBytes/16*windowShare {
+			if v.windowBytes+int64(size) > s.mostWindowBytes() {
 				break
 			}
 			v.windowBytes += int64(size)
