@@ -9,10 +9,12 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A checkpoint trims the WAL. It comes when the log has
-// grown by a share of the memory budget, which a restart must replay, or after
-// checkpointInterval.
+// A checkpoint trims the WAL, and logs the unsealed batches again. It comes once those are
+// one part in checkpointShare of a log of minCheckpointBytes or more. At the latest it comes when the
+// log has grown by a share of the memory budget, which a restart must replay, or after checkpointInterval.
 const (
+	checkpointShare         = 8
+	minCheckpointBytes      = 16 << 20
 	checkpointMemoryPercent = 8
 	maxCheckpointBytes      = 512 << 20
 	checkpointInterval      = time.Minute
@@ -146,9 +148,10 @@ func (c *committer) trim() {
 	})
 }
 
-// checkpointDue reports whether the log has grown by limitBytes, or has grown old.
-func (c *committer) checkpointDue(limitBytes int64) bool {
-	return c.log.bytes >= min(maxCheckpointBytes, limitBytes) || c.env.Now()-c.checkpointAt >= checkpointInterval
+// checkpointDue reports whether the log has grown enough, or has grown old.
+func (n *Node) checkpointDue() bool {
+	limitBytes := min(max(checkpointShare*n.writes.heldBytes, minCheckpointBytes), n.memory(checkpointMemoryPercent), maxCheckpointBytes)
+	return n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 
 // checkpoint begins a checkpoint. No commit is outstanding, so each logged batch is

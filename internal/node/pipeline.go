@@ -53,7 +53,7 @@ func (n *Node) startJobs() {
 	n.computer.start()
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
-	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.commits.checkpointDue(n.memory(checkpointMemoryPercent)) {
+	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.checkpointDue() {
 		n.checkpoint()
 	}
 }
