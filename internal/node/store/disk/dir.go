@@ -35,6 +35,8 @@ type Options struct {
 	Suffixes []string
 	// MaxOpen bounds the files that stay open between reads.
 	MaxOpen int
+	// BufferBytes is memory that the Dir keeps for direct reads and writes. Those that find no room there take more.
+	BufferBytes int
 	// Failed is called once, when a write or sync fails for any reason but lack of
 	// room (R13). Every later one returns that error.
 	Failed func(error)
@@ -47,6 +49,7 @@ type Dir struct {
 	options Options
 	label   []byte // framed
 	failure atomic.Pointer[error]
+	buffers buffers
 
 	// Reads counts requests to the device, and the others what they and the writes moved.
 	Reads, ReadBytes, WrittenBytes atomic.Uint64
@@ -92,7 +95,7 @@ func (f *File) path() string { return f.dir.fs.PathJoin(f.dir.path, f.name) }
 // Open opens or creates a folder. It changes no file, and refuses the folder if
 // any has an intact label other than its own, which would otherwise pass for damage.
 func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, options: options}
+	d := &Dir{fs: fs, path: path, options: options, buffers: buffers{sizeBytes: options.BufferBytes}}
 	d.label = frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(options.Label) }))
 	if err := durable.MakeDir(fs, path); err != nil {
 		return nil, err

@@ -40,6 +40,14 @@ func goDirect(f vfs.File) direct {
 	return d
 }
 
+// adviseHugePages has memory, which is all zeros, made anew of huge pages when it is touched.
+// A kernel without them refuses, which only costs speed.
+func adviseHugePages(memory []byte) {
+	if unix.Madvise(memory, unix.MADV_HUGEPAGE) == nil {
+		_ = unix.Madvise(memory, unix.MADV_DONTNEED)
+	}
+}
+
 // An iocb and an ioEvent are the kernel's. The blank fields stay zero, which asks for a plain read.
 type iocb struct {
 	data        uint64

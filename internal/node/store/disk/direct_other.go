@@ -11,3 +11,4 @@ func goDirect(vfs.File) direct { return direct{} }
 func (direct) on() bool        { return false }
 func (direct) alignment() int  { return 1 }
 func readDirect([]*request)    {}
+func adviseHugePages([]byte)   {}

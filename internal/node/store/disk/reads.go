@@ -17,8 +17,10 @@ const (
 	// about as much as moving that gap.
 	gapBytes     = 12 << 10
 	requestBytes = 1 << 20
-	// queueDepth is how many requests one group has with the device at once.
+	// queueDepth is how many requests one group has with the device at once. It takes
+	// no more after queueBytes, since a proof's read waits for all that is ahead of it.
 	queueDepth = 64
+	queueBytes = 2 << 20
 	// A released group keeps its memory up to keptBytes.
 	keptBytes = 8 << 20
 )
@@ -29,8 +31,10 @@ type ReadGroup struct {
 	reads    []read
 	requests []request
 	done     int // requests that have been run
-	arena    []byte
-	taken    int // of arena
+	loans    []loan
+	// arena is for the reads that get no loan.
+	arena []byte
+	taken int // of arena
 }
 
 // A Ticket names one read of a ReadGroup.
@@ -57,7 +61,12 @@ func NewReadGroup() *ReadGroup { return groups.Get() }
 
 // Reset empties b. What Bytes returned is no longer valid.
 func (b *ReadGroup) Reset() {
+	for _, l := range b.loans {
+		l.owner.give(l.piece)
+	}
+	clear(b.loans)
 	clear(b.requests)
+	b.loans = b.loans[:0]
 	b.reads, b.requests, b.done, b.taken = b.reads[:0], b.requests[:0], 0, 0
 }
 
@@ -111,8 +120,11 @@ func (b *ReadGroup) Run() error {
 
 func (b *ReadGroup) runAll() error {
 	for b.done < len(b.requests) {
-		group := b.requests[b.done:min(b.done+queueDepth, len(b.requests))]
-		b.done += len(group)
+		start := b.done
+		for sizeBytes := int64(0); b.done < min(start+queueDepth, len(b.requests)) && sizeBytes < queueBytes; b.done++ {
+			sizeBytes += b.requests[b.done].to - b.requests[b.done].from
+		}
+		group := b.requests[start:b.done]
 		b.run(group)
 		for i := range group {
 			if err := group[i].err; err != nil && !durable.IsUnreadable(err) && !errors.Is(err, os.ErrNotExist) {
@@ -126,7 +138,7 @@ func (b *ReadGroup) runAll() error {
 func (b *ReadGroup) run(group []request) {
 	var held [queueDepth]*File
 	var queue [queueDepth]*request
-	holding, queued := held[:0], queue[:0]
+	holding, queued, queuedBytes := held[:0], queue[:0], 0
 	for i := range group {
 		s := &group[i]
 		f := s.file
@@ -138,16 +150,25 @@ func (b *ReadGroup) run(group []request) {
 		}
 		align := f.direct.alignment()
 		s.from -= s.from % int64(align)
-		s.data = b.room(roundUp(int(s.to-s.from), align), align)
+		s.to = s.from + int64(roundUp(int(s.to-s.from), align))
 		f.dir.Reads.Add(1)
-		f.dir.ReadBytes.Add(uint64(len(s.data)))
+		f.dir.ReadBytes.Add(uint64(s.to - s.from))
 		if f.direct.on() {
-			queued = append(queued, s)
+			queued, queuedBytes = append(queued, s), roundUp(queuedBytes, align)+int(s.to-s.from)
 		} else {
+			s.data = b.room(int(s.to-s.from), 1)
 			s.finish(f.handle.ReadAt(s.data, s.from))
 		}
 	}
-	readDirect(queued)
+	if len(queued) > 0 {
+		memory, at := b.borrow(&queued[0].file.dir.buffers, queuedBytes), 0
+		for _, s := range queued {
+			from := roundUp(at, s.file.direct.alignment())
+			at = from + int(s.to-s.from)
+			s.data = memory[from:at]
+		}
+		readDirect(queued)
+	}
 	for _, f := range holding {
 		f.dir.release(f)
 	}
@@ -157,6 +178,16 @@ func (s *request) finish(n int, err error) {
 	if s.data = s.data[:max(n, 0)]; !errors.Is(err, io.EOF) {
 		s.err = err
 	}
+}
+
+// borrow is room, from the buffers if they have any.
+func (b *ReadGroup) borrow(from *buffers, length int) []byte {
+	memory, p := from.take(length)
+	if memory == nil {
+		return b.room(length, blockBytes)
+	}
+	b.loans = append(b.loans, loan{from, p})
+	return memory
 }
 
 // room returns length bytes that stay b's until its Reset.
@@ -171,8 +202,10 @@ func (b *ReadGroup) room(length, align int) []byte {
 func roundUp(n, to int) int { return (n + to - 1) / to * to }
 
 // aligned returns memory that starts on a block. The collector never moves it.
-func aligned(length int) []byte {
-	b := make([]byte, length+blockBytes)
-	skip := int(-uintptr(unsafe.Pointer(&b[0])) % blockBytes)
+func aligned(length int) []byte { return alignedTo(length, blockBytes) }
+
+func alignedTo(length, align int) []byte {
+	b := make([]byte, length+align)
+	skip := int(-uintptr(unsafe.Pointer(&b[0])) % uintptr(align))
 	return b[skip : skip+length]
 }

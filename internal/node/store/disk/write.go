@@ -25,7 +25,9 @@ type Writer struct {
 	File   *File
 	handle vfs.File
 	direct direct
-	buf    *[]byte // nil between a Sync and the next Write
+	// buf is nil between a Sync and the next Write. It is the piece of the Dir's buffers, if that is not empty.
+	buf    *[]byte
+	piece  piece
 	filled int
 	named  bool // the folder has been synced since the file got its name
 	err    error
@@ -69,7 +71,7 @@ func (w *Writer) Offset() int64 { return w.File.Size() + int64(w.filled) }
 // Write appends p.
 func (w *Writer) Write(p []byte) {
 	if w.buf == nil {
-		w.buf = writeBuffers.Get()
+		w.takeBuffer()
 	}
 	for w.filled+len(p) >= writeBytes {
 		p = p[copy((*w.buf)[w.filled:], p):]
@@ -106,8 +108,26 @@ func (w *Writer) drain() {
 		w.filled = end
 	}
 	w.flush()
-	writeBuffers.Put(w.buf)
-	w.buf = nil
+	w.giveBuffer()
+}
+
+func (w *Writer) takeBuffer() {
+	var memory []byte
+	if w.direct.on() {
+		memory, w.piece = w.File.dir.buffers.take(writeBytes)
+	}
+	if w.buf = &memory; memory == nil {
+		w.buf = writeBuffers.Get()
+	}
+}
+
+func (w *Writer) giveBuffer() {
+	if w.piece != (piece{}) {
+		w.File.dir.buffers.give(w.piece)
+	} else if w.buf != nil {
+		writeBuffers.Put(w.buf)
+	}
+	w.buf, w.piece, w.filled = nil, piece{}, 0
 }
 
 func (w *Writer) syncData() error {
@@ -152,7 +172,10 @@ func (w *Writer) Publish(name string) error {
 }
 
 // Close ends the writing. What was not synced may be lost.
-func (w *Writer) Close() error { return w.handle.Close() }
+func (w *Writer) Close() error {
+	w.giveBuffer()
+	return w.handle.Close()
+}
 
 // Rewrite writes the end of a file again in place, from an offset on, and syncs
 // it. A process may have died with those bytes in the kernel's cache only. If their
