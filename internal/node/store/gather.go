@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/spare"
@@ -13,6 +14,7 @@ import (
 type hasher struct {
 	rows.Hasher
 	spare, other entries
+	trees        page.Tree
 }
 
 var hashers = spare.List[hasher]{New: func() *hasher { return &hasher{Hasher: rows.NewHasher()} }}
@@ -21,6 +23,7 @@ func newHasher() *hasher { return hashers.Get() }
 
 func (h *hasher) release() {
 	h.Reset()
+	h.trees = h.trees[:0]
 	hashers.Put(h)
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"unsafe"
 )
@@ -82,4 +83,19 @@ func (s *Store) keptChain(shard uint32, seq uint64) (chain []storedStep) {
 		}
 	})
 	return chain
+}
+
+// shedKept lets go of kept steps while the store is over its limit. The disk has them too.
+func (s *Store) shedKept() {
+	over := func() bool { return s.cache.bytes() > s.cache.limitBytes.Load() }
+	if !over() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, shard := range slices.Sorted(maps.Keys(s.shards)) {
+		if h := s.shards[shard]; over() {
+			h.forget(&s.cache.history, len(h.kept))
+		}
+	}
 }

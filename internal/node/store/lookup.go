@@ -68,20 +68,20 @@ func (s *Store) Look(lookups []Lookup) (done func()) {
 		}
 	}
 	if len(misses) > 0 {
-		s.lookOnDisk(reader, misses)
+		s.lookOnDisk(reader, misses, &h.trees)
 	}
 	return h.release
 }
 
-func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss) {
+func (s *Store) lookOnDisk(reader *rows.Reader, misses []miss, trees *page.Tree) {
 	h := newHasher()
 	defer h.release()
 	var items []rows.Item
 	var waiting []*miss
 	err := reader.Run()
 	for k := 0; k < len(misses) && err == nil; k++ {
-		if item := misses[k].finish(h); item != nil {
-			items, waiting = append(items, *item), append(waiting, &misses[k])
+		if item, ok := misses[k].finish(h, trees); ok {
+			items, waiting = append(items, item), append(waiting, &misses[k])
 		}
 	}
 	s.valueReads.Add(uint64(len(items)))
@@ -168,37 +168,43 @@ func (m *miss) begin() bool {
 			return true
 		}
 		m.neighbours = true
+		m.number, _ = m.want(m.page, rows.Values)
+		return true
 	}
-	m.number, _ = m.want(m.page, rows.Values)
+	// The values are three quarters of a block, and most such keys are absent or have theirs in memory.
+	m.number, _ = m.want(m.page, rows.Heads)
 	return true
 }
 
 // finish uses the first round of reads, and returns the row whose value is still wanted, if any.
-func (m *miss) finish(h *hasher) *rows.Item {
-	items, cache := m.Rows(m.number), &m.store.values
+// A Tree that it makes is kept in trees.
+func (m *miss) finish(h *hasher, trees *page.Tree) (_ rows.Item, wanted bool) {
+	cache := &m.store.values
+	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
+		for _, item := range m.Rows(m.number) {
+			cache.put(item.Row.Hash(), m.AtHand(&item))
+		}
+	}
+	items := m.Stretches(m.number)
 	if m.Tree == nil {
 		if m.Err = m.readPage(h, m.page, items, m.distrust); m.Err != nil {
-			return nil
+			return rows.Item{}, false
 		}
 		m.takeCell(h.spare, m.page)
-		if m.Tree = slices.Clone(h.Forest.Tree(0)); !m.present() || m.isUnsaved() {
-			return nil
+		start := len(*trees)
+		*trees = append(*trees, h.Forest.Tree(0)...)
+		if m.Tree = (*trees)[start:]; !m.present() {
+			return rows.Item{}, false
+		}
+		if m.Value = cache.get(&m.Cell.ValueHash); m.Value != nil || m.isUnsaved() {
+			return rows.Item{}, false
 		}
 	}
-	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
-		for i := range items {
-			cache.put(items[i].Row.Hash(), m.AtHand(&items[i]))
-		}
-	}
-	k, ok := findItem(items, m.Key)
+	item, ok := rows.Find(items, m.Key)
 	if !ok {
 		m.Err = m.explain(errBadValue)
-		return nil
 	}
-	if items[k].Row.ValueBytes() > shortValueBytes {
-		return nil
-	}
-	return &items[k]
+	return item, ok && item.Row.ValueBytes() <= shortValueBytes
 }
 
 // isUnsaved reports whether an unsaved batch has the value, and takes it if it is short.

@@ -72,7 +72,7 @@ func TestOlderVersionsAreReadFromMemory(t *testing.T) {
 }
 
 func TestMemoryStaysInItsBudgetAndIsGivenBack(t *testing.T) {
-	for _, memoryBytes := range []int64{128 << 10, 16 << 20} {
+	for _, memoryBytes := range []int64{64 << 10, 16 << 20} {
 		options := testOptions(8, 16, 16)
 		options.MemoryBytes = memoryBytes
 		s := openStore(t, vfs.NewMem(), options)
@@ -122,7 +122,7 @@ func TestARecordThatRotsInMemoryIsNotServed(t *testing.T) {
 
 func TestASqueezedCacheGivesWayAndGrowsBack(t *testing.T) {
 	options := testOptions(8, 16, 16)
-	options.MemoryBytes = 160 << 10
+	options.MemoryBytes = 96 << 10
 	s := openStore(t, vfs.NewMem(), options)
 	versions, wants := churn(t, s, 60)
 	read := func() int64 {

@@ -22,7 +22,9 @@ type pageCache struct {
 	// indexes, of steps and of cached pages, and db cannot give way. values is what cached values have taken beyond their own share.
 	indexes, values meter
 	db              *rows.DB
-	misses          atomic.Uint32
+	// misses counts by twos. slots is the length of all the shards' missedAt.
+	misses atomic.Uint32
+	slots  atomic.Int64
 
 	mu      sync.RWMutex
 	byShard map[uint32]*shardCache
@@ -58,7 +60,8 @@ type shardCache struct {
 	mu    sync.Mutex
 	pages []*cachedPage // by slot
 	count int           // of cached pages
-	// missedAt has, by slot, the cache's count of misses when the page was last read from disk.
+	// missedAt has, by slot, the cache's count of misses when the page was last read from disk. It is
+	// odd if that came early.
 	missedAt []uint32
 	// marks has, by slot, a digest mixed with the sum of that page's leaves.
 	marks []uint64
@@ -79,7 +82,9 @@ const (
 	// evictBytes is how far under its budget an eviction takes the cache, at most.
 	evictBytes = 1 << 20
 	// A page is missed again soon if the pages missed since would fill one part in missShare of the cached pages.
-	missShare       = 4
+	missShare = 4
+	// It is missed early at earlyShare times the rate of even traffic.
+	earlyShare      = 8
 	cachedPageBytes = int(unsafe.Sizeof(cachedPage{}))
 )
 
@@ -96,8 +101,12 @@ func (s *pageCache) bytes() int64 {
 
 // hasRoom reports whether a cached page would fit, and leave room for those that there are to grow.
 func (s *pageCache) hasRoom(sizeBytes int) bool {
-	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15
+	return s.bytes()+int64(sizeBytes) <= s.limitBytes.Load()/16*15 || s.pages.Load()+int64(sizeBytes) <= s.leastBytes()/16*15
 }
+
+// leastBytes is what cached pages keep however short memory is. The few that are written in
+// every batch are a tenth of the misses, and have the most pending rows to be merged with.
+func (s *pageCache) leastBytes() int64 { return s.fullBytes / 16 }
 
 // shortOfHistory reports whether the kept steps must shrink.
 func (s *pageCache) shortOfHistory() bool { return s.history.Load() > s.historyLimitBytes }
@@ -128,7 +137,7 @@ func (s *pageCache) shard(shard uint32) *shardCache {
 // was used since the hand passed gets another round. No shardCache's mu may be held.
 func (s *pageCache) evict() {
 	limitBytes := s.limitBytes.Load()
-	if s.bytes() <= limitBytes || s.pages.Load() == 0 || !s.evicting.TryLock() {
+	if s.bytes() <= limitBytes || s.pages.Load() <= s.leastBytes() || !s.evicting.TryLock() {
 		return
 	}
 	defer s.evicting.Unlock()
@@ -136,12 +145,13 @@ func (s *pageCache) evict() {
 	shards := s.shards
 	s.mu.RUnlock()
 	goal := limitBytes - min(evictBytes, limitBytes/16)
-	for turn := 0; turn < 2*len(shards) && s.bytes() > goal && s.pages.Load() > 0; turn++ {
+	over := func() bool { return s.bytes() > goal && s.pages.Load() > s.leastBytes()/16*15 }
+	for turn := 0; turn < 2*len(shards) && over(); turn++ {
 		s.hand = (s.hand + 1) % len(shards)
 		shards[s.hand].remove(func(_ uint32, p *cachedPage) bool {
 			used := p.used
 			p.used = false
-			return !used && s.bytes() > goal
+			return !used && over()
 		})
 	}
 }
@@ -218,6 +228,7 @@ func (b *shardCache) empty() {
 	defer b.mu.Unlock()
 	if b.count == 0 {
 		b.cache.indexes.add(-cap(b.pages)*int(unsafe.Sizeof(new(cachedPage))) - cap(b.missedAt)*4 - cap(b.marks)*8)
+		b.cache.slots.Add(-int64(len(b.missedAt)))
 		b.pages, b.missedAt, b.marks = nil, nil, nil
 	}
 }
@@ -258,21 +269,28 @@ func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, 
 }
 
 // admits is told that a slot's page was read from disk, and reports whether to keep it.
-// A full cache takes only a page that is missed again soon, since under even traffic
+// A full cache takes only a page that is missed again soon, or early twice in a row, since under even traffic
 // each new cached page would push out one that is as good, and cost an allocation.
 func (b *shardCache) admits(slot uint32, sizeBytes int) bool {
 	s := b.cache
 	if s.hasRoom(sizeBytes) {
 		return true
 	}
-	now := s.misses.Add(1)
+	now := s.misses.Add(2)
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.missedAt = reach(b.missedAt, slot, &s.indexes)
+	if more := int(slot) + 1 - len(b.missedAt); more > 0 {
+		b.missedAt = reach(b.missedAt, slot, &s.indexes)
+		s.slots.Add(int64(more))
+	}
 	last := b.missedAt[slot]
-	b.missedAt[slot] = now
+	since := int64(now-last&^1) / 2
+	early, soon := last != 0 && since*earlyShare < s.slots.Load(), last != 0 && since*int64(sizeBytes) < s.pages.Load()/missShare
+	if b.missedAt[slot] = now; early {
+		b.missedAt[slot]++
+	}
 	// A cached page that is there already is out of date, and would be tried in vain each time.
-	return last != 0 && int64(now-last)*int64(sizeBytes) < s.pages.Load()/missShare || b.at(slot) != nil
+	return soon || early && last&1 == 1 || b.at(slot) != nil
 }
 
 // remember notes the sum of the leaves from which a digest was computed. The caller holds mu.

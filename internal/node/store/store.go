@@ -58,11 +58,12 @@ const (
 	label              = "shardroot store\x02"
 	stepsSuffix        = ".steps"
 	defaultMemoryBytes = 256 << 20
-	// The most of Options.MemoryBytes that each of these may take. Cached pages get what they leave,
-	// and values whatever the cached pages do not need.
-	pendingPercent = 45
+	// The sizes of files and buffers, and the bytes of log that may be pending, follow filesPercent of Options.MemoryBytes.
+	filesPercent = 45
+	// The most of Options.MemoryBytes that each of these may take. Cached pages get what they and
+	// the pending rows leave, and values whatever the cached pages do not need.
 	historyPercent = 20
-	valuesPercent  = 10
+	valuesPercent  = 5
 	// Folds and reads keep buffers of about scratchPercent, and at most maxScratchBytes.
 	scratchPercent  = 10
 	maxScratchBytes = 96 << 20
@@ -97,6 +98,8 @@ type Store struct {
 	values      valueCache
 
 	pageReads, valueReads atomic.Uint64
+	// squeezedPendingBytes is what the last Squeeze left for pending rows.
+	squeezedPendingBytes atomic.Int64
 	// losses counts the folds that met damage.
 	losses atomic.Uint64
 
@@ -142,6 +145,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 		Label:    append([]byte(label), s.params.ID[:]...),
 		Suffixes: []string{stepsSuffix, rows.LogSuffix, rows.TableSuffix},
 		MaxOpen:  openfiles.Node().StoreFiles, Failed: options.Failed,
+		BufferBytes: int(min(options.MemoryBytes*scratchPercent/100, maxScratchBytes) * 2 / 3),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -155,13 +159,13 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 func (s *Store) start(options Options) (err error) {
 	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
 	s.values.init(share(valuesPercent), &s.cache)
-	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(pendingPercent))/2)
+	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(filesPercent))/2)
 	lives, err := s.replaySteps()
 	if err != nil {
 		return err
 	}
 	s.db, err = rows.Open(s.dir, rows.Options{
-		MemoryBytes: share(pendingPercent), Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
+		MemoryBytes: share(filesPercent), Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Dropped: func(id rows.SetID) bool {
 			s.lastLife = max(s.lastLife, lifeOf(id))
 			l := lives[shardOf(id)]
@@ -177,6 +181,8 @@ func (s *Store) start(options Options) (err error) {
 	}
 	s.cache.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
 	s.adopt(lives)
+	s.squeezedPendingBytes.Store(s.cache.fullBytes)
+	s.limitPending()
 	s.cleanThrough = s.steps.Last().Segment()
 	return s.dir.Sweep()
 }
@@ -211,10 +217,20 @@ func (s *Store) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 	heldBytes := s.cache.bytes()
 	limitBytes := min(max(heldBytes-bytes, s.cache.fullBytes/3), s.cache.fullBytes)
 	s.cache.limitBytes.Store(limitBytes)
-	s.db.Limit(max(heldBytes-bytes+slackBytes, limitBytes) * 2 / 3)
+	s.squeezedPendingBytes.Store(max(heldBytes-bytes+slackBytes, limitBytes) * 2 / 3)
+	s.limitPending()
 	s.returnValueRoom()
 	s.cache.evict()
+	s.shedKept()
 	return max(0, bytes-max(0, heldBytes-limitBytes))
+}
+
+// limitPending gives the pending rows most of what indexes and history leave. Only a store
+// that is far larger than its memory has so many, and it seldom uses a cached page again.
+func (s *Store) limitPending() {
+	_, indexBytes := s.db.MemoryBytes()
+	roomBytes := max(s.cache.fullBytes-indexBytes-s.cache.indexes.Load()-s.cache.history.Load(), s.cache.fullBytes/4)
+	s.db.Limit(min(roomBytes*3/4, s.squeezedPendingBytes.Load()))
 }
 
 // ReserveBytes returns the free room that the store needs to get rid of all its

@@ -18,6 +18,7 @@ func (s *Store) Tidy() (more bool, err error) {
 	s.mu.RUnlock()
 	s.db.Age(epoch, oldestEpoch)
 	s.returnValueRoom()
+	s.limitPending()
 	// Each of these may make the room that another lacks.
 	cleaned, cleanErr := s.cleanSteps()
 	dropErr := s.dropAbandoned()

@@ -28,7 +28,7 @@ import (
 
 // Options configure a DB.
 type Options struct {
-	// MemoryBytes bounds the pending rows, and sets the sizes of files and buffers.
+	// MemoryBytes sets the sizes of files and buffers, and bounds the pending rows until Limit does.
 	MemoryBytes int64
 	// Dropped reports whether what Open finds of a Set is left over from a Drop.
 	Dropped func(SetID) bool
@@ -44,7 +44,7 @@ type DB struct {
 	dir     *disk.Dir
 	log     *seglog.Log
 	options Options
-	// tableBytes is the size above which a fold makes several tables.
+	// tableBytes is the usual size of a table, and that of a fold's buffers.
 	tableBytes int64
 	body       []byte // guarded by the log's lock
 
@@ -76,6 +76,8 @@ const (
 	tableShare    = 24
 	minTableBytes = 1 << 10
 	maxTableBytes = 8 << 20
+	// There is at most about one table for each memoryPerTable, of which it takes half.
+	memoryPerTable = 512
 	// A segment of the log is as large as segmentTables.
 	segmentTables = 4
 	// A record of the log is a SetID, the size of the records that its rows replace, and Rows.
@@ -87,6 +89,13 @@ func SegmentBytes(memoryBytes int64) int64 { return segmentTables * tableBytesFo
 
 func tableBytesFor(memoryBytes int64) int64 {
 	return min(max(memoryBytes/tableShare, minTableBytes), maxTableBytes)
+}
+
+// targetBytes is the size above which a fold makes several tables. Each table takes some
+// memory however small it is, so they grow once there would be too many.
+func (db *DB) targetBytes() int64 {
+	mostTables := db.options.MemoryBytes/memoryPerTable + 1
+	return min(max(db.tableBytes, db.tablesBytes.Load()/mostTables), maxTableBytes)
 }
 
 // Open reads the tables and the log in dir. It needs no room on the disk.
@@ -233,10 +242,8 @@ func (db *DB) Age(epoch, oldestEpoch uint64) {
 	}
 }
 
-// Limit changes the bound on the pending rows' memory, up to that of the Options.
-func (db *DB) Limit(memoryBytes int64) {
-	db.memoryLimitBytes.Store(min(memoryBytes, db.options.MemoryBytes))
-}
+// Limit changes the bound on the pending rows' memory.
+func (db *DB) Limit(memoryBytes int64) { db.memoryLimitBytes.Store(memoryBytes) }
 
 // MemoryBytes returns what the pending rows take, and what the tables' indexes do.
 func (db *DB) MemoryBytes() (pending, indexes int64) {

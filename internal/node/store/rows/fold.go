@@ -197,7 +197,7 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 		}
 	}
 	var rowBytes, valueBytes int64
-	start, whole := len(f.items), true
+	start, whole, mostValueBytes := len(f.items), true, f.db.targetBytes()/2
 	endBlock := func(at []byte) {
 		// A range that is cut has other edges than those that its leaves were found for.
 		whole = whole && bytes.Equal(at, hi)
@@ -213,7 +213,7 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 		for end < len(items) && sameKey(&items[end], &items[i]) {
 			end++
 		}
-		if rowBytes >= blockRowBytes || valueBytes >= f.db.tableBytes/2 {
+		if rowBytes >= blockRowBytes || valueBytes >= mostValueBytes {
 			endBlock(page.Fence(items[i-1].last().Key(), items[i].Row.Key()))
 		}
 		// The versions that see a row are those before the next row of its key.

@@ -26,7 +26,7 @@ func (s *Set) Ingest(sizeBytes int64) *Ingest {
 	}
 	return &Ingest{fold: fold{
 		db: s.db, set: s, needs: Needs{Ranges: []Need{{Last: MaxSeq}}},
-		targetBytes: s.db.tableBytes * 3 / 4, foldScratch: &foldScratch{hasher: NewHasher()},
+		targetBytes: s.db.targetBytes() * 3 / 4, foldScratch: &foldScratch{hasher: NewHasher()},
 	}}
 }
 

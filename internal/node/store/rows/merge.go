@@ -56,7 +56,7 @@ func (r *Reader) all(number int, stretches bool) []Item {
 	}
 	others := r.pendingRows(r.rows[before.rowEnd:w.rowEnd], w)
 	if len(r.pasts) > 0 {
-		r.others = merge(r.others[:0], others, r.pasts)
+		r.others = merge(r.others[:0], others, r.pasts, compareItems)
 		others = r.others
 	}
 	r.merged = r.merged[:0]
@@ -69,19 +69,31 @@ func (r *Reader) all(number int, stretches bool) []Item {
 
 // pendingRows returns in order those of some pending rows that belong to a range.
 func (r *Reader) pendingRows(rows []Row, w *want) []Item {
+	touchRows(rows)
 	r.pending = r.pending[:0]
 	for _, row := range rows {
 		if prefix := PrefixOf(row.Key()); w.holds(prefix, row.Key()) && row.Seq() <= w.seq && row.Seq() > w.since {
 			r.pending = append(r.pending, itemOf(row, prefix, -1, 0))
 		}
 	}
-	slices.SortFunc(r.pending, func(a, b Item) int {
-		if order := compareItems(&a, &b); order != 0 {
-			return order
-		}
-		return cmp.Compare(positionOf(b.Row), positionOf(a.Row))
-	})
+	// The index gives all but the latest few in order, and a popular key has hundreds.
+	sorted := 1
+	for sorted < len(r.pending) && comparePending(&r.pending[sorted-1], &r.pending[sorted]) < 0 {
+		sorted++
+	}
+	if sorted >= len(r.pending) {
+		return r.pending
+	}
+	slices.SortFunc(r.pending[sorted:], func(a, b Item) int { return comparePending(&a, &b) })
+	r.pending, r.others = merge(r.others[:0], r.pending[sorted:], r.pending[:sorted], comparePending), r.pending
 	return r.pending
+}
+
+func comparePending(a, b *Item) int {
+	if order := compareItems(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(positionOf(b.Row), positionOf(a.Row))
 }
 
 // openBlock checks a block, and adds the rows that its past has of a range to r.pasts.
@@ -180,16 +192,19 @@ func compareItems(a, b *Item) int {
 	if a.prefix != b.prefix {
 		return cmp.Compare(a.prefix, b.prefix)
 	}
-	return cmp.Or(bytes.Compare(a.Row.Key(), b.Row.Key()), cmp.Compare(b.Row.Seq(), a.Row.Seq()))
+	if order := bytes.Compare(a.Row.Key(), b.Row.Key()); order != 0 {
+		return order
+	}
+	return cmp.Compare(b.Row.Seq(), a.Row.Seq())
 }
 
 func sameKey(a, b *Item) bool { return a.prefix == b.prefix && bytes.Equal(a.Row.Key(), b.Row.Key()) }
 
 // merge appends two sorted lists in order. Those of first come before their equals in second.
-func merge(dst, first, second []Item) []Item {
+func merge(dst, first, second []Item, compare func(a, b *Item) int) []Item {
 	for i := range first {
 		n := 0
-		for n < len(second) && compareItems(&second[n], &first[i]) < 0 {
+		for n < len(second) && compare(&second[n], &first[i]) < 0 {
 			n++
 		}
 		dst, second = append(append(dst, second[:n]...), first[i]), second[n:]

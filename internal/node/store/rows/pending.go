@@ -2,6 +2,7 @@ package rows
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/bits"
@@ -16,7 +17,7 @@ import (
 // the order of their arrival and never move, so a reader may keep one without a lock.
 type pending struct {
 	chunks []chunk
-	// index has a ref for each row. The first sorted are in key order, and the few others are not yet.
+	// index has a ref for each row. The first sorted are by key and then latest first, and the few others are not yet.
 	index  []ref
 	sorted int
 	// All the keys start with common.
@@ -119,7 +120,9 @@ func (p *pending) settle() {
 			end++
 		}
 		if end-start > 1 {
-			slices.SortFunc(fresh[start:end], func(a, b ref) int { return bytes.Compare(p.row(a).Key(), p.row(b).Key()) })
+			slices.SortFunc(fresh[start:end], func(a, b ref) int {
+				return cmp.Or(bytes.Compare(p.row(a).Key(), p.row(b).Key()), cmp.Compare(b, a))
+			})
 		}
 	}
 	Touch(p.index[:p.sorted])

@@ -68,7 +68,7 @@ func (s *Set) end(i int) []byte {
 // Position. It leaves out those that a table already has. The caller holds mu.
 func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 	var memoryBytes, logBytes int64
-	start, size := at, int64(len(rows))
+	start, size, dueBytes := at, int64(len(rows)), dueTables*s.db.targetBytes()
 	// The rows usually come in key order, so each part's come together.
 	var p *part
 	var keys interval
@@ -88,7 +88,7 @@ func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 			p.add(rows, at)
 			memoryBytes, logBytes = memoryBytes+p.memoryBytes, logBytes+p.logBytes
 			p.garbageBytes += garbageBytes * int64(rows.Size()) / size
-			if p.logBytes >= dueTables*s.db.tableBytes {
+			if p.logBytes >= dueBytes {
 				s.db.markDue(p)
 			}
 		}

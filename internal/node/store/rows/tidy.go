@@ -26,7 +26,7 @@ const (
 )
 
 // FoldRoomBytes is the room that one fold needs, unless one key's history is larger.
-func (db *DB) FoldRoomBytes() int64 { return (dueTables + 2) * db.tableBytes }
+func (db *DB) FoldRoomBytes() int64 { return (dueTables + 2) * db.targetBytes() }
 
 func (db *DB) markDue(p *part) {
 	p.due = true
@@ -174,10 +174,10 @@ func (s *Set) claim(p *part) *fold {
 	if first < 0 || p.folding {
 		return nil
 	}
-	end, sizeBytes := first+1, p.tableBytes()+p.logBytes
+	end, sizeBytes, targetBytes := first+1, p.tableBytes()+p.logBytes, s.db.targetBytes()
 	joins := func(other *part) bool {
 		more := other.tableBytes() + other.logBytes
-		if other.folding || more > s.db.tableBytes/8 && sizeBytes+more > s.db.tableBytes/2 {
+		if other.folding || more > targetBytes/8 && sizeBytes+more > targetBytes/2 {
 			return false
 		}
 		sizeBytes += more
@@ -192,7 +192,7 @@ func (s *Set) claim(p *part) *fold {
 	f := &fold{db: s.db, set: s, parts: slices.Clone(s.parts[first:end]), lo: s.parts[first].key, hi: s.end(end - 1), folded: s.logged}
 	// Leaves make rows a little larger in a table than in the log.
 	sizeBytes += sizeBytes / 16
-	f.targetBytes = sizeBytes / (sizeBytes/s.db.tableBytes + 1)
+	f.targetBytes = sizeBytes / (sizeBytes/targetBytes + 1)
 	for _, p := range f.parts {
 		p.folding = true
 	}

@@ -19,3 +19,14 @@ func Touch[T byte | uint32 | ref](data []T) {
 	}
 	runtime.KeepAlive(uint8(sum))
 }
+
+// touchRows is Touch for the start of each row and of its key.
+//
+//go:norace
+func touchRows(rows []Row) {
+	var sum byte
+	for _, row := range rows {
+		sum += row[0] + row[KeyAt+positionBytes]
+	}
+	runtime.KeepAlive(sum)
+}
