@@ -21,115 +21,153 @@ func (r ref) in(pool []Point) Point {
 }
 
 // A pair is two points to add. The first is never negated.
-type pair struct{ first, second ref }
+type pair uint64
 
-// A list is a run of an arena's refs that stands for their sum.
-type list struct{ start, length uint32 }
+func pairOf(first, second ref) pair { return pair(first) | pair(second)<<32 }
 
-// An arena holds points and lists of them, and adds up the lists.
+func (p pair) first() ref  { return ref(p) }
+func (p pair) second() ref { return ref(p >> 32) }
+
+// A digit puts a point in a bucket. Both are counted from some first one.
+// It is one word, so that one addition moves both.
+type digit uint64
+
+func digitOf(bucket int, point ref) digit { return digit(bucket) | digit(point)<<32 }
+
+func (d digit) bucket() uint32 { return uint32(d) }
+func (d digit) point() ref     { return ref(d >> 32) }
+
+// An arena holds points, and adds them up in buckets.
+//
+// A bucket holds one point at most. A second takes the first out, and the two wait as a
+// pair until the next round, in which all pairs share an inversion. Their sum is then
+// dropped into the bucket like any other point. So nothing is counted or sorted, and no
+// branch depends on the digits.
+//
+// Sums with the same weights take the same steps, so an arena may have a column for each.
+// A ref then names a point in every column, and those lie side by side in the pool.
 type arena struct {
-	kernel kernel
-	pool   []Point
-	refs   []ref
-	lists  []list
-
-	pairs []pair
-	long  []uint32 // The lists that still have several members.
+	kernel  kernel
+	columns int
+	pool    []Point
+	held    []ref // by bucket, or 0
+	pairs   []pair
+	sums    []digit // where the sum of each pair goes
+	spelled []pair  // some pairs, once for each column
 }
 
 // minPoolPoints is enough for the allocator to start a pool on a page, so that
 // each point fills exactly one cache line.
 const minPoolPoints = 1024
 
-func newArena(k kernel) arena { return arena{kernel: k, pool: make([]Point, 1, minPoolPoints)} }
+func newArena(k kernel) arena {
+	return arena{kernel: k, columns: 1, pool: make([]Point, 1, minPoolPoints)}
+}
 
 // resized returns s with length n and unspecified new elements.
 func resized[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
 
-// reset drops all lists, and all points from index keep on.
-func (a *arena) reset(keep int) { a.pool, a.refs, a.lists = a.pool[:keep], a.refs[:0], a.lists[:0] }
-
-func (a *arena) put(p *Point) ref {
-	a.pool = append(a.pool, *p)
-	return refTo(len(a.pool) - 1)
+// setColumns is for an empty arena.
+func (a *arena) setColumns(n int) {
+	a.columns, a.pool = n, resized(a.pool, n)
+	clear(a.pool)
 }
 
-// open appends count empty lists with room for capacity members each.
-func (a *arena) open(count, capacity int) []list {
-	first, start := len(a.lists), len(a.refs)
-	a.lists, a.refs = resized(a.lists, first+count), resized(a.refs, start+count*capacity)
-	opened := a.lists[first:]
-	for i := range opened {
-		opened[i] = list{start: uint32(start + i*capacity)}
+// size returns how many points each column has.
+func (a *arena) size() int { return len(a.pool) / a.columns }
+
+// reset drops all buckets, and all points from index keep on.
+func (a *arena) reset(keep int) { a.pool, a.held = a.pool[:keep*a.columns], a.held[:0] }
+
+// put adds a point to each column.
+func (a *arena) put(points ...Point) ref {
+	a.pool = append(a.pool, points...)
+	return refTo(a.size() - 1)
+}
+
+// at returns the points that r names, without its sign.
+func (a *arena) at(r ref) []Point { return a.pool[int(r>>refShift)*a.columns:][:a.columns] }
+
+// inColumn returns the ref into the whole pool of one of the points that r names.
+func (a *arena) inColumn(r ref, column int) ref {
+	if r == 0 {
+		return 0
 	}
-	return opened
+	return (r&^negated)*ref(a.columns) + refTo(column) | r&negated
 }
 
-func (a *arena) push(l *list, r ref) {
-	a.refs[l.start+l.length] = r
-	l.length++
+// open adds count empty buckets, and returns the number of the first.
+func (a *arena) open(count int) (first int) {
+	first = len(a.held)
+	a.held = resized(a.held, first+count)
+	clear(a.held[first:])
+	return first
 }
 
-func (a *arena) members(l list) []ref { return a.refs[l.start : l.start+l.length] }
+// drop adds points to buckets. None may be ref 0, which marks an empty bucket.
+func (a *arena) drop(digits []digit, firstBucket int, firstPoint ref) {
+	n := len(a.pairs)
+	a.pairs, a.sums = resized(a.pairs, n+len(digits)), resized(a.sums, n+len(digits))
+	n = pairUp(a.held, digits, digitOf(firstBucket, firstPoint), a, n)
+	a.pairs, a.sums = a.pairs[:n], a.sums[:n]
+}
 
-// addPairs appends the sum of each of a.pairs to the pool.
+// pairUp is the loop of drop. It writes pairs and their sums from index n on, and returns where they end.
+func pairUp(held []ref, digits []digit, offset digit, a *arena, n int) int {
+	pairs, sums := a.pairs, a.sums[:len(a.pairs)]
+	for _, d := range digits {
+		d += offset
+		first, second := held[d.bucket()], d.point()
+		// -P + Q is -(P - Q), so the first sign moves to the sum.
+		sign := first & negated
+		pairs[n], sums[n] = pairOf(first^sign, second^sign), digitOf(int(d.bucket()), refTo(n)|sign)
+		paired := -int64(first) >> 63
+		held[d.bucket()], n = second&^ref(paired), n-int(paired)
+	}
+	return n
+}
+
+// settle adds pairs, round after round, until each bucket holds its total.
+func (a *arena) settle() {
+	for len(a.pairs) > 0 {
+		sums, first := a.sums, refTo(a.size())
+		a.addPairs()
+		// drop overwrites only the sums that it has read.
+		a.sums = a.sums[:0]
+		a.drop(sums, 0, first)
+	}
+}
+
+// addPairs moves the sum of each of a.pairs to the end of the pool.
 func (a *arena) addPairs() {
-	known := len(a.pool)
-	a.pool = resized(a.pool, known+len(a.pairs))
-	for at := 0; at < len(a.pairs); at += maxChords {
-		end := min(at+maxChords, len(a.pairs))
-		a.kernel.addPairs(a.pool[known+at:known+end], a.pool, a.pairs[at:end])
+	for pairs := range slices.Chunk(a.pairs, maxChords/a.columns) {
+		if a.columns > 1 {
+			pairs = a.spell(pairs)
+		}
+		known := len(a.pool)
+		a.pool = resized(a.pool, known+len(pairs))
+		a.kernel.addPairs(a.pool[known:], a.pool, pairs)
 	}
+	a.pairs = a.pairs[:0]
 }
 
-// rotateLast appends the last count points of the pool times ω, and then times ω².
+// spell returns each pair once for each column, with refs into the whole pool.
+func (a *arena) spell(pairs []pair) []pair {
+	columns, sign, next := a.columns, pairOf(0, negated), pairOf(refTo(1), refTo(1))
+	a.spelled = resized(a.spelled, len(pairs)*columns)
+	for i, p := range pairs {
+		p = (p&^sign)*pair(columns) | p&sign
+		spelled := a.spelled[i*columns:][:columns]
+		for column := range spelled {
+			spelled[column], p = p, p+next
+		}
+	}
+	return a.spelled
+}
+
+// rotateLast appends the last count points of each column times ω, and then times ω².
 func (a *arena) rotateLast(count int) {
-	end := len(a.pool)
+	end, count := len(a.pool), count*a.columns
 	a.pool = resized(a.pool, end+2*count)
 	a.kernel.rotate(a.pool[end:end+count], a.pool[end+count:], a.pool[end-count:end])
-}
-
-// collapse halves the lists from index first on, round after round, for as
-// long as a round has minPairs additions to share its inversion. With 1, every
-// list ends with at most one member.
-func (a *arena) collapse(first, minPairs int) {
-	long, count := a.long[:0], 0
-	for i, l := range a.lists[first:] {
-		if l.length > 1 {
-			long = append(long, uint32(first+i))
-			count += int(l.length / 2)
-		}
-	}
-	for count >= minPairs {
-		a.pairs = resized(a.pairs, count)
-		long, count = a.pairUp(long)
-		a.addPairs()
-	}
-	a.long = long
-}
-
-// pairUp fills a.pairs from the given lists, whose members it replaces with
-// the sums to come. It returns the lists and the pair count of the next round.
-func (a *arena) pairUp(long []uint32) (stillLong []uint32, nextCount int) {
-	pairs, sum, stillLong := a.pairs, refTo(len(a.pool)), long[:0]
-	for _, index := range long {
-		l := &a.lists[index]
-		members := a.members(*l)
-		half := len(members) / 2
-		for i := range pairs[:half] {
-			// -P + Q is -(P - Q), so the first sign moves to the sum.
-			first, second := members[2*i], members[2*i+1]
-			sign := first & negated
-			pairs[i], members[i] = pair{first ^ sign, second ^ sign}, sum|sign
-			sum += refTo(1)
-		}
-		pairs = pairs[half:]
-		members[half] = members[len(members)-1] // It counts only if the length is odd.
-		l.length -= uint32(half)
-		if l.length > 1 {
-			stillLong = append(stillLong, index)
-			nextCount += int(l.length / 2)
-		}
-	}
-	return stillLong, nextCount
 }

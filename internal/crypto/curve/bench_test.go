@@ -85,7 +85,35 @@ func BenchmarkAddPairs(b *testing.B) {
 	k, pool := fastestKernel(), append([]Point{{}}, manyPoints(2*maxChords)...)
 	pairs, out := make([]pair, maxChords), make([]Point, maxChords)
 	for i := range pairs {
-		pairs[i] = pair{refTo(1 + 2*i), refTo(2+2*i) | ref(i%2)}
+		pairs[i] = pairOf(refTo(1+2*i), refTo(2+2*i)|ref(i%2))
 	}
 	measure(b, len(pairs), "addition", func() { k.addPairs(out, pool, pairs) })
+}
+
+// BenchmarkDeltas moves commitments as a job does: the scalars are differences of digests,
+// and the columns of a shard share them.
+func BenchmarkDeltas(b *testing.B) {
+	s := newSource(1)
+	points := manyPoints(20000)
+	deltas := s.deltas(len(points))
+	for _, shape := range []struct{ shards, columns, terms int }{
+		{600, 2, 1}, {100, 1, 6}, {40, 1, 14}, {40, 4, 14}, {24, 1, 30}, {12, 1, 50}, {6, 1, 100}, {6, 4, 100}, {3, 4, 200}, {2, 4, 500}, {1, 1, 4096},
+	} {
+		var sums []Sum
+		for i := range shape.shards * shape.columns {
+			sums = append(sums, Sum{points[len(points)-1-i], points[i*shape.terms:][:shape.terms], deltas[i/shape.columns*shape.terms:][:shape.terms]})
+		}
+		out := make([]Point, len(sums))
+		b.Run(fmt.Sprintf("%dx%dx%d", shape.shards, shape.columns, shape.terms), func(b *testing.B) {
+			measure(b, len(sums)*shape.terms, "term", func() { Sums(out, sums) })
+		})
+	}
+	combs, sums := make([]*Comb, 1200), make([]CombSum, 1200)
+	for i := range combs {
+		combs[i] = &Comb{points[i]}
+		sums[i] = CombSum{points[len(points)-1-i], combs[i : i+1], deltas[i/2:][:1]}
+	}
+	FillCombs(combs)
+	out := make([]Point, len(sums))
+	b.Run("combs", func(b *testing.B) { measure(b, len(sums), "term", func() { CombSums(out, sums) }) })
 }

@@ -41,16 +41,18 @@ func bucketAdditions(terms, weightBits int) int {
 // running sum, those totals are independent additions that can share inversions.
 type buckets struct {
 	arena
-	halves  []weight
-	digits  []int32
-	points  []Point
-	weights []weight
+	halves []weight
+	window []int32
+	digits []digit
+	// The totals of rows and columns are the terms of the short sum.
+	totals       []Point
+	totalWeights []weight
 }
 
 // condense returns few terms, with sparse weights, that have the same sum as
 // the given ones. They are valid until the next call.
 func (b *buckets) condense(points []Point, weights []weight, weightBits int) ([]Point, []weight) {
-	b.points, b.weights = b.points[:0], b.weights[:0]
+	b.totals, b.totalWeights = b.totals[:0], b.totalWeights[:0]
 	b.pool = append(b.pool[:1], points...)
 	if weightBits > maxUnsplitBits {
 		weights = b.splitTerms(weights)
@@ -65,10 +67,10 @@ func (b *buckets) condense(points []Point, weights []weight, weightBits int) ([]
 		for i := range count {
 			b.sortWindow(weights, (first+i)*width, width)
 		}
-		b.collapse(0, 1)
+		b.settle()
 		b.totalGrids(first, count, width)
 	}
-	return b.points, b.weights
+	return b.totals, b.totalWeights
 }
 
 // splitTerms appends ω times each point to the pool, and returns the weights
@@ -84,62 +86,50 @@ func (b *buckets) splitTerms(weights []weight) []weight {
 	return b.halves
 }
 
-// sortWindow appends a list for each digit size from 0 to 2^(width-1).
+// sortWindow drops the terms into a new bucket for each digit size from 0 to 2^(width-1).
 func (b *buckets) sortWindow(weights []weight, shift, width int) {
-	lists := b.open(1<<(width-1)+1, 0)
-	b.digits = resized(b.digits, len(weights))
-	windows(b.digits, weights, shift, width)
-	for _, digit := range b.digits {
-		lists[magnitude(digit)].start++
+	b.window, b.digits = resized(b.window, len(weights)), resized(b.digits, len(weights))
+	windows(b.window, weights, shift, width)
+	n := 0
+	for i, d := range b.window {
+		b.digits[n] = digitOf(int(magnitude(d)), refTo(i)|weights[i].sign^ref(d>>31)&negated)
+		n += int(uint32(d|-d) >> 31)
 	}
-	base := uint32(len(b.refs))
-	next := base
-	for i := range lists {
-		lists[i].start, next = next, next+lists[i].start-base
-	}
-	b.refs = resized(b.refs, int(next))
-	for i, digit := range b.digits {
-		b.push(&lists[magnitude(digit)], refTo(1+i)|weights[i].sign^ref(digit>>31)&negated)
-	}
-	lists[0].length = 0
+	b.drop(b.digits[:n], b.open(1<<(width-1)+1), refTo(1))
 }
 
 // magnitude is the absolute value, without a branch that random signs would defeat.
 func magnitude(digit int32) int32 { return (digit ^ digit>>31) - digit>>31 }
 
-// totalGrids turns the collapsed buckets of count windows into terms.
+// totalGrids turns the settled buckets of count windows into terms.
 func (b *buckets) totalGrids(firstWindow, count, width int) {
 	perWindow := 1<<(width-1) + 1
 	columnBits := width / 2
 	columns := 1 << columnBits
 	rows := (perWindow-1)/columns + 1
 
-	firstTotal := len(b.lists)
+	firstTotal := b.open(count * (columns + rows))
 	for window := range count {
-		totals := b.open(columns+rows, max(columns, rows))
-		for digit, bucket := range b.lists[window*perWindow:][:perWindow] {
-			if bucket.length == 0 {
-				continue
+		b.digits = b.digits[:0]
+		for size, r := range b.held[window*perWindow:][:perWindow] {
+			if column := size & (columns - 1); column != 0 && r != 0 {
+				b.digits = append(b.digits, digitOf(column, r))
 			}
-			if column := digit & (columns - 1); column != 0 {
-				b.push(&totals[column], b.refs[bucket.start])
-			}
-			if row := digit >> columnBits; row != 0 {
-				b.push(&totals[columns+row], b.refs[bucket.start])
+			if row := size >> columnBits; row != 0 && r != 0 {
+				b.digits = append(b.digits, digitOf(columns+row, r))
 			}
 		}
+		b.drop(b.digits, firstTotal+window*(columns+rows), 0)
 	}
-	b.collapse(firstTotal, 1)
+	b.settle()
 
-	for i, total := range b.lists[firstTotal:] {
-		if total.length == 0 {
-			continue
+	for i := range count * (columns + rows) {
+		window, size := i/(columns+rows), i%(columns+rows)
+		if size >= columns {
+			size = (size - columns) * columns
 		}
-		window, digit := i/(columns+rows), i%(columns+rows)
-		if digit >= columns {
-			digit = (digit - columns) * columns
+		if r := b.held[firstTotal+i]; r != 0 {
+			b.totals, b.totalWeights = append(b.totals, r.in(b.pool)), append(b.totalWeights, shiftedWeight(uint64(size), (firstWindow+window)*width))
 		}
-		b.points = append(b.points, b.refs[total.start].in(b.pool))
-		b.weights = append(b.weights, shiftedWeight(uint64(digit), (firstWindow+window)*width))
 	}
 }

@@ -6,8 +6,7 @@ const (
 	combTeeth = 7
 	// The teeth lie toothBits apart, and so span the halves of a page's digest. The
 	// last takes whatever a longer scalar has beyond that.
-	toothBits     = 15
-	maxCombHeight = halfBits + 2 - (combTeeth-1)*toothBits
+	toothBits = 15
 	// combAdditions is the cost of a term: its table, and three digits for seven bits.
 	combAdditions = combTeeth + combTeeth*toothBits*3/7
 )
@@ -31,8 +30,8 @@ func FillCombs(combs []*Comb) {
 	workspaces.Put(w)
 }
 
-// CombSums sets out[i] to the value of sums[i]. Neighbouring terms with one scalar
-// share its digits.
+// CombSums sets out[i] to the value of sums[i]. Neighbouring sums with the same scalars
+// share their digits.
 func CombSums(out []Point, sums []CombSum) {
 	w := workspaces.Get()
 	w.combSums(out, sums)
@@ -44,7 +43,7 @@ func (w *workspace) fillCombs(combs []*Comb) {
 	w.weights = append(w.weights[:0], smallWeight(1<<toothBits))
 	for tooth := 1; tooth < combTeeth; tooth++ {
 		for i, c := range combs {
-			w.add(out, i, &Point{}, c[tooth-1:tooth])
+			w.add(out, i, Sum{Points: c[tooth-1 : tooth]})
 		}
 		w.flush(out)
 		for i, c := range combs {
@@ -53,107 +52,90 @@ func (w *workspace) fillCombs(combs []*Comb) {
 	}
 }
 
-func (w *workspace) combSums(out []Point, sums []CombSum) {
+func (w *workspace) combSums(out []Point, all []CombSum) {
 	b := &w.combed
-	for i := range sums {
-		s, from := &sums[i], len(b.weights)
-		for j, c := range s.Combs {
-			if k := scalarWeight(&s.Scalars[j]); !k.isZero() && !c[0].X.IsZero() {
-				b.pool, b.weights = append(b.pool, c[:]...), append(b.weights, k)
+	w.eachRun(out, len(all), func(i int) []Scalar { return all[i].Scalars }, func(index, columns int) {
+		sums := all[index:][:columns]
+		for i := range w.weights {
+			if w.weights[i].isZero() {
+				continue
+			}
+			first := len(b.pool)
+			b.pool, b.weights = resized(b.pool, first+combTeeth*columns), append(b.weights, w.weights[i])
+			for column := range sums {
+				for tooth := range combTeeth {
+					b.pool[first+tooth*columns+column] = sums[column].Combs[i][tooth]
+				}
 			}
 		}
-		b.addJob(i, &s.Start, from, halfBits)
-		b.advance(out)
-	}
-	b.flush(out)
+		for column := range sums {
+			b.starts = append(b.starts, sums[column].Start)
+		}
+		b.endJob(out, index, halfBits)
+	})
 }
 
 // combRecoding writes the Eisenstein integer of a weight in the non-adjacent form of
 // width two. Its digits are the six units times 1 or 1 - ω, so a tooth's table takes
 // one addition. Each term has combTeeth points in the pool.
 var combRecoding = recoding{
-	digitBits: 1,
-	additions: func(int) int { return combAdditions },
-	spread:    spreadCombs,
-}
-
-// A combDigit is a digit, and where the table holds a tooth times it.
-type combDigit struct {
-	eisenstein
-	row  int
-	sign ref
+	digitBits: 1, termPoints: combTeeth, tabulate: (*evaluation).buildCombTables, recode: recodeComb,
+	additions: func(terms, _ int) int { return terms * combAdditions },
 }
 
 // combDigits has the digit for each odd residue modulo 4, at a + 4b.
-var combDigits = func() (digits [16]combDigit) {
-	orbits := tablePlan{orbits: []eisenstein{{1, 0}, {1, -1}}}
-	for orbit := range orbits.orbits {
-		for _, m := range multiples(orbit) {
-			e := orbits.value(m)
-			digits[e.a&3|e.b&3<<2] = combDigit{e, 3*orbit + m.rotation, m.sign}
+var combDigits = func() (digits [16]residue) {
+	for orbit, e := range []eisenstein{{1, 0}, {1, -1}} {
+		for _, u := range units {
+			d := u.times(e)
+			digits[d.a&3|d.b&3<<2] = residue{a: int8(d.a), b: int8(d.b), multiple: multiple{unit: u}, row: uint8(3*orbit) + u.rotation}
 		}
 	}
 	return digits
 }()
 
-// A placedDigit says that a list gets the point at an offset from a term's first tooth.
-type placedDigit struct {
-	list   uint32
-	offset ref
-}
-
-// placeDigits recodes a weight for a table whose rows have the given length. It
-// returns how many digits there are, and how many lists they need.
-func placeDigits(out *[halfBits/2 + 2]placedDigit, w *weight, rowPoints int) (count, height int) {
-	a, b := split(&w.size)
-	for position := 0; a.lo|a.hi|b.lo|b.hi != 0; {
-		zeros := bits.TrailingZeros64(a.lo | b.lo | 1<<63)
-		a, b, position = a.halved(zeros), b.halved(zeros), position+zeros
-		if (a.lo|b.lo)&1 == 0 {
-			continue
-		}
-		d := &combDigits[a.lo&3|b.lo&3<<2]
-		tooth := min(position/toothBits, combTeeth-1)
-		list := position - tooth*toothBits
-		out[count] = placedDigit{uint32(list), refTo(d.row*rowPoints+tooth) | d.sign ^ w.sign}
-		count, height = count+1, max(height, list+1)
-		a, b = a.minus(wrap(d.a)), b.minus(wrap(d.b))
+// combPlaces has the bucket and the tooth of each bit.
+var combPlaces = func() (places [256]digit) {
+	for bit := range places {
+		tooth := min(bit/toothBits, combTeeth-1)
+		places[bit] = digitOf(bit-tooth*toothBits, refTo(tooth))
 	}
-	return count, height
+	return places
+}()
+
+func recodeComb(b *evaluation, w *weight, first ref) (height int) {
+	digits, rowRefs := b.digits, refTo(b.rowPoints)
+	var rest eisenstein
+	pieces, count := splitInPieces(w)
+	bit := 0
+	for i, piece := range pieces[:count] {
+		end := (i + 1) * pieceBits
+		if i == count-1 {
+			end += 4 // There is no next piece to take the carry.
+		}
+		for rest = rest.plus(piece); ; {
+			zeros := min(bits.TrailingZeros64(uint64(rest.a|rest.b)), end-bit)
+			if rest, bit = rest.halved(zeros), bit+zeros; bit == end {
+				break
+			}
+			r, place := &combDigits[rest.a&3|rest.b&3<<2], &combPlaces[uint8(bit)]
+			digits = append(digits, *place+digitOf(0, first+ref(r.row)*rowRefs|ref(r.sign)))
+			rest, height = rest.minus(eisenstein{int64(r.a), int64(r.b)}), max(height, int(place.bucket())+1)
+		}
+	}
+	b.digits = digits
+	return height
 }
 
 // buildCombTables appends five rows to the teeth: their rotations, their multiples
-// by 1 - ω, and the rotations of those. It returns the length of a row.
-func (b *evaluation) buildCombTables() (rowPoints int) {
-	rowPoints = len(b.pool) - 1
+// by 1 - ω, and the rotations of those.
+func (b *evaluation) buildCombTables() {
+	rowPoints := b.rowPoints
 	b.rotateLast(rowPoints)
 	b.pairs = resized(b.pairs, rowPoints)
 	for i := range b.pairs {
-		b.pairs[i] = pair{refTo(1 + i), refTo(1+rowPoints+i) | negated}
+		b.pairs[i] = pairOf(refTo(1+i), refTo(1+rowPoints+i)|negated)
 	}
 	b.addPairs()
 	b.rotateLast(rowPoints)
-	return rowPoints
-}
-
-func spreadCombs(b *evaluation) {
-	rowPoints := b.buildCombTables()
-	var digits [halfBits/2 + 2]placedDigit
-	var count, height int
-	for i := range b.jobs {
-		j := &b.jobs[i]
-		lists := b.openJob(j, maxCombHeight, combTeeth)
-		j.listCount = 1
-		for term := j.from; term < j.to; term++ {
-			if term == 0 || b.weights[term] != b.weights[term-1] {
-				count, height = placeDigits(&digits, &b.weights[term], rowPoints)
-			}
-			first := refTo(1 + term*combTeeth)
-			for _, d := range digits[:count] {
-				b.push(&lists[d.list], first+d.offset)
-			}
-			j.listCount = max(j.listCount, height)
-		}
-		b.trimJob(j)
-	}
 }

@@ -1,8 +1,8 @@
 // Package curve does BN254 G1 arithmetic in batches, and checks pairings against
 // fixed points of G2.
 //
-// A sum is first spread over lists of points, one list for each power of two.
-// The lists are added up in affine coordinates, with thousands of additions
+// A sum is first spread over buckets of points, one bucket for each power of two.
+// The buckets are added up in affine coordinates, with thousands of additions
 // sharing one inversion, and Horner's rule then folds them together. The more
 // sums a call carries, the less each costs.
 //
@@ -44,7 +44,8 @@ type SmallSum struct {
 }
 
 // Sums sets out[i] to the value of sums[i]. A sum costs less when all its
-// scalars, or their negations, are short. out must not overlap any Points.
+// scalars, or their negations, are short, and when a neighbour has the same scalars.
+// out must not overlap any Points.
 func Sums(out []Point, sums []Sum) {
 	w := workspaces.Get()
 	w.sums(out, sums)

@@ -52,6 +52,17 @@ func (s *source) scalars(n, bits int) []Scalar {
 	return out
 }
 
+// deltas are like the differences of two pages' digests, with halves of 104 bits.
+func (s *source) deltas(n int) []Scalar {
+	half := func() *big.Int { return new(big.Int).Sub(s.integer(104), s.integer(104)) }
+	out := make([]Scalar, n)
+	for i := range out {
+		b := half()
+		out[i].SetBigInt(b.Add(b.Mul(b, omega), half()))
+	}
+	return out
+}
+
 func (s *source) pointsOf(logs []Scalar) []Point {
 	_, _, generator, _ := bn254.Generators()
 	points := bn254.BatchScalarMultiplicationG1(&generator, logs)
@@ -211,6 +222,38 @@ func TestSumsWithEqualAndOppositePoints(t *testing.T) {
 			s.checkSums(t, w, sums[i:i+1])
 		}
 	})
+}
+
+func TestNeighboursWithTheSameScalars(t *testing.T) {
+	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
+		var sums []Sum
+		for _, points := range [][]Point{s.points(500), s.relatedPoints()} {
+			for i, n := range []int{0, 1, 1, 1, 2, 6, 40, 100, 300, maxColumnTerms + 1, 1, 3, 90} {
+				for _, scalars := range [][]Scalar{s.deltas(n), s.scalars(n, 9), draw(s, edgeScalars(), n)} {
+					for range 1 + i%(maxColumns+2) {
+						sums = append(sums, Sum{draw(s, append(points[:3:3], Point{}), 1)[0], draw(s, points, n), scalars})
+					}
+				}
+			}
+		}
+		s.checkSums(t, w, sums)
+	})
+}
+
+func TestDigitSetsAreComplete(t *testing.T) {
+	for _, s := range []*digitSet{octal, hexadecimal} {
+		for i := 1; i < 1<<(2*s.bits); i++ {
+			r := &s.residues[i]
+			digit := eisenstein{int64(r.a), int64(r.b)}
+			var sparse eisenstein
+			for _, u := range s.sparse[r.orbit] {
+				sparse = sparse.plus(r.times(u.times(eisenstein{1 << u.shift, 0})))
+			}
+			if s.residueOf(digit) != r || s.value(r.multiple) != digit || sparse != digit {
+				t.Errorf("base 2^%d, residue %d: the digit %v is %v as a multiple and %v as shifted units", s.bits, i, digit, s.value(r.multiple), sparse)
+			}
+		}
+	}
 }
 
 func TestSumsThatCancel(t *testing.T) {

@@ -1,194 +1,242 @@
 package curve
 
+import "slices"
+
 // Multiplying a point by ω, a cube root of one modulo the order, only scales
 // its x. So a weight is split as a + bω with halves of 127 bits (GLV), and that
-// Eisenstein integer is written in base 8. Of its 63 nonzero digits only 11
-// need a point addition or the point itself: the rest follow by the six units
-// ±1, ±ω, ±ω². A term costs 10 additions for its table and 43 for its digits.
-var eisensteinRecoding = recoding{
-	digitBits: 3,
-	additions: func(length int) int { return tableAdditions + min(length, halfBits)/3 + 1 },
-	spread:    spreadEisenstein,
-}
-
-const (
-	// tableAdditions is the cost of a table, its rotations included.
-	tableAdditions = 14
-	tableOrbits    = 11
-
-	// The halves are recoded in three pieces that each fit a machine word.
-	pieceDigits = 15
-	pieceBits   = 3 * pieceDigits
-	maxDigits   = 3 * pieceDigits
-)
+// Eisenstein integer is written in base 8 or 16. The six units ±1, ±ω, ±ω² are almost
+// free, so the digits count only up to a unit: the 63 of base 8 fall into 11 such orbits.
 
 // An eisenstein is the integer a + bω, where ω² = -1 - ω.
 type eisenstein struct{ a, b int64 }
 
-func (e eisenstein) plus(f eisenstein) eisenstein { return eisenstein{e.a + f.a, e.b + f.b} }
-func (e eisenstein) norm() int64                  { return e.a*e.a - e.a*e.b + e.b*e.b }
-func (e eisenstein) residue() int64               { return e.a&7 | e.b&7<<3 }
+func (e eisenstein) plus(f eisenstein) eisenstein  { return eisenstein{e.a + f.a, e.b + f.b} }
+func (e eisenstein) minus(f eisenstein) eisenstein { return eisenstein{e.a - f.a, e.b - f.b} }
+func (e eisenstein) norm() int64                   { return e.a*e.a - e.a*e.b + e.b*e.b }
 
-// A multiple is ±ω^rotation times the representative of an orbit.
-type multiple struct {
-	orbit, rotation int
-	sign            ref
+// halved returns e/2^times, which must be whole.
+func (e eisenstein) halved(times int) eisenstein {
+	return eisenstein{e.a >> (times & 63), e.b >> (times & 63)}
 }
 
-// multiples lists the six unit multiples of an orbit.
-func multiples(orbit int) (all [6]multiple) {
-	for i := range all {
-		all[i] = multiple{orbit, i / 2, ref(i % 2)}
-	}
-	return all
+// A unit is ±ω^rotation.
+type unit struct {
+	rotation uint8
+	sign     uint8 // It is negated or 0.
 }
 
-// A tablePlan says how to build the table of a point, and how to read it.
-type tablePlan struct {
-	orbits []eisenstein
-	// rounds[i] lists, for each new orbit, two multiples from earlier rounds that add up to it.
-	rounds    [][][2]multiple
-	digits    [64]eisenstein // By residue: its smallest member.
-	multiples [64]multiple   // By residue: where the table holds that digit.
-}
+var units = [...]unit{{0, 0}, {0, 1}, {1, 0}, {1, 1}, {2, 0}, {2, 1}}
 
-var plan = newTablePlan()
-
-func (t *tablePlan) value(m multiple) eisenstein {
-	e := t.orbits[m.orbit]
-	for range m.rotation {
+func (u unit) times(e eisenstein) eisenstein {
+	for range u.rotation {
 		e = eisenstein{-e.b, e.a - e.b}
 	}
-	if m.sign == negated {
+	if u.sign != 0 {
 		e = eisenstein{-e.a, -e.b}
 	}
 	return e
 }
 
+// in returns where u times the first point of a row is, if the two rotations of the
+// row follow it at the given distance.
+func (u unit) in(distance int) ref { return refTo(int(u.rotation)*distance) | ref(u.sign) }
+
+// A multiple is a unit times the representative of an orbit.
+type multiple struct {
+	orbit uint8
+	unit
+}
+
+// A residue has the smallest Eisenstein integer of one class modulo a base, as a + bω and as a multiple.
+type residue struct {
+	a, b int8
+	multiple
+	// row is where a table has the digit: see [evaluation.buildTables].
+	row     uint8
+	nonzero uint8
+	_       uint8 // It makes the size a power of two.
+}
+
+// A digitSet has the digits of base 2^bits.
+type digitSet struct {
+	bits     int
+	orbits   []eisenstein
+	residues [256]residue // by the low bits of a, and above them those of b
+	// rounds[i] lists, for each new orbit, two multiples from earlier rounds that add up to it.
+	rounds [][][2]multiple
+	// sparse has each orbit as few units times powers of two.
+	sparse [][]shiftedUnit
+}
+
+var octal, hexadecimal = newDigitSet(3), newDigitSet(4)
+
+// count returns how many buckets a position has.
+func (s *digitSet) count() int {
+	if s == nil {
+		return 1
+	}
+	return len(s.orbits)
+}
+
+func (s *digitSet) residueOf(e eisenstein) *residue {
+	shift := s.bits & 7
+	return &s.residues[uint8(e.a&(1<<shift-1)|e.b&(1<<shift-1)<<shift)]
+}
+
+func (s *digitSet) value(m multiple) eisenstein { return m.times(s.orbits[m.orbit]) }
+
 // adopt makes e an orbit if it is the smallest member of a residue that has no digit yet.
-func (t *tablePlan) adopt(e eisenstein) bool {
-	if e.residue() == 0 || t.digits[e.residue()] != (eisenstein{}) {
+func (s *digitSet) adopt(e eisenstein) bool {
+	if r := s.residueOf(e); r == &s.residues[0] || r.nonzero != 0 {
 		return false
 	}
-	for _, step := range [...]eisenstein{{8, 0}, {-8, 0}, {0, 8}, {0, -8}, {8, 8}, {-8, -8}} {
-		if e.plus(step).norm() < e.norm() {
+	for _, u := range units {
+		if e.plus(u.times(eisenstein{1 << s.bits, 0})).norm() < e.norm() {
 			return false
 		}
 	}
-	t.orbits = append(t.orbits, e)
-	for _, m := range multiples(len(t.orbits) - 1) {
-		digit := t.value(m)
-		t.digits[digit.residue()], t.multiples[digit.residue()] = digit, m
+	for _, u := range units {
+		d := u.times(e)
+		*s.residueOf(d) = residue{a: int8(d.a), b: int8(d.b), multiple: multiple{uint8(len(s.orbits)), u}, nonzero: 1}
 	}
+	s.orbits, s.sparse = append(s.orbits, e), append(s.sparse, sparseForm(e, 0))
 	return true
 }
 
-// newTablePlan finds the orbits breadth first, without doubling any point.
-func newTablePlan() *tablePlan {
-	t := new(tablePlan)
-	t.adopt(eisenstein{1, 0})
-	for len(t.orbits) < tableOrbits {
+// newDigitSet finds the orbits breadth first, without doubling any point.
+func newDigitSet(bits int) *digitSet {
+	s := &digitSet{bits: bits}
+	s.adopt(eisenstein{1, 0})
+	for {
 		var round [][2]multiple
-		for known, i := len(t.orbits), 0; i < known*known; i++ {
-			first := multiple{orbit: i / known}
-			for _, second := range multiples(i % known) {
-				if first != second && t.adopt(t.value(first).plus(t.value(second))) {
+		for known, i := len(s.orbits), 0; i < known*known; i++ {
+			for _, u := range units {
+				first, second := multiple{orbit: uint8(i / known)}, multiple{uint8(i % known), u}
+				if first != second && s.adopt(s.value(first).plus(s.value(second))) {
 					round = append(round, [2]multiple{first, second})
 				}
 			}
 		}
-		t.rounds = append(t.rounds, round)
+		if round == nil {
+			break
+		}
+		s.rounds = append(s.rounds, round)
 	}
-	return t
+	for i := range s.residues {
+		s.residues[i].row = uint8(s.row(s.residues[i].multiple))
+	}
+	return s
 }
 
-// buildTables appends the multiples of all terms to the pool. It returns, by
-// residue, where the first term's multiple is; the other terms' follow it.
-func (b *evaluation) buildTables() (byResidue [64]ref) {
-	terms := len(b.weights)
-	var rows [tableOrbits][3]ref
-	find := func(m multiple) ref { return rows[m.orbit][m.rotation] | m.sign }
-
-	orbit := 0
-	addRows := func(orbits int) {
-		count, end := orbits*terms, len(b.pool)
-		b.rotateLast(count)
-		for i := range orbits {
-			at := end - count + i*terms
-			rows[orbit] = [3]ref{refTo(at), refTo(at + count), refTo(at + 2*count)}
-			orbit++
-		}
+// row returns where a table has a multiple. It has the orbits of each round in turn,
+// followed by their rotations.
+func (s *digitSet) row(m multiple) int {
+	earlier, count := 0, 1
+	for i := 0; int(m.orbit) >= earlier+count; i++ {
+		earlier, count = earlier+count, len(s.rounds[i])
 	}
-	addRows(1)
-	for _, round := range plan.rounds {
+	return 2*earlier + int(m.orbit) + int(m.rotation)*count
+}
+
+// A choice is what a residue means to one evaluation.
+type choice struct {
+	digit   digit // of the first term, at the lowest position
+	a, b    int16
+	nonzero uint32
+}
+
+// choose readies b for recodeWindows. place gives each nonzero residue's digit.
+func (s *digitSet) choose(b *evaluation, place func(*residue) digit) {
+	for i := 1; i < 1<<(2*s.bits); i++ {
+		r := &s.residues[i]
+		b.choices[i] = choice{place(r), int16(r.a), int16(r.b), 1}
+	}
+}
+
+// recodeWindows writes a weight in base 2^digitBits.
+func recodeWindows(b *evaluation, w *weight, first ref) (height int) {
+	bits, step := b.recoding.digitBits, digitOf(b.recoding.orbits.count(), 0)
+	n, perPiece := len(b.digits), pieceBits/bits
+	digits, at := resized(b.digits, n+3*perPiece), digitOf(0, first)
+	var rest eisenstein
+	pieces, count := splitInPieces(w)
+	for i, piece := range pieces[:count] {
+		rest = rest.plus(piece)
+		positions := perPiece
+		if i == count-1 {
+			positions = -1
+		}
+		var taken int
+		rest, taken, positions = takeDigits(digits[n:], &b.choices, rest, uint(bits), positions, at, step)
+		n, height, at = n+taken, height+positions, at+step*digit(positions)
+	}
+	b.digits = digits[:n]
+	return height
+}
+
+// takeDigits writes the nonzero digits of the lowest positions of e, or with -1 of all.
+// It does not branch on digits, which are random.
+func takeDigits(out []digit, choices *[256]choice, e eisenstein, bits uint, positions int, at, step digit) (rest eisenstein, taken, done int) {
+	a, b, bits := e.a, e.b, bits&7
+	mask := int64(1)<<bits - 1
+	for ; done != positions && a|b != 0; done++ {
+		c := &choices[uint8(a&mask|b&mask<<bits)]
+		out[taken] = c.digit + at
+		a, b, at, taken = (a-int64(c.a))>>bits, (b-int64(c.b))>>bits, at+step, taken+int(c.nonzero)
+	}
+	return eisenstein{a, b}, taken, max(done, positions)
+}
+
+// tableRecoding is Straus's method, for sums of few terms. A term costs 10 additions for its
+// table of multiples, about 3 for their rotations, and one for each digit.
+var tableRecoding = recoding{
+	digitBits: octal.bits, termPoints: 1, tabulate: (*evaluation).buildTables, recode: recodeWindows,
+	additions: func(terms, weightBits int) int { return terms * (len(octal.orbits) + 2 + octal.positions(weightBits)) },
+}
+
+// positions estimates how many digits a weight has.
+func (s *digitSet) positions(weightBits int) int { return min(weightBits, halfBits)/s.bits + 1 }
+
+// buildTables appends the multiples of all terms to the pool, a row for each.
+func (b *evaluation) buildTables() {
+	terms := len(b.weights)
+	octal.choose(b, func(r *residue) digit { return digitOf(0, refTo(int(r.row)*terms)|ref(r.sign)) })
+	b.rotateLast(terms)
+	for _, round := range octal.rounds {
 		b.pairs = resized(b.pairs, len(round)*terms)
 		for i, step := range round {
-			first, second := find(step[0]), find(step[1])
+			first, second := refTo(1+octal.row(step[0])*terms), refTo(1+octal.row(step[1])*terms)|ref(step[1].sign)
 			for term := range terms {
-				b.pairs[i*terms+term] = pair{first + refTo(term), second + refTo(term)}
+				b.pairs[i*terms+term] = pairOf(first+refTo(term), second+refTo(term))
 			}
 		}
 		b.addPairs()
-		addRows(len(round))
+		b.rotateLast(len(round) * terms)
 	}
-	for residue, m := range plan.multiples {
-		byResidue[residue] = find(m)
-	}
-	return byResidue
 }
 
-// A remainder is what is left of a term's weight while its digits are taken.
-type remainder struct {
-	rest   eisenstein
-	pieces [3]eisenstein
-	ref    ref // The term's place in a table row, and its sign.
+// A shiftedUnit is a unit times 2^shift.
+type shiftedUnit struct {
+	unit
+	shift int
 }
 
-func spreadEisenstein(b *evaluation) {
-	table := b.buildTables()
-	b.remainders = resized(b.remainders, len(b.weights))
-	for term := range b.remainders {
-		w, r := &b.weights[term], &b.remainders[term]
-		x, y := split(&w.size)
-		r.rest, r.ref = eisenstein{}, refTo(term)|w.sign
-		r.pieces[0].a, r.pieces[1].a, r.pieces[2].a = x.pieces()
-		r.pieces[0].b, r.pieces[1].b, r.pieces[2].b = y.pieces()
+// sparseForm returns the fewest shifted units that add up to e·2^shift.
+func sparseForm(e eisenstein, shift int) (best []shiftedUnit) {
+	for (e.a|e.b)&1 == 0 {
+		e, shift = e.halved(1), shift+1
 	}
-	for i := range b.jobs {
-		j := &b.jobs[i]
-		lists, remainders := b.openJob(j, maxDigits, 1), b.remainders[j.from:j.to]
-		for position := range lists {
-			if position%pieceDigits == 0 {
-				for term := range remainders {
-					r := &remainders[term]
-					r.rest = r.rest.plus(r.pieces[position/pieceDigits])
-				}
-			}
-			l := &lists[position]
-			taken, more := takeDigits(b.refs[l.start+l.length:], remainders, &table)
-			l.length += taken
-			if !more && position >= maxDigits-pieceDigits {
-				j.listCount = position + 1
-				b.trimJob(j)
-				break
+	for _, u := range units {
+		if u.times(eisenstein{1, 0}) == e {
+			return []shiftedUnit{{u, shift}}
+		}
+	}
+	for _, u := range units {
+		if rest := e.minus(u.times(eisenstein{1, 0})); (rest.a|rest.b)&1 == 0 {
+			if form := sparseForm(rest, shift); best == nil || len(form) < len(best)-1 {
+				best = slices.Insert(form, 0, shiftedUnit{u, shift})
 			}
 		}
 	}
-}
-
-// takeDigits takes one digit from each remainder and writes the refs of the
-// nonzero ones to out. It does not branch on digits, which are random.
-func takeDigits(out []ref, remainders []remainder, table *[64]ref) (taken uint32, more bool) {
-	digits := &plan.digits
-	var left int64
-	for i := range remainders {
-		r := &remainders[i]
-		residue := r.rest.residue()
-		out[taken] = (table[residue] + r.ref&^negated) ^ r.ref&negated
-		taken += uint32(residue+63) >> 6
-		a, b := (r.rest.a-digits[residue].a)>>3, (r.rest.b-digits[residue].b)>>3
-		r.rest = eisenstein{a, b}
-		left |= a | b
-	}
-	return taken, left != 0
+	return best
 }

@@ -1,191 +1,174 @@
 package curve
 
-import "math/bits"
-
-const (
-	// batchAdditions is the work at which the evaluation is evaluated: enough to hide
-	// its inversions, while its points stay near the core.
-	batchAdditions = 8192
-	// A round of fewer than minCondensePairs additions waits to share its inversion
-	// with those of later sums, until there are foldJobs sums.
-	minCondensePairs = 128
-	foldJobs         = 64
-	// minPairsPerSum is how many additions a round needs, for each lane that
-	// Horner's rule would keep busy, to be worth an inversion.
-	minPairsPerSum = 24
+import (
+	"math/bits"
+	"slices"
 )
 
-// A recoding writes weights as digits that each select one point.
+// batchAdditions is the work at which an evaluation is run: enough to hide its
+// inversions, while its points stay near the core.
+const batchAdditions = 16384
+
+// A recoding writes weights as digits that each put one point in one bucket.
 type recoding struct {
+	// digitBits is how many doublings lie between one position and the next.
 	digitBits int
-	// additions estimates the cost of one term with a weight of length bits.
-	additions func(length int) int
-	// spread gives each job of the evaluation its lists.
-	spread func(*evaluation)
+	// termPoints is how many points a term starts with.
+	termPoints int
+	// additions estimates the cost of a sum whose longest weight has the given length.
+	additions func(terms, weightBits int) int
+	// tabulate, unless nil, appends to the terms' points the rows of multiples that digits select.
+	tabulate func(*evaluation)
+	// recode appends the digits of one term to b.digits, and returns how many positions they need.
+	// Its points start at first.
+	recode func(b *evaluation, w *weight, first ref) (height int)
+	// orbits, unless nil, says that a position has a bucket for each of these digits.
+	orbits *digitSet
 }
 
-// A job is one sum of the evaluation. Its value is Σ 2^(digitBits·i)·lists[i].
+// A job is a sum in each column of an evaluation. Once its buckets have settled, its
+// value is Σ 2^(digitBits·i)·bucket[first+i], for i below height.
 type job struct {
-	index      int // The place in the caller's output.
-	start      Point
-	from, to   int // The job's terms.
-	weightBits int
+	index    int // The place of the first column in the caller's output. The others follow it.
+	from, to int // The job's terms.
 
-	firstList, listCount int
+	first, height int
+}
+
+// A ladder is one column of a job, which Horner's rule will fold.
+type ladder struct {
+	index, column int
+	first, height int
 }
 
 // An evaluation collects sums that share a recoding, and evaluates them together.
-// Term i is weights[i] times pool[1+i]; neither is zero.
+// The terms' points are in the pool from index 1 on, and none has the weight zero.
 type evaluation struct {
 	arena
 	recoding  *recoding
 	weights   []weight
 	jobs      []job
+	starts    []Point // for each job and column
 	additions int
 
-	remainders []remainder
-	short      shortSums
+	rowPoints int // in each row of the table, the first of which is the terms' own
+	choices   [256]choice
+	digits    []digit
+	ladders   []ladder
+
+	// next finishes the sums of a recoding with orbits.
+	next *evaluation
 }
 
-func newEvaluation(k kernel, r *recoding) evaluation {
-	return evaluation{arena: newArena(k), recoding: r, short: shortSums{arena: newArena(k)}}
+func newEvaluation(k kernel, r *recoding, next *evaluation) evaluation {
+	return evaluation{arena: newArena(k), recoding: r, next: next}
 }
 
-func (b *evaluation) add(index int, start *Point, points []Point, weights []weight, weightBits int) {
-	from := len(b.weights)
-	for i := range points {
-		if !weights[i].isZero() && !points[i].X.IsZero() {
-			b.pool, b.weights = append(b.pool, points[i]), append(b.weights, weights[i])
+// add queues some sums, one for each column, with the given weights for scalars.
+func (b *evaluation) add(out []Point, index int, sums []Sum, weights []weight, weightBits int) {
+	for i := range weights {
+		if weights[i].isZero() || len(sums) == 1 && sums[0].Points[i].X.IsZero() {
+			continue
 		}
+		for column := range sums {
+			b.pool = append(b.pool, sums[column].Points[i])
+		}
+		b.weights = append(b.weights, weights[i])
 	}
-	b.addJob(index, start, from, weightBits)
+	for column := range sums {
+		b.starts = append(b.starts, sums[column].Start)
+	}
+	b.endJob(out, index, weightBits)
 }
 
-// addJob makes a job of the terms from the given one on.
-func (b *evaluation) addJob(index int, start *Point, from, weightBits int) {
-	b.jobs = append(b.jobs, job{index: index, start: *start, from: from, to: len(b.weights), weightBits: weightBits})
-	b.additions += (len(b.weights) - from + 1) * b.recoding.additions(weightBits)
+// endJob makes a job of the terms and starts that were appended since the last. It runs
+// the queued jobs if they are enough for that to be efficient.
+func (b *evaluation) endJob(out []Point, index, weightBits int) {
+	j := job{index: index, to: len(b.weights)}
+	if n := len(b.jobs); n > 0 {
+		j.from = b.jobs[n-1].to
+	}
+	b.jobs = append(b.jobs, j)
+	b.additions += (b.recoding.additions(j.to-j.from, weightBits) + 1) * b.columns
+	// Horner's rule has a lane for each sum.
+	if b.additions >= batchAdditions && (b.next != nil || len(b.starts)%b.kernel.width() == 0) {
+		b.flush(out)
+	}
 }
 
-// advance works on the queued sums, if they are enough for that to be efficient.
-func (b *evaluation) advance(out []Point) {
-	if b.additions < batchAdditions {
+// flush evaluates the queued sums, into out or b.next, and empties the evaluation.
+func (b *evaluation) flush(out []Point) {
+	if len(b.jobs) == 0 {
 		return
 	}
-	if b.condense(); len(b.short.jobs) >= foldJobs {
-		b.short.fold(out, b.recoding.digitBits)
+	b.spread()
+	b.settle()
+	if b.next != nil {
+		b.weighOrbits(out)
+	} else {
+		b.fold(out)
+	}
+	b.reset(1)
+	b.weights, b.jobs, b.starts, b.additions = b.weights[:0], b.jobs[:0], b.starts[:0], 0
+}
+
+// spread drops the jobs' terms and starts into buckets.
+func (b *evaluation) spread() {
+	r := b.recoding
+	if b.rowPoints = b.size() - 1; r.tabulate != nil {
+		r.tabulate(b)
+	}
+	for i := range b.jobs {
+		j := &b.jobs[i]
+		b.digits, j.height = b.digits[:0], 1
+		for term := j.from; term < j.to; term++ {
+			j.height = max(j.height, r.recode(b, &b.weights[term], refTo(1+term*r.termPoints)))
+		}
+		if starts := b.starts[i*b.columns:][:b.columns]; slices.ContainsFunc(starts, func(p Point) bool { return !p.X.IsZero() }) {
+			b.digits = append(b.digits, digitOf(0, b.put(starts...)))
+		}
+		j.first = b.open(j.height * r.orbits.count())
+		b.drop(b.digits, j.first, 0)
 	}
 }
 
-// condense does most of the additions of the queued sums, and keeps only what is
-// left of their lists. A few long sums then never outgrow the processor's cache
-// while they wait for others to fill the lanes of Horner's rule.
-func (b *evaluation) condense() {
-	b.recoding.spread(b)
-	b.collapse(0, minCondensePairs)
-	short := &b.short
+// fold writes out the values of the settled jobs.
+func (b *evaluation) fold(out []Point) {
+	b.ladders = b.ladders[:0]
 	for _, j := range b.jobs {
-		lists := b.listsOf(&j)
-		j.firstList = len(short.lists)
-		for _, l := range lists {
-			short.lists = append(short.lists, list{uint32(len(short.refs)), l.length})
-			for _, r := range b.members(l) {
-				short.refs = append(short.refs, short.put(&b.pool[r>>refShift])|r&negated)
+		for column := range b.columns {
+			if j.height == 1 {
+				out[j.index+column] = b.inColumn(b.held[j.first], column).in(b.pool)
+			} else {
+				b.ladders = append(b.ladders, ladder{j.index + column, column, j.first, j.height})
 			}
 		}
-		short.jobs = append(short.jobs, j)
 	}
-	b.reset(1)
-	b.weights, b.jobs, b.additions = b.weights[:0], b.jobs[:0], 0
-}
-
-// openJob gives j count lists with room for so many members of each term, and puts
-// its start in the first.
-func (b *evaluation) openJob(j *job, count, perTerm int) []list {
-	j.firstList, j.listCount = len(b.lists), count
-	lists := b.open(count, (j.to-j.from)*perTerm+1)
-	if !j.start.X.IsZero() {
-		b.push(&lists[0], b.put(&j.start))
-	}
-	return lists
-}
-
-// trimJob gives back the lists beyond j.listCount of the job that was opened last.
-func (b *evaluation) trimJob(j *job) {
-	if end := j.firstList + j.listCount; end < len(b.lists) {
-		b.refs, b.lists = b.refs[:b.lists[end].start], b.lists[:end]
-	}
-}
-
-func (a *arena) listsOf(j *job) []list { return a.lists[j.firstList : j.firstList+j.listCount] }
-
-// flush evaluates the queued sums into out and empties the evaluation.
-func (b *evaluation) flush(out []Point) {
-	if len(b.jobs) > 0 {
-		b.condense()
-	}
-	if len(b.short.jobs) > 0 {
-		b.short.fold(out, b.recoding.digitBits)
-	}
-}
-
-// shortSums are sums whose lists have few members left.
-type shortSums struct {
-	arena
-	jobs []job
-}
-
-// fold evaluates the sums into out, and forgets them.
-func (b *shortSums) fold(out []Point, digitBits int) {
-	b.collapse(0, minPairsPerSum*min(len(b.jobs), b.kernel.width()))
-	b.kernel.fold(out, &b.arena, b.takeFinished(out), digitBits)
-	b.reset(1)
-	b.jobs = b.jobs[:0]
-}
-
-// takeFinished writes out the sums with weights of ±1 that are down to one point,
-// and returns the other jobs.
-func (b *shortSums) takeFinished(out []Point) []job {
-	left := b.jobs[:0]
-	for _, j := range b.jobs {
-		if j.weightBits == 1 && b.lists[j.firstList].length == 1 {
-			out[j.index] = b.members(b.lists[j.firstList])[0].in(b.pool)
-		} else {
-			left = append(left, j)
-		}
-	}
-	return left
+	b.kernel.fold(out, &b.arena, b.ladders, b.recoding.digitBits)
 }
 
 // binaryRecoding is the non-adjacent form: digits -1, 0 and 1, of which a
 // third are not 0. It needs no table.
 var binaryRecoding = recoding{
-	digitBits: 1,
-	additions: func(length int) int { return length/3 + 1 },
-	spread:    spreadBinary,
+	digitBits: 1, termPoints: 1, recode: recodeBinary,
+	additions: func(terms, weightBits int) int { return terms * (weightBits/3 + 1) },
 }
 
-func spreadBinary(b *evaluation) {
-	for i := range b.jobs {
-		j := &b.jobs[i]
-		lists := b.openJob(j, j.weightBits+1, 1)
-		for term := j.from; term < j.to; term++ {
-			w := &b.weights[term]
-			point := refTo(1+term) | w.sign
-			// The digits of k are the bits of k + k/2, minus the bits of k/2.
-			var carry uint64
-			for word := 0; word <= j.weightBits/64; word++ {
-				half := w.size[word] >> 1
-				if word+1 < len(w.size) {
-					half |= w.size[word+1] << 63
-				}
-				var plus uint64
-				plus, carry = bits.Add64(w.size[word], half, carry)
-				for digits := plus ^ half; digits != 0; digits &= digits - 1 {
-					bit := bits.TrailingZeros64(digits)
-					b.push(&lists[64*word+bit], point^ref(half>>(bit&63))&negated)
-				}
-			}
+func recodeBinary(b *evaluation, w *weight, first ref) (height int) {
+	// The digits of k are the bits of k + k/2, minus the bits of k/2.
+	var carry uint64
+	for word, size := range &w.size {
+		half := size >> 1
+		if word+1 < len(w.size) {
+			half |= w.size[word+1] << 63
+		}
+		var plus uint64
+		plus, carry = bits.Add64(size, half, carry)
+		for set := plus ^ half; set != 0; set &= set - 1 {
+			bit := bits.TrailingZeros64(set)
+			height = 64*word + bit + 1
+			b.digits = append(b.digits, digitOf(height-1, first|(w.sign^ref(half>>(bit&63)))&negated))
 		}
 	}
+	return height
 }

@@ -10,7 +10,7 @@ const (
 	// lanes is how many points the vector kernel holds side by side.
 	lanes = 8
 	// maxChords is the most additions that share one inversion.
-	maxChords = 1024
+	maxChords = 2048
 )
 
 // A kernel runs the inner loops. It owns scratch memory, so it serves one
@@ -22,8 +22,8 @@ type kernel interface {
 	addPairs(out, pool []Point, pairs []pair)
 	// rotate multiplies points by ω and by ω².
 	rotate(once, twice, points []Point)
-	// fold puts the value of each job at its index in out, by Horner's rule.
-	fold(out []Point, a *arena, jobs []job, digitBits int)
+	// fold puts the value of each ladder at its index in out, by Horner's rule.
+	fold(out []Point, a *arena, ladders []ladder, digitBits int)
 	// applyStencil is Stencil.Apply.
 	applyStencil(out []Jacobian, s *Stencil, rows []Row)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.
@@ -67,7 +67,7 @@ func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 	// Until the runs are inverted, out holds the second point's x and the rise.
 	k.runs = resized(k.runs, len(pairs))
 	for i, pr := range pairs {
-		p, q, run := &pool[pr.first>>refShift], pr.second.in(pool), &k.runs[i]
+		p, q, run := &pool[pr.first()>>refShift], pr.second().in(pool), &k.runs[i]
 		run.SetZero() // It stays zero if the sum is known already.
 		switch {
 		case p.X.IsZero():
@@ -91,7 +91,7 @@ func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 		if k.runs[i].IsZero() {
 			continue
 		}
-		p, sum := &pool[pr.first>>refShift], &out[i]
+		p, sum := &pool[pr.first()>>refShift], &out[i]
 		slope := k.runs[i].Mul(&k.runs[i], &sum.Y)
 		sum.Y.Square(slope).Sub(&sum.Y, &p.X)
 		sum.X.Sub(&sum.Y, &sum.X)
@@ -111,21 +111,21 @@ func (*plainKernel) rotate(once, twice, points []Point) {
 	}
 }
 
-func (k *plainKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
-	k.sums = resized(k.sums, len(jobs))
-	for i := range jobs {
+func (k *plainKernel) fold(out []Point, a *arena, ladders []ladder, digitBits int) {
+	k.sums = resized(k.sums, len(ladders))
+	for i := range ladders {
 		acc := &k.sums[i]
 		*acc = Jacobian{}
-		for _, l := range slices.Backward(a.listsOf(&jobs[i])) {
+		for _, r := range slices.Backward(a.held[ladders[i].first:][:ladders[i].height]) {
 			for n := 0; n < digitBits && !acc.Z.IsZero(); n++ {
 				k.double(acc)
 			}
-			for _, r := range a.members(l) {
-				k.addMixed(acc, &a.pool[r>>refShift], r&negated)
+			if r != 0 {
+				k.addMixed(acc, &a.at(r)[ladders[i].column], r&negated)
 			}
 		}
 	}
-	k.affine(k.sums, func(i int) *Point { return &out[jobs[i].index] })
+	k.affine(k.sums, func(i int) *Point { return &out[ladders[i].index] })
 }
 
 func (*plainKernel) squareRoots(xs []fp.Element) {

@@ -68,7 +68,7 @@ type vectorKernel struct {
 	scratch *vectorScratch
 
 	specials
-	degenerate []job
+	degenerate []ladder
 	rowPoints  []Point
 }
 
@@ -136,11 +136,11 @@ func (k *vectorKernel) rotate(once, twice, points []Point) {
 	k.plain.rotate(once[at:], twice[at:], points[at:])
 }
 
-func (k *vectorKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
+func (k *vectorKernel) fold(out []Point, a *arena, ladders []ladder, digitBits int) {
 	s := k.scratch
 	k.degenerate = k.degenerate[:0]
-	for part := range slices.Chunk(jobs, len(s.accumulators)*lanes) {
-		group := func(n int) []job { return part[n*lanes : min((n+1)*lanes, len(part))] }
+	for part := range slices.Chunk(ladders, len(s.accumulators)*lanes) {
+		group := func(n int) []ladder { return part[n*lanes : min((n+1)*lanes, len(part))] }
 		accumulators := s.accumulators[:(len(part)+lanes-1)/lanes]
 		s.product = vectorOne
 		for n := range accumulators {
@@ -149,17 +149,17 @@ func (k *vectorKernel) fold(out []Point, a *arena, jobs []job, digitBits int) {
 		}
 		k.invertProduct(&one)
 		for n := len(accumulators) - 1; n >= 0; n-- {
-			acc, jobs := &accumulators[n], group(n)
+			acc, ladders := &accumulators[n], group(n)
 			var points [lanes]Point
 			finishAffine(acc, &s.product, &points)
-			for i := range jobs {
+			for i := range ladders {
 				if acc.finite>>i&1 == 0 {
 					points[i] = Point{}
 					if acc.started[i] != 0 {
-						k.degenerate = append(k.degenerate, jobs[i])
+						k.degenerate = append(k.degenerate, ladders[i])
 					}
 				}
-				out[jobs[i].index] = points[i]
+				out[ladders[i].index] = points[i]
 			}
 		}
 	}
@@ -178,33 +178,27 @@ func (k *vectorKernel) invertProduct(factor *fp.Element) {
 	loadElements(&k.scratch.product, &products)
 }
 
-// fold runs Horner's rule for up to eight jobs, one in each lane.
-func (acc *accumulator) fold(a *arena, jobs []job, digitBits int) {
+// fold runs Horner's rule for up to eight ladders, one in each lane.
+func (acc *accumulator) fold(a *arena, ladders []ladder, digitBits int) {
 	*acc = accumulator{}
 	height := 0
-	for i := range jobs {
-		height = max(height, jobs[i].listCount)
+	for i := range ladders {
+		height = max(height, ladders[i].height)
 	}
 	started := false
 	for position := height - 1; position >= 0; position-- {
 		for n := 0; n < digitBits && started; n++ {
 			doubleLanes(acc)
 		}
-		var lists [lanes]list
-		var depth uint32
-		for i := range jobs {
-			if j := &jobs[i]; position < j.listCount {
-				lists[i] = a.lists[j.firstList+position]
-				depth = max(depth, lists[i].length)
+		var refs [lanes]ref
+		var some ref
+		for i := range ladders {
+			if c := &ladders[i]; position < c.height {
+				refs[i] = a.inColumn(a.held[c.first+position], c.column)
+				some |= refs[i]
 			}
 		}
-		for member := range depth {
-			var refs [lanes]ref
-			for i, l := range &lists {
-				if member < l.length {
-					refs[i] = a.refs[l.start+member]
-				}
-			}
+		if some != 0 {
 			addLanes(acc, &a.pool[0], &refs)
 			started = true
 		}

@@ -14,7 +14,7 @@ func TestLayoutsThatTheAssemblyAssumes(t *testing.T) {
 		got, want uintptr
 	}{
 		{"size of Point", unsafe.Sizeof(Point{}), line},
-		{"size of pair", unsafe.Sizeof(pair{}), 8},
+		{"size of pair", unsafe.Sizeof(pair(0)), 8},
 		{"size of chords", unsafe.Sizeof(chords{}), 8*element + line},
 		{"chords.ordinary", unsafe.Offsetof(chords{}.ordinary), 8 * element},
 		{"size of accumulator", unsafe.Sizeof(accumulator{}), 4*element + 2*line},

@@ -57,15 +57,15 @@ func TestAddPairsOnEdgeCoordinates(t *testing.T) {
 			}
 			// Taking p away from p + q again gives a result at the edges.
 			sum := bigChord(p, q)
-			a.pairs = append(a.pairs, pair{a.put(&p), a.put(&q)})
+			a.pairs = append(a.pairs, pairOf(a.put(p), a.put(q)))
 			if sum.X != p.X && !sum.X.IsZero() {
-				a.pairs = append(a.pairs, pair{a.put(&sum), a.put(&p) | negated})
+				a.pairs = append(a.pairs, pairOf(a.put(sum), a.put(p)|negated))
 			}
 		}
-		known := len(a.pool)
+		known, pairs := len(a.pool), a.pairs
 		a.addPairs()
-		for i, pr := range a.pairs {
-			p, q := pr.first.in(a.pool), pr.second.in(a.pool)
+		for i, pr := range pairs {
+			p, q := pr.first().in(a.pool), pr.second().in(a.pool)
 			if got, want := a.pool[known+i], bigChord(p, q); got != want {
 				t.Fatalf("%v + %v: got %v, want %v", &p, &q, &got, &want)
 			}
@@ -77,22 +77,21 @@ func TestTwinsAgreeOnEdgeCoordinates(t *testing.T) {
 	s, edges := newSource(4), edgeElements()
 	nonzero := slices.DeleteFunc(slices.Clone(edges), func(e fp.Element) bool { return e.IsZero() })
 	a := newArena(nil)
-	jobs := make([]job, 1003)
-	for i := range jobs {
-		jobs[i] = job{index: i, firstList: len(a.lists), listCount: s.IntN(4)}
-		lists := a.open(jobs[i].listCount, 2)
-		for n := range lists {
-			for range s.IntN(3) {
-				e := draw(s, nonzero, 2)
-				a.push(&lists[n], a.put(&Point{X: e[0], Y: e[1]})|ref(s.IntN(2)))
+	ladders := make([]ladder, 1003)
+	for i := range ladders {
+		height := s.IntN(6)
+		ladders[i] = ladder{index: i, first: a.open(height), height: height}
+		for n := range height {
+			if e := draw(s, nonzero, 2); s.IntN(3) > 0 {
+				a.held[ladders[i].first+n] = a.put(Point{X: e[0], Y: e[1]}) | ref(s.IntN(2))
 			}
 		}
 	}
 	run := func(k kernel) ([]Point, []fp.Element) {
 		n := len(a.pool)
-		points, squares := make([]Point, 2*n+len(jobs)), slices.Clone(edges)
+		points, squares := make([]Point, 2*n+len(ladders)), slices.Clone(edges)
 		k.rotate(points[:n], points[n:2*n], a.pool)
-		k.fold(points[2*n:], &a, jobs, 1)
+		k.fold(points[2*n:], &a, ladders, 1)
 		k.squareRoots(squares)
 		for i := range squares {
 			squares[i].Square(&squares[i])

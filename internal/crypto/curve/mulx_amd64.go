@@ -36,12 +36,12 @@ func (k *mulxKernel) addPairs(out, pool []Point, pairs []pair) {
 	k.chords = resized(k.chords, len(pairs))
 	product := one
 	for i, pr := range pairs {
-		p, q := &pool[pr.first>>refShift], &pool[pr.second>>refShift]
+		p, q := &pool[pr.first()>>refShift], &pool[pr.second()>>refShift]
 		// One word tells nearly all ordinary pairs, and the rest are only slower.
 		if p.X[0] == q.X[0] || p.X[0] == 0 || q.X[0] == 0 {
 			k.note(i, pr)
 		} else {
-			mulxBeginChord(&k.chords[i], p, q, &product, uint64(pr.second&negated))
+			mulxBeginChord(&k.chords[i], p, q, &product, uint64(pr.second()&negated))
 		}
 	}
 	product = inverse(&product)
@@ -50,7 +50,7 @@ func (k *mulxKernel) addPairs(out, pool []Point, pairs []pair) {
 		if special >= 0 && k.places[special] == i {
 			special--
 		} else {
-			mulxFinishChord(&k.chords[i], &pool[pairs[i].first>>refShift], &out[i], &product)
+			mulxFinishChord(&k.chords[i], &pool[pairs[i].first()>>refShift], &out[i], &product)
 		}
 	}
 	k.redo(&k.plainKernel, out, pool)

@@ -18,18 +18,11 @@ func (x wrapped) minus(y wrapped) wrapped {
 	return wrapped{lo, x.hi - y.hi - borrow}
 }
 
-func wrap(x int64) wrapped { return wrapped{uint64(x), uint64(x >> 63)} }
-
-// halved returns x, read as signed, divided by 2^times for times below 64.
-func (x wrapped) halved(times int) wrapped {
-	times &= 63
-	return wrapped{x.lo>>times | x.hi<<1<<(63-times), uint64(int64(x.hi) >> times)}
-}
-
-// pieces returns x, read as signed, in base 2^45 with a signed last digit.
-func (x wrapped) pieces() (low, middle, high int64) {
-	const mask = 1<<pieceBits - 1
-	return int64(x.lo & mask), int64((x.lo>>pieceBits | x.hi<<(64-pieceBits)) & mask), int64(x.hi) >> (2*pieceBits - 64)
+// piece returns the low pieceBits of x as a signed digit, and the rest, with x read as signed.
+func (x wrapped) piece() (low int64, rest wrapped) {
+	low = int64(x.lo<<(64-pieceBits)) >> (64 - pieceBits)
+	x = x.minus(wrapped{uint64(low), uint64(low >> 63)})
+	return low, wrapped{x.lo>>pieceBits | x.hi<<(64-pieceBits), uint64(int64(x.hi) >> pieceBits)}
 }
 
 // weight returns x, read as signed, and negated if sign says so.
@@ -73,4 +66,20 @@ func roundedProduct(k *[4]uint64, ratio *[3]uint64) wrapped {
 func split(k *[4]uint64) (a, b wrapped) {
 	c1, c2 := roundedProduct(k, &shortOverOrder), roundedProduct(k, &longOverOrder)
 	return wrapped{k[0], k[1]}.minus(c1.times(short)).minus(c2.times(longPlusShort)), c1.times(long).minus(c2.times(short))
+}
+
+// pieceBits is a whole number of digits in every base, and leaves a word room for carries.
+const pieceBits = 60
+
+// splitInPieces returns the halves of w in base 2^pieceBits, and how many pieces that takes.
+func splitInPieces(w *weight) (pieces [3]eisenstein, count int) {
+	a, b := split(&w.size)
+	if w.sign == negated {
+		a, b = wrapped{}.minus(a), wrapped{}.minus(b)
+	}
+	for ; a.lo|a.hi|b.lo|b.hi != 0; count++ {
+		pieces[count].a, a = a.piece()
+		pieces[count].b, b = b.piece()
+	}
+	return pieces, count
 }

@@ -56,7 +56,7 @@ func (m *mapper) mapToG1(out []Point, u [][2]fp.Element) {
 		}
 		m.pairs = resized(m.pairs, len(evaluation))
 		for i := range evaluation {
-			m.pairs[i] = pair{refTo(1 + 2*i), refTo(2 + 2*i)}
+			m.pairs[i] = pairOf(refTo(1+2*i), refTo(2+2*i))
 		}
 		m.kernel.addPairs(out[at:at+len(evaluation)], m.pool, m.pairs)
 	}

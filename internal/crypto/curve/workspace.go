@@ -1,13 +1,20 @@
 package curve
 
-import "github.com/shardroot/shardroot/internal/sys/spare"
+import (
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/sys/spare"
+)
 
 // A workspace holds the scratch memory of one call, and routes each sum to
 // the method that suits it.
 type workspace struct {
 	weights []weight
-	binary  evaluation // Sums with short or sparse weights.
-	tabled  evaluation // Sums with few terms and long weights.
+	runs    [1 + maxColumns][]int // where the runs of each length start
+	binary  evaluation            // Sums with short or sparse weights.
+	tabled  evaluation            // Sums with few terms and long weights.
+	// orbited are the sums with more terms and long weights.
+	orbited [len(orbitRecodings)]evaluation
 	combed  evaluation // Sums of combs.
 	buckets buckets
 	mapper  mapper
@@ -22,25 +29,71 @@ func fastestKernel() kernel {
 }
 
 func newWorkspace(k kernel) *workspace {
-	return &workspace{
-		binary:  newEvaluation(k, &binaryRecoding),
-		tabled:  newEvaluation(k, &eisensteinRecoding),
-		combed:  newEvaluation(k, &combRecoding),
+	w := &workspace{
+		binary:  newEvaluation(k, &binaryRecoding, nil),
+		tabled:  newEvaluation(k, &tableRecoding, nil),
+		combed:  newEvaluation(k, &combRecoding, nil),
 		buckets: buckets{arena: newArena(k)},
 		mapper:  mapper{arena: newArena(k)},
 	}
+	for i := range w.orbited {
+		w.orbited[i] = newEvaluation(k, &orbitRecodings[i], &w.binary)
+	}
+	return w
 }
 
 func (w *workspace) sums(out []Point, sums []Sum) {
-	for i := range sums {
-		s := &sums[i]
-		w.weights = resized(w.weights, len(s.Points))
-		for j := range s.Points {
-			w.weights[j] = scalarWeight(&s.Scalars[j])
+	w.eachRun(out, len(sums), func(i int) []Scalar { return sums[i].Scalars }, func(index, columns int) {
+		w.add(out, index, sums[index:][:columns]...)
+	})
+}
+
+const (
+	// maxColumns is the most sums that share their steps.
+	maxColumns = 5
+	// Sums of more than maxColumnTerms would outgrow the processor's cache together, and are
+	// long enough for w.buckets, which has one column.
+	maxColumnTerms = 1024
+)
+
+// eachRun calls add for each run of neighbouring sums that have the same scalars, with their
+// weights in w.weights, and completes what that queues.
+func (w *workspace) eachRun(out []Point, count int, scalars func(i int) []Scalar, add func(index, columns int)) {
+	for i := 0; i < count; {
+		columns, first := 1, scalars(i)
+		for columns < min(maxColumns, count-i) && len(first) <= maxColumnTerms && slices.Equal(scalars(i+columns), first) {
+			columns++
 		}
-		w.add(out, i, &s.Start, s.Points)
+		w.runs[columns], i = append(w.runs[columns], i), i+columns
 	}
-	w.flush(out)
+	for columns, starts := range w.runs {
+		if len(starts) == 0 {
+			continue
+		}
+		w.setColumns(columns)
+		for _, index := range starts {
+			all := scalars(index)
+			w.weights = resized(w.weights, len(all))
+			for i := range all {
+				w.weights[i] = scalarWeight(&all[i])
+			}
+			add(index, columns)
+		}
+		w.flush(out)
+		w.runs[columns] = starts[:0]
+	}
+	w.setColumns(1)
+}
+
+// evaluations lists each before the one that finishes its sums.
+func (w *workspace) evaluations() [5]*evaluation {
+	return [...]*evaluation{&w.orbited[0], &w.orbited[1], &w.binary, &w.tabled, &w.combed}
+}
+
+func (w *workspace) setColumns(n int) {
+	for _, b := range w.evaluations() {
+		b.setColumns(n)
+	}
 }
 
 func (w *workspace) smallSums(out []Point, sums []SmallSum) {
@@ -49,7 +102,7 @@ func (w *workspace) smallSums(out []Point, sums []SmallSum) {
 		for j := range s.Points {
 			w.weights[j] = smallWeight(s.Weights[j])
 		}
-		w.add(out, i, &Point{}, s.Points)
+		w.add(out, i, Sum{Points: s.Points})
 	}
 	w.flush(out)
 }
@@ -57,7 +110,7 @@ func (w *workspace) smallSums(out []Point, sums []SmallSum) {
 func (w *workspace) scaleAll(out, points []Point, s *Scalar) {
 	w.weights = append(w.weights[:0], scalarWeight(s))
 	for i := range points {
-		w.add(out, i, &Point{}, points[i:i+1])
+		w.add(out, i, Sum{Points: points[i : i+1]})
 	}
 	w.flush(out)
 }
@@ -69,39 +122,35 @@ func (w *workspace) plus(p, q *Point) (sum Point) {
 	return sum
 }
 
-// maxBinaryBits is the longest weight for which a table of multiples costs
-// more than it saves.
+// maxBinaryBits is the longest weight for which splitting it costs more than it saves.
 const maxBinaryBits = 64
 
-// add queues start + Σ w.weights[i]·points[i] for out[index].
-func (w *workspace) add(out []Point, index int, start *Point, points []Point) {
-	weights := w.weights
+// add queues sums with w.weights for their scalars, for out[index] on. It picks the method
+// that takes the fewest additions.
+func (w *workspace) add(out []Point, index int, sums ...Sum) {
+	weights, terms := w.weights, len(w.weights)
 	length := longest(weights)
-	b := &w.tabled
-	if length <= maxBinaryBits {
-		b = &w.binary
+	b := &w.binary
+	if length > maxBinaryBits {
+		b = &w.tabled
 	}
-	if w.prefersBuckets(len(points), length, b.recoding) {
-		points, weights = w.buckets.condense(points, weights, length)
-		b, length = &w.binary, longest(weights)
+	if terms >= minBucketTerms {
+		for i := 0; i < len(w.orbited) && length > maxUnsplitBits; i++ {
+			if other := &w.orbited[i]; other.recoding.additions(terms, length) < b.recoding.additions(terms, length) {
+				b = other
+			}
+		}
+		if len(sums) == 1 && bucketAdditions(terms, length) < b.recoding.additions(terms, length) {
+			points, weights := w.buckets.condense(sums[0].Points, weights, length)
+			w.binary.add(out, index, []Sum{{Start: sums[0].Start, Points: points}}, weights, longest(weights))
+			return
+		}
 	}
-	b.add(index, start, points, weights, length)
-	b.advance(out)
-}
-
-// prefersBuckets reports whether a sum is quicker by buckets than by a recoding.
-func (w *workspace) prefersBuckets(terms, weightBits int, r *recoding) bool {
-	if terms < minBucketTerms {
-		return false
-	}
-	additions := bucketAdditions(terms, weightBits)
-	if w.buckets.kernel.width() == 1 {
-		additions -= additions / 6 // Beside slow additions, sorting into buckets is nearly free.
-	}
-	return additions < terms*r.additions(weightBits)
+	b.add(out, index, sums, weights, length)
 }
 
 func (w *workspace) flush(out []Point) {
-	w.binary.flush(out)
-	w.tabled.flush(out)
+	for _, b := range w.evaluations() {
+		b.flush(out)
+	}
 }

@@ -77,6 +77,11 @@ func (p *program) storeElement(a address, x *element, bound float64) {
 	}
 }
 
+// storeFactor is storeElement for an element that will only be multiplied, and so may keep its stray bits.
+func (p *program) storeFactor(a address, x *element, bound float64) {
+	p.storeElement(a, newElement(p.digits(x), x.bound, 1), bound)
+}
+
 // digits returns the base-2^52 digits of x. All but the last have stray bits
 // above the 52nd, which the multiplier ignores.
 func (p *program) digits(x *element) [limbs]*value {
@@ -133,6 +138,8 @@ type product struct {
 	column [2 * limbs]*value
 	bound  float64 // The integer lies in [0, bound·modulus·R].
 	slack  int
+	// rounded says that the low columns started from limbMask, which reduce would have to add.
+	rounded bool
 }
 
 func (p *program) accumulate(t *product, column int, a, b *value) {
@@ -191,10 +198,16 @@ func (p *program) reduce(t product) *element {
 	negInverse := new(big.Int).Sub(base, new(big.Int).ModInverse(modulus, base)).Uint64()
 	q := p.integer(modulus, 1).limb
 	for i := range limbs {
-		m := p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse))
+		var m, roundedUp *value
+		if t.rounded {
+			// The column is one too small, modulo 2^52.
+			m, roundedUp = p.multiplyAdd("L", p.constant(negInverse), t.column[i], p.constant(negInverse)), t.column[i]
+		} else {
+			m, roundedUp = p.multiplyAdd("L", nil, t.column[i], p.constant(negInverse)), p.add(t.column[i], p.constant(limbMask))
+		}
 		// Adding m·q[0] rounds the column up to a multiple of 2^52, so its
 		// carry is known without waiting for m.
-		carry := p.shift("VPSRAQ", p.add(t.column[i], p.constant(limbMask)), limbBits)
+		carry := p.shift("VPSRAQ", roundedUp, limbBits)
 		carry = p.multiplyAdd("H", carry, m, q[0])
 		for j := 1; j < limbs; j++ {
 			p.accumulate(&t, i+j, m, q[j])
@@ -204,8 +217,15 @@ func (p *program) reduce(t product) *element {
 	return newElement([limbs]*value(t.column[limbs:]), t.bound+1, t.slack+2*limbs+1)
 }
 
-func (p *program) times(x, y *element) *element { return p.reduce(p.addProduct(product{}, x, y)) }
-func (p *program) squared(x *element) *element  { return p.reduce(p.squareProduct(x)) }
+func (p *program) times(x, y *element) *element {
+	t := product{slack: 1, rounded: true}
+	for i := range limbs {
+		t.column[i] = p.constant(limbMask)
+	}
+	return p.reduce(p.addProduct(t, x, y))
+}
+
+func (p *program) squared(x *element) *element { return p.reduce(p.squareProduct(x)) }
 
 // unpack returns the reduced integer in four 64-bit words, times 2^bits.
 func (p *program) unpack(words []*value, bits int) *element {

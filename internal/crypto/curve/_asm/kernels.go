@@ -149,11 +149,12 @@ func beginChords(p *program) {
 		p.storeElement(xAt, x1, 1)
 		p.storeElement(yAt, y1, 1)
 		p.storeElement(runAt, run, runBound)
-		p.storeElement(riseAt, p.times(product, rise), productBound)
+		p.storeFactor(riseAt, p.times(product, rise), productBound)
 		p.store("KMOVB {0}", param(0).plus(8*elementBytes+half), ordinary)
 		product = p.times(product, run)
+		p.nextStage()
 	}
-	p.storeElement(param(1), product, productBound)
+	p.storeFactor(param(1), product, productBound)
 }
 
 // finishChords works on coordinates that keep the library's factor of 2^256.
@@ -170,7 +171,7 @@ func finishChords(p *program) {
 		y3 := p.minus(p.times(slope, p.shifted(p.minus(x1, x3), 2)), y1)
 		p.storePoints(param(2).plus(half*lanes*vectorBytes), p.pack(x3), p.pack(y3))
 	}
-	p.storeElement(param(1), inverse, productBound)
+	p.storeFactor(param(1), inverse, productBound)
 }
 
 func rotatePoints(p *program) {
