@@ -75,7 +75,7 @@ func (h head) plant(f *page.Forest, slot uint32, lo, hi []byte) {
 	}
 	for previous := head(nil); len(h) > 0; previous, h = h, h.rest() {
 		if *h.leaf() != (page.Hash{}) {
-			f.AddLeaf(h.leaf())
+			f.AddLeaves(h.leaf()[:], page.HashBytes, 1)
 			continue
 		}
 		c := page.Cell{Lo: lo, Hi: hi, Record: h.record()}

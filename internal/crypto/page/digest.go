@@ -53,15 +53,10 @@ const nodeBytes = 1 + 2*HashBytes
 
 // Join returns the hash of an inner node.
 func Join(left, right Hash) Hash {
-	var in [nodeBytes]byte
-	putNode(&in, &left, &right)
+	in := [nodeBytes]byte{nodeTag}
+	(*Hash)(in[1:]).set(&left)
+	(*Hash)(in[1+HashBytes:]).set(&right)
 	return hash(in[:])
-}
-
-func putNode(in *[nodeBytes]byte, left, right *Hash) {
-	in[0] = nodeTag
-	(*Hash)(in[1:]).set(left)
-	(*Hash)(in[1+HashBytes:]).set(right)
 }
 
 // cellFixedBytes is the length of a leaf's input without its key and fences.

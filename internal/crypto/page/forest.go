@@ -1,7 +1,6 @@
 package page
 
 import (
-	"math/bits"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -16,12 +15,10 @@ type Forest struct {
 	// nodes has the pages' Trees one after another, with a spare hash after each.
 	// So cell i of the forest is at 2*i, and the node that joins the subtrees
 	// before and from that cell at 2*i-1.
-	nodes Tree
-	pages []planted
-	// level has each unfinished page's subtrees of one height, a power of two of them.
-	level    []subtree
+	nodes    Tree
+	pages    []planted
 	messages laneGroup
-	joins    nodeLanes
+	joins    levels
 	sums     Tree
 	digests  []scheme.Scalar
 }
@@ -32,16 +29,7 @@ type planted struct {
 	slot     uint32
 }
 
-// width returns how many subtrees of one or two cells the page has.
-func (p planted) width() int { return max(1, 1<<bits.Len(uint(p.to-p.from-1))/2) }
-
-type subtree struct{ firstCell, top int }
-
-var forests = spare.List[Forest]{New: func() *Forest {
-	f := new(Forest)
-	f.joins.pad()
-	return f
-}}
+var forests spare.List[Forest]
 
 // NewForest returns an empty Forest.
 func NewForest() *Forest { return forests.Get() }
@@ -58,21 +46,26 @@ func (f *Forest) Release() {
 // Cells returns how many cells have been added.
 func (f *Forest) Cells() int { return len(f.nodes) / 2 }
 
-func (f *Forest) grow() (index int) {
+// grow adds room for some cells, and returns the index of the first.
+func (f *Forest) grow(cells int) (index int) {
 	index = len(f.nodes)
-	f.nodes = slices.Grow(f.nodes, 2)[:index+2]
+	f.nodes = slices.Grow(f.nodes, 2*cells)[:index+2*cells]
 	return index
 }
 
-// AddLeaf adds a cell whose hash is known.
-func (f *Forest) AddLeaf(h *Hash) {
-	i := f.grow()
-	f.nodes[i].set(h)
+// AddLeaves adds count cells whose hashes are known. The first hash starts data, and
+// each of the others strideBytes after the one before.
+func (f *Forest) AddLeaves(data []byte, strideBytes, count int) {
+	first := f.grow(count)
+	nodes := f.nodes[first:]
+	for i, at := 0, 0; i < len(nodes); i, at = i+2, at+strideBytes {
+		nodes[i].set((*Hash)(data[at : at+HashBytes]))
+	}
 }
 
 // AddCell adds a cell. It keeps no reference to c.
 func (f *Forest) AddCell(c *Cell) {
-	if i := f.grow(); cellFixedBytes+len(c.Key)+len(c.Lo)+len(c.Hi) > maxMessageBytes {
+	if i := f.grow(1); cellFixedBytes+len(c.Key)+len(c.Lo)+len(c.Hi) > maxMessageBytes {
 		f.nodes[i] = c.Hash()
 	} else {
 		f.messages.add(f.nodes, i, len(c.appendInput(f.messages.next())))
@@ -91,40 +84,10 @@ func (f *Forest) EndPage(slot uint32) {
 // Hash completes all the trees.
 func (f *Forest) Hash() {
 	f.messages.flush(f.nodes)
-	f.level = f.level[:0]
 	for _, p := range f.pages {
-		f.joinCells(p)
+		f.joins.add(p.from, p.to)
 	}
-	for shift := 0; len(f.level) > 0; shift++ {
-		f.joins.flush(f.nodes)
-		below, above := f.level, f.level[:0]
-		for _, p := range f.pages {
-			width := p.width() >> shift
-			for i := 0; i+1 < width; i += 2 {
-				left, right := below[i], below[i+1]
-				f.joins.join(f.nodes, 2*right.firstCell-1, left.top, right.top)
-				above = append(above, subtree{left.firstCell, 2*right.firstCell - 1})
-			}
-			below = below[width:]
-		}
-		f.level = above
-	}
-}
-
-// joinCells adds to f.level the lowest subtrees of p, above which its tree is
-// perfect. Since each left half gets the odd cell (see Middle), those of two cells
-// are the first in the order of their reversed numbers.
-func (f *Forest) joinCells(p planted) {
-	width := p.width()
-	pairs, shift := p.to-p.from-width, bits.LeadingZeros32(uint32(width))+1
-	for i, cell := 0, p.from; i < width; i++ {
-		if int(bits.Reverse32(uint32(i))>>shift) < pairs {
-			f.joins.join(f.nodes, 2*cell+1, 2*cell, 2*cell+2)
-			f.level, cell = append(f.level, subtree{cell, 2*cell + 1}), cell+2
-		} else {
-			f.level, cell = append(f.level, subtree{cell, 2 * cell}), cell+1
-		}
-	}
+	f.joins.hash(f.nodes)
 }
 
 // Leaf returns, after Hash, the hash of the i'th cell added.

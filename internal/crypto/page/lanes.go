@@ -50,47 +50,9 @@ func (b *laneGroup) flush(t Tree) {
 	for i, length := range b.length[:n] {
 		blocks[i] = pad(&b.in[i], length)
 	}
-	b.sum(t, n, &blocks)
-}
-
-// sum hashes the first n messages, which are padded.
-func (b *laneGroup) sum(t Tree, n int, blocks *[lanes]uint32) {
-	sumLanes(&b.sums, &b.in, blocks)
+	sumLanes(&b.sums, &b.in, &blocks)
 	for i, index := range b.index[:n] {
 		t[index].set((*Hash)(b.sums[i][:]))
-	}
-}
-
-// nodeLanes is a group of inner nodes. They are of one length, so their
-// padding is written once.
-type nodeLanes struct {
-	laneGroup
-	blocks [lanes]uint32
-}
-
-func (b *nodeLanes) pad() {
-	for i := range lanes {
-		b.blocks[i] = pad(&b.in[i], nodeBytes)
-	}
-}
-
-// join makes t[index] the parent of t[left] and t[right], by the next flush.
-func (b *nodeLanes) join(t Tree, index, left, right int) {
-	putNode((*[nodeBytes]byte)(b.in[b.n][:]), &t[left], &t[right])
-	b.index[b.n] = index
-	if b.n++; b.n == lanes {
-		b.flush(t)
-	}
-}
-
-func (b *nodeLanes) flush(t Tree) {
-	n := b.n
-	if b.n = 0; haveLanes && n >= minLanes {
-		b.sum(t, n, &b.blocks)
-		return
-	}
-	for i := range n {
-		t[b.index[i]] = hash(b.in[i][:nodeBytes])
 	}
 }
 

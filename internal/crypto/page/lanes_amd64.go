@@ -8,8 +8,24 @@ import "golang.org/x/sys/cpu"
 
 var haveLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
+// Package cpu does not report the SHA extensions. A processor with AVX2 has the leaf that does.
+var haveSHA = cpu.X86.HasAVX2 && extendedFeatures()>>29&1 != 0
+
+// extendedFeatures returns EBX of CPUID's leaf 7.
+func extendedFeatures() uint32
+
 // sumLanes sets sums[i] to the SHA-256 of the padded message in the first
 // blocks[i] blocks of in[i].
 //
 //go:noescape
 func sumLanes(sums *[lanes][32]byte, in *[lanes][laneBytes]byte, blocks *[lanes]uint32)
+
+// joinLanes does sixteen joins in the Tree that starts at t.
+//
+//go:noescape
+func joinLanes(t *Hash, joins *[lanes]join)
+
+// joinTwo is joinLanes for two, with the SHA extensions.
+//
+//go:noescape
+func joinTwo(t *Hash, joins *[2]join)

@@ -2,8 +2,10 @@
 
 package page
 
-var haveLanes = false
+var haveLanes, haveSHA = false, false
 
-func sumLanes(*[lanes][32]byte, *[lanes][laneBytes]byte, *[lanes]uint32) {
-	panic("page: no vector kernel in this build")
-}
+const noKernel = "page: no kernel in this build"
+
+func sumLanes(*[lanes][32]byte, *[lanes][laneBytes]byte, *[lanes]uint32) { panic(noKernel) }
+func joinLanes(*Hash, *[lanes]join)                                      { panic(noKernel) }
+func joinTwo(*Hash, *[2]join)                                            { panic(noKernel) }

@@ -124,7 +124,7 @@ func TestCondition3DigestBindsEverything(t *testing.T) {
 func plant(f *Forest, slot uint32, p *Page, known func() bool) {
 	for i := range p.Cells() {
 		if c := p.Cell(i); known() {
-			f.AddLeaf(new(c.Hash()))
+			f.AddLeaves(new(c.Hash())[:], HashBytes, 1)
 		} else {
 			f.AddCell(&c)
 		}
@@ -151,6 +151,35 @@ func TestForestMatchesItsPagesOneByOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Each kernel must give the nodes that Join does, and leave their neighbours alone.
+func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
+	hadLanes, hadSHA := haveLanes, haveSHA
+	defer func() { haveLanes, haveSHA = hadLanes, hadSHA }()
+	for kernels := range 4 {
+		haveLanes, haveSHA = hadLanes && kernels&1 != 0, hadSHA && kernels&2 != 0
+		for cells := 1; cells < len(plans)+20; cells++ {
+			want := make(Tree, 2*cells-1)
+			for i := 0; i < len(want); i += 2 {
+				want[i] = hash(fmt.Append(nil, cells, i))
+			}
+			got := slices.Clone(want)
+			var top func(from, to int) Hash
+			top = func(from, to int) Hash {
+				if middle := Middle(from, to); middle < to {
+					want[treeIndex(from, to)] = Join(top(from, middle), top(middle, to))
+				}
+				return want.Subtree(from, to)
+			}
+			top(0, cells)
+			var l levels
+			l.add(0, cells)
+			if l.hash(got); !slices.Equal(got, want) {
+				t.Fatalf("lanes %v, SHA extensions %v, %d cells: got %x, want %x", haveLanes, haveSHA, cells, got, want)
+			}
+		}
+	}
 }
 
 func TestAReusedForestDoesNotAllocate(t *testing.T) {
@@ -188,6 +217,28 @@ func BenchmarkDigest(b *testing.B) {
 			for b.Loop() {
 				Digest(params, 1, 2, p)
 			}
+		})
+	}
+}
+
+// BenchmarkForest hashes a group of pages, as a batch does: all but three leaves of each are known.
+func BenchmarkForest(b *testing.B) {
+	for _, pages := range []int{1, 16} {
+		b.Run(fmt.Sprint(pages), func(b *testing.B) {
+			f, c, leaves := NewForest(), evenPage(3).Cell(1), make([]byte, 100*100)
+			for b.Loop() {
+				f.Reset()
+				for slot := range pages {
+					f.AddLeaves(leaves, 100, 50+slot)
+					for range 3 {
+						f.AddCell(&c)
+					}
+					f.EndPage(uint32(slot))
+				}
+				f.Hash()
+				f.Digests(&params, 1)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*pages), "ns/page")
 		})
 	}
 }

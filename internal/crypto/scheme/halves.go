@@ -2,6 +2,7 @@ package scheme
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"math/big"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
@@ -35,11 +36,18 @@ func HashToScalar(data []byte) Scalar {
 
 // ScalarOfHash is HashToScalar for a caller that has the start of the SHA-256.
 func ScalarOfHash(sum *[2 * halfBytes]byte) Scalar {
-	var x, y, one Scalar
-	var wide [fr.Bytes]byte
-	copy(wide[fr.Bytes-halfBytes:], sum[:halfBytes])
-	x.SetBytes(wide[:])
-	copy(wide[fr.Bytes-halfBytes:], sum[halfBytes:])
-	y.SetBytes(wide[:])
-	return FromHalves(x.Add(&x, one.SetOne()), &y)
+	x, y := wordsOf(sum[:halfBytes]), wordsOf(sum[halfBytes:])
+	x.Mul(&x, &wordFactor).Add(&x, y.Mul(&y, &lambdaWordFactor)).Add(&x, &one)
+	return x
 }
+
+// wordsOf puts a half in a Scalar's words as it is. The library reads those as that number over 2^256.
+func wordsOf(half []byte) Scalar {
+	return Scalar{binary.BigEndian.Uint64(half[halfBytes-8:]), binary.BigEndian.Uint64(half) >> (8 * (16 - halfBytes))}
+}
+
+var (
+	one              = fr.One()
+	wordFactor       = *new(Scalar).SetBigInt(new(big.Int).Lsh(big.NewInt(1), 256))
+	lambdaWordFactor = *new(Scalar).Mul(&lambda, &wordFactor)
+)

@@ -51,11 +51,12 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	for previous, at, afterLeaf := 0, 0, true; at < len(e); records++ {
 		leafAt := at + Row(e[at:]).Size()
 		leaf, next := (*page.Hash)(e[leafAt:]), leafAt+page.HashBytes
-		if word := binary.LittleEndian.Uint64(leaf[:]); word != 0 {
-			if sum, afterLeaf = sum+word, true; known {
-				h.Forest.AddLeaf(leaf)
+		if run, runSum := e[at:].leafRun(); run > 0 {
+			if known {
+				h.Forest.AddLeaves(e[leafAt:], next-at, run)
 			}
-			previous, at = at, next
+			previous, at = at+(run-1)*(next-at), at+run*(next-at)
+			records, sum, afterLeaf = records+run-1, sum+runSum, true
 			continue
 		}
 		c.Lo, c.Hi, c.Key, c.ValueHash = c.Hi, hi, e[at:].Key(), *e[at:].Row().Hash()
@@ -73,6 +74,21 @@ func (h *Hasher) addCells(lo, hi []byte, e Entries, known bool) (records int) {
 	}
 	h.Sums = append(h.Sums, sum)
 	return records
+}
+
+// leafRun counts the entries at the start of e that have leaves, and keys as long as the
+// first's, and sums those leaves. Knowing the stride, the processor need not wait for each
+// entry to learn where the next one is.
+func (e Entries) leafRun() (count int, sum uint64) {
+	size, keyBytes := e.Size(), binary.LittleEndian.Uint16(e)
+	for ; len(e) >= size && binary.LittleEndian.Uint16(e) == keyBytes; e, count = e[size:], count+1 {
+		word := binary.LittleEndian.Uint64(e[size-page.HashBytes:])
+		if word == 0 {
+			break
+		}
+		sum += word
+	}
+	return count, sum
 }
 
 // Digests returns those of the pages added. They are valid until the next Reset.
