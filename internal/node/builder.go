@@ -35,7 +35,8 @@ type attempt struct {
 	sources []source
 	slice   *commitment.Slice
 	stages  *stages
-	beside  int // other repairs
+	beside  int  // other repairs
+	patient bool // no reader or writer waits for it
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
 
@@ -118,7 +119,7 @@ func (b *builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.patient,
 	}
 	if !slices.Contains(state.Mirrors, b.config.Self) {
 		target.Note = func() []byte { return b.skippedIDs(a) }

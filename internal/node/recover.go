@@ -199,7 +199,7 @@ func (n *Node) startAttempts(shards []*shard) {
 	attempts := make([]*attempt, len(shards))
 	class := machine.Patient // The shards that serve must keep up, or they would need repairs again.
 	for i, s := range shards {
-		if attempts[i] = n.newAttempt(s); quick(s) || s.repair.vital || n.mirrors(s) {
+		if attempts[i] = n.newAttempt(s); !attempts[i].patient {
 			class = machine.Urgent
 		}
 	}
@@ -244,6 +244,7 @@ func (n *Node) makeRoom() bool {
 
 func (n *Node) newAttempt(s *shard) *attempt {
 	a := &attempt{shard: s, state: *s.State(), chore: s.chore, empty: s.life == absent, stages: s.start, oldestID: n.oldestID(n.epoch)}
+	a.patient = !quick(s) && !s.repair.vital && !n.mirrors(s)
 	if s.life == serving || s.unchecked {
 		a.slice = s.slice
 	}

@@ -34,9 +34,7 @@ type env struct {
 	clockOffset time.Duration
 	// A sealer paces its large replies to nodes.
 	keyPacer, mapPacer *pacer
-	// repairTurns bounds the requests of repairs that a node answers at once. Each takes
-	// megabytes, and a node that has lost a peer is short of both memory and cores.
-	repairTurns chan struct{}
+	repairs            repairTurns
 	// hosted is nil while the process fetches the manifest and opens its disk.
 	hosted atomic.Pointer[machine.Machine]
 }
@@ -48,7 +46,7 @@ func newEnv(ctx context.Context, r Resources, config transport.Config) *env {
 	config.Handler = e
 	e.jobs, e.Transport = newJobs(r.Cores, e.Post), transport.New(ctx, config)
 	e.spare = newSpareThreads(r.Cores)
-	e.repairTurns = make(chan struct{}, max(2, r.Cores/2))
+	e.repairs = newRepairTurns(r.Cores, func() bool { return 2*len(e.turns) >= r.Cores })
 	e.self = config.Credential.Identity().Peer()
 	e.key = keyshare.NewHolder(e.self, e.Call, e.log)
 	e.keyPacer, e.mapPacer = newPacer(keyBytesPerSecond), newPacer(mapBytesPerSecond)
@@ -118,10 +116,8 @@ func (e *env) Answer(from wire.Peer, request wire.Message) (wire.Message, error)
 		if answer = (*m).Answer; listsEveryShard(request) {
 			pacer = e.mapPacer
 		}
-		// One that is passed on waits for another node, which may be waiting for this one.
-		if r, ok := request.(*wire.RepairRequest); ok && r.From == 0 {
-			e.repairTurns <- struct{}{}
-			defer func() { <-e.repairTurns }()
+		if r, ok := request.(*wire.RepairRequest); ok {
+			defer e.repairs.take(r)()
 		}
 	}
 	if pacer == nil || !e.inCrowd(from) {

@@ -63,6 +63,8 @@ type RepairRequest struct {
 	Records []page.Record // with ValuesPart
 	From    Peer          // with WholePart: unless zero, the holder whose reply is to be passed on
 	Since   uint64        // with ChangesPart: the last batch that the asker has
+	// Patient says that no reader or writer waits for the reply.
+	Patient bool
 }
 
 // Walk implements codec.Walker.
@@ -75,6 +77,7 @@ func (r *RepairRequest) Walk(c *codec.C) {
 	codec.Each(c, &r.Records, walkRecord)
 	codec.Uint(c, &r.From)
 	codec.Uint(c, &r.Since)
+	c.Bool(&r.Patient)
 }
 
 // RepairPages is a piece of a page list, in key order.

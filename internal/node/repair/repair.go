@@ -46,6 +46,8 @@ type Target struct {
 	Supply Supply
 	// Beside is how many other repairs the node makes meanwhile.
 	Beside int
+	// Patient lets the peers send whole pages when they have time for it.
+	Patient bool
 	// Reached, unless nil, is told the name of each stage as it ends.
 	Reached func(stage string)
 }

@@ -48,7 +48,9 @@ type node struct {
 	cores   int
 	paces   paces
 	unready []uint32 // ascending
-	loads   []wire.Load
+	// recoveringAt is the epoch of its last report in which it was recovering.
+	recoveringAt uint64
+	loads        []wire.Load
 }
 
 // A Tracker gathers nodes' reports. It is safe for concurrent use.
@@ -91,6 +93,9 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			if !n.known || max(len(n.unready), len(r.Unready)) > len(r.Loads)/recoveringPart {
 				n.paces[0].BusyPercent, n.paces[0].LogWait = n.paces[1].BusyPercent, n.paces[1].LogWait
 			}
+		}
+		if len(r.Unready) > len(r.Loads)/recoveringPart {
+			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
 		n.cores = int(r.Cores)

@@ -22,6 +22,8 @@ const (
 	waitFactor = 4
 	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
 	minComparedPercent = 5
+	// helpEpochs after a node's recovery it has its shards back, and its peers' reports show that.
+	helpEpochs = 5
 	// unreachableProbes in a row must fail, since the first may have begun before a restart.
 	unreachableProbes = 2
 )
@@ -50,6 +52,15 @@ func median[T uint8 | time.Duration | float64](values []T) (middle T) {
 // ascending number, and the median of their BusyPercents.
 func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy uint8) {
 	work := make([]float64, len(s.Nodes))
+	// A node that recovers has its peers lead its shards and send it copies. That
+	// passes soon, and relieving one of them would only put both loads on the next.
+	recovering, helping := make([]bool, len(s.Nodes)), make([]bool, len(s.Nodes))
+	for i, record := range s.Nodes {
+		if record != nil {
+			n, up := t.up(s, record.ID)
+			recovering[i] = up && n.recoveringAt > 0 && s.Epoch <= n.recoveringAt+helpEpochs
+		}
+	}
 	for _, shard := range s.Shards {
 		if shard == nil {
 			continue
@@ -57,6 +68,9 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		work[shard.Primary.Number()] += LeadCost
 		for _, p := range shard.Members {
 			work[p.Number()]++
+			for _, other := range shard.Members {
+				helping[other.Number()] = helping[other.Number()] || other != p && recovering[p.Number()]
+			}
 		}
 	}
 	var busy []uint8
@@ -76,7 +90,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	medianWait, medianCost := median(waits), median(costs)
 	for i := range nodes {
 		n := &nodes[i]
-		n.SlowProcessor = n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy)
+		n.SlowProcessor = n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent {
 			n.CostPercent = uint32(100 * float64(n.BusyPercent) / work[n.Node.Number()] / medianCost)

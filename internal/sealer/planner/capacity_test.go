@@ -189,3 +189,19 @@ func TestFewNodesAreNotPiledWithPrimaries(t *testing.T) {
 		}
 	}
 }
+
+func TestHelpingAPeerToRecoverIsNotSlowness(t *testing.T) {
+	t.Parallel()
+	w, busy := newWorld(t, 3, 96), [3]uint8{40, 40, 40}
+	w.pace = func(p wire.Peer) wire.Pace { return wire.Pace{BusyPercent: busy[p-1]} }
+	w.run(2 * settleEpochs)
+	busy[0] = 90
+	before := len(w.plans)
+	if w.run(20, func() { w.copying[3] = w.Node(3).Holds[:48] }); len(w.plans) > before {
+		t.Errorf("the plans have %v", w.counts)
+	}
+	delete(w.copying, 3)
+	if w.run(20); w.leads(1) > 20 {
+		t.Errorf("it stayed slow afterwards, and leads %d shards", w.leads(1))
+	}
+}
