@@ -3,6 +3,7 @@ package setup
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
@@ -54,6 +55,9 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 		return nil, err
 	}
 	shards, width, layout := params.Shards(), 1+len(params.Top), layoutOf(params.Shape)
+	if err := checkRoom(fs, dir, shards, layout); err != nil {
+		return nil, err
+	}
 	m := &Manifest{Params: params, VerifyingKey: vk, DeedKeys: make([]Point, shards*width), SliceHashes: make([][sha256.Size]byte, shards)}
 	err := EachShard(ctx, shards, progress, func(shard uint32) error {
 		k, err := keys(shard)
@@ -73,6 +77,22 @@ func Write(ctx context.Context, fs vfs.FS, dir string, params scheme.Params, vk 
 	}
 	// A crash before here leaves no manifest, and the next attempt starts afresh.
 	return m, WriteManifest(fs, dir, m)
+}
+
+// checkRoom refuses at once a key that would fill the disk after many minutes of work.
+// The slices of an attempt that was stopped are replaced, so they need no more room.
+func checkRoom(fs vfs.FS, dir string, shards int, l layout) error {
+	usage, err := fs.GetDiskUsage(dir)
+	if errors.Is(err, vfs.ErrUnsupported) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	made, err := fs.List(fs.PathJoin(dir, slicesName))
+	if needBytes := uint64(max(0, shards-len(made))) * uint64(l.fileBytes()); err == nil && needBytes > usage.AvailBytes {
+		return fmt.Errorf("the opening key needs %d MB in %s, and %d MB are free", needBytes/1e6, dir, usage.AvailBytes/1e6)
+	}
+	return err
 }
 
 // EachShard calls f for each shard number on all cores, until the first error.

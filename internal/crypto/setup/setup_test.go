@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/big"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -34,6 +35,27 @@ func generate(tb testing.TB) *Folder {
 	must(Generate(tb.Context(), fs, "", params, nil))
 	fs = fs.CrashClone(vfs.CrashCloneCfg{}) // Only what was synced is left.
 	return NewFolder(fs, "", must(ReadManifest(fs, "")), nil)
+}
+
+type smallDisk struct {
+	vfs.FS
+	freeBytes uint64
+}
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.freeBytes}, nil
+}
+
+func TestAKeyThatCannotFitIsRefusedBeforeItIsMade(t *testing.T) {
+	needBytes := uint64(params.Shards() * layoutOf(params.Shape).fileBytes())
+	fs := vfs.NewMem()
+	_, err := Generate(t.Context(), smallDisk{fs, needBytes - 1}, "key", params, func(int, int) { t.Error("a slice was made") })
+	if err == nil || !strings.Contains(err.Error(), "are free") {
+		t.Errorf("got %v, want an error about the room", err)
+	}
+	if _, err := Generate(t.Context(), smallDisk{fs, needBytes}, "key", params, nil); err != nil {
+		t.Errorf("with just enough room: %v", err)
+	}
 }
 
 func TestKeysAreAsDefined(t *testing.T) {
