@@ -80,6 +80,7 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 // openSlots answers all of wanted that have no error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
+	s.complete(wanted)
 	var room [keysPerTurn]*wantedSlot
 	missing := room[:0]
 	for i := range wanted {

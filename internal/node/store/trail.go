@@ -112,16 +112,48 @@ func (h *history) cutTrail(room *meter, n int) {
 	h.trail = slices.Delete(h.trail, 0, n)
 }
 
-// Around is At for a reader of one key. It may return a partial version, which has only
-// the page that holds key, and the digests of the slots near that page's.
+// Around is At for a reader of one key. It may return a partial version, which has only the
+// page that holds key. That must go to Complete before anything but its Slot is asked for.
 func (s *Store) Around(shard uint32, seq uint64, key []byte) (*Version, error) {
 	if v := s.inMemory(shard, seq); v != nil {
 		return v, nil
 	}
-	if v := s.readPart(shard, seq, key); v != nil {
-		return v, nil
+	var dir *directory
+	if s.viewHistory(shard, func(h *history) { dir = h.pageAt(seq, key) }); dir == nil {
+		return s.At(shard, seq)
 	}
-	return s.At(shard, seq)
+	return &Version{shard: shard, dir: dir, top: &layer{shard: shard, seq: seq}, partial: true}, nil
+}
+
+// traceOf returns the place in the trail of a step that is kept.
+func (h *history) traceOf(seq uint64) (int, bool) {
+	i, ok := slices.BinarySearchFunc(h.trail, seq, func(t *trace, seq uint64) int { return cmp.Compare(t.seq, seq) })
+	return i, ok && h.hasStep(seq)
+}
+
+// pageAt returns the page that held key after the step seq, or nil.
+func (h *history) pageAt(seq uint64, key []byte) *directory {
+	at, ok := h.traceOf(seq)
+	if !ok || !h.newest.dir.holds(key) {
+		return nil
+	}
+	// The page is as the first later step to do away with it found it, or else it is still there.
+	d := h.newest.dir
+	for _, t := range h.trail[at+1:] {
+		if t.gone.holds(key) && t.gone.slots[t.gone.find(key)] != noSlot {
+			d = &t.gone
+			break
+		}
+	}
+	i, one := d.find(key), new(directory)
+	one.addRun(d, i, i+1)
+	one.addFence(d.fence(i + 1))
+	return one
+}
+
+// holds reports whether any of d's pages covers key.
+func (d *directory) holds(key []byte) bool {
+	return d.len() > 0 && page.Within(key, d.fence(0), d.fence(d.len()))
 }
 
 // A piece is one step's digests for one run of slots.
@@ -134,71 +166,51 @@ type piece struct {
 	ticket disk.Ticket
 }
 
-// readPart returns nil if anything is amiss, which At then finds out about.
-func (s *Store) readPart(shard uint32, seq uint64, key []byte) *Version {
+// Complete gives partial versions the digests of the slots near their pages', with one
+// round of reads for them all. It returns an error for each.
+func (s *Store) Complete(parts []*Version) []error {
 	defer s.dir.Leave(s.dir.Visit())
-	var room [maxChainSteps + 1]piece
-	var dir *directory
-	pieces := room[:0]
-	s.viewHistory(shard, func(h *history) { dir, pieces = h.locate(seq, key, pieces) })
-	if dir == nil {
-		return nil
-	}
 	reads := disk.NewReadGroup()
 	defer reads.Release()
-	for i := range pieces {
-		if p := &pieces[i]; p.data == nil {
-			f := s.steps.File(p.at)
-			if f == nil {
-				return nil
-			}
-			p.ticket = reads.Add(f, p.at.Offset(), p.length)
-		}
-	}
-	if reads.Run() != nil {
-		return nil
-	}
-	var changes [runSlots]commitment.Change
-	first := dir.slots[0] / runSlots * runSlots
-	for i := range changes {
-		changes[i].Slot = first + uint32(i)
-	}
-	for _, p := range pieces {
-		if p.data == nil {
-			if p.data = reads.Bytes(p.ticket); p.data == nil || disk.Sum(p.data) != p.sum {
-				return nil
+	pieces, errs := make([][]piece, len(parts)), make([]error, len(parts))
+	for k, v := range parts {
+		s.viewHistory(v.shard, func(h *history) { pieces[k] = h.piecesOf(v.Seq(), int(v.dir.slots[0]/runSlots)) })
+		for i := range pieces[k] {
+			if p := &pieces[k][i]; p.data == nil {
+				f := s.steps.File(p.at)
+				if f == nil {
+					pieces[k] = nil
+					break
+				}
+				p.ticket = reads.Add(f, p.at.Offset(), p.length)
 			}
 		}
-		for e := range slices.Chunk(p.data, slotDigestBytes) {
-			changes[le.Uint32(e)%runSlots].Value = digestOf(e)
+	}
+	failure := reads.Run()
+	for k, v := range parts {
+		if failure == nil && v.takePieces(pieces[k], reads) {
+			continue
+		}
+		// At mends a flipped bit, or else says what is wrong.
+		var whole *Version
+		if whole, errs[k] = s.At(v.shard, v.Seq()); errs[k] == nil {
+			v.values = whole.values
 		}
 	}
-	return &Version{shard: shard, dir: dir, values: commitment.Vector{}.With(changes[:]), top: &layer{shard: shard, seq: seq}, partial: true}
+	return errs
 }
 
-// locate returns the page that held key after the step seq, or nil. It appends to pieces,
-// oldest first, those from which the digests around that page's follow.
-func (h *history) locate(seq uint64, key []byte, pieces []piece) (*directory, []piece) {
-	last, ok := slices.BinarySearchFunc(h.trail, seq, func(t *trace, seq uint64) int { return cmp.Compare(t.seq, seq) })
-	if !ok || !h.hasStep(seq) || !h.newest.dir.holds(key) {
-		return nil, nil
+// piecesOf returns, oldest first, those from which a run's digests after the step seq follow.
+func (h *history) piecesOf(seq uint64, run int) []piece {
+	last, ok := h.traceOf(seq)
+	if !ok {
+		return nil
 	}
-	// The page is as the first later step to do away with it found it, or else it is still there.
-	d := h.newest.dir
-	for _, t := range h.trail[last+1:] {
-		if t.gone.holds(key) && t.gone.slots[t.gone.find(key)] != noSlot {
-			d = &t.gone
-			break
-		}
-	}
-	i, one := d.find(key), new(directory)
-	one.addRun(d, i, i+1)
-	one.addFence(d.fence(i + 1))
-
-	first, run := last, int(d.slots[i]/runSlots)
+	first := last
 	for !h.trail[first].whole {
 		first--
 	}
+	pieces := make([]piece, 0, last+1-first)
 	step, _ := h.search(h.trail[first].seq)
 	for k, t := range h.trail[first : last+1] {
 		if run >= len(t.runs) {
@@ -215,10 +227,25 @@ func (h *history) locate(seq uint64, key []byte, pieces []piece) (*directory, []
 			pieces = append(pieces, piece{at: at, length: int(end - start), sum: t.runs[run].sum})
 		}
 	}
-	return one, pieces
+	return pieces
 }
 
-// holds reports whether any of d's pages covers key.
-func (d *directory) holds(key []byte) bool {
-	return d.len() > 0 && page.Within(key, d.fence(0), d.fence(d.len()))
+// takePieces gives a partial version its digests, and reports whether it found them all.
+func (v *Version) takePieces(pieces []piece, reads *disk.ReadGroup) bool {
+	var changes [runSlots]commitment.Change
+	for i := range changes {
+		changes[i].Slot = v.dir.slots[0]/runSlots*runSlots + uint32(i)
+	}
+	for _, p := range pieces {
+		if p.data == nil {
+			if p.data = reads.Bytes(p.ticket); p.data == nil || disk.Sum(p.data) != p.sum {
+				return false
+			}
+		}
+		for e := range slices.Chunk(p.data, slotDigestBytes) {
+			changes[le.Uint32(e)%runSlots].Value = digestOf(e)
+		}
+	}
+	v.values = commitment.Vector{}.With(changes[:])
+	return len(pieces) > 0
 }

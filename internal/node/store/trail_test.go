@@ -40,7 +40,8 @@ func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
 			key, before := numbered(rng.IntN(keys+10)), s.Stats().ReadBytes
 			part, err := s.Around(0, whole.Seq(), key)
 			check(t, err)
-			if got, most := s.Stats().ReadBytes-before, uint64((1+listEdits)*wholeBytes(whole)); !part.Partial() || got > most {
+			check(t, s.Complete([]*Version{part})[0])
+			if got, most := s.Stats().ReadBytes-before, uint64((1+listEdits)*wholeBytes(whole)*3/4); !part.Partial() || got > most {
 				t.Fatalf("batch %d: read %d bytes, want a partial version from at most %d", whole.Seq(), got, most)
 			}
 			i := whole.PageOf(key)
@@ -59,5 +60,22 @@ func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
 	}
 	if check(t, s.Drop(0)); s.cache.history.Load() != 0 {
 		t.Errorf("a dropped shard has %d bytes of history", s.cache.history.Load())
+	}
+}
+
+func TestAPartialVersionSurvivesAFlippedBit(t *testing.T) {
+	fs := vfs.NewMem()
+	s := openStore(t, fs, testOptions(4, 8, 16, 16))
+	old := seal(t, s, s.Empty(0, nil, nil), puts(0, 2000, []byte("x")))
+	seal(t, s, old, puts(0, 1, []byte("y")))
+	part, err := s.Around(0, old.Seq(), numbered(0))
+	check(t, err)
+	piece := s.shards[0].piecesOf(old.Seq(), 0)[0]
+	f, err := fs.OpenReadWrite(filesOf(t, fs, stepsSuffix)[0], vfs.WriteCategoryUnspecified)
+	check(t, err)
+	_, err = f.WriteAt([]byte{byte(old.values.Get(0)[0]) ^ 1}, piece.at.Offset()+4)
+	check(t, errors.Join(err, f.Close()))
+	if err := s.Complete([]*Version{part})[0]; err != nil || part.values.Get(0) != old.values.Get(0) {
+		t.Errorf("got a wrong digest (%v)", err)
 	}
 }

@@ -21,8 +21,8 @@ const (
 	// no more after queueBytes, since a proof's read waits for all that is ahead of it.
 	queueDepth = 64
 	queueBytes = 2 << 20
-	// A released group keeps its memory up to keptBytes.
-	keptBytes = 8 << 20
+	// A group that rests keeps its memory up to keptBytes.
+	keptBytes = 2 << 20
 )
 
 // A ReadGroup gathers reads and issues them together, which costs a fifth of the CPU
@@ -70,11 +70,17 @@ func (b *ReadGroup) Reset() {
 	b.reads, b.requests, b.done, b.taken = b.reads[:0], b.requests[:0], 0, 0
 }
 
+// Rest is Reset for a group that will lie idle, and so must not keep much memory.
+func (b *ReadGroup) Rest() {
+	if b.Reset(); len(b.arena) > keptBytes {
+		b.arena = nil
+	}
+}
+
 // Release lets b be reused.
 func (b *ReadGroup) Release() {
-	if b.Reset(); len(b.arena) <= keptBytes {
-		groups.Put(b)
-	}
+	b.Rest()
+	groups.Put(b)
 }
 
 // Add asks for length bytes of f. Reads of one file are best added in ascending order.

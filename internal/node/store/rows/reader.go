@@ -88,6 +88,8 @@ func (r *Reader) Reset() {
 // Release lets r be reused.
 func (r *Reader) Release() {
 	r.clear()
+	r.reads.Rest()
+	r.valueReads.Rest()
 	r.db = nil
 	readers.Put(r)
 }

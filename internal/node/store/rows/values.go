@@ -14,11 +14,16 @@ type valueScratch struct {
 	order      []uint64
 	tickets    []disk.Ticket
 	valueReads disk.ReadGroup
+	folding    bool
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
 
 const noTicket = -1
+
+// scatteredBytes bounds the values that are read at once, except by a fold, whose values lie
+// side by side. Others may take ten times their size with the gaps between them.
+const scatteredBytes = 256 << 10
 
 // AtHand returns an item's value if that came with its block, and otherwise nil.
 func (r *Reader) AtHand(item *Item) []byte {
@@ -62,9 +67,13 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 func (r *Reader) askValues(reads *disk.ReadGroup, items []Item) int {
 	// Gaps and alignment make a small value take more memory than its length.
 	const overheadBytes = 256
+	limitBytes := min(r.db.tableBytes, scatteredBytes)
+	if r.folding {
+		limitBytes = r.db.tableBytes
+	}
 	r.order, r.tickets = r.order[:0], r.tickets[:0]
 	items = items[:min(len(items), 1<<orderItemBits)]
-	for sizeBytes := int64(0); len(r.tickets) < len(items) && sizeBytes < r.db.tableBytes; r.tickets = append(r.tickets, noTicket) {
+	for sizeBytes := int64(0); len(r.tickets) < len(items) && sizeBytes < limitBytes; r.tickets = append(r.tickets, noTicket) {
 		i := len(r.tickets)
 		if item := &items[i]; r.AtHand(item) == nil {
 			var place uint64
