@@ -37,11 +37,29 @@ export function concat(parts: readonly Uint8Array[]): Uint8Array {
   return out;
 }
 
+// Making a hasher costs more than a short input does, and a page's tree has hundreds.
+const [fresh, hasher] = [sha256.create(), sha256.create()];
+const digest = new Uint8Array(HASH_BYTES);
+
 /** Returns the SHA-256 of the parts' concatenation. */
 export function hash(...parts: Uint8Array[]): Uint8Array {
-  const state = sha256.create();
-  for (const part of parts) state.update(part);
-  return state.digest();
+  return shortHash(HASH_BYTES, parts);
+}
+
+/** Returns the first `length` bytes of what hash does. */
+export function shortHash(length: number, parts: readonly Uint8Array[]): Uint8Array {
+  fresh._cloneInto(hasher);
+  for (const part of parts) hasher.update(part);
+  hasher.digestInto(digest);
+  return copy(digest, 0, length);
+}
+
+/** Copies the bytes from one offset up to another. For a few, that is far cheaper than a slice or a subarray. */
+export function copy(bytes: Uint8Array, from: number, to: number): Uint8Array {
+  if (to - from > 2 * HASH_BYTES) return new Uint8Array(bytes.subarray(from, to));
+  const out = new Uint8Array(to - from);
+  for (let i = from; i < to; i++) out[i - from] = bytes[i] as number;
+  return out;
 }
 
 /** Encodes n big-endian in `width` bytes. */
@@ -59,19 +77,19 @@ export function toBigInt(bytes: Uint8Array): bigint {
 /** Returns the length of the longest common prefix. */
 export function shared(a: Uint8Array, b: Uint8Array): number {
   let n = 0;
-  while (n < a.length && a[n] === b[n]) n++;
+  while (n < a.length && n < b.length && a[n] === b[n]) n++;
   return n;
 }
 
 /** Orders byte strings, a prefix first. */
 export function compare(a: Uint8Array, b: Uint8Array): number {
   const n = shared(a, b);
-  return (a[n] ?? -1) - (b[n] ?? -1);
+  return n < a.length && n < b.length ? (a[n] as number) - (b[n] as number) : a.length - b.length;
 }
 
 /** Reports whether a and b hold the same bytes. */
 export function equal(a: Uint8Array, b: Uint8Array): boolean {
-  return compare(a, b) === 0;
+  return a === b || compare(a, b) === 0;
 }
 
 /** The keys from lo up to, but not including, hi. An empty hi is no bound. */

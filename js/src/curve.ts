@@ -141,11 +141,6 @@ export function randomWeight(): bigint {
   return toBigInt(crypto.getRandomValues(new Uint8Array(16)));
 }
 
-/** Reports whether a and b are one point. */
-export function samePoint(a: G1, b: G1): boolean {
-  return a.isEqual(b);
-}
-
 /** A point with its weight, which may be any integer. */
 export type Term = readonly [bigint, G1];
 

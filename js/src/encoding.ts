@@ -1,6 +1,6 @@
 // The notation of docs/formats.md. Every value has one encoding.
 
-import { concat, equal, MAX_KEY_BYTES, shared, toBytes } from "./bytes.js";
+import { concat, copy, equal, MAX_KEY_BYTES, shared, toBytes } from "./bytes.js";
 import { must } from "./errors.js";
 
 /** Reads fields in order, and throws a VerificationError on anything malformed. */
@@ -17,7 +17,7 @@ export class Reader {
   /** Returns a copy of the next n bytes. */
   fixed(n: number): Uint8Array {
     must(n <= this.data.length - this.at, "the input ends early");
-    return new Uint8Array(this.data.subarray(this.at, (this.at += n)));
+    return copy(this.data, this.at, (this.at += n));
   }
 
   u8(): number {
@@ -48,7 +48,8 @@ export class Reader {
 
   /** Reads a varint that must be at most max. `what` names it in the error. */
   varint(what: string, max = Number.MAX_SAFE_INTEGER): number {
-    const value = this.bigVarint();
+    // Most have one byte, and need no bigint.
+    const value = (this.data[this.at] ?? 0x80) < 0x80 ? this.u8() : this.bigVarint();
     must(value <= max, `${what} is out of range`);
     return Number(value);
   }
@@ -68,7 +69,7 @@ export class Reader {
     const prefix = head >> 2;
     const rest = (head & 3) + ((head & 3) === 3 ? this.varint("a key's length", MAX_KEY_BYTES) : 0);
     must(prefix + rest <= MAX_KEY_BYTES, "a key is too long");
-    const result = concat([base.subarray(0, prefix), this.fixed(rest)]);
+    const result = concat([copy(base, 0, prefix), this.fixed(rest)]);
     must(shared(result, base) === prefix, "a key does not share all that it could");
     return result;
   }

@@ -1,6 +1,6 @@
 // Page digests, computed from a run of cells and its path (condition 3).
 
-import { concat, hash, shared, type Span, toBytes, uint } from "./bytes.js";
+import { copy, shared, shortHash, type Span, toBytes, uint } from "./bytes.js";
 import { hashToScalar } from "./curve.js";
 import type { Reader } from "./encoding.js";
 import { must } from "./errors.js";
@@ -15,6 +15,8 @@ const INNER = Uint8Array.of(1);
 export interface Cell extends Span {
   key: Uint8Array;
   valueHash: Uint8Array;
+  /** The cell's hash, once that is known. */
+  leaf?: Uint8Array | undefined;
 }
 
 /** Where a run of cells stands in its page, and the hashes of everything else there. */
@@ -26,7 +28,7 @@ export interface Path {
 
 /** Returns the shortest string that is above a and at most b, for a < b. */
 export function fence(a: Uint8Array, b: Uint8Array): Uint8Array {
-  return b.subarray(0, shared(a, b) + 1);
+  return copy(b, 0, shared(a, b) + 1);
 }
 
 /** Folds the page's tree from left to right, without descending where the run has no cell. */
@@ -52,20 +54,23 @@ export function readPath(r: Reader, count: number): Path {
 function leafHash({ key, valueHash, lo, hi }: Cell): Uint8Array {
   const edge = (bound: Uint8Array) => {
     const prefix = shared(bound, key);
-    return concat([uint(2, prefix), uint(2, bound.length - prefix), bound.subarray(prefix)]);
+    return [uint(2, prefix), uint(2, bound.length - prefix), copy(bound, prefix, bound.length)];
   };
-  return hash(LEAF, valueHash, uint(2, key.length), key, edge(lo), edge(hi)).subarray(0, NODE_BYTES);
+  return shortHash(NODE_BYTES, [LEAF, valueHash, uint(2, key.length), key, ...edge(lo), ...edge(hi)]);
 }
 
-/** Returns the digest of the page that holds run at path. */
+/** Returns the digest of the page that holds run at path, and gives its cells their leaves. */
 export function pageDigest(id: Uint8Array, { shard, slot }: Position, run: readonly Cell[], path: Path): bigint {
   let [hashes, cells] = [0, 0];
   const tree = walk(
     path,
     run.length,
     () => path.hashes[hashes++] as Uint8Array,
-    () => leafHash(run[cells++] as Cell),
-    (left, right) => hash(INNER, left, right).subarray(0, NODE_BYTES),
+    () => {
+      const cell = run[cells++] as Cell;
+      return (cell.leaf ??= leafHash(cell));
+    },
+    (left, right) => shortHash(NODE_BYTES, [INNER, left, right]),
   );
   return hashToScalar(toBytes("shardroot page 1"), id, uint(4, shard), uint(4, slot), uint(4, path.cells), tree);
 }

@@ -4,32 +4,45 @@ import type { HeldRecord, RangeAnswer, RangeQuestion, RangeRecord } from "./answ
 import {
   below, compare, EMPTY, equal, greatest, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, type Span, within,
 } from "./bytes.js";
-import { type G1, samePoint } from "./curve.js";
+import { decodeG1, type G1, G1_BYTES } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
 import { checkOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
-import { MAX_PROOF_BYTES, readG1 } from "./proof.js";
-import type { Claim, Opening, Position, Scheme } from "./scheme.js";
+import { MAX_PROOF_BYTES } from "./proof.js";
+import type { Claim, Scheme } from "./scheme.js";
 
 const SEGMENT = 0x13;
 const DIFF = 0x17;
 const MAX_RUNS = 256;
 const MAX_SEGMENT_CELLS = 16384;
 
-/** Adjacent cells of one page, with the claim that the page is under the root. */
-interface Run extends Claim {
+/** A point of an opening. It is decoded only if it is needed, which takes a square root. */
+interface Point {
+  bytes: Uint8Array;
+  decoded?: G1;
+}
+
+/** That a slot holds a page's digest, and that its shard owns a range. */
+export type Statement = Omit<Claim, "opening">;
+
+/** Adjacent cells of one page, with the opening that shows the page under the root. */
+interface Run extends Statement {
+  opening: { a: Point[]; b: Point };
   cells: (Cell & Shown)[];
 }
 
+/** A record that the reader holds. Its leaf, if it has one, is that of its cell between the two records that are held beside it. */
+export type Held = HeldRecord & Pick<Cell, "leaf">;
+
 /** A cell's record, which a diff may take from those that are held. */
-type Shown = RangeRecord & { held?: true };
+export type Shown = RangeRecord & Pick<Cell, "leaf"> & { held?: Held | undefined };
 
 /** Reads one or more records, each after the one before it, and at most `most`. */
 type RecordsReader = (r: Reader, before: Pick<Shown, "key" | "held">, most: number) => Shown[];
 
 /** Says that a slot holds these records of a range, and no others in the span. */
-export type ProvenPage = Position & Span & { records: RangeRecord[] };
+export type ProvenPage = Statement & Span & { records: Shown[] };
 
 /** Returns what is wrong with a question, if anything is. */
 export function faultOf({ start, end, limit }: RangeQuestion): string | undefined {
@@ -39,12 +52,19 @@ export function faultOf({ start, end, limit }: RangeQuestion): string | undefine
   return undefined;
 }
 
-function readOpening(r: Reader, levels: number, previous: Opening | undefined): Opening {
+function readOpening(r: Reader, levels: number, previous: Run["opening"] | undefined): Run["opening"] {
+  const readPoint = () => ({ bytes: r.fixed(G1_BYTES) });
   const same = r.varint("the number of shared points", previous ? levels : 0);
-  const a = [...(previous?.a.slice(0, same) ?? []), ...repeat(levels - same, () => readG1(r))];
+  const a = [...(previous?.a.slice(0, same) ?? []), ...repeat(levels - same, readPoint)];
+  // A point has one encoding.
   const [fresh, old] = [a[same], previous?.a[same]];
-  must(!fresh || !old || !samePoint(fresh, old), "a run repeats a point that it could share");
-  return { a, b: readG1(r) };
+  must(!fresh || !old || !equal(fresh.bytes, old.bytes), "a run repeats a point that it could share");
+  return { a, b: readPoint() };
+}
+
+function claimOf(run: Run): Claim {
+  const decode = (point: Point) => (point.decoded ??= decodeG1(point.bytes));
+  return { ...run, opening: { a: run.opening.a.map(decode), b: decode(run.opening.b) } };
 }
 
 const readRecord: RecordsReader = (r, before) => {
@@ -54,7 +74,7 @@ const readRecord: RecordsReader = (r, before) => {
 };
 
 /** Returns the reader of a diff's steps: a record that is spelt out, or some in a row of held. */
-function stepReader(held: readonly HeldRecord[]): RecordsReader {
+function stepReader(held: readonly Held[]): RecordsReader {
   let next = 0;
   return (r, before, most) => {
     const kept = r.varint("the number of records kept", most);
@@ -62,7 +82,10 @@ function stepReader(held: readonly HeldRecord[]): RecordsReader {
     const skipped = r.varint("the number of records skipped", held.length - next - kept);
     must(skipped > 0 || !before.held, "a step could be part of the one before");
     next += skipped + kept;
-    return held.slice(next - kept, next).map(({ key, valueHash }) => ({ key, valueHash, value: undefined, held: true }));
+    // Only a record inside the step is sure to have the neighbours that its leaf was made for.
+    return held.slice(next - kept, next).map((record, i) => ({
+      key: record.key, value: undefined, valueHash: record.valueHash, held: record, leaf: i > 0 && i < kept - 1 ? record.leaf : undefined,
+    }));
   };
 }
 
@@ -72,13 +95,13 @@ function readCells(r: Reader, deedLo: Uint8Array, maxCells: number, readRecords:
   const cells: Run["cells"] = [];
   let lo = r.near(deedLo);
   while (cells.length < count) {
-    for (const { key, value, valueHash, held } of readRecords(r, cells.at(-1) ?? { key: lo }, count - cells.length)) {
+    for (const { key, value, valueHash, held, leaf } of readRecords(r, cells.at(-1) ?? { key: lo }, count - cells.length)) {
       const previous = cells.at(-1);
       if (previous) {
         must(compare(previous.key, key) < 0, "a run's keys are out of order");
         lo = previous.hi = fence(previous.key, key);
       }
-      cells.push({ lo, hi: cells.length + 1 === count ? r.near(key) : EMPTY, key, value, valueHash, held });
+      cells.push({ lo, hi: cells.length + 1 === count ? r.near(key) : EMPTY, key, value, valueHash, held, leaf });
     }
   }
   return cells;
@@ -108,10 +131,13 @@ function readSegment(scheme: Scheme, segment: Uint8Array, format: number, readRe
   return runs;
 }
 
-/** Returns the part of wanted that lies in all of spans. A cell counts only inside its shard's deed (condition 4). */
-function overlap(spans: readonly Span[], wanted: Span): Span {
-  return spans.reduce((both, { lo, hi }) => ({ lo: greatest(both.lo, lo), hi: leastBound(both.hi, hi) }), wanted);
+/** Returns the keys that lie in both spans. */
+function overlap(a: Span, b: Span): Span {
+  return { lo: greatest(a.lo, b.lo), hi: leastBound(a.hi, b.hi) };
 }
+
+/** Returns what a caller is told of a record. */
+export const recordOf = ({ key, value, valueHash }: RangeRecord): RangeRecord => ({ key, value, valueHash });
 
 /** Follows a range through its segments. A segment that fails leaves the scan as it was. */
 export class RangeScan {
@@ -133,7 +159,7 @@ export class RangeScan {
   /** What the segments so far have shown. */
   get answer(): RangeAnswer {
     const { question, next } = this;
-    const records = this.pages.flatMap((page) => page.records);
+    const records = this.pages.flatMap((page) => page.records.map(recordOf));
     return next ? { question, records, complete: false, next } : { question, records, complete: true };
   }
 
@@ -154,7 +180,7 @@ export class RangeScan {
     const before = [this.next, this.count, this.pages.length] as const;
     try {
       for (const run of this.question.descending ? runs.reverse() : runs) this.pass(run);
-      this.scheme.checkClaims(root, runs);
+      this.scheme.checkClaims(root, runs.map(claimOf));
     } catch (error) {
       [this.next, this.count, this.pages.length] = before;
       throw error;
@@ -162,20 +188,21 @@ export class RangeScan {
   }
 
   /** Moves through the cells of run, whose opening the caller checks. */
-  pass({ shard, slot, deed, cells }: Run): void {
+  pass({ shard, slot, deed, digest, cells }: Run): void {
     const { start, end, keysOnly, descending } = this.question;
-    const page: ProvenPage = { shard, slot, lo: this.next ?? EMPTY, hi: this.next ?? EMPTY, records: [] };
+    const page: ProvenPage = { shard, slot, deed, digest, lo: this.next ?? EMPTY, hi: this.next ?? EMPTY, records: [] };
     for (const cell of descending ? cells.reverse() : cells) {
       const next: Uint8Array | undefined = this.next;
       must(next !== undefined && !this.full, "the proof goes on past its answer");
-      const passed = overlap([deed, cell], descending ? { lo: start, hi: next } : { lo: next, hi: end });
+      // A cell counts only inside its shard's deed (condition 4).
+      const passed = overlap(overlap(deed, cell), descending ? { lo: start, hi: next } : { lo: next, hi: end });
       const [from, reach] = descending ? [passed.hi, passed.lo] : [passed.lo, passed.hi];
       must(equal(from, next) && below(passed.lo, passed.hi), "the proof leaves a gap, or a shard answers for keys that it does not own");
-      const { key, value, valueHash } = cell;
+      const { key, value } = cell;
       const wanted = key.length > 0 && within(key, passed);
       must((value !== undefined) === (wanted && !keysOnly && !cell.held), "the proof has other values than were asked for");
       if (wanted) {
-        page.records.push({ key, value, valueHash });
+        page.records.push(cell);
         this.count++;
       }
       page[descending ? "lo" : "hi"] = reach;
@@ -185,8 +212,13 @@ export class RangeScan {
   }
 }
 
-/** Checks a diff of spans against root. It returns a scan for each span that it reaches; only the last may be incomplete. */
-export function checkDiff(scheme: Scheme, root: G1, spans: readonly Span[], held: readonly HeldRecord[], keysOnly: boolean, diff: Uint8Array): RangeScan[] {
+/**
+ * Checks a diff of spans against root. It returns a scan for each span that it reaches; only the
+ * last may be incomplete. What the caller has `proven` under root already needs no opening.
+ */
+export function checkDiff(
+  scheme: Scheme, root: G1, spans: readonly Span[], held: readonly Held[], keysOnly: boolean, diff: Uint8Array, proven?: (statement: Statement) => boolean,
+): RangeScan[] {
   const runs = readSegment(scheme, diff, DIFF, stepReader(held));
   const scans: RangeScan[] = [];
   for (const run of runs) {
@@ -197,6 +229,7 @@ export function checkDiff(scheme: Scheme, root: G1, spans: readonly Span[], held
     }
     scans.at(-1)?.pass(run);
   }
-  scheme.checkClaims(root, runs);
+  const unproven = runs.filter((run) => !proven?.(run));
+  if (unproven.length > 0) scheme.checkClaims(root, unproven.map(claimOf));
   return scans;
 }

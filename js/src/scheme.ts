@@ -11,6 +11,8 @@ import { must } from "./errors.js";
 const ID_BYTES = 32;
 const MAX_LEVELS = 4;
 const MAX_RADIX = 32;
+/** Bases of slots that have moved are kept, up to about 20 MB. A watcher needs the same ones in every epoch. */
+const MAX_KEPT_BASES = 1 << 16;
 const SLOT_DOMAIN = "SHARDROOT-V01-SLOT-with-BN254G1_XMD:SHA-256_SVDW_RO_";
 const DEED_DOMAIN = "SHARDROOT-V01-DEED-with-BN254G1_XMD:SHA-256_SVDW_RO_";
 
@@ -72,6 +74,7 @@ export class Scheme {
   private readonly bLines: Lines;
   private readonly oneLines: Lines;
   private readonly aLines: readonly Lines[];
+  private readonly movedBases = new Map<number, G1>();
 
   /** Reads a registry key from its id to its last point of G2. */
   constructor(r: Reader) {
@@ -107,9 +110,12 @@ export class Scheme {
     return [...digitsOf(shard, this.top), ...digitsOf(slot, this.lower)];
   }
 
-  /** Returns the base h of a slot. */
-  slotBase(position: Position): G1 {
-    return hashToG1(concat([this.id, Uint8Array.from(this.digits(position))]), SLOT_DOMAIN);
+  /** Returns the base h of a slot. With `keep`, it is not hashed again. */
+  slotBase(position: Position, keep = false): G1 {
+    const name = position.shard * this.slots + position.slot;
+    const base = this.movedBases.get(name) ?? hashToG1(concat([this.id, Uint8Array.from(this.digits(position))]), SLOT_DOMAIN);
+    if (keep && this.movedBases.size < MAX_KEPT_BASES) this.movedBases.set(name, base);
+    return base;
   }
 
   /** Returns the base g of a shard's deed. */
@@ -158,7 +164,7 @@ export class Scheme {
     const minus = (x: G1, y: G1) => sum([[1n, x], [-1n, y]]);
     const opening = { a: newer.a.map((a, i) => minus(a, nth(older.a, i))), b: minus(newer.b, older.b) };
     const byDigit = digitsOf(shard, this.top).map((digit, i): Term => [BigInt(digit), nth(opening.a, i)]);
-    const moved = sum(moves.map(({ slot, by }) => [by, this.slotBase({ shard, slot })]));
+    const moved = sum(moves.map(({ slot, by }) => [by, this.slotBase({ shard, slot }, true)]));
     must(this.holds(minus(minus(newer.root, older.root), moved), byDigit, opening), `the proofs do not show the shard unchanged outside ${moves.length} pages`);
   }
 

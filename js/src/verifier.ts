@@ -111,9 +111,14 @@ export class Verifier {
 
   /** Checks a proof of changes, and returns the slots of the only pages of a shard that differ between two roots. */
   checkChanges(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): number[] {
+    return this.provenMoves(shard, olderRoot, newerRoot, proof).map((move) => move.slot);
+  }
+
+  /** @internal It is checkChanges, with how far each slot moved. */
+  provenMoves(shard: number, olderRoot: Uint8Array, newerRoot: Uint8Array, proof: Uint8Array): Move[] {
     const { older, newer, moves } = readChanges(this.scheme, proof);
     this.checkMoves(shard, { root: olderRoot, proof: older }, { root: newerRoot, proof: newer }, moves);
-    return moves.map((move) => move.slot);
+    return moves;
   }
 
   private checkMoves(shard: number, older: ShardProof, newer: ShardProof, moves: readonly Move[]): void {
@@ -124,7 +129,8 @@ export class Verifier {
   /** Checks a diff of spans for a caller who holds their earlier records, and returns an answer for each span that it reaches. */
   checkDiff(root: Uint8Array, spans: readonly { start: Uint8Array; end: Uint8Array }[], held: readonly HeldRecord[], keysOnly: boolean, diff: Uint8Array): RangeAnswer[] {
     const bounds = spans.map(({ start, end }) => ({ lo: start, hi: end }));
-    return checkDiff(this.scheme, decodeG1(root), bounds, held, keysOnly, diff).map((scan) => scan.answer);
+    const records = held.map(({ key, valueHash }) => ({ key, valueHash }));
+    return checkDiff(this.scheme, decodeG1(root), bounds, records, keysOnly, diff).map((scan) => scan.answer);
   }
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */

@@ -3,17 +3,20 @@
 // No node is believed about which records changed. A watcher holds the prefix's keys and value
 // hashes, page by page. Each epoch it has every shard prove which pages differ, proves those
 // afresh, and compares.
+//
+// The proof of which pages differ also shows by how much each digest moved. So a page that had
+// a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
-import type { Header, HeldRecord, RangeRecord } from "./answers.js";
-import { compare, concat, equal, type Span } from "./bytes.js";
-import { decodeG1 } from "./curve.js";
+import type { Header, RangeRecord } from "./answers.js";
+import { compare, concat, copy, equal, type Span } from "./bytes.js";
+import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { NoAnswerError, RefusedError } from "./errors.js";
 import { afterHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { checkOptions } from "./options.js";
 import { inParallel, pieces } from "./parallel.js";
-import { checkDiff, type ProvenPage } from "./range.js";
+import { checkDiff, type Held, type ProvenPage, recordOf, type Shown, type Statement } from "./range.js";
 import type { Verifier } from "./verifier.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
@@ -40,10 +43,36 @@ export interface WatchSource {
   scan(span: Span, keysOnly: boolean, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
 }
 
-type HeldPage = Omit<ProvenPage, "records"> & { records: HeldRecord[] };
+type HeldPage = Omit<ProvenPage, "records"> & { records: Held[] };
+
+/** Some changed pages of one shard, and by how much the slots have moved, if that was proven. */
+interface Changed {
+  pages: HeldPage[];
+  moves: ReadonlyMap<number, bigint> | undefined;
+}
 
 /** Copies what is kept of a page, so that a caller who changes an answer does not change that. */
-const hold = (page: ProvenPage): HeldPage => ({ ...page, records: page.records.map((r) => ({ key: r.key.slice(), valueHash: r.valueHash.slice() })) });
+function hold(page: ProvenPage): HeldPage {
+  const keep = ({ key, valueHash, leaf: hashed, held }: Shown, i: number): Held => {
+    const leaf = i > 0 && i < page.records.length - 1 ? hashed : undefined;
+    if (held) return held.leaf === leaf ? held : { key, valueHash, leaf };
+    return { key: copy(key, 0, key.length), valueHash: copy(valueHash, 0, valueHash.length), leaf };
+  };
+  return { ...page, records: page.records.map(keep) };
+}
+
+/** Returns the test of whether a statement follows from a held page and its proven move. */
+function following({ pages, moves }: Changed): (statement: Statement) => boolean {
+  const bySlot = new Map(pages.map((page) => [page.slot, page]));
+  return ({ shard, slot, deed, digest }) => {
+    const [page, by] = [bySlot.get(slot), moves?.get(slot)];
+    if (!page || by === undefined) return false;
+    return shard === page.shard && equal(deed.lo, page.deed.lo) && equal(deed.hi, page.deed.hi) && digest === (page.digest + by) % R;
+  };
+}
+
+/** Returns the records of pages in one list. It is several times as quick as flatMap. */
+const recordsOf = <T>(pages: readonly { records: T[] }[]): T[] => ([] as T[]).concat(...pages.map((page) => page.records));
 
 /** Joins pages that touch. */
 function spansOf(pages: readonly Span[]): Span[] {
@@ -56,14 +85,14 @@ function spansOf(pages: readonly Span[]): Span[] {
   return spans;
 }
 
-function differences(held: readonly HeldRecord[], records: readonly RangeRecord[]): Change[] {
+function differences(held: readonly Held[], records: readonly RangeRecord[]): Change[] {
   const changes: Change[] = [];
   for (let [i, j] = [0, 0]; ; ) {
     const [old, record] = [held[i], records[j]];
-    const order = old && record ? compare(old.key, record.key) : old ? -1 : 1;
+    const order = old && record ? (old.key === record.key ? 0 : compare(old.key, record.key)) : old ? -1 : 1;
     if (old && order < 0) changes.push({ deleted: true, key: old.key });
     else if (!record) return changes;
-    else if (!old || order > 0 || !equal(old.valueHash, record.valueHash)) changes.push({ deleted: false, ...record });
+    else if (!old || order > 0 || !equal(old.valueHash, record.valueHash)) changes.push({ deleted: false, ...recordOf(record) });
     if (order <= 0) i++;
     if (order >= 0) j++;
   }
@@ -118,40 +147,42 @@ export class Watcher {
 
   private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
     const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, signal);
-    const results = await inParallel(changed.flatMap((pages) => pieces(pages, REQUEST_PAGES)), async (older) => {
+    const requests = changed.flatMap(({ pages, moves }) => pieces(pages, REQUEST_PAGES).map((some) => ({ pages: some, moves })));
+    const results = await inParallel(requests, async (older) => {
       const pages = await this.refresh(older, header, signal);
-      return { pages: pages.map(hold), changes: differences(older.flatMap((p) => p.records), pages.flatMap((p) => p.records)) };
+      return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
     });
-    const [since, gone] = [this.at.epoch, new Set(changed.flat())];
+    const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
     this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
     this.at = header;
     return { since, header: this.header, changes: results.flatMap((r) => r.changes) };
   }
 
   /** Returns each shard's changed pages. If no node says which, as after a split, any may have. */
-  private changedPages(header: Header, signal?: AbortSignal): Promise<HeldPage[][]> {
+  private changedPages(header: Header, signal?: AbortSignal): Promise<Changed[]> {
     const shards = new Map<number, HeldPage[]>();
     for (const page of this.pages) {
       if (!shards.has(page.shard)) shards.set(page.shard, []);
       shards.get(page.shard)?.push(page);
     }
     return inParallel([...shards], async ([shard, pages]) => {
-      const slots = await this.source.nodes
+      const moves = await this.source.nodes
         .ask(signal, async (node) => {
           const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
-          return new Set(this.source.verifier.checkChanges(shard, this.at.root, header.root, reply.base64("proof")));
+          const proven = this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof"));
+          return new Map(proven.map(({ slot, by }) => [slot, by]));
         })
         .catch(orNothing);
-      return pages.filter((page) => slots?.has(page.slot) ?? true);
+      return { pages: pages.filter((page) => moves?.has(page.slot) ?? true), moves };
     });
   }
 
   /** Proves the keys of older pages under header. It reads them whole if no node has the older epoch. */
-  private async refresh(older: readonly HeldPage[], header: Header, signal?: AbortSignal): Promise<ProvenPage[]> {
+  private async refresh(older: Changed, header: Header, signal?: AbortSignal): Promise<ProvenPage[]> {
     const pages: ProvenPage[] = [];
-    let [spans, held] = [spansOf(older), older.flatMap((page) => page.records)];
+    let [spans, held] = [spansOf(older.pages), recordsOf(older.pages)];
     while (spans.length > 0) {
-      const scans = await this.diff(spans, held, header, signal).catch(orNothing);
+      const scans = await this.diff(spans, held, following(older), header, signal).catch(orNothing);
       if (!scans) break;
       pages.push(...scans.flatMap((scan) => scan.pages));
       const rest = scans.at(-1)?.rest;
@@ -163,12 +194,12 @@ export class Watcher {
     return pages;
   }
 
-  private diff(spans: readonly Span[], held: readonly HeldRecord[], header: Header, signal?: AbortSignal) {
+  private diff(spans: readonly Span[], held: readonly Held[], proven: (statement: Statement) => boolean, header: Header, signal?: AbortSignal) {
     const body = concat([Uint8Array.of(1), list(spans.map(({ lo, hi }) => concat([withLength(lo), withLength(hi)])))]);
     const query = { since: this.at.epoch, epoch: header.epoch, keys_only: this.keysOnly ? 1 : undefined, local: 1, format: "bin" };
     return this.source.nodes.ask(signal, async (node) => {
       const proof = afterHead(await node.post("diff", body, query)).bytes("the proof");
-      return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof);
+      return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof, proven);
     });
   }
 }
