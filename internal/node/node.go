@@ -175,6 +175,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 			n.onWantFeed(from, m)
 		case *wire.Terms:
 			n.onTerms(from, m)
+		case *wire.LikelyCut:
+			n.onLikelyCut(from, m)
 		}
 		return
 	}

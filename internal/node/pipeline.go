@@ -78,10 +78,7 @@ func (n *Node) finishTask(t *task) {
 		}
 		n.giveRefunds(s, t.steps)
 		n.sendTerms(s, t.steps[len(t.steps)-1].Seq)
-		// So late in the epoch, this state will probably be the cut.
-		if n.rounds.Closing() {
-			n.readers.anticipate(s)
-		}
+		n.anticipate(s)
 	}
 }
 

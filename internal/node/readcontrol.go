@@ -54,15 +54,6 @@ func (c *readControl) offer(s *shard) {
 	}
 }
 
-// anticipate readies a hot shard's newest state for its readers.
-func (c *readControl) anticipate(s *shard) {
-	if head := s.Head(); s.ready() && head.Version != nil {
-		for _, job := range c.service.Anticipate(head.Version, head.Data) {
-			c.env.Go(machine.Bulk, job, nil)
-		}
-	}
-}
-
 // publish queues an epoch, with the states of the shards that hold it already.
 func (c *readControl) publish(m *wire.Notice, table *shardTable) {
 	p := publication{m, make([]*store.Version, len(m.Shards))}

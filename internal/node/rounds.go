@@ -21,6 +21,7 @@ type turn struct {
 	intake      pace.Intake
 	expectedSeq uint64 // the batch that the next seal should take, or zero
 	warm        bool   // it has taken a write since this node came to lead it
+	outlook     outlook
 }
 
 // phaseRounds lines the rounds up with a seal. The notice took some time to come,
@@ -33,10 +34,11 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 
 	expected, missed := 0, 0
 	for _, s := range n.ordered {
-		if s.turn.expectedSeq == 0 {
+		n.reopen(s)
+		if s.turn.outlook.missed = s.State().Cut.Seq < s.turn.expectedSeq; s.turn.expectedSeq == 0 {
 			continue
 		}
-		if expected++; s.State().Cut.Seq < s.turn.expectedSeq {
+		if expected++; s.turn.outlook.missed {
 			missed++
 		}
 		s.turn.expectedSeq = 0
@@ -57,7 +59,13 @@ func (n *Node) tickRounds() {
 	if n.rounds.Phase() == before {
 		return
 	}
+	if n.rounds.Closing() {
+		n.closeHot()
+	}
 	for _, s := range n.routes {
+		if before == pace.Closing {
+			n.reopen(s)
+		}
 		if !s.Leads() || s.State().SplitTo == 0 {
 			continue
 		}
@@ -103,7 +111,7 @@ func (n *Node) closeBatches(s *shard) {
 		return
 	}
 	closed := false
-	if s.due {
+	if s.due && !s.rests() {
 		step := n.closeBatch(s)
 		if closed = step != nil; closed {
 			n.counts.Batches++
@@ -112,6 +120,7 @@ func (n *Node) closeBatches(s *shard) {
 		n.feed(s, step)
 		s.due = s.IntakeBytes() > 0
 	}
+	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.
 	if s.split.due && s.split.at != nil && (!s.due || closed) {
 		n.feed(s, s.CloseSplit(s.split.at))

@@ -47,8 +47,8 @@ func (n *Node) onTerms(from wire.Peer, m *wire.Terms) {
 		t := &m.Shards[i]
 		if s := n.shards[t.Shard]; s != nil && s.ready() && s.State().Primary == from {
 			s.prover.Receive((*commitment.Copy)(&t.Copy))
-			if n.rounds.Closing() {
-				n.readers.anticipate(s)
+			if t.Copy.Seq == s.turn.outlook.likelySeq {
+				n.anticipate(s)
 			}
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	minLeadPercent     = 15
 	usualAnswerPercent = 24
 	maxAnswerPercent   = 40
+	// Work that follows the main round may add to its lead until the answers take readyAnswerPercent.
+	readyAnswerPercent = 35
 	// A batch needs transitPercent to get through a backup, beside its computing. Its
 	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
 	transitPercent = 4
@@ -68,6 +70,7 @@ type Rounds[S any] struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
 	caution  time.Duration // the part of the lead that misses have added
+	reserve  time.Duration // for work that follows the main round
 	phase    Phase
 
 	queue     []waiting[S] // oldest first
@@ -86,6 +89,7 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
+	r.reserve -= r.reserve / memoryEpochs
 }
 
 // Answered says that the writes of the last seal have their answers.
@@ -97,6 +101,12 @@ func (r *Rounds[S]) Answered(now time.Duration) {
 // cannot time, such as a slow backup, so the main round comes earlier for a while.
 func (r *Rounds[S]) Missed() {
 	r.caution = min(r.caution+r.percent(minLeadPercent)/2, r.percent(maxAnswerPercent-minLeadPercent))
+}
+
+// Reserve says how long some work took that follows the computing of the main round, and
+// had better be done by the seal. That round then comes earlier for a while.
+func (r *Rounds[S]) Reserve(took time.Duration) {
+	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(readyAnswerPercent)))
 }
 
 // Took counts a write that waits in a shard.
@@ -124,7 +134,9 @@ func (r *Rounds[S]) needed() time.Duration {
 }
 
 func (r *Rounds[S]) lead() time.Duration {
-	return max(min(max(r.needed(), r.leastLead())+r.caution, r.percent(maxAnswerPercent)-r.delay), r.leastLead())
+	usual := max(r.needed(), r.leastLead())
+	ready := max(usual, min(usual+r.reserve, r.percent(readyAnswerPercent)-r.delay))
+	return max(min(ready+r.caution, r.percent(maxAnswerPercent)-r.delay), r.leastLead())
 }
 
 // phaseEnd returns when the next phase begins. After Closing, that is without the notice.

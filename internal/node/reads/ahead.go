@@ -55,10 +55,10 @@ func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot u
 			return
 		}
 		if s.cachedPage(next, info.Slot) == nil && s.pages.hasRoom() {
+			s.cfg.Store.WarmUnsaved(next.state, i)
 			if _, err := s.loadPage(next, info.Lo, true); err != nil {
 				return
 			}
-			s.cfg.Store.WarmUnsaved(next.state, i)
 		}
 		if s.cachedOpening(next, info.Slot) == nil {
 			slots = append(slots, info.Slot)
@@ -103,8 +103,9 @@ func (s *Service) Warm(shard uint32) func() {
 	var pages []int
 	for i, records := 0, 0; i < state.SlotsUsed() && records < maxWarmedRecords; i++ {
 		if info := state.PageInfo(i); !h.warmed[info.Slot] {
-			if p, read := s.pages.fresh(info.Digest); read {
-				pages, records, h.warmed[info.Slot] = append(pages, i), records+len(p.heads), true
+			p, read := s.pages.fresh(info.Digest)
+			if h.warmed[info.Slot] = read; read && s.lacksValues(p) {
+				pages, records = append(pages, i), records+len(p.heads)
 			}
 		}
 	}
@@ -116,4 +117,16 @@ func (s *Service) Warm(shard uint32) func() {
 		defer h.warming.Store(false)
 		_ = s.cfg.Store.Warm(state, pages)
 	}
+}
+
+// lacksValues judges by a few records whether the store's cache lacks many of a page's values.
+// Each half of a page that has split has them already.
+func (s *Service) lacksValues(p *keptPage) bool {
+	const samples = 3
+	for i := range min(samples, len(p.heads)) {
+		if !s.cfg.Store.MayHaveValue(p.record(i * len(p.heads) / min(samples, len(p.heads))).ValueHash) {
+			return true
+		}
+	}
+	return false
 }

@@ -66,3 +66,6 @@ func (s *Store) WarmUnsaved(v *Version, i int) {
 
 // CachedValue returns the value that has a hash, which must not be changed, or nil if the cache lacks it.
 func (s *Store) CachedValue(hash [sha256.Size]byte) []byte { return s.values.get(&hash) }
+
+// MayHaveValue reports whether CachedValue will probably find a value.
+func (s *Store) MayHaveValue(hash [sha256.Size]byte) bool { return s.values.mayHave(&hash) }
