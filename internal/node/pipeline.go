@@ -49,8 +49,10 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 // startJobs has each stage start on what has gathered for it.
 func (n *Node) startJobs() {
 	n.signatures.start()
-	n.log.start()
-	n.computer.start()
+	if !n.rounds.Gathering(n.env.Now()) {
+		n.log.start()
+		n.computer.start()
+	}
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
 	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.checkpointDue() {

@@ -79,6 +79,7 @@ type Rounds[S any] struct {
 	// The main round takes the first shards of the queue, at an even pace.
 	shards, taken   int
 	startAt, spread time.Duration
+	gathering       bool // it was a light one, and no tick has come since
 }
 
 // NewRounds returns the clock of a node that has heard of no seal.
@@ -157,10 +158,22 @@ func (r *Rounds[S]) tooMany() bool {
 	return r.openBytes > 0 && (!r.speed.knows(r.openBytes) || r.needed() > max(r.percent(usualAnswerPercent)-r.delay, r.leastLead()))
 }
 
+// light reports whether the waiting writes could be computed twice over, a tick late.
+func (r *Rounds[S]) light() bool {
+	return r.caution < machine.TickInterval && r.needed()+r.speed.timeFor(r.openBytes)+machine.TickInterval <= r.leastLead()
+}
+
+// Gathering reports whether batches are worth keeping for company until the next tick. All nodes have
+// their main round at about the same time, so a light one can then log and compute its own
+// batches and its peers' with one fsync and one job, and attest them in one report.
+func (r *Rounds[S]) Gathering(now time.Duration) bool {
+	return r.gathering || r.phase == Midway && now+machine.TickInterval >= r.phaseEnd() && r.light()
+}
+
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
 	switch {
-	case r.taken < r.shards:
+	case r.taken < r.shards, r.gathering:
 		return 0
 	case r.tooMany():
 		return min(r.phaseEnd(), r.queue[0].since+r.percent(gatherPercent))
@@ -171,7 +184,7 @@ func (r *Rounds[S]) Due() time.Duration {
 // Take calls turn for each shard that is to close now, and says whether that is in the main
 // round. Batches already wait queueing for a core, so writes can gather that much longer for free.
 func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
-	if now >= r.phaseEnd() {
+	if r.gathering = false; now >= r.phaseEnd() {
 		r.nextPhase(now)
 	}
 	if r.taken < r.shards {
@@ -199,8 +212,10 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 	case Opening:
 		r.phase = Midway
 	case Midway:
-		r.phase, r.shards, r.taken, r.startAt = Closing, len(r.queue), 0, now
-		r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
+		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
+		if r.gathering = r.light(); !r.gathering {
+			r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
+		}
 	case Closing:
 		r.Sealed(now - r.percent(usualAnswerPercent))
 	}

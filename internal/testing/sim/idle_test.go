@@ -76,3 +76,21 @@ func TestNodesOfALargeRegistryHearOfASilentHomeFromTheirNext(t *testing.T) {
 		t.Errorf("%d nodes stood by at %v, and were told by %v", len(next), next, told)
 	}
 }
+
+func TestALightNodeAttestsAnEpochsBatchesInOneReport(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.startWriting(c.interval / 20)
+	c.seals(4)
+	reports := 0
+	sent := c.Sent
+	c.Sent = func(from, to wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && len(r.Attestations) > 0 {
+			reports++
+		}
+		sent(from, to, m)
+	}
+	const epochs = 10
+	if c.seals(epochs); reports > epochs*len(c.nodes)*3/2 {
+		t.Errorf("%d nodes sent %d reports with attestations in %d epochs", len(c.nodes), reports, epochs)
+	}
+}
