@@ -1,6 +1,7 @@
 package client
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -14,11 +15,16 @@ const (
 	// A message costs a node about as much as a few writes do, so within those limits
 	// the wait is for goodMessageWrites to each node.
 	goodMessageWrites = 16
-	// When over wideLanes have writes, those that are short of that leave one by one, as
-	// each has waited maxLinger, in steps of wideStep. Thousands of messages at once would keep
-	// the client's reads waiting in the network, and their nodes gain little from one signature.
+	// With over wideLanes nodes to write to, messages that are short of that leave one by one,
+	// as each has waited maxLinger, in steps of wideStep. Thousands at once would keep the
+	// client's reads waiting in the network, and their nodes gain little from one signature.
 	wideLanes = 64
 	wideStep  = 10 * time.Millisecond
+	// They also wait while their node rests, until a round trip and restMargin before its
+	// round, and a random part of up to a third of the rest. No rest counts as over maxRest.
+	restMargin   = 60 * time.Millisecond
+	maxRest      = 2 * time.Second
+	maxRoundTrip = 500 * time.Millisecond
 
 	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
 	maxIDEpochLag = 2
@@ -96,20 +102,26 @@ func lingerAfter(departures []departure, took time.Duration) time.Duration {
 
 // ripe reports whether a lane with writes has enough of them, or has waited long enough for more.
 func (l *lane) ripe(at time.Duration) bool {
-	return len(l.again) > 0 || len(l.fresh) >= goodMessageWrites || at-l.fresh[0].queuedAt > maxLinger-wideStep
+	if len(l.again) > 0 || len(l.fresh) >= goodMessageWrites {
+		return true
+	}
+	resting := at < l.openAt || l.closeAt <= at && at < l.reopenAt
+	return !resting && at-l.fresh[0].queuedAt > maxLinger-wideStep
+}
+
+// noteRest takes the node's word on how long it rests. Its next comes with the results, soon after the round.
+func (l *lane) noteRest(rest, at time.Duration) {
+	if rest = min(rest, maxRest); rest > restMargin+l.stream.roundTrip {
+		l.closeAt, l.reopenAt = at+rest-l.stream.roundTrip/2, at+rest+rest/2
+		l.openAt = at + rest - restMargin - l.stream.roundTrip - rand.N(rest/3)
+	}
 }
 
 // board takes the writes that are to leave now from their lanes, and those that never will.
 func (w *writer) board() (departures []departure, ended []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	at, blocked, waiting := now(), false, 0
-	for _, l := range w.lanes {
-		if l.waiting() {
-			waiting++
-		}
-	}
-	lingering := false
+	at, blocked, lingering, wide := now(), false, false, len(w.lanes) > wideLanes
 	for url, l := range w.lanes {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
@@ -121,7 +133,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			}
 			continue
 		}
-		if s := w.openStream(l); s.open() && waiting > wideLanes && !l.ripe(at) {
+		if s := w.openStream(l); s.open() && wide && !l.ripe(at) {
 			lingering = true
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {

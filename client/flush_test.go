@@ -12,10 +12,11 @@ import (
 
 func TestWritesForThousandsOfNodesLeaveAFewAtATime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(-now()) // The bubble's clock starts long before the process did.
 		const lanes, writesPerStep = 3000, 100
 		w := &writer{client: &Client{}, lanes: map[string]*lane{}, alarm: time.NewTimer(0), running: true, flushAt: now()}
 		for i := range lanes {
-			w.lanes[fmt.Sprint(i)] = &lane{stream: &stream{conn: io.Discard, credit: 1 << 20}, restedAt: now()}
+			w.lanes[fmt.Sprint(i)] = &lane{stream: &stream{conn: io.Discard, credit: 1 << 20}}
 		}
 		sent, left := 0, 0
 		for step := range 100 {
@@ -35,6 +36,32 @@ func TestWritesForThousandsOfNodesLeaveAFewAtATime(t *testing.T) {
 		}
 		if left != sent {
 			t.Errorf("%d writes of %d left", left, sent)
+		}
+	})
+}
+
+func TestWritesWaitForARestingNodeAndComeInTimeForItsRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rest, roundTrip = 1600 * time.Millisecond, 80 * time.Millisecond
+		for range 100 {
+			l, began := &lane{stream: &stream{roundTrip: roundTrip}}, now()
+			l.noteRest(rest, began)
+			ripeAfter := func() time.Duration {
+				for l.fresh = nil; !l.waiting() || !l.ripe(now()); time.Sleep(wideStep) {
+					if !l.waiting() {
+						l.add(new(pending), now())
+					}
+				}
+				return now() - began
+			}
+			if got := ripeAfter(); got < rest/2 || got > rest-roundTrip {
+				t.Fatalf("the first write left after %v of a rest of %v", got, rest)
+			}
+			// A node that tells of no further rest is not waited for.
+			time.Sleep(began + rest - now())
+			if got := ripeAfter(); got < rest+maxLinger || got > 2*rest {
+				t.Fatalf("a write that missed the round left after %v", got)
+			}
 		}
 	})
 }

@@ -30,6 +30,9 @@ type lane struct {
 	restedAt     time.Duration
 	decidedAt    time.Duration // when the node last decided a write
 	failure      verdict       // the last since then, if any
+
+	// The node has a use for writes from openAt until closeAt, and again after reopenAt at the latest.
+	openAt, closeAt, reopenAt time.Duration
 }
 
 type queue []*pending

@@ -44,6 +44,7 @@ type stream struct {
 	outbox                  [][]byte
 	sending                 bool
 	heardAt, usedAt         time.Duration
+	roundTrip               time.Duration // a high estimate
 }
 
 // A flight is one message of writes.
@@ -112,12 +113,13 @@ func (w *writer) connect(ctx context.Context, url string) {
 func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	defer s.end(nil)
 	late := time.AfterFunc(openTimeout, func() { s.end(errSilent) })
+	dialledAt := now()
 	conn, first, err := w.dialStream(ctx, l.url)
 	late.Stop()
 	opened := err == nil
 	if opened {
 		w.mu.Lock()
-		s.conn, s.credit = conn, 1
+		s.conn, s.credit, s.roundTrip = conn, 1, min((now()-dialledAt)/2, maxRoundTrip) // The dialling took three.
 		w.mu.Unlock()
 		w.endWhenIdle(s)
 		err = w.hear(l, s, first)
@@ -223,6 +225,7 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	w.mu.Lock()
 	s.heardAt, s.credit = now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
 	answered, err := l.takeAnswered(progress.Runs, s.heardAt)
+	l.noteRest(time.Duration(progress.RestMillis)*time.Millisecond, s.heardAt)
 	if l.waiting() {
 		w.wakeToFlush()
 	}

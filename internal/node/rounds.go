@@ -48,6 +48,7 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 		n.rounds.Missed()
 	}
 	n.rounds.Sealed(n.env.Now() - age)
+	n.writes.restsUntil.Store(int64(n.rounds.RestsUntil()))
 }
 
 func (n *Node) tickRounds() {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -48,7 +49,8 @@ type answer struct {
 // admission holds writes from Submit until they are in a shard, and their answers.
 type admission struct {
 	allowance
-	lobby lobby
+	lobby      lobby
+	restsUntil atomic.Int64
 
 	readmitted []readmission
 	answers    []answer
@@ -64,6 +66,12 @@ func (n *Node) countHeld() { n.writes.count(n.ordered, n.writes.earlyBytes, n.si
 // to hold now. Senders should wait for room in it, and may be refused when they hold
 // twice as much. Any goroutine may call it.
 func (n *Node) Window() int64 { return n.writes.windowBytes.Load() }
+
+// Rest returns the time until the main round, if that can take all the epoch's writes,
+// and otherwise zero. Any goroutine may call it.
+func (n *Node) Rest() time.Duration {
+	return max(0, time.Duration(n.writes.restsUntil.Load())-n.env.Now())
+}
 
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the

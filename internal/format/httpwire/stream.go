@@ -47,7 +47,10 @@ type Progress struct {
 	// CreditBytes is how much the publisher may have unanswered on this stream, by
 	// wire.Write.Size. The last write may overdraw it. What is sent beyond it waits unread.
 	CreditBytes uint64
-	Runs        []Run
+	// RestMillis, unless zero, is how long the node will go on gathering writes before it works on
+	// them. A write that comes by then is answered no later than one that is sent at once.
+	RestMillis uint32
+	Runs       []Run
 }
 
 // Walk implements codec.Walker.
@@ -55,6 +58,7 @@ func (p *Progress) Walk(c *codec.C) {
 	codec.Uint(c, &p.Epoch)
 	codec.Uint(c, &p.MapVersion)
 	codec.Uint(c, &p.CreditBytes)
+	codec.Uint(c, &p.RestMillis)
 	walkAtMost(c, &p.Runs, MaxAnswerRuns, (*Run).Walk)
 }
 

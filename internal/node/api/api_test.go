@@ -43,6 +43,8 @@ type writer struct {
 	node wire.Peer
 }
 
+func (writer) Rest() time.Duration { return 0 }
+
 func (w writer) Window() int64 { return cmp.Or(w.site.window.Load(), 32<<20) }
 
 func (w writer) Submit(writes []wire.Write, decided func(int, wire.Result)) {

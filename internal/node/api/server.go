@@ -30,6 +30,8 @@ type Writer interface {
 	Submit(writes []wire.Write, decided func(i int, r wire.Result))
 	// Window returns how many bytes of undecided writes, by wire.Write.Size, it wants to hold now.
 	Window() int64
+	// Rest returns how long writes may yet take to come and be answered no later, or zero.
+	Rest() time.Duration
 }
 
 // Config is what a Server needs of its node.

@@ -148,7 +148,8 @@ func (st *stream) tell() {
 	for first := true; first || len(runs) > 0; first = false {
 		n := min(len(runs), httpwire.MaxAnswerRuns)
 		frames = httpwire.AppendFrame(frames, &httpwire.Progress{
-			Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level), Runs: runs[:n],
+			Epoch: newest.Epoch, MapVersion: newest.MapVersion, CreditBytes: uint64(level),
+			RestMillis: uint32(s.cfg.Writer.Rest().Milliseconds()), Runs: runs[:n],
 		})
 		runs = runs[n:]
 	}

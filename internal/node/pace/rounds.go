@@ -80,6 +80,9 @@ type Rounds[S any] struct {
 	shards, taken   int
 	startAt, spread time.Duration
 	gathering       bool // it was a light one, and no tick has come since
+	// restingLead is the lead that it needed, or zero if it could not have taken all that came in its epoch.
+	restingLead time.Duration
+	closedEarly bool
 }
 
 // NewRounds returns the clock of a node that has heard of no seal.
@@ -170,6 +173,14 @@ func (r *Rounds[S]) Gathering(now time.Duration) bool {
 	return r.gathering || r.phase == Midway && now+machine.TickInterval >= r.phaseEnd() && r.light()
 }
 
+// RestsUntil returns when the next main round is expected, if the node needs no earlier one. Otherwise it is zero.
+func (r *Rounds[S]) RestsUntil() time.Duration {
+	if r.restingLead == 0 {
+		return 0
+	}
+	return r.sealedAt + r.speed.interval - max(r.lead(), r.restingLead+r.caution)
+}
+
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
 	switch {
@@ -203,6 +214,7 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 	// A tick's work at a time fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
 	closedBefore := now - r.percent(gatherPercent) - queueing
 	for left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent); r.openBytes > left && len(r.queue) > 0 && r.queue[0].since <= closedBefore; {
+		r.closedEarly = true
 		turn(r.pop(), false)
 	}
 }
@@ -213,6 +225,9 @@ func (r *Rounds[S]) nextPhase(now time.Duration) {
 		r.phase = Midway
 	case Midway:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
+		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
+			r.restingLead, r.closedEarly = 0, false
+		}
 		if r.gathering = r.light(); !r.gathering {
 			r.spread = min(r.speed.timeFor(r.openBytes), r.lead()/2)
 		}
