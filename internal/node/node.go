@@ -103,6 +103,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		shardTable: shardTable{shards: map[uint32]*shard{}},
 		peers:      peers{byID: map[wire.Peer]*peer{}},
 	}
+	n.readers.provers = make([]atomic.Pointer[commitment.Prover], config.Keys.Manifest().Params.Shards())
 	n.agenda = agenda{env: env, pass: n.pass}
 	n.terms = commitment.NewBudget(n.memory(termsMemoryPercent))
 	n.relay = repair.NewRelay(env.Begin, env.Now, n.memory(relayMemoryPercent))

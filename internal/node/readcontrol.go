@@ -1,7 +1,7 @@
 package node
 
 import (
-	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -20,7 +20,7 @@ type readControl struct {
 	service   *reads.Service
 	published func() // called on the loop when more epochs are readable
 
-	provers    sync.Map // shard number to *commitment.Prover, while the shard serves (R10)
+	provers    []atomic.Pointer[commitment.Prover] // by shard number, while the shard serves (R10)
 	queue      []publication
 	publishing bool
 }
@@ -33,19 +33,24 @@ type publication struct {
 
 // prover returns the Prover of a shard that serves, or nil. Any goroutine may call it.
 func (c *readControl) prover(shard uint32) *commitment.Prover {
-	v, _ := c.provers.Load(shard)
-	p, _ := v.(*commitment.Prover)
-	return p
+	if uint64(shard) >= uint64(len(c.provers)) {
+		return nil
+	}
+	return c.provers[shard].Load()
 }
 
 // open lets readers at a shard that has begun to serve.
 func (c *readControl) open(s *shard) {
-	c.provers.Store(s.Shard(), s.prover)
+	c.provers[s.Shard()].Store(s.prover)
 	c.offer(s)
 }
 
 // close keeps readers from a shard.
-func (c *readControl) close(s *shard) { c.provers.Delete(s.Shard()) }
+func (c *readControl) close(s *shard) {
+	if c.prover(s.Shard()) != nil {
+		c.provers[s.Shard()].Store(nil)
+	}
+}
 
 // offer gives readers a shard's sealed state, for the epochs that were published without it.
 func (c *readControl) offer(s *shard) {

@@ -3,6 +3,7 @@ package commitment
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 )
 
@@ -47,6 +48,7 @@ func OpenAll(requests []Request) {
 	if len(requests) == 0 {
 		return
 	}
+	touchVersions(requests)
 	o := slotOpeners.Get()
 	for i := range requests {
 		r := &requests[i]
@@ -57,6 +59,25 @@ func OpenAll(requests []Request) {
 	}
 	o.finish(requests[0].Prover.slice.checker, requests)
 	slotOpeners.Put(o)
+}
+
+// touchVersions brings into the processor's cache what requests about recent states will look at
+// first. Each follows some eight pointers, and in so short a loop they all wait for memory at once.
+func touchVersions(requests []Request) {
+	var sum uint64
+	for i := range requests {
+		r := &requests[i]
+		all := *r.Prover.versions.Load()
+		for k := len(all) - 1; k >= 0 && all[k].isLive && len(r.Slots) > 0; k-- {
+			if v := all[k].version; all[k].seq == r.Seq {
+				sum += v.upper[0].X[0] + v.live.values.Get(r.Slots[0])[0]
+				if family := int(r.Slots[0]) / r.Prover.slice.checker.familySlots(); family < len(v.live.leaves) {
+					sum += uint64(len(v.live.leaves[family]))
+				}
+			}
+		}
+	}
+	runtime.KeepAlive(uint8(sum))
 }
 
 // OpenSlowly answers a request about a sealed state whatever the Prover holds. If

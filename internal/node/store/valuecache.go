@@ -1,8 +1,9 @@
 package store
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"maps"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -29,33 +30,25 @@ type valueCache struct {
 
 type valueStripe struct {
 	mu     sync.Mutex
-	chunks [][]byte // oldest first; each value follows its tag (8 bytes) and its length (4)
+	chunks [][]byte // oldest first; each value follows its length (4 bytes)
 	first  uint32   // the number of chunks[0]
-	// The index has parts, so that making one smaller holds the lock only briefly.
+	// The index has parts, so that rebuilding one holds the lock only briefly.
 	index     [16]valueIndex
 	heldBytes int
+	shrinks   int
 }
 
-// A valueTag is the start of a value's hash.
-type valueTag uint64
-
-func tagOf(hash *[sha256.Size]byte) valueTag { return valueTag(le.Uint64(hash[:])) }
-
-type valuePlace struct{ chunk, at uint32 }
-
-type valueIndex struct {
-	places map[valueTag]valuePlace
-	most   int // that places has had, and so has memory for
-}
+// A valuePlace is the low bits of a chunk's number, and below them where a value starts in the chunk.
+type valuePlace uint32
 
 const (
 	// Stripes spread the lock.
 	mostStripes, leastStripeBytes = 16, 1 << 20
-	valueHeadBytes                = 8 + 4
-	// placeBytes is about what a value takes in the index.
-	placeBytes = 32
-	// Dropping a chunk holds the lock for as long as it takes to delete the places of its values.
-	chunkBytes = 128 << 10
+	valueHeadBytes                = 4
+	// A chunk has chunkBytes at most, unless it is one long value.
+	chunkBits, chunkBytes = 17, 1 << 17
+	// With half of the numbers in use at most, a place expires long before its number comes back.
+	chunkNumbers, mostChunks = 1 << (32 - chunkBits), chunkNumbers / 2
 	// A chunk may take one part in chunkShare of its stripe's own memory.
 	chunkShare = 8
 )
@@ -65,37 +58,53 @@ func (c *valueCache) init(sizeBytes int64, cache *pageCache) {
 	c.stripeBytes = int(sizeBytes / int64(len(c.stripes)))
 }
 
-func (c *valueCache) stripeOf(tag valueTag) *valueStripe {
-	return &c.stripes[uint64(tag>>32)*uint64(len(c.stripes))>>32]
+func (c *valueCache) stripeOf(hash *[sha256.Size]byte) *valueStripe {
+	return &c.stripes[int(hash[0])*len(c.stripes)>>8]
 }
 
-func (s *valueStripe) indexOf(tag valueTag) *valueIndex { return &s.index[tag%valueTag(len(s.index))] }
+// tagFactor keeps publishers, who choose the values, from lining their tags up into one long search.
+var tagFactor = rand.Uint64() | 1
 
-// find returns the part of a chunk that starts with a tag's value, or nil. The caller holds mu.
-func (s *valueStripe) find(tag valueTag) []byte {
-	place, ok := s.indexOf(tag).places[tag]
-	// A place outlives its chunk if a flipped bit there hid it from dropChunk.
-	if !ok || place.chunk-s.first >= uint32(len(s.chunks)) {
+// locate returns the part of the index for a hash, and its tag there.
+func (s *valueStripe) locate(hash *[sha256.Size]byte) (x *valueIndex, tag uint32) {
+	return &s.index[int(hash[1])%len(s.index)], max(1, uint32(le.Uint64(hash[8:])*tagFactor>>32))
+}
+
+// chunkOf returns where in s.chunks a place is, which is past the end if it has expired.
+func (s *valueStripe) chunkOf(place valuePlace) int {
+	return int((uint32(place)>>chunkBits - s.first) % chunkNumbers)
+}
+
+func (s *valueStripe) isLive(place valuePlace) bool { return s.chunkOf(place) < len(s.chunks) }
+
+// find returns the part of a chunk that probably starts with a hash's value, or nil. The caller holds mu.
+func (s *valueStripe) find(hash *[sha256.Size]byte) []byte {
+	x, tag := s.locate(hash)
+	place, ok := x.find(tag)
+	if !ok || !s.isLive(place) {
 		return nil
 	}
-	return s.chunks[place.chunk-s.first][place.at:]
+	if chunk, at := s.chunks[s.chunkOf(place)], int(place%chunkBytes); at+valueHeadBytes < len(chunk) {
+		return chunk[at:]
+	}
+	return nil
 }
 
-// cutValue returns the first value in a part of a chunk, and what follows it.
-func cutValue(data []byte) (tag valueTag, value, rest []byte) {
-	end := min(valueHeadBytes+int(le.Uint32(data[8:])), len(data))
-	return valueTag(le.Uint64(data)), data[valueHeadBytes:end:end], data[end:]
+// valueIn returns the value that a guess starts with.
+func valueIn(guess []byte) []byte {
+	end := valueHeadBytes + int(min(le.Uint32(guess), uint32(len(guess)-valueHeadBytes)))
+	return guess[valueHeadBytes:end:end]
 }
 
 // get returns the value with a hash, which must not be changed, or nil.
-func (c *valueCache) get(hash *[sha256.Size]byte) []byte { return c.confirmed(c.guess(hash), hash) }
+func (c *valueCache) get(hash *[sha256.Size]byte) []byte { return confirmed(c.guess(hash), hash) }
 
 // guess returns what confirmed takes.
 func (c *valueCache) guess(hash *[sha256.Size]byte) []byte {
-	s := c.stripeOf(tagOf(hash))
+	s := c.stripeOf(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.find(tagOf(hash))
+	return s.find(hash)
 }
 
 // mayHave reports whether get will probably find a value.
@@ -109,8 +118,8 @@ func (c *valueCache) guessAll(records []page.Record) [][]byte {
 		s := &c.stripes[k]
 		s.mu.Lock()
 		for i := range records {
-			if tag := tagOf(&records[i].ValueHash); c.stripeOf(tag) == s {
-				guesses[i] = s.find(tag)
+			if hash := &records[i].ValueHash; c.stripeOf(hash) == s {
+				guesses[i] = s.find(hash)
 			}
 		}
 		s.mu.Unlock()
@@ -121,47 +130,36 @@ func (c *valueCache) guessAll(records []page.Record) [][]byte {
 	return guesses
 }
 
-// confirmed returns the value in a guess if it is right, and otherwise nil. It forgets a wrong
-// one, so that the right value can take its place.
-func (c *valueCache) confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
-	if guess == nil {
+// confirmed returns the value in a guess if it is right, and otherwise nil.
+func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
+	if guess == nil || sha256.Sum256(valueIn(guess)) != *hash {
 		return nil
 	}
-	if _, value, _ := cutValue(guess); sha256.Sum256(value) == *hash {
-		return value
-	}
-	s := c.stripeOf(tagOf(hash))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.indexOf(tagOf(hash)).places, tagOf(hash))
-	return nil
+	return valueIn(guess)
 }
 
 // put offers a value, which may be nil.
 func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
-	tag, size := tagOf(hash), valueHeadBytes+len(value)
+	size := valueHeadBytes + len(value)
 	if len(value) == 0 || size > c.stripeBytes/chunkShare {
 		return
 	}
-	s := c.stripeOf(tag)
+	s := c.stripeOf(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.find(tag) != nil {
+	if guess := s.find(hash); guess != nil && bytes.Equal(valueIn(guess), value) {
 		return
 	}
 	if n := len(s.chunks); n == 0 || cap(s.chunks[n-1])-len(s.chunks[n-1]) < size {
 		c.addChunk(s, max(size, min(chunkBytes, c.stripeBytes/chunkShare)))
 	}
-	x, last := s.indexOf(tag), len(s.chunks)-1
-	if x.places == nil {
-		x.places = map[valueTag]valuePlace{}
+	x, tag := s.locate(hash)
+	if x.isFull() {
+		c.hold(s, x.rebuild(s.isLive))
 	}
-	x.places[tag] = valuePlace{s.first + uint32(last), uint32(len(s.chunks[last]))}
-	s.chunks[last] = append(le.AppendUint32(le.AppendUint64(s.chunks[last], uint64(tag)), uint32(len(value))), value...)
-	if len(x.places) > x.most {
-		x.most++
-		c.hold(s, placeBytes)
-	}
+	last := len(s.chunks) - 1
+	x.set(tag, valuePlace((s.first+uint32(last))<<chunkBits|uint32(len(s.chunks[last]))))
+	s.chunks[last] = append(le.AppendUint32(s.chunks[last], uint32(len(value))), value...)
 }
 
 // hold counts more memory for a stripe, or less, and charges the pageCache for what is not its own.
@@ -177,7 +175,7 @@ func (c *valueCache) addChunk(s *valueStripe, sizeBytes int) {
 	roomBytes := max(0, c.cache.limitBytes.Load()/4*3-c.cache.bytes())
 	limitBytes := max(c.stripeBytes, s.heldBytes+int(min(roomBytes, int64(sizeBytes))))
 	c.crowded.Store(s.heldBytes+sizeBytes > limitBytes)
-	for len(s.chunks) > 0 && s.heldBytes+sizeBytes > limitBytes {
+	for len(s.chunks) >= mostChunks || len(s.chunks) > 0 && s.heldBytes+sizeBytes > limitBytes {
 		c.dropChunk(s)
 	}
 	s.chunks = append(s.chunks, make([]byte, 0, sizeBytes))
@@ -186,23 +184,9 @@ func (c *valueCache) addChunk(s *valueStripe, sizeBytes int) {
 
 // dropChunk lets go of a stripe's oldest chunk.
 func (c *valueCache) dropChunk(s *valueStripe) {
-	for rest := s.chunks[0]; len(rest) >= valueHeadBytes; {
-		var tag valueTag
-		tag, _, rest = cutValue(rest)
-		if x := s.indexOf(tag); x.places[tag].chunk == s.first {
-			delete(x.places, tag)
-		}
-	}
 	c.hold(s, -cap(s.chunks[0]))
 	s.chunks[0] = nil
 	s.chunks, s.first = s.chunks[1:], s.first+1
-	// A map never gives memory back.
-	for i := range s.index {
-		if x := &s.index[i]; len(x.places) < x.most/2 {
-			c.hold(s, (len(x.places)-x.most)*placeBytes)
-			x.places, x.most = maps.Collect(maps.All(x.places)), len(x.places)
-		}
-	}
 }
 
 // shrink gives back some of what the stripes have beyond their own memory, and reports whether there was any.
@@ -210,8 +194,12 @@ func (c *valueCache) shrink() (shrunk bool) {
 	for i := range c.stripes {
 		s := &c.stripes[i]
 		if s.mu.Lock(); len(s.chunks) > 0 && s.heldBytes > c.stripeBytes {
-			c.dropChunk(s)
-			shrunk = true
+			for range 1 + len(s.chunks)/(4*len(s.index)) {
+				c.dropChunk(s)
+			}
+			// Each part takes its turn, since one that nothing is put into would never be rebuilt.
+			c.hold(s, s.index[s.shrinks%len(s.index)].rebuild(s.isLive))
+			s.shrinks, shrunk = s.shrinks+1, true
 		}
 		s.mu.Unlock()
 	}

@@ -67,7 +67,7 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 	number, last := -1, -1
 	for sizeBytes := int64(0); len(known) < len(records) && sizeBytes < groupBytes && number < 2*groupPages; {
 		r := &records[len(known)]
-		value := cache.confirmed(guesses[len(known)], &r.ValueHash)
+		value := confirmed(guesses[len(known)], &r.ValueHash)
 		if sizeBytes += int64(len(value)); value == nil {
 			if unsaved := g.unsavedValue(r.Key); holds(unsaved, &r.ValueHash) {
 				value = unsaved
