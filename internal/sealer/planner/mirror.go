@@ -28,6 +28,10 @@ const (
 	// Mirrors go when for calmEpochs the rest could carry headroom times the reads.
 	headroom   = 1.5
 	calmEpochs = 10
+	// Reads stop while a client or a machine stalls, and then come in a burst. So no mirror goes
+	// while the need is below steadyShare of what it was in one of the last steadyEpochs.
+	steadyEpochs = 4
+	steadyShare  = 0.75
 	// What a read costs a machine is not known beforehand, and grows with its other
 	// load. So mirrors also stay while fewer holders would be over easyBusy, and more
 	// come when they are headroom times that. Beyond 1/leastShare of the policy's
@@ -84,13 +88,15 @@ func (r *round) planMirrors() {
 			}
 		}
 		overrun := r.overrun(s)
+		lasting := min(r.easyRoom(s), s.lastEasyRoom)
+		s.lastEasyRoom = r.easyRoom(s)
 		switch capacity := r.trimMirrors(s); {
 		case overrun:
 			r.noteOverrun(s)
 			short = append(short, shortfall{s, capacity, overrunGrowth * capacity})
 		case s.demand() > capacity:
 			short = append(short, shortfall{s, capacity, min(surge*s.demand(), maxGrowth*capacity)})
-		case s.servedEpochs > warmEpochs && r.easyRoom(s) > headroom*capacity:
+		case s.servedEpochs > warmEpochs && lasting > headroom*capacity:
 			short = append(short, shortfall{s, capacity, r.easyRoom(s)})
 		}
 	}
@@ -145,19 +151,21 @@ func (r *round) overrun(s *shard) bool {
 // other holders carry. Mirrors that are still copying count.
 func (r *round) trimMirrors(s *shard) (capacity float64) {
 	capacity = r.membersCapacity(s)
-	surplus := false
+	surplus, need := false, max(headroom*s.demand(), r.easyRoom(s))
+	s.needs[r.state.Epoch%steadyEpochs] = need
+	due := s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
 	for _, p := range s.Mirrors {
 		h := r.host(p)
 		h.mirroring = true
-		needless := capacity >= max(headroom*s.demand(), r.easyRoom(s))
+		needless := capacity >= need
 		surplus = surplus || needless
-		if needless && s.calmEpochs >= calmEpochs || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
+		if needless && due || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)
 		}
 	}
-	if s.calmEpochs++; !surplus || s.calmEpochs > calmEpochs {
+	if s.calmEpochs++; !surplus || due {
 		s.calmEpochs = 0
 	}
 	followers := s.Followers()

@@ -294,6 +294,23 @@ func TestMirrorsFollowTheirMachinesLoadButNotAnothers(t *testing.T) {
 	}
 }
 
+func TestAStallOfReadersCostsNoSecondCopying(t *testing.T) {
+	// The stall comes at each point of the time between two trims.
+	for offset := range calmEpochs + 1 {
+		reads := 50_000.0
+		w := busyWorld(t, 0.2, &reads)
+		w.run(calmEpochs + offset)
+		reads = 1000
+		w.run(2)
+		reads = 150_000
+		w.run(1)
+		reads = 50_000
+		if w.run(calmEpochs); w.counts[ledger.AddMirror] != ledger.MaxMirrors {
+			t.Errorf("a stall after %d more epochs: got %v", offset, w.counts)
+		}
+	}
+}
+
 func TestAnOverrunShardIsRelievedOnceBetweenSeals(t *testing.T) {
 	reads := 1.0
 	w := busyWorld(t, 0, &reads)

@@ -53,6 +53,9 @@ type trend struct {
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
+	needs        [steadyEpochs]float64 // the capacity that it needed in each of the last epochs
+	lastEasyRoom float64
+
 	splitTo     uint32 // the number that was reserved for it at the last round
 	splitEpochs uint64 // for which a split has been reserved
 	splitAfter  uint64 // the epoch before which none is tried again
@@ -67,7 +70,7 @@ func (t *trend) seat(member wire.Peer) wire.Peer { return cmp.Or(t.successors[me
 // divide makes t the trend of the lower half of a split, and returns the upper's.
 func (t *trend) divide() (upper trend) {
 	t.reports, t.outgrown = 0, false
-	upper = trend{growth: t.growth, successors: maps.Clone(t.successors)}
+	upper = trend{growth: t.growth, strain: t.strain, needs: t.needs, successors: maps.Clone(t.successors)}
 	if t.fromLog, upper.fromLog = t.narrow, t.narrow; t.narrow {
 		t.load, t.growth = 0, 0 // Appends go on in the upper half.
 	} else {
