@@ -10,6 +10,9 @@ import (
 // That takes a tenth of an epoch, and is wasted on any state but the cut. So the primary closes
 // the epoch's last batch that much earlier, names it, and closes no other until the seal.
 
+// followerLag allows for the followers, which get to a state later than its primary does.
+const followerLag = 2
+
 // An outlook is what a node expects of a hot shard's next seal.
 type outlook struct {
 	likelySeq uint64 // the cut, as the primary last said
@@ -72,7 +75,7 @@ func (n *Node) anticipate(s *shard) {
 	for _, job := range n.reads.Anticipate(head.Version, head.Data) {
 		n.env.Go(machine.Bulk, job, func() {
 			if s.Leads() {
-				n.rounds.Reserve(n.env.Now() - began)
+				n.rounds.Reserve(followerLag * (n.env.Now() - began))
 			}
 		})
 	}

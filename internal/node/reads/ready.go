@@ -29,6 +29,7 @@ const (
 // A readyTable has the slots of one hot shard that have been read at one epoch.
 type readyTable struct {
 	source
+	index pageIndex
 	slots []atomic.Pointer[readySlot]
 	bytes atomic.Int64
 	used  atomic.Bool   // since the last call of trim
@@ -73,7 +74,7 @@ func (r *readyTables) add(src source, key []byte, slots int) *readyTable {
 	if old != nil && old.prover == src.prover {
 		return old
 	}
-	t := &readyTable{source: src, slots: make([]atomic.Pointer[readySlot], slots)}
+	t := &readyTable{source: src, index: newPageIndex(src.state), slots: make([]atomic.Pointer[readySlot], slots)}
 	r.charge(t, int64(slots*8+src.state.SlotsUsed()*slotBytes))
 	list := append(slices.DeleteFunc(slices.Clone(r.all()), func(t *readyTable) bool { return t == old }), t)
 	slices.SortFunc(list, func(a, b *readyTable) int { return cmp.Compare(b.epoch, a.epoch) })
@@ -155,7 +156,7 @@ func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bo
 	if t == nil || s.gate.hot.Paced() || s.cfg.Replica(t.shard) != t.prover || s.provable(s.view.Load(), epoch) != nil {
 		return Found{}, false
 	}
-	slot := t.state.Slot(key)
+	slot := t.index.slot(key)
 	r := t.slots[slot].Load()
 	// The state only says where to look. It is the page that was checked.
 	if r == nil || !page.Within(key, r.lo, r.hi) {
