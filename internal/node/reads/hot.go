@@ -1,13 +1,14 @@
 package reads
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
 
 // This file says which shards are hot, and paces their readers when the node asks.
 //
-// A hot shard's slots are opened a family at a time and ahead of the seal, its reads
+// A hot shard's slots are readied ahead of the seal, its reads
 // have a line of their own, and the node tells the sealers of it at once.
 
 const (
@@ -53,6 +54,8 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 		rate := float64(count) / elapsed.Seconds()
 		// A paced shard stays hot however few reads get through, or it would leave its line.
 		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.hot.Load() && (s.heat.pace > 0 || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
+		// Many mirrors each get few reads, but all of them for the same few pages.
+		hot = hot || slices.Contains(h.holders.Load().Mirrors, s.cfg.Self)
 		if h.hot.Store(hot); hot {
 			s.heat.rate += rate
 			extraBytes = s.heat.extraBytes.Load()

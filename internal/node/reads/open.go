@@ -102,7 +102,11 @@ func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
 		var group []*wantedSlot
 		group, rest = cutSource(rest)
 		r, start := group[0].request(), len(slots)
-		slots = s.appendSlots(slots, group)
+		for i, w := range group {
+			if i == 0 || w.slot != group[i-1].slot {
+				slots = append(slots, w.slot)
+			}
+		}
 		r.Slots = slots[start:]
 		requests = append(requests, r)
 	}
@@ -139,26 +143,6 @@ func cutSource(slots []*wantedSlot) (group, rest []*wantedSlot) {
 		n++
 	}
 	return slots[:n], slots[n:]
-}
-
-// appendSlots appends what to open for some ascending slots of one source. A hot
-// shard's come with their whole families, which share most of the work.
-func (s *Service) appendSlots(dst []uint32, group []*wantedSlot) []uint32 {
-	width := uint32(1)
-	if group[0].holding.isHot() && s.openings.hasRoom() {
-		width = uint32(s.params.Lower[len(s.params.Lower)-1])
-	}
-	next := uint32(0)
-	for _, w := range group {
-		first := w.slot - w.slot%width
-		for slot := max(first, next); slot < first+width; slot++ {
-			if slot == w.slot || w.state.Values().Get(slot) != (scheme.Scalar{}) {
-				dst = append(dst, slot)
-			}
-		}
-		next = first + width
-	}
-	return dst
 }
 
 func (src source) request() commitment.Request {
