@@ -105,8 +105,9 @@ type pageGroup struct {
 
 // take fills g with the pages of the first writes in order, and returns the rest.
 func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32 {
-	for ; g.n < groupPages && len(order) > 0; g.n++ {
-		i, n := v.dir.find(writes[order[0]].Key), 1
+	for i := 0; g.n < groupPages && len(order) > 0; g.n++ {
+		n := 1
+		i = v.dir.findFrom(i, writes[order[0]].Key)
 		for hi := v.dir.fence(i + 1); n < len(order) && page.Below(writes[order[n]].Key, hi); {
 			n++
 		}
@@ -171,8 +172,9 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	for k := range drafts {
 		d := &drafts[k]
 		if d.present {
-			rows.Touch(d.entries)
-		} else if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
+			continue
+		}
+		if b.store.recall(b.cache, b.checker, b.from, d.from, entries.DropLeaves) {
 			d.cachedPage = newCachedPage(d.digest, b.checker.spare, b.from.Seq())
 		} else {
 			if g.Reader == nil {
@@ -189,7 +191,9 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	}
 	number := 0
 	for k := range drafts {
-		if d := &drafts[k]; !d.present {
+		if d := &drafts[k]; d.present {
+			rows.Touch(d.entries)
+		} else {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
 				return g.explain(err)
 			}

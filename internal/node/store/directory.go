@@ -38,6 +38,19 @@ func (d *directory) find(key []byte) int {
 	return sort.Search(d.len()-1, func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 })
 }
 
+// findFrom is find for a key that lies in the page first or after it, usually not far.
+func (d *directory) findFrom(first int, key []byte) int {
+	below := func(i int) bool { return bytes.Compare(key, d.fences[d.ends[i]:d.ends[i+1]]) < 0 }
+	last := d.len() - 1
+	for step := 4; first+step < last; first, step = first+step+1, 4*step {
+		if below(first + step) {
+			last = first + step
+			break
+		}
+	}
+	return first + sort.Search(last-first, func(i int) bool { return below(first + i) })
+}
+
 // fenceAfter returns the first fence above key, which may lie outside the shard, or nil.
 func (d *directory) fenceAfter(key []byte) []byte {
 	if bytes.Compare(key, d.fence(0)) < 0 {

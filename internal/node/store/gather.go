@@ -92,7 +92,7 @@ func (g *gatherer) want(i int, depth rows.Depth) (number int, sizeBytes int64) {
 func (g *gatherer) page(dst entries, h *hasher, i int, items []rows.Item) entries {
 	start := len(dst)
 	dst = rows.AppendEntries(dst, items)
-	if slot := g.version.dir.slots[i]; g.saved != nil && g.saved.values.Get(slot) == g.version.values.Get(slot) {
+	if slot := g.version.dir.slots[i]; len(g.deltas) > 0 && g.saved != nil && g.saved.values.Get(slot) == g.version.values.Get(slot) {
 		return dst // Most pages are as they were saved.
 	}
 	for _, d := range g.deltas {
@@ -106,7 +106,7 @@ func (g *gatherer) page(dst entries, h *hasher, i int, items []rows.Item) entrie
 
 // Pages are read up to groupPages at once, or until they make groupBytes.
 const (
-	groupPages = 32
+	groupPages = 64
 	groupBytes = 1 << 20
 )
 
@@ -115,7 +115,7 @@ const (
 func (g *gatherer) each(count int, at func(k int) int, depth rows.Depth, yield func(k int, items []rows.Item) bool) error {
 	for first := 0; first < count; g.Reset() {
 		end := first
-		for sizeBytes := int64(0); end < count && end-first < 2*groupPages && sizeBytes < groupBytes; end++ {
+		for sizeBytes := int64(0); end < count && end-first < groupPages && sizeBytes < groupBytes; end++ {
 			_, more := g.want(at(end), depth)
 			sizeBytes += more
 		}

@@ -116,7 +116,7 @@ func (s *Store) Dump(v *Version, from, to int, record func(key, value []byte), e
 // eachRecord lends record the rows that the disk has of the pages [from, to), with their
 // values, and calls endPage after each page, until that returns false.
 func (g *gatherer) eachRecord(from, to int, record func(row rows.Row, value []byte), endPage func() bool) error {
-	return g.eachRow(from, to, 2*groupPages, func(i int) int64 {
+	return g.eachRow(from, to, groupPages, func(i int) int64 {
 		_, sizeBytes := g.want(i, rows.Values)
 		return sizeBytes
 	}, g.Rows, record, endPage)

@@ -50,6 +50,7 @@ type Dir struct {
 	label   []byte // framed
 	failure atomic.Pointer[error]
 	buffers buffers
+	bulk    chan struct{} // the turns that are taken
 
 	// Reads counts requests to the device, and the others what they and the writes moved.
 	Reads, ReadBytes, WrittenBytes atomic.Uint64
@@ -95,7 +96,7 @@ func (f *File) path() string { return f.dir.fs.PathJoin(f.dir.path, f.name) }
 // Open opens or creates a folder. It changes no file, and refuses the folder if
 // any has an intact label other than its own, which would otherwise pass for damage.
 func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
-	d := &Dir{fs: fs, path: path, options: options, buffers: buffers{sizeBytes: options.BufferBytes}}
+	d := &Dir{fs: fs, path: path, options: options, buffers: buffers{sizeBytes: options.BufferBytes}, bulk: make(chan struct{}, bulkTurns)}
 	d.label = frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(options.Label) }))
 	if err := durable.MakeDir(fs, path); err != nil {
 		return nil, err

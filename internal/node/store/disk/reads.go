@@ -20,7 +20,11 @@ const (
 	// queueDepth is how many requests one group has with the device at once. It takes
 	// no more after queueBytes, since a proof's read waits for all that is ahead of it.
 	queueDepth = 64
-	queueBytes = 2 << 20
+	queueBytes = 1 << 20
+	// Of the groups that ask for bulkBytes or more, only bulkTurns are with the device at once. That keeps
+	// it busy, and its queue short for the small groups that proofs wait for.
+	bulkBytes = 192 << 10
+	bulkTurns = 2
 	// A group that rests keeps its memory up to keptBytes.
 	keptBytes = 2 << 20
 )
@@ -167,17 +171,26 @@ func (b *ReadGroup) run(group []request) {
 		}
 	}
 	if len(queued) > 0 {
-		memory, at := b.borrow(&queued[0].file.dir.buffers, queuedBytes), 0
-		for _, s := range queued {
-			from := roundUp(at, s.file.direct.alignment())
-			at = from + int(s.to-s.from)
-			s.data = memory[from:at]
-		}
-		readDirect(queued)
+		b.runDirect(queued, queuedBytes)
 	}
 	for _, f := range holding {
 		f.dir.release(f)
 	}
+}
+
+func (b *ReadGroup) runDirect(requests []*request, sizeBytes int) {
+	d := requests[0].file.dir
+	if sizeBytes >= bulkBytes {
+		d.bulk <- struct{}{}
+		defer func() { <-d.bulk }()
+	}
+	memory, at := b.borrow(&d.buffers, sizeBytes), 0
+	for _, s := range requests {
+		from := roundUp(at, s.file.direct.alignment())
+		at = from + int(s.to-s.from)
+		s.data = memory[from:at]
+	}
+	readDirect(requests)
 }
 
 func (s *request) finish(n int, err error) {

@@ -309,7 +309,7 @@ func (f *fold) publish() {
 		f.err = errors.Join(f.err, w.Close())
 		return
 	}
-	t.blocks, t.fences = slices.Clone(t.blocks), slices.Clone(t.fences)
+	t.prepare()
 	f.rows = codec.Append(f.rows[:0], t)
 	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows)) + TableSuffix
 	w.Write(f.rows)

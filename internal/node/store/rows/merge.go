@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
 
@@ -177,13 +178,23 @@ func (item *Item) stretch(clip *interval, others []Item, seq uint64) {
 	if len(others) > 0 {
 		stop = min(stop, others[0].prefix)
 	}
-	head, lastAt, valueBytes := item.Row, 0, int(item.valueBytes)
-	for at := Entries(head).Size(); at < min(len(head), stretchRowBytes) && valueBytes < stretchValueBytes; {
-		row := head[at:]
-		if !row.sound(page.HashBytes) || PrefixOf(row.Key()) >= stop || row.Seq() > seq {
+	// Knowing the stride, the processor need not wait for each entry to learn where the next one is.
+	stride, keyBytes := Entries(item.Row).Size(), len(item.Row.Key())
+	head, lastAt, valueBytes := item.Row[:min(len(item.Row), stretchRowBytes)], 0, int(item.valueBytes)
+	for at := stride; at+stride <= len(head) && valueBytes < stretchValueBytes; at += stride {
+		row := (*[EntryBytes]byte)(head[at:])
+		if int(binary.LittleEndian.Uint16(row[:])) != keyBytes {
+			if !head[at:].sound(page.HashBytes) {
+				break
+			}
+			stride, keyBytes = Entries(head[at:]).Size(), len(head[at:].Key())
+		}
+		// This is PrefixOf, since even the shortest key is followed by its leaf.
+		length, prefix := Row(row[:]).ValueBytes(), binary.BigEndian.Uint64(row[KeyAt:])&^(^uint64(0)>>(8*min(keyBytes, 8)))
+		if prefix >= stop || Row(row[:]).Seq() > seq || length > page.MaxValueBytes {
 			break
 		}
-		lastAt, at, valueBytes = at, at+Entries(row).Size(), valueBytes+row.ValueBytes()
+		lastAt, valueBytes = at, valueBytes+length
 	}
 	item.lastAt, item.valueBytes = int32(lastAt), int32(valueBytes)
 }

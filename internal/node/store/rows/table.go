@@ -3,6 +3,7 @@ package rows
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 	"unsafe"
 
@@ -39,6 +40,10 @@ type table struct {
 	blocks    []block
 	fences    []byte // the first, and then where each block ends
 	firstEnd  uint32 // of the first fence
+	// endBits has four bytes of each inner fence, after those that all the table's keys share.
+	// A search among them touches a twentieth of the memory.
+	endBits []uint32
+	shared  int
 }
 
 type block struct {
@@ -76,11 +81,27 @@ func (t *table) fence(i int) []byte {
 
 // find returns the block that holds key, which lies in the table's range.
 func (t *table) find(key []byte) int {
-	return sort.Search(len(t.blocks)-1, func(i int) bool { return bytes.Compare(key, t.fence(i+1)) < 0 })
+	bits := t.bitsOf(key)
+	return sort.Search(len(t.blocks)-1, func(i int) bool {
+		return bits < t.endBits[i] || bits == t.endBits[i] && bytes.Compare(key, t.fence(i+1)) < 0
+	})
+}
+
+func (t *table) bitsOf(key []byte) uint32 {
+	return uint32(PrefixOf(key[min(t.shared, len(key)):]) >> 32)
+}
+
+// prepare readies a table whose blocks are complete for find.
+func (t *table) prepare() {
+	t.blocks, t.fences = slices.Clone(t.blocks), slices.Clone(t.fences)
+	t.shared, t.endBits = page.Shared(t.fence(0), t.fence(len(t.blocks))), make([]uint32, len(t.blocks)-1)
+	for i := range t.endBits {
+		t.endBits[i] = t.bitsOf(t.fence(i + 1))
+	}
 }
 
 func (t *table) memoryBytes() int64 {
-	return int64(int(unsafe.Sizeof(*t)) + cap(t.blocks)*int(unsafe.Sizeof(block{})) + cap(t.fences))
+	return int64(int(unsafe.Sizeof(*t)) + cap(t.blocks)*int(unsafe.Sizeof(block{})) + cap(t.fences) + 4*cap(t.endBits))
 }
 
 // Walk implements codec.Walker for the index. Blocks follow each other, so their
@@ -112,7 +133,6 @@ func parseIndex(index []byte, start, end int64) *table {
 	if codec.Decode(index, t) != nil || len(t.blocks) == 0 {
 		return nil
 	}
-	t.fences = bytes.Clone(t.fences)
 	fenceEnd := t.firstEnd
 	for i := range t.blocks {
 		b := &t.blocks[i]
@@ -122,6 +142,7 @@ func parseIndex(index []byte, start, end int64) *table {
 		}
 		b.at, start, fenceEnd = start, start+b.bytes(), b.fenceEnd
 	}
+	t.prepare()
 	return t
 }
 
