@@ -32,8 +32,8 @@ type computer struct {
 	finished   func(*task)
 
 	// A seal needs two of a shard's replicas. The third's work is spare, as is a replay.
-	needed, spare   []waitingShard
-	running, urgent int // jobs, and those of them with needed work
+	needed, spare []waitingShard
+	running       int // jobs
 }
 
 type waitingShard struct {
@@ -53,51 +53,43 @@ func (c *computer) enqueue(s *shard, needed bool) {
 }
 
 // delay returns for how long the oldest shard has been waiting for a core, replays aside.
-func (c *computer) delay() (delay time.Duration) {
-	for _, queue := range [][]waitingShard{c.needed, c.spare} {
-		for _, w := range queue {
-			if !w.replay {
-				delay = max(delay, c.env.Now()-w.since)
-				break
-			}
+func (c *computer) delay() time.Duration { return max(c.delayOf(c.needed), c.delayOf(c.spare)) }
+
+func (c *computer) delayOf(queue []waitingShard) time.Duration {
+	for _, w := range queue {
+		if !w.replay {
+			return c.env.Now() - w.since
 		}
 	}
-	return delay
+	return 0
 }
 
 // next takes the shard to compute next off its queue.
-func (c *computer) next() (s *shard, needed bool) {
+func (c *computer) next() (s *shard) {
 	queue := &c.spare
 	if len(c.needed) > 0 && (len(c.spare) == 0 || c.spare[0].since+maxYield > c.needed[0].since) {
 		queue = &c.needed
 	}
 	s, *queue = (*queue)[0].shard, (*queue)[1:]
-	return s, queue == &c.needed
+	return s
 }
 
 func (c *computer) waiting() bool { return len(c.needed)+len(c.spare) > 0 }
 
-// holdsUpSeal reports whether work that a seal needs is waiting or running.
-func (c *computer) holdsUpSeal() bool { return len(c.needed)+c.urgent > 0 }
-
 func (c *computer) start() {
 	for c.waiting() && c.running < c.env.Cores() {
 		var tasks []*task
-		urgent := 0
 		for writes := 0; c.waiting() && writes < jobWrites; {
-			s, needed := c.next()
+			s := c.next()
 			if t := newTask(s, c.keepsTerms(s)); t != nil {
 				tasks, writes = append(tasks, t), writes+t.writes
 			} else {
 				c.release(s)
 			}
-			if needed {
-				urgent = 1
-			}
 		}
-		c.running, c.urgent = c.running+1, c.urgent+urgent
+		c.running++
 		c.env.Go(machine.Bulk, func() { c.compute(tasks) }, func() {
-			c.running, c.urgent = c.running-1, c.urgent-urgent
+			c.running--
 			for _, t := range tasks {
 				c.release(t.shard)
 				c.finished(t)

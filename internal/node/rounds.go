@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/verify"
@@ -52,11 +50,8 @@ func (n *Node) phaseRounds(m *wire.Notice) {
 }
 
 func (n *Node) tickRounds() {
-	before, queueing := n.rounds.Phase(), time.Duration(0)
-	if n.computer.holdsUpSeal() {
-		queueing = n.computer.delay()
-	}
-	n.rounds.Take(n.env.Now(), queueing, n.takeTurn)
+	before := n.rounds.Phase()
+	n.rounds.Take(n.env.Now(), n.computer.delayOf(n.computer.needed), n.takeTurn)
 	if n.rounds.Phase() == before {
 		return
 	}

@@ -23,8 +23,9 @@ const (
 	// A batch needs transitPercent to get through a backup, beside its computing. Its
 	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
 	transitPercent = 4
-	// A shard closes early only once its writes have gathered for gatherPercent.
-	gatherPercent = 20
+	// A shard closes early only once its writes have gathered for gatherPercent, unless
+	// more wait than even the longest lead has time for.
+	gatherPercent = 30
 	// fillPercent is how much of the time for it the expected work may take.
 	fillPercent = 75
 )
@@ -140,7 +141,20 @@ func (r *Rounds[S]) needed() time.Duration {
 func (r *Rounds[S]) lead() time.Duration {
 	usual := max(r.needed(), r.leastLead())
 	ready := max(usual, min(usual+r.reserve, r.percent(readyAnswerPercent)-r.delay))
-	return max(min(ready+r.caution, r.percent(maxAnswerPercent)-r.delay), r.leastLead())
+	return min(ready+r.caution, r.mostLead())
+}
+
+func (r *Rounds[S]) mostLead() time.Duration {
+	return max(r.percent(maxAnswerPercent)-r.delay, r.leastLead())
+}
+
+// ripeAt returns when the oldest shard may close early, if batches wait so long for a core.
+// Writes can gather that much longer for free.
+func (r *Rounds[S]) ripeAt(queueing time.Duration) time.Duration {
+	if r.needed() > r.mostLead() {
+		return 0
+	}
+	return r.queue[0].since + r.percent(gatherPercent) + queueing
 }
 
 // phaseEnd returns when the next phase begins. After Closing, that is without the notice.
@@ -187,13 +201,13 @@ func (r *Rounds[S]) Due() time.Duration {
 	case r.taken < r.shards, r.gathering:
 		return 0
 	case r.tooMany():
-		return min(r.phaseEnd(), r.queue[0].since+r.percent(gatherPercent))
+		return min(r.phaseEnd(), r.ripeAt(0))
 	}
 	return r.phaseEnd()
 }
 
 // Take calls turn for each shard that is to close now, and says whether that is in the main
-// round. Batches already wait queueing for a core, so writes can gather that much longer for free.
+// round. Queueing is how long batches now wait for a core.
 func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
 	if r.gathering = false; now >= r.phaseEnd() {
 		r.nextPhase(now)
@@ -212,8 +226,7 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 		return
 	}
 	// A tick's work at a time fills the jobs, and shares an fsync and messages. More would only queue ahead of reads.
-	closedBefore := now - r.percent(gatherPercent) - queueing
-	for left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent); r.openBytes > left && len(r.queue) > 0 && r.queue[0].since <= closedBefore; {
+	for left := r.openBytes - r.speed.bytesIn(machine.TickInterval*100/fillPercent); r.openBytes > left && len(r.queue) > 0 && now >= r.ripeAt(queueing); {
 		r.closedEarly = true
 		turn(r.pop(), false)
 	}
