@@ -11,7 +11,6 @@ const (
 	// A node leads no more unsealed writes than its memory has room for, nor more than
 	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
 	unsealedBytesPerCore = 64 << 20
-	maxUnsealedBytes     = 512 << 20
 	// minWindowBytes are always taken, so that a node can find out that it has room again.
 	minWindowBytes = 32 << 10
 	// A node that is short of memory takes one part in shortShare of that. If it took
@@ -41,7 +40,7 @@ type allowance struct {
 
 // unsealedLimit returns the limitBytes of a node with so many cores and so much memory for batches.
 func unsealedLimit(cores int, memoryBytes int64) int64 {
-	return max(replica.MaxBatchBytes, min(int64(cores)*unsealedBytesPerCore, maxUnsealedBytes, memoryBytes))
+	return max(replica.MaxBatchBytes, min(int64(cores)*unsealedBytesPerCore, memoryBytes))
 }
 
 // ownLimit returns the most unsealed bytes that the node leads.

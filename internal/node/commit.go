@@ -113,7 +113,7 @@ func (c *committer) start() (drained bool) {
 	}, func() {
 		c.running = false
 		if err != nil {
-			c.queue, c.retryAt = append(queue, c.queue...), c.env.Now()+fullRetry
+			c.queue, c.retryAt = append(queue, c.queue...), c.env.Now()+retryWait
 			c.failed(err)
 			return
 		}

@@ -16,11 +16,8 @@ import (
 const (
 	// maxIDRequests is how many shards begin a recall in one review.
 	maxIDRequests = 32
-	// A shard tries again after idRetry. If no write waits for it, it rests for idRest
-	// once idTries brought nothing.
-	idRetry = 500 * time.Millisecond
-	idRest  = 10 * time.Second
-	idTries = 4
+	// A shard for which no write waits rests twice as long after each recall that brings nothing, up to maxIDRest.
+	maxIDRest = 10 * time.Second
 	// recallEpochs is how many epochs' notes are read at once.
 	recallEpochs = 16
 	// maxRepairIDBytes bounds the ids that a repair goes through. It has the newest first.
@@ -75,14 +72,14 @@ func (n *Node) recallIDs(s *shard) {
 		}
 		n.touch(s)
 		if s.Recalled(rc, &n.ids, everyone) {
-			s.idTries = 0
+			s.idRest = 0
 			n.recallIDs(s)
 			return
 		}
-		s.idsAt = n.env.Now() + idRetry
-		if s.idTries++; s.idTries%idTries == 0 && !s.WantsIDs() {
-			s.idsAt = n.env.Now() + idRest
+		if s.idRest = min(max(2*s.idRest, retryWait), maxIDRest); s.WantsIDs() {
+			s.idRest = retryWait
 		}
+		s.idsAt = n.env.Now() + s.idRest
 	})
 }
 

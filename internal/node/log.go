@@ -21,12 +21,8 @@ const (
 
 var errUnknownKind = errors.New("unknown kind of record")
 
-const (
-	// stuckAppend is how long a record may wait to be durable before the node says it is stuck.
-	stuckAppend = time.Second
-	// fullRetry is the wait before a full disk is tried again.
-	fullRetry = 500 * time.Millisecond
-)
+// stuckAppend is how long a record may wait to be durable before the node says it is stuck.
+const stuckAppend = time.Second
 
 // An epochEntry holds the newest signed root, and the cuts retired since the
 // last entry, from which a replay learns the epochs of its batches.
@@ -168,7 +164,7 @@ func (l *writeAhead) stalled() bool { return l.waited() > stuckAppend }
 
 func (l *writeAhead) start() {
 	now := l.env.Now()
-	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < fullRetry {
+	if l.running || len(l.next.records) == 0 || l.full && now-l.startedAt < retryWait {
 		return
 	}
 	job := l.next

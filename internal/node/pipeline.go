@@ -9,8 +9,8 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// computeRetry is the wait after a failure that was not the replica's own.
-const computeRetry = 250 * time.Millisecond
+// retryWait is the wait before any job that failed is tried again.
+const retryWait = 300 * time.Millisecond
 
 // A pipeline is the stages that a write passes, in order.
 //
@@ -70,7 +70,7 @@ func (n *Node) keepsTerms(s *shard) bool {
 func (n *Node) finishTask(t *task) {
 	switch s := t.shard; {
 	case errors.Is(t.err, errNoKey):
-		s.retryAt = n.env.Now() + computeRetry
+		s.retryAt = n.env.Now() + retryWait
 	case t.err != nil:
 		n.damage(s, t.err)
 	default:

@@ -17,8 +17,6 @@ import (
 const (
 	// recoveryGroup is how many shards share a job, and so an fsync if they are new.
 	recoveryGroup = 32
-	// recoveryRetry is the wait after a failed attempt.
-	recoveryRetry = 300 * time.Millisecond
 	// A repair that came before the peers had stored its cut is tried again after earlyRetry,
 	// and keeps its turn for earlyTurn. Others would only come too early as well.
 	earlyRetry = 50 * time.Millisecond
@@ -292,7 +290,7 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 	if err != nil {
 		n.env.Log().Debug("a replica did not recover, and will try again", "shard", s.Shard(), "error", err)
 		n.counts.FailedRecoveries++
-		s.retryAt = n.env.Now() + recoveryRetry
+		s.retryAt = n.env.Now() + retryWait
 		return
 	}
 	if a.chore == repairing && a.state.Cut.Seq > 0 {
@@ -312,7 +310,7 @@ func (n *Node) keepTarget(a *attempt) bool {
 	if !s.listed || !s.Follows() || s.life == damaged || n.epoch-plan.targetEpoch > n.config.Settings.WindowEpochs/2 {
 		return false
 	}
-	if s.retryAt = now + recoveryRetry; now < plan.turnUntil {
+	if s.retryAt = now + retryWait; now < plan.turnUntil {
 		s.retryAt = now + earlyRetry
 	}
 	n.recovery.enqueue(s, s.chore)

@@ -7,13 +7,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
-const (
-	// Members give up on a primary whose batch has waited this long for a seal.
-	hopelessEpochs = 4
-	hopelessTime   = 8 * time.Second
-	// resendDelay is how long a gap may be a message still on its way.
-	resendDelay = 200 * time.Millisecond
-)
+// resendDelay is how long a gap may be a message still on its way.
+const resendDelay = 200 * time.Millisecond
 
 // review looks at every shard a few times a second, for what no event
 // announces: a silent primary, a lost quorum, a gap, a replica left behind.
@@ -62,10 +57,17 @@ func (n *Node) hasQuorum(s *shard) bool {
 	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool { return n.able(id, s.Shard()) })
 }
 
+// lifeSpent returns for how long the oldest batch of s has waited for a seal, as a
+// share of the time in which it can get one (R17).
+func (n *Node) lifeSpent(s *shard) float64 {
+	epochs, elapsed := s.Waited()
+	return min(float64(epochs), float64(elapsed)/float64(n.config.Settings.EpochInterval)) / float64(n.config.Settings.JudgedLag())
+}
+
 // suspects reports whether a member should ask for a new generation (R8).
 func (n *Node) suspects(s *shard) bool {
 	state := s.State()
-	if epochs, elapsed := s.Waited(); epochs >= hopelessEpochs && elapsed >= hopelessTime {
+	if n.lifeSpent(s) >= 1 {
 		return true
 	}
 	if s.Accusation() != nil || s.Stale(n.session.judgedLag.Load()) {

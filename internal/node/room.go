@@ -15,14 +15,12 @@ import (
 const (
 	// These count the free bytes beyond those that the store needs to get rid of its garbage.
 	// A node is short of disk below shortBytes. Below fullBytes it takes no batches, and
-	// so leads and attests nothing. Each ends once marginBytes more are free.
-	shortBytes  = 96 << 20
-	fullBytes   = 32 << 20
-	marginBytes = 32 << 20
+	// so leads and attests nothing. Each ends once fullBytes more are free.
+	shortBytes = 96 << 20
+	fullBytes  = 32 << 20
 
-	// The free space is measured every spaceInterval. With ampleBytes, more than a node
+	// The free space is measured at every pulse. With ampleBytes, more than a node
 	// writes in that time, it is measured only every ampleInterval.
-	spaceInterval = 250 * time.Millisecond
 	ampleBytes    = 4 << 30
 	ampleInterval = 2 * time.Second
 )
@@ -41,7 +39,7 @@ func (n *Node) measureSpace() {
 	if s.measuring || now < s.measureAt {
 		return
 	}
-	s.measuring, s.measureAt = true, now+spaceInterval
+	s.measuring, s.measureAt = true, now+pulseInterval
 	// What is accepted and not yet stored will take room in both logs.
 	free, owedBytes := int64(math.MaxInt64), 2*(n.writes.heldBytes+n.commits.bytes)
 	n.env.Go(machine.Urgent, func() {
@@ -50,7 +48,7 @@ func (n *Node) measureSpace() {
 			free = int64(usage.AvailBytes) - n.store.ReserveBytes()
 		}
 	}, func() {
-		below := func(was bool, free, limit int64) bool { return free < limit || was && free < limit+marginBytes }
+		below := func(was bool, free, limit int64) bool { return free < limit || was && free < limit+fullBytes }
 		short, full := below(s.short, free-owedBytes, shortBytes), below(s.full, free, fullBytes)
 		if short != s.short || full != s.full {
 			n.env.Log().Warn("the disk's free space crossed the reserve", "short", short, "full", full, "spare_bytes", free)

@@ -6,13 +6,8 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-const (
-	// A seal that more than one in missedPart of a node's batches missed moves the main round.
-	missedPart = 50
-	// A batch closes at fullBatchBytes without waiting for its turn. It is sent, checked and
-	// applied a step at a time, each on one core, so a larger one could miss its seal.
-	fullBatchBytes = 1 << 20
-)
+// A seal that more than one in missedPart of a node's batches missed moves the main round.
+const missedPart = 50
 
 // A turn is a shard's place in the rounds.
 type turn struct {
@@ -78,9 +73,10 @@ func (n *Node) tickRounds() {
 }
 
 // awaitTurn has a write that s has taken closed in time. A shard that has just come to this
-// node goes at once, since its terms may have to be made from nothing.
+// node goes at once, since its terms may have to be made from nothing. So does a batch that
+// fills a message: it is sent, checked and applied on one core, so a larger one could miss its seal.
 func (n *Node) awaitTurn(s *shard, bytes int) {
-	if s.due || !s.turn.warm || s.IntakeBytes() >= fullBatchBytes {
+	if s.due || !s.turn.warm || s.IntakeBytes() >= maxReplicateBytes {
 		s.turn.warm = true
 		n.takeTurn(s, false)
 	} else {

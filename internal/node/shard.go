@@ -64,7 +64,7 @@ type shard struct {
 	behindSeq   uint64
 	askAt       time.Duration // when to ask the primary for missing batches, or zero
 	idsAt       time.Duration // when it may next ask for request ids
-	idTries     int
+	idRest      time.Duration
 	lastSealed  lastSealed
 
 	quorum bool        // another member can attest

@@ -8,9 +8,6 @@ import (
 // This file passes a primary's opening terms to the other members, so that a reader
 // who turns to one of them is answered about as quickly.
 
-// maxTermsPoints is the size at which a message takes no further shard's terms.
-const maxTermsPoints = maxReplicateBytes / 64
-
 // An outgoingTerms gathers the terms for one peer until the end of the loop's pass.
 type outgoingTerms struct {
 	wire.Terms
@@ -26,7 +23,7 @@ func (n *Node) sendTerms(s *shard, seq uint64) {
 	for _, id := range s.State().Members {
 		if p := n.peers.byID[id]; prepared && p != nil && !n.silent(p) {
 			p.terms.Shards = append(p.terms.Shards, wire.ShardTerms{Shard: s.Shard(), Copy: wire.TermsCopy(c)})
-			if p.terms.points += len(c.Points); p.terms.points >= maxTermsPoints {
+			if p.terms.points += len(c.Points); p.terms.points*pointBytes >= maxReplicateBytes {
 				n.flushTerms(p)
 			}
 		}

@@ -11,16 +11,9 @@ import (
 
 // This file admits writes, and gives out their answers.
 
-const (
-	// A shard refuses writes once a batch has waited this long for its seal.
-	stallEpochs = 3
-	stallTime   = 4 * time.Second
-	// sealSilence is how long past an epoch's time writes are still taken. It
-	// covers the election of a new leading sealer.
-	sealSilence = 6 * time.Second
-	// idSlackEpochs is how far a client may be ahead of this node.
-	idSlackEpochs = 4
-)
+// sealSilence is how long past an epoch's time writes are still taken. It
+// covers the election of a new leading sealer.
+const sealSilence = 6 * time.Second
 
 // A request is one call of Submit.
 type request struct {
@@ -190,12 +183,9 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return busy
 	case !s.ready() || !s.Linked():
 		return wire.Recovering
-	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+idSlackEpochs:
+	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
 		return wire.BadInput
-	case n.writes.ownBytes >= n.writes.ownLimit():
-		return wire.Overloaded
-	}
-	if epochs, elapsed := s.Waited(); epochs >= stallEpochs && elapsed >= stallTime {
+	case n.writes.ownBytes >= n.writes.ownLimit(), n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
 	}
 	return wire.NoReason

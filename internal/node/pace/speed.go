@@ -46,12 +46,17 @@ func (s *Speed) Took(bytes int) { s.taken, s.takenBytes = s.taken+1, s.takenByte
 func (s *Speed) Running(jobs int, now time.Duration) {
 	s.busySeconds += float64(s.jobs) * (now - s.changedAt).Seconds()
 	s.jobs, s.changedAt = jobs, now
-	const kept = 1 - 1.0/fadeSteps
 	for step := s.interval / fadeSteps; now-s.fadedAt >= step; s.fadedAt += step {
-		s.busySeconds, s.led, s.copied, s.finishedBytes = s.busySeconds*kept, s.led*kept, s.copied*kept, s.finishedBytes*kept
+		fade(&s.busySeconds, &s.led, &s.copied, &s.finishedBytes)
 		if s.taken >= 2 {
-			s.taken, s.takenBytes = s.taken*kept, s.takenBytes*kept
+			fade(&s.taken, &s.takenBytes)
 		}
+	}
+}
+
+func fade(sums ...*float64) {
+	for _, sum := range sums {
+		*sum -= *sum / fadeSteps
 	}
 }
 
