@@ -7,31 +7,38 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-// A tidier runs the store's background work: one piece after another, for as long as there
-// is any. When that is not enough, commits do some too, and so slow the writes down.
+// A tidier runs the store's background work: one piece after another, or a few at once, for as long
+// as there is any. When that is not enough, commits do some too, and so slow the writes down.
 type tidier struct {
 	env     machine.Env
 	store   *store.Store
-	running bool
-	// again says that something has changed since the running piece began.
+	running int
+	// again says that something has changed since the last piece began.
 	again bool
 }
 
 // start is called whenever the store may have work: after a commit, and each epoch.
 func (t *tidier) start() {
-	if t.again = t.running; t.running {
-		return
+	if t.again = t.running > 0; !t.again {
+		t.run()
 	}
-	t.running = true
+}
+
+func (t *tidier) run() {
+	t.running, t.again = t.running+1, false
 	var more bool
+	var wanted int
 	var err error
-	t.env.Go(machine.Patient, func() { more, err = t.store.Tidy() }, func() {
+	t.env.Go(machine.Patient, func() {
+		more, err = t.store.Tidy()
+		wanted = t.store.Tidiers()
+	}, func() {
 		// A failed write has ended the process already (R13). The next epoch tries again.
-		if t.running = false; err != nil && !errors.Is(err, store.ErrDiskFull) {
+		if t.running--; err != nil && !errors.Is(err, store.ErrDiskFull) {
 			t.env.Log().Warn("tidying the store failed", "error", err)
 		}
-		if err == nil && (more || t.again) {
-			t.start()
+		for err == nil && (more && t.running < wanted || t.again && t.running == 0) {
+			t.run()
 		}
 	})
 }

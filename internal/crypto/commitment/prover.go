@@ -13,6 +13,8 @@ const (
 	maxUnsealed = 32
 	// liveSealed versions stay live: the newest, and the one that its readers are leaving.
 	liveSealed = 2
+	// liveUnsealed versions stay live too. A cut is seldom further back, unless the node lags and is short of memory.
+	liveUnsealed = 5
 	// dropsPerChange old versions go at each change while the budget is overdrawn.
 	// A change adds one at most, so every busy Prover gives way at the same pace.
 	dropsPerChange = 2
@@ -244,8 +246,8 @@ func (p *Prover) change(edit func([]entry) []entry) {
 	}
 	all = slices.Delete(all, sealed, max(sealed, len(all)-maxUnsealed))
 	older := max(0, sealed-liveSealed)
-	for i := range all[:older] {
-		if all[i].isLive {
+	for i := range all {
+		if all[i].isLive && (i < older || i >= sealed && i < len(all)-liveUnsealed) {
 			all[i] = thinned(all[i:])
 		}
 	}

@@ -132,6 +132,18 @@ func TestVersionsAreThinnedAndDropped(t *testing.T) {
 	checkHeld(t, p, []uint64{4, 7}, []uint64{1, 3})
 }
 
+func TestOnlyTheLastUnsealedVersionsStayLive(t *testing.T) {
+	setup := committest.New(t, testShape)
+	p := setup.Prover(t, testShard)
+	s := history(t, p, 2, 50)[0]
+	for seq := uint64(2); seq <= 9; seq++ {
+		prepare(t, p, seq, s.values)
+	}
+	checkHeld(t, p, []uint64{0, 1, 5, 6, 7, 8, 9}, []uint64{2, 3, 4})
+	p.Sealed(3)
+	checkOpen(t, setup, p, testShard, 3, s.values, s.Report, 0)
+}
+
 // keyless returns a Prover, and a function after which it can load no key, and so multiply nothing.
 func keyless(t *testing.T, setup *committest.Setup, budget *commitment.Budget) (p *commitment.Prover, loseKeys func()) {
 	t.Helper()

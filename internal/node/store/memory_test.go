@@ -188,3 +188,20 @@ func TestASqueezeWithinTheSlackCostsFewerFolds(t *testing.T) {
 		t.Errorf("got %d folds with slack and %d without, want fewer with", with, without)
 	}
 }
+
+// A commit that waited for folds would hold more memory, in the batches behind it, than they free.
+func TestASqueezeHoldsUpNoCommit(t *testing.T) {
+	options := testOptions(128, 16, 16)
+	options.MemoryBytes = 1 << 20
+	s := openStore(t, vfs.NewMem(), options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 6000, []byte("x")))
+	s.Squeeze(options.MemoryBytes, 0)
+	seal(t, s, v, puts(0, 1, []byte("y")))
+	before := s.Stats()
+	if before.Folds > 0 || s.Tidiers() < 2 {
+		t.Errorf("commits made %d folds and %d tidiers are wanted; want none, and more than one", before.Folds, s.Tidiers())
+	}
+	if tidy(t, s); s.Stats().PendingMemoryBytes > before.PendingMemoryBytes/2 || s.Tidiers() != 1 {
+		t.Errorf("pending rows went from %d bytes to %d", before.PendingMemoryBytes, s.Stats().PendingMemoryBytes)
+	}
+}

@@ -217,7 +217,7 @@ func (s *Store) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 	heldBytes := s.cache.bytes()
 	limitBytes := min(max(heldBytes-bytes, s.cache.fullBytes/3), s.cache.fullBytes)
 	s.cache.limitBytes.Store(limitBytes)
-	s.squeezedPendingBytes.Store(max(heldBytes-bytes+slackBytes, limitBytes) * 2 / 3)
+	s.squeezedPendingBytes.Store(max(heldBytes-bytes+slackBytes, limitBytes) * 9 / 16)
 	s.limitPending()
 	s.returnValueRoom()
 	s.cache.evict()
@@ -230,7 +230,7 @@ func (s *Store) Squeeze(bytes, slackBytes int64) (unmetBytes int64) {
 func (s *Store) limitPending() {
 	_, indexBytes := s.db.MemoryBytes()
 	roomBytes := max(s.cache.fullBytes-indexBytes-s.cache.indexes.Load()-s.cache.history.Load(), s.cache.fullBytes/4)
-	s.db.Limit(min(roomBytes*3/4, s.squeezedPendingBytes.Load()))
+	s.db.Limit(roomBytes*3/4, s.squeezedPendingBytes.Load())
 }
 
 // ReserveBytes returns the free room that the store needs to get rid of all its

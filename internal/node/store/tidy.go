@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
 )
 
@@ -27,6 +28,14 @@ func (s *Store) Tidy() (more bool, err error) {
 		return false, fmt.Errorf("store: tidying: %w", err)
 	}
 	return cleaned || folded, nil
+}
+
+// Tidiers returns how many calls of Tidy should be running while there is work.
+func (s *Store) Tidiers() int {
+	if s.db.Lagging() {
+		return rows.SideBySide
+	}
+	return 1
 }
 
 // returnValueRoom takes back what cached values have borrowed, once the cached pages may need it.

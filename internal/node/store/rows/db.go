@@ -49,10 +49,11 @@ type DB struct {
 	body       []byte // guarded by the log's lock
 
 	lastTable    atomic.Uint64
-	spareScratch atomic.Pointer[foldScratch]
+	spareScratch chan *foldScratch
 	// The pending rows' memory and their bytes in the log; the tables' bytes on disk and in memory.
 	pendingMemoryBytes, pendingLogBytes, tablesBytes, indexBytes atomic.Int64
-	memoryLimitBytes                                             atomic.Int64
+	// Folds keep that memory near memoryGoalBytes. Writers help only once it has passed memoryLimitBytes.
+	memoryGoalBytes, memoryLimitBytes atomic.Int64
 	// foldDue says that some part may be due, and trimDue that some segment may be free.
 	foldDue, trimDue atomic.Bool
 	// expired is the first segment of the log that has rows from inside the proof window.
@@ -101,10 +102,10 @@ func (db *DB) targetBytes() int64 {
 // Open reads the tables and the log in dir. It needs no room on the disk.
 func Open(dir *disk.Dir, options Options) (*DB, error) {
 	db := &DB{
-		dir: dir, options: options, tableBytes: tableBytesFor(options.MemoryBytes),
+		dir: dir, options: options, spareScratch: make(chan *foldScratch, SideBySide), tableBytes: tableBytesFor(options.MemoryBytes),
 		log: seglog.New(dir, LogSuffix, SegmentBytes(options.MemoryBytes)),
 	}
-	db.memoryLimitBytes.Store(options.MemoryBytes)
+	db.Limit(options.MemoryBytes, options.MemoryBytes)
 	db.trimDue.Store(true)
 	byID := map[SetID]*Set{}
 	setOf := func(id SetID) *Set {
@@ -242,8 +243,11 @@ func (db *DB) Age(epoch, oldestEpoch uint64) {
 	}
 }
 
-// Limit changes the bound on the pending rows' memory.
-func (db *DB) Limit(memoryBytes int64) { db.memoryLimitBytes.Store(memoryBytes) }
+// Limit changes the bound on the pending rows' memory, and how much of it they should use for now.
+func (db *DB) Limit(limitBytes, goalBytes int64) {
+	db.memoryLimitBytes.Store(limitBytes)
+	db.memoryGoalBytes.Store(min(goalBytes, limitBytes))
+}
 
 // MemoryBytes returns what the pending rows take, and what the tables' indexes do.
 func (db *DB) MemoryBytes() (pending, indexes int64) {

@@ -74,7 +74,7 @@ type fold struct {
 	*foldScratch
 }
 
-// A foldScratch has buffers of several tables. A DB keeps one, since a pool would give it
+// A foldScratch has buffers of several tables. A DB keeps them, since a pool would give them
 // to the collector just when memory is tight and folds are many.
 type foldScratch struct {
 	reader Reader
@@ -97,10 +97,17 @@ type plannedBlock struct {
 // outranks the older ones in its range. The older ones, and the log's segments, are
 // retired only after all the new ones are durable.
 func (f *fold) run() error {
-	if f.foldScratch = f.db.spareScratch.Swap(nil); f.foldScratch == nil {
+	select {
+	case f.foldScratch = <-f.db.spareScratch:
+	default:
 		f.foldScratch = &foldScratch{hasher: NewHasher()}
 	}
-	defer f.db.spareScratch.Store(f.foldScratch)
+	defer func() {
+		select {
+		case f.db.spareScratch <- f.foldScratch:
+		default:
+		}
+	}()
 	f.needs = f.db.options.Needs(f.set.ID)
 	r, lost := &f.reader, false
 	r.begin(f.db)

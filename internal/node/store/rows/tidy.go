@@ -82,17 +82,27 @@ func (db *DB) pressure() pressure {
 	expiredBytes := db.log.BytesBefore(db.expired.Load())
 	expiredLimit := max(logFactor*tablesBytes/pendingShare, db.tableBytes)
 	return pressure{
-		memory:        float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryLimitBytes.Load(), 1)),
+		memory:        float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryGoalBytes.Load(), 1)),
 		pending:       float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
 		log:           max(float64(logBytes)/float64(logFactor*pendingLimit), float64(expiredBytes)/float64(expiredLimit)),
 		oldestSegment: oldest.Number,
 	}
 }
 
-// Behind reports whether folds have fallen so far behind that writers must help.
+// Behind reports whether folds have fallen so far behind that writers must help. A lower goal never
+// makes it so: what piles up behind a commit takes ten times the memory that its folds free.
 func (db *DB) Behind() bool {
+	return db.pendingMemoryBytes.Load() > db.memoryLimitBytes.Load()/8*9 || db.pressure().pending > 1.5
+}
+
+// SideBySide is how many folds should run at once while the DB is Lagging. One spends half of
+// its time waiting for the disk.
+const SideBySide = 2
+
+// Lagging reports whether one fold after another is not keeping up.
+func (db *DB) Lagging() bool {
 	p := db.pressure()
-	return p.memory > 1.125 || p.pending > 1.5
+	return max(p.memory, p.pending) > 1.03
 }
 
 // Tidy makes one fold, if any is called for, and frees the files that it can. It reports
