@@ -54,7 +54,8 @@ func (w *workspace) fillCombs(combs []*Comb) {
 
 func (w *workspace) combSums(out []Point, all []CombSum) {
 	b := &w.combed
-	w.eachRun(out, len(all), func(i int) []Scalar { return all[i].Scalars }, func(index, columns int) {
+	w.begin(len(all))
+	w.eachRun(out, func(i int) []Scalar { return all[i].Scalars }, func(index, columns int) {
 		sums := all[index:][:columns]
 		for i := range w.weights {
 			if w.weights[i].isZero() {

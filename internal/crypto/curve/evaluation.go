@@ -7,7 +7,7 @@ import (
 
 // batchAdditions is the work at which an evaluation is run: enough to hide its
 // inversions, while its points stay near the core.
-const batchAdditions = 16384
+const batchAdditions = 8192
 
 // A recoding writes weights as digits that each put one point in one bucket.
 type recoding struct {

@@ -63,6 +63,53 @@ func beginAffine(acc *accumulator, product *vector)
 //go:noescape
 func finishAffine(acc *accumulator, inverse *vector, out *[lanes]Point)
 
+// loadRow sets z to the points.
+//
+//go:noescape
+func loadRow(z *row, points *[lanes]Point)
+
+// timesUnit sets z to x times the unit whose factors are in u.
+//
+//go:noescape
+func timesUnit(z *row, x *row, u *row)
+
+// storeMultiples stores the coordinates of x times each unit.
+//
+//go:noescape
+func storeMultiples(z *multiples, x *row)
+
+// recodeRow writes eight weights in base 8.
+//
+//go:noescape
+func recodeRow(z *codeRows, weights *weightRow, t *digitTables)
+
+// selectRow sets each lane to the point that its code names.
+//
+//go:noescape
+func selectRow(z *row, t *selection, codes *[lanes]code)
+
+// beginRows begins to set z, which may be x, to x + y. Equal or opposite points make
+// their lane of product zero.
+//
+//go:noescape
+func beginRows(c *rowChord, product *vector, z *row, x *row, y *row)
+
+// finishRows completes two rows. Given the inverse of the product after c, it leaves that of the
+// product before c.
+//
+//go:noescape
+func finishRows(c *[2]rowChord, inverse *vector, z0 *row, z1 *row)
+
+// transposeLimbs transposes the eight limbs that lie so many bytes after base.
+//
+//go:noescape
+func transposeLimbs(base *[lanes]uint64, offsets *[lanes]uintptr)
+
+// addRow is addLanes for the points of a row.
+//
+//go:noescape
+func addRow(acc *accumulator, x *row)
+
 // loadProjective sets z to the points that refs name.
 //
 //go:noescape

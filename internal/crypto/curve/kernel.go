@@ -10,7 +10,7 @@ const (
 	// lanes is how many points the vector kernel holds side by side.
 	lanes = 8
 	// maxChords is the most additions that share one inversion.
-	maxChords = 2048
+	maxChords = 1024
 )
 
 // A kernel runs the inner loops. It owns scratch memory, so it serves one
@@ -24,10 +24,19 @@ type kernel interface {
 	rotate(once, twice, points []Point)
 	// fold puts the value of each ladder at its index in out, by Horner's rule.
 	fold(out []Point, a *arena, ladders []ladder, digitBits int)
+	// laneSummer returns a new one, or nil if the kernel has no lanes.
+	laneSummer() laneSummer
 	// applyStencil is Stencil.Apply.
 	applyStencil(out []Jacobian, s *Stencil, rows []Row)
 	// squareRoots replaces each element by a square root, or by 0 if it has none.
 	squareRoots(xs []fp.Element)
+}
+
+// A laneSummer computes sums in fewer instructions and less memory than an evaluation. It
+// takes only those with long weights that fill its lanes and meet no equal or opposite points.
+type laneSummer interface {
+	// sums is Sums, but sets done[i] for each that it computed. It may overwrite the others' out.
+	sums(out []Point, sums []Sum, done []bool)
 }
 
 // plainKernel is the portable kernel, and the reference for the others.
@@ -62,6 +71,8 @@ func (libraryFormulas) addMixed(p *Jacobian, q *Point, sign ref) {
 }
 
 func (*plainKernel) width() int { return 1 }
+
+func (*plainKernel) laneSummer() laneSummer { return nil }
 
 func (k *plainKernel) addPairs(out, pool []Point, pairs []pair) {
 	// Until the runs are inverted, out holds the second point's x and the rise.

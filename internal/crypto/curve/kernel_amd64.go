@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var haveVectors = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+var haveVectors = cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
 
 // kernels returns a new kernel of each kind that this processor runs, the fastest last.
 func kernels() []kernel {
@@ -56,6 +56,7 @@ type vectorScratch struct {
 	chords       [maxChords / (2 * lanes)]chords
 	product      vector
 	accumulators [maxAccumulators]accumulator
+	points       [lanes]Point
 	registers    [MaxReach + 1]projective
 	power        [2]vector
 	powers       [1 << rootWindow][2]vector
@@ -73,19 +74,21 @@ type vectorKernel struct {
 }
 
 var (
-	four = fp.NewElement(4)
-	// vectorOne is 2^260 modulo the field's modulus, in every lane.
-	vectorOne = func() (v vector) {
-		r := new(big.Int).Lsh(big.NewInt(1), 260)
-		r.Mod(r, fp.Modulus())
-		for limb := range v {
-			for lane := range lanes {
-				v[limb][lane] = new(big.Int).Rsh(r, uint(52*limb)).Uint64() & (1<<52 - 1)
-			}
-		}
-		return v
-	}()
+	four      = fp.NewElement(4)
+	vectorOne = vectorOf(big.NewInt(1))
 )
+
+// vectorOf returns x in every lane.
+func vectorOf(x *big.Int) (v vector) {
+	r := new(big.Int).Lsh(x, 260)
+	r.Mod(r, fp.Modulus())
+	for limb := range v {
+		for lane := range lanes {
+			v[limb][lane] = new(big.Int).Rsh(r, uint(52*limb)).Uint64() & (1<<52 - 1)
+		}
+	}
+	return v
+}
 
 func (*vectorKernel) width() int { return lanes }
 
@@ -104,7 +107,7 @@ func (k *vectorKernel) addPairs(out, pool []Point, pairs []pair) {
 		beginChords(&s.chords[whole], &s.product, &pool[0], &last)
 	}
 
-	k.invertProduct(&four)
+	k.invert(&s.product, &four)
 	if rest > 0 {
 		var last [width]Point
 		finishChords(&s.chords[whole], &s.product, &last)
@@ -141,41 +144,56 @@ func (k *vectorKernel) fold(out []Point, a *arena, ladders []ladder, digitBits i
 	k.degenerate = k.degenerate[:0]
 	for part := range slices.Chunk(ladders, len(s.accumulators)*lanes) {
 		group := func(n int) []ladder { return part[n*lanes : min((n+1)*lanes, len(part))] }
-		accumulators := s.accumulators[:(len(part)+lanes-1)/lanes]
-		s.product = vectorOne
-		for n := range accumulators {
-			accumulators[n].fold(a, group(n), digitBits)
-			beginAffine(&accumulators[n], &s.product)
+		count := (len(part) + lanes - 1) / lanes
+		for n := range count {
+			s.accumulators[n].fold(a, group(n), digitBits)
 		}
-		k.invertProduct(&one)
-		for n := len(accumulators) - 1; n >= 0; n-- {
-			acc, ladders := &accumulators[n], group(n)
-			var points [lanes]Point
-			finishAffine(acc, &s.product, &points)
-			for i := range ladders {
-				if acc.finite>>i&1 == 0 {
-					points[i] = Point{}
-					if acc.started[i] != 0 {
-						k.degenerate = append(k.degenerate, ladders[i])
-					}
+		k.affine(count, func(n int, points *[lanes]Point, degenerate uint8) {
+			for i, j := range group(n) {
+				if out[j.index] = points[i]; degenerate>>i&1 != 0 {
+					k.degenerate = append(k.degenerate, j)
 				}
-				out[ladders[i].index] = points[i]
 			}
-		}
+		})
 	}
 	k.plain.fold(out, a, k.degenerate, digitBits)
 }
 
-// invertProduct replaces each lane of the scratch product, none of which is
-// zero, by 1/(factor·lane).
-func (k *vectorKernel) invertProduct(factor *fp.Element) {
+// affine gives each the points of the first count accumulators. The lanes that degenerate
+// marks have met an equal or opposite point, and their sums must be redone.
+func (k *vectorKernel) affine(count int, each func(n int, points *[lanes]Point, degenerate uint8)) {
+	s := k.scratch
+	s.product = vectorOne
+	for n := range count {
+		beginAffine(&s.accumulators[n], &s.product)
+	}
+	if count > 0 {
+		k.invert(&s.product, &one)
+	}
+	for n := count - 1; n >= 0; n-- {
+		acc := &s.accumulators[n]
+		finishAffine(acc, &s.product, &s.points)
+		var degenerate uint8
+		for infinite := ^acc.finite; infinite != 0; infinite &= infinite - 1 {
+			i := bits.TrailingZeros8(infinite)
+			if s.points[i] = (Point{}); acc.started[i] != 0 {
+				degenerate |= 1 << i
+			}
+		}
+		each(n, &s.points, degenerate)
+	}
+}
+
+// invert replaces each lane of product by 1/(factor·lane), and reports whether none was zero.
+func (k *vectorKernel) invert(product *vector, factor *fp.Element) bool {
 	var products [lanes]fp.Element
-	storeElements(&products, &k.scratch.product)
-	for i := range products {
+	storeElements(&products, product)
+	for i := 0; i < lanes && *factor != one; i++ {
 		products[i].Mul(&products[i], factor)
 	}
 	k.plain.invert(products[:])
-	loadElements(&k.scratch.product, &products)
+	loadElements(product, &products)
+	return !slices.Contains(products[:], fp.Element{})
 }
 
 // fold runs Horner's rule for up to eight ladders, one in each lane.

@@ -17,6 +17,10 @@ func TestLayoutsThatTheAssemblyAssumes(t *testing.T) {
 		{"size of pair", unsafe.Sizeof(pair(0)), 8},
 		{"size of chords", unsafe.Sizeof(chords{}), 8*element + line},
 		{"chords.ordinary", unsafe.Offsetof(chords{}.ordinary), 8 * element},
+		{"size of row", unsafe.Sizeof(row{}), 2 * element},
+		{"size of rowChord", unsafe.Sizeof(rowChord{}), 2*element + line},
+		{"size of codeRows", unsafe.Sizeof(codeRows{}), 44 * 8 * 4},
+		{"orbits of a selection", uintptr(len(selection{}.orbits)), uintptr(len(octal.orbits))},
 		{"size of accumulator", unsafe.Sizeof(accumulator{}), 4*element + 2*line},
 		{"accumulator.started", unsafe.Offsetof(accumulator{}.started), 3 * element},
 		{"accumulator.before", unsafe.Offsetof(accumulator{}.before), 3*element + line},
@@ -24,6 +28,39 @@ func TestLayoutsThatTheAssemblyAssumes(t *testing.T) {
 	} {
 		if c.got != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, c.got, c.want)
+		}
+	}
+}
+
+// An evaluation would hide a striper that gave up on everything.
+func TestStripesComputeTheSumsOfWrites(t *testing.T) {
+	if !haveVectors {
+		t.Skip("the processor has no AVX-512 IFMA")
+	}
+	s, summer := newSource(6), fastestKernel().laneSummer()
+	points := s.points(maxStripedTerms)
+	for _, lengths := range [][]int{{1}, {6, 7, 5}, {23, 22}, {24, 33, 100}, {maxStripedTerms, 1}} {
+		for _, count := range []int{8, 24, 272} {
+			var sums []Sum
+			for i := range count * len(lengths) / (1 + lengths[0]/100*7) {
+				n := lengths[i%len(lengths)]
+				scalars := [][]Scalar{s.deltas(n), s.scalars(n, 300)}[i%5/4]
+				sums = append(sums, Sum{[]Point{points[i%len(points)], {}}[i%3/2], points[len(points)-n:], scalars})
+			}
+			got, done := make([]Point, len(sums)), make([]bool, len(sums))
+			summer.sums(got, sums, done)
+			left := 0
+			for i := range sums {
+				if done[i] {
+					s.check(t, got[i:i+1], sums[i:i+1])
+				} else {
+					left++
+				}
+			}
+			// Only the last group of a run may be too empty.
+			if left*20 > len(sums) {
+				t.Errorf("lengths %v: got %d of %d sums left, want nearly none", lengths, left, len(sums))
+			}
 		}
 	}
 }

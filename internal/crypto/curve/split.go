@@ -43,21 +43,23 @@ var (
 	longOverOrder  = [3]uint64{0x7a7bd9d4391eb18e, 0x4ccef014a773d2cf, 0x2} // 2^256·long/order
 )
 
-// roundedProduct returns k·ratio/2^256, rounded to the nearest integer.
+// A wordSum is a sum of products of words.
+type wordSum struct{ lo, middle, hi uint64 }
+
+func (c wordSum) plus(a, b uint64) wordSum {
+	hi, lo := bits.Mul64(a, b)
+	lo, carry := bits.Add64(c.lo, lo, 0)
+	hi, carry = bits.Add64(c.middle, hi, carry)
+	return wordSum{lo, hi, c.hi + carry}
+}
+
+// roundedProduct returns k·ratio/2^256, rounded to the nearest integer. It leaves out the
+// lowest products of words, which are worth under 2^-62.
 func roundedProduct(k *[4]uint64, ratio *[3]uint64) wrapped {
-	t := [7]uint64{3: 1 << 63}
-	for i, r := range ratio {
-		var carry uint64
-		for j, word := range k {
-			hi, lo := bits.Mul64(word, r)
-			lo, c := bits.Add64(lo, carry, 0)
-			hi += c
-			t[i+j], c = bits.Add64(t[i+j], lo, 0)
-			carry = hi + c
-		}
-		t[i+len(k)] = carry
-	}
-	return wrapped{t[4], t[5]}
+	c := wordSum{middle: 1 << 63}.plus(k[2], ratio[0]).plus(k[1], ratio[1]).plus(k[0], ratio[2])
+	c = wordSum{c.middle, c.hi, 0}.plus(k[3], ratio[0]).plus(k[2], ratio[1]).plus(k[1], ratio[2])
+	c = wordSum{c.middle, c.hi, 0}.plus(k[3], ratio[1]).plus(k[2], ratio[2])
+	return wrapped{c.lo, c.middle + k[3]*ratio[2]}
 }
 
 // split returns signed a and b with k = a + bω modulo the order. It subtracts

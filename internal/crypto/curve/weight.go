@@ -26,6 +26,15 @@ func scalarWeight(s *Scalar) weight {
 	return weight{k, 0}
 }
 
+// weightsOf returns the weights of scalars, in the memory of old.
+func weightsOf(old []weight, scalars []Scalar) []weight {
+	weights := resized(old, len(scalars))
+	for i := range scalars {
+		weights[i] = scalarWeight(&scalars[i])
+	}
+	return weights
+}
+
 func smallWeight(k int64) weight {
 	return weight{[4]uint64{uint64(max(k, -k))}, ref(k>>63) & negated}
 }

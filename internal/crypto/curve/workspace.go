@@ -10,6 +10,8 @@ import (
 // the method that suits it.
 type workspace struct {
 	weights []weight
+	lanes   laneSummer            // or nil
+	done    []bool                // for each sum, whether lanes has computed it
 	runs    [1 + maxColumns][]int // where the runs of each length start
 	binary  evaluation            // Sums with short or sparse weights.
 	tabled  evaluation            // Sums with few terms and long weights.
@@ -30,6 +32,7 @@ func fastestKernel() kernel {
 
 func newWorkspace(k kernel) *workspace {
 	w := &workspace{
+		lanes:   k.laneSummer(),
 		binary:  newEvaluation(k, &binaryRecoding, nil),
 		tabled:  newEvaluation(k, &tableRecoding, nil),
 		combed:  newEvaluation(k, &combRecoding, nil),
@@ -43,9 +46,17 @@ func newWorkspace(k kernel) *workspace {
 }
 
 func (w *workspace) sums(out []Point, sums []Sum) {
-	w.eachRun(out, len(sums), func(i int) []Scalar { return sums[i].Scalars }, func(index, columns int) {
+	if w.begin(len(sums)); w.lanes != nil {
+		w.lanes.sums(out, sums, w.done)
+	}
+	w.eachRun(out, func(i int) []Scalar { return sums[i].Scalars }, func(index, columns int) {
 		w.add(out, index, sums[index:][:columns]...)
 	})
+}
+
+func (w *workspace) begin(sums int) {
+	w.done = resized(w.done, sums)
+	clear(w.done)
 }
 
 const (
@@ -56,12 +67,16 @@ const (
 	maxColumnTerms = 1024
 )
 
-// eachRun calls add for each run of neighbouring sums that have the same scalars, with their
-// weights in w.weights, and completes what that queues.
-func (w *workspace) eachRun(out []Point, count int, scalars func(i int) []Scalar, add func(index, columns int)) {
-	for i := 0; i < count; {
+// eachRun calls add for each run of neighbouring sums that are not done and have the same scalars,
+// with their weights in w.weights, and completes what that queues.
+func (w *workspace) eachRun(out []Point, scalars func(i int) []Scalar, add func(index, columns int)) {
+	for i, count := 0, len(w.done); i < count; {
+		if w.done[i] {
+			i++
+			continue
+		}
 		columns, first := 1, scalars(i)
-		for columns < min(maxColumns, count-i) && len(first) <= maxColumnTerms && slices.Equal(scalars(i+columns), first) {
+		for columns < min(maxColumns, count-i) && !w.done[i+columns] && len(first) <= maxColumnTerms && slices.Equal(scalars(i+columns), first) {
 			columns++
 		}
 		w.runs[columns], i = append(w.runs[columns], i), i+columns
@@ -72,11 +87,7 @@ func (w *workspace) eachRun(out []Point, count int, scalars func(i int) []Scalar
 		}
 		w.setColumns(columns)
 		for _, index := range starts {
-			all := scalars(index)
-			w.weights = resized(w.weights, len(all))
-			for i := range all {
-				w.weights[i] = scalarWeight(&all[i])
-			}
+			w.weights = weightsOf(w.weights, scalars(index))
 			add(index, columns)
 		}
 		w.flush(out)

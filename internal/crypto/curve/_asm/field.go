@@ -254,8 +254,11 @@ func (p *program) pack(x *element) []*value {
 	kept := p.digits(x)
 	less := p.digits(&element{limb: eachLimb(func(i int) *value { return p.sub(x.limb[i], q[i]) }), slack: x.slack + 1})
 	negative := p.anyBits(less[limbs-1], p.constant(1<<63))
-	d := eachLimb(func(i int) *value { return p.blend(negative, kept[i], less[i]) })
+	return p.words(eachLimb(func(i int) *value { return p.blend(negative, kept[i], less[i]) }))
+}
 
+// words returns digits of a number below 2^256 as four 64-bit words.
+func (p *program) words(d [limbs]*value) []*value {
 	const spare = 64 - limbBits
 	words := make([]*value, 4)
 	for i := range words {

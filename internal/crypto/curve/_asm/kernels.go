@@ -1,9 +1,6 @@
 package main
 
-import (
-	"fmt"
-	"math/big"
-)
+import "fmt"
 
 // A kernel is one assembly function. All its parameters are pointers; their
 // types are declared in ../kernel_amd64.go.
@@ -180,9 +177,8 @@ func rotatePoints(p *program) {
 		rows[i] = p.load(param(2).plus(i * vectorBytes))
 	}
 	words := p.transpose(rows)
-	beta, _ := new(big.Int).SetString("2203960485148121921418603742825762020974279258880205651966", 10)
 	x := p.unpack(words[:4], 0)
-	once := p.times(x, p.residue(beta.Lsh(beta, 260)))
+	once := p.times(x, p.beta())
 	p.storePoints(param(0), p.pack(once), words[4:])
 	p.storePoints(param(1), p.pack(p.negated(p.plus(x, once))), words[4:]) // 1 + β + β² = 0.
 }
@@ -219,14 +215,20 @@ func doubleLanes(p *program) {
 	p.storeAccumulator(x3, y3, z3)
 }
 
-// addLanes is mixed Jacobian addition, with the identity on either side
-// handled by masks.
 func addLanes(p *program) {
+	p.addToAccumulator(func() (x, y *element, present *value) {
+		xWords, yWords := p.gather(param(1), param(2), 4)
+		x, y = p.unpack(xWords, libraryShift), p.unpack(yWords, libraryShift)
+		return x, p.choose(p.negatedRefs(param(2)), p.negated(y), y), p.union(xWords)
+	})
+}
+
+// addToAccumulator is mixed Jacobian addition, with the identity on either side
+// handled by masks. present is zero where the operand is the identity.
+func (p *program) addToAccumulator(operand func() (x, y *element, present *value)) {
 	x1, y1, z1 := p.loadAccumulator()
 	zz := p.squared(z1)
-	xWords, yWords := p.gather(param(1), param(2), 4)
-	x2, y2 := p.unpack(xWords, libraryShift), p.unpack(yWords, libraryShift)
-	y2 = p.choose(p.negatedRefs(param(2)), p.negated(y2), y2)
+	x2, y2, present := operand()
 
 	zzz := p.times(zz, z1)
 	h := p.minus(p.times(x2, zz), x1)
@@ -237,7 +239,7 @@ func addLanes(p *program) {
 	x3 := p.minus(p.squared(r), p.plus(hhh, p.plus(v, v)))
 	y3 := p.sumOfProducts(p.negated(y1), hhh, r, p.minus(v, x3))
 
-	started, present := p.load(startedAt), p.union(xWords)
+	started := p.load(startedAt)
 	isPresent := p.anyBits(present, present)
 	both := p.binary("VPMINUQ", true, started, present)
 	isSum := p.anyBits(both, both)

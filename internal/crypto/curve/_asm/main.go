@@ -54,7 +54,7 @@ func generate() map[string]string {
 func generateVector() (assembly, goCode string) {
 	var text, declarations strings.Builder
 	data := new(constants)
-	for _, k := range slices.Concat(kernels, projectiveKernels, towerKernels) {
+	for _, k := range slices.Concat(kernels, rowKernels, projectiveKernels, towerKernels) {
 		signature := fmt.Sprintf("func %s(%s)", k.name, strings.Join(k.params, ", "))
 		fmt.Fprintf(&declarations, declaration, k.name, k.doc, signature)
 

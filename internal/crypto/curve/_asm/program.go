@@ -14,7 +14,7 @@ const (
 	spillBase    = "R9"
 )
 
-var paramRegisters = []string{"DI", "SI", "DX", "CX"}
+var paramRegisters = []string{"DI", "SI", "DX", "CX", "BX"}
 
 // An address is an offset from a pointer parameter.
 type address struct{ param, offset int }
@@ -97,10 +97,10 @@ func (p *program) load(a address) *value { return p.input(a.String(), false) }
 
 func (p *program) constant(word uint64) *value { return p.input(p.data.place(word), true) }
 
-// store writes v with the given move. It must follow every use of what was
+// store writes its first argument with the given move. It must follow every use of what was
 // loaded from the same address.
-func (p *program) store(move string, a address, v *value) {
-	in := &instruction{text: fmt.Sprintf("%s, %s", move, a), args: []*value{v}, unit: memory, latency: 1, stage: p.stage}
+func (p *program) store(move string, a address, args ...*value) {
+	in := &instruction{text: fmt.Sprintf("%s, %s", move, a), args: args, unit: memory, latency: 1, stage: p.stage}
 	if old := p.inputs[a.String()]; old != nil {
 		for _, reader := range p.code {
 			if slices.Contains(reader.args, old) {

@@ -1,0 +1,73 @@
+//go:build !purego
+
+package curve
+
+import (
+	"math/big"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
+
+// This file has the types of the assembly that works on rows, which relies on their layout.
+
+const (
+	// maxHeight is the most octal digits that a weight has.
+	maxHeight   = 44
+	octalOrbits = 11
+)
+
+// A row is eight affine points. A lane whose x has no bit set holds the identity.
+type row struct{ x, y vector }
+
+// A rowChord is an addition of two rows that waits for its inversion.
+type rowChord struct {
+	_ [2]vector
+	_ [64]byte
+}
+
+// A selection is the table of one row of terms, laid out for each lane to pick its own multiple.
+type selection struct {
+	_      packedLanes // The identity's coordinates.
+	orbits [octalOrbits]multiples
+}
+
+// multiples has the three x's and the two y's of a row times the units.
+type multiples [5]packedLanes
+
+type packedLanes [packedLanesBytes]byte
+
+const packedLanesBytes = lanes * fp.Bytes
+
+// A code is a digit, as the offsets of its x and y in a selection. The zero code is the digit 0.
+type code [2]uint16
+
+// unitFactors has, by rotation and sign, the factor of x, and in place of y whether to negate it.
+var unitFactors = func() (factors [3][2]row) {
+	x := one
+	for rotation := range factors {
+		v := vectorOf(x.BigInt(new(big.Int)))
+		factors[rotation] = [2]row{{x: v}, {x: v, y: vectorOne}}
+		x.Mul(&x, &beta)
+	}
+	return factors
+}()
+
+// A weightRow has eight weights in pieces: the a's of the first piece, its b's, and so on.
+type weightRow [3][2][lanes]int64
+
+// codeRows are the digits of eight weights, the lowest first.
+type codeRows [maxHeight][lanes]code
+
+// digitTables say, for each residue modulo 8, what its digit carries into the next
+// position, and which packedLanes of a selection have its multiple.
+type digitTables struct{ carryA, carryB, x, y [64]uint8 }
+
+var octalTables = func() (t digitTables) {
+	for i := 1; i < len(t.x); i++ {
+		r := &octal.residues[i]
+		first := 1 + uint8(len(multiples{}))*r.orbit
+		t.carryA[i], t.carryB[i] = uint8(int8(i%8)-r.a)/8, uint8(int8(i/8)-r.b)/8
+		t.x[i], t.y[i] = first+r.rotation, first+3+r.sign
+	}
+	return t
+}()

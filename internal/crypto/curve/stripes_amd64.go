@@ -1,0 +1,420 @@
+//go:build !purego
+
+package curve
+
+import (
+	"cmp"
+	"slices"
+	"unsafe"
+)
+
+// This file is Straus's method with every step in lanes, for the sums that writes make.
+// In an arena each addition finds its points by their refs, transposes them twice and
+// reduces them fully, which takes more instructions than its multiplications. Here points
+// are selected from a table once, and then stay in rows.
+//
+// A row of eight terms becomes a stripe: a row of points for each position of their digits.
+// The stripes of a group are added together, and Horner's rule then folds the last one.
+// The lanes of a group are eight short sums, or eight parts of one long sum.
+
+const (
+	// A sum of minWideTerms or more takes all the lanes of a group.
+	minWideTerms = 24
+	// maxStripedTerms is the longest sum for which stripes beat the fewer additions of buckets.
+	maxStripedTerms = 400
+	// runTerms bounds the memory of a call with many sums.
+	runTerms = 4096
+
+	// The additions of roundRows rows share an inversion, and so do those of a round in
+	// tableGroup tables. More would hide it better, but a node finds this memory cold.
+	roundRows  = 128
+	tableGroup = 16
+	// idleRow follows the tables. It holds identities, and evens out a round.
+	idleRow = tableGroup * octalOrbits
+)
+
+// A span is part of a list.
+type span struct{ from, length int32 }
+
+func within[T any](list []T, s span) []T { return list[s.from:][:s.length] }
+
+type stripedTerm struct {
+	point  *Point
+	weight int // in the striper's pieces
+}
+
+type stripedSum struct {
+	index int // The place in the caller's output.
+	start *Point
+	terms span
+}
+
+// A termRow is the terms that one stripe is made from.
+type termRow struct {
+	group int32
+	terms [lanes]int32 // with 0 for none
+}
+
+// A stripe is a span of the rows. It has room for maxHeight.
+type stripe = span
+
+// A group is stripes that add up to one.
+type group struct {
+	sums    span // for each lane, or the one that they all belong to if wide
+	wide    bool
+	stripes int    // how many are left, made or not
+	held    stripe // one that waits for a partner, unless it is empty
+}
+
+type groupStripe struct {
+	group int32
+	stripe
+}
+
+// A striper is the vector kernel's [laneSummer].
+type striper struct {
+	kernel *vectorKernel
+	*stripeScratch
+
+	weights []weight // the last that were split
+	pieces  [][3]eisenstein
+	terms   []stripedTerm
+	taken   []stripedSum
+
+	groups   []group
+	termRows []termRow
+	// rows has the tables, and then the stripes.
+	rows []row
+	free []int32
+
+	// chords are the additions of this round, into the rows that targets name.
+	chords  []rowChord
+	targets []int32
+	// arriving are the stripes that this round completes.
+	arriving, arrived []groupStripe
+
+	// The finished wide groups' lanes are dealt to these stripes, one lane for each sum.
+	dealt      [lanes]stripe
+	dealtSums  []stripedSum
+	wideGroups int // how many are not finished
+
+	folded []span // the sums of each accumulator
+	failed bool   // some addition met equal or opposite points
+
+	// These are the caller's.
+	out  []Point
+	done []bool
+}
+
+// stripeScratch is aligned as vectorScratch is.
+type stripeScratch struct {
+	selection selection
+	weightRow weightRow
+	codeRows  codeRows
+	points    [lanes]Point
+	operand   row
+	product   vector
+	_         [16 << 10]byte // It makes the allocator start this on a page.
+}
+
+func (k *vectorKernel) laneSummer() laneSummer {
+	// Term 0 fills idle lanes, and its weight is zero.
+	return &striper{kernel: k, terms: []stripedTerm{{point: new(Point)}}, pieces: make([][3]eisenstein, 1)}
+}
+
+func (s *striper) sums(out []Point, sums []Sum, done []bool) {
+	s.out, s.done = out, done
+	suits := false
+	for i := range sums {
+		sum := &sums[i]
+		if i == 0 || !slices.Equal(sum.Scalars, sums[i-1].Scalars) {
+			if len(s.terms) >= runTerms {
+				s.run()
+			}
+			suits = s.split(sum.Scalars)
+		}
+		if suits {
+			s.take(i, sum)
+		}
+	}
+	s.run()
+	s.out, s.done = nil, nil
+}
+
+// split appends the pieces of some scalars to s.pieces, if they suit.
+func (s *striper) split(scalars []Scalar) (suits bool) {
+	if len(scalars) > maxStripedTerms {
+		return false
+	}
+	if s.weights = weightsOf(s.weights, scalars); longest(s.weights) <= maxUnsplitBits {
+		return false
+	}
+	for i := range s.weights {
+		pieces, _ := splitInPieces(&s.weights[i])
+		s.pieces = append(s.pieces, pieces)
+	}
+	return true
+}
+
+// take queues a sum whose scalars were the last to be split.
+func (s *striper) take(index int, sum *Sum) {
+	from, first := len(s.terms), len(s.pieces)-len(s.weights)
+	for i := range s.weights {
+		if p := &sum.Points[i]; !s.weights[i].isZero() && !p.X.IsZero() {
+			s.terms = append(s.terms, stripedTerm{p, first + i})
+		}
+	}
+	s.taken = append(s.taken, stripedSum{index, &sum.Start, span{int32(from), int32(len(s.terms) - from)}})
+}
+
+// run computes the sums that were taken, and forgets them.
+func (s *striper) run() {
+	if s.formGroups(); len(s.groups) > 0 {
+		s.addUpGroups()
+	}
+	for i := 0; i < len(s.taken) && s.failed; i++ {
+		s.done[s.taken[i].index] = false
+	}
+	clear(s.terms[1:])
+	clear(s.taken)
+	s.pieces, s.terms, s.taken, s.groups, s.termRows = s.pieces[:1], s.terms[:1], s.taken[:0], s.groups[:0], s.termRows[:0]
+	s.failed = false
+}
+
+func (s *striper) addUpGroups() {
+	if s.stripeScratch == nil {
+		s.stripeScratch, s.chords = new(stripeScratch), make([]rowChord, 0, 2*roundRows)
+	}
+	s.rows, s.free, s.product = resized(s.rows, idleRow+1), s.free[:0], vectorOne
+	for some := range slices.Chunk(s.termRows, tableGroup) {
+		s.buildTables(some)
+		for i := range some {
+			s.drop(groupStripe{some[i].group, s.newStripe(&some[i], i*octalOrbits)})
+			for len(s.chords) >= roundRows {
+				s.round()
+			}
+		}
+	}
+	for len(s.chords) > 0 {
+		s.round()
+	}
+	s.finishFolded()
+}
+
+// formGroups puts sums of like lengths together, and leaves those that would keep most lanes idle.
+func (s *striper) formGroups() {
+	slices.SortFunc(s.taken, func(a, b stripedSum) int { return cmp.Compare(b.terms.length, a.terms.length) })
+	for at := 0; at < len(s.taken); {
+		first, number := s.taken[at].terms, int32(len(s.groups))
+		if int(first.length) >= minWideTerms {
+			for i := int32(0); i < first.length; i += lanes {
+				r := termRow{group: number}
+				for lane := range min(lanes, first.length-i) {
+					r.terms[lane] = first.from + i + lane
+				}
+				s.termRows = append(s.termRows, r)
+			}
+			s.groups = append(s.groups, group{sums: span{int32(at), 1}, wide: true, stripes: int(first.length+lanes-1) / lanes})
+			at, s.wideGroups = at+1, s.wideGroups+1
+			continue
+		}
+		sums, terms := s.taken[at:min(at+lanes, len(s.taken))], int32(0)
+		for _, sum := range sums {
+			terms += sum.terms.length
+		}
+		// A lane costs half of what an arena spends on a term. For one term an arena is no better.
+		if first.length == 0 || first.length > 1 && terms < first.length*lanes/2 {
+			at++
+			continue
+		}
+		for i := range first.length {
+			r := termRow{group: number}
+			for lane, sum := range sums {
+				if i < sum.terms.length {
+					r.terms[lane] = sum.terms.from + i
+				}
+			}
+			s.termRows = append(s.termRows, r)
+		}
+		s.groups = append(s.groups, group{sums: span{int32(at), int32(len(sums))}, stripes: int(first.length)})
+		at += len(sums)
+	}
+}
+
+// buildTables gives each row of terms a row for each orbit, at the start of s.rows.
+func (s *striper) buildTables(some []termRow) {
+	for i := range some {
+		for lane, t := range &some[i].terms {
+			s.points[lane] = *s.terms[t].point
+		}
+		loadRow(&s.rows[i*octalOrbits], &s.points)
+	}
+	orbit := 1
+	for _, steps := range octal.rounds {
+		for table := 0; table < len(some)*octalOrbits; table += octalOrbits {
+			for i, step := range steps {
+				first, second := step[0], step[1]
+				operand := &s.rows[table+int(second.orbit)]
+				if second.unit != (unit{}) {
+					timesUnit(&s.operand, operand, &unitFactors[second.rotation][second.sign])
+					operand = &s.operand
+				}
+				s.begin(int32(table+orbit+i), &s.rows[table+int(first.orbit)], operand)
+			}
+		}
+		s.round()
+		orbit += len(steps)
+	}
+}
+
+// begin has the round set a row to x + y.
+func (s *striper) begin(target int32, x, y *row) {
+	n := len(s.chords)
+	s.chords, s.targets = resized(s.chords, n+1), append(s.targets, target)
+	beginRows(&s.chords[n], &s.product, &s.rows[target], x, y)
+}
+
+// round completes the additions that have begun, and drops the stripes that they make.
+func (s *striper) round() {
+	if len(s.chords)%2 != 0 {
+		s.begin(idleRow, &s.rows[idleRow], &s.rows[idleRow])
+	}
+	if !s.kernel.invert(&s.product, &one) {
+		s.failed = true
+	}
+	for i := len(s.chords) - 2; i >= 0; i -= 2 {
+		finishRows((*[2]rowChord)(s.chords[i:]), &s.product, &s.rows[s.targets[i]], &s.rows[s.targets[i+1]])
+	}
+	s.chords, s.targets, s.product = s.chords[:0], s.targets[:0], vectorOne
+	s.arriving, s.arrived = s.arrived[:0], s.arriving
+	for _, a := range s.arrived {
+		s.drop(a)
+	}
+}
+
+func (s *striper) allocate(height int32) stripe {
+	if n := len(s.free) - 1; n >= 0 {
+		st := stripe{s.free[n], height}
+		s.free = s.free[:n]
+		return st
+	}
+	from := len(s.rows)
+	s.rows = resized(s.rows, from+maxHeight)
+	return stripe{int32(from), height}
+}
+
+// newStripe selects the digits' multiples from the table that starts at the given row.
+func (s *striper) newStripe(r *termRow, table int) stripe {
+	for lane, t := range &r.terms {
+		for i, piece := range &s.pieces[s.terms[t].weight] {
+			s.weightRow[i][0][lane], s.weightRow[i][1][lane] = piece.a, piece.b
+		}
+	}
+	recodeRow(&s.codeRows, &s.weightRow, &octalTables)
+	height := int32(maxHeight)
+	for height > 1 && s.codeRows[height-1] == [lanes]code{} {
+		height--
+	}
+	for orbit := range octalOrbits {
+		storeMultiples(&s.selection.orbits[orbit], &s.rows[table+orbit])
+	}
+	st := s.allocate(height)
+	rows := within(s.rows, st)
+	for position := range rows {
+		selectRow(&rows[position], &s.selection, &s.codeRows[position])
+	}
+	return st
+}
+
+// drop gives a stripe to its group, as an arena does with a point and its bucket.
+func (s *striper) drop(a groupStripe) {
+	g := &s.groups[a.group]
+	switch {
+	case g.stripes == 1 && g.wide:
+		s.deal(s.taken[g.sums.from], a.stripe)
+	case g.stripes == 1:
+		s.fold(g.sums, a.stripe)
+	case g.held.length == 0:
+		g.held = a.stripe
+	default:
+		tall, short := g.held, a.stripe
+		if tall.length < short.length {
+			tall, short = short, tall
+		}
+		for i := range short.length {
+			s.begin(tall.from+i, &s.rows[tall.from+i], &s.rows[short.from+i])
+		}
+		g.held, g.stripes = stripe{}, g.stripes-1
+		s.free, s.arriving = append(s.free, short.from), append(s.arriving, groupStripe{a.group, tall})
+	}
+}
+
+// deal takes the last stripe of a long sum. Eight such stripes, transposed, have a lane
+// for each sum, and so make a group like that of short ones.
+func (s *striper) deal(sum stripedSum, st stripe) {
+	s.dealt[len(s.dealtSums)], s.dealtSums, s.wideGroups = st, append(s.dealtSums, sum), s.wideGroups-1
+	if len(s.dealtSums) < lanes && s.wideGroups > 0 {
+		return
+	}
+	var height int32
+	for i := range s.dealt {
+		if i >= len(s.dealtSums) {
+			s.dealt[i] = s.allocate(0)
+		}
+		height = max(height, s.dealt[i].length)
+	}
+	var offsets [lanes]uintptr
+	for i := range s.dealt {
+		st := &s.dealt[i]
+		clear(s.rows[st.from+st.length : st.from+height])
+		st.length, offsets[i] = height, uintptr(st.from)*unsafe.Sizeof(row{})
+	}
+	for position := range s.rows[:height] {
+		for limb := range len(vector{}) {
+			transposeLimbs(&s.rows[position].x[limb], &offsets)
+			transposeLimbs(&s.rows[position].y[limb], &offsets)
+		}
+	}
+	s.groups = append(s.groups, group{sums: span{int32(len(s.taken)), int32(len(s.dealtSums))}, stripes: lanes})
+	s.taken = append(s.taken, s.dealtSums...)
+	clear(s.dealtSums)
+	s.dealtSums = s.dealtSums[:0]
+	for _, st := range s.dealt {
+		s.drop(groupStripe{int32(len(s.groups) - 1), st})
+	}
+}
+
+// fold runs Horner's rule on the last stripe of some sums, and adds their starts.
+func (s *striper) fold(sums span, st stripe) {
+	acc := &s.kernel.scratch.accumulators[len(s.folded)]
+	*acc = accumulator{}
+	for position := st.length - 1; position >= 0; position-- {
+		addRow(acc, &s.rows[st.from+position])
+		for n := 0; n < octal.bits && position > 0; n++ {
+			doubleLanes(acc)
+		}
+	}
+	var refs [lanes]ref
+	s.points = [lanes]Point{}
+	for lane := range refs {
+		refs[lane] = refTo(lane)
+	}
+	for lane, sum := range within(s.taken, sums) {
+		s.points[lane] = *sum.start
+	}
+	addLanes(acc, &s.points[0], &refs)
+	s.free = append(s.free, st.from)
+	if s.folded = append(s.folded, sums); len(s.folded) == maxAccumulators {
+		s.finishFolded()
+	}
+}
+
+// finishFolded writes out the sums in the accumulators.
+func (s *striper) finishFolded() {
+	s.kernel.affine(len(s.folded), func(n int, points *[lanes]Point, degenerate uint8) {
+		for lane, sum := range within(s.taken, s.folded[n]) {
+			s.out[sum.index], s.done[sum.index] = points[lane], degenerate>>lane&1 == 0
+		}
+	})
+	s.folded = s.folded[:0]
+}
