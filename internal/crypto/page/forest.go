@@ -18,7 +18,7 @@ type Forest struct {
 	nodes    Tree
 	pages    []planted
 	messages laneGroup
-	joins    levels
+	joins    joiner
 	sums     Tree
 	digests  []scheme.Scalar
 }

@@ -159,7 +159,7 @@ func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
 	defer func() { haveLanes, haveSHA = hadLanes, hadSHA }()
 	for kernels := range 4 {
 		haveLanes, haveSHA = hadLanes && kernels&1 != 0, hadSHA && kernels&2 != 0
-		for cells := 1; cells < len(plans)+20; cells++ {
+		for cells := 1; cells < 5*maxPlanCells; cells += 1 + cells/(maxPlanCells+20)*50 {
 			want := make(Tree, 2*cells-1)
 			for i := 0; i < len(want); i += 2 {
 				want[i] = hash(fmt.Append(nil, cells, i))
@@ -173,7 +173,7 @@ func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
 				return want.Subtree(from, to)
 			}
 			top(0, cells)
-			var l levels
+			var l joiner
 			l.add(0, cells)
 			if l.hash(got); !slices.Equal(got, want) {
 				t.Fatalf("lanes %v, SHA extensions %v, %d cells: got %x, want %x", haveLanes, haveSHA, cells, got, want)
