@@ -24,7 +24,7 @@ const (
 	// Of the groups that ask for bulkBytes or more, only bulkTurns are with the device at once. That keeps
 	// it busy, and its queue short for the small groups that proofs wait for.
 	bulkBytes = 192 << 10
-	bulkTurns = 2
+	bulkTurns = 4
 	// A group that rests keeps its memory up to keptBytes.
 	keptBytes = 2 << 20
 )
