@@ -3,8 +3,9 @@
 #
 #   scripts/readers.sh keys    2,000 keys against one root, a tenth of them absent, in Go and TypeScript
 #   scripts/readers.sh watch   how far a watch of all keys lags behind RATE writes a second
+#   scripts/readers.sh replay  how many changes a second TypeScript follows through four epochs of that load
 #
-# It needs jq, and for keys `npm run build` in js/. PROGRAM is the program to measure, by default
+# It needs jq, and for keys and replay `npm run build` in js/. PROGRAM is the program to measure, by default
 # this checkout's, and LOADER the one that writes. DEV_FLAGS go to `shardroot dev`.
 set -euo pipefail
 scripts=$(dirname "$0")
@@ -71,7 +72,13 @@ watch() {
 		worst_lag_s: (\$busy | map(.lag_s) | max), watcher_cpu_s: ($(cpu) - $before)}" "$work/epochs"
 }
 
+replay() {
+	first=$(($("$PROGRAM" root --json | jq .epoch) + 2))
+	bench --round 1 --rate "$RATE" --read-rate 1 --duration 14s | jq -c '{sealed_per_s}'
+	node "$scripts/../js/scripts/watch.js" "$SHARDROOT_CONFIG" "$first" $((first + 4))
+}
+
 case ${1:-} in
-keys | watch) "$1" ;;
-*) echo "usage: $0 (keys | watch)" >&2 && exit 2 ;;
+keys | watch | replay) "$1" ;;
+*) echo "usage: $0 (keys | watch | replay)" >&2 && exit 2 ;;
 esac

@@ -1,6 +1,6 @@
 // Page digests, computed from a run of cells and its path (condition 3).
 
-import { copy, shared, shortHash, type Span, toBytes, uint } from "./bytes.js";
+import { copy, HASH_BYTES, MAX_KEY_BYTES, shared, shortHash, type Span, toBytes, uint } from "./bytes.js";
 import { hashToScalar } from "./curve.js";
 import type { Reader } from "./encoding.js";
 import { must } from "./errors.js";
@@ -8,8 +8,8 @@ import type { Position } from "./scheme.js";
 
 const NODE_BYTES = 26;
 const MAX_CELLS = 2 ** 30;
-const LEAF = Uint8Array.of(0);
-const INNER = Uint8Array.of(1);
+const LEAF = 0;
+const INNER = 1;
 
 /** The only record in a span. The key is empty if the page has no record. */
 export interface Cell extends Span {
@@ -51,12 +51,36 @@ export function readPath(r: Reader, count: number): Path {
   return path;
 }
 
+// A hasher takes one long input far quicker than many short ones, so they are put together here.
+const leafInput = new Uint8Array(1 + HASH_BYTES + 5 * 2 + 3 * MAX_KEY_BYTES).fill(LEAF, 0, 1);
+const innerInput = new Uint8Array(1 + 2 * NODE_BYTES).fill(INNER, 0, 1);
+
 function leafHash({ key, valueHash, lo, hi }: Cell): Uint8Array {
-  const edge = (bound: Uint8Array) => {
-    const prefix = shared(bound, key);
-    return [uint(2, prefix), uint(2, bound.length - prefix), copy(bound, prefix, bound.length)];
+  let end = 1;
+  const put = (bytes: Uint8Array) => {
+    leafInput.set(bytes, end);
+    end += bytes.length;
   };
-  return shortHash(NODE_BYTES, [LEAF, valueHash, uint(2, key.length), key, ...edge(lo), ...edge(hi)]);
+  const putLength = (n: number) => {
+    leafInput[end++] = n >> 8;
+    leafInput[end++] = n & 0xff;
+  };
+  put(valueHash);
+  putLength(key.length);
+  put(key);
+  for (const bound of [lo, hi]) {
+    const prefix = shared(bound, key);
+    putLength(prefix);
+    putLength(bound.length - prefix);
+    put(copy(bound, prefix, bound.length));
+  }
+  return shortHash(NODE_BYTES, [leafInput.subarray(0, end)]);
+}
+
+function innerHash(left: Uint8Array, right: Uint8Array): Uint8Array {
+  innerInput.set(left, 1);
+  innerInput.set(right, 1 + NODE_BYTES);
+  return shortHash(NODE_BYTES, [innerInput]);
 }
 
 /** Returns the digest of the page that holds run at path, and gives its cells their leaves. */
@@ -70,7 +94,7 @@ export function pageDigest(id: Uint8Array, { shard, slot }: Position, run: reado
       const cell = run[cells++] as Cell;
       return (cell.leaf ??= leafHash(cell));
     },
-    (left, right) => shortHash(NODE_BYTES, [INNER, left, right]),
+    innerHash,
   );
   return hashToScalar(toBytes("shardroot page 1"), id, uint(4, shard), uint(4, slot), uint(4, path.cells), tree);
 }

@@ -38,8 +38,8 @@ export type Held = HeldRecord & Pick<Cell, "leaf">;
 /** A cell's record, which a diff may take from those that are held. */
 export type Shown = RangeRecord & Pick<Cell, "leaf"> & { held?: Held | undefined };
 
-/** Reads one or more records, each after the one before it, and at most `most`. */
-type RecordsReader = (r: Reader, before: Pick<Shown, "key" | "held">, most: number) => Shown[];
+/** Reads one or more records, each after the one before it, and at most `most`. Their cells have no fences yet. */
+type RecordsReader = (r: Reader, before: Pick<Shown, "key" | "held">, most: number) => Run["cells"];
 
 /** Says that a slot holds these records of a range, and no others in the span. */
 export type ProvenPage = Statement & Span & { records: Shown[] };
@@ -70,7 +70,7 @@ function claimOf(run: Run): Claim {
 const readRecord: RecordsReader = (r, before) => {
   const key = r.near(before.key);
   const value = r.bool() ? r.bytes("a value", MAX_VALUE_BYTES) : undefined;
-  return [{ key, value, valueHash: value ? hash(value) : r.fixed(HASH_BYTES) }];
+  return [{ lo: EMPTY, hi: EMPTY, key, value, valueHash: value ? hash(value) : r.fixed(HASH_BYTES), held: undefined, leaf: undefined }];
 };
 
 /** Returns the reader of a diff's steps: a record that is spelt out, or some in a row of held. */
@@ -84,7 +84,8 @@ function stepReader(held: readonly Held[]): RecordsReader {
     next += skipped + kept;
     // Only a record inside the step is sure to have the neighbours that its leaf was made for.
     return held.slice(next - kept, next).map((record, i) => ({
-      key: record.key, value: undefined, valueHash: record.valueHash, held: record, leaf: i > 0 && i < kept - 1 ? record.leaf : undefined,
+      lo: EMPTY, hi: EMPTY, key: record.key, value: undefined, valueHash: record.valueHash, held: record,
+      leaf: i > 0 && i < kept - 1 ? record.leaf : undefined,
     }));
   };
 }
@@ -93,15 +94,14 @@ function readCells(r: Reader, deedLo: Uint8Array, maxCells: number, readRecords:
   const count = r.varint("the number of cells", maxCells);
   must(count >= 1, "a run has no cells");
   const cells: Run["cells"] = [];
-  let lo = r.near(deedLo);
+  const lo = r.near(deedLo);
+  let previous: Run["cells"][number] | undefined;
   while (cells.length < count) {
-    for (const { key, value, valueHash, held, leaf } of readRecords(r, cells.at(-1) ?? { key: lo }, count - cells.length)) {
-      const previous = cells.at(-1);
-      if (previous) {
-        must(compare(previous.key, key) < 0, "a run's keys are out of order");
-        lo = previous.hi = fence(previous.key, key);
-      }
-      cells.push({ lo, hi: cells.length + 1 === count ? r.near(key) : EMPTY, key, value, valueHash, held, leaf });
+    for (const cell of readRecords(r, previous ?? { key: lo }, count - cells.length)) {
+      must(!previous || compare(previous.key, cell.key) < 0, "a run's keys are out of order");
+      cell.lo = previous ? (previous.hi = fence(previous.key, cell.key)) : lo;
+      if (cells.push(cell) === count) cell.hi = r.near(cell.key);
+      previous = cell;
     }
   }
   return cells;

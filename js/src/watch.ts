@@ -20,7 +20,7 @@ import { checkDiff, type Held, type ProvenPage, recordOf, type Shown, type State
 import type { Verifier } from "./verifier.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
-const REQUEST_PAGES = 64;
+const REQUEST_PAGES = 128;
 
 /** The new state of one key. It has no value if the watch is keys only. */
 export type Change = ({ deleted: false } & RangeRecord) | { deleted: true; key: Uint8Array; value?: undefined };
