@@ -19,6 +19,13 @@ shape() {
 		: "${MEMORY:=$((256 + (held * 32 >> 20)))MiB}" "${LIMIT_BYTES:=$((held * 64))}"
 		load_flags=(--sorted)
 		;;
+	full)
+		# Each node has its share of 3 billion records and 200,000 sealed writes a second on 240.
+		: "${NODES:=15}" "${RECORDS:=$((NODES * 12500000))}" "${RATES:=$((NODES * 945))}" "${MEMORY:=3GiB}" "${DURATION:=10m}"
+		# With pages of 128 records these shards would be full, and all would split.
+		: "${SHARDS:=$(((RECORDS + 366210) / 366211))}" "${SLOTS:=4096}" "${PAGE_RECORDS:=160}"
+		server_flags=(--cores 1) load_flags=(--sorted)
+		;;
 	crowd)
 		: "${PUBLISHERS:=1000}" "${RATES:=20000}"
 		load_flags=(--publishers "$PUBLISHERS")
@@ -28,7 +35,7 @@ shape() {
 		server_flags=(--cores 1)
 		;;
 	*)
-		echo "there is no shape $1; want plain, dense, crowd, small or hot-shard" >&2
+		echo "there is no shape $1; want plain, dense, full, crowd, small or hot-shard" >&2
 		exit 2
 		;;
 	esac
