@@ -1,18 +1,19 @@
 #!/usr/bin/env bash
 # Measures what one read of the registry mix costs the servers, in microseconds of CPU.
 #
-#   scripts/read-cost.sh PROGRAM [bench flags]
+#   scripts/read-cost.sh PROGRAM
 #
-# Three nodes take the same writes with and without reads, and are profiled. The cost is
-# the difference in serving HTTP, scheduling and collecting garbage. The difference in all
-# CPU time is shown too, but the store's background work makes it noisy.
+# Three nodes hold shards of the plain shape. They take its writes with batched reads, with
+# single reads and with none, and are profiled. The cost is the difference in serving HTTP,
+# scheduling and collecting garbage. The difference in all CPU time is shown too, but the
+# store's background work makes it noisy. WARM=300 fills the proof window first. LOADER is the
+# program that sends the load, by default the same.
 set -euo pipefail
 program=$(realpath "$1")
-shift
-: "${SHARDS:=384}" "${PORT:=7400}" "${SERVER_CORES:=0-11}" "${LOAD_CORES:=12-23}" "${WARM:=25}" "${PROFILE:=12}"
-rate=$((SHARDS * 50)) records=$((SHARDS * 5000)) work=$(mktemp -d)
-taskset -c "$SERVER_CORES" "$program" dev --dir "$work/c" --port "$PORT" --pprof-port $((PORT + 50)) --nodes 3 --cores 4 --memory 6GiB \
-	--shards "$SHARDS" --max-shards "$SHARDS" --slots 512 --page-records 32 >"$work/out" &
+: "${SHARDS:=384}" "${PORT:=7400}" "${SERVER_CORES:=0-11}" "${LOAD_CORES:=12-23}" "${CORES:=4}" "${WARM:=25}" "${PROFILE:=15}"
+rate=$((SHARDS * 64)) records=$((SHARDS * 12000)) work=$(mktemp -d)
+taskset -c "$SERVER_CORES" "$program" dev --dir "$work/c" --port "$PORT" --pprof-port $((PORT + 50)) --nodes 3 --cores "$CORES" --memory 6GiB \
+	--shards "$SHARDS" --max-shards "$SHARDS" --slots 512 --page-records 80 >"$work/out" &
 dev=$!
 trap 'kill $dev; wait $dev; rm -rf "$work"' EXIT
 until grep -qs '^ready' "$work/out"; do
@@ -20,7 +21,7 @@ until grep -qs '^ready' "$work/out"; do
 	sleep 0.2
 done
 
-bench() { taskset -c "$LOAD_CORES" "$program" bench --config "$work/c/client.json" --json --records $records --seed $$ "$@" | tail -1; }
+bench() { taskset -c "$LOAD_CORES" "${LOADER:-$program}" bench --config "$work/c/client.json" --json --records $records --seed $$ "$@" | tail -1; }
 
 # profile ROUND WARM [bench flags] profiles the nodes during the end of a run.
 profile() {
@@ -33,15 +34,20 @@ profile() {
 	wait "${pids[@]}"
 }
 
-# cost PATTERN is the added time in the stacks that match, for each read.
+# cost ROUND PATTERN is the time that a round's reads added to the stacks that match, for each read.
 cost() {
-	for round in 1 2; do
-		go tool pprof -top -unit ms -nodefraction 0 -nodecount 0 -focus "$1" "$program" "$work/$round"-? 2>/dev/null | awk '/^Showing nodes/ { print $5 + 0 }'
+	local round
+	for round in "$1" 2; do
+		go tool pprof -top -unit ms -nodefraction 0 -nodecount 0 -focus "$2" "$program" "$work/$round"-? 2>/dev/null | awk '/^Showing nodes/ { print $5 + 0 }'
 	done | xargs | awk -v reads=$((rate * PROFILE / 4)) '{ printf "%.1f", ($1 - $2) * 1000 / reads }'
 }
 
 bench --duration 0 >/dev/null
-profile 1 "$WARM" "$@"
+profile 1 "$WARM" --batched
 profile 2 4 --read-rate 1
-echo "serving $(cost 'server\.\(\*Server\)'), of which proofs $(cost 'reads\.\(\*Service\)'); in all $(cost .)"
-echo "$(cost 'server\.\(\*Server\)|runtime\.mcall|runtime\.gcBgMarkWorker') us a read"
+profile 3 4
+for kind in 1:batched 3:single; do
+	round=${kind%:*}
+	echo "${kind#*:}: $(cost "$round" 'server\.\(\*Server\)|runtime\.mcall|runtime\.gcBgMarkWorker') us a read," \
+		"of which proofs $(cost "$round" 'reads\.\(\*Service\)'); in all $(cost "$round" .)"
+done
