@@ -92,7 +92,7 @@ func (c *computer) planCurveWork(work *curveWork, t *task) error {
 	// The prover may still hold terms of batches that were since abandoned.
 	t.prover.DropAfter(t.fromSeq)
 	if !t.prepare {
-		t.slice.Follow()
+		t.prover.Follow()
 	}
 	before := &t.from
 	for i := range t.results {

@@ -108,17 +108,19 @@ func TestAFollowerLetsGoOfKeysThatLieIdle(t *testing.T) {
 		return [][]Point{keys.Bases, keys.Keys}[part], nil
 	})
 	values := filled(newRandom(1), 50)
-	use := func(batches int, want [commitment.Parts]int) {
+	use := func(batches int, budgetBytes int64, want [commitment.Parts]int) {
 		t.Helper()
+		p := commitment.NewProver(slice, commitment.NewBudget(budgetBytes))
 		for range batches {
-			slice.Follow()
+			p.Follow()
 		}
-		if prepare(t, commitment.NewProver(slice, commitment.NewBudget(0)), 1, values); loads != want {
+		if prepare(t, p, 1, values); loads != want {
 			t.Fatalf("after %d batches: got %v loads of the bases and the keys, want %v", batches, loads, want)
 		}
 	}
 	for range 10 {
-		use(20, [...]int{1, 1})
+		use(20, 0, [...]int{1, 1})
 	}
-	use(100, [...]int{1, 2})
+	use(100, 1<<30, [...]int{1, 1})
+	use(100, 0, [...]int{1, 2})
 }

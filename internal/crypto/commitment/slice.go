@@ -57,9 +57,11 @@ func (s *Slice) Shard() uint32 { return s.shard }
 const idleBatches = 32
 
 // Follow says that a batch moves the shard's data alone, as on a backup. That needs only the
-// bases, so the keys that are left from leading the shard, or from stray reads, go once they lie idle.
-func (s *Slice) Follow() {
-	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 {
+// bases, so when memory is short the keys that are left from leading the shard, or from stray
+// reads, go once they lie idle.
+func (p *Prover) Follow() {
+	s := p.slice
+	if s.DropCombs(); s.follows.Add(1)%idleBatches != 0 || p.budget.firmBytes()-p.budget.combBytes.Load() < p.budget.limitBytes/4*3 {
 		return
 	}
 	for i := range s.chunks {

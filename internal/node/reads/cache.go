@@ -62,7 +62,7 @@ func (c *cache[K, V]) put(key K, value V, bytes int64) {
 func (c *cache[K, V]) makeRoom(bytes int64) {
 	for !c.fits(bytes) && len(c.newer)+len(c.older) > 0 {
 		if len(c.older) == 0 {
-			c.turn()
+			c.turn(make(map[K]sized[V], len(c.newer)))
 		}
 		// A map yields its entries in no order, so these go at random.
 		for old, entry := range c.older {
@@ -77,16 +77,21 @@ func (c *cache[K, V]) makeRoom(bytes int64) {
 
 func (c *cache[K, V]) fits(bytes int64) bool { return c.newerBytes+c.olderBytes+bytes <= c.limitBytes }
 
-func (c *cache[K, V]) turn() {
+func (c *cache[K, V]) turn(empty map[K]sized[V]) {
 	c.older, c.olderBytes = c.newer, c.newerBytes
-	c.newer, c.newerBytes = make(map[K]sized[V], len(c.older)), 0
+	c.newer, c.newerBytes = empty, 0
 }
 
 // age drops what has not been used since the call before.
 func (c *cache[K, V]) age() {
 	c.mu.Lock()
+	count := len(c.newer)
+	c.mu.Unlock()
+	// Readers must not wait while the collector makes this goroutine pay for the map, or while it grows.
+	empty := make(map[K]sized[V], count+count/8)
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.turn()
+	c.turn(empty)
 }
 
 // hasRoom reports whether more can be put without pushing out what has been used since

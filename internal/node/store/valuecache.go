@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -15,8 +16,9 @@ import (
 // for the kernel's file cache, which direct reads go around.
 //
 // A stripe appends values to chunks, and its oldest chunk goes when there is no room for another.
-// Nothing in a chunk is ever overwritten, so readers need no copy. The index loses no value,
-// because a range that misses one of a hundred has to wait for the disk.
+// Nothing in a chunk is ever overwritten, so readers need no copy and no lock: a writer that the
+// collector holds up would hold them all up. The index loses no value, because a range that misses
+// one of a hundred has to wait for the disk.
 // What is found is a guess until it matches its hash.
 type valueCache struct {
 	cache   *pageCache
@@ -29,13 +31,20 @@ type valueCache struct {
 }
 
 type valueStripe struct {
-	mu     sync.Mutex
-	chunks [][]byte // oldest first; each value follows its length (4 bytes)
-	first  uint32   // the number of chunks[0]
-	// The index has parts, so that rebuilding one holds the lock only briefly.
-	index     [16]valueIndex
+	list atomic.Pointer[chunkList]
+	// The index has parts, so that each is quick to rebuild.
+	index [16]valueIndex
+
+	mu        sync.Mutex // is held to change anything
+	room      []byte     // what is left of the last chunk
 	heldBytes int
 	shrinks   int
+}
+
+// A chunkList never changes.
+type chunkList struct {
+	chunks [][]byte // oldest first; each value follows its length (4 bytes)
+	first  uint32   // the number of chunks[0]
 }
 
 // A valuePlace is the low bits of a chunk's number, and below them where a value starts in the chunk.
@@ -56,6 +65,9 @@ const (
 func (c *valueCache) init(sizeBytes int64, cache *pageCache) {
 	c.cache, c.stripes = cache, make([]valueStripe, min(max(sizeBytes/leastStripeBytes, 1), mostStripes))
 	c.stripeBytes = int(sizeBytes / int64(len(c.stripes)))
+	for i := range c.stripes {
+		c.stripes[i].list.Store(new(chunkList))
+	}
 }
 
 func (c *valueCache) stripeOf(hash *[sha256.Size]byte) *valueStripe {
@@ -70,25 +82,12 @@ func (s *valueStripe) locate(hash *[sha256.Size]byte) (x *valueIndex, tag uint32
 	return &s.index[int(hash[1])%len(s.index)], max(1, uint32(le.Uint64(hash[8:])*tagFactor>>32))
 }
 
-// chunkOf returns where in s.chunks a place is, which is past the end if it has expired.
-func (s *valueStripe) chunkOf(place valuePlace) int {
-	return int((uint32(place)>>chunkBits - s.first) % chunkNumbers)
+// chunkOf returns where in l.chunks a place is, which is past the end if it has expired.
+func (l *chunkList) chunkOf(place valuePlace) int {
+	return int((uint32(place)>>chunkBits - l.first) % chunkNumbers)
 }
 
-func (s *valueStripe) isLive(place valuePlace) bool { return s.chunkOf(place) < len(s.chunks) }
-
-// find returns the part of a chunk that probably starts with a hash's value, or nil. The caller holds mu.
-func (s *valueStripe) find(hash *[sha256.Size]byte) []byte {
-	x, tag := s.locate(hash)
-	place, ok := x.find(tag)
-	if !ok || !s.isLive(place) {
-		return nil
-	}
-	if chunk, at := s.chunks[s.chunkOf(place)], int(place%chunkBytes); at+valueHeadBytes < len(chunk) {
-		return chunk[at:]
-	}
-	return nil
-}
+func (l *chunkList) isLive(place valuePlace) bool { return l.chunkOf(place) < len(l.chunks) }
 
 // valueIn returns the value that a guess starts with.
 func valueIn(guess []byte) []byte {
@@ -99,36 +98,39 @@ func valueIn(guess []byte) []byte {
 // get returns the value with a hash, which must not be changed, or nil.
 func (c *valueCache) get(hash *[sha256.Size]byte) []byte { return confirmed(c.guess(hash), hash) }
 
-// guess returns what confirmed takes.
+// guess returns the part of a chunk that probably starts with a hash's value, or nil.
 func (c *valueCache) guess(hash *[sha256.Size]byte) []byte {
 	s := c.stripeOf(hash)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.find(hash)
+	x, tag := s.locate(hash)
+	// A value and its chunk are in place before the index names them.
+	place, ok := x.find(tag)
+	l := s.list.Load()
+	if !ok || !l.isLive(place) {
+		return nil
+	}
+	if chunk, at := l.chunks[l.chunkOf(place)], int(place%chunkBytes); at+valueHeadBytes < len(chunk) {
+		return chunk[at:]
+	}
+	return nil
 }
 
 // mayHave reports whether get will probably find a value.
 func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool { return c.guess(hash) != nil }
 
-// guessAll is guess for each record. Its waits for memory overlap, as they cannot across a lock.
+// guessAll is guess for each record. Its waits for memory overlap.
 func (c *valueCache) guessAll(records []page.Record) [][]byte {
-	const touchedBytes = 320
 	guesses := make([][]byte, len(records))
-	for k := range c.stripes {
-		s := &c.stripes[k]
-		s.mu.Lock()
-		for i := range records {
-			if hash := &records[i].ValueHash; c.stripeOf(hash) == s {
-				guesses[i] = s.find(hash)
-			}
-		}
-		s.mu.Unlock()
+	for i := range records {
+		guesses[i] = c.guess(&records[i].ValueHash)
 	}
 	for _, guess := range guesses {
-		rows.Touch(guess[:min(len(guess), touchedBytes)])
+		touchValue(guess)
 	}
 	return guesses
 }
+
+// touchValue brings a guess into the processor's cache, if it is of the usual length.
+func touchValue(guess []byte) { rows.Touch(guess[:min(len(guess), 320)]) }
 
 // confirmed returns the value in a guess if it is right, and otherwise nil.
 func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
@@ -144,26 +146,29 @@ func (c *valueCache) put(hash *[sha256.Size]byte, value []byte) {
 	if len(value) == 0 || size > c.stripeBytes/chunkShare {
 		return
 	}
+	if guess := c.guess(hash); guess != nil && bytes.Equal(valueIn(guess), value) {
+		return
+	}
 	s := c.stripeOf(hash)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if guess := s.find(hash); guess != nil && bytes.Equal(valueIn(guess), value) {
-		return
-	}
-	if n := len(s.chunks); n == 0 || cap(s.chunks[n-1])-len(s.chunks[n-1]) < size {
+	if len(s.room) < size {
 		c.addChunk(s, max(size, min(chunkBytes, c.stripeBytes/chunkShare)))
 	}
+	l := s.list.Load()
 	x, tag := s.locate(hash)
 	if x.isFull() {
-		c.hold(s, x.rebuild(s.isLive))
+		c.hold(s, x.rebuild(l.isLive))
 	}
-	last := len(s.chunks) - 1
-	x.set(tag, valuePlace((s.first+uint32(last))<<chunkBits|uint32(len(s.chunks[last]))))
-	s.chunks[last] = append(le.AppendUint32(s.chunks[last], uint32(len(value))), value...)
+	last := len(l.chunks) - 1
+	le.PutUint32(s.room, uint32(len(value)))
+	copy(s.room[valueHeadBytes:], value)
+	x.set(tag, valuePlace((l.first+uint32(last))<<chunkBits|uint32(len(l.chunks[last])-len(s.room))))
+	s.room = s.room[size:]
 }
 
 // hold counts more memory for a stripe, or less, and charges the pageCache for what is not its own.
-// The caller holds the stripe's lock, as for addChunk and dropChunk.
+// The caller holds the stripe's lock, as for addChunk and dropChunks.
 func (c *valueCache) hold(s *valueStripe, bytes int) {
 	before := max(s.heldBytes, c.stripeBytes)
 	s.heldBytes += bytes
@@ -175,30 +180,35 @@ func (c *valueCache) addChunk(s *valueStripe, sizeBytes int) {
 	roomBytes := max(0, c.cache.limitBytes.Load()/4*3-c.cache.bytes())
 	limitBytes := max(c.stripeBytes, s.heldBytes+int(min(roomBytes, int64(sizeBytes))))
 	c.crowded.Store(s.heldBytes+sizeBytes > limitBytes)
-	for len(s.chunks) >= mostChunks || len(s.chunks) > 0 && s.heldBytes+sizeBytes > limitBytes {
-		c.dropChunk(s)
-	}
-	s.chunks = append(s.chunks, make([]byte, 0, sizeBytes))
+	c.dropChunks(s, limitBytes-sizeBytes)
+	l := s.list.Load()
+	s.room = make([]byte, sizeBytes)
+	s.list.Store(&chunkList{append(l.chunks, s.room), l.first})
 	c.hold(s, sizeBytes)
 }
 
-// dropChunk lets go of a stripe's oldest chunk.
-func (c *valueCache) dropChunk(s *valueStripe) {
-	c.hold(s, -cap(s.chunks[0]))
-	s.chunks[0] = nil
-	s.chunks, s.first = s.chunks[1:], s.first+1
+// dropChunks lets go of a stripe's oldest chunks, until it holds at most limitBytes and can number another.
+func (c *valueCache) dropChunks(s *valueStripe, limitBytes int) {
+	l, n := s.list.Load(), 0
+	for ; n < len(l.chunks) && (s.heldBytes > limitBytes || len(l.chunks)-n >= mostChunks); n++ {
+		c.hold(s, -len(l.chunks[n]))
+	}
+	if n == len(l.chunks) {
+		s.room = nil
+	}
+	if n > 0 {
+		s.list.Store(&chunkList{slices.Clone(l.chunks[n:]), l.first + uint32(n)})
+	}
 }
 
 // shrink gives back some of what the stripes have beyond their own memory, and reports whether there was any.
 func (c *valueCache) shrink() (shrunk bool) {
 	for i := range c.stripes {
 		s := &c.stripes[i]
-		if s.mu.Lock(); len(s.chunks) > 0 && s.heldBytes > c.stripeBytes {
-			for range 1 + len(s.chunks)/(4*len(s.index)) {
-				c.dropChunk(s)
-			}
+		if s.mu.Lock(); len(s.list.Load().chunks) > 0 && s.heldBytes > c.stripeBytes {
+			c.dropChunks(s, s.heldBytes-s.heldBytes/(4*len(s.index)))
 			// Each part takes its turn, since one that nothing is put into would never be rebuilt.
-			c.hold(s, s.index[s.shrinks%len(s.index)].rebuild(s.isLive))
+			c.hold(s, s.index[s.shrinks%len(s.index)].rebuild(s.list.Load().isLive))
 			s.shrinks, shrunk = s.shrinks+1, true
 		}
 		s.mu.Unlock()

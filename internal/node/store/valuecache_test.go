@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,13 +57,11 @@ func TestAValueThatRotsInTheCacheIsReplaced(t *testing.T) {
 	s, values := cacheWith(t, 4<<20, 3)
 	stripe := &s.values.stripes[0]
 	for at := range valueHeadBytes + len(values[0]) {
-		for stripe.first < uint32(at) {
-			s.values.dropChunk(stripe)
-		}
+		s.values.dropChunks(stripe, 0)
 		for _, value := range values {
 			s.values.put(new(sha256.Sum256(value)), value)
 		}
-		stripe.chunks[0][at] ^= 0x80
+		stripe.list.Load().chunks[0][at] ^= 0x80
 		hash := sha256.Sum256(values[0])
 		if got := s.values.get(&hash); got != nil && !bytes.Equal(got, values[0]) {
 			t.Fatalf("a flipped bit in byte %d was served", at)
@@ -70,6 +69,31 @@ func TestAValueThatRotsInTheCacheIsReplaced(t *testing.T) {
 		if s.values.put(&hash, values[0]); cachedTail(t, s, values) != len(values) {
 			t.Fatalf("after a flipped bit in byte %d the value is not cached again", at)
 		}
+	}
+}
+
+func TestReadersOfTheValueCacheNeedNoLock(t *testing.T) {
+	s, values := cacheWith(t, 256<<10, 3000)
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for _, value := range values {
+				if got := s.values.get(new(sha256.Sum256(value))); got != nil && !bytes.Equal(got, value) {
+					t.Error("a value is wrong")
+				}
+			}
+		})
+	}
+	for i, value := range values {
+		if s.values.put(new(sha256.Sum256(value)), value); i%500 == 0 {
+			s.values.shrink()
+		}
+	}
+	readers.Wait()
+	s.values.stripes[0].mu.Lock()
+	defer s.values.stripes[0].mu.Unlock()
+	if last := values[len(values)-1]; !bytes.Equal(s.values.get(new(sha256.Sum256(last))), last) {
+		t.Error("the last value is lost")
 	}
 }
 

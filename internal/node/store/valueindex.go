@@ -1,64 +1,80 @@
 package store
 
-import "math/bits"
+import (
+	"math/bits"
+	"sync/atomic"
+)
 
-// A valueIndex finds the places of values by their tags. It is a table with linear probing, so a
-// search waits for memory once, where one in a map waits four times. Nothing is deleted from it:
-// places that have expired are left out when it is rebuilt.
+// A valueIndex finds the places of values by their tags, which are not zero. It is a table with linear
+// probing, so a search waits for memory once, where one in a map waits four times. Nothing is deleted
+// from it: places that have expired are left out when it is rebuilt.
+//
+// Any goroutine may call find. The other methods are for one at a time.
 type valueIndex struct {
-	entries []valueEntry // a power of two of them, or none
-	used    int
+	table atomic.Pointer[valueTable]
+	used  int
 }
 
-type valueEntry struct {
-	tag   uint32 // zero if the entry is free
-	place valuePlace
-}
+// A valueTable has a power of two of entries. Each is a tag above a place, or zero.
+type valueTable []atomic.Uint64
 
 const valueEntryBytes = 8
 
-// entry returns the entry that has a tag, or else the free one that it would take. x must not be empty.
-func (x *valueIndex) entry(tag uint32) *valueEntry {
-	mask := uint32(len(x.entries) - 1)
+// search returns the entry that has a tag, or else the free one that it would take, and what is in it.
+func (t valueTable) search(tag uint32) (*atomic.Uint64, uint64) {
 	for i := tag; ; i++ {
-		if e := &x.entries[i&mask]; e.tag == tag || e.tag == 0 {
-			return e
+		entry := &t[i&uint32(len(t)-1)]
+		if e := entry.Load(); e == 0 || uint32(e>>32) == tag {
+			return entry, e
 		}
 	}
 }
 
+func (x *valueIndex) entries() valueTable {
+	if t := x.table.Load(); t != nil {
+		return *t
+	}
+	return nil
+}
+
 // find returns the place of a tag.
 func (x *valueIndex) find(tag uint32) (_ valuePlace, ok bool) {
-	if len(x.entries) == 0 {
+	t := x.entries()
+	if t == nil {
 		return 0, false
 	}
-	e := x.entry(tag)
-	return e.place, e.tag != 0
+	_, e := t.search(tag)
+	return valuePlace(e), e != 0
 }
 
 // isFull reports whether x must be rebuilt before the next set.
-func (x *valueIndex) isFull() bool { return x.used >= len(x.entries)/4*3 }
+func (x *valueIndex) isFull() bool { return x.used >= len(x.entries())/4*3 }
 
 func (x *valueIndex) set(tag uint32, place valuePlace) {
-	e := x.entry(tag)
-	if e.tag == 0 {
+	entry, old := x.entries().search(tag)
+	if entry.Store(uint64(tag)<<32 | uint64(place)); old == 0 {
 		x.used++
 	}
-	*e = valueEntry{tag, place}
 }
 
 // rebuild keeps the places that are live, in a table that is at most five eighths full. It
 // returns by how many bytes that has grown.
 func (x *valueIndex) rebuild(live func(valuePlace) bool) (grownBytes int) {
-	old, kept := x.entries, x.entries[:0]
-	for _, e := range old {
-		if e.tag != 0 && live(e.place) {
-			kept = append(kept, e)
+	old := x.entries()
+	each := func(f func(e uint64)) {
+		for i := range old {
+			if e := old[i].Load(); e != 0 && live(valuePlace(e)) {
+				f(e)
+			}
 		}
 	}
-	*x = valueIndex{entries: make([]valueEntry, max(8, 1<<bits.Len(uint(len(kept)*8/5))))}
-	for _, e := range kept {
-		x.set(e.tag, e.place)
-	}
-	return (len(x.entries) - len(old)) * valueEntryBytes
+	x.used = 0
+	each(func(uint64) { x.used++ })
+	next := make(valueTable, max(8, 1<<bits.Len(uint(x.used*8/5))))
+	each(func(e uint64) {
+		entry, _ := next.search(uint32(e >> 32))
+		entry.Store(e)
+	})
+	x.table.Store(&next)
+	return (len(next) - len(old)) * valueEntryBytes
 }
