@@ -37,10 +37,11 @@ func (n *Node) review() {
 		if s.quorum = n.hasQuorum(s); !s.quorum && s.IntakeBytes() > 0 {
 			n.touch(s)
 		}
-		if s.Member() && n.suspects(s) {
+		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
-				Able: s.ready() && s.Holds() && !status.Stuck && s.quorum, Holds: s.State().Cut, Accuses: s.Accusation() != nil,
+				Able:  s.ready() && s.Holds() && !status.Stuck && s.quorum && (suspect || s.Leads() || !n.behind(s)),
+				Holds: s.State().Cut, Accuses: s.Accusation() != nil,
 			})
 		}
 	}
@@ -64,13 +65,22 @@ func (n *Node) lifeSpent(s *shard) float64 {
 	return min(float64(epochs), float64(elapsed)/float64(n.config.Settings.EpochInterval)) / float64(n.config.Settings.JudgedLag())
 }
 
-// suspects reports whether a member should ask for a new generation (R8).
+// hopeless reports whether a batch has waited so long that only a new generation lets the shard go on.
+func (n *Node) hopeless(s *shard) bool {
+	return n.lifeSpent(s) >= 1 || s.Stale(n.session.judgedLag.Load())
+}
+
+// behind reports whether this node is too late with its own computing to do better than a late primary.
+// It would have the shard's terms to make too, so the new generation goes to the same primary.
+func (n *Node) behind(s *shard) bool {
+	unsealed := s.After(s.State().Cut.Seq)
+	return len(unsealed) > 0 && unsealed[0].Version == nil || n.computer.delay() > n.config.Settings.EpochInterval
+}
+
+// suspects reports whether a member should ask for another primary (R8).
 func (n *Node) suspects(s *shard) bool {
 	state := s.State()
-	if n.lifeSpent(s) >= 1 {
-		return true
-	}
-	if s.Accusation() != nil || s.Stale(n.session.judgedLag.Load()) {
+	if s.Accusation() != nil {
 		return true
 	}
 	if state.Primary == n.config.Self {

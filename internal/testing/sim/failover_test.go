@@ -181,3 +181,40 @@ func TestBackupsShareADeadNodesShards(t *testing.T) {
 		t.Errorf("%v got both", a)
 	}
 }
+
+// Their batches grow too old to be sealed, so the shards need new generations. New
+// primaries would have terms to make too, and be later still.
+func TestNodesThatAreAllBehindKeepTheirPrimaries(t *testing.T) {
+	l := oneShard
+	l.shards = 6
+	c := scenario(t, l)
+	c.seals(hurryRest)
+	for _, p := range c.nodes {
+		p.CoreCount, p.BulkTime = 1, 12*time.Second
+	}
+	c.startWriting(c.interval / 16)
+	generation := c.shard().Generation
+	for range 20 {
+		c.seals(1)
+		for _, s := range c.current {
+			if s.Primary != s.Members[0] {
+				t.Fatalf("shard %d failed over\n%s", s.Shard, c.describe())
+			}
+		}
+	}
+	if c.shard().Generation == generation {
+		t.Error("no batch grew too old")
+	}
+	for _, p := range c.nodes {
+		p.BulkTime = 0
+	}
+	c.writeGap = 0
+	c.finish()
+}
+
+func TestAPrimaryThatAloneIsBehindFailsOver(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.nodes[0].BulkTime = patience
+	c.startWriting(c.interval / 4)
+	c.awaitPrimary(2, 3)
+}

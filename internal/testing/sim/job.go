@@ -24,12 +24,16 @@ type job struct {
 }
 
 // Go implements machine.Env.
-func (b *boot) Go(_ machine.Class, work, done func()) {
+func (b *boot) Go(class machine.Class, work, done func()) {
 	if b.ended.Load() {
 		return
 	}
 	w := b.world
-	w.After(w.UpTo(b.JobTime), func() {
+	wait := w.UpTo(b.JobTime)
+	if class == machine.Bulk {
+		wait += b.BulkTime
+	}
+	w.After(wait, func() {
 		b.loop(func() {
 			j := w.idleJob()
 			j.boot, j.work, j.done, j.syncFailed = b, work, done, false

@@ -36,6 +36,8 @@ type Process struct {
 	DriftPercent int
 	// CoreCount is how many cores it believes it has.
 	CoreCount int
+	// BulkTime is how much longer each Bulk job takes, as on cores that have too much to do.
+	BulkTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
 	// Stepped, if set, is called after everything that the loop runs.
