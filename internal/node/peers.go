@@ -48,6 +48,7 @@ type peer struct {
 	pulse      wire.Pulse    // the newest; zero before the first
 	heardAt    time.Duration // its last message of any kind
 	lateness   time.Duration // the most that one has lately been overdue
+	givenUp    bool          // another peer has taken it for dead since heardAt
 	slowUntil  time.Duration // as in peers
 	gone       atomic.Bool   // it was silent at the last review; repairs read this
 	suspected  bool          // it was failing at the last review
@@ -80,7 +81,19 @@ type peers struct {
 
 func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
 
-func (p *peer) grace() time.Duration { return min(pulseGrace+2*p.lateness, maxPulseGrace) }
+// grace allows for a peer that has lately been late, unless another node, to which it was
+// punctual, has given it up. The lateness was then the link's, and a failover needs the word of both backups.
+func (p *peer) grace() time.Duration {
+	if p.givenUp {
+		return pulseGrace
+	}
+	return min(pulseGrace+2*p.lateness, maxPulseGrace)
+}
+
+// punctual reports whether the pulses of p come often enough to show a stall, and have shown none.
+func (p *peer) punctual() bool {
+	return p.pulse.Boot != 0 && p.pulse.Next <= calmPulses*pulseInterval && p.lateness < pulseGrace/2
+}
 
 // deadline returns when p will count as silent, unless it is heard from.
 func (p *peer) deadline() time.Duration {
@@ -96,7 +109,7 @@ func (p *peer) hear(now time.Duration) {
 	if late := now - p.heardAt - p.pulse.Next; p.pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
 		p.lateness = max(p.lateness, late)
 	}
-	p.heardAt = now
+	p.heardAt, p.givenUp = now, false
 }
 
 // meetPeers brings the list of peers in line with the shards' holders.
@@ -158,6 +171,7 @@ func (n *Node) reviewPeers() {
 		// A repair that waits for a dead peer would keep its shard from having a quorum.
 		if silent := n.silent(p); p.gone.Swap(silent) != silent && silent {
 			n.env.Abandon(p.id)
+			n.peers.pulseAt = min(n.peers.pulseAt, now+machine.TickInterval) // The others may be waiting to hear of it.
 		}
 		if p.suspected = failing; !failing {
 			n.peers.reviewAt = min(n.peers.reviewAt, p.deadline())
@@ -212,6 +226,11 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 			p.owedPulse = 0
 		}
 		p.pulse = *pulse
+		for _, id := range pulse.Silent {
+			if other := n.peers.byID[id]; other != nil && !other.givenUp {
+				other.givenUp, n.peers.reviewAt = true, 0
+			}
+		}
 		if p.lateness -= p.lateness / latenessMemory; pulse.Stuck && !p.suspected {
 			n.peers.reviewAt = 0
 		}
@@ -295,10 +314,16 @@ func (n *Node) tickPeers() {
 	// A pulse goes without batches, so that it can overtake them.
 	n.sendToPeers()
 	defer n.sendToPeers()
+	var silent []wire.Peer
+	for _, p := range n.peers.ordered {
+		if n.silent(p) && p.punctual() {
+			silent = append(silent, p.id)
+		}
+	}
 	for _, p := range n.peers.ordered {
 		p.led, p.out.Pulse = false, &wire.Pulse{
 			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch,
-			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p),
+			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p), Silent: silent,
 		}
 	}
 	for _, s := range n.ordered {
@@ -327,7 +352,7 @@ func (n *Node) tickPeers() {
 func (p *peer) spacePulse(busy bool) {
 	pulse, every := p.out.Pulse, uint64(sparsePulses)
 	switch {
-	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready) > 0 || p.pulse.Boot == 0 || p.pulse.Deaf:
+	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Silent) > 0 || p.pulse.Boot == 0 || p.pulse.Deaf:
 		every = 1
 	case p.led:
 		every = calmPulses

@@ -94,6 +94,7 @@ type Pulse struct {
 	Lack        Reason        // DiskFull or MemoryFull, if it is short of room
 	Deaf        bool          // it hears no healthy pulse from the receiver
 	Unready     []uint32      // the shared shards that it is recovering or repairing, ascending
+	Silent      []Peer        // the peers that it takes for dead, and had not known to be late
 }
 
 // Walk implements codec.Walker.
@@ -108,6 +109,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Uint(c, &p.Lack)
 	c.Bool(&p.Deaf)
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
+	codec.Each(c, &p.Silent, codec.Uint[Peer])
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

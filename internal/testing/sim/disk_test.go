@@ -89,7 +89,7 @@ func TestForgetfulAndLaggingReplicasMoveNothing(t *testing.T) {
 			}
 			primary.resume()
 			for _, p := range c.nodes {
-				c.serves(p, c.recount(c.epoch()-1, c.shard()))
+				c.serves(p, c.recount(c.epoch()-1, c.epochs[c.epoch()-1].shards[0]))
 			}
 			c.finish()
 		})

@@ -218,3 +218,15 @@ func TestAPrimaryThatAloneIsBehindFailsOver(t *testing.T) {
 	c.startWriting(c.interval / 4)
 	c.awaitPrimary(2, 3)
 }
+
+func TestOneBadLinkDoesNotSlowALaterFailover(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.seals(hurryRest)
+	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from == 1 && to == 2 }
+	c.Run(2 * time.Second)
+	c.Blocked = nil
+	c.seals(hurryRest)
+	if slowest := c.slowestWrite(1750*time.Millisecond, c.nodes[0].stop); slowest > 3800*time.Millisecond {
+		t.Errorf("the slowest write took %v", slowest)
+	}
+}
