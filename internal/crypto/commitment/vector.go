@@ -3,6 +3,8 @@ package commitment
 import (
 	"iter"
 	"slices"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A Vector copies one leaf and one branch for each change, so both are small.
@@ -51,6 +53,11 @@ func (b *branch) leaf(i int) *leaf {
 // Get returns a slot's value.
 func (v Vector) Get(slot uint32) Scalar {
 	return v.branch(int(slot / branchSlots)).leaf(int(slot % branchSlots / leafSlots))[slot%leafSlots]
+}
+
+// Prefetch has a slot's value, and those that With copies along with it, brought into the processor's cache.
+func (v Vector) Prefetch(slot uint32) {
+	prefetch.Value(v.branch(int(slot / branchSlots)).leaf(int(slot % branchSlots / leafSlots)))
 }
 
 // With returns v after the changes, which apply in order. Its size follows the

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
@@ -21,6 +22,12 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 		return nil, nil, v.errorf("batch %d does not follow it", seq)
 	}
 	v.dir.touch(len(writes))
+	for i := range writes {
+		prefetch.Value(&writes[i])
+	}
+	for i := range writes {
+		prefetch.Slice(writes[i].Key)
+	}
 	order, err := keyOrder(v, writes)
 	if err != nil {
 		return nil, nil, err
@@ -122,6 +129,14 @@ func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32
 // processor's cache. One without a cached page is then forgotten, and the next takes its memory.
 func (b *application) editGroup(g *pageGroup) error {
 	first, v := len(b.dirty), b.from
+	b.cache.mu.Lock()
+	for _, i := range g.pages[:g.n] {
+		v.values.Prefetch(v.dir.slots[i])
+		if slot := v.dir.slots[i]; int(slot) < len(b.cache.pages) {
+			prefetch.Value(b.cache.pages[slot])
+		}
+	}
+	b.cache.mu.Unlock()
 	for _, i := range g.pages[:g.n] {
 		b.dirty = append(b.dirty, newDraft(v, i))
 	}
@@ -190,10 +205,13 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 		}
 	}
 	number := 0
+	prefetch.Slice(drafts[0].entries)
 	for k := range drafts {
-		if d := &drafts[k]; d.present {
-			rows.Touch(d.entries)
-		} else {
+		// The next page comes from memory while this one is worked on.
+		if k+1 < len(drafts) {
+			prefetch.Slice(drafts[k+1].entries)
+		}
+		if d := &drafts[k]; !d.present {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
 				return g.explain(err)
 			}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A directory lists a shard's pages in key order. Page i covers the keys from
@@ -70,9 +70,9 @@ func (d *directory) equal(other *directory) bool {
 func (d *directory) touch(searches int) {
 	const pagesForEachSearch = 128
 	if searches*pagesForEachSearch >= d.len() {
-		rows.Touch(d.ends)
-		rows.Touch(d.fences)
-		rows.Touch(d.slots)
+		prefetch.Slice(d.ends)
+		prefetch.Slice(d.fences)
+		prefetch.Slice(d.slots)
 	}
 }
 

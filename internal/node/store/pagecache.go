@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A pageCache holds the cached pages of all shards, in what the rest of the store leaves of a budget.
@@ -239,7 +240,7 @@ func (b *shardCache) view(slot uint32, after uint64, spare *entries, f func(entr
 	b.mu.Lock()
 	if p := b.at(slot); p != nil && p.asOf <= after && p.cutIn <= after {
 		defer b.mu.Unlock()
-		rows.Touch(p.entries)
+		prefetch.Slice(p.entries)
 		f(p.entries)
 		return
 	}
@@ -260,7 +261,7 @@ func (b *shardCache) recall(dst entries, slot uint32, after uint64) (_ entries, 
 		if p == nil {
 			break
 		}
-		rows.Touch(p.entries)
+		prefetch.Slice(p.entries)
 		if dst, slot = p.recall(dst, after), p.next; p.cutIn <= after {
 			return dst, true
 		}

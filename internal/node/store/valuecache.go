@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // A valueCache keeps values that were read or written lately, by their hashes. It stands in
@@ -130,7 +130,7 @@ func (c *valueCache) guessAll(records []page.Record) [][]byte {
 }
 
 // touchValue brings a guess into the processor's cache, if it is of the usual length.
-func touchValue(guess []byte) { rows.Touch(guess[:min(len(guess), 320)]) }
+func touchValue(guess []byte) { prefetch.Slice(guess[:min(len(guess), 320)]) }
 
 // confirmed returns the value in a guess if it is right, and otherwise nil.
 func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {

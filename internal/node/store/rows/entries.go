@@ -79,18 +79,38 @@ type Cursor struct {
 
 // Seek moves on to key or the first key after it, and reports whether key is there.
 func (c *Cursor) Seek(key []byte) bool {
-	prefix, previous, from := PrefixOf(key), c.Previous, c.From
+	prefix, e, previous, at := PrefixOf(key), c.From, -1, 0
 	found := false
-	for ; len(from) > 0; previous, from = from, from.Rest() {
-		if other := from.Key(); PrefixOf(other) >= prefix {
-			if order := bytes.Compare(other, key); order >= 0 {
-				found = order == 0
-				break
-			}
+	for at < len(e) {
+		if passed, size := e[at:].passBelow(prefix); passed > 0 {
+			previous, at = at+passed-size, at+passed
+			continue
+		}
+		if order := bytes.Compare(e[at:].Key(), key); order >= 0 {
+			found = order == 0
+			break
+		}
+		previous, at = at, at+e[at:].Size()
+	}
+	if c.From = e[at:]; previous >= 0 {
+		c.Previous = e[previous:]
+	}
+	return found
+}
+
+// passBelow returns how many bytes at the start of e are entries of the first one's size whose
+// keys start below prefix, and that size. Knowing it, the processor need not wait for each
+// entry to learn where the next one is.
+func (e Entries) passBelow(prefix uint64) (passed, size int) {
+	size, keyBytes := e.Size(), binary.LittleEndian.Uint16(e)
+	// Of a short key this reads the leaf too, which only makes it stop sooner.
+	for ; passed+size <= len(e); passed += size {
+		head := e[passed:][:KeyAt+8]
+		if binary.LittleEndian.Uint16(head) != keyBytes || binary.BigEndian.Uint64(head[KeyAt:]) >= prefix {
+			break
 		}
 	}
-	c.Previous, c.From = previous, from
-	return found
+	return passed, size
 }
 
 // AddChanged appends old after changes, which are in key order. It drops, in old

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // This file merges what a Reader has read with the pending rows. A page has about
@@ -103,7 +104,7 @@ func (r *Reader) openBlock(k int, w *want) {
 	b := &wanted.table.blocks[wanted.index]
 	if wanted.data == nil {
 		data := r.reads.Bytes(wanted.ticket)
-		Touch(data[:min(len(data), int(b.headBytes))])
+		prefetch.Slice(data[:min(len(data), int(b.headBytes))])
 		if data == nil || disk.Sum(data[:b.headBytes]) != b.headSum {
 			r.Lost = true
 			return

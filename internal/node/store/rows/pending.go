@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // pending is the rows of a part that are in the log and not in its table. They lie in
@@ -125,7 +126,7 @@ func (p *pending) settle() {
 			})
 		}
 	}
-	Touch(p.index[:p.sorted])
+	prefetch.Slice(p.index[:p.sorted])
 	for i, r := range slices.Backward(fresh) {
 		at := p.search(r.keyBits(), func() []byte { return p.row(r).Key() })
 		copy(p.index[at+i+1:], p.index[at:p.sorted])
