@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,9 @@ import (
 const (
 	// preloadGroup is how many writes of the preload are submitted together.
 	preloadGroup = 512
+	// preloadBytesPerCore of writes are under way at once. That is about what a core can send
+	// before the first is sealed, and it keeps a small load machine within its memory.
+	preloadBytesPerCore = 128 << 20
 	// preloadPatience is for how long a preloaded write is sent again.
 	preloadPatience = 2 * time.Minute
 )
@@ -23,7 +27,10 @@ const (
 // preload makes each write when it is due and the client has room for it, and waits for the
 // seals. Room comes back write by write, so a slow node holds only that of its own writes.
 func (r *runner) preload(ctx context.Context, config client.Config, load Load) error {
-	c, err := client.New(config, client.Options{WritePatience: preloadPatience})
+	c, err := client.New(config, client.Options{
+		WritePatience:   preloadPatience,
+		MaxPendingBytes: min(int64(runtime.GOMAXPROCS(0))*preloadBytesPerCore, client.DefaultMaxPendingBytes),
+	})
 	if err != nil {
 		return err
 	}
