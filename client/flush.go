@@ -16,10 +16,10 @@ const (
 	// the wait is for goodMessageWrites to each node.
 	goodMessageWrites = 16
 	// With over wideLanes nodes to write to, messages that are short of that leave one by one,
-	// as each has waited maxLinger, in steps of wideStep. Thousands at once would keep the
+	// as each has waited maxLinger, in steps of wideStep to maxWideStep. Thousands at once would keep the
 	// client's reads waiting in the network, and their nodes gain little from one signature.
-	wideLanes = 64
-	wideStep  = 10 * time.Millisecond
+	wideLanes             = 64
+	wideStep, maxWideStep = 10 * time.Millisecond, 50 * time.Millisecond
 	// They also wait while their node rests, until a round trip and restMargin before its
 	// round, and a random part of up to a third of the rest. No rest counts as over maxRest.
 	restMargin   = 60 * time.Millisecond
@@ -100,19 +100,23 @@ func lingerAfter(departures []departure, took time.Duration) time.Duration {
 	return min(max(took*time.Duration(goodMessageWrites*len(departures))/time.Duration(writes), minLinger), maxLinger)
 }
 
-// ripe reports whether a lane with writes has enough of them, or has waited long enough for more.
-func (l *lane) ripe(at time.Duration) bool {
-	if len(l.again) > 0 || len(l.fresh) >= goodMessageWrites {
-		return true
+// ripeAt returns when a lane's writes will have waited long enough for more, unless there are enough already.
+func (l *lane) ripeAt(at time.Duration) time.Duration {
+	switch {
+	case len(l.again) > 0 || len(l.fresh) >= goodMessageWrites:
+		return at
+	case at < l.openAt:
+		return l.openAt
+	case l.closeAt <= at && at < l.reopenAt:
+		return l.reopenAt
 	}
-	resting := at < l.openAt || l.closeAt <= at && at < l.reopenAt
-	return !resting && at-l.fresh[0].queuedAt > maxLinger-wideStep
+	return l.fresh[0].queuedAt + maxLinger - wideStep
 }
 
 // noteRest takes the node's word on how long it rests. Its next comes with the results, soon after the round.
 func (l *lane) noteRest(rest, at time.Duration) {
 	if rest = min(rest, maxRest); rest > restMargin+l.stream.roundTrip {
-		l.closeAt, l.reopenAt = at+rest-l.stream.roundTrip/2, at+rest+rest/2
+		l.closeAt, l.reopenAt = at+rest-l.stream.roundTrip/2, at+rest+rest*3/4
 		l.openAt = at + rest - restMargin - l.stream.roundTrip - rand.N(rest/3)
 	}
 }
@@ -122,6 +126,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	at, blocked, lingering, wide := now(), false, false, len(w.lanes) > wideLanes
+	nextRipe := at + maxWideStep
 	for url, l := range w.lanes {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
@@ -133,8 +138,8 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			}
 			continue
 		}
-		if s := w.openStream(l); s.open() && wide && !l.ripe(at) {
-			lingering = true
+		if s := w.openStream(l); s.open() && wide && l.ripeAt(at) > at {
+			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {
 				departures = append(departures, departure{stream: s, writes: writes})
@@ -145,7 +150,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 		blocked = blocked || l.waiting() && l.stream.open() && (at < w.flushAt || l.restingBytes > 0)
 	}
 	if lingering && at >= w.flushAt {
-		w.flushedAt, w.flushAt = at, at+wideStep
+		w.flushedAt, w.flushAt = at, max(at+wideStep, nextRipe)
 	} else if len(departures) > 0 {
 		w.flushedAt, w.flushAt = at, at+lingerAfter(departures, at-w.flushedAt)
 	}

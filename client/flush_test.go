@@ -47,7 +47,7 @@ func TestWritesWaitForARestingNodeAndComeInTimeForItsRound(t *testing.T) {
 			l, began := &lane{stream: &stream{roundTrip: roundTrip}}, now()
 			l.noteRest(rest, began)
 			ripeAfter := func() time.Duration {
-				for l.fresh = nil; !l.waiting() || !l.ripe(now()); time.Sleep(wideStep) {
+				for l.fresh = nil; !l.waiting() || l.ripeAt(now()) > now(); time.Sleep(wideStep) {
 					if !l.waiting() {
 						l.add(new(pending), now())
 					}

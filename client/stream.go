@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -113,8 +114,14 @@ func (w *writer) connect(ctx context.Context, url string) {
 func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	defer s.end(nil)
 	late := time.AfterFunc(openTimeout, func() { s.end(errSilent) })
+	var delay time.Duration
+	if len(w.client.router.current.Load().nodes) > wideLanes {
+		var release func()
+		delay, release = answerSlots.take()
+		defer release()
+	}
 	dialledAt := now()
-	conn, first, err := w.dialStream(ctx, l.url)
+	conn, first, err := w.dialStream(ctx, l.url, delay)
 	late.Stop()
 	opened := err == nil
 	if opened {
@@ -184,7 +191,7 @@ func newStreamTransport(settings *tls.Config) *http.Transport {
 }
 
 // dialStream returns a connection that ends with ctx, and its first frame.
-func (w *writer) dialStream(ctx context.Context, url string) (io.ReadWriter, *httpwire.Progress, error) {
+func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Duration) (io.ReadWriter, *httpwire.Progress, error) {
 	if !strings.HasPrefix(url, "https://") {
 		return nil, nil, errNoPrimary
 	}
@@ -193,6 +200,9 @@ func (w *writer) dialStream(ctx context.Context, url string) (io.ReadWriter, *ht
 		return nil, nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {httpwire.StreamProtocol}}
+	if answerDelay > 0 {
+		request.Header.Set(httpwire.HeaderAnswerDelay, strconv.FormatInt(answerDelay.Milliseconds(), 10))
+	}
 	reply, err := w.transport.RoundTrip(request)
 	if err != nil {
 		return nil, nil, err

@@ -127,7 +127,11 @@ func (n *Node) advance(s *shard) {
 		n.computer.enqueue(s, s.life == serving && !n.standsBy(s))
 	}
 	if s.life == serving {
+		before := len(n.session.report.Attestations)
 		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
+		if len(n.session.report.Attestations) > before && s.turn.expectedSeq != 0 {
+			n.rounds.Attested(n.env.Now())
+		}
 	}
 }
 

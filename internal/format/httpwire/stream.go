@@ -17,6 +17,9 @@ import (
 const (
 	PathStream     = "/v1/stream"
 	StreamProtocol = "shardroot-writes/1"
+	// HeaderAnswerDelay asks a node that is not busy to send results so many milliseconds late, up to MaxAnswerDelay.
+	HeaderAnswerDelay = "Shardroot-Answer-Delay"
+	MaxAnswerDelay    = 500 * time.Millisecond
 
 	// StreamPulse is the longest that a node is silent while it owes results.
 	StreamPulse = 3 * time.Second

@@ -29,7 +29,7 @@ type senders struct {
 	requesters map[string]*requester // by name
 	reviewer   *time.Timer
 	reviewing  bool        // reviewer is set, or its review is about to run
-	calm       atomic.Bool // it is set for calmInterval
+	calm       atomic.Bool // no sender is near its limit
 }
 
 type requester struct {
@@ -91,19 +91,19 @@ func (ss *senders) startReviewing() {
 func (ss *senders) hasten(delay time.Duration) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.calm.Store(false); ss.reviewing {
+	if ss.reviewing {
 		ss.reviewer.Reset(delay)
 	}
 }
 
 // pressed reports whether some sender may soon have to wait.
 func (ss *senders) pressed() bool {
-	return 4*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0
+	return 2*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0
 }
 
 // took is called when a sender has taken credit.
 func (ss *senders) took() {
-	if ss.calm.Load() && ss.pressed() {
+	if ss.calm.Load() && ss.pressed() && ss.calm.Swap(false) {
 		ss.hasten(0)
 	}
 }

@@ -2,10 +2,12 @@ package api
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"io"
 	"net"
 	"net/http"
+	"strconv"
 	"sync"
 	"time"
 
@@ -28,6 +30,7 @@ type stream struct {
 	end     context.CancelFunc
 	owed    chan struct{} // holds one for each message that is not wholly answered
 	teller  *time.Timer
+	delay   time.Duration // as the publisher asked
 
 	mu      sync.Mutex
 	ready   []*submission // with results to collect
@@ -47,6 +50,11 @@ func (s *Server) writeStream(x *exchange) error {
 	if x.r.Method != http.MethodGet || x.r.Header.Get("Upgrade") != httpwire.StreamProtocol || x.r.ContentLength != 0 {
 		return httpwire.Errorf(httpwire.BadInput, "a stream starts with a GET that has Upgrade: %s, and no body", httpwire.StreamProtocol)
 	}
+	delayMillis, err := strconv.ParseUint(cmp.Or(x.r.Header.Get(httpwire.HeaderAnswerDelay), "0"), 10, 16)
+	delay := time.Duration(delayMillis) * time.Millisecond
+	if err != nil || delay > httpwire.MaxAnswerDelay {
+		return httpwire.Errorf(httpwire.BadInput, "%s must be 0 to %d", httpwire.HeaderAnswerDelay, httpwire.MaxAnswerDelay.Milliseconds())
+	}
 	conn, buffered, err := http.NewResponseController(x.w).Hijack()
 	if err != nil {
 		return httpwire.Errorf(httpwire.BadInput, "a stream needs HTTP/1.1")
@@ -56,7 +64,7 @@ func (s *Server) writeStream(x *exchange) error {
 	}
 	ctx, end := context.WithCancel(context.Background())
 	defer end()
-	st := &stream{server: s, conn: conn, end: end, owed: make(chan struct{}, maxOwedMessages), telling: true}
+	st := &stream{server: s, conn: conn, end: end, delay: delay, owed: make(chan struct{}, maxOwedMessages), telling: true}
 	st.teller = time.AfterFunc(time.Hour, st.tell)
 	defer s.senders.addStream(st)()
 	st.teller.Reset(0)
@@ -102,7 +110,15 @@ func (st *stream) noteReady(sub *submission) {
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	st.ready = append(st.ready, sub)
-	st.tellAfter(gatherDelay)
+	st.tellAfter(gatherDelay + st.leisure())
+}
+
+// leisure returns by how much a frame may be late. None is while its credit may be awaited.
+func (st *stream) leisure() time.Duration {
+	if pool := st.server.senders.pool; 4*st.account.Held() < pool.Level() && pool.Waiting() == 0 {
+		return st.delay
+	}
+	return 0
 }
 
 // tellAfter is called with mu held.
@@ -120,9 +136,9 @@ func (st *stream) review(now time.Time, level int64, mapVersion uint64) {
 	// The level moves all the time, which matters only to a publisher who is near it.
 	near := 2*st.account.Held() >= min(level, st.toldLevel)
 	moved := 16*max(level-st.toldLevel, st.toldLevel-level) > st.toldLevel
-	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval
+	silent := len(st.owed) > 0 && now.Sub(st.toldAt) > httpwire.StreamPulse-2*reviewInterval-st.delay
 	if near && moved || silent || mapVersion != st.toldMapVersion {
-		st.tellAfter(0)
+		st.tellAfter(st.leisure())
 	}
 }
 

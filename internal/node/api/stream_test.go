@@ -107,6 +107,9 @@ func TestAStreamNeedsAPublisherAndEndsAtABadFrame(t *testing.T) {
 	s.do(http.DefaultClient, http.MethodGet, s.public[0].URL+httpwire.PathStream, nil, upgrade...).refused(httpwire.Forbidden)
 	s.do(s.as(pki.PeerIdentity(2)), http.MethodGet, s.write[0].URL+httpwire.PathStream, nil, upgrade...).refused(httpwire.Forbidden)
 	s.do(s.as(acme), http.MethodGet, s.write[0].URL+httpwire.PathStream, nil).refused(httpwire.BadInput)
+	for _, delay := range []string{"501", "-1", "soon"} {
+		s.do(s.as(acme), http.MethodGet, s.write[0].URL+httpwire.PathStream, nil, append(upgrade, httpwire.HeaderAnswerDelay, delay)...).refused(httpwire.BadInput)
+	}
 	for _, frame := range []string{"\xff\xff\xff\xff", "\x00\x00\x00\x02\x01\x00", "\x00\x00\x00\x01\x09"} {
 		st := s.stream(acme)
 		_, _ = st.Write([]byte(frame))

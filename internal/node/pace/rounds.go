@@ -34,6 +34,9 @@ const (
 // notice's delay is a mean over as many.
 const memoryEpochs = 4
 
+// slowestEpochs is the same for the time that a main round has taken.
+const slowestEpochs = 32
+
 // A Phase is how far an epoch has come.
 type Phase uint8
 
@@ -72,6 +75,7 @@ type Rounds[S any] struct {
 	delay    time.Duration // from a seal to its answers
 	caution  time.Duration // the part of the lead that misses have added
 	reserve  time.Duration // for work that follows the main round
+	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
 
 	queue     []waiting[S] // oldest first
@@ -94,7 +98,7 @@ func (r *Rounds[S]) percent(p time.Duration) time.Duration { return r.speed.inte
 // Sealed lines the rounds up with a seal.
 func (r *Rounds[S]) Sealed(sealedAt time.Duration) {
 	r.sealedAt, r.phase, r.caution = sealedAt, Opening, r.caution-r.caution/memoryEpochs
-	r.reserve -= r.reserve / memoryEpochs
+	r.reserve, r.slowest = r.reserve-r.reserve/memoryEpochs, r.slowest-r.slowest/slowestEpochs
 }
 
 // Answered says that the writes of the last seal have their answers.
@@ -106,6 +110,15 @@ func (r *Rounds[S]) Answered(now time.Duration) {
 // cannot time, such as a slow backup, so the main round comes earlier for a while.
 func (r *Rounds[S]) Missed() {
 	r.caution = min(r.caution+r.percent(minLeadPercent)/2, r.percent(maxAnswerPercent-minLeadPercent))
+}
+
+// Attested says that a batch of the main round has been attested. On a machine that has other work
+// at the same moment, that takes far longer than the computing. The round then comes earlier for a
+// while, which costs its writes much less than a missed seal would.
+func (r *Rounds[S]) Attested(now time.Duration) {
+	if r.phase == Closing {
+		r.slowest = max(r.slowest, min(now-r.startAt-r.spread, r.percent(usualAnswerPercent)))
+	}
 }
 
 // Reserve says how long some work took that follows the computing of the main round, and
@@ -139,7 +152,7 @@ func (r *Rounds[S]) needed() time.Duration {
 }
 
 func (r *Rounds[S]) lead() time.Duration {
-	usual := max(r.needed(), r.leastLead())
+	usual := max(r.needed(), r.leastLead(), r.transit()+r.slowest*100/fillPercent)
 	ready := max(usual, min(usual+r.reserve, r.percent(readyAnswerPercent)-r.delay))
 	return min(ready+r.caution, r.mostLead())
 }
@@ -177,7 +190,7 @@ func (r *Rounds[S]) tooMany() bool {
 
 // light reports whether the waiting writes could be computed twice over, a tick late.
 func (r *Rounds[S]) light() bool {
-	return r.caution < machine.TickInterval && r.needed()+r.speed.timeFor(r.openBytes)+machine.TickInterval <= r.leastLead()
+	return r.caution < machine.TickInterval && r.slowest < r.leastLead()/2 && r.needed()+r.speed.timeFor(r.openBytes)+machine.TickInterval <= r.leastLead()
 }
 
 // Gathering reports whether batches are worth keeping for company until the next tick. All nodes have
