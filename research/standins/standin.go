@@ -102,9 +102,13 @@ func (n *standIn) step(event func(now time.Duration)) {
 	if n.complainAt <= now {
 		n.complain(now)
 	}
-	if to, m := n.link.Next(&n.report, n.witness, now); m != nil {
+	// A node asks at every pass of its loop, and so calls on its own sealer between reports.
+	for range 2 {
+		to, m := n.link.Next(&n.report, n.witness, now)
 		if r, ok := m.(*wire.Report); ok {
 			r.Epoch = n.epoch
+		} else if m == nil {
+			break
 		}
 		n.net.Send(to, m)
 	}
