@@ -73,10 +73,22 @@ func (n *Node) anticipate(s *shard) {
 		return
 	}
 	for _, job := range n.reads.Anticipate(head.Version, head.Data) {
-		n.env.Go(machine.Bulk, job, func() {
+		n.repeat(job, func() {
 			if s.Leads() {
 				n.rounds.Reserve(followerLag * (n.env.Now() - began))
 			}
 		})
 	}
+}
+
+// repeat runs a job until it reports that there is no more to do, behind the others that wait each time.
+func (n *Node) repeat(job func() (more bool), done func()) {
+	var more bool
+	n.env.Go(machine.Bulk, func() { more = job() }, func() {
+		if more {
+			n.repeat(job, done)
+		} else {
+			done()
+		}
+	})
 }

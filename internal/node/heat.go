@@ -17,6 +17,12 @@ import (
 // overrunLogGap is the least time between two lines about an overrun.
 const overrunLogGap = 10 * time.Second
 
+// A shard has a part in an overrun with one in overrunShare of the hot shards' reads.
+const overrunShare = 8
+
+// lateAfter is how long computing takes, with its wait, before it counts as held up.
+const lateAfter = pulseInterval * 3 / 2
+
 // maxCopyPause is the longest that reads give way after a sign of a copy: the grant
 // of mirrors, or a request from one. Replies may queue for seconds.
 const maxCopyPause = 6 * time.Second
@@ -32,13 +38,12 @@ type heat struct {
 	followed, followedBefore uint64
 
 	flood      pace.Flood
-	overrun    *shard
+	yield      pace.Yield
+	overrun    []*shard
 	quietUntil time.Duration // when an overrun may next be logged
 
-	computedSeq uint64        // of the overrun shard,
-	computedAt  time.Duration // and the last pulse at which it had advanced or had no batch left
-	copier      atomic.Uint32 // a node that has asked for a part of a shard since
-	copyUntil   time.Duration
+	copier    atomic.Uint32 // a node that has asked for a part of a shard since the last pulse
+	copyUntil time.Duration
 }
 
 // takeEpoch returns the reads of each shard since the last call.
@@ -52,7 +57,7 @@ func (h *heat) takeEpoch() (reads map[uint32]uint64) {
 func (h *heat) expectCopy(now time.Duration) { h.copyUntil = now + maxCopyPause }
 
 // reportHeat reports the shards that have been hot for two pulses in a row, and
-// paces the readers of one that keeps the node from its work.
+// paces their readers if those keep the node from its work.
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
 	elapsed := max(now-h.at, time.Millisecond)
@@ -61,10 +66,12 @@ func (n *Node) reportHeat() {
 		h.epoch = map[uint32]uint64{}
 	}
 	work := float64(h.writes) + float64(max(h.followed, h.followedBefore))*elapsed.Seconds()/n.config.Settings.EpochInterval.Seconds()
-	rates, reads := map[uint32]float64{}, 0.0
+	rates, reads, hotReads := map[uint32]float64{}, 0.0, 0.0
 	for shard, count := range counts {
 		h.epoch[shard], work = h.epoch[shard]+count, work+float64(count)
-		if !n.reads.Hot(shard) {
+		if n.reads.Hot(shard) {
+			hotReads += float64(count)
+		} else {
 			reads += float64(count)
 		}
 		if s := n.shards[shard]; s != nil && (n.reads.Hot(shard) || len(s.State().Mirrors) > 0) {
@@ -75,64 +82,54 @@ func (n *Node) reportHeat() {
 	n.reads.Pace(h.flood.Pace(pace.Sign{
 		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: crowded, WindowFull: n.writes.full(),
 	}, now))
-	r, before := &n.session.report, h.overrun
+	// Mirrors relieve a node only of shards that make most of its work. A pace
+	// may hold their reads below the node's writes.
+	overrun := crowded && 2*hotReads > work || len(h.overrun) > 0 && n.reads.Paced()
+	sign := pace.HotSign{ReadsPerSecond: hotReads / elapsed.Seconds(), Cores: n.env.Cores()}
+	if n.config.Busy != nil && len(rates) > 0 {
+		sign.Busy = min(1, n.config.Busy())
+	}
+	r, before := &n.session.report, len(h.overrun)
 	r.Heat, h.overrun = nil, nil
 	for _, number := range slices.Sorted(maps.Keys(rates)) {
-		s, rate, last := n.shards[number], rates[number], h.rates[number]
+		rate, last := rates[number], h.rates[number]
 		if job := n.reads.Warm(number); job != nil {
 			n.env.Go(machine.Patient, job, nil)
 		}
 		if last == 0 {
 			continue
 		}
-		// Mirrors relieve a node only of a shard that makes most of its work. A
-		// pace may hold its reads below the node's writes.
-		if crowded && n.reads.Hot(number) && 2*float64(counts[number]) > work || s == before && n.reads.Paced() {
-			h.overrun = s
-		}
-		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), Overrun: h.overrun == s}
-		if n.config.Busy != nil {
-			report.BusyPercent = uint8(100 * min(1, n.config.Busy()))
+		report := wire.Heat{Shard: number, ReadsPerSecond: uint32((rate + last) / 2), BusyPercent: uint8(100 * sign.Busy)}
+		if report.Overrun = overrun && n.reads.Hot(number) && overrunShare*float64(counts[number]) >= hotReads; report.Overrun {
+			h.overrun = append(h.overrun, n.shards[number])
 		}
 		r.Heat = append(r.Heat, report)
 	}
-	if h.overrun != nil && h.overrun != before && now >= h.quietUntil {
-		n.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun.Shard(), "reads_per_s", int(rates[h.overrun.Shard()]))
+	if len(h.overrun) > before && now >= h.quietUntil {
+		n.env.Log().Info("a shard's reads overrun the node", "shard", h.overrun[0].Shard(), "reads_per_s", int(rates[h.overrun[0].Shard()]))
 		h.quietUntil = now + overrunLogGap
 	}
 	h.at, h.writes, h.rates = now, 0, rates
-	late, copying := n.batchesWait(h.overrun), n.copyWaits(h.overrun)
-	n.reads.Yield(late || crowded && copying)
+	sign.Late = len(h.overrun) > 0 && slices.ContainsFunc(n.ordered, func(s *shard) bool {
+		return s.chore == computing && s.life == serving && now-s.turn.enqueuedAt > lateAfter
+	})
+	copier := wire.Peer(h.copier.Swap(0))
+	sign.Copying = slices.ContainsFunc(h.overrun, func(s *shard) bool { return n.copyWaits(s, copier) }) && crowded
+	n.holdReaders(h.yield.Pace(sign, now))
 }
 
-// batchesWait reports whether s, unless it is nil, has had batches to compute for
-// too long without finishing one. It is called at each pulse.
-func (n *Node) batchesWait(s *shard) bool {
-	h, now := &n.heat, n.env.Now()
-	if s == nil || !s.ready() {
-		h.computedAt = now
-		return false
+// holdReaders sets the pace of hot shards' reads while no job is under way, and while one is.
+func (n *Node) holdReaders(idle, working float64) {
+	setPace := func() { n.reads.Hold(idle, working, n.meter.jobs > 0) }
+	if n.meter.changed = nil; idle != working {
+		n.meter.changed = setPace
 	}
-	if computed, left := s.Uncomputed(); len(left) == 0 || computed.Seq != h.computedSeq {
-		if h.computedAt = now; computed != nil {
-			h.computedSeq = computed.Seq
-		}
-	}
-	// No seal waits for a mirror, and its readers take the epoch before meanwhile.
-	patience := pulseInterval * 3 / 2
-	if n.mirrors(s) {
-		patience = max(patience, n.config.Settings.EpochInterval/2)
-	}
-	return now-h.computedAt > patience
+	setPace()
 }
 
-// copyWaits reports whether a new mirror is copying s, unless that is nil. It is
-// called at each pulse.
-func (n *Node) copyWaits(s *shard) bool {
-	h, copier := &n.heat, wire.Peer(n.heat.copier.Swap(0))
-	if s == nil {
-		return false
-	}
+// copyWaits reports whether a new mirror is copying s, given who last asked for a part of a shard.
+func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
+	h := &n.heat
 	if slices.Contains(s.State().Mirrors, copier) {
 		h.expectCopy(n.env.Now())
 	}

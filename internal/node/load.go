@@ -13,6 +13,7 @@ import (
 type meter struct {
 	machine.Env
 	jobs                 int
+	changed              func() // unless nil, it follows each change of that
 	changedAt            time.Duration
 	since, working       time.Duration
 	stalled, stallsSince time.Duration // the total when the window began, and that time
@@ -37,6 +38,9 @@ func (m *meter) add(jobs int) {
 	now := m.Now()
 	m.working += time.Duration(min(m.jobs, m.Cores())) * (now - m.changedAt)
 	m.jobs, m.changedAt = m.jobs+jobs, now
+	if m.changed != nil {
+		m.changed()
+	}
 }
 
 // stallWindow is the least time over which stalls are measured. An epoch will not do,

@@ -44,7 +44,7 @@ type waitingShard struct {
 
 // enqueue has the new batches of an idle shard computed.
 func (c *computer) enqueue(s *shard, needed bool) {
-	s.chore = computing
+	s.chore, s.turn.enqueuedAt = computing, c.env.Now()
 	queue := &c.spare
 	if needed {
 		queue = &c.needed

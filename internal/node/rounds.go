@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/verify"
@@ -12,8 +14,9 @@ const missedPart = 50
 // A turn is a shard's place in the rounds.
 type turn struct {
 	intake      pace.Intake
-	expectedSeq uint64 // the batch that the next seal should take, or zero
-	warm        bool   // it has taken a write since this node came to lead it
+	expectedSeq uint64        // the batch that the next seal should take, or zero
+	warm        bool          // it has taken a write since this node came to lead it
+	enqueuedAt  time.Duration // when its computing was last asked for
 	outlook     outlook
 }
 

@@ -12,72 +12,97 @@ import (
 // otherwise do. It only fills caches, whose entries serve no state but their own.
 // So a wrong guess costs time and nothing else, and errors are left for a reader to meet.
 
-// slotsPerJob is how many slots earn a shard one more job of Anticipate's.
-const slotsPerJob = 2048
+const (
+	// slotsPerJob is how many slots earn a shard one more job of Anticipate's.
+	slotsPerJob = 2048
+	// One step of such a job opens stepSlots, or loads half as many pages.
+	stepSlots = 4 * keysPerTurn
+)
 
 // Anticipate returns jobs that ready a hot shard for a state that the next epoch
 // will probably seal: they hash the new pages of the keys that are being read, and open
 // their slots. Otherwise readers would do all that in the first moments after the
 // seal. The jobs for the shard's earlier states stop.
-func (s *Service) Anticipate(state *store.Version, data commitment.Point) (jobs []func()) {
+//
+// A job does a few milliseconds' work, and reports whether to run it again. So the batches
+// of other shards, which that seal needs, wait for no more than that.
+func (s *Service) Anticipate(state *store.Version, data commitment.Point) (jobs []func() (more bool)) {
 	v, prover := s.view.Load(), s.cfg.Replica(state.Shard())
 	h := v.holdingOf(state.Shard())
 	if !h.isHot() || prover == nil {
 		return nil
 	}
 	next := source{cut: &cut{shardRange: shardRange{shard: h.shard}, epoch: wire.NoEpoch, seq: state.Seq(), data: data}, state: state, prover: prover}
-	guess := h.guesses.Add(1)
-	parts, family := min(s.cfg.Cores, 1+state.SlotsUsed()/slotsPerJob), s.params.Lower[len(s.params.Lower)-1]
+	guess, parts := h.guesses.Add(1), min(s.cfg.Cores, 1+state.SlotsUsed()/slotsPerJob)
 	for part := range parts {
-		jobs = append(jobs, func() {
-			if sealed := s.newestVersion(v, h); sealed != nil {
-				s.workAhead(sealed, next, func(slot uint32) bool { return int(slot)/family%parts == part }, func() bool { return h.guesses.Load() == guess })
-			}
+		a := &anticipation{Service: s, next: next, part: part, parts: parts}
+		jobs = append(jobs, func() bool {
+			sealed := s.newestVersion(v, h)
+			return sealed != nil && h.guesses.Load() == guess && a.step(sealed)
 		})
 	}
 	return jobs
 }
 
-// workAhead readies those of next's slots that are mine and are being read in the
-// sealed state, while it is still wanted.
-func (s *Service) workAhead(sealed *store.Version, next source, mine func(slot uint32) bool, wanted func() bool) {
-	var slots []uint32
-	for i := range next.state.SlotsUsed() {
-		// A page is looked for by its keys, since it may have split.
-		info := next.state.PageInfo(i)
-		if !mine(info.Slot) {
-			continue
-		}
-		if _, read := s.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo))); !read {
-			continue
-		}
-		if !wanted() {
-			return
-		}
-		if s.cachedPage(next, info.Slot) == nil && s.pages.hasRoom() {
-			s.cfg.Store.WarmUnsaved(next.state, i)
-			if _, err := s.loadPage(next, info.Lo, true); err != nil {
-				return
-			}
-		}
-		if s.cachedOpening(next, info.Slot) == nil {
-			slots = append(slots, info.Slot)
-		}
+// An anticipation readies one of several parts of a state's slots.
+type anticipation struct {
+	*Service
+	next        source
+	part, parts int
+
+	page  int      // the next to look at
+	slots []uint32 // that are yet to be opened
+}
+
+// step works on the slots that are being read in the sealed state, and reports whether any are left.
+func (a *anticipation) step(sealed *store.Version) (more bool) {
+	if a.page < a.next.state.SlotsUsed() {
+		return a.loadPages(sealed) == nil
 	}
-	requests := []commitment.Request{next.request()}
+	if len(a.slots) == 0 {
+		return false
+	}
+	requests := []commitment.Request{a.next.request()}
 	if commitment.Adopt([]commitment.State{requests[0].State}) != nil {
-		return
+		return false
 	}
-	slices.Sort(slots)
-	for requests[0].Slots = range slices.Chunk(slots, keysPerTurn) {
-		if !wanted() {
-			return
-		}
+	count := min(len(a.slots), stepSlots)
+	for requests[0].Slots = range slices.Chunk(a.slots[:count], keysPerTurn) {
 		if commitment.OpenAll(requests); requests[0].Err != nil {
-			return // A backup's terms may be on their way, and it then guesses again.
+			return false // A backup's terms may be on their way, and it then guesses again.
 		}
-		s.keepOpenings(next, &requests[0], nil)
+		a.keepOpenings(a.next, &requests[0], nil)
 	}
+	a.slots = a.slots[count:]
+	return len(a.slots) > 0
+}
+
+func (a *anticipation) loadPages(sealed *store.Version) error {
+	state, family := a.next.state, a.params.Lower[len(a.params.Lower)-1]
+	for loaded := 0; a.page < state.SlotsUsed() && loaded < stepSlots/2; a.page++ {
+		info := state.PageInfo(a.page)
+		if int(info.Slot)/family%a.parts != a.part {
+			continue
+		}
+		// A page is looked for by its keys, since it may have split.
+		if _, read := a.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo))); !read {
+			continue
+		}
+		if a.cachedPage(a.next, info.Slot) == nil && a.pages.hasRoom() {
+			a.cfg.Store.WarmUnsaved(state, a.page)
+			if _, err := a.loadPage(a.next, info.Lo, true); err != nil {
+				return err
+			}
+			loaded++
+		}
+		if a.cachedOpening(a.next, info.Slot) == nil {
+			a.slots = append(a.slots, info.Slot)
+		}
+	}
+	if a.page == state.SlotsUsed() {
+		slices.Sort(a.slots) // Those of a family share much of their work.
+	}
+	return nil
 }
 
 // maxWarmedRecords bounds the memory of one job of Warm's.

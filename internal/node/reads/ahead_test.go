@@ -13,7 +13,8 @@ import (
 
 func anticipate(n *readstest.Node, state *store.Version, data commitment.Point) {
 	for _, job := range n.Reads.Anticipate(state, data) {
-		job()
+		for job() {
+		}
 	}
 }
 

@@ -16,17 +16,14 @@ const (
 	// reads. A node whose shards are all that busy has no hot one: it is merely busy.
 	hotReadsPerSecond = 250
 	hotShare          = 8
-	// A pace falls to one part in paceFall at each call of Yield, and doubles back.
-	paceFall = 4
 )
 
-// heat is what TakeReadCounts and Yield remember.
+// heat is what TakeReadCounts and Hold remember.
 type heat struct {
 	extraBytes atomic.Int64 // as given to Stretch
 	ready      readyTables
 
-	rate float64 // reads a second of all hot shards, at the last count
-	pace float64 // how many are let through, or zero for all
+	paced bool
 }
 
 func (h *holding) isHot() bool { return h != nil && h.hot.Load() }
@@ -47,17 +44,15 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 			counts[h.shard], all, h.reported = total-h.reported, all+total-h.reported, total
 		}
 	}
-	s.heat.rate = 0
 	var extraBytes int64
 	for _, h := range holdings {
 		count := counts[h.shard]
 		rate := float64(count) / elapsed.Seconds()
 		// A paced shard stays hot however few reads get through, or it would leave its line.
-		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.hot.Load() && (s.heat.pace > 0 || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
+		hot := rate >= hotReadsPerSecond && count*hotShare >= all || h.hot.Load() && (s.heat.paced || rate >= hotReadsPerSecond/2 && count*2*hotShare >= all)
 		// Many mirrors each get few reads, but all of them for the same few pages.
 		hot = hot || slices.Contains(h.holders.Load().Mirrors, s.cfg.Self)
 		if h.hot.Store(hot); hot {
-			s.heat.rate += rate
 			extraBytes = s.heat.extraBytes.Load()
 		} else {
 			h.warmed = nil
@@ -68,23 +63,16 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	return counts
 }
 
-// Yield follows each TakeReadCounts. While the node's own work waits for a core,
-// it lets ever fewer reads of hot shards through. Go shares the cores among
-// goroutines, so hundreds of readers would leave a batch or a copy almost nothing.
+// Hold lets so many reads of hot shards through in a second, or with zero all: working while
+// the node has a job under way, and otherwise idle. It has the caller of TakeReadCounts.
 // Their clients slow down, and nothing is refused unless its wait grows long.
-func (s *Service) Yield(workWaits bool) {
-	switch h := &s.heat; {
-	case workWaits && h.pace > 0:
-		h.pace = max(min(h.pace, h.rate)/paceFall, hotReadsPerSecond)
-	case workWaits:
-		h.pace = max(h.rate/paceFall, hotReadsPerSecond)
-	case h.pace > 2*h.rate:
-		h.pace = 0 // It holds nobody back.
-	default:
-		h.pace *= 2
+func (s *Service) Hold(idle, working float64, jobs bool) {
+	if s.heat.paced = working > 0; jobs {
+		s.gate.hot.Pace(working)
+	} else {
+		s.gate.hot.Pace(idle)
 	}
-	s.gate.hot.Pace(s.heat.pace)
 }
 
-// Paced reports whether Yield holds readers back. It has the same caller.
-func (s *Service) Paced() bool { return s.heat.pace > 0 }
+// Paced reports whether Hold keeps readers back at any time. It has the same caller.
+func (s *Service) Paced() bool { return s.heat.paced }

@@ -11,12 +11,13 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/sys/line"
 )
 
 // This file answers a hot shard's reads from tables of what earlier readers have checked.
 //
-// Such a read takes no turn and no lock that all readers share, and allocates nothing. The
-// kernel often stops a thread that holds a lock, and the collector makes a goroutine that
+// Such a read takes no lock that all readers share, no turn unless they are paced, and allocates
+// nothing. The kernel often stops a thread that holds a lock, and the collector makes a goroutine that
 // allocates help it. Either held up hundreds of readers at once (journal/hot-shard.md).
 
 const (
@@ -153,7 +154,7 @@ func (s *Service) keepReady(epoch uint64, key []byte) {
 // readyKey is Key for a slot that is ready, and a value that memory has.
 func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bool) {
 	t := s.heat.ready.find(epoch, key)
-	if t == nil || s.gate.hot.Paced() || s.cfg.Replica(t.shard) != t.prover || s.provable(s.view.Load(), epoch) != nil {
+	if t == nil || s.cfg.Replica(t.shard) != t.prover || s.provable(s.view.Load(), epoch) != nil {
 		return Found{}, false
 	}
 	slot := t.index.slot(key)
@@ -170,12 +171,18 @@ func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bo
 			return Found{}, false
 		}
 	}
+	t.holding.countRead()
+	if s.gate.hot.Paced() {
+		// A read whose turn does not come is answered all the same. A refusal would cost more.
+		var turn line.Turn
+		_ = turn.Enter(s.gate.hot)
+		turn.Leave()
+	}
 	opened := proof.Opened{Shard: t.shard, Slot: slot, DeedLo: t.lo, DeedHi: t.hi, Tree: e.Tree, Compressed: &r.opening}
 	found := Found{Proof: proof.AppendCell(dst, &opened, e.Index, e.Cell, key, value), Present: present, Value: value}
 	if !t.used.Load() {
 		t.used.Store(true)
 	}
-	t.holding.countRead()
 	s.proofs.Add(1)
 	return found, true
 }
