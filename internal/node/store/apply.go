@@ -195,6 +195,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			if g.Reader == nil {
 				g = b.store.newGatherer(b.from)
 				defer g.Release()
+				g.Yield()
 			}
 			g.want(d.from, rows.Heads)
 		}

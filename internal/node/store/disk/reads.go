@@ -21,10 +21,10 @@ const (
 	// no more after queueBytes, since a proof's read waits for all that is ahead of it.
 	queueDepth = 64
 	queueBytes = 1 << 20
-	// Of the groups that ask for bulkBytes or more, only bulkTurns are with the device at once. That keeps
-	// it busy, and its queue short for the small groups that proofs wait for.
-	bulkBytes = 192 << 10
-	bulkTurns = 4
+	// Only bulkTurns bulk groups of bulkBytes or more are with the device at once. That keeps it
+	// busy, and its queue short for the groups that proofs wait for.
+	bulkBytes = 128 << 10
+	bulkTurns = 3
 	// A group that rests keeps its memory up to keptBytes.
 	keptBytes = 2 << 20
 )
@@ -32,6 +32,9 @@ const (
 // A ReadGroup gathers reads and issues them together, which costs a fifth of the CPU
 // time that they would take one by one. It is for one goroutine, and its zero value is empty.
 type ReadGroup struct {
+	// Bulk says that no reader of a proof is waiting. Rest clears it.
+	Bulk bool
+
 	reads    []read
 	requests []request
 	done     int // requests that have been run
@@ -76,7 +79,8 @@ func (b *ReadGroup) Reset() {
 
 // Rest is Reset for a group that will lie idle, and so must not keep much memory.
 func (b *ReadGroup) Rest() {
-	if b.Reset(); len(b.arena) > keptBytes {
+	b.Reset()
+	if b.Bulk = false; len(b.arena) > keptBytes {
 		b.arena = nil
 	}
 }
@@ -180,7 +184,7 @@ func (b *ReadGroup) run(group []request) {
 
 func (b *ReadGroup) runDirect(requests []*request, sizeBytes int) {
 	d := requests[0].file.dir
-	if sizeBytes >= bulkBytes {
+	if b.Bulk && sizeBytes >= bulkBytes {
 		d.bulk <- struct{}{}
 		defer func() { <-d.bulk }()
 	}

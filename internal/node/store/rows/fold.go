@@ -111,6 +111,7 @@ func (f *fold) run() error {
 	f.needs = f.db.options.Needs(f.set.ID)
 	r, lost := &f.reader, false
 	r.begin(f.db)
+	r.Yield()
 	r.folding = true
 	for lo, done := f.lo, false; !done && f.err == nil; r.Reset() {
 		// Each round holds about a table in memory.

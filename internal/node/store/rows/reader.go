@@ -147,5 +147,8 @@ func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth
 	return sizeBytes
 }
 
+// Yield has the Reader wait its turn for the disk, so that the reads for proofs go first.
+func (r *Reader) Yield() { r.reads.Bulk, r.valueReads.Bulk = true, true }
+
 // Run reads all that has been wanted.
 func (r *Reader) Run() error { return r.reads.Run() }
