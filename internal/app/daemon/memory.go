@@ -73,7 +73,11 @@ func (p *process) governMemory(ctx context.Context, n *node.Node) {
 	bestBytes, leastBytes := max(limitBytes/garbageShare, minGarbageBytes), max(limitBytes/minGarbageShare, minGarbageBytes)
 	for {
 		var retry <-chan time.Time
-		if n.Squeeze(heldBytes()+bestBytes-limitBytes, bestBytes-leastBytes) {
+		held := heldBytes()
+		// At its limit the runtime collects without a pause, and a node that lags would never catch up
+		// and free what it holds. So the collector may always use the margin below the budget.
+		debug.SetMemoryLimit(max(limitBytes, held+limitBytes/overshootShare))
+		if n.Squeeze(held+bestBytes-limitBytes, bestBytes-leastBytes) {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
 		}
 		select {
