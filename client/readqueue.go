@@ -37,7 +37,7 @@ const (
 	// within twice gatherDelay of the last request waits that long for company. If it has
 	// then found some, but fewer than gatherReads, they wait as long again.
 	gatherDelay = 4 * time.Millisecond
-	gatherReads = 8
+	gatherReads = 16
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
 	namedGatherDelay = 3 * gatherDelay
