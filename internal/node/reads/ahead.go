@@ -85,12 +85,13 @@ func (a *anticipation) loadPages(sealed *store.Version) error {
 			continue
 		}
 		// A page is looked for by its keys, since it may have split.
-		if _, read := a.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo))); !read {
+		before, read := a.pages.fresh(sealed.Values().Get(sealed.Slot(info.Lo)))
+		if !read {
 			continue
 		}
 		if a.cachedPage(a.next, info.Slot) == nil && a.pages.hasRoom() {
 			a.cfg.Store.WarmUnsaved(state, a.page)
-			if _, err := a.loadPage(a.next, info.Lo, true); err != nil {
+			if err := a.keepPage(a.next, a.page, before); err != nil {
 				return err
 			}
 			loaded++
