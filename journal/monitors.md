@@ -65,11 +65,34 @@ The cost now follows the changed pages. Replaying epochs in which most pages of 
 change: 22% hashing pages, 19% on openings, 14% parsing, and much of the rest on memory. A prefix ten times as large has about one change in each
 changed page, and will cost several times that. Keeping each page's leaves would halve the hashing, for 26 more bytes a record.
 
-TypeScript follows about 1,000 scattered changes for each CPU-second. It hashes each changed page's base to the curve twice, and all its cells in JavaScript.
-
 One mistake showed only on a real import. The node fetched each changed value with a call of its own, and each call read the value's whole
 page from disk. Pages grow large while a shard waits to split, and one diff took up to 2 s. With a page's values fetched together,
 the slowest took 0.1 s, and a monitor got through epochs of 190,000 and 225,000 new records in about a second each.
+
+## TypeScript
+
+It followed about 1,000 changes a second with one change in each page, and 2,400 under the load above, where a page has eight. Each changed page cost
+3.5 ms: two hashes to the curve, two square roots, four terms of a sum, and a hash for every cell and node, each with a new hasher.
+
+| Change | |
+|---|---|
+| **A held page needs no opening.** Its new digest must be its old one plus its proven move | The second design of the table above, with the diff as its other mechanism. A new slot still gets its opening checked |
+| Bases of moved slots are kept, and points are decoded only when they are needed | |
+| A record keeps its leaf while it keeps both neighbours | By count, a quarter of the cells are hashed |
+| One hasher, whole inputs, and copies in place of `subarray`, which moves a small array off the heap | |
+| 128 pages to a request | A shard takes two pairing checks an epoch, not three |
+
+The first three and part of the fourth took it from 2,100 to 6,300 changes a second, and the rest to 8,300. We replayed five epochs of an eighth of that load (16 shards, 125,000 records), in turns:
+
+| Changes a second, on two cores of a busy machine | First | Second | Third |
+|---|--:|--:|--:|
+| Before | 2,353 | 2,495 | 2,800 |
+| Now | 8,522 | 8,334 | 8,086 |
+
+**50,000 is out of one thread's reach.** It allows 20 us a change. The curve library alone takes 27% of today's 120 us: a term for each moved slot, a pairing check for
+each shard, and the openings of pages that split. SHA-256's rounds take 9% more. That is a roofline of 23,000. The rest is objects for cells and their collection, which
+a second, flat implementation of range proofs would avoid; we kept one verifier. A program that needs more can watch several prefixes in as many workers.
+Go does not use the proven moves yet, since it keeps up without.
 
 ## Cosignatures come from a relay
 

@@ -35,6 +35,8 @@ finds a turn free, and the queue forms in Go's scheduler. That is why the releas
 pulse at which the overrun shard's batches have not advanced, or a mirror is copying while goroutines wait for a core. Otherwise it doubles, until it holds nobody back.
 The release's fixed rests were sized for one-core machines whose kernel and tunnel took most of a read's time. A pace that follows the wait needs no such figure.
 
+[hot-shard.md](hot-shard.md#a-flood-on-one-core) later replaced that pace, which guarded no other shard's writes.
+
 ## One meaning of hot
 
 A shard is hot on a node with 250 reads a second, if those are an eighth of the node's reads. The share was not in the first draft. But a node with
