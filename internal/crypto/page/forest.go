@@ -17,6 +17,7 @@ type Forest struct {
 	// before and from that cell at 2*i-1.
 	nodes    Tree
 	pages    []planted
+	next     planted // the page that has not ended
 	messages laneGroup
 	joins    joiner
 	sums     Tree
@@ -27,6 +28,11 @@ type Forest struct {
 type planted struct {
 	from, to int
 	slot     uint32
+	// AddCell took none outside [newFrom, newTo).
+	newFrom, newTo int
+	crown          *Crown // or nil
+	// So many boughs at each end are taken from the crown.
+	keptBefore, keptAfter int
 }
 
 var forests spare.List[Forest]
@@ -35,7 +41,10 @@ var forests spare.List[Forest]
 func NewForest() *Forest { return forests.Get() }
 
 // Reset empties f.
-func (f *Forest) Reset() { f.nodes, f.pages, f.messages.n = f.nodes[:0], f.pages[:0], 0 }
+func (f *Forest) Reset() {
+	clear(f.pages)
+	f.nodes, f.pages, f.next, f.messages.n = f.nodes[:0], f.pages[:0], planted{}, 0
+}
 
 // Release lets f be reused, with all that it has returned.
 func (f *Forest) Release() {
@@ -65,6 +74,10 @@ func (f *Forest) AddLeaves(data []byte, strideBytes, count int) {
 
 // AddCell adds a cell. It keeps no reference to c.
 func (f *Forest) AddCell(c *Cell) {
+	if f.next.newTo == 0 {
+		f.next.newFrom = f.Cells()
+	}
+	f.next.newTo = f.Cells() + 1
 	if i := f.grow(1); cellFixedBytes+len(c.Key)+len(c.Lo)+len(c.Hi) > maxMessageBytes {
 		f.nodes[i] = c.Hash()
 	} else {
@@ -74,18 +87,16 @@ func (f *Forest) AddCell(c *Cell) {
 
 // EndPage makes a page of the cells added since the last call, at least one.
 func (f *Forest) EndPage(slot uint32) {
-	p := planted{to: f.Cells(), slot: slot}
-	if n := len(f.pages); n > 0 {
-		p.from = f.pages[n-1].to
-	}
-	f.pages = append(f.pages, p)
+	f.next.to, f.next.slot = f.Cells(), slot
+	f.pages, f.next = append(f.pages, f.next), planted{from: f.Cells()}
 }
 
 // Hash completes all the trees.
 func (f *Forest) Hash() {
 	f.messages.flush(f.nodes)
-	for _, p := range f.pages {
-		f.joins.add(p.from, p.to)
+	for i := range f.pages {
+		p := &f.pages[i]
+		f.joins.add(p.from, p.to, p.keptBefore, p.keptAfter)
 	}
 	f.joins.hash(f.nodes)
 }
@@ -99,13 +110,17 @@ func (f *Forest) Tree(i int) Tree { return f.nodes[2*f.pages[i].from : 2*f.pages
 // Digests returns, after Hash, the digest of each page.
 func (f *Forest) Digests(params *scheme.Params, shard uint32) []scheme.Scalar {
 	f.sums, f.digests = slices.Grow(f.sums[:0], len(f.pages))[:len(f.pages)], f.digests[:0]
-	for i, p := range f.pages {
+	for i := range f.pages {
+		p := &f.pages[i]
 		top := &f.nodes[treeIndex(p.from, p.to)]
 		f.messages.add(f.sums, i, len(appendPageInput(f.messages.next(), params, shard, p.slot, p.to-p.from, top)))
 	}
 	f.messages.flush(f.sums)
 	for i := range f.sums {
 		f.digests = append(f.digests, scheme.ScalarOfHash((*[HashBytes]byte)(&f.sums[i])))
+		if p := &f.pages[i]; p.crown != nil {
+			f.saveCrown(p, &f.digests[i])
+		}
 	}
 	return f.digests
 }

@@ -14,7 +14,10 @@ const maxPlanCells = 256
 // A plan lists the joins of the trees of one size, by depth from the top. It is small and in
 // one piece, since a node finds it cold.
 type plan struct {
-	starts [10]uint8 // of each depth's joins
+	edges [boughs + 1]uint16 // the cells at which the boughs start, in a tree that has them
+	// starts has, for each depth, where the joins in each bough start, and where the last end.
+	// Above the boughs it has only the first and the last.
+	starts [8][boughs + 1]uint8
 	joins  [maxPlanCells - 1][3]uint16
 }
 
@@ -25,19 +28,25 @@ func planFor(cells int) *plan {
 		return p
 	}
 	p, n := new(plan), 0
-	level := [][2]int{{0, cells}}
+	offset := func(from, to int) uint16 { return uint16(treeIndex(from, to) * HashBytes) }
+	// Subtrees of one cell or none are halved too, so that each bough has as many at every depth.
+	edges := []int{0, cells}
 	for depth := range p.starts {
-		p.starts[depth] = uint8(n)
-		var below [][2]int
-		for _, subtree := range level {
-			if from, to := subtree[0], subtree[1]; to-from > 1 {
-				middle := Middle(from, to)
-				offset := func(from, to int) uint16 { return uint16(treeIndex(from, to) * HashBytes) }
+		below := []int{0}
+		for i := range len(edges) - 1 {
+			from, to := edges[i], edges[i+1]
+			if i<<boughDepth%(1<<depth) == 0 {
+				p.starts[depth][i<<boughDepth>>depth] = uint8(n)
+			}
+			if depth == boughDepth {
+				p.edges[i+1] = uint16(to)
+			}
+			middle := Middle(from, to)
+			if below = append(below, middle, to); middle < to {
 				p.joins[n], n = [3]uint16{offset(from, middle), offset(middle, to), offset(from, to)}, n+1
-				below = append(below, [2]int{from, middle}, [2]int{middle, to})
 			}
 		}
-		level = below
+		p.starts[depth][boughs], edges = uint8(n), below
 	}
 	plans[cells].Store(p)
 	return p
@@ -54,17 +63,19 @@ type joiner struct {
 
 type plannedTree struct {
 	*plan
-	offset int
+	offset               int
+	firstBough, endBough int // the others are known
 }
 
-// add takes the tree over the cells [from, to).
-func (j *joiner) add(from, to int) {
+// add takes the tree over the cells [from, to), of which so many boughs at each end are known.
+func (j *joiner) add(from, to, keptBefore, keptAfter int) {
 	if cells := to - from; cells <= maxPlanCells {
-		j.trees, j.depth = append(j.trees, plannedTree{planFor(cells), 2 * from * HashBytes}), max(j.depth, bits.Len(uint(cells-1)))
+		j.trees = append(j.trees, plannedTree{planFor(cells), 2 * from * HashBytes, keptBefore, boughs - keptAfter})
+		j.depth = max(j.depth, bits.Len(uint(cells-1)))
 		return
 	}
-	j.add(from, Middle(from, to))
-	j.add(Middle(from, to), to)
+	j.add(from, Middle(from, to), 0, 0)
+	j.add(Middle(from, to), to, 0, 0)
 	j.large = append(j.large, [2]int{from, to})
 }
 
@@ -73,7 +84,11 @@ func (j *joiner) hash(t Tree) {
 	for depth := j.depth - 1; depth >= 0; depth-- {
 		n := 0
 		for _, tree := range j.trees {
-			for joins := tree.joins[tree.starts[depth]:tree.starts[depth+1]]; len(joins) > 0; {
+			if depth < boughDepth {
+				tree.firstBough, tree.endBough = 0, boughs
+			}
+			starts := &tree.starts[depth]
+			for joins := tree.joins[starts[tree.firstBough]:starts[tree.endBough]]; len(joins) > 0; {
 				taken := place(j.waiting[n:], joins, tree.offset)
 				if joins, n = joins[taken:], n+taken; n == lanes {
 					j.run(t, n)

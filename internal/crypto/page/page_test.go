@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -153,6 +154,52 @@ func TestForestMatchesItsPagesOneByOne(t *testing.T) {
 	})
 }
 
+func TestACrownSparesHashesAndChangesNoDigest(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	f, spared, edits := NewForest(), 0, 0
+	for _, size := range []int{minCrownCells, 60, 128, maxPlanCells} {
+		var crown Crown
+		var before scheme.Scalar
+		p, leaves := evenPage(size), map[Hash]bool{}
+		for range 400 {
+			for range 1 + random.IntN(5)/4*3 {
+				switch i := random.IntN(len(p.Records) - 1); random.IntN(3) {
+				case 0:
+					p.Records[i].ValueHash[0]++
+				case 1:
+					if len(p.Records) > size-4 {
+						p.Records = slices.Delete(p.Records, i, i+1)
+					}
+				default:
+					if key := append(slices.Clone(p.Records[i].Key), 0x80>>(len(p.Records[i+1].Key)%8)); bytes.Compare(key, p.Records[i+1].Key) < 0 {
+						p.Records = slices.Insert(p.Records, i+1, Record{Key: key})
+					}
+				}
+			}
+			f.Reset()
+			plant(f, 0, evenPage(3), func() bool { return false })
+			now, cell := map[Hash]bool{}, 0
+			plant(f, 1, p, func() bool {
+				c := p.Cell(cell)
+				cell, now[c.Hash()] = cell+1, true
+				return leaves[c.Hash()]
+			})
+			// Now and then the crown misses a change.
+			if random.IntN(20) > 0 {
+				f.Crown(&crown, &before)
+			}
+			f.Hash()
+			if before, leaves = f.Digests(&params, 1)[1], now; before != Digest(params, 1, 1, p) {
+				t.Fatalf("%d cells, with %+v: the digest is wrong", p.Cells(), f.pages[1])
+			}
+			spared, edits = spared+f.pages[1].keptBefore+f.pages[1].keptAfter, edits+1
+		}
+	}
+	if spared < 2*edits {
+		t.Errorf("%d edits spared %d boughs, want over two each", edits, spared)
+	}
+}
+
 // Each kernel must give the nodes that Join does, and leave their neighbours alone.
 func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
 	hadLanes, hadSHA := haveLanes, haveSHA
@@ -174,7 +221,7 @@ func TestEveryKernelJoinsAsJoinDoes(t *testing.T) {
 			}
 			top(0, cells)
 			var l joiner
-			l.add(0, cells)
+			l.add(0, cells, 0, 0)
 			if l.hash(got); !slices.Equal(got, want) {
 				t.Fatalf("lanes %v, SHA extensions %v, %d cells: got %x, want %x", haveLanes, haveSHA, cells, got, want)
 			}

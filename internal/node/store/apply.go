@@ -144,11 +144,18 @@ func (b *application) editGroup(g *pageGroup) error {
 	b.dirty = b.dirty[:first]
 	b.hasher.Reset()
 	err := b.fetch(fetched, func(k int, d *draft) {
+		before := d.digest
 		if !b.edit(d, g.orders[k]) {
 			return
 		}
 		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
 			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
+			if d.present && page.WorthACrown(int(d.count)) {
+				if d.crown == nil {
+					d.crown = new(page.Crown)
+				}
+				b.hasher.Forest.Crown(d.crown, &before)
+			}
 		} else if !d.present {
 			d.entries, d.present = slices.Clone(d.entries), true
 		}
@@ -211,6 +218,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 		// The next page comes from memory while this one is worked on.
 		if k+1 < len(drafts) {
 			prefetch.Slice(drafts[k+1].entries)
+			prefetch.Value(drafts[k+1].crown)
 		}
 		if d := &drafts[k]; !d.present {
 			if err := b.readPage(&g, d, g.Stretches(number)); err != nil {
@@ -302,7 +310,7 @@ func keyOrder(v *Version, writes []wire.Write) ([]int32, error) {
 // edit applies to d the writes listed in order, and reports whether d changed.
 func (b *application) edit(d *draft, order []int32) bool {
 	first, oldRecords := len(b.changes), b.records
-	old, firstAt, growthBytes := rows.Cursor{From: d.entries}, 0, 0
+	old, firstAt := rows.Cursor{From: d.entries}, 0
 	d.appended = d.count > 0
 	for len(order) > 0 {
 		key, n := b.writes[order[0]].Key, 1
@@ -325,13 +333,11 @@ func (b *application) edit(d *draft, order []int32) bool {
 		b.changes = append(b.changes, after)
 		if found {
 			b.retire(d, old.From)
-			growthBytes -= old.From.Size()
 		} else if len(old.From) > 0 {
 			d.appended = false
 		}
 		if !after.Deleted {
 			b.add(1, int64(len(key)+len(after.Value)))
-			growthBytes += rows.EntryBytes + len(key)
 		}
 	}
 	if len(b.changes) == first {
@@ -346,7 +352,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 	}
 	b.cache.mu.Lock()
 	defer b.cache.mu.Unlock()
-	d.edit(firstAt, b.changes[first:], growthBytes, b.seq, &b.hasher.spare)
+	d.edit(firstAt, b.changes[first:], b.seq)
 	b.cache.set(d.slot, &d.cachedPage)
 	return true
 }

@@ -163,7 +163,7 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 		}
 		if pieces > 1 {
 			records, _ := p.entries.Totals()
-			p.entries, p.count, p.past = slices.Clone(p.entries), int32(records), d.past.within(lo, hi)
+			p.entries, p.count, p.past, p.crown = slices.Clone(p.entries), int32(records), d.past.within(lo, hi), nil
 		}
 		b.hasher.Add(slot, lo, hi, p.entries)
 		b.fresh, b.pages = append(b.fresh, p), append(b.pages, wire.PageInfo{Slot: slot, Lo: lo})

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -24,8 +25,10 @@ type cachedPage struct {
 	digest  scheme.Scalar // zero while a batch is changing it
 	entries entries
 	past    past
-	count   int32
-	asOf    uint64
+	// crown, unless nil, is for Apply alone.
+	crown *page.Crown
+	count int32
+	asOf  uint64
 	// The keys above the cached page's went to the slot next in the batch cutIn, if any.
 	next  uint32
 	cutIn uint64
@@ -40,6 +43,14 @@ func newCachedPage(digest scheme.Scalar, e entries, seq uint64) cachedPage {
 	return cachedPage{digest: digest, entries: slices.Clone(e), count: int32(records), asOf: seq, present: true}
 }
 
+// bytes returns what p's entries and crown take.
+func (p *cachedPage) bytes() int {
+	if p.crown == nil {
+		return cap(p.entries)
+	}
+	return cap(p.entries) + int(unsafe.Sizeof(*p.crown))
+}
+
 const (
 	// A cached page that is full grows by one part in growthShare, and by at least growthEntries.
 	growthShare   = 8
@@ -49,15 +60,22 @@ const (
 )
 
 // edit makes the changes of one batch, which leave the entries before the offset at alone.
-// They add growthBytes. spare is room to work in.
-func (p *cachedPage) edit(at int, changes []rows.Change, growthBytes int, batch uint64, spare *entries) {
+func (p *cachedPage) edit(at int, changes []rows.Change, batch uint64) {
+	addedBytes := 0
+	for i := range changes {
+		if c := &changes[i]; !c.Replaces {
+			addedBytes += rows.EntryBytes + len(c.Key)
+		}
+	}
 	head, tail := p.entries[:at], p.entries[at:]
-	if size := len(p.entries) + growthBytes; size > cap(p.entries) || size < cap(p.entries)/4 {
+	if size := len(p.entries) + addedBytes; size > cap(p.entries) || size < cap(p.entries)/4 {
 		slack := max(size/growthShare, growthEntries*(rows.EntryBytes+len(changes[0].Key)))
 		head = append(slices.Grow(entries(nil), size+slack), head...)
 	} else {
-		*spare = append((*spare)[:0], tail...)
-		tail = *spare
+		// The tail moves up by all that is added, so what is written never overtakes what is
+		// still to be read. After the last insertion the rest is in its place already.
+		moved := p.entries[at+addedBytes : size]
+		tail = moved[:copy(moved, tail)]
 	}
 	p.entries, p.digest, p.asOf = head.AddChanged(tail, changes), scheme.Scalar{}, batch
 }

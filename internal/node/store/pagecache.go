@@ -166,7 +166,7 @@ func (b *shardCache) set(slot uint32, p *cachedPage) {
 		b.pages[slot], b.count = old, b.count+1
 		b.cache.pages.add(cachedPageBytes)
 	}
-	b.cache.pages.add(cap(p.entries) - cap(old.entries))
+	b.cache.pages.add(p.bytes() - old.bytes())
 	b.cache.history.add(cap(p.past) - cap(old.past))
 	if *old = *p; p.present {
 		old.used = true
