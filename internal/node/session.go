@@ -56,7 +56,7 @@ func (n *Node) sendReport() {
 	s := &n.session
 	to, m := s.link.Next(&s.report, s.witness, n.env.Now())
 	if r, ok := m.(*wire.Report); ok {
-		r.Epoch, r.Revocations = wire.NoEpoch, n.revoked.Len()
+		r.Epoch, r.Revocations, r.SlowDisk = wire.NoEpoch, n.revoked.Len(), n.slowDisk()
 		if s.informed {
 			r.Epoch = n.epoch
 		}

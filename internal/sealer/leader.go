@@ -53,6 +53,7 @@ type leadership struct {
 	complaintsByShard map[uint32]*complaints
 	handbacks         map[uint32]handback
 	draft             draftPlan
+	slowDisk          slowDisk
 	overrun           bool // a shard without mirrors has been reported so
 }
 
@@ -80,7 +81,9 @@ func (s *Sealer) gather(r *wire.Relay) {
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
 			}
-			s.hearHeat(m.Report.Heat)
+			if s.hearHeat(m.Report.Heat); m.Report.SlowDisk {
+				s.hearSlowDisk(m.Node)
+			}
 			for _, c := range m.Report.Complaints {
 				s.hearComplaint(node, c)
 			}

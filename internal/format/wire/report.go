@@ -40,6 +40,7 @@ type Report struct {
 	Witness []byte
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
+	SlowDisk    bool // as in Pulse
 
 	Attestations []Attestation
 	Complaints   []Complaint
@@ -63,6 +64,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
 	codec.Uint(c, &r.Revocations)
+	c.Bool(&r.SlowDisk)
 	codec.List(c, &r.Attestations)
 	codec.List(c, &r.Complaints)
 	codec.List(c, &r.Heat)

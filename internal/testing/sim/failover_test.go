@@ -66,7 +66,11 @@ func TestAFaultCostsItsWritesLessThanAnEpoch(t *testing.T) {
 		"a node dies":                     func(c *cluster) { c.nodes[0].stop() },
 		"a node dies with the leader":     func(c *cluster) { c.nodes[0].stop(); c.leadingSealer().stop() },
 		"a node dies with another sealer": func(c *cluster) { c.nodes[0].stop(); c.sealers[c.leadingSealer().ID.Number()%5].stop() },
-		"a disk crawls":                   func(c *cluster) { c.nodes[0].Disk.SyncTime = 3 * time.Second },
+		"a disk is slow, but not stuck": func(c *cluster) {
+			c.nodes[0].Disk.SyncTime = 480 * time.Millisecond
+			c.After(2*c.interval, func() { c.nodes[0].Disk.SyncTime = 0 })
+		},
+		"a disk crawls": func(c *cluster) { c.nodes[0].Disk.SyncTime = 3 * time.Second },
 	} {
 		for _, at := range []time.Duration{1300, 1750} {
 			t.Run(fmt.Sprint(name, " ", at*time.Millisecond, " into an epoch"), func(t *testing.T) {
