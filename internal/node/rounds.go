@@ -93,7 +93,8 @@ func (n *Node) takeTurn(s *shard, main bool) {
 	if s.due = s.Leads() && s.IntakeBytes() > 0; !s.due {
 		return
 	}
-	if main && s.Head() != nil {
+	// A hot shard has had its main turn ahead of the others.
+	if main && s.Head() != nil && !s.turn.outlook.named {
 		s.turn.expectedSeq = s.Head().Seq + 1
 	}
 	n.touch(s)

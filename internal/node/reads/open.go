@@ -210,14 +210,19 @@ func (s *Service) cachedPage(src source, slot uint32) *keptPage {
 const loadRereads = 6
 
 // pageOf returns the page of an open slot that holds key, or nil. A slot's first readers take only
-// their own cells from the store, and then one loads the page for the rest: the second, if the shard is hot.
+// their own cells from the store, and then one loads the page for the rest: the first, if the shard is hot.
 func (s *Service) pageOf(w *wantedSlot, key []byte) (p *keptPage, err error) {
 	// The cache is asked once an epoch, which keeps the page there.
 	epoch := s.view.Load().epoch
 	if found := w.opening.page.Load(); found != nil && found.epoch == epoch {
 		return &found.keptPage, nil
 	}
-	if p = s.cachedPage(w.source, w.slot); p == nil && w.reread && (w.holding.isHot() || w.opening.rereads.Add(1) >= loadRereads) && s.pages.hasRoom() {
+	switch p = s.cachedPage(w.source, w.slot); {
+	case p != nil:
+	case w.holding.isHot() && !w.state.Partial() && s.pages.hasRoom():
+		err = s.keepPage(w.source, w.state.PageOf(key), s.heat.ready.page(w.epoch-1, key))
+		p = s.cachedPage(w.source, w.slot)
+	case w.reread && w.opening.rereads.Add(1) >= loadRereads && s.pages.hasRoom():
 		_, err = s.loadPage(w.source, key, true)
 		p = s.cachedPage(w.source, w.slot)
 	}

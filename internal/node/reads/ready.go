@@ -67,6 +67,16 @@ func (r *readyTables) find(epoch uint64, key []byte) *readyTable {
 	return nil
 }
 
+// page returns the page that is ready for key at epoch, or nil.
+func (r *readyTables) page(epoch uint64, key []byte) *keptPage {
+	if t := r.find(epoch, key); t != nil {
+		if ready := t.slots[t.index.slot(key)].Load(); ready != nil {
+			return &ready.keptPage
+		}
+	}
+	return nil
+}
+
 // add returns the table of src, which covers key. It replaces one from before the replica's repair.
 func (r *readyTables) add(src source, key []byte, slots int) *readyTable {
 	r.mu.Lock()

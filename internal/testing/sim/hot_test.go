@@ -8,7 +8,13 @@ import (
 
 func TestAHotShardsPrimaryNamesEachCutBeforeItsSeal(t *testing.T) {
 	c := mirrored(t)
-	for range 5 {
+	// Jobs that take a while have the main round spread over several ticks.
+	primary := c.process(c.shard().Primary)
+	primary.JobTime = c.interval / 25
+	c.startWriting(c.interval / 100)
+	c.seals(3)
+	late := primary.node().Status().LateBatches
+	for range 4 {
 		named := map[wire.Peer]uint64{}
 		c.onSend = func(_, to wire.Peer, m wire.Message) {
 			if likely, ok := m.(*wire.LikelyCut); ok {
@@ -23,8 +29,11 @@ func TestAHotShardsPrimaryNamesEachCutBeforeItsSeal(t *testing.T) {
 			}
 		}
 	}
+	if got := primary.node().Status().LateBatches - late; got > 0 {
+		t.Errorf("%d batches count as late", got)
+	}
 	c.onSend = nil
-	c.Send(c.shard().Primary, c.shard().Mirrors[0], &wire.LikelyCut{Shard: 99})
+	c.Send(c.shard().Primary, c.shard().Members[1], &wire.LikelyCut{Shard: 99})
 	c.seals(1)
 	c.finish()
 }
