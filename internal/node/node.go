@@ -53,6 +53,9 @@ type Config struct {
 	Busy func() float64
 	// Stalled, unless nil, returns by how much the loop has run late in all.
 	Stalled func() time.Duration
+	// Sealed is sent to, if that does not block, when a regular seal has been answered. The
+	// node then has the longest time until the next seal needs anything of it.
+	Sealed chan<- struct{}
 }
 
 // A Node is a [machine.Machine].

@@ -17,8 +17,9 @@ const (
 	jobWrites = 768
 	// Making a shard's terms from nothing costs a write's work for coldSlotsPerWrite slots.
 	coldSlotsPerWrite = 3
-	// maxYield is for how long spare work gives way to what a seal needs.
-	maxYield = 600 * time.Millisecond
+	// maxYield is for how long spare work gives way to what a seal needs. What a stall
+	// has put off must not come ahead of the main round.
+	maxYield = 1200 * time.Millisecond
 )
 
 // A computer applies batches and moves commitments. It keeps one job under way for

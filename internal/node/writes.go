@@ -229,6 +229,10 @@ func (n *Node) releaseAnswers() {
 func (n *Node) published() {
 	if !n.session.interim {
 		n.rounds.Answered(n.env.Now())
+		select {
+		case n.config.Sealed <- struct{}{}:
+		default:
+		}
 	}
 	n.countHeld()
 	n.writes.sizeWindow(n.commits.bytes) // The answers make senders fill it again.

@@ -71,6 +71,10 @@ func (r Resources) apply(sealer bool) {
 	if !sealer {
 		spare *= 2
 	}
+	// The collector takes a quarter of the threads, which left reads one of eight (journal/flow-control.md).
+	if !sealer && r.Cores > 1 {
+		spare += (r.Cores + spare) / 2
+	}
 	// Threads beyond a container's CPU limit would only get the whole process throttled.
 	// The runtime follows that limit as it changes, unless it is given a number.
 	if allowed := runtime.GOMAXPROCS(0); allowed == runtime.NumCPU() || r.Cores+spare < allowed {

@@ -34,10 +34,11 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	}
 	disk := newTimedDisk(vfs.Default, data)
 	spares := &backup.Spares{Dir: p.Path(registry.RestoreDir), Params: keys.Manifest().Params, Log: p.Log}
+	sealed := make(chan struct{})
 	n, err := node.New(p.env, disk, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
@@ -45,6 +46,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		return nil, nil, err
 	}
 	go p.governMemory(ctx, n)
+	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	site := api.New(api.Config{
