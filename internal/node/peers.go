@@ -55,8 +55,9 @@ type peer struct {
 	wellAt     time.Duration // its last healthy pulse, or when it became a peer
 	hearsAt    time.Duration // when its pulses turned Deaf, if they are
 	broken     bool          // its connection broke after that pulse
-	batchAt    time.Duration // when its last batch came
-	batchEpoch uint64        // and the epoch that it knew on sending it
+	batchAt    time.Duration // when its batches were last being checked
+	batchEpoch uint64        // the epoch that it knew on sending the last one that has been
+	unchecked  int           // its batches that have yet to be
 	owedPulse  uint64        // the number of the pulse that it was last told to expect
 	led        bool          // it follows this node in some shard, as of the last pulse
 	out        wire.Replicate
@@ -163,6 +164,9 @@ func (n *Node) reviewPeers() {
 		if p.pulse.SlowDisk && !n.silent(p) {
 			p.slowUntil = now + slowDiskMemory
 		}
+		if p.unchecked > 0 {
+			p.batchAt = now
+		}
 		failing := n.failing(p)
 		if failing && !p.suspected && p.pulse.Boot != 0 {
 			n.env.Log().Info("a peer is failing", "peer", p.id, "broken", p.broken, "silent_for", now-p.heardAt, "stuck", p.pulse.Stuck,
@@ -239,9 +243,6 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 			p.wellAt, p.broken = n.env.Now(), false
 		}
 	}
-	if len(m.Batches) > 0 {
-		p.batchAt, p.batchEpoch = n.env.Now(), m.Epoch
-	}
 	for i := range m.Batches {
 		// A node without room drops batches, and is repaired later.
 		if n.full() || !n.makeRoom() {
@@ -252,7 +253,8 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		b := &m.Batches[i]
 		b.Raw = slices.Clone(b.Raw)
 		n.writes.heldBytes += int64(len(b.Raw))
-		n.signatures.add(from, *b)
+		p.unchecked++
+		n.signatures.add(arrival{ProvenBatch: *b, from: p, epoch: m.Epoch})
 	}
 	n.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {

@@ -27,9 +27,10 @@ var errForged = errors.New("a write is not signed by a publisher with a right to
 // An arrival is a batch from a peer, and what its check found.
 type arrival struct {
 	wire.ProvenBatch
-	from wire.Peer
-	step *replica.Step
-	err  error // why there is no step
+	from  *peer
+	epoch uint64 // that it knew on sending the batch
+	step  *replica.Step
+	err   error // why there is no step
 }
 
 // signatures is the stage that parses and checks the batches of other nodes. One job
@@ -89,9 +90,9 @@ func (c *signatures) screen(requests []*request) {
 	}
 }
 
-func (c *signatures) add(from wire.Peer, b wire.ProvenBatch) {
-	c.waiting = append(c.waiting, arrival{ProvenBatch: b, from: from})
-	c.bytes += int64(len(b.Raw))
+func (c *signatures) add(a arrival) {
+	c.waiting = append(c.waiting, a)
+	c.bytes += int64(len(a.Raw))
 }
 
 func (c *signatures) start() {
@@ -123,7 +124,7 @@ func (c *signatures) check(arrivals []arrival) {
 	var proven []*replica.Step
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.step, a.err = replica.Parse(a.Raw, a.from); a.err != nil {
+		if a.step, a.err = replica.Parse(a.Raw, a.from.id); a.err != nil {
 			continue
 		}
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
@@ -159,10 +160,13 @@ func (c *signatures) check(arrivals []arrival) {
 
 // onChecked gives a peer's batch to its shard.
 func (n *Node) onChecked(a *arrival) {
+	// Only now can the shard tell that a batch from before this one is missing.
+	p := a.from
+	p.batchAt, p.batchEpoch, p.unchecked = n.env.Now(), a.epoch, p.unchecked-1
 	if a.err != nil {
 		// There is no telling which shard it was meant for.
 		for _, s := range n.routes {
-			s.Accuse(a.from, 0, a.err)
+			s.Accuse(a.from.id, 0, a.err)
 		}
 		return
 	}

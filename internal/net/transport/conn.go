@@ -36,7 +36,7 @@ var writeBuffers = sync.Pool{New: func() any { return new(writeBuffer) }}
 // A lane is a queue of messages to send.
 type lane struct {
 	payloads [][]byte
-	bytes    int
+	bytes    int // of their memory
 	offset   int // how much of payloads[0] has gone
 }
 
@@ -49,7 +49,8 @@ func (l *lane) fill(dst []byte) []byte {
 		}
 		if dst, l.offset = appendFrame(dst, head, l.offset); l.offset == len(head) {
 			l.payloads[0] = nil
-			l.payloads, l.bytes, l.offset = l.payloads[1:], l.bytes-len(head), 0
+			l.payloads, l.bytes, l.offset = l.payloads[1:], l.bytes-cap(head), 0
+			recycle(head)
 		}
 	}
 	return dst
@@ -113,7 +114,7 @@ func (c *conn) send(payload []byte, overtake bool) bool {
 	if l.bytes >= limit || len(payload) > maxPayloadBytes {
 		return false
 	}
-	l.payloads, l.bytes = append(l.payloads, payload), l.bytes+len(payload)
+	l.payloads, l.bytes = append(l.payloads, payload), l.bytes+cap(payload)
 	c.startWriter()
 	return true
 }

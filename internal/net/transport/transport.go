@@ -7,7 +7,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -251,12 +250,11 @@ func (t *Transport) warn(message string, args ...any) {
 
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// encode returns prefix and then m in a slice of their own size, so that a
-// queue's length in bytes is also its memory.
+// encode returns prefix and then m, in a slice that a lane recycles once it is sent.
 func (t *Transport) encode(prefix []byte, m wire.Message) []byte {
 	buffer := encodeBuffers.Get().(*[]byte)
 	defer encodeBuffers.Put(buffer)
 	*buffer = wire.Append(append((*buffer)[:0], prefix...), m)
 	t.Stats.SentBytes.Add(uint64(len(*buffer)))
-	return bytes.Clone(*buffer)
+	return append(newPayload(len(*buffer)), *buffer...)
 }

@@ -80,3 +80,16 @@ func TestDecodedWritesCountAsHeld(t *testing.T) {
 		t.Errorf("a backup counts %d bytes for writes that take %d once decoded", got, least)
 	}
 }
+
+func TestABackupThatIsSlowToCheckBatchesIsNotRepaired(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.nodes[2].ParallelTime = 1500 * time.Millisecond
+	for range 10 {
+		c.put(keyName(0))
+	}
+	if s := c.nodes[2].node().Status(); s.Repairs+s.FailedRecoveries > 0 {
+		t.Errorf("the backup has %+v", s)
+	}
+	c.nodes[2].ParallelTime = 0
+	c.finish()
+}

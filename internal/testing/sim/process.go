@@ -40,6 +40,8 @@ type Process struct {
 	BulkTime time.Duration
 	// JobTime bounds how long a job waits for a core, and again for the loop.
 	JobTime time.Duration
+	// ParallelTime is how long work takes that a job spreads over the cores.
+	ParallelTime time.Duration
 	// Stepped, if set, is called after everything that the loop runs.
 	Stepped func()
 	// Ticks counts those that its machines were given.
@@ -224,6 +226,9 @@ func (b *boot) Post(f func()) {
 }
 
 func (b *boot) Parallel(n int, f func(int)) {
+	if b.ParallelTime > 0 {
+		b.world.running.sleep(b.ParallelTime)
+	}
 	for i := range n {
 		f(i)
 	}
