@@ -125,6 +125,15 @@ type attempt struct {
 	ticket *ticket
 }
 
+// askedAt returns when the node's time began. A read's wait for company is not the node's
+// doing, but a longer one means that its queue is full.
+func (a *attempt) askedAt() time.Duration {
+	if a.ticket == nil {
+		return a.sentAt
+	}
+	return min(max(a.sentAt, time.Duration(a.ticket.leftAt.Load())), a.sentAt+2*gatherDelay)
+}
+
 // asking is the state of one run of an ask.
 type asking[T any] struct {
 	ask[T]
@@ -298,7 +307,7 @@ func (s *asking[T]) busyFor() time.Duration {
 	case silent < overrunSilence && last.to.latestReads.length.Load() > longQueue:
 		return minHedgeDelay // A queue grows so long only under overload.
 	case now()-last.sentAt < busyPatience:
-		return max(0, s.pace.silence()-silent)
+		return max(0, s.pace.silence()-min(silent, now()-last.askedAt()))
 	}
 	return 0
 }
@@ -331,11 +340,11 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 // receive reports whether r holds an acceptable answer.
 func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 	i := s.waitingFor(r.from)
-	sentAt := s.waiting[i].sentAt
+	sentAt, askedAt := s.waiting[i].sentAt, s.waiting[i].askedAt()
 	s.waiting = slices.Delete(s.waiting, i, i+1)
 	err := r.err
 	if err == nil {
-		s.pace.observe(now() - sentAt)
+		s.pace.observe(now() - askedAt)
 		err = s.accept(ctx, r.from, r.answer)
 	}
 	if err != nil {

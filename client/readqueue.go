@@ -111,7 +111,10 @@ func (q *readQueue) observe(took time.Duration, most int) {
 
 // A ticket stands for a read in a queue. It is claimed once: by the queue to send
 // the read, or by the reader to withdraw it. A read that never waited has none.
-type ticket struct{ claimed atomic.Bool }
+type ticket struct {
+	claimed atomic.Bool
+	leftAt  atomic.Int64 // when the queue sent the read, or zero
+}
 
 func (t *ticket) open() bool { return t != nil && !t.claimed.Load() }
 
@@ -204,6 +207,7 @@ func (q *readQueue) lend(batch []keyRead, keys int) []keyRead {
 func (q *readQueue) fill(batch []keyRead, keys int) []keyRead {
 	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
 		if read := &q.reads[0]; read.wanted() && read.ticket.claim() {
+			read.ticket.leftAt.Store(int64(now()))
 			batch = append(batch, *read)
 		}
 	}

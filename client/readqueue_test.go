@@ -197,3 +197,34 @@ func TestReadsOfNamedEpochsLeaveWithTheLatest(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitForCompanyDoesNotPutOffLaterHedges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, n, other := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		n.latestReads.senders, other.latestReads.senders = minWindow, minWindow
+		n.heardAt.Store(int64(now() - time.Second))
+		a := queuedAsk(c, n)
+		a.pace.shortest, a.nodes = minKeyHedgeDelay, func(int) []*node { return []*node{n, other} }
+		// send has a read gather for as long as any does, and then leave.
+		send := func() keyRead {
+			a.launch(t.Context(), c, func(*httpwire.Answer) bool { return true }, func(error) {})
+			time.Sleep(2 * gatherDelay)
+			return n.latestReads.fill(nil, 1)[0]
+		}
+		for range 100 {
+			read := send()
+			time.Sleep(time.Millisecond)
+			read.deliver(reply[httpwire.Answer]{from: n, answer: new(httpwire.Answer)})
+		}
+		late := send()
+		for _, step := range []struct {
+			after  time.Duration
+			hedges int32
+		}{{minKeyHedgeDelay - time.Millisecond, 0}, {2 * time.Millisecond, 1}} {
+			if time.Sleep(step.after); max(0, other.latestReads.length.Load()-minWindow) != step.hedges {
+				t.Errorf("%v later, the other node's queue has %d reads and senders, want %d hedges", step.after, other.latestReads.length.Load(), step.hedges)
+			}
+		}
+		late.deliver(reply[httpwire.Answer]{from: n, answer: new(httpwire.Answer)})
+	})
+}

@@ -51,7 +51,7 @@ func (u *unattended[T]) onReply(r reply[T]) {
 		return
 	}
 	r.from.answered()
-	u.pace.observe(now() - u.began)
+	u.pace.observe(now() - u.waiting[0].askedAt())
 	u.done(nil)
 }
 
