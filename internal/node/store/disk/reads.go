@@ -24,7 +24,7 @@ const (
 	// Only bulkTurns bulk groups of bulkBytes or more are with the device at once. That keeps it
 	// busy, and its queue short for the groups that proofs wait for.
 	bulkBytes = 128 << 10
-	bulkTurns = 3
+	bulkTurns = 4
 	// A group that rests keeps its memory up to keptBytes.
 	keptBytes = 2 << 20
 )
