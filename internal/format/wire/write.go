@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // Limits on a record.
@@ -103,6 +104,21 @@ func (w *Write) digestWith(valueSum *Hash) Hash {
 	}
 	return sha256.Sum256(append(append(in, valueSum[:]...), w.Key...))
 }
+
+// PrefetchWrites brings writes and their keys into the processor's cache. A batch waits between
+// its stages for so long that each of them finds it cold.
+func PrefetchWrites(writes []Write) {
+	writes = writes[:min(len(writes), maxPrefetchedWrites)]
+	for i := range writes {
+		prefetch.Value(&writes[i])
+	}
+	for i := range writes {
+		prefetch.Slice(writes[i].Key)
+	}
+}
+
+// maxPrefetchedWrites fit the cache with room to spare.
+const maxPrefetchedWrites = 1024
 
 // Validate returns why no replica would accept w, or nil.
 func (w *Write) Validate() error {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // What is signed starts with one of these, so that no signature serves two purposes.
@@ -95,6 +96,7 @@ func climbSome(h *page.LaneHasher, writes []*wire.Write, roots []treeHash, climb
 	var leaders [climbersAtOnce]int // the earlier write whose root each gets, or else itself
 	for i, w := range writes {
 		if leaders[i] = i; wellFormed(&w.Proof) {
+			prefetch.Slice(w.Proof.Path)
 			climbers = append(climbers, climber{i, leafNumber(&w.Proof), w.Proof.Group, w.Digest(), w.Proof.Path})
 		}
 	}

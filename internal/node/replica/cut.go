@@ -151,6 +151,7 @@ func (r *Replica) draftOf(n int) *draft {
 
 // add takes the next step. Of the applied writes to a key, only the last is Sealed.
 func (d *draft) add(s *Step) {
+	wire.PrefetchWrites(s.Batch.Writes)
 	var room [64]idEntry
 	fresh := append(room[:0], make([]idEntry, len(s.Batch.Writes))...)
 	var superseded []wire.Fingerprint

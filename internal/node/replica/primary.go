@@ -5,6 +5,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // Limits on a primary.
@@ -21,6 +22,8 @@ const (
 	// An empty queue or index with room for more than keptWrites is let go, or every
 	// shard that was ever busy would keep that room.
 	keptWrites = 128
+	// prefetchAhead is how many writes take about as long as a wait for memory.
+	prefetchAhead = 3
 )
 
 var tooOld = wire.Result{Outcome: wire.Unknown, Reason: wire.IDTooOld}
@@ -85,6 +88,11 @@ func (r *Replica) Close() *Step {
 	var proofs wire.ProofMeter
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
 		w, t := r.intake[taken].write, r.intake[taken].ticket
+		// The writes lie scattered over their publishers' messages. The batch is encoded from them next.
+		prefetch.Value(r.intake[min(taken+prefetchAhead, len(r.intake)-1)].write)
+		prefetch.Slice(w.Key)
+		prefetch.Slice(w.Value)
+		prefetch.Slice(w.Proof.Path)
 		r.intakeBytes -= w.Size()
 		id := w.Fingerprint()
 		if at, ok := r.pending[id]; ok {
@@ -167,6 +175,9 @@ func (r *Replica) release(s *Step, dead bool) {
 
 func (r *Replica) answer(s *Step, f func(waiter)) {
 	waiters := s.waiters
+	if len(waiters) > 0 {
+		wire.PrefetchWrites(s.Batch.Writes)
+	}
 	s.waiters = nil
 	for _, w := range waiters {
 		delete(r.pending, s.Batch.Writes[w.index].Fingerprint())

@@ -22,12 +22,7 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 		return nil, nil, v.errorf("batch %d does not follow it", seq)
 	}
 	v.dir.touch(len(writes))
-	for i := range writes {
-		prefetch.Value(&writes[i])
-	}
-	for i := range writes {
-		prefetch.Slice(writes[i].Key)
-	}
+	wire.PrefetchWrites(writes)
 	order, err := keyOrder(v, writes)
 	if err != nil {
 		return nil, nil, err

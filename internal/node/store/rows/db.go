@@ -24,6 +24,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // Options configure a DB.
@@ -176,6 +177,7 @@ type Run struct {
 // Put stores changes durably. A row that repeats the key and seq of another takes its
 // place. After an error no reader sees any of them, but a restart may.
 func (db *DB) Put(runs []Run) error {
+	const changesAhead = 8
 	var rowBytes int
 	var sizeBytes int64
 	for _, run := range runs {
@@ -203,7 +205,18 @@ func (db *DB) Put(runs []Run) error {
 			start, valueBytes := len(bodies), int64(0)
 			bodies = binary.LittleEndian.AppendUint64(bodies, uint64(run.Set.ID))
 			bodies = binary.LittleEndian.AppendUint64(bodies, uint64(run.GarbageBytes))
+			// The keys and values are cold, and in another order than they lie in memory.
+			ahead := func(i int) {
+				if i < len(run.Changes) {
+					prefetch.Slice(run.Changes[i].Key)
+					prefetch.Slice(run.Changes[i].Value)
+				}
+			}
+			for i := range changesAhead {
+				ahead(i)
+			}
 			for i := range run.Changes {
+				ahead(i + changesAhead)
 				bodies, valueBytes = run.Changes[i].AppendRow(bodies), valueBytes+int64(len(run.Changes[i].Value))
 			}
 			records[k] = record{db.log.Put(bodies[start:], valueBytes), len(bodies)}

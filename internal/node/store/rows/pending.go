@@ -126,9 +126,15 @@ func (p *pending) settle() {
 			})
 		}
 	}
+	const mergeStride = 16
 	prefetch.Slice(p.index[:p.sorted])
 	for i, r := range slices.Backward(fresh) {
-		at := p.search(r.keyBits(), func() []byte { return p.row(r).Key() })
+		// The rows come from the top down, so each belongs a little below the last.
+		lo := max(0, p.sorted-mergeStride)
+		for lo > 0 && p.index[lo].keyBits() >= r.keyBits() {
+			lo = max(0, 2*lo-p.sorted)
+		}
+		at := p.search(lo, r.keyBits(), func() []byte { return p.row(r).Key() })
 		copy(p.index[at+i+1:], p.index[at:p.sorted])
 		p.index[at+i], p.sorted = r, at
 	}
@@ -136,9 +142,9 @@ func (p *pending) settle() {
 }
 
 // search returns how many of the sorted refs have keys below the one that key returns, given its
-// bits. To call key may mean a wait for memory.
-func (p *pending) search(keyBits uint64, key func() []byte) int {
-	lo, hi := 0, p.sorted
+// bits and that at least lo do. To call key may mean a wait for memory.
+func (p *pending) search(lo int, keyBits uint64, key func() []byte) int {
+	hi := p.sorted
 	for lo < hi {
 		mid := int(uint(lo+hi) / 2)
 		if r := p.index[mid]; r.keyBits() < keyBits || r.keyBits() == keyBits && bytes.Compare(p.row(r).Key(), key()) < 0 {
@@ -158,9 +164,9 @@ func (p *pending) appendRows(dst []Row, v *interval, seq uint64) []Row {
 	loBits, hiBits, end := p.keyBits(v.lo.key), uint64(math.MaxUint64>>placeBits), p.sorted
 	if len(v.hi.key) > 0 {
 		hiBits = p.keyBits(v.hi.key)
-		end = p.search(hiBits, func() []byte { return v.hi.key })
+		end = p.search(0, hiBits, func() []byte { return v.hi.key })
 	}
-	start := p.search(loBits, func() []byte { return v.lo.key })
+	start := p.search(0, loBits, func() []byte { return v.lo.key })
 	for _, refs := range [][]ref{p.index[min(start, end):end], p.index[p.sorted:]} {
 		for _, r := range refs {
 			if r.keyBits()-loBits <= hiBits-loBits && p.chunkOf(r).minSeq <= seq {
@@ -173,7 +179,7 @@ func (p *pending) appendRows(dst []Row, v *interval, seq uint64) []Row {
 
 // keyAfter returns the key that is about count rows after lo, or nil if there are too few.
 func (p *pending) keyAfter(lo []byte, count int) []byte {
-	for i := p.search(p.keyBits(lo), func() []byte { return lo }) + count; i < p.sorted; i += count {
+	for i := p.search(0, p.keyBits(lo), func() []byte { return lo }) + count; i < p.sorted; i += count {
 		if key := p.row(p.index[i]).Key(); !bytes.Equal(key, lo) {
 			return slices.Clone(key)
 		}
