@@ -115,17 +115,15 @@ func (n *Node) reportHeat() {
 	})
 	copier := wire.Peer(h.copier.Swap(0))
 	sign.Copying = slices.ContainsFunc(h.overrun, func(s *shard) bool { return n.copyWaits(s, copier) }) && crowded
-	n.holdReaders(h.yield.Pace(sign, now))
+	h.yield.Pulse(sign, now)
+	if n.meter.changed = nil; h.yield.Holds() {
+		n.meter.changed = n.holdReaders
+	}
+	n.holdReaders()
 }
 
-// holdReaders sets the pace of hot shards' reads while no job is under way, and while one is.
-func (n *Node) holdReaders(idle, working float64) {
-	setPace := func() { n.reads.Hold(idle, working, n.meter.jobs > 0) }
-	if n.meter.changed = nil; idle != working {
-		n.meter.changed = setPace
-	}
-	setPace()
-}
+// holdReaders sets the pace of hot shards' reads by the jobs that are under way.
+func (n *Node) holdReaders() { n.reads.Hold(n.heat.yield.Holds(), n.heat.yield.Pace(n.meter.jobs)) }
 
 // copyWaits reports whether a new mirror is copying s, given who last asked for a part of a shard.
 func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {

@@ -1,6 +1,9 @@
 package pace
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// yieldTime outlasts the measurement of how busy the cores are.
@@ -15,7 +18,9 @@ const (
 // than it can serve. Reads usually run ahead of jobs, which keeps them quick. But a flood of
 // them leaves the jobs of all shards too little to make their seals, and is slow in any case.
 type Yield struct {
+	cores   int
 	until   time.Duration // to which jobs go first
+	flooded float64       // the reads a second when that began, or zero after it
 	copying float64       // the pace that a copy has set, or zero
 }
 
@@ -28,10 +33,10 @@ type HotSign struct {
 	Late, Copying bool
 }
 
-// Pace returns how many of those reads a second to let through while no job is under
-// way, and while one is. Zero stands for all.
-func (y *Yield) Pace(s HotSign, now time.Duration) (idle, working float64) {
-	least := leastReadsPerCore * float64(s.Cores)
+// Pulse takes what the node has seen.
+func (y *Yield) Pulse(s HotSign, now time.Duration) {
+	y.cores = s.Cores
+	least := y.least()
 	switch {
 	case s.Late:
 		y.until = now + yieldTime
@@ -45,8 +50,24 @@ func (y *Yield) Pace(s HotSign, now time.Duration) (idle, working float64) {
 	} else if y.copying == 0 {
 		y.copying = max(least, s.ReadsPerSecond/copyShare)
 	}
-	if now < y.until {
-		return y.copying, least
+	if now >= y.until {
+		y.flooded = 0
+	} else if y.flooded == 0 {
+		y.flooded = max(least, s.ReadsPerSecond)
 	}
-	return y.copying, y.copying
+}
+
+func (y *Yield) least() float64 { return leastReadsPerCore * float64(y.cores) }
+
+// Holds reports whether readers give way at any time.
+func (y *Yield) Holds() bool { return y.flooded > 0 || y.copying > 0 }
+
+// Pace returns how many reads a second to let through while so many jobs are under way, or
+// zero for all. The readers keep the cores that have no job.
+func (y *Yield) Pace(jobs int) float64 {
+	if y.flooded == 0 || jobs == 0 {
+		return y.copying
+	}
+	pace := max(y.least(), y.flooded*float64(y.cores-jobs)/float64(y.cores))
+	return min(pace, cmp.Or(y.copying, pace))
 }

@@ -23,7 +23,8 @@ func TestReadersYieldFromLateBatchesUntilTheFloodEnds(t *testing.T) {
 		var got float64
 		for step.sign.Cores = 1; step.seconds > 0; step.seconds-- {
 			now += time.Second
-			_, got = y.Pace(step.sign, now)
+			y.Pulse(step.sign, now)
+			got = y.Pace(1)
 		}
 		if got > 0 != step.yields {
 			t.Errorf("step %d: got a pace of %v", i, got)
@@ -35,14 +36,24 @@ func TestACopyHalvesTheReadsAndNoMore(t *testing.T) {
 	var y Yield
 	sign := HotSign{ReadsPerSecond: 20_000, Cores: 2, Copying: true}
 	for range 10 {
-		sign.ReadsPerSecond, _ = y.Pace(sign, 0)
+		y.Pulse(sign, 0)
+		sign.ReadsPerSecond = y.Pace(0)
 	}
 	if sign.ReadsPerSecond != 10_000 {
 		t.Errorf("got a pace of %v", sign.ReadsPerSecond)
 	}
-	if sign.Copying = false; !isZero(y.Pace(sign, 0)) {
+	sign.Copying = false
+	if y.Pulse(sign, 0); y.Holds() || y.Pace(1) != 0 {
 		t.Error("the pace outlasts the copy")
 	}
 }
 
-func isZero(a, b float64) bool { return a == 0 && b == 0 }
+func TestReadersKeepTheCoresThatHaveNoJob(t *testing.T) {
+	var y Yield
+	y.Pulse(HotSign{ReadsPerSecond: 80_000, Cores: 4, Late: true}, 0)
+	for jobs, want := range map[int]float64{0: 0, 1: 60_000, 3: 20_000, 4: 8000, 9: 8000} {
+		if got := y.Pace(jobs); got != want {
+			t.Errorf("with %d jobs: got a pace of %v, want %v", jobs, got, want)
+		}
+	}
+}

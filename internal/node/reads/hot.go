@@ -63,15 +63,12 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 	return counts
 }
 
-// Hold lets so many reads of hot shards through in a second, or with zero all: working while
-// the node has a job under way, and otherwise idle. It has the caller of TakeReadCounts.
-// Their clients slow down, and nothing is refused unless its wait grows long.
-func (s *Service) Hold(idle, working float64, jobs bool) {
-	if s.heat.paced = working > 0; jobs {
-		s.gate.hot.Pace(working)
-	} else {
-		s.gate.hot.Pace(idle)
-	}
+// Hold says whether the readers of hot shards are being held back, and how many to let through in
+// a second just now, or with zero all. It has the caller of TakeReadCounts. Their clients
+// slow down, and nothing is refused unless its wait grows long.
+func (s *Service) Hold(paced bool, perSecond float64) {
+	s.heat.paced = paced
+	s.gate.hot.Pace(perSecond)
 }
 
 // Paced reports whether Hold keeps readers back at any time. It has the same caller.
