@@ -17,7 +17,7 @@ about 1.7 times slower than a quiet one, and each profile is one run of 20 s.
 
 That is 30, and folds add about 7. The disk has its own limit, which a C program found by reading 2 GB at random:
 
-| Reads a second, and us of CPU for each | Into pages of 4 KB | Into huge pages |
+| Reads a second, and us of CPU for each, in a quiet minute | Into pages of 4 KB | Into huge pages |
 |---|--:|--:|
 | 512 bytes, 32 in a call | 65,000; 5.0 | 60,000; 5.8 |
 | 4.5 KB, 32 | 54,000; 6.0 | 56,000; 5.7 |
@@ -25,7 +25,8 @@ That is 30, and folds add about 7. The disk has its own limit, which a C program
 | 9.5 KB, 128 | 53,000; 5.2 | **96,000; 4.0** |
 | 32 KB, 32 | 28,000; 9.4 | 41,000; 6.6 |
 
-A node needs 52,000 a second at the target's rate. So in small pages the disk was full, and in huge ones the size of a read hardly matters.
+A node needs 52,000 a second at the target's rate. So in small pages the disk was full. On busy hosts, the three servers' disks gave 68,000 to 73,000
+reads of 9.5 KB into huge pages, and 77,000 to 112,000 of 512 bytes: about 10 us for a request and 0.4 for each KB.
 
 ## What was changed
 
@@ -42,14 +43,14 @@ A node needs 52,000 a second at the target's rate. So in small pages the disk wa
 | Groups of 64 reads, four groups at a time | Fewer calls | The kernel, from 22 to 18 |
 
 For an old epoch, memory keeps a trail: for each step the pages that it split or merged, and where each run of 256 slots lies in its
-record. The digests then take one small read for each step since the last whole list, about nine, and those of one request go together. At low rates
+record. The digests then take one small read for each step since the last whole list, about nine, in the same call as the pages. At low rates
 a step's digests are short and stay in memory. Storing the steps a second time, by slot, would have made it one read, for an estimated gain of 1.5.
 
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| Reading 4 KB or less for a write | A write needs all the leaves, and the neighbours of every pending row, which lie all over the page. To keep those in memory doubles a pending row, and so the folds. By the table it would save under 1 us a read |
+| Reading 4 KB or less for a write | A write needs all the leaves, and the neighbours of every pending row, which lie all over the page. To keep those in memory doubles a pending row, and so the folds. That gives back all the bytes, and saves no request |
 | Keeping inner nodes | An insert or a delete changes the tree's shape, and three writes in four are one |
 | Reading as writes arrive | Only the primary hears of them early, and an epoch's heads are 900 MB. Batches close all through the epoch, and the disk is in use nearly all the time |
 | A lower priority for bulk reads | Only the idle class has any effect, and another user of the disk could then starve the writes |

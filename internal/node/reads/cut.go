@@ -198,22 +198,6 @@ func (s *Service) versionOf(c *cut) (*store.Version, error) {
 	return version, err
 }
 
-// complete readies the partial states of some wanted slots.
-func (s *Service) complete(wanted []wantedSlot) {
-	var parts []*store.Version
-	var owners []*wantedSlot
-	for i := range wanted {
-		if w := &wanted[i]; w.err == nil && w.state.Partial() {
-			parts, owners = append(parts, w.state), append(owners, w)
-		}
-	}
-	if len(parts) > 0 {
-		for i, err := range s.cfg.Store.Complete(parts) {
-			owners[i].err = err
-		}
-	}
-}
-
 // widen gives a request that failed the whole of a partial state, from which terms can be derived.
 func (s *Service) widen(src source, r *commitment.Request) error {
 	if !src.state.Partial() {

@@ -77,14 +77,13 @@ func (w *wantedSlot) opened(p *page.Page, tree page.Tree) proof.Opened {
 	return proof.Opened{Shard: w.shard, Slot: w.slot, DeedLo: w.lo, DeedHi: w.hi, Page: p, Tree: tree, Compressed: &w.opening.compressed}
 }
 
-// openSlots answers all of wanted that have no error yet, with one batch of curve
+// openSlots answers all of wanted that have values, and no answer or error yet, with one batch of curve
 // work. If terms have to be derived, it moves t to a line for that meanwhile.
 func (s *Service) openSlots(t *line.Turn, wanted []wantedSlot) {
-	s.complete(wanted)
 	var room [keysPerTurn]*wantedSlot
 	missing := room[:0]
 	for i := range wanted {
-		if w := &wanted[i]; w.err == nil {
+		if w := &wanted[i]; w.err == nil && w.opening == nil && !w.state.Bare() {
 			if w.opening = s.cachedOpening(w.source, w.slot); w.opening == nil {
 				missing = append(missing, w)
 			}

@@ -111,6 +111,10 @@ func (b *keyBatch) answer(lookups []Lookup) {
 		}
 	}
 	defer s.cfg.Store.Look(stored)()
+	// Bare states have got their values with their pages, which saves a wait for the disk.
+	if b.refusal == nil && t.Line() != nil {
+		s.openSlots(&t, wanted)
+	}
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil {
 			w.err = b.prove(&t, w, &stored[i], &lookups[i])
@@ -155,6 +159,10 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 
 // storeLookup returns what to ask the store about key.
 func (s *Service) storeLookup(w *wantedSlot, key []byte) (store.Lookup, error) {
+	if w.state.Bare() {
+		s.pageMisses.Add(1)
+		return store.Lookup{Version: w.state, Key: key}, nil
+	}
 	p, err := s.pageOf(w, key)
 	switch {
 	case err != nil:

@@ -39,6 +39,7 @@ type miss struct {
 	page, number int
 	// neighbours says that the page was read for a value, whose neighbours may be worth caching.
 	neighbours bool
+	pieces     []piece // of a bare version
 }
 
 // Look answers the lookups that have a Version, with at most two rounds of reads for them
@@ -118,7 +119,7 @@ func (s *Store) lookInMemory(h *hasher, lookups []Lookup) {
 			continue
 		}
 		i, err := v.find(l.Key)
-		if l.Err = err; err != nil {
+		if l.Err = err; err != nil || v.bare {
 			continue
 		}
 		b.view(v.dir.slots[i], v.Seq(), &h.spare, func(e entries) {
@@ -176,6 +177,9 @@ func (m *miss) begin() bool {
 		m.number, _ = m.want(m.page, rows.Values)
 		return true
 	}
+	if m.Version.bare {
+		m.pieces = m.store.askDigests(m.Version, m.Group())
+	}
 	// The values are three quarters of a block, and most such keys are absent or have theirs in memory.
 	m.number, _ = m.want(m.page, rows.Heads)
 	return true
@@ -188,6 +192,11 @@ func (m *miss) finish(h *hasher, trees *page.Tree) (_ rows.Item, wanted bool) {
 	if m.neighbours && cache.wantsNeighbours(m.Version.shard) {
 		for _, item := range m.Rows(m.number) {
 			cache.put(item.Row.Hash(), m.AtHand(&item))
+		}
+	}
+	if m.Version.bare {
+		if m.Err = m.store.giveDigests(m.Version, m.pieces, m.Group()); m.Err != nil {
+			return rows.Item{}, false
 		}
 	}
 	items := m.Stretches(m.number)

@@ -12,9 +12,9 @@
 // its steps, with at worst some rows to spare (R9).
 //
 // Memory caches one page for each slot, from which recent versions of its page can
-// be recalled. Every page that is read, from there or from disk, is hashed and
-// compared with its slot, and every value with its hash, so that no fault of the
-// disk and no wrong guess gives a wrong answer.
+// be recalled. Every page that is read, from there or from disk, is compared with its
+// slot, by its tree or by the sum of the leaves that gave that digest. Every value is compared
+// with its hash. So no fault of the disk and no wrong guess gives a wrong answer.
 //
 // The store starts no goroutine. Any method of a Store may wait for the disk, and none
 // of a Version does. All are safe for concurrent use, except that one shard's Commit,

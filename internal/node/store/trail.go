@@ -113,7 +113,7 @@ func (h *history) cutTrail(room *meter, n int) {
 }
 
 // Around is At for a reader of one key. It may return a partial version, which has only the
-// page that holds key. That must go to Complete before anything but its Slot is asked for.
+// page that holds key. It is Bare until a Look for that key has read its digests along with the page.
 func (s *Store) Around(shard uint32, seq uint64, key []byte) (*Version, error) {
 	if v := s.inMemory(shard, seq); v != nil {
 		return v, nil
@@ -122,7 +122,7 @@ func (s *Store) Around(shard uint32, seq uint64, key []byte) (*Version, error) {
 	if s.viewHistory(shard, func(h *history) { dir = h.pageAt(seq, key) }); dir == nil {
 		return s.At(shard, seq)
 	}
-	return &Version{shard: shard, dir: dir, top: &layer{shard: shard, seq: seq}, partial: true}, nil
+	return &Version{shard: shard, dir: dir, top: &layer{shard: shard, seq: seq}, partial: true, bare: true}, nil
 }
 
 // traceOf returns the place in the trail of a step that is kept.
@@ -166,38 +166,34 @@ type piece struct {
 	ticket disk.Ticket
 }
 
-// Complete gives partial versions the digests of the slots near their pages', with one
-// round of reads for them all. It returns an error for each.
-func (s *Store) Complete(parts []*Version) []error {
-	defer s.dir.Leave(s.dir.Visit())
-	reads := disk.NewReadGroup()
-	defer reads.Release()
-	pieces, errs := make([][]piece, len(parts)), make([]error, len(parts))
-	for k, v := range parts {
-		s.viewHistory(v.shard, func(h *history) { pieces[k] = h.piecesOf(v.Seq(), int(v.dir.slots[0]/runSlots)) })
-		for i := range pieces[k] {
-			if p := &pieces[k][i]; p.data == nil {
-				f := s.steps.File(p.at)
-				if f == nil {
-					pieces[k] = nil
-					break
-				}
-				p.ticket = reads.Add(f, p.at.Offset(), p.length)
+// askDigests adds to reads what a partial version needs for the digests of the slots near its
+// page's. The caller is visiting the folder.
+func (s *Store) askDigests(v *Version, reads *disk.ReadGroup) (pieces []piece) {
+	s.viewHistory(v.shard, func(h *history) { pieces = h.piecesOf(v.Seq(), int(v.dir.slots[0]/runSlots)) })
+	for i := range pieces {
+		if p := &pieces[i]; p.data == nil {
+			f := s.steps.File(p.at)
+			if f == nil {
+				return nil
 			}
+			p.ticket = reads.Add(f, p.at.Offset(), p.length)
 		}
 	}
-	failure := reads.Run()
-	for k, v := range parts {
-		if failure == nil && v.takePieces(pieces[k], reads) {
-			continue
-		}
+	return pieces
+}
+
+// giveDigests follows askDigests and the reads.
+func (s *Store) giveDigests(v *Version, pieces []piece, reads *disk.ReadGroup) error {
+	if !v.takePieces(pieces, reads) {
 		// At mends a flipped bit, or else says what is wrong.
-		var whole *Version
-		if whole, errs[k] = s.At(v.shard, v.Seq()); errs[k] == nil {
-			v.values = whole.values
+		whole, err := s.At(v.shard, v.Seq())
+		if err != nil {
+			return err
 		}
+		v.values = whole.values
 	}
-	return errs
+	v.bare = false
+	return nil
 }
 
 // piecesOf returns, oldest first, those from which a run's digests after the step seq follow.

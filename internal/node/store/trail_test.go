@@ -37,12 +37,14 @@ func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
 	}
 	for _, whole := range versions[30 : len(versions)-1] {
 		for range 100 {
-			key, before := numbered(rng.IntN(keys+10)), s.Stats().ReadBytes
+			key := numbered(rng.IntN(keys + 10))
 			part, err := s.Around(0, whole.Seq(), key)
 			check(t, err)
-			check(t, s.Complete([]*Version{part})[0])
-			if got, most := s.Stats().ReadBytes-before, uint64((1+listEdits)*wholeBytes(whole)*3/4); !part.Partial() || got > most {
-				t.Fatalf("batch %d: read %d bytes, want a partial version from at most %d", whole.Seq(), got, most)
+			found := look(s, part, key)
+			for slot := range part.values.All() {
+				if slot/runSlots != whole.Slot(key)/runSlots {
+					t.Fatalf("batch %d: the whole page list was read", whole.Seq())
+				}
 			}
 			i := whole.PageOf(key)
 			if lo, hi := part.Range(); part.Slot(key) != whole.Slot(key) || !bytes.Equal(lo, whole.dir.fence(i)) || !bytes.Equal(hi, whole.dir.fence(i+1)) {
@@ -53,7 +55,7 @@ func TestAPartialVersionAgreesWithTheWhole(t *testing.T) {
 					t.Fatalf("batch %d: slot %d has the wrong digest", whole.Seq(), slot)
 				}
 			}
-			if got, want := look(s, part, key), look(s, whole, key); got.Err != nil || !bytes.Equal(got.Value, want.Value) {
+			if got, want := found, look(s, whole, key); got.Err != nil || !bytes.Equal(got.Value, want.Value) {
 				t.Fatalf("batch %d: %s is %q (%v), want %q", whole.Seq(), key, got.Value, got.Err, want.Value)
 			}
 		}
@@ -75,7 +77,7 @@ func TestAPartialVersionSurvivesAFlippedBit(t *testing.T) {
 	check(t, err)
 	_, err = f.WriteAt([]byte{byte(old.values.Get(0)[0]) ^ 1}, piece.at.Offset()+4)
 	check(t, errors.Join(err, f.Close()))
-	if err := s.Complete([]*Version{part})[0]; err != nil || part.values.Get(0) != old.values.Get(0) {
+	if err := look(s, part, numbered(0)).Err; err != nil || part.values.Get(0) != old.values.Get(0) {
 		t.Errorf("got a wrong digest (%v)", err)
 	}
 }

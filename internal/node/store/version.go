@@ -20,8 +20,9 @@ type Version struct {
 	dir    *directory
 	values commitment.Vector
 	totals
-	top     *layer
-	partial bool
+	top *layer
+	// A partial version has one reader, and gets its values later.
+	partial, bare bool
 }
 
 type totals struct{ records, bytes int64 }
@@ -39,6 +40,9 @@ func (v *Version) Seq() uint64 { return v.top.seq }
 
 // Partial reports whether v has only what Around found for one key: one page, some digests and no totals.
 func (v *Version) Partial() bool { return v.partial }
+
+// Bare reports whether v is a partial version that has no Values yet.
+func (v *Version) Bare() bool { return v.bare }
 
 // Range returns the keys that the shard owns. An empty hi means no bound.
 func (v *Version) Range() (lo, hi []byte) { return v.dir.fence(0), v.dir.fence(v.dir.len()) }

@@ -150,5 +150,8 @@ func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth
 // Yield has the Reader wait its turn for the disk, so that the reads for proofs go first.
 func (r *Reader) Yield() { r.reads.Bulk, r.valueReads.Bulk = true, true }
 
+// Group returns what Run reads, to which the caller may add reads of its own.
+func (r *Reader) Group() *disk.ReadGroup { return &r.reads }
+
 // Run reads all that has been wanted.
 func (r *Reader) Run() error { return r.reads.Run() }
