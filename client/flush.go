@@ -116,7 +116,7 @@ func (l *lane) ripeAt(at time.Duration) time.Duration {
 // noteRest takes the node's word on how long it rests. Its next comes with the results, soon after the round.
 func (l *lane) noteRest(rest, at time.Duration) {
 	if rest = min(rest, maxRest); rest > restMargin+l.stream.roundTrip {
-		l.closeAt, l.reopenAt = at+rest-l.stream.roundTrip/2, at+rest+rest*3/4
+		l.closeAt, l.reopenAt = at+rest, at+rest+rest*3/4
 		l.openAt = at + rest - restMargin - l.stream.roundTrip - rand.N(rest/3)
 	}
 }

@@ -113,8 +113,8 @@ func (r *Rounds[S]) Missed() {
 }
 
 // Attested says that a batch of the main round has been attested. On a machine that has other work
-// at the same moment, that takes far longer than the computing. The round then comes earlier for a
-// while, which costs its writes much less than a missed seal would.
+// at the same moment, that takes far longer than the computing. The round then leaves twice that
+// time for a while, since the backups start later. That costs its writes much less than a missed seal would.
 func (r *Rounds[S]) Attested(now time.Duration) {
 	if r.phase == Closing {
 		r.slowest = max(r.slowest, min(now-r.startAt-r.spread, r.percent(usualAnswerPercent)))
@@ -152,7 +152,7 @@ func (r *Rounds[S]) needed() time.Duration {
 }
 
 func (r *Rounds[S]) lead() time.Duration {
-	usual := max(r.needed(), r.leastLead(), r.transit()+r.slowest*100/fillPercent)
+	usual := max(r.needed(), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
 	ready := max(usual, min(usual+r.reserve, r.percent(readyAnswerPercent)-r.delay))
 	return min(ready+r.caution, r.mostLead())
 }
