@@ -20,6 +20,8 @@ const (
 	checkpointInterval      = time.Minute
 )
 
+const lullBytes = 1 << 20
+
 type retired struct {
 	*replica.Retirement
 	shard, child *shard
@@ -38,6 +40,9 @@ type committer struct {
 	bytes   int64 // queued or being committed
 	running bool
 	retryAt time.Duration
+	// A queue of under lullBytes waits for lullAt. Just after a seal a core has its
+	// openings to check, its answers to send, and readers who find nothing cached.
+	lullAt time.Duration
 
 	checkpointAt  time.Duration
 	checkpointing bool
@@ -97,6 +102,9 @@ func (c *committer) start() (drained bool) {
 	if len(c.queue) == 0 {
 		c.trim()
 		return !c.checkpointing
+	}
+	if c.bytes < lullBytes && c.env.Now() < c.lullAt {
+		return false
 	}
 	queue := c.queue
 	c.queue, c.running = nil, true

@@ -31,7 +31,9 @@ func (n *Node) ageShards() {
 	n.relay.Age()
 	n.ids.Forget(n.oldestKeptID(n.epoch))
 	n.reviewFit()
-	n.commits.tidier.start()
+	if len(n.commits.queue) == 0 || n.full() { // Otherwise the commit starts it.
+		n.commits.tidier.start()
+	}
 	if n.upkeep.pruning {
 		return
 	}

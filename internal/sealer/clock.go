@@ -12,7 +12,7 @@ import (
 
 const (
 	// checkInInterval is how often a sealer asks each of the others for a CheckIn. That
-	// waits for a tick, so all do it at every third heartbeat, and wake each other once.
+	// waits for a tick, so all do it at every second heartbeat, and wake each other once.
 	checkInInterval = 220 * time.Millisecond
 	// checkInLife is how long an answer counts, from when it was asked for.
 	checkInLife = 3 * time.Second

@@ -16,7 +16,7 @@ const (
 	// sealerSilence is how long another sealer may say nothing before its nodes are sent elsewhere.
 	sealerSilence = 600 * time.Millisecond
 	// A gap between ticks beyond ownPause shows that this sealer was the silent one.
-	ownPause = 200 * time.Millisecond
+	ownPause = 260 * time.Millisecond
 
 	// From standbyNodes on, nodes keep a connection to a second sealer. With fewer
 	// their handshakes are quick, and it would only keep them awake.

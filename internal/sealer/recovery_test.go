@@ -441,6 +441,7 @@ func TestForgedWitnessStopsNobody(t *testing.T) {
 // lost what it acknowledged, which is the most that R14 promises to survive.
 func randomFaults(t *testing.T, seed uint64) uint64 {
 	w := newWorld(t, 3+2*int(seed%2), seed)
+	w.anyClock = true
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) { r.Witness = nil }
 	}

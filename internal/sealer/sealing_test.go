@@ -57,7 +57,11 @@ func (p *process) servesHistory(pins ...uint64) {
 		if err := verify.CheckConsistency(root.Checkpoint, newest.Checkpoint, reply.Consistency); err != nil || root.Epoch != epoch {
 			p.Fatalf("%v: epoch %d: got epoch %d, %v", p.ID, epoch, root.Epoch, err)
 		}
-		if epoch < newest.Epoch && !root.Time.Before(newest.Time) {
+		age := newest.Time.Sub(root.Time)
+		if p.anyClock {
+			age -= age.Round(time.Hour)
+		}
+		if epoch < newest.Epoch && age <= 0 {
 			p.Errorf("epoch %d is not older than epoch %d", epoch, newest.Epoch)
 		}
 		request := &wire.EpochRequest{Epoch: epoch, Shards: []uint32{0, 11, 1 << 30}, Key: []byte("00002x")}

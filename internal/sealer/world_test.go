@@ -38,6 +38,10 @@ type world struct {
 	newestRoot []byte
 	newestAt   time.Duration
 	longestGap time.Duration
+
+	// anyClock says that a root may be dated by any sealer's clock. No two agree on the hour, so
+	// that is so whenever the one in the middle is not heard.
+	anyClock bool
 }
 
 func newWorld(t *testing.T, sealers int, seed uint64) *world {

@@ -15,10 +15,13 @@ type jobs struct {
 	turns chan struct{}
 	idle  chan func() // hands a job and its turn to a waiting thread
 	spare *spareThreads
+	// One thread stays after its patient job for the next, which comes each epoch.
+	patient chan func()
+	waits   atomic.Bool
 }
 
 func newJobs(cores int, post func(func())) *jobs {
-	return &jobs{post: post, turns: make(chan struct{}, cores), idle: make(chan func())}
+	return &jobs{post: post, turns: make(chan struct{}, cores), idle: make(chan func()), patient: make(chan func())}
 }
 
 // Cores implements machine.Env.
@@ -40,8 +43,11 @@ func (j *jobs) Go(class machine.Class, work, done func()) {
 		case machine.Urgent:
 			job()
 		case machine.Patient:
-			priority.Lower(priority.Awaited)
-			job()
+			select {
+			case j.patient <- job:
+			default:
+				j.workPatiently(job)
+			}
 		case machine.Bulk:
 			j.turns <- struct{}{}
 			select {
@@ -60,6 +66,14 @@ func (j *jobs) work(job func()) {
 	for ; ; job = <-j.idle {
 		job()
 		<-j.turns
+	}
+}
+
+func (j *jobs) workPatiently(job func()) {
+	priority.Lower(priority.Awaited)
+	for job(); !j.waits.Swap(true); job() {
+		job = <-j.patient
+		j.waits.Store(false)
 	}
 }
 

@@ -14,10 +14,14 @@ func (v *version) coarsePoints(c *Checker) int { return 2 * c.nodesAbove(c.famil
 
 func (v *version) isCoarse(c *Checker) bool { return len(v.upper) == v.coarsePoints(c) }
 
+func (v *version) hasGroups(c *Checker) bool {
+	return c.familyDepth() >= 2 && c.hasSiblings(c.familyDepth()-1, v.span)
+}
+
 // coarsened returns v without its families' terms. It returns nil if they are all in one
 // group, or if v has none already.
 func (v *version) coarsened(c *Checker) *version {
-	if c.familyDepth() < 2 || !c.hasSiblings(c.familyDepth()-1, v.span) || v.isCoarse(c) && v.groups == nil {
+	if !v.hasGroups(c) || v.isCoarse(c) && v.groups == nil {
 		return nil
 	}
 	return &version{seq: v.seq, span: v.span, upper: slices.Clone(v.upper[:v.coarsePoints(c)])}

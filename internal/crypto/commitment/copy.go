@@ -78,12 +78,15 @@ func (p *Prover) Receive(c *Copy) {
 	}
 	v := checker.newVersion(c.Seq, int(c.Span))
 	p.editCopies(func(held *copies) {
+		kept := lastOf(held.unchecked, maxUnchecked-1)
 		if !c.Base.IsInfinity() {
 			base := p.base(c.Base)
 			if base == nil || len(base.upper) != len(v.upper) {
 				return
 			}
-			copy(v.upper, base.upper)
+			if copy(v.upper, base.upper); slices.Contains(held.unchecked, base) && !slices.Contains(kept, base) {
+				kept = slices.Insert(kept, 0, base) // It is sealed, and nobody has had it checked yet.
+			}
 		}
 		for i, place := range c.Places {
 			if int64(place) >= int64(len(v.upper)) {
@@ -91,7 +94,7 @@ func (p *Prover) Receive(c *Copy) {
 			}
 			v.upper[place] = c.Points[i]
 		}
-		held.unchecked = append(lastOf(held.unchecked, maxUnchecked-1), v)
+		held.unchecked = append(kept, v)
 	})
 }
 
@@ -179,6 +182,13 @@ func Adopt(states []State) error {
 		return ErrBadCopy
 	}
 	return nil
+}
+
+// KeepsCoarseCopies reports whether KeepCopy has a use for the copies that p is being sent, short of keeping them whole.
+func (p *Prover) KeepsCoarseCopies() bool {
+	p.copies.mu.Lock()
+	defer p.copies.mu.Unlock()
+	return slices.ContainsFunc(p.copies.unchecked, func(v *version) bool { return v.hasGroups(p.slice.checker) })
 }
 
 // KeepCopy keeps the copy of a sealed state, if one was adopted, as long as a primary

@@ -41,7 +41,7 @@ func (p *Prover) Holds(seq uint64) bool {
 	return found
 }
 
-// OpenAll answers the requests, of one registry, whose terms are ready. They share
+// OpenAll answers the requests, of one registry, whose terms are ready or were sent. They share
 // vector lanes and an inversion, so a slot costs half as much as it does alone.
 // A request with an error goes to OpenSlowly.
 func OpenAll(requests []Request) {
@@ -53,7 +53,13 @@ func OpenAll(requests []Request) {
 	for i := range requests {
 		r := &requests[i]
 		r.Openings, r.Err = nil, ErrNoTerms
-		if v := r.Prover.find(r.Seq, r.Data); v != nil {
+		v := r.Prover.find(r.Seq, r.Data)
+		if v == nil && r.Prover.deriving.TryLock() {
+			_ = Adopt([]State{r.State}) // A bad copy is dropped.
+			r.Prover.deriving.Unlock()
+			v = r.Prover.find(r.Seq, r.Data)
+		}
+		if v != nil {
 			r.Err = o.arrange(r, v)
 		}
 	}

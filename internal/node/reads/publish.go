@@ -69,8 +69,12 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	return err
 }
 
+// fewCopies is the number below which the pairing is most of what it costs to check copies.
+const fewCopies = 16
+
 // adoptCopies checks the terms that primaries have sent of a Notice's cuts, so that
-// a backup's first reader finds them ready.
+// a backup's first reader finds them ready. A few that would not be kept are left for that
+// reader to check, since a backup seldom has one.
 func (s *Service) adoptCopies(n *wire.Notice, v *view) error {
 	var states []commitment.State
 	var hot []bool
@@ -80,6 +84,10 @@ func (s *Service) adoptCopies(n *wire.Notice, v *view) error {
 			states = append(states, commitment.State{Prover: prover, Seq: sealed.Cut.Seq, Data: sealed.Data})
 			hot = append(hot, v.holdingOf(sealed.Shard).isHot())
 		}
+	}
+	kept := slices.Contains(hot, true) || slices.ContainsFunc(states, func(s commitment.State) bool { return s.Prover.KeepsCoarseCopies() })
+	if len(states) < fewCopies && !kept {
+		return nil
 	}
 	if err := commitment.Adopt(states); err != nil {
 		return fmt.Errorf("reads: epoch %d: %w", n.Epoch, err)

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	heartbeatInterval = 80 * time.Millisecond
+	heartbeatInterval = 120 * time.Millisecond
 	// A follower campaigns after electionTimeout of silence, plus a random part
 	// of electionSpread. It succeeds only if a majority has also heard nothing
 	// for loyaltyTimeout.
