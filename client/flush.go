@@ -25,6 +25,8 @@ const (
 	restMargin   = 60 * time.Millisecond
 	maxRest      = 2 * time.Second
 	maxRoundTrip = 500 * time.Millisecond
+	// With fewer nodes all writes wait together, until one node has maxRestingWrites.
+	maxRestingWrites = 256
 
 	// maxIDEpochLag is by how many epochs a request id may be old when it is first sent.
 	maxIDEpochLag = 2
@@ -113,6 +115,25 @@ func (l *lane) ripeAt(at time.Duration) time.Duration {
 	return l.fresh[0].queuedAt + maxLinger - wideStep
 }
 
+// mayRest reports whether all the writes that wait are for nodes that have no use for them yet. They wait
+// for half of what is left of a rest, so a link that carries the load at all has time to carry them.
+func (w *writer) mayRest(at time.Duration) (may bool) {
+	for _, l := range w.lanes {
+		if !l.waiting() {
+			continue
+		}
+		if l.stream == nil || len(l.again) > 0 || len(l.fresh) >= maxRestingWrites {
+			return false
+		}
+		since := l.fresh[0].queuedAt
+		if missed := l.closeAt <= since && at < l.reopenAt; !missed && at+maxWideStep >= (since+l.closeAt-l.stream.roundTrip)/2 {
+			return false
+		}
+		may = true
+	}
+	return may
+}
+
 // noteRest takes the node's word on how long it rests. Its next comes with the results, soon after the round.
 func (l *lane) noteRest(rest, at time.Duration) {
 	if rest = min(rest, maxRest); rest > restMargin+l.stream.roundTrip {
@@ -127,6 +148,9 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	defer w.mu.Unlock()
 	at, blocked, lingering, wide := now(), false, false, len(w.lanes) > wideLanes
 	nextRipe := at + maxWideStep
+	if !wide && w.hadCompany && w.flushAt <= at && at < w.flushedAt+maxRest && w.mayRest(at) {
+		w.flushAt = at + maxWideStep
+	}
 	for url, l := range w.lanes {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
@@ -152,6 +176,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	if lingering && at >= w.flushAt {
 		w.flushedAt, w.flushAt = at, max(at+wideStep, nextRipe)
 	} else if len(departures) > 0 {
+		w.hadCompany = len(departures) > 1 || len(departures[0].writes) > 1
 		w.flushedAt, w.flushAt = at, at+lingerAfter(departures, at-w.flushedAt)
 	}
 	if (blocked || lingering) && at < w.flushAt {

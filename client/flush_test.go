@@ -65,3 +65,22 @@ func TestWritesWaitForARestingNodeAndComeInTimeForItsRound(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyClientSendsRestingNodesFewMessagesAndMissesNoRound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(-now())
+		const rest = 1600 * time.Millisecond
+		l := &lane{stream: &stream{conn: io.Discard, credit: 1 << 20}}
+		w := &writer{client: &Client{}, lanes: map[string]*lane{"": l}, alarm: time.NewTimer(0), running: true, hadCompany: true}
+		l.noteRest(rest, now())
+		messages := 0
+		for ; now() < rest; time.Sleep(wideStep) {
+			l.add(&pending{Write: wire.Write{Key: []byte("k")}}, now())
+			departures, _ := w.board()
+			messages += len(departures)
+		}
+		if messages > 6 || l.waiting() && l.head().queuedAt < rest-maxLinger {
+			t.Errorf("%d messages left, and %d writes missed the round", messages, len(l.fresh))
+		}
+	})
+}

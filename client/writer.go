@@ -44,6 +44,7 @@ type writer struct {
 	retries []retry
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
+	hadCompany         bool // several left then
 	// alarm wakes run at wakeAt.
 	running bool
 	alarm   *time.Timer
