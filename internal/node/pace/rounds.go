@@ -116,7 +116,7 @@ func (r *Rounds[S]) Missed() {
 // at the same moment, that takes far longer than the computing. The round then leaves twice that
 // time for a while, since the backups start later. That costs its writes much less than a missed seal would.
 func (r *Rounds[S]) Attested(now time.Duration) {
-	if r.phase == Closing {
+	if r.phase == Closing && r.restingLead > 0 { // Under more load the queue for the cores says as much.
 		r.slowest = max(r.slowest, min(now-r.startAt-r.spread, r.percent(usualAnswerPercent)))
 	}
 }
