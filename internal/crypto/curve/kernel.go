@@ -45,6 +45,7 @@ type plainKernel struct {
 	runs      []fp.Element
 	sums      []Jacobian
 	registers [MaxReach + 1]Jacobian
+	addend    Point
 	divider
 }
 

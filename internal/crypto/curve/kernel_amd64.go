@@ -70,6 +70,7 @@ type vectorKernel struct {
 
 	specials
 	degenerate []ladder
+	rowOrder   []uint64 // the places of rows, each under what it is sorted by
 	rowPoints  []Point
 }
 

@@ -191,9 +191,19 @@ func (k *plainKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 			case opDouble:
 				k.double(to)
 			case opAdd:
-				k.add(to, from)
+				k.addRegister(to, from)
 			}
 		}
 		out[i] = registers[c.result]
 	}
+}
+
+// addRegister adds q to p. Most points of a row have none opposite, so their registers need no division.
+func (k *plainKernel) addRegister(p, q *Jacobian) {
+	if q.Z != one {
+		k.add(p, q)
+		return
+	}
+	k.addend = Point{X: q.X, Y: q.Y}
+	k.addMixed(p, &k.addend, 0)
 }

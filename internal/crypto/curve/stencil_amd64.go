@@ -2,7 +2,11 @@
 
 package curve
 
-import "github.com/consensys/gnark-crypto/ecc/bn254/fp"
+import (
+	"slices"
+
+	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
+)
 
 // A projective is eight points (x/z, y/z). Their formulas are complete, which a
 // chain needs: when a row has few points, its registers are often equal.
@@ -10,9 +14,18 @@ type projective [3]vector
 
 func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 	registers := &k.scratch.registers
-	for at := 0; at < len(rows); at += lanes {
-		group := rows[at:min(at+lanes, len(rows))]
-		c := s.chain(k.loadRows(group))
+	// Rows in one pass pay for the longest reach among them, and for the most differences.
+	k.rowOrder = k.rowOrder[:0]
+	for i := range rows {
+		k.rowOrder = append(k.rowOrder, uint64(MaxReach-rows[i].reach())<<32|uint64(i))
+	}
+	slices.Sort(k.rowOrder)
+	for places := range slices.Chunk(k.rowOrder, lanes) {
+		var group [lanes]Row
+		for i, place := range places {
+			group[i] = rows[uint32(place)]
+		}
+		c := s.chain(k.loadRows(group[:len(places)]))
 		for _, step := range c.steps {
 			switch to, from := &registers[step.to], &registers[step.from]; step.op {
 			case opCopy:
@@ -27,8 +40,8 @@ func (k *vectorKernel) applyStencil(out []Jacobian, s *Stencil, rows []Row) {
 		}
 		var xyz [3][lanes]fp.Element
 		storeProjective(&xyz, &registers[c.result])
-		for i := range group {
-			p := &out[at+i]
+		for i, place := range places {
+			p := &out[uint32(place)]
 			p.Z = xyz[2][i]
 			p.X.Mul(&xyz[0][i], &p.Z)
 			p.Y.Square(&p.Z).Mul(&p.Y, &xyz[1][i])

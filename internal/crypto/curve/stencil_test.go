@@ -60,7 +60,7 @@ func TestAddEqualsTheLibrarys(t *testing.T) {
 
 func BenchmarkStencil(b *testing.B) {
 	s, stencil := newSource(1), NewStencil(harmonicWeights(15))
-	for _, n := range []int{4, 512} {
+	for _, n := range []int{4, 48, 512} {
 		b.Run(fmt.Sprint(n, "x15"), func(b *testing.B) {
 			rows, sums, out := make([]Row, n), make([]Jacobian, n), make([]Point, n)
 			for i := range rows {
