@@ -1,7 +1,6 @@
 package commitment
 
 import (
-	"runtime"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/curve"
@@ -83,20 +82,9 @@ func (w *weighing) add(level terms, node, radix int) {
 	w.rows = append(w.rows, curve.Row{Points: siblings.u, Centre: node % radix}, curve.Row{Points: siblings.p, Centre: node % radix})
 }
 
-// touchedRows fit the processor's second cache well.
-const touchedRows = 128
-
 // run turns the rows into sums.
 func (w *weighing) run(stencil *curve.Stencil) {
 	w.sums = slices.Grow(w.sums[:0], len(w.rows))[:len(w.rows)]
-	// The rows are cold, and arrive sooner together than one by one.
-	var sum uint64
-	for _, row := range w.rows[:min(len(w.rows), touchedRows)] {
-		for i := range row.Points {
-			sum += row.Points[i].X[0]
-		}
-	}
-	runtime.KeepAlive(uint8(sum))
 	stencil.Apply(w.sums, w.rows)
 	clear(w.rows)
 	w.rows = w.rows[:0]

@@ -48,11 +48,6 @@ type miss struct {
 func (s *Store) Look(lookups []Lookup) (done func()) {
 	h := newHasher()
 	s.lookInMemory(h, lookups)
-	for k := range lookups {
-		if l := &lookups[k]; l.Tree != nil && l.present() {
-			touchValue(s.values.guess(&l.Cell.ValueHash))
-		}
-	}
 	var reader *rows.Reader
 	var misses []miss
 	for k := range lookups {

@@ -119,18 +119,16 @@ func (c *valueCache) mayHave(hash *[sha256.Size]byte) bool { return c.guess(hash
 
 // guessAll is guess for each record. Its waits for memory overlap.
 func (c *valueCache) guessAll(records []page.Record) [][]byte {
+	const usualBytes = 320
 	guesses := make([][]byte, len(records))
 	for i := range records {
 		guesses[i] = c.guess(&records[i].ValueHash)
 	}
 	for _, guess := range guesses {
-		touchValue(guess)
+		prefetch.Slice(guess[:min(len(guess), usualBytes)])
 	}
 	return guesses
 }
-
-// touchValue brings a guess into the processor's cache, if it is of the usual length.
-func touchValue(guess []byte) { prefetch.Slice(guess[:min(len(guess), 320)]) }
 
 // confirmed returns the value in a guess if it is right, and otherwise nil.
 func confirmed(guess []byte, hash *[sha256.Size]byte) []byte {
