@@ -1,7 +1,7 @@
 # Proofs that are cheap at any epoch and on any replica
 
 This follows [read-path.md](read-path.md) and [opening-terms.md](opening-terms.md), and replaces their caches and their hedging.
-"The release" is v0.1.0. All figures are from AMD EPYC virtual machines whose speed varies twofold, so only ratios of runs taken
+[cold-reads.md](cold-reads.md) came later. "The release" is v0.1.0. All figures are from AMD EPYC virtual machines whose speed varies twofold, so only ratios of runs taken
 in turns mean anything.
 
 ## The problem

@@ -202,6 +202,7 @@ Slots that share a parent are a **family**, and a family's **leaf** is the U and
 | Unsealed and the newest two sealed, on a primary or a mirror | Those above the slots, and a leaf for each family that has been read | Weighs the siblings' terms |
 | Older, in the window | Those above the slots, and the slots' terms that later writes replaced. When memory is short the oldest replaced terms go first | Gathers one leaf first, and multiplies the values whose terms are gone |
 | The last four sealed, on a backup; the whole window while the shard is hot | Those above the slots, which the primary sends | Makes one leaf from the values first |
+| Older when memory is short, for a shard of over 256 slots | Those above the slots, with the families' compressed | Takes 32 square roots, and then makes one leaf |
 | Older still when memory is short, and the window on a backup, for a shard of over 256 slots | Those above the families, a sixteenth as many | Makes the terms of 16 families first, in about a millisecond |
 | Any other, and all after a restart | None | Makes the terms above the slots first, from the nearest state that has them |
 

@@ -74,6 +74,11 @@ sabotage "the sealers' roll call" ': R4:' \
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'min(max(own, earliest), latest)' 'own+0*(earliest+latest)'
 
+judges=(./internal/crypto/commitment -run Packed)
+
+sabotage "the checksum of packed terms" 'seq 3, slot' \
+	internal/crypto/commitment/packed.go 'g.checksum() != g.sum ||' ''
+
 judges=(./internal/node/store)
 lost='came back at batch|is lost'
 
