@@ -85,22 +85,4 @@ After this the node's loop was 6% of its CPU, with nothing in it over 1.5%. **Th
 - Merging a backup's batches into one step, and making top terms only for the likely cut, were not built. With about one
   batch an epoch there is nothing left to merge or skip.
 
-## The schedule in full
-
-One batch for each shard and epoch costs least, since a page that is written twice is then hashed and committed to once.
-So a node closes as much as it can in one **main round**, and up to three early rounds close only the work that would not
-fit before the seal, in the fullest shards. It judges by what its work cost in the last four epochs. Times are for 2 s
-epochs, and scale with the interval.
-
-| The main round comes | When |
-|---|---|
-| 0.3 s before the seal | The epoch's work fits in 65% of that time, less what an attestation needs to arrive |
-| Up to 0.42 s before the answers | Up to three times as much work. Early rounds, 0.42 s apart, take the excess |
-| Up to 0.8 s before the answers | With more work, so that a third of it stays in the main round. Also for about 30 s after over 2% of the node's batches missed their seal |
-
-In the first epoch of a sudden load every round closes all that waits, and the main one comes early. Between the last early round
-and the main one, a batch also closes at 1 MiB, so that no seal waits for one large batch.
-
-So a write waits up to 2.35 s at a quiet node and 2.8 s at a full one, unless its batch misses the seal, which the metric
-`late_batches_total` counts. A seal needs the primary and one backup, so the other backup computes last, while the seal
-is on its way.
+The fixed rounds were later replaced by one rule: see [flow-control.md](flow-control.md#when-batches-close).

@@ -11,12 +11,63 @@ writes, most of them finished and only waiting. In the first epoch of 85,000 wri
 queued. What they had queued came in one burst after the seal, with no time to be read, checked and computed. So one cause explains both the cold
 start and the alternation.
 
-Two more came out of tests with a narrow link.
+Three more came out of tests with a narrow link or a slow backup.
 
 - A backup that was an epoch late, with nothing lost, was repaired all the same. It could apply batches only once it had all of them up to the
   *newest* cut. It now follows each cut that it has heard of.
+- So was one whose batches were still in the queue for their signatures: its primary's stream had moved on, which was taken for proof of a loss.
 - A primary sent every batch again that had missed two seals, which doubled the load on a backup that was merely starved. Batches then passed
   R17's 8 s, and went round for ever. That is how `TestANodeShortOfMemory...` failed on two cores: with its nodes stopped for 90 ms in each 100, it fails on the old code, and passes now.
+
+## The window
+
+| Option | |
+|---|---|
+| Widen it by the writes that missed their seal | Tried before ([node-pipeline.md](node-pipeline.md)). Credit still comes back all at once |
+| Take no writes while a peer's queue is half full | Sees the link, but not the backup's checks, cores or store |
+| A flag in the pulse for a backup that is short of room | A quarter of a second late, and one slow node would stop everyone |
+| **Credit comes back when two replicas have computed the write** | One signal for link, checks, cores and store. It flows all through the epoch, so a wrong estimate of the node's speed lengthens a queue and idles nothing |
+
+Only the last was built. The hard choice was the slower backup. Never waiting for it ends in repairs, which cost it more than the batches did. Always
+waiting lets one machine pace the registry. So it is waited for only between 2 and 6 s behind. Among many nodes it owes each primary too little to
+matter, and among three, where its loss leaves no spare replica, it sets the pace. A dishonest backup can use that to slow a small registry, but not to stop it.
+
+## When batches close
+
+Four fixed rounds, with shares from a forecast of the load, became one rule: **when more waits than the main round has time for, close the shards that
+have waited longest.** It needs only the cost of a write, which is measured as jobs end. The main round also takes the oldest first, so a batch that
+misses the seal has young writes, and they are answered in about 3 s and not 4.5.
+
+Each batch has a fixed cost on three nodes, so a shard must gather for a while first. At 65,000 writes a second on the four machines, 20 s each,
+one run a row, on hosts whose speed swung twofold:
+
+| A shard gathers for | Batches for each shard and epoch | Sealed for each CPU-second | Acknowledgement p99, s |
+|---|--:|--:|--:|
+| 0.2 s, with the shortest main round | 4 to 6 | 6,077 | 2.96 |
+| 0.4 s | 3.3 to 4.5 | 5,889 | 3.64 |
+| **0.6 s** | 2.8 to 3.4 | 6,235 | 2.62 |
+| 0.9 s | 2.2 to 2.6 | 6,824 | 2.99 |
+
+Our first version gathered for 0.4 s. We had expected the fixed costs to be small, as [batch-schedule.md](batch-schedule.md) found for a second batch.
+
+## What reads and seals waited behind
+
+At 70% of the cores nearly every missed seal had a collection in its epoch, and so had the slow reads. A heap of 4.5 GB is collected every 14 s. Marking
+takes 0.4 to 1 CPU-second and sweeping as much again, at the reads' priority, so the jobs get a quarter of what is left. And of the runtime's eight threads the
+collector took two, the jobs four and a fold one. In a trace, goroutines then waited for the last one 1.2 s in each 0.1 s, ten times as long as usual.
+
+A node now has half as many threads again, collects just after a seal when a collection is near, and lets the third replica's work yield for 1.2 s and not 0.6. Eight machines
+of 4 cores at 150,000 writes a second, 44 s each, all with twelve threads, as seen by the load machine that was not itself short of CPU:
+
+| | Acknowledgements over 3 s | Reads over 25 ms | Epochs in which a node had 50 late batches |
+|---|--:|--:|--:|
+| Collect when the runtime likes | 0.50% | 0.95% | 9 |
+| **After a seal** | 0.08% | 0.43% | 1 |
+| The same, with three jobs fewer while it marks | 0.19% | 0.80% | 1 |
+| That, and the third replica yields for 0.6 s | 0.28% | 0.52% | 3 |
+
+Those are single runs. On four machines at 70,000 a second, read p99 was 81 and 36 ms with eight threads, 41 with twelve, 58 and 32 with sixteen and 41 with 24,
+so the threads' own gain rests on the trace. Holding jobs back until the sweep had ended too was a mistake: it took over a second, and whole main rounds missed.
 
 ## The limits
 
@@ -26,7 +77,7 @@ on other messages. So the **window** is the finished writes, and the least of
 - what the node computes in 55% of an epoch. Jobs are timed by the clock, so reads, other processes and a slow disk all narrow it;
 - a first window, and what was lately refunded within 2 s, less what was refunded later. That finds the limit of a link or a backup.
 
-The whole is at most half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 64 MiB a core and 512 MiB in all.
+The whole is at most half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 64 MiB a core.
 It also leaves room for twice as many writes of other primaries, counted with the 216 bytes that each takes once decoded, and for what waits for the store.
 
 A backup holds its refunds back while its store is far behind. What the slower backup has owed for 2 s comes off the window. One that has failed,
@@ -34,4 +85,4 @@ whose disk alone is slow, or that is 6 s behind holds nobody up: waiting for it 
 The queue for a peer is a sixteenth of the memory, which is more than a window.
 
 A write is refused with `overloaded` only when waiting would not help, or the window was ignored: the unsealed writes that the node leads reach the
-limit, those that wait for the store reach twice that, a record has waited 1 s for the disk, or the shard's oldest batch has waited three epochs and 4 s.
+limit, those that wait for the store reach twice that, a record has waited 1 s for the disk, or the shard's oldest batch has waited over half of the time in which it can be sealed.

@@ -24,6 +24,8 @@ meets only when a disk or a shard has stalled.
 
 ## When the main round comes
 
+This section and the next describe the first design. [flow-control.md](flow-control.md) has what replaced it, and why.
+
 The release closed its batches 0.68 s before the seal, whatever the work. Now the lead follows the work, from 0.3 s, and up to three
 early rounds take what does not fit. A miss lengthens it for a while. Four nodes on five cores, in turns:
 

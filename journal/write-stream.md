@@ -130,19 +130,7 @@ In the plain shape the transport and its TLS took about 4 us of a write's 96. `B
 
 ## The limits
 
-A node has one **window**: the bytes of undecided writes that it wants to hold. A write has its place in it from when it
-is read until it is answered, and senders wait for room. The window is the least of
-
-- what the node computes in 90% of an epoch. That is timed by the clock, so reads, other processes and a slow disk all
-  narrow it. The metric `write_limit` shows it as a rate while senders fill it;
-- twice what was used in the last epoch, and less after a quarter of a window missed its seal. That finds the limit of a slow
-  link or backup. It never holds the window under 16 MiB;
-- half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 64 MiB a core and 512 MiB in all;
-- a quarter of what is left of twice the limit, after the sealed batches that wait for the store.
-
-Overload therefore slows senders and wastes no work. A write is refused with `overloaded` only when waiting would not help,
-or the window was ignored: the unsealed writes that the node leads reach the limit, those that wait for the store reach
-twice that, a record has waited 1 s for the disk, or the shard's oldest batch has waited three epochs and 4 s.
+The window of that time counted a write until its seal. [flow-control.md](flow-control.md#the-limits) has today's.
 
 The window is divided by max-min fairness. Every stream, and every publisher's requests together, may hold up to one
 **level** of credit, set 20 times a second so that the window is just full if light senders go on as in the last few seconds. So a
