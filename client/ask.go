@@ -61,7 +61,8 @@ func newPace(usual, longest time.Duration) *pace {
 
 func (p *pace) observe(latency time.Duration) {
 	usual := p.usual.Load()
-	p.usual.Store(usual + (int64(min(latency, p.longest))-usual)/8)
+	// A few slow replies move it little, or they would put off the hedges that are to cure them.
+	p.usual.Store(usual + (int64(min(latency, p.longest, 2*time.Duration(usual)+time.Millisecond))-usual)/8)
 	if p.debt.Load() > 0 {
 		p.debt.Add(-1)
 	}

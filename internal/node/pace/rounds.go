@@ -184,7 +184,13 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 
 // tooMany reports whether more writes wait than the main round should have. A load that is new
 // may find the caches cold, so it is tried early, while there is time to make up for that.
+//
+// A few writes wait for as long as any lead has time for them. They are slow only because the
+// core is crowded, and more batches, with senders that no longer rest, would crowd it further.
 func (r *Rounds[S]) tooMany() bool {
+	if r.speed.few(r.openBytes) && r.speed.knows(r.openBytes) {
+		return r.openBytes > 0 && r.needed() > r.mostLead()
+	}
 	return r.openBytes > 0 && (!r.speed.knows(r.openBytes) || r.needed() > max(r.percent(usualAnswerPercent)-r.delay, r.leastLead()))
 }
 

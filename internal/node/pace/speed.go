@@ -92,6 +92,9 @@ func (s *Speed) knows(bytes int64) bool {
 	return float64(bytes)/s.WriteBytes() < 2*(s.led+priorWrites*s.cores)
 }
 
+// few reports whether so many bytes would take the cores a tenth of a second or less, at the assumed cost.
+func (s *Speed) few(bytes int64) bool { return float64(bytes)/s.WriteBytes() <= 4*priorWrites*s.cores }
+
 func (s *Speed) bytesIn(d time.Duration) int64 {
 	return int64(s.PerSecond() * s.WriteBytes() * d.Seconds())
 }
