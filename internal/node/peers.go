@@ -20,8 +20,10 @@ const (
 	pulseInterval = 250 * time.Millisecond
 	calmPulses    = 2
 	sparsePulses  = 6
-	// A node is busy if it takes writesPerPulse for each pulse that it would send.
+	// A node is busy if it takes writesPerPulse for each pulse that it would send. That is a mean
+	// over busyPulses, since clients send a resting node its writes in a few bursts.
 	writesPerPulse = 8
+	busyPulses     = 8
 	// A peer is taken for dead when its pulse is pulseGrace late, and twice as much
 	// more as one has lately been, up to maxPulseGrace. Each pulse in time takes
 	// back one part in latenessMemory of that.
@@ -74,6 +76,7 @@ type peers struct {
 	ordered []*peer
 	pulseAt time.Duration
 	pulses  uint64
+	writes  uint64 // a fading sum of those taken
 	// reviewAt is when the first peer that stays silent will be taken for dead.
 	reviewAt time.Duration
 	// slowUntil is for how long it is remembered that this node's disk was slow.
@@ -304,7 +307,8 @@ func (n *Node) tickPeers() {
 		}
 		return
 	}
-	busy := n.heat.writes >= writesPerPulse*uint64(len(n.peers.ordered))
+	n.peers.writes += n.heat.writes - n.peers.writes/busyPulses
+	busy := n.peers.writes >= busyPulses*writesPerPulse*uint64(len(n.peers.ordered))
 	n.peers.pulseAt = now + pulseInterval
 	if n.log.running && !n.log.stalled() { // If the disk has stalled, the peers hear of it at once.
 		n.peers.pulseAt = min(n.peers.pulseAt, now+stuckAppend-n.log.waited()+machine.TickInterval)

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -21,7 +22,12 @@ func TestACalmNodePulsesOftenOnlyToThoseThatItLeads(t *testing.T) {
 		}
 		sent(from, to, m)
 	}
-	c.Run(12 * time.Second)
+	for range 6 { // An epoch's writes come at once.
+		for i := range 50 {
+			c.submit(self, c.newWrite(fmt.Append(nil, "!", i)))
+		}
+		c.Run(c.interval)
+	}
 	for _, p := range c.nodes {
 		least, most := 7, 8
 		if slices.Contains(c.shard().Members, p.ID) {
