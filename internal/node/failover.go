@@ -64,7 +64,7 @@ type lastSealed struct {
 	batches [][]byte
 	seq     uint64 // of the last of them
 	until   time.Duration
-	asked   uint64 // the cut for whose batches this node has asked
+	asked   uint64 // the first batch of the last gap that this node has asked to have filled
 }
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
@@ -80,7 +80,7 @@ func (n *Node) reviewLastSealed(s *shard) {
 	if now >= k.until {
 		k.batches = nil
 	}
-	if !s.listed || !s.Member() || s.Base() == nil || s.Linked() || k.asked == state.Cut.Seq {
+	if !s.listed || !s.Member() || s.Base() == nil || s.Linked() || k.asked == s.Head().Seq+1 {
 		return
 	}
 	quiet := func(id wire.Peer) bool {
@@ -90,7 +90,8 @@ func (n *Node) reviewLastSealed(s *shard) {
 	if s.life == serving && !slices.ContainsFunc(state.Members, quiet) {
 		return
 	}
-	k.asked, s.behindSince = state.Cut.Seq, 0 // The wait before a repair starts again.
+	// The wait before a repair starts again, but only once for each gap, or it might never end.
+	k.asked, s.behindSince = s.Head().Seq+1, 0
 	for _, id := range state.Members {
 		if p := n.peers.byID[id]; p != nil && !quiet(id) {
 			p.out.Resends = append(p.out.Resends, wire.Resend{Shard: s.Shard(), Seq: s.Base().Seq})

@@ -87,3 +87,16 @@ func TestALoadedShardServesOnlyOnceItsPagesAreChecked(t *testing.T) {
 	}
 	c.finish()
 }
+
+func TestShortEpochsDoNotPutARepairOff(t *testing.T) {
+	l := oneShard
+	l.interval = 400 * time.Millisecond
+	c := scenario(t, l)
+	c.startWriting(c.interval / 16)
+	c.nodes[2].stop()
+	c.seals(10)
+	c.nodes[2].resume()
+	if !c.RunUntil(5*time.Second, func() bool { return len(c.nodes[2].ready()) == 1 }) {
+		t.Errorf("the node does not serve\n%s", c.describe())
+	}
+}
