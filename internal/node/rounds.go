@@ -54,7 +54,7 @@ func (n *Node) tickRounds() {
 	if n.rounds.Phase() == before {
 		return
 	}
-	if n.rounds.Closing() {
+	if before < pace.Readying && n.rounds.Phase() >= pace.Readying {
 		n.closeHot()
 	}
 	for _, s := range n.routes {

@@ -118,7 +118,7 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 			{0, 0, 0},
 			{100, 1, 2360 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
-			{1800, 1.5, 2500 * time.Millisecond},
+			{1800, 1.7, 2500 * time.Millisecond},
 			{5500, 3.5, 2550 * time.Millisecond},
 			{8500, 5, 2850 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
@@ -135,9 +135,9 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 func TestOnlyTheExcessIsClosedEarly(t *testing.T) {
 	m := newModel(50 * time.Millisecond)
 	m.run(10, 1500)
-	// An epoch's work is 0.3 s, and the main round has time for 0.24 s.
-	if got := m.run(10, 1500); got.early < got.taken*15/100 || got.early > got.taken*30/100 {
-		t.Errorf("got %+v, want about a fifth closed early", got)
+	// An epoch's work is 0.3 s, and the main round has time for 0.2 s.
+	if got := m.run(10, 1500); got.early < got.taken*30/100 || got.early > got.taken*45/100 {
+		t.Errorf("got %+v, want about two fifths closed early", got)
 	}
 }
 
@@ -173,6 +173,23 @@ func TestAMissMovesTheMainRoundForAWhile(t *testing.T) {
 	m.run(10, 100)
 	if got := m.run(2, 100).longest; got > usual+20*time.Millisecond {
 		t.Errorf("long after a miss the slowest write took %v, and before it %v", got, usual)
+	}
+}
+
+func TestReservedTimeMovesOnlyTheShardsThatNeedIt(t *testing.T) {
+	began := func(reserved time.Duration) (at [Closing + 1]time.Duration) {
+		r := NewRounds[int](NewSpeed(interval, cores))
+		r.Reserve(reserved)
+		for now := time.Duration(0); r.Phase() != Closing; {
+			now = r.Due()
+			r.Take(now, 0, nil)
+			at[r.Phase()] = now
+		}
+		return at
+	}
+	const reserved = 200 * time.Millisecond
+	if usual, got := began(0), began(reserved); got[Closing] != usual[Closing] || got[Readying] > got[Closing]-reserved || usual[Readying] != 0 {
+		t.Errorf("the phases began at %v, and with nothing reserved at %v", got, usual)
 	}
 }
 

@@ -16,9 +16,9 @@ const (
 	// usualAnswerPercent. More work than that is closed early. The lead grows further, up to
 	// maxAnswerPercent, for work that is too young for that, and after batches have missed their seal.
 	minLeadPercent     = 15
-	usualAnswerPercent = 24
+	usualAnswerPercent = 22
 	maxAnswerPercent   = 40
-	// Work that follows the main round may add to its lead until the answers take readyAnswerPercent.
+	// Work that follows a shard's last batch may add to its lead until the answers take readyAnswerPercent.
 	readyAnswerPercent = 35
 	// A batch needs transitPercent to get through a backup, beside its computing. Its
 	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
@@ -44,7 +44,8 @@ type Phase uint8
 const (
 	Opening Phase = iota
 	Midway
-	Closing // the main round has begun
+	Readying // the shards close for which time is reserved
+	Closing  // the main round has begun
 )
 
 // An Intake is what Rounds knows of the writes that wait in one shard.
@@ -74,7 +75,7 @@ type Rounds[S any] struct {
 	sealedAt time.Duration // the last seal, or when one was due
 	delay    time.Duration // from a seal to its answers
 	caution  time.Duration // the part of the lead that misses have added
-	reserve  time.Duration // for work that follows the main round
+	reserve  time.Duration // for work that follows the batches of Readying
 	slowest  time.Duration // that a main round has lately taken to be attested
 	phase    Phase
 
@@ -121,8 +122,8 @@ func (r *Rounds[S]) Attested(now time.Duration) {
 	}
 }
 
-// Reserve says how long some work took that follows the computing of the main round, and
-// had better be done by the seal. That round then comes earlier for a while.
+// Reserve says how long some work took that follows the computing of a few shards' last batches,
+// and had better be done by the seal. Readying then comes that long before the main round for a while.
 func (r *Rounds[S]) Reserve(took time.Duration) {
 	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(readyAnswerPercent)))
 }
@@ -137,9 +138,6 @@ func (r *Rounds[S]) Took(shard S, in *Intake, bytes int, now func() time.Duratio
 // Phase returns the phase as of the last call of Take.
 func (r *Rounds[S]) Phase() Phase { return r.phase }
 
-// Closing reports whether the epoch's main round has begun.
-func (r *Rounds[S]) Closing() bool { return r.phase == Closing }
-
 func (r *Rounds[S]) transit() time.Duration { return max(r.delay/2, r.percent(transitPercent)) }
 
 func (r *Rounds[S]) leastLead() time.Duration {
@@ -153,8 +151,12 @@ func (r *Rounds[S]) needed() time.Duration {
 
 func (r *Rounds[S]) lead() time.Duration {
 	usual := max(r.needed(), r.leastLead(), r.transit()+min(2*r.slowest, r.percent(usualAnswerPercent)))
-	ready := max(usual, min(usual+r.reserve, r.percent(readyAnswerPercent)-r.delay))
-	return min(ready+r.caution, r.mostLead())
+	return min(usual+r.caution, r.mostLead())
+}
+
+// readyLead is the lead of Readying. It is the main round's unless time is reserved.
+func (r *Rounds[S]) readyLead() time.Duration {
+	return max(r.lead(), min(r.lead()+r.reserve, r.percent(readyAnswerPercent)-r.delay+r.caution, r.mostLead()))
 }
 
 func (r *Rounds[S]) mostLead() time.Duration {
@@ -176,6 +178,8 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 	case Opening:
 		return r.sealedAt + r.percent(maxAnswerPercent)
 	case Midway:
+		return seal - r.readyLead()
+	case Readying:
 		return seal - r.lead()
 	default:
 		return seal + r.percent(usualAnswerPercent)
@@ -203,7 +207,7 @@ func (r *Rounds[S]) light() bool {
 // their main round at about the same time, so a light one can then log and compute its own
 // batches and its peers' with one fsync and one job, and attest them in one report.
 func (r *Rounds[S]) Gathering(now time.Duration) bool {
-	return r.gathering || r.phase == Midway && now+machine.TickInterval >= r.phaseEnd() && r.light()
+	return r.gathering || r.phase != Closing && now+machine.TickInterval >= r.sealedAt+r.speed.interval-r.lead() && r.light()
 }
 
 // RestsUntil returns when the next main round is expected, if the node needs no earlier one. Otherwise it is zero.
@@ -229,7 +233,9 @@ func (r *Rounds[S]) Due() time.Duration {
 // round. Queueing is how long batches now wait for a core.
 func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bool)) {
 	if r.gathering = false; now >= r.phaseEnd() {
-		r.nextPhase(now)
+		if r.nextPhase(now); r.phase == Readying && now >= r.phaseEnd() {
+			r.nextPhase(now)
+		}
 	}
 	if r.taken < r.shards {
 		end := r.shards
@@ -253,9 +259,9 @@ func (r *Rounds[S]) Take(now, queueing time.Duration, turn func(shard S, main bo
 
 func (r *Rounds[S]) nextPhase(now time.Duration) {
 	switch r.phase {
-	case Opening:
-		r.phase = Midway
-	case Midway:
+	case Opening, Midway:
+		r.phase++
+	case Readying:
 		r.phase, r.shards, r.taken, r.startAt, r.spread = Closing, len(r.queue), 0, now, 0
 		if r.restingLead = r.needed(); r.closedEarly || r.tooMany() {
 			r.restingLead, r.closedEarly = 0, false
