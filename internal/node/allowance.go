@@ -10,7 +10,8 @@ import (
 const (
 	// A node leads no more unsealed writes than its memory has room for, nor more than
 	// unsealedBytesPerCore, which is what a core can apply to one shard in a few epochs.
-	unsealedBytesPerCore = 64 << 20
+	// The window gets about a quarter of it, which must hold an epoch of sorted inserts.
+	unsealedBytesPerCore = 128 << 20
 	// minWindowBytes are always taken, so that a node can find out that it has room again.
 	minWindowBytes = 32 << 10
 	// A node that is short of memory takes one part in shortShare of that. If it took
