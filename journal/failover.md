@@ -74,6 +74,24 @@ no fault was 3.4 to 4.5 s, against 2.9 to 3.8 s for v0.1.0. Much else had change
 A restarted node took 33 to 74 s to repair its 384 shards, two at a time. When a second machine died within that time, the shards that
 the two shared had no quorum: writes took 12 to 19 s, and some were refused.
 
+## A second round
+
+The same eight machines' worth now met the limit on acknowledgements at 100,000 writes a second and missed it at 140,000, so we took 80,000 as 70% of the peak. A first run of
+eight deaths found these.
+
+| Seen | Cause | Change |
+|---|---|---|
+| One death held writes for 5.9 s, and its grants came 2.4 s after it | A stall on one link, seconds before, had lengthened one backup's grace, and a grant needs both backups | A pulse names the peers that its sender has given up and had found punctual. The others then allow those no more than the least grace |
+| A second death during a repair | [The shards without a quorum waited their turn](catching-up.md#a-second-death) | They go first |
+| A capped disk's writes took 4.4 to 4.6 s | It was 4 to 6 s before a record waited a whole second. Until then its batches only missed their seals, and waited 2 s for the next | A disk that alone turns slow gets interim seals for four epochs. In the simulation that is 2.8 s for 4.4 |
+| On 15 overloaded one-core machines, every primary failed over within a second | Their batches grew too old to seal (R17), and a new generation went to another member, which had all the terms to make | A backup that is as late does not offer to lead, so the same primary gets the new generation |
+
+At first a pulse named every silent peer. The test of a node that stalls now and then failed over: the observer with the shortest grace decided for all.
+We did not lower the wait after which a disk counts as stuck. A hiccup of half a second would then move a node's primaries, where an interim seal moves nothing.
+
+Without any fault, some write misses its seal every 10 to 20 s on these machines, and so takes 4.1 to 4.6 s. That is about the target itself. Interim seals for every
+late batch would remove it, but a large registry always has one, and would seal twice as often for good.
+
 ## The timings
 
 A primary sends its followers a pulse twice a second. Other nodes that share a shard send one every 1.5 s, and all send four a second while they are busy or anything is amiss.
@@ -82,7 +100,7 @@ waited for it for 1 s), the shards that it is not ready for, and `Deaf`: it take
 
 A member complains about a primary when
 
-- its connection breaks, or its pulse is 0.55 s late. A peer that has lately been late gets twice that much more, up to 3 s;
+- its connection breaks, or its pulse is 0.55 s late. A peer that has lately been late gets twice that much more, up to 3 s, unless another has given it up;
 - its disk is stuck while no other in sight has been slow for 30 s, or it is stuck or epochs behind for 4 s;
 - it has been deaf to the member for 1.5 s;
 - it has sent a bad batch, or one that was judged too long ago to be sealed (R17);
