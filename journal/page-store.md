@@ -32,7 +32,7 @@ signatures or abandoned generations, and the WAL's format could change freely me
 carries its batch number, and a fold keeps a replaced row while any needed version can see it. Inserts, which are 70% of the load,
 then need no history at all. An old page is read like a new one, from the same block, and pins are one more span of
 batches to keep. The price is that replaced rows are copied by each fold for five minutes. That is bounded like the rest,
-since the trigger is a share of the table's whole size. Each block and each bucket of pending rows knows its lowest batch, so a
+since the trigger is a share of the table's whole size. Each block and each chunk of pending rows knows its lowest batch, so a
 read of an old page near the tail of a log skips what was appended since without touching it.
 
 **Rows, not intervals.** The first sketch gave each record the batches of its birth and death. A repair writes rows dated
@@ -58,7 +58,7 @@ is one path, and `pread` for a single request.
 
 **A cold page is checked before it is edited.** That is about 3 us of 30. Without it a wrong page would only give a
 commitment that the other replicas lack, which is safe unless two are wrong alike. Two replicas that had each lost the
-same block would be, so the check stays.
+same block would be, so the check stays. It has since become [a sum of the leaves](cold-writes.md).
 
 **Reads within one shard's batch are enough.** The study wanted a round's reads issued across shards. Even Tessellate's
 rate gives a shard 50 writes an epoch, and 32 at once is near the flat part of the curve.
@@ -100,9 +100,9 @@ of led shards are cached as they are written, in whatever room the pages leave.
 | Free lists, and a table of cached pages that stays (below) | Collection from 14% of a small dense node to 6% |
 | One round of disk reads, and one forest, for a batch of lookups; less copying in old page lists; sorting keys as numbers | Not timed apart. In one profile each, before and after the forest, lookups went from 8.4% of a node to 5.9%, at different loads |
 
-### Why a cold write is not at the roofline
+### Why a cold write was not at the roofline
 
-In a profile of the dense benchmark with tables of 2 MB, a write took 30 us: 7.3 in the kernel, 5.2 to check the block and merge it with its
+[The second pass](cold-writes.md) began here. In a profile of the dense benchmark with tables of 2 MB, a write took 30 us: 7.3 in the kernel, 5.2 to check the block and merge it with its
 pending rows, 1.0 to copy it, 9.1 to hash it twice, 1.4 to edit it, 2.7 to fold and the rest to commit. The merge goes through a list of rows,
 so that one piece of code serves old versions, folds and repairs. A special path for the newest version would save about 2 us.
 
@@ -141,12 +141,12 @@ asynchronous I/O. On other systems, and on file systems without direct I/O, they
 
 | Cause | Limit |
 |---|---|
-| Pending rows take too much memory | 45% of the store's part of the [budget](../docs/sizing.md#memory), at about 110 bytes a row |
-| They take too much disk | A fourteenth of the tables, or as many bytes as they have memory if that is more, and never over an eighth of the free room |
+| Pending rows take too much memory | Three quarters of what indexes and history leave of the store's caches, at about 91 bytes a row. Less while the node is squeezed |
+| They take too much disk | A fourteenth of the tables, or 45% of the store's memory if that is more, and never over an eighth of the free room |
 | The log has grown | Three times that limit. Its part from before the proof window may be about a fifth of the tables |
 | A table has garbage | An eighth of it, once its rows have left the window |
 
-Folds run in the background. If they fall behind, commits help with them, which slows writers down.
+Folds run in the background, two at once when they lag. If they fall far behind, commits help with them, which slows writers down.
 
 ## What damage costs
 
