@@ -35,9 +35,13 @@ const (
 
 	// A request costs a node more than the proof in it. So a patient read that comes
 	// within twice gatherDelay of the last request waits that long for company. If it has
-	// then found some, but fewer than gatherReads, they wait as long again.
+	// then found some, but fewer than gatherReads, they wait as long again. They do not if replies
+	// usually take over quickReply, as those of a node that reads its disk do.
 	gatherDelay = 4 * time.Millisecond
 	gatherReads = 16
+	quickReply  = 5 * time.Millisecond
+	// Each reply makes up one part in usualReplies of the usual latency.
+	usualReplies = 16
 	// Reads of named epochs are rarer. They wait up to namedGatherDelay, and leave
 	// with the first gathering of other reads.
 	namedGatherDelay = 3 * gatherDelay
@@ -52,8 +56,8 @@ type readQueue struct {
 	senders int
 	length  atomic.Int32 // of reads and senders together
 
-	widened  int // the requests beyond minWindow that the node has earned
-	quickest time.Duration
+	widened         int // the requests beyond minWindow that the node has earned
+	quickest, usual time.Duration
 
 	gathering bool          // a sender is waiting for more reads
 	sentAt    time.Duration // the last request
@@ -102,6 +106,7 @@ func (q *readQueue) observe(took time.Duration, most int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.quickest = min(took, cmp.Or(q.quickest, took)+quickestCreep)
+	q.usual += (took - q.usual) / usualReplies
 	if took > 2*q.quickest+windowSlack {
 		q.widened = max(q.widened-1, 0)
 	} else if len(q.reads) > 0 && q.senders >= minWindow+q.widened {
@@ -178,7 +183,7 @@ func (c *Client) enqueueRead(n *node, read keyRead) *ticket {
 // gathered ends the gathering in one of n's queues, and returns its batch.
 func (n *node) gathered(q *readQueue, requests, keys int) []keyRead {
 	q.mu.Lock()
-	if q == &n.latestReads && len(q.reads) > 1 && len(q.reads) < gatherReads {
+	if q == &n.latestReads && len(q.reads) > 1 && len(q.reads) < gatherReads && q.usual <= quickReply {
 		q.mu.Unlock()
 		time.Sleep(gatherDelay)
 		q.mu.Lock()

@@ -177,6 +177,18 @@ func gatheringNode(t *testing.T, latest, named int) *node {
 	return n
 }
 
+func TestAGatheringForASlowNodeWaitsNoLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, began := gatheringNode(t, 2, 0), time.Now()
+		for range usualReplies {
+			n.latestReads.observe(2*quickReply, maxReadRequests)
+		}
+		if batch := n.gathered(&n.latestReads, maxReadRequests, maxReadBatch); len(batch) != 2 || time.Since(began) != 0 {
+			t.Errorf("got %d reads after %v, want 2 at once", len(batch), time.Since(began))
+		}
+	})
+}
+
 func TestAGatheringWaitsLongerOnlyIfItIsSmallAndGrowing(t *testing.T) {
 	for reads, want := range map[int]time.Duration{1: 0, 2: gatherDelay, gatherReads - 1: gatherDelay, gatherReads: 0} {
 		synctest.Test(t, func(t *testing.T) {
