@@ -77,7 +77,7 @@ on other messages. So the **window** is the finished writes, and the least of
 - what the node computes in 55% of an epoch. Jobs are timed by the clock, so reads, other processes and a slow disk all narrow it;
 - a first window, and what was lately refunded within 2 s, less what was refunded later. That finds the limit of a link or a backup.
 
-The whole is at most half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 64 MiB a core.
+The whole is at most half of the node's **limit**, which is a tenth of its memory for caches and queues, from 4 MiB to 128 MiB a core.
 It also leaves room for twice as many writes of other primaries, counted with the 216 bytes that each takes once decoded, and for what waits for the store.
 
 A backup holds its refunds back while its store is far behind. What the slower backup has owed for 2 s comes off the window. One that has failed,

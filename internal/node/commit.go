@@ -11,13 +11,11 @@ import (
 
 // A checkpoint trims the WAL, and logs the unsealed batches again. It comes once those are
 // one part in checkpointShare of a log of minCheckpointBytes or more. At the latest it comes when the
-// log has grown by a share of the memory budget, which a restart must replay, or after checkpointInterval.
+// log has grown by as much as the node may lead, which a restart can replay in a few epochs, or after checkpointInterval.
 const (
-	checkpointShare         = 8
-	minCheckpointBytes      = 16 << 20
-	checkpointMemoryPercent = 8
-	maxCheckpointBytes      = 512 << 20
-	checkpointInterval      = time.Minute
+	checkpointShare    = 8
+	minCheckpointBytes = 16 << 20
+	checkpointInterval = time.Minute
 )
 
 const lullBytes = 1 << 20
@@ -158,7 +156,7 @@ func (c *committer) trim() {
 
 // checkpointDue reports whether the log has grown enough, or has grown old.
 func (n *Node) checkpointDue() bool {
-	limitBytes := min(max(checkpointShare*n.writes.heldBytes, minCheckpointBytes), n.memory(checkpointMemoryPercent), maxCheckpointBytes)
+	limitBytes := min(max(checkpointShare*n.writes.heldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.limitBytes)
 	return n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 

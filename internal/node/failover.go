@@ -14,8 +14,6 @@ import (
 const (
 	// rescueInterval is how often a shard that was taken over closes a batch, in its first epoch.
 	rescueInterval = 60 * time.Millisecond
-	// sealedMemory is how long a backup keeps the batches of a cut after its seal.
-	sealedMemory = 1500 * time.Millisecond
 	// A peer whose pulse is quietAfter late will send no more batches in time.
 	quietAfter = 100 * time.Millisecond
 )
@@ -57,9 +55,9 @@ func (n *Node) tickRescue() {
 	}
 }
 
-// lastSealed has a backup's copy of the batches that were sealed a moment ago. A primary
-// that dies may have sent them to only one backup. The shard then has no quorum until
-// the other has them, and a repair would take far longer than passing them on.
+// lastSealed has a backup's copy of the batches that were sealed a moment ago, for as long as a
+// primary may be silent unnoticed. One that dies may have sent them to only one backup. The shard
+// then has no quorum until the other has them, and a repair would take far longer than passing them on.
 type lastSealed struct {
 	batches [][]byte
 	seq     uint64 // of the last of them
@@ -69,7 +67,7 @@ type lastSealed struct {
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
 	if k := &s.lastSealed; s.Member() && !s.Leads() && !n.short.Load() {
-		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+sealedMemory
+		k.batches, k.seq, k.until = batches, s.Base().Seq, n.env.Now()+peerSilence
 	}
 }
 

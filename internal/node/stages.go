@@ -1,6 +1,9 @@
 package node
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // stages times a mirror's start, from its grant to its first chance to serve. The
 // loop and the mirror's repair use it in turn. A nil one times nothing.
@@ -14,15 +17,16 @@ func newStages(now func() time.Duration) *stages {
 	return &stages{now: now, began: now(), ended: now()}
 }
 
-// maxStages bounds the record of a mirror that fails again and again.
-const maxStages = 32
-
-// end notes that the stage of the given name is over.
+// end notes that the stage of the given name is over. One that is repeated keeps its last length.
 func (t *stages) end(name string) {
-	if t != nil && len(t.fields) < 2*maxStages {
-		now := t.now()
-		t.fields, t.ended = append(t.fields, name, (now-t.ended).Round(time.Millisecond)), now
+	if t == nil {
+		return
 	}
+	i, now := slices.Index(t.fields, any(name)), t.now()
+	if i < 0 {
+		i, t.fields = len(t.fields), append(t.fields, name, nil)
+	}
+	t.fields[i+1], t.ended = (now - t.ended).Round(time.Millisecond), now
 }
 
 // logStart says how long each stage took, if s is a new mirror that has begun to serve.

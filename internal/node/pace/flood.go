@@ -10,8 +10,6 @@ const (
 	floodShare = 3
 	// A flood must last for floodPulses, so that reads which catch up after a stall are none.
 	floodPulses = 3
-	// Writers count as waiting for waitMemory after they last filled the window, which empties at each seal.
-	waitMemory = 4 * time.Second
 	// A pace hides how many reads are offered, so it is lifted after floodMemory to find out.
 	floodMemory = 10 * time.Second
 )
@@ -35,7 +33,7 @@ type Sign struct {
 // Pace returns how many reads a second to let through from now on, or zero for all.
 func (f *Flood) Pace(s Sign, now time.Duration) float64 {
 	if s.WindowFull {
-		f.waitUntil = now + waitMemory
+		f.waitUntil = now + yieldTime // The window has room at times, even under a flood.
 	}
 	least, waiting := leastReadsPerCore*float64(s.Cores), now < f.waitUntil
 	if f.pulses++; !s.Crowded || s.ReadsPerSecond < 2*least || f.perSecond > 0 {

@@ -38,7 +38,7 @@ func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 		for f.Pace(s, at) == 0 {
 			at += pulse
 		}
-		began, want := at, map[bool]time.Duration{true: floodMemory, false: waitMemory}[writersWait]
+		began, want := at, map[bool]time.Duration{true: floodMemory, false: yieldTime}[writersWait]
 		s.ReadsPerSecond, s.WindowFull = 10_000, writersWait
 		for f.Pace(s, at) == 10_000 {
 			at += pulse

@@ -18,8 +18,6 @@ const (
 	minLeadPercent     = 15
 	usualAnswerPercent = 22
 	maxAnswerPercent   = 40
-	// Work that follows a shard's last batch may add to its lead until the answers take readyAnswerPercent.
-	readyAnswerPercent = 35
 	// A batch needs transitPercent to get through a backup, beside its computing. Its
 	// attestation needs as much to reach a seal, or half a notice's delay if that is more.
 	transitPercent = 4
@@ -125,7 +123,7 @@ func (r *Rounds[S]) Attested(now time.Duration) {
 // Reserve says how long some work took that follows the computing of a few shards' last batches,
 // and had better be done by the seal. Readying then comes that long before the main round for a while.
 func (r *Rounds[S]) Reserve(took time.Duration) {
-	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(readyAnswerPercent)))
+	r.reserve = max(r.reserve, min(took*100/fillPercent, r.percent(maxAnswerPercent)))
 }
 
 // Took counts a write that waits in a shard.
@@ -156,7 +154,7 @@ func (r *Rounds[S]) lead() time.Duration {
 
 // readyLead is the lead of Readying. It is the main round's unless time is reserved.
 func (r *Rounds[S]) readyLead() time.Duration {
-	return max(r.lead(), min(r.lead()+r.reserve, r.percent(readyAnswerPercent)-r.delay+r.caution, r.mostLead()))
+	return min(r.lead()+r.reserve, r.mostLead())
 }
 
 func (r *Rounds[S]) mostLead() time.Duration {
