@@ -79,6 +79,14 @@ judges=(./internal/crypto/commitment -run Packed)
 sabotage "the checksum of packed terms" 'seq 3, slot' \
 	internal/crypto/commitment/packed.go 'g.checksum() != g.sum ||' ''
 
+judges=(./internal/node/repair ./internal/node/replica)
+
+sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
+	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+
+sabotage "the check of recalled ids" 'FAIL: TestR7FalseIDsAreNotTaken' \
+	internal/node/replica/recall.go 'cut.before.Next(cut.epoch, cut.sum) == rc.Through' 'cut.epoch == rc.Through.Epoch'
+
 judges=(./internal/node/store)
 lost='came back at batch|is lost'
 
