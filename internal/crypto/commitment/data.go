@@ -3,6 +3,8 @@ package commitment
 import (
 	"errors"
 	"fmt"
+
+	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
 // ErrDamaged means that the opening key or the machine's memory gives points
@@ -22,7 +24,7 @@ func MoveData(moves []Move) ([]Point, error) {
 	data := make([]Point, len(moves))
 	b := batches.Get()
 	for i, m := range moves {
-		d := diff(m.From, m.To)
+		d := b.diff(m.From, m.To)
 		bases, err := b.columns(m.Slice, Bases, d.slots)
 		if err != nil {
 			return nil, err
@@ -47,14 +49,14 @@ type difference struct {
 	deltas []Scalar
 }
 
-func diff(from, to Vector) difference {
-	const usualSlots = 16
-	d := difference{make([]uint32, 0, usualSlots), make([]Scalar, 0, usualSlots)}
+// diff returns the difference of two vectors, which lasts until b has run.
+func (b *sumSet) diff(from, to Vector) difference {
+	all, first := &b.differences, len(b.differences.slots)
 	for slot, value := range from.Diff(to) {
 		old := from.Get(slot)
-		d.slots, d.deltas = append(d.slots, slot), append(d.deltas, *value.Sub(&value, &old))
+		all.slots, all.deltas = append(all.slots, slot), append(all.deltas, *value.Sub(&value, &old))
 	}
-	return d
+	return difference{all.slots[first:], all.deltas[first:]}
 }
 
 // diffWithin is diff for the slots from lo up to hi.
@@ -105,6 +107,9 @@ func (b *sumSet) columns(s *Slice, part Part, slots []uint32) ([]Point, error) {
 		chunk, err := s.chunk(int(slots[lo]/ChunkSlots), part)
 		if err != nil {
 			return nil, fmt.Errorf("opening key of shard %d: %w", s.shard, err)
+		}
+		for _, slot := range slots[lo:hi] {
+			prefetch.Slice(chunk[int(slot%ChunkSlots)*width:][:width])
 		}
 		for i := lo; i < hi; i++ {
 			row := chunk[int(slots[i]%ChunkSlots)*width:][:width]

@@ -11,14 +11,15 @@ import (
 // A sumSet collects sums, so that one call of the curve package computes them
 // all. No sum may need the result of another in the same set.
 type sumSet struct {
-	sums     []curve.Sum
-	sumsTo   []*Point
-	smalls   []curve.SmallSum
-	smallsTo []*Point
-	combed   combSums
-	arena    []Point // what room has given out
-	ones     []int64
-	out      []Point
+	sums        []curve.Sum
+	sumsTo      []*Point
+	smalls      []curve.SmallSum
+	smallsTo    []*Point
+	combed      combSums
+	arena       []Point    // what room has given out
+	differences difference // what diff has given out
+	ones        []int64
+	out         []Point
 }
 
 // batches holds empty batches for the calls that every write or read makes.
@@ -82,7 +83,7 @@ func (b *sumSet) run() {
 			*to = out[i]
 		}
 	}
-	b.arena = b.arena[:0]
+	b.arena, b.differences = b.arena[:0], difference{b.differences.slots[:0], b.differences.deltas[:0]}
 	b.sums, b.sumsTo, b.smalls, b.smallsTo = emptied(b.sums), emptied(b.sumsTo), emptied(b.smalls), emptied(b.smallsTo)
 }
 

@@ -78,7 +78,7 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 		from = c.newVersion(0, 1)
 		from.live = &liveTerms{report: make([]Point, 1+len(c.top))}
 	}
-	dirty, err := b.keyed(s.slice, diff(from.live.values, s.values))
+	dirty, err := b.keyed(s.slice, b.diff(from.live.values, s.values))
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (s *versionUpdate) multiply(b *sumSet) error {
 	keepsUpper, keepsReport := c.levelsWithSiblings(span) == c.levelsWithSiblings(from.span), from.live.report != nil
 	all := dirty
 	if s.from != nil && (!keepsUpper || s.report && !keepsReport) {
-		if all, err = b.keyed(s.slice, diff(Vector{}, s.values)); err != nil {
+		if all, err = b.keyed(s.slice, b.diff(Vector{}, s.values)); err != nil {
 			return err
 		}
 	}

@@ -92,6 +92,12 @@ func (v Vector) Diff(to Vector) iter.Seq2[uint32, Scalar] {
 		for i := range max(len(v.branches), len(to.branches)) {
 			a, b := v.branch(i), to.branch(i)
 			for j := 0; a != b && j < branchLeaves; j++ {
+				if a[j] != b[j] {
+					prefetch.Value(a[j])
+					prefetch.Value(b[j])
+				}
+			}
+			for j := 0; a != b && j < branchLeaves; j++ {
 				x, y := a.leaf(j), b.leaf(j)
 				for k := 0; x != y && k < leafSlots; k++ {
 					if x[k] != y[k] && !yield(uint32(i*branchSlots+j*leafSlots+k), y[k]) {

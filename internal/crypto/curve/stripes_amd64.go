@@ -112,7 +112,7 @@ type stripeScratch struct {
 	weightRow weightRow
 	codeRows  codeRows
 	points    [lanes]Point
-	operand   row
+	operand   [1]row
 	product   vector
 	_         [16 << 10]byte // It makes the allocator start this on a page.
 }
@@ -254,12 +254,12 @@ func (s *striper) buildTables(some []termRow) {
 		for table := 0; table < len(some)*octalOrbits; table += octalOrbits {
 			for i, step := range steps {
 				first, second := step[0], step[1]
-				operand := &s.rows[table+int(second.orbit)]
+				operand := s.rows[table+int(second.orbit):]
 				if second.unit != (unit{}) {
-					timesUnit(&s.operand, operand, &unitFactors[second.rotation][second.sign])
-					operand = &s.operand
+					timesUnit(&s.operand[0], &operand[0], &unitFactors[second.rotation][second.sign])
+					operand = s.operand[:]
 				}
-				s.begin(int32(table+orbit+i), &s.rows[table+int(first.orbit)], operand)
+				s.begin(int32(table+orbit+i), s.rows[table+int(first.orbit):][:1], operand)
 			}
 		}
 		s.round()
@@ -267,17 +267,21 @@ func (s *striper) buildTables(some []termRow) {
 	}
 }
 
-// begin has the round set a row to x + y.
-func (s *striper) begin(target int32, x, y *row) {
+// begin has the round set the rows from target on to the sums of xs and ys.
+func (s *striper) begin(target int32, xs, ys []row) {
 	n := len(s.chords)
-	s.chords, s.targets = resized(s.chords, n+1), append(s.targets, target)
-	beginRows(&s.chords[n], &s.product, &s.rows[target], x, y)
+	s.chords, s.targets = resized(s.chords, n+len(xs)), resized(s.targets, n+len(xs))
+	chords, targets, sums := s.chords[n:], s.targets[n:], s.rows[target:]
+	for i := range xs {
+		targets[i] = target + int32(i)
+		beginRows(&chords[i], &s.product, &sums[i], &xs[i], &ys[i])
+	}
 }
 
 // round completes the additions that have begun, and drops the stripes that they make.
 func (s *striper) round() {
 	if len(s.chords)%2 != 0 {
-		s.begin(idleRow, &s.rows[idleRow], &s.rows[idleRow])
+		s.begin(idleRow, s.rows[idleRow:][:1], s.rows[idleRow:])
 	}
 	if !s.kernel.invert(&s.product, &one) {
 		s.failed = true
@@ -341,9 +345,7 @@ func (s *striper) drop(a groupStripe) {
 		if tall.length < short.length {
 			tall, short = short, tall
 		}
-		for i := range short.length {
-			s.begin(tall.from+i, &s.rows[tall.from+i], &s.rows[short.from+i])
-		}
+		s.begin(tall.from, within(s.rows, tall)[:short.length], within(s.rows, short))
 		g.held, g.stripes = stripe{}, g.stripes-1
 		s.free, s.arriving = append(s.free, short.from), append(s.arriving, groupStripe{a.group, tall})
 	}
