@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
@@ -65,6 +66,10 @@ func (n *Node) Window() int64 { return n.writes.windowBytes.Load() }
 func (n *Node) Rest() time.Duration {
 	return max(0, time.Duration(n.writes.restsUntil.Load())-n.env.Now())
 }
+
+// Leeway returns by how much the main round and its answers are short of taking the longest
+// that they may. It is zero on a node that does not rest. Any goroutine may call it.
+func (n *Node) Leeway() time.Duration { return pace.Leeway(n.config.Settings.EpochInterval, n.Rest()) }
 
 // Submit offers writes to the shards that this node leads. It does not block,
 // and keeps the writes, which it may change. It calls decided at most once for each, perhaps on the

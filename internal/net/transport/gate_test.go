@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
@@ -45,3 +46,6 @@ func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
 
 // LimitConnections stands in for a low limit on open files.
 func (t *Transport) LimitConnections(most int64) { t.nodes = semaphore.NewWeighted(most) }
+
+// SendsInbound reports whether the connection for a peer's messages is one that the peer dialled.
+func (t *Transport) SendsInbound(to wire.Peer) bool { return t.streamTo(to).inbound }

@@ -67,12 +67,12 @@ func (t *Transport) runStream(c *conn, socket *tls.Conn) (heard bool) {
 
 // replyOn makes replies follow a message that arrived on c. Two inbound
 // connections can be two processes with one identity, and each must hear the
-// answer to what it said. When both ends dialled at once each keeps its
-// choice, since following the other would swap them for ever.
+// answer to what it said. When both ends dialled at once the lesser follows the
+// other, so that one connection falls idle and is closed.
 func (t *Transport) replyOn(c *conn) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p := t.peer(c.peer); p.stream == nil || p.stream.inbound && c.inbound {
+	if p := t.peer(c.peer); p.stream == nil || p.stream.inbound && c.inbound || p.stream.inbound != c.inbound && t.config.Credential.Identity().Peer() < c.peer {
 		p.stream = c
 	}
 }

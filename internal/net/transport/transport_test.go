@@ -252,3 +252,19 @@ func TestSealerShortOfFilesTurnsAwayNodesButNotSealers(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoPeersThatDialAtOnceComeToUseOneConnection(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	a, b := start(t, authority, wire.Node(1), ""), start(t, authority, wire.Node(2), "")
+	a.Learn([]wire.PeerInfo{b.info})
+	b.Learn([]wire.PeerInfo{a.info})
+	for range 3 {
+		a.Send(b.info.ID, &wire.Hello{})
+		b.Send(a.info.ID, &wire.Hello{})
+		await(t, a.received)
+		await(t, b.received)
+	}
+	if a.SendsInbound(b.info.ID) == b.SendsInbound(a.info.ID) {
+		t.Error("each sends on a connection of its own")
+	}
+}

@@ -43,7 +43,8 @@ type writer struct {
 	node wire.Peer
 }
 
-func (writer) Rest() time.Duration { return 0 }
+func (writer) Rest() time.Duration   { return 0 }
+func (writer) Leeway() time.Duration { return 0 }
 
 func (w writer) Window() int64 { return cmp.Or(w.site.window.Load(), 32<<20) }
 

@@ -32,6 +32,8 @@ type Writer interface {
 	Window() int64
 	// Rest returns how long writes may yet take to come and be answered no later, or zero.
 	Rest() time.Duration
+	// Leeway returns how much later the writes that are being answered could be, and still be in good time.
+	Leeway() time.Duration
 }
 
 // Config is what a Server needs of its node.

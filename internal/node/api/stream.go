@@ -116,7 +116,7 @@ func (st *stream) noteReady(sub *submission) {
 // leisure returns by how much a frame may be late. None is while its credit may be awaited.
 func (st *stream) leisure() time.Duration {
 	if pool := st.server.senders.pool; 4*st.account.Held() < pool.Level() && pool.Waiting() == 0 {
-		return st.delay
+		return min(st.delay, st.server.cfg.Writer.Leeway())
 	}
 	return 0
 }

@@ -20,6 +20,7 @@ type silentWriter struct{ decided func(int, wire.Result) }
 
 func (w *silentWriter) Submit(_ []wire.Write, decided func(int, wire.Result)) { w.decided = decided }
 func (w *silentWriter) Rest() time.Duration                                   { return 0 }
+func (w *silentWriter) Leeway() time.Duration                                 { return 0 }
 func (w *silentWriter) Window() int64                                         { return 1 << 20 }
 
 func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {

@@ -216,6 +216,11 @@ func (r *Rounds[S]) RestsUntil() time.Duration {
 	return r.sealedAt + r.speed.interval - max(r.lead(), r.restingLead+r.caution)
 }
 
+// Leeway returns how long answers may still wait, when the next main round is a rest away.
+func Leeway(interval, rest time.Duration) time.Duration {
+	return max(0, rest-interval*(100-maxAnswerPercent)/100)
+}
+
 // Due returns when Take will have something to do.
 func (r *Rounds[S]) Due() time.Duration {
 	switch {
