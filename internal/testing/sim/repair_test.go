@@ -81,10 +81,12 @@ func TestALoadedShardServesOnlyOnceItsPagesAreChecked(t *testing.T) {
 		_, repairs := m.(*wire.RepairRequest)
 		return repairs
 	}
+	p.JobTime = c.interval // so that the check takes a while
 	p.resume()
-	if c.RunUntil(8*c.interval, func() bool { return len(p.ready()) > 0 }) {
+	if c.RunUntil(16*c.interval, func() bool { return len(p.ready()) > 0 || p.node() != nil && p.node().Status().Ready() }) {
 		t.Error("the node serves damaged pages")
 	}
+	p.JobTime = c.nodes[0].JobTime
 	c.finish()
 }
 
