@@ -160,7 +160,24 @@ It cost 23 to 37% of the shards one epoch, and nothing after. We built none of t
   sealers up to 24,576 signature checks for every round.
 
 Since then the other sealers [report a silent one, and make interim seals](failover.md#who-is-dead). In one run with 9,000 stand-ins, the shards
-that were held up were sealed about 1 s later. Two more runs were starved of CPU and tell nothing, and we have not repeated the one with 30,000.
+that were held up were sealed about 1 s later. **With 30,000 that was not enough.** The 6,000 nodes of one sealer all needed a handshake
+with another, which took seconds, and made the next epoch's notices late for everybody.
+
+So from 128 nodes on, each keeps a second connection open, to the sealer that would be its next home. Nothing is reported on it, and
+that sealer tells the node when its home falls silent. The home was paused at 80% of an epoch, just before the last reports, on 32 cores:
+
+| Of 8,192 shards | Without the second connection | With it |
+|---|--:|--:|
+| Missed the regular seal | 24% | 18% |
+| Of those, sealed before the next regular seal | 36 to 82% | 92%, within 1.5 s |
+| Sealed by the next regular seal | 3,581 at worst | 7,734 |
+
+So 1.5% of the shards lost an epoch to the pause, and up to 5.6% were late in the one after. That is one run with the second connection.
+Its second pause held up only 337 shards, all sealed within 1.1 s, but the stand-ins had not gone back to that sealer as nodes do. They do now.
+When the leader was killed, the longest root gap was 2.04 s, and one epoch sealed 7,102 shards.
+
+While steady, the last notice came 0.42 to 0.48 s after the seal fell due, and a sealer used 0.7 to 1.1 cores. The stand-ins now attest once
+an epoch, as a light node does. Their start took 82 to 88 s, where v0.1.0's took 55 on another machine. We did not find out why.
 
 ### Real nodes again
 
@@ -252,8 +269,32 @@ that exact size, and run one client that only read.
 kept sending it as many requests. The [mend](mirrors.md#what-the-mirrors-waited-for) came minutes after the run's build. Even before the faults,
 7.5% of that shard's writes took over 3 s. On 71 machines such a primary was 74% busy and its backups 26 to 29%, mostly by the cost of each request.
 
-## The limits that a sealer puts on crowds
+## A sixteenth of 1,000 machines, at twice the rate
 
+The target for this version is 400,000 writes a second, from clients that write to all keys. We rehearsed it on 60 one-core machines
+with three nodes each, 522 shards and 6.4 million records. Three load machines ran 16 publishers each, [as many clients as a node would have](wide-clients.md),
+and offered 29,100 writes a second, of which a tenth are superseded. Two more read a hot shard, and one only read.
+
+The limits allow 1% to be late. Each row is one run, and the changes between them are in [wide-clients.md](wide-clients.md).
+
+| Hot reads a second | Late acknowledgements | Late reads | Late hot reads | |
+|--:|--:|--:|--:|---|
+| 50,000 | 15% | 29% | 42% | The servers were full |
+| 22,000 | 5.5% | 8% | 8% | |
+| 22,000 | 2.1% | 1.5% | 5.0% | Five minutes; 26,400 sealed a second; 0.5% late for the client that only read |
+| 22,000 | 1.4% | See below | 1.7% | 70 s; 26,400 sealed a second; 0.12% late for the client that only read |
+
+**None is within the limits.** In the last, the host took much of one load machine's time, and 66% of its reads were late. The other two had 0.1 to
+2.6% in the intervals that we looked at. No root gap was over 2.3 s.
+
+A hot shard does not shrink with the registry. On 940 machines its 128 mirrors would have 390 reads a second each, and the other machines none.
+Here every machine is a mirror, so 22,000 gives each that load, and the rehearsal is harder than the real run in this one way.
+
+After the third run 5% of the machines lost power for a minute, 10% were cut off for 25 s, and the leading sealer was killed. The longest root gap was 2.6 s,
+and 0.9% of the writes were refused meanwhile. The hot shard's writes came back to their rate, with none late. A recorded history of 66,000
+sealed writes and 310,000 proofs had no violation.
+
+## The limits that a sealer puts on crowds
 
 Sealing goes ahead of everything that nodes ask of a sealer, however many ask at once.
 
@@ -272,7 +313,7 @@ Those shares leave over an eighth of the limit for its disk and the other sealer
 
 With 30,000 nodes, a thousand of them took 29 s to fetch the whole shard map, since sealers ration it by the byte. It is mostly addresses that are much alike,
 so it is now deflated, to a sixth of its size or less. With 9,000 stand-ins on a crowded machine, 300 requests took 0.6 and 0.9 s, against 3.9 and 5.8 s for v0.1.0.
-We have not repeated the run with 30,000.
+With 30,000, a thousand requests now take **4.7 s**, and took 7.6 s in a run whose nodes were unevenly spread over the sealers.
 
 ## The opening key on five sealers
 

@@ -30,6 +30,9 @@ once, so that was far too long. We mended that together with the lead below, and
 A busy client with few nodes waits too, for half of what is left of the rest each time. That is about 6 messages an epoch for 17, and a link that
 carries the load at all has time to carry what was held.
 
+Two loops fed themselves. A node on a slow machine closed batches early, which ended its clients' rest, tripled their messages and filled its core.
+So a few writes now stay one batch. And each burst of held writes made a node take itself for busy and pulse to all its peers, until it judged that over an epoch.
+
 ## The answers
 
 With that, a client that only read had 0.15% of its reads late, and the load machines 3 to 8%. We suspected `bench`'s collector, or the popular keys.
@@ -43,6 +46,7 @@ Intervals of 0.1 s, summed by their place in the epoch, showed otherwise:
 
 So the reads queued in the machine's network, behind 2,880 answers. One stream for each node had not been enough. Each stream to a large registry now has a slot, and asks its node
 to answer 0.12 ms later for each slot before it. That costs the last of 2,820 streams 0.34 s of the limit. The slots belong to the process, and a client with a few streams has no delay.
+A node grants the delay only as far as its own round leaves room, since a long lead and a late slot together can pass 3 s. That last change has not been rehearsed.
 
 ## The lead
 
