@@ -61,6 +61,7 @@ type application struct {
 	garbageBytes int64
 	totals
 
+	nextPage prefetch.Trickle
 	scratch
 }
 
@@ -143,6 +144,7 @@ func (b *application) editGroup(g *pageGroup) error {
 		if !b.edit(d, g.orders[k]) {
 			return
 		}
+		b.nextPage.Step()
 		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
 			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
 			if d.present && page.WorthACrown(int(d.count)) {
@@ -212,7 +214,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 	for k := range drafts {
 		// The next page comes from memory while this one is worked on.
 		if k+1 < len(drafts) {
-			prefetch.Slice(drafts[k+1].entries)
+			b.nextPage.Start(drafts[k+1].entries)
 			prefetch.Value(drafts[k+1].crown)
 		}
 		if d := &drafts[k]; !d.present {
@@ -222,6 +224,7 @@ func (b *application) fetch(drafts []draft, use func(k int, d *draft)) error {
 			number++
 		}
 		use(k, &drafts[k])
+		b.nextPage.Finish()
 	}
 	return nil
 }
@@ -338,6 +341,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 	if len(b.changes) == first {
 		return false
 	}
+	b.nextPage.Step()
 	d.count += int32(b.records - oldRecords)
 	d.shrunk, d.asOf = b.records < oldRecords, b.seq
 	if !d.present {

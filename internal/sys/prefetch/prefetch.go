@@ -23,3 +23,28 @@ func Value[T any](p *T) {
 		Slice(unsafe.Slice(p, 1))
 	}
 }
+
+// stepBytes is about as many lines as a core can have on their way. To ask for more makes it wait.
+const stepBytes = 1600
+
+// A Trickle fetches a long slice a part at a time, between steps of other work.
+type Trickle struct{ rest []byte }
+
+// Start fetches the first part of data.
+func (t *Trickle) Start(data []byte) {
+	t.rest = data
+	t.Step()
+}
+
+// Step fetches the next part, if any.
+func (t *Trickle) Step() {
+	n := min(len(t.rest), stepBytes)
+	Slice(t.rest[:n])
+	t.rest = t.rest[n:]
+}
+
+// Finish fetches the rest.
+func (t *Trickle) Finish() {
+	Slice(t.rest)
+	t.rest = nil
+}
