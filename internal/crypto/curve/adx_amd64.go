@@ -31,11 +31,11 @@ func mulxAdd(p *Jacobian, q *Jacobian) (done bool)
 //go:noescape
 func mulxBeginChord(c *chord, p *Point, q *Point, product *fp.Element, negate uint64)
 
-// mulxFinishChord sets sum. Given the inverse of the product after c, it leaves
+// mulxFinishChords sets two sums. Given the inverse of the product after c, it leaves
 // that of the product before c.
 //
 //go:noescape
-func mulxFinishChord(c *chord, p *Point, sum *Point, inverse *fp.Element)
+func mulxFinishChords(c *[2]chord, sums *[2]Point, inverse *fp.Element)
 
 // mulxDot is a dot.
 //

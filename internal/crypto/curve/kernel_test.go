@@ -115,14 +115,17 @@ func TestTwinsAgreeOnEdgeCoordinates(t *testing.T) {
 // Callers find damaged memory by testing whether a result is on the curve.
 func TestDamagedPointsGiveResultsOffTheCurve(t *testing.T) {
 	eachKernel(t, func(t *testing.T, w *workspace, s *source) {
-		points, scalars := s.points(3), s.scalars(3, 300)
-		for bit := range 512 {
-			damaged := slices.Clone(points)
-			coordinate := []*fp.Element{&damaged[1].X, &damaged[1].Y}[bit/256]
-			coordinate[bit/64%4] ^= 1 << (bit % 64)
-			got := make([]Point, 1)
-			if w.sums(got, []Sum{{Points: damaged, Scalars: scalars}}); got[0].IsOnCurve() {
-				t.Errorf("bit %d: got %v, which is on the curve", bit, &got[0])
+		// Each length takes another method.
+		for _, c := range []struct{ terms, step int }{{1, 1}, {3, 1}, {30, 3}, {100, 17}} {
+			points, scalars := s.points(c.terms), s.scalars(c.terms, 300)
+			for bit := 511; bit >= 0; bit -= c.step {
+				damaged := slices.Clone(points)
+				coordinate := []*fp.Element{&damaged[c.terms/2].X, &damaged[c.terms/2].Y}[bit/256]
+				coordinate[bit/64%4] ^= 1 << (bit % 64)
+				got := make([]Point, 1)
+				if w.sums(got, []Sum{{Points: damaged, Scalars: scalars}}); got[0].IsOnCurve() {
+					t.Errorf("%d terms, bit %d: got %v, which is on the curve", c.terms, bit, &got[0])
+				}
 			}
 		}
 	})

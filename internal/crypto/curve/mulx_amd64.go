@@ -26,32 +26,41 @@ type mulxKernel struct {
 }
 
 // A chord is an addition that waits for its inversion.
-type chord struct{ _ [2]fp.Element }
+type chord struct {
+	run fp.Element
+	_   [4]fp.Element
+}
+
+// idleChord leaves the product of the runs as it is.
+var idleChord = chord{run: one}
 
 func newMulxKernel() *mulxKernel {
 	return &mulxKernel{plainKernel: plainKernel{formulas: mulxFormulas{}}}
 }
 
 func (k *mulxKernel) addPairs(out, pool []Point, pairs []pair) {
-	k.chords = resized(k.chords, len(pairs))
+	k.chords = resized(k.chords, len(pairs)+1)
+	k.chords[len(pairs)] = idleChord
 	product := one
 	for i, pr := range pairs {
 		p, q := &pool[pr.first()>>refShift], &pool[pr.second()>>refShift]
 		// One word tells nearly all ordinary pairs, and the rest are only slower.
 		if p.X[0] == q.X[0] || p.X[0] == 0 || q.X[0] == 0 {
+			k.chords[i] = idleChord
 			k.note(i, pr)
 		} else {
 			mulxBeginChord(&k.chords[i], p, q, &product, uint64(pr.second()&negated))
 		}
 	}
 	product = inverse(&product)
-	special := len(k.places) - 1
-	for i := len(pairs) - 1; i >= 0; i-- {
-		if special >= 0 && k.places[special] == i {
-			special--
-		} else {
-			mulxFinishChord(&k.chords[i], &pool[pairs[i].first()>>refShift], &out[i], &product)
-		}
+	whole := len(pairs) &^ 1
+	if whole < len(pairs) {
+		var last [2]Point
+		mulxFinishChords((*[2]chord)(k.chords[whole:]), &last, &product)
+		out[whole] = last[0]
+	}
+	for i := whole - 2; i >= 0; i -= 2 {
+		mulxFinishChords((*[2]chord)(k.chords[i:]), (*[2]Point)(out[i:]), &product)
 	}
 	k.redo(&k.plainKernel, out, pool)
 }

@@ -30,8 +30,8 @@ var scalarKernels = []scalarKernel{
 		"fills c for the sum of p and q or its negation, and multiplies\n// product by its denominator.", mulxBeginChord,
 	},
 	{
-		"mulxFinishChord", []string{"c *chord", "p *Point", "sum *Point", "inverse *fp.Element"}, "",
-		"sets sum. Given the inverse of the product after c, it leaves\n// that of the product before c.", mulxFinishChord,
+		"mulxFinishChords", []string{"c *[2]chord", "sums *[2]Point", "inverse *fp.Element"}, "",
+		"sets two sums. Given the inverse of the product after c, it leaves\n// that of the product before c.", mulxFinishChords,
 	},
 	{"mulxDot", []string{"z *bn254.E2", "x *[stretch - 5]bn254.E2", "y *[stretch - 5]fp.Element"}, "", "is a dot.", mulxDot},
 }
@@ -82,27 +82,65 @@ func (p *scalarProgram) setJacobian(xyz ...words) {
 	}
 }
 
-// mulxBeginChord keeps the run, and the rise times the product of all earlier runs.
+// chordFields are the run, the rise times the product of all earlier runs, the sum of
+// the x's, and the first point.
+func (p *scalarProgram) chordFields(i int) (run, rise, xs, x1, y1 words) {
+	at := func(field int) words { return p.param(0, 5*i+field) }
+	return at(0), at(1), at(2), at(3), at(4)
+}
+
+// Points are fully reduced, so their sums, and their differences plus the modulus, need no test.
 func mulxBeginChord(p *scalarProgram) {
+	run, scaledRise, xs, x1, _ := p.chordFields(0)
 	product := p.param(3, 0)
-	rise := p.minus(p.negatedIf(4, p.param(2, 1)), p.param(1, 1))
-	p.subtract(p.param(2, 0), p.param(1, 0))
-	run := p.save(p.param(0, 0))
+	for i := 0; i < 2*wordCount; i += 2 {
+		p.emit("MOVOU %s, X0", p.param(1, 0).at(i))
+		p.emit("MOVOU X0, %s", x1.at(i))
+	}
+	p.load(p.param(2, 0))
+	p.carried("ADDQ", "ADCQ", p.param(1, 0).at, held)
+	p.save(xs)
+	p.load(p.param(2, 0))
+	p.subtractReduced(p.param(1, 0))
+	p.save(run)
+	p.loadNegatedIf(4, p.param(2, 1))
+	p.subtractReduced(p.param(1, 1))
+	rise := p.keep()
 	p.multiply(product, rise)
-	p.save(p.param(0, 1))
+	p.save(scaledRise)
 	p.multiply(product, run)
 	p.reduceOnce(1)
 	p.save(product)
 }
 
-func mulxFinishChord(p *scalarProgram) {
-	run, x1, y1, inverse := p.param(0, 0), p.param(1, 0), p.param(1, 1), p.param(3, 0)
-	slope := p.times(inverse, p.param(0, 1))
-	p.multiply(inverse, run)
-	p.save(inverse)
-	x3 := p.minus(p.times(slope, slope), p.plus(p.plus(x1, x1), run))
-	p.set(p.param(2, 1), p.minus(p.times(slope, p.minus(x1, x3)), y1))
-	p.set(p.param(2, 0), x3)
+// mulxFinishChords takes turns between two sums. Each product of one waits for the
+// product before it, and the processor cannot look past it to the next sum.
+func mulxFinishChords(p *scalarProgram) {
+	inverse := p.param(2, 0)
+	var slopes, widths [2]words
+	for i := 1; i >= 0; i-- {
+		run, rise, _, _, _ := p.chordFields(i)
+		slopes[i] = p.times(inverse, rise)
+		p.multiply(inverse, run)
+		p.save(inverse)
+	}
+	for i := 1; i >= 0; i-- {
+		_, _, xs, x1, _ := p.chordFields(i)
+		p.multiply(slopes[i], slopes[i])
+		p.subtractFromHeld(xs)
+		p.reduceOnce(1)
+		x3 := p.save(p.param(1, 2*i))
+		p.load(x1)
+		p.subtractReduced(x3)
+		widths[i] = p.keep()
+	}
+	for i := 1; i >= 0; i-- {
+		_, _, _, _, y1 := p.chordFields(i)
+		p.multiply(slopes[i], widths[i])
+		p.subtractFromHeld(y1)
+		p.reduceOnce(1)
+		p.save(p.param(1, 2*i+1))
+	}
 }
 
 func mulxDot(p *scalarProgram) {

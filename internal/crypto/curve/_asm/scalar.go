@@ -112,14 +112,20 @@ func (p *scalarProgram) plus(x, y words) words {
 	return p.keep()
 }
 
-func (p *scalarProgram) subtract(x, y words) {
-	p.load(x)
+func (p *scalarProgram) subtractFromHeld(y words) {
 	p.carried("SUBQ", "SBBQ", y.at, held)
 	p.addMultipleIf("CS", 2)
 }
 
+// subtractReduced is subtractFromHeld where neither is over the modulus.
+func (p *scalarProgram) subtractReduced(y words) {
+	p.carried("ADDQ", "ADCQ", func(i int) string { return multiple(1, i) }, held)
+	p.carried("SUBQ", "SBBQ", y.at, held)
+}
+
 func (p *scalarProgram) minus(x, y words) words {
-	p.subtract(x, y)
+	p.load(x)
+	p.subtractFromHeld(y)
 	return p.keep()
 }
 
@@ -136,6 +142,11 @@ func (p *scalarProgram) half(x words) words {
 
 // negatedIf negates x, which is fully reduced, if a parameter is not zero.
 func (p *scalarProgram) negatedIf(flag int, x words) words {
+	p.loadNegatedIf(flag, x)
+	return p.keep()
+}
+
+func (p *scalarProgram) loadNegatedIf(flag int, x words) {
 	for i, r := range held {
 		p.emit("MOVQ %s, %s", multiple(1, i), r)
 	}
@@ -145,7 +156,6 @@ func (p *scalarProgram) negatedIf(flag int, x words) words {
 	for i, r := range held {
 		p.emit("CMOVQEQ %s, %s", x.at(i), r)
 	}
-	return p.keep()
 }
 
 // giveUpIfZero returns false if x is a multiple of the modulus.
