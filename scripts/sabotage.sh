@@ -118,6 +118,9 @@ sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 sabotage "the check of a known page's leaves" 'want ErrDamaged' \
 	internal/node/store/pagecache.go 'b.marks[slot] == digest[0]^leafSum' 'true'
 
+sabotage "the checksum of a partial version's digests" 'wrong digest' \
+	internal/node/store/trail.go ' || disk.Sum(p.data) != p.sum' ''
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
