@@ -13,8 +13,7 @@ const (
 	cores    = 4
 	shards   = 64
 	// cost makes 10,000 writes a second fill the cores.
-	cost       = 400 * time.Microsecond
-	writeBytes = 300
+	cost = 400 * time.Microsecond
 	// A closed write takes this long to reach the cores, as it is sent and checked.
 	wayToCores = 40 * time.Millisecond
 )
@@ -32,6 +31,7 @@ type model struct {
 	closed           []modelWrite
 	finished, sealed []modelWrite
 	taken, waiting   int
+	writeBytes       int
 	owed             float64 // writes that senders hold back
 	cost, credit     time.Duration
 }
@@ -43,7 +43,7 @@ type modelWrite struct {
 
 func newModel(delay time.Duration) *model {
 	speed := NewSpeed(interval, cores)
-	return &model{speed: speed, rounds: NewRounds[int](speed), delay: delay, cost: cost}
+	return &model{speed: speed, rounds: NewRounds[int](speed), delay: delay, cost: cost, writeBytes: 300}
 }
 
 // An outcome describes some epochs.
@@ -71,10 +71,10 @@ func (m *model) run(epochs int, perSecond float64) (o outcome) {
 			}
 			o.fewest, m.sealed = min(o.fewest, len(m.sealed)), nil
 		}
-		for m.owed += perSecond * step.Seconds(); m.owed >= 1 && int64(m.waiting)*writeBytes < max(1, m.speed.Window()); m.owed-- {
+		for m.owed += perSecond * step.Seconds(); m.owed >= 1 && int64(m.waiting*m.writeBytes) < max(1, m.speed.Window()); m.owed-- {
 			shard := m.taken % shards
-			m.speed.Took(writeBytes)
-			m.rounds.Took(shard, &m.intakes[shard], writeBytes, func() time.Duration { return m.now })
+			m.speed.Took(m.writeBytes)
+			m.rounds.Took(shard, &m.intakes[shard], m.writeBytes, func() time.Duration { return m.now })
 			m.open[shard] = append(m.open[shard], modelWrite{takenAt: m.now})
 			o.taken, m.taken, m.waiting = o.taken+1, m.taken+1, m.waiting+1
 		}
@@ -105,7 +105,7 @@ func (m *model) compute() {
 	m.finished, m.closed, m.credit = append(m.finished, m.closed[:n]...), m.closed[n:], m.credit%m.cost
 	m.waiting -= n
 	m.speed.Computed(n, true)
-	m.speed.Finished(n*writeBytes, true)
+	m.speed.Finished(n*m.writeBytes, true)
 }
 
 func TestRoundsFollowTheLoad(t *testing.T) {
@@ -147,6 +147,17 @@ func TestASuddenLoadMissesNoSeal(t *testing.T) {
 		m.run(10, 0)
 		if got := m.run(10, perSecond); m.owed >= 1 || got.longest > 2850*time.Millisecond {
 			t.Errorf("%v a second: got %+v", perSecond, got)
+		}
+	}
+}
+
+func TestLargeWritesDoNotWaitForTheMainRoundToMakeRoom(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.writeBytes = 8 << 10
+	m.run(10, 0)
+	for range 5 {
+		if m.run(1, 1000); m.owed >= 1 {
+			t.Fatalf("at %v senders hold %.0f writes back from a node that is a tenth busy", m.now, m.owed)
 		}
 	}
 }

@@ -164,7 +164,7 @@ func (r *Rounds[S]) mostLead() time.Duration {
 // ripeAt returns when the oldest shard may close early, if batches wait so long for a core.
 // Writes can gather that much longer for free.
 func (r *Rounds[S]) ripeAt(queueing time.Duration) time.Duration {
-	if r.needed() > r.mostLead() {
+	if r.needed() > r.mostLead() || r.fillsWindow() {
 		return 0
 	}
 	return r.queue[0].since + r.percent(gatherPercent) + queueing
@@ -184,12 +184,19 @@ func (r *Rounds[S]) phaseEnd() time.Duration {
 	}
 }
 
+// fillsWindow reports whether senders would soon wait for room that only closing can make.
+// Large writes get that far with little work.
+func (r *Rounds[S]) fillsWindow() bool { return 2*r.openBytes > max(0, r.speed.Window()) }
+
 // tooMany reports whether more writes wait than the main round should have. A load that is new
 // may find the caches cold, so it is tried early, while there is time to make up for that.
 //
 // A few writes wait for as long as any lead has time for them. They are slow only because the
 // core is crowded, and more batches, with senders that no longer rest, would crowd it further.
 func (r *Rounds[S]) tooMany() bool {
+	if r.fillsWindow() {
+		return true
+	}
 	if r.speed.few(r.openBytes) && r.speed.knows(r.openBytes) {
 		return r.openBytes > 0 && r.needed() > r.mostLead()
 	}
