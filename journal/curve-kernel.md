@@ -1,5 +1,7 @@
 # The curve kernel
 
+The lists and batches described here were later replaced: see [write-cost.md](write-cost.md).
+
 ## The problem
 
 A write may cost 200 us of server CPU over three replicas, and we aim for 83. It needs ten products of
