@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
@@ -59,6 +60,9 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
 	p.apply(p.Self.ID.IsSealer())
+	if p.ProfilePort == 0 {
+		runtime.MemProfileRate = 0 // Nobody could read the samples, which cost a small node 1%.
+	}
 	if err := p.upgradeFolder(); err != nil {
 		return err
 	}
