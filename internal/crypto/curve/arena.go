@@ -64,8 +64,14 @@ func newArena(k kernel) arena {
 	return arena{kernel: k, columns: 1, pool: make([]Point, 1, minPoolPoints)}
 }
 
-// resized returns s with length n and unspecified new elements.
-func resized[T any](s []T, n int) []T { return slices.Grow(s, max(0, n-len(s)))[:n] }
+// resized returns s with length n and unspecified new elements. It grows by doubling, since
+// workspaces start afresh now and then, and by quarters that was a fifth of a node's garbage.
+func resized[T any](s []T, n int) []T {
+	if n > cap(s) {
+		s = slices.Grow(s, max(n, 2*cap(s))-len(s))
+	}
+	return s[:n]
+}
 
 // setColumns is for an empty arena.
 func (a *arena) setColumns(n int) {
