@@ -49,7 +49,7 @@ type repairPlan struct {
 }
 
 // rank orders the shards that wait. The first are loaded or repaired first.
-func rank(s *shard) int {
+func (n *Node) rank(s *shard) int {
 	switch {
 	case s.chore == loading:
 		return 0
@@ -57,8 +57,10 @@ func rank(s *shard) int {
 		return 1
 	case s.chore == checking || s.repair.target != nil:
 		return 2 // They gather batches while they wait.
+	case slices.Index(s.State().Members, n.config.Self) == 0:
+		return 3 // A peer has to lead them meanwhile.
 	}
-	return 3
+	return 4
 }
 
 func (r *recovery) enqueue(s *shard, c chore) {
@@ -153,7 +155,7 @@ func (n *Node) replays(s *shard) bool {
 func (n *Node) startRecovery() {
 	r, now := &n.recovery, n.env.Now()
 	if !r.sorted {
-		slices.SortStableFunc(r.waiting, func(a, b *shard) int { return cmp.Compare(rank(a), rank(b)) })
+		slices.SortStableFunc(r.waiting, func(a, b *shard) int { return cmp.Compare(n.rank(a), n.rank(b)) })
 		r.sorted = true
 	}
 	turns, kept := n.recoveryTurns(), 0

@@ -8,8 +8,8 @@ import (
 
 const (
 	// A request that can wait does so for up to repairYield while the cores have computing to do. That comes
-	// in bursts, which strain the disk too. However busy the node is, a copy still gets 17 MB a second from each turn.
-	repairYield = 50 * time.Millisecond
+	// in bursts, which strain the disk too. However busy the node is, a copy still gets 40 MB a second from each turn.
+	repairYield = 20 * time.Millisecond
 	repairPoll  = 5 * time.Millisecond
 )
 

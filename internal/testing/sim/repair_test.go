@@ -102,3 +102,17 @@ func TestShortEpochsDoNotPutARepairOff(t *testing.T) {
 		t.Errorf("the node does not serve\n%s", c.describe())
 	}
 }
+
+func TestANodeRepairsFirstWhatItIsToLead(t *testing.T) {
+	l := oneShard
+	l.shards = 6
+	c := scenario(t, l)
+	wiped := c.nodes[2] // It is to lead the shards 2 and 5.
+	c.replaceDisk(c.harm(wiped), sim.NewFiles())
+	c.await("the node to start", func() bool { return wiped.node() != nil })
+	wiped.slowStore(c.interval)
+	c.await("two shards", func() bool { return len(wiped.ready()) >= 2 })
+	if got := wiped.ready(); !slices.Equal(got, []uint32{2, 5}) {
+		t.Errorf("it repaired the shards %v first", got)
+	}
+}
