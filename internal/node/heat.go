@@ -80,7 +80,7 @@ func (n *Node) reportHeat() {
 	}
 	crowded := len(counts) > 0 && n.config.Crowded != nil && n.config.Crowded()
 	n.reads.Pace(h.flood.Pace(pace.Sign{
-		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: crowded, WindowFull: n.writes.full(),
+		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: n.reads.Queued() || crowded, WindowFull: n.writes.full(),
 	}, now))
 	// Mirrors relieve a node only of shards that make most of its work. A pace
 	// may hold their reads below the node's writes.

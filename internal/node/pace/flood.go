@@ -3,7 +3,7 @@ package pace
 import "time"
 
 const (
-	// leastReadsPerCore a second are never held back, and fewer than twice that are no flood.
+	// leastReadsPerCore a second are never held back.
 	leastReadsPerCore = 2000
 	// Reads that overrun a node take about three quarters of its cores, since they run ahead
 	// of its jobs. One part in floodShare of that is what they take in a usual load.
@@ -26,7 +26,7 @@ type Flood struct {
 type Sign struct {
 	ReadsPerSecond float64
 	Cores          int
-	Crowded        bool // work queued for the cores
+	Crowded        bool // reads queued for their turns, or any work for the cores
 	WindowFull     bool
 }
 
@@ -36,7 +36,7 @@ func (f *Flood) Pace(s Sign, now time.Duration) float64 {
 		f.waitUntil = now + yieldTime // The window has room at times, even under a flood.
 	}
 	least, waiting := leastReadsPerCore*float64(s.Cores), now < f.waitUntil
-	if f.pulses++; !s.Crowded || s.ReadsPerSecond < 2*least || f.perSecond > 0 {
+	if f.pulses++; !s.Crowded || s.ReadsPerSecond <= least || f.perSecond > 0 {
 		f.pulses = 0
 	}
 	switch {

@@ -17,7 +17,8 @@ func TestOnlyAFloodOfReadsBesideWaitingWritersIsPaced(t *testing.T) {
 		"no writer waits":           {func(s *Sign, _ int) { s.WindowFull = false }, 0},
 		"the reads are served":      {func(s *Sign, _ int) { s.Crowded = false }, 0},
 		"brief stalls":              {func(s *Sign, i int) { s.Crowded = i%floodPulses > 0 }, 0},
-		"few reads":                 {func(s *Sign, _ int) { s.ReadsPerSecond = 7000 }, 0},
+		"few reads":                 {func(s *Sign, _ int) { s.ReadsPerSecond = 4000 }, 0},
+		"slow cores":                {func(s *Sign, _ int) { s.ReadsPerSecond = 7000 }, 4000},
 	} {
 		var f Flood
 		var got float64

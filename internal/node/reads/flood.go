@@ -8,3 +8,6 @@ func (s *Service) Pace(perSecond float64) {
 	s.gate.usual.Pace(perSecond)
 	s.gate.slow.Pace(perSecond / slowShare)
 }
+
+// Queued reports whether such reads have queued for their turns since the last call.
+func (s *Service) Queued() bool { return s.gate.usual.Queued() }
