@@ -24,6 +24,11 @@ const (
 	// reach is how many holders, from a key's own on, may be given its reads. A holder
 	// is quick only while it is asked about few pages.
 	reach = 4
+
+	// A member's keys are cut in so many strips. It sheds one more with each roster that finds it
+	// lagging while the next has room, and takes one back after shedRosters that do not.
+	strips      = 32
+	shedRosters = 8
 )
 
 // A roster says which holders of a route share its reads. It never changes.
@@ -32,11 +37,44 @@ type roster struct {
 	until   int64
 	serving []*node // in the map's order, so that all clients give each the same keys
 	copying []*node
+	// lag has shedRosters for each strip that a serving member sheds. It is nil once mirrors serve.
+	lag []int
+}
+
+// lags reports whether far more reads wait for n than for the holder next to it.
+func (n *node) lags(next *node) bool {
+	return n.latestReads.length.Load() > 2*next.latestReads.length.Load()+shortQueue
+}
+
+// followLag sets which strips the members shed, given the last roster or nil.
+//
+// A few stray reads have a holder ready all the pages that they touch. If each short stall shed
+// all keys, each member would do that for the whole shard, and so stall more (journal/hot-shard.md).
+func (r *roster) followLag(old *roster) {
+	r.lag = make([]int, len(r.serving))
+	if old != nil && slices.Equal(old.serving, r.serving) {
+		copy(r.lag, old.lag)
+	}
+	for i, n := range r.serving {
+		if next := r.serving[(i+1)%len(r.serving)]; n.lags(next) && next.latestReads.length.Load() < shortQueue {
+			r.lag[i] = min(r.lag[i]+shedRosters, strips*shedRosters)
+		} else {
+			r.lag[i] = max(r.lag[i]-1, 0)
+		}
+	}
+}
+
+// sheds reports whether the keys of a strip may go to other holders than their own. The
+// strips of all serving holders are numbered together, and each sheds its last ones first.
+func (r *roster) sheds(strip int, at int64) bool {
+	home := strip / strips
+	return r.lag == nil || strip%strips >= strips-r.lag[home]/shedRosters || at-r.serving[home].heardAt.Load() > int64(maxHedgeDelay)
 }
 
 // rosterAt returns the roster of a route that has holders.
 func (r *route) rosterAt(at int64) *roster {
-	if old := r.roster.Load(); old != nil && old.of == r && at < old.until {
+	old := r.roster.Load()
+	if old != nil && old.of == r && at < old.until {
 		return old
 	}
 	fresh, members := &roster{of: r, until: at + int64(rosterLife)}, 0
@@ -51,13 +89,17 @@ func (r *route) rosterAt(at int64) *roster {
 			}
 		}
 	}
-	if mirrors := fresh.serving[members:]; len(mirrors) >= sparingMirrors*r.members {
+	mirrors := fresh.serving[members:]
+	if len(mirrors) >= sparingMirrors*r.members {
 		fresh.serving = mirrors
 	} else if len(mirrors) == 0 && len(fresh.copying) > 0 && r.mirrored && members == r.members && members > 1 {
 		fresh.serving = fresh.serving[1:] // The primary has the writes and the new mirrors to see to.
 	}
 	if len(fresh.serving) == 0 {
 		fresh.serving = r.holders[:max(1, r.members)]
+	}
+	if len(mirrors) == 0 {
+		fresh.followLag(old)
 	}
 	r.roster.Store(fresh)
 	return fresh
@@ -90,10 +132,11 @@ func (r *route) readOrder(key []byte) []*node {
 		return order
 	}
 	roster := r.rosterAt(at)
-	serving, home := roster.serving, rand.N(len(roster.serving))
+	serving, strip := roster.serving, rand.N(len(roster.serving)*strips)
 	if hot {
-		home = r.spreadOf().place(key, len(serving))
+		strip = r.spreadOf().place(key, len(serving)*strips)
 	}
+	home := strip / strips
 	order := make([]*node, 0, 1+reach+r.members)
 	if len(roster.copying) > 0 {
 		if n := roster.copying[rand.N(len(roster.copying))]; n.copying() && n.mayAsk(at) {
@@ -102,7 +145,7 @@ func (r *route) readOrder(key []byte) []*node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.latestReads.length.Load() > 2*second.latestReads.length.Load()+shortQueue {
+	if first.lags(second) && roster.sheds(strip, at) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An
@@ -122,10 +165,14 @@ func (r *route) relief(key []byte, from *node) *node {
 	if len(r.holders) == 0 || !r.mirrored && at >= r.hotUntil.Load() {
 		return nil
 	}
-	serving := r.rosterAt(at).serving
-	home := r.spreadOf().home(key, len(serving))
+	roster := r.rosterAt(at)
+	serving := roster.serving
+	strip := r.spreadOf().home(key, len(serving)*strips)
+	if !roster.sheds(strip, at) {
+		serving, strip = serving[strip/strips:][:1], 0
+	}
 	for i := range min(reach, len(serving)) {
-		if n := serving[(home+i)%len(serving)]; n.latestReads.length.Load() < shortQueue {
+		if n := serving[(strip/strips+i)%len(serving)]; n.latestReads.length.Load() < shortQueue {
 			if n == from {
 				return nil
 			}

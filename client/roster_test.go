@@ -128,3 +128,55 @@ func TestReadsLeaveLongQueuesOnlyForNearbyHolders(t *testing.T) {
 		t.Error("a new read did not pass over a queue four times its neighbour's")
 	}
 }
+
+func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Until(processStart) + time.Hour)
+		r := hotRoute(0, 0)
+		lagging, ownKeys := r.holders[0], testKeys/testMembers+1
+		// pass lets rosters go by with so many reads waiting, and then counts the keys that a long queue sheds.
+		pass := func(rosters int, waiting int32) (shed, moved int) {
+			lagging.latestReads.length.Store(waiting)
+			for range rosters {
+				time.Sleep(rosterLife)
+				lagging.heardAt.Store(int64(now()))
+				r.rosterAt(int64(now()))
+			}
+			lagging.latestReads.length.Store(longQueue)
+			r.hotUntil.Store(math.MaxInt64)
+			for key := range ownKeys {
+				if firstAsked(r, key) != 0 {
+					shed++
+				}
+				if r.relief([]byte{byte(key)}, lagging) != lagging {
+					moved++
+				}
+			}
+			return shed, moved
+		}
+		for _, c := range []struct {
+			what        string
+			rosters     int
+			waiting     int32
+			least, most int
+		}{
+			{"no lag", 1, 0, 0, 1},
+			{"a short stall", 2, longQueue, 1, ownKeys / 10},
+			{"a lasting lag", strips, longQueue, ownKeys, ownKeys},
+			{"a short respite", 2, 0, ownKeys * 9 / 10, ownKeys},
+			{"a long respite", strips * shedRosters, 0, 0, 1},
+		} {
+			if shed, moved := pass(c.rosters, c.waiting); min(shed, moved) < c.least || max(shed, moved) > c.most {
+				t.Errorf("after %s, %d keys were shed and %d moved, want %d to %d", c.what, shed, moved, c.least, c.most)
+			}
+		}
+		r.holders[1].latestReads.length.Store(shortQueue)
+		if shed, _ := pass(strips, longQueue); shed > 1 {
+			t.Errorf("%d keys were shed to a member without room", shed)
+		}
+		time.Sleep(2 * maxHedgeDelay)
+		if shed, _ := pass(0, 0); shed != ownKeys {
+			t.Errorf("a silent member shed %d of its %d keys", shed, ownKeys)
+		}
+	})
+}
