@@ -375,7 +375,7 @@ which went with the old pacing, retries and listener were matched with their suc
 | The old store's tests of descriptors, open files, mending and power cuts | They had no successors | Restored |
 | `TestAFlippedBitLosesNothing` | **The store is weaker.** A bit in a table's block now costs that page, which is fetched from a peer | It stays; the manual says so |
 | The readers' pause for new mirrors, and how busy a slow node may stay | A second more to resume; 70% for 60% | Restored |
-| The store's memory tests | Budgets of 128 and 160 KiB for 64 and 96 | They stay. Given 64 KiB the page store takes 101, and at 96 its cache does not give way |
+| The store's memory tests | Budgets of 128 and 160 KiB for 64 and 96 | Restored since. Tables now grow before their indexes fill a tiny budget, and kept steps give way |
 | The planner's new test of a slow processor | Twice the time to react | Put back, as is its limit of a quarter of the primaries. [The planner now relieves in one step](capacity.md#where-it-was-too-eager) |
 
 ### What remains

@@ -32,6 +32,15 @@ At first the worst were `import`, at 1.4 times the CPU, and appends, whose ackno
 Both are gone, though many changes lie between the two rounds and we did not find out which cured them. Today a write is
 cheaper in 35 turns of 36 and level in one, typically by a fifth.
 
-Still worse than v0.1.0: `audit --full` takes 1.4 times as long in two runs of three, with less CPU. The disk peaks a tenth
-higher, and three tenths with large values. The p99 of reads is up to twice as long with 1 MiB values, at 12 to 24 ms.
-The disk figures are medians.
+That left `audit --full` 1.4 times as slow as v0.1.0's, and the disk's peak a tenth to three tenths higher. An audit waited for the disk once for each
+page's values, and now reads those of a whole reply together. The WAL held up to a minute of batches that the store already had, and is now trimmed as soon as
+logging the unsealed ones again costs an eighth of it. In turns, on four cores of a busy machine:
+
+| | v0.1.0 | Now |
+|---|--:|--:|
+| `audit --full`, s | 3.0, 2.6, 2.6 | 1.5, 1.4, 1.6 |
+| Disk peak with the registry's mix, MB | 449, 449, 449 | 270, 276, 276 |
+| With values of 4 KB | 1,381, 1,183, 1,157 | 914, 925, 919 |
+| With values of up to 1 MiB | 1,556, 1,476, 1,657 | **1,631**, 1,431, **1,704** |
+
+With the largest values it is level, since the log may keep the window's rows after they are folded.
