@@ -58,6 +58,7 @@ func (n *Node) measurePace() {
 		m.pace.StalledPercent = uint8(min(100, 100*(stalled-m.stalled)/elapsed))
 		m.stalled, m.stallsSince = stalled, m.changedAt
 	}
+	m.pace.Behind = n.computer.delay() > n.config.Settings.EpochInterval/2
 	m.pace.LogWait = max(n.log.longestWait, n.log.waited())
 	m.since, m.working, n.log.longestWait = m.changedAt, 0, 0
 	n.session.report.Pace = new(m.pace)

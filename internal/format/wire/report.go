@@ -201,6 +201,7 @@ type Pace struct {
 	BusyPercent    uint8         // of the time in which its cores had batches to compute
 	LogWait        time.Duration // the longest that anything waited to be durable
 	StalledPercent uint8         // of the time in which its loop should have run and did not
+	Behind         bool          // at the seal, a batch had waited half an epoch for a core
 }
 
 // Walk implements codec.Walker.
@@ -208,4 +209,5 @@ func (p *Pace) Walk(c *codec.C) {
 	codec.Uint(c, &p.BusyPercent)
 	codec.Int(c, &p.LogWait)
 	codec.Uint(c, &p.StalledPercent)
+	c.Bool(&p.Behind)
 }

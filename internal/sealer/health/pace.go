@@ -18,6 +18,9 @@ const (
 	// for over busyFactor times as long as the median one.
 	minBusyPercent = 65
 	busyFactor     = 1.25
+	// Near the peak all are busy, and a slow one shows only by falling behind. That counts
+	// if at most one node in behindPart has, since the others must have room for its work.
+	behindPart = 8
 	// A disk is slow if its wait passes wire.SlowLogWait, and waitFactor times the median.
 	waitFactor = 4
 	// Below minComparedPercent a node's time goes mostly to fixed costs, and says little of its speed.
@@ -37,6 +40,7 @@ func (p *paces) usual() wire.Pace {
 		BusyPercent:    median([]uint8{p[0].BusyPercent, p[1].BusyPercent, p[2].BusyPercent}),
 		LogWait:        median([]time.Duration{p[0].LogWait, p[1].LogWait, p[2].LogWait}),
 		StalledPercent: median([]uint8{p[0].StalledPercent, p[1].StalledPercent, p[2].StalledPercent}),
+		Behind:         p[0].Behind && (p[1].Behind || p[2].Behind) || p[1].Behind && p[2].Behind,
 	}
 }
 
@@ -76,6 +80,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	var busy []uint8
 	var waits []time.Duration
 	var costs []float64
+	behind := 0
 	for i, record := range s.Nodes {
 		if record == nil || work[i] == 0 {
 			continue
@@ -83,6 +88,9 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		if n, up := t.up(s, record.ID); up && n.known {
 			pace := n.paces.usual()
 			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Unreachable: n.missedProbes >= unreachableProbes})
+			if pace.Behind {
+				behind++
+			}
 			busy, waits, costs = append(busy, pace.BusyPercent), append(waits, pace.LogWait), append(costs, float64(pace.BusyPercent)/work[i])
 		}
 	}
@@ -90,7 +98,8 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 	medianWait, medianCost := median(waits), median(costs)
 	for i := range nodes {
 		n := &nodes[i]
-		n.SlowProcessor = n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
+		n.Behind = n.Behind && behind*behindPart <= len(nodes) && !helping[n.Node.Number()]
+		n.SlowProcessor = n.Behind || n.BusyPercent > minBusyPercent && float64(n.BusyPercent) > busyFactor*float64(medianBusy) && !helping[n.Node.Number()]
 		n.SlowDisk = n.LogWait > max(wire.SlowLogWait, waitFactor*medianWait)
 		if medianBusy >= minComparedPercent {
 			n.CostPercent = uint32(100 * float64(n.BusyPercent) / work[n.Node.Number()] / medianCost)

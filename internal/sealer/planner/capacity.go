@@ -13,7 +13,7 @@ import (
 // does the rest. See journal/capacity.md.
 
 const (
-	// maxHandicap takes every primary from one of six nodes or more. A slow disk gets
+	// maxHandicap takes every primary from one of six nodes or more. A slow disk, or a node that is behind, gets
 	// diskHandicap, which does so from one of three.
 	maxHandicap, diskHandicap = 1.5, 2
 	// A slow processor is relieved until it is busy for reliefPercent of the time, or as the median
@@ -27,14 +27,15 @@ const (
 	// moved and the node's reports show it. A node that has gained some gets as long.
 	reactionEpochs = 5
 	// A node that keeps up with the others loses a handicap of 1 in forgiveTime. A
-	// slow disk looks well once it is spared, so it gets diskProbation first.
+	// slow disk looks well once it is spared, so it gets diskProbation first, as does a node that was behind.
 	forgiveTime   = time.Minute
 	diskProbation = time.Minute
 	// A node that leads nothing, and is still slow after lastingSlowness, gives up
 	// burdenStep of a mean node's replicas, and as much again each time.
-	lastingSlowness = time.Minute
-	burdenStep      = 0.3
-	maxBurden       = 1 + tolerance
+	// One that is still behind holds its primaries' senders up, and begins after lastingLag.
+	lastingSlowness, lastingLag = time.Minute, 10 * time.Second
+	burdenStep                  = 0.3
+	maxBurden                   = 1 + tolerance
 	// Copies are dear, so it takes burdenTime to lose a burden of 1.
 	burdenTime = time.Hour
 	// A node makes the terms of at most reliefSlots slots a core in one epoch, for
@@ -52,6 +53,7 @@ type pace struct {
 	changedAt        uint64 // the epoch at which the handicap last rose, or it was given a primary
 	forgiveFrom      uint64 // the end of a slow disk's probation
 	slowEpochs       uint64 // in which it was slow with nothing left to lead
+	lagEpochs        uint64 // in which it was behind even so, during this probation
 }
 
 // weighPaces updates the handicaps and burdens, and adds them to the hosts.
@@ -64,7 +66,7 @@ func (r *round) weighPaces() {
 		switch p.busyPercent, p.unreachable = n.BusyPercent, n.Unreachable; {
 		case n.Unreachable:
 			p.handicap = maxHandicap
-		case n.SlowDisk:
+		case n.SlowDisk || n.Behind:
 			p.handicap, p.forgiveFrom = diskHandicap, epoch+r.epochsIn(diskProbation)
 		case n.SlowProcessor && (p.changedAt == 0 || epoch >= p.changedAt+reactionEpochs):
 			// So much of its work is to go that it has time to spare.
@@ -82,7 +84,13 @@ func (r *round) weighPaces() {
 		} else if p.slowEpochs > 0 {
 			p.slowEpochs--
 		}
-		if p.slowEpochs > r.epochsIn(lastingSlowness) {
+		// Its primaries slow their senders down for it, so it is behind only now and then.
+		if epoch >= p.forgiveFrom {
+			p.lagEpochs = 0
+		} else if n.Behind && h.leads < meanLeads*tolerance {
+			p.lagEpochs++
+		}
+		if p.slowEpochs > r.epochsIn(lastingSlowness) || p.burden == 0 && p.lagEpochs > r.epochsIn(lastingLag) {
 			p.burden, p.slowEpochs = min(max(p.burden, tolerance)+burdenStep, maxBurden), 0
 		}
 	}

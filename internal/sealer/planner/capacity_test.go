@@ -205,3 +205,22 @@ func TestHelpingAPeerToRecoverIsNotSlowness(t *testing.T) {
 		t.Errorf("it stayed slow afterwards, and leads %d shards", w.leads(1))
 	}
 }
+
+func TestNearThePeakANodeThatIsBehindIsRelieved(t *testing.T) {
+	t.Parallel()
+	w, behind := newWorld(t, paceNodes, paceShards), wire.Peer(paceNodes/2)
+	w.pace = func(p wire.Peer) wire.Pace {
+		if p <= behind {
+			return wire.Pace{BusyPercent: 100, Behind: true}
+		}
+		return wire.Pace{BusyPercent: 85}
+	}
+	w.movesNothingIn(20) // There are too many to relieve.
+	behind = 1
+	if w.run(4); w.leads(1) > 0 {
+		t.Errorf("after 4 epochs it leads %d shards", w.leads(1))
+	}
+	if w.run(10); w.counts[ledger.AddLearner] == 0 {
+		t.Error("it is still behind, and keeps all its replicas")
+	}
+}
