@@ -64,7 +64,7 @@ Alone on their cores, nodes idle more, and slack gave 5 to 17% in three runs. A 
 with it, and 18 and 6.3 without, which is noise. The direct WAL's gain is within the noise too. By the disk's own figures it is
 3 us a write, and it keeps the log out of the file cache. A program that is built with cgo gets no timer slack.
 
-## The result
+## The first result
 
 Twelve nodes, three to a core, with three sealers, at 1,680 writes a second, in turns:
 
@@ -73,5 +73,45 @@ Twelve nodes, three to a core, with three sealers, at 1,680 writes a second, in 
 | The release | 1,588, 1,418, 1,124 | 2.24 to 2.26 s |
 | Now | 2,392, 2,592, 2,228 | 2.40 to 2.42 s |
 
-**That is 1.5 to 2.0 times, and the target of 2.5 is missed.** In the profile that remains, reads are the largest part, at about twice
-the cost of computing batches. Much of a read is the one packet that answers it.
+That was 1.5 to 2.0 times, against a target of 2.5.
+
+## Doing less in each epoch
+
+We moved to four real one-core machines, where that build gave 1.9 times. A node's caches are cold whenever it wakes, so we counted
+events and not instructions. The least is what we reckon that the protocol and its failover times need of a node that leads 140 writes a second and serves 35 reads.
+
+| For a node | Before | Now | Least | Change |
+|---|--:|--:|--:|---|
+| Pulses sent, a second | 22 | 8 | 8 | Only the peers that it leads need to hear often. The others get one in 1.5 s while all is calm |
+| Timers, a second | 26 | 10 | 2 | Credit is reviewed every 0.8 s, not 0.05, while no sender is near a limit |
+| Fsyncs, an epoch | 6 to 9 | 4 | 2 | A light node gathers its peers' batches for one append, one job and one report. Its reports fell by half |
+| Pairings, an epoch | 3 | 2 or 3 | 2 | A backup leaves a few small copies of terms for their first reader to check |
+| Messages from a client, an epoch | 17 | 6 | 1 | [The client holds them](wide-clients.md#sending) |
+| A sealer's switches, a second | 220 | 75 to 95 | | It ticks on its heartbeats, and probes a healthy node's ports once a minute |
+
+Two peers that dialled at once had also kept two connections for good. And Go sampled allocations, at 1% of a node, for a profile that nobody
+could fetch without `--pprof-port`. These changes were not timed one by one, since two runs of one build differ by a tenth.
+
+Huge pages gained nothing that shows: 4,771, 4,845 and 4,325 writes a CPU-second with them, against 4,736, 4,398 and 4,573. Nor did a larger heap, at 4,141.
+We also took a node's 31 disk reads a second for its readers' values. They are the scrub's, and 1% of its time.
+
+## The result
+
+RESULT
+
+## What is left
+
+By `perf`, of about 220 us for each sealed write over all servers:
+
+| Part | us | Why it stays |
+|---|--:|---|
+| Curve sums and pairings for batches and top openings | 45 | A shard has 100 writes an epoch for 220 slots, so they share few, and each pairing serves 280 writes |
+| Applying, logging, committing and scrubbing, on three replicas | 34 | |
+| Signatures | 8 | |
+| Reads: a quarter as many as the writes | 60 | Each comes alone, with its own wake-up, page hash, opening and packet: 220 us, against about 120 in a large node's batches |
+| Messages among nodes and from publishers | 21 | |
+| The loop, the scheduler, the collector and the rest | 34 | |
+| Sealers | 18 | Three for twelve nodes. A larger registry shares them |
+
+The first four rows are the work itself, at 147 us, and v0.1.0 takes about 520. **So with no fixed cost left at all, the gain would be 3.5 times, and the aim of 4 is out of reach.**
+More needs cheaper reads and sums when caches are cold, and not fewer wake-ups.
