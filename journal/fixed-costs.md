@@ -97,7 +97,14 @@ We also took a node's 31 disk reads a second for its readers' values. They are t
 
 ## The result
 
-RESULT
+Four one-core machines with three nodes each and three sealers among them, at 1,680 writes a second, for two minutes each, in turns:
+
+| | Sealed for each CPU-second | Acknowledgement p99, s | Read p99, ms |
+|---|--:|--:|--:|
+| The release, unsigned | 1,896, 1,998, 1,733 | 2.3 | 13, 9, 21 |
+| Now, signed | 4,506, 4,682, 4,347 | 2.4 | 8, 6, 13 |
+
+**That is 2.38, 2.34 and 2.51 times, so the target of 2.5 is missed by about 4%.**
 
 ## What is left
 
@@ -113,5 +120,6 @@ By `perf`, of about 220 us for each sealed write over all servers:
 | The loop, the scheduler, the collector and the rest | 34 | |
 | Sealers | 18 | Three for twelve nodes. A larger registry shares them |
 
-The first four rows are the work itself, at 147 us, and v0.1.0 takes about 520. **So with no fixed cost left at all, the gain would be 3.5 times, and the aim of 4 is out of reach.**
-More needs cheaper reads and sums when caches are cold, and not fewer wake-ups.
+The first four rows are the work itself, at 147 us, and v0.1.0 takes about 530. **So with no fixed cost left at all, the gain would be 3.6 times, and the aim of 4 is out of reach.**
+The target needs 9 us less. What we know of comes in pieces of 2 or 3: one pairing for a primary's own terms and the top openings together,
+goroutines that keep their grown stacks, and ticks of 0.5 s while calm. None is built.

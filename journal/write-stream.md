@@ -48,6 +48,15 @@ In the plain shape, at 15,000 a second, it gained nothing that shows: 7,596, 7,2
 
 That is `SEALERS=3 NODES=3 SHARDS=128 MAX_SHARDS=128 RECORDS=1000000 PAGE_RECORDS=52 DURATION=36s scripts/bench.sh crowd`, and 1.66 times the release.
 
+After [the work on small nodes](fixed-costs.md#doing-less-in-each-epoch) we ran a third of that, with the same 1,000 publishers: 6,700 writes a second to 44 shards on 4 server cores.
+
+| | Sealed for each CPU-second | Acknowledgement p99, s | Read p99, ms |
+|---|--:|--:|--:|
+| v0.1.0, unsigned | 2,031, 1,843, 2,174 | 3.1 to 3.4 | 795 to 905 |
+| Signed | 3,902, 4,165, 4,454 | 2.4 | **35**, 20, 24 |
+
+A fourth run, with a p99 of 17 ms, reported each 0.1 s. Over half of its late reads came in its first second, we think while the 3,000 streams were dialled, and most others just after a seal.
+
 ## Credit
 
 The node names a window of undecided bytes. The question was how senders share it.
