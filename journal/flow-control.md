@@ -50,6 +50,10 @@ one run a row, on hosts whose speed swung twofold:
 
 Our first version gathered for 0.4 s. We had expected the fixed costs to be small, as [batch-schedule.md](batch-schedule.md) found for a second batch.
 
+Two later finds. Values of 4 KB filled the first window with too little work to close anything, so senders waited for the main round: p99 was 5.4 and 4.0 s.
+A half-full window now closes batches too, which gave 2.4 and 2.5 s in turns. And time that was reserved for a hot shard's readers moved its node's whole main
+round, which a Zipf load paid for with 0.1 to 0.2 s. Now only that shard closes early.
+
 ## What reads and seals waited behind
 
 At 70% of the cores nearly every missed seal had a collection in its epoch, and so had the slow reads. A heap of 4.5 GB is collected every 14 s. Marking
@@ -68,6 +72,45 @@ of 4 cores at 150,000 writes a second, 44 s each, all with twelve threads, as se
 
 Those are single runs. On four machines at 70,000 a second, read p99 was 81 and 36 ms with eight threads, 41 with twelve, 58 and 32 with sixteen and 41 with 24,
 so the threads' own gain rests on the trace. Holding jobs back until the sweep had ended too was a mistake: it took over a second, and whole main rounds missed.
+
+## Results
+
+No run had a wrong answer. Latencies are p99, of the worse load machine, and bold figures miss a limit.
+
+### A sudden load
+
+Eight machines of 4 cores, 25 million records, 130,000 writes a second for 45 s just after a new preload. The rows are in the order of the runs, and the code
+improved between them. [The first design](against-v0.1.0.md) had 4.0 s, 3.6 s, and 7% refused, on other machines.
+
+| | Sealed for each CPU-second | Acknowledgement, s | Read, ms | Refused | Preload, s |
+|---|--:|--:|--:|--:|--:|
+| Now | 8,890 | 2.57 | **175** | 0 | 81 |
+| Now | 9,610 | 2.70 | **175** | 0 | 82 |
+| v0.1.0 | 6,660 | **3.14** | **34** | 807 | 92 |
+| Now | 8,870 | 2.60 | 24 | 0 | 81 |
+| Now | 9,570 | 2.55 | 24 | 0 | |
+
+A second run of v0.1.0 is void, since one load machine started late. The slow reads of the first two came in their first 12 to 20 s, and are most likely the load
+machines' own. Among eight of them, only those that had ended their preload under 19 s before saw them. No preload that we looked at dropped a message.
+
+At 85,000 a second, about half of the peak, acknowledgements took 2.50 and **2.52 s**, where the target is 2.5 and the first design had 2.81. At 170,000 they
+took 2.76 s, but reads **33 ms**, and at 180,000 they took **3.17 s**. So reads now set the limit. About 8 ms of theirs is the client's wait for company.
+The servers' processes then use 51% of the cores, and the machines are about 70% busy, with the test network's tunnel. **The aim of 85% is missed.**
+Jobs are two thirds of the work and have time to spare, but a collection takes a quarter of an epoch's CPU at once, and the slowest machine sets the pace.
+
+### Five times the capacity
+
+Four machines of 4 cores kept the limit on acknowledgements at 85,000 writes a second, and not at 95,000. Offered 110,000 they decided about 105,000. Two load machines sent
+54,000 throughout, and four more added 420,000 for 40 s, all with their reads. Thousands of writes decided a second, from the 4th second of the flood to its end:
+
+| Reads are paced from | Two runs | Acknowledgements were back under 3 s, after the flood's end |
+|---|--:|--:|
+| 4,000 a second for each core, as before | 76, 84 | **20 s**, 8 s |
+| **2,000, when they queue for their turns** | 93, 83 | 12 s, 12 s |
+
+The cores served 3,750 reads a second each, just under the old threshold. So a flood leaves 98 to 109% of the rate that keeps the limits, but only 79 to 89% of what is
+decided just past it. Epochs no longer alternate. The times are when answers came, in steps of 4 s, and the senders' own backlog lasts 2 s of them. The
+third run missed the limits again from 16 s on, while we were copying gigabytes to its machines. During a flood every reader waits seconds.
 
 ## The limits
 
