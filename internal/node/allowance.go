@@ -33,6 +33,10 @@ type allowance struct {
 	// finishedBytes is the part of ownBytes that only waits for its seal, and
 	// overdueBytes what a lagging backup owes. See refunds.go.
 	finishedBytes, overdueBytes int64
+	// freedBytes is the part of finishedBytes that has made room for more. It does not grow
+	// while the seal is late, since more work could starve sealers that share the nodes' cores.
+	freedBytes int64
+	sealLate   bool
 
 	// Any goroutine may use these.
 	windowBytes atomic.Int64
@@ -87,7 +91,10 @@ func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 func (a *allowance) sizeWindow(unstoredBytes int64) {
 	size := a.speed.WriteBytes()
 	room := min(int64(float64((a.heldLimit()-unstoredBytes)/4)*size/(size+float64(replica.DecodedWriteBytes))), a.ownLimit()/2)
-	a.windowBytes.Store(max(minWindowBytes, min(a.finishedBytes+a.speed.Window(), room)-a.overdueBytes))
+	if a.freedBytes = min(a.freedBytes, a.finishedBytes); !a.sealLate {
+		a.freedBytes = a.finishedBytes
+	}
+	a.windowBytes.Store(max(minWindowBytes, min(a.freedBytes+a.speed.Window(), room)-a.overdueBytes))
 }
 
 // full reports whether senders are filling the window.

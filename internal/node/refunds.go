@@ -97,9 +97,12 @@ func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 	}
 }
 
-// inLine reports whether a backup is still working its way to a batch. Sending that
-// again would only add to what holds it up.
+// inLine reports whether a backup is still working its way to a batch, or its attestation
+// to the sealers. Sending the batch again would only add to what holds them up.
 func (n *Node) inLine(s *shard, step *replica.Step) bool {
+	if _, waited := s.Waited(); step.Seq <= s.flow.refundSeq && waited < maxLag {
+		return true
+	}
 	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
 		if !n.able(id, s.Shard()) {
 			return false

@@ -93,3 +93,16 @@ func TestABackupThatIsSlowToCheckBatchesIsNotRepaired(t *testing.T) {
 	c.nodes[2].ParallelTime = 0
 	c.finish()
 }
+
+// Sealers often share their machines with nodes, and more work would keep starved ones from ever agreeing.
+func TestANodeTakesLittleMoreWhileNothingIsSealed(t *testing.T) {
+	l := oneShard
+	l.memoryBytes = 1 << 30
+	c := scenario(t, l)
+	c.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() && to.IsSealer() }
+	c.flood(3 * time.Second)
+	before := c.nodes[0].node().Window()
+	if c.flood(3 * time.Second); c.nodes[0].node().Window() > before {
+		t.Errorf("the window grew from %d to %d bytes", before, c.nodes[0].node().Window())
+	}
+}
