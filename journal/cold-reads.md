@@ -27,8 +27,8 @@ These are counts, but for the stencil's rate. A read that comes alone pays a who
 
 ## Changes
 
-Two runs on the same cores, in which the writes' curve work took 98 and 99 us for each read. The second has the changes down to the fifth below, and the
-[shortcut for short requests](http.md).
+Two runs on the same cores, in which the writes' curve work took 98 and 99 us for each read. The second has the first five changes below, the last, and the
+server's shortcut for short requests.
 
 | us a read | Before | After |
 |---|--:|--:|
@@ -52,6 +52,7 @@ In the second run 26 primaries had moved during the preload. A new primary has n
    Their p99 fell from 22 to 14 ms, and is now that of the other reads.
 2. **A small gathering waits 8 ms.** With the first change, requests fell from 0.24 a read, by count, to 0.12. At 2,000 reads a second for each node, extending gatherings of under 16 reads,
    not 8, took the requests' goroutines from 79, 76 and 74 us to 66, 65 and 71, in turns. It costs the median read 1 to 2 ms.
+   A node whose replies take over 5 ms gets no second wait, since it put a dense node's p99 at 26 to 30 ms.
 3. **The value cache loses nothing.** Its index had four places for each set of hashes, and so lost one value in fifteen, by count: enough to send nearly every range to the disk.
    It also grew by copying, and the page faults took 7 to 20 us for each read. It is now chunks that are only appended to.
 4. **A stray read earns a backup little history.** One hedged read had made a replica keep steps, replaced records and values for 1,024 batches. After five minutes a node held 105 MB of
@@ -88,6 +89,32 @@ Terms were allowed to outgrow their share, and took the rest from the page cache
 
 We weighed the other uses of that memory by the CPU time that a kilobyte saves in one window: 1.5 ms for packed terms and for leaves, 0.09 for cached pages, and 0.02 for the terms that writes replace.
 So the order in which they give way stays.
+
+We ran three nodes on one core each, with 24 full shards and 8.8 million records in 525 MiB, which is 32 bytes a record beyond 256 MiB. They took 3,600 writes and 900 single reads a second for 333 s.
+Read p99 was 9.2 ms, and 8.7 at old epochs. Every proof was verified, the oldest versions were packed, and none was derived. With 860 MiB p99 was 10.7 ms. **That is under a quarter of a full-size machine's records.**
+Machines of 39 million records that also mirrored a hot shard were 90% busy, and had a p99 of 50 to 90 ms on an earlier commit. They derived terms up to twice a second, and we did not find out why.
+
+## The result
+
+`SHARDS=192 CORES=2 SERVER_CORES=0-3 LOAD_CORES=4-7 scripts/read-cost.sh PROGRAM` on one machine of 8 cores, in turns with v0.1.0. A cost is that of serving, scheduling and collecting, in us a read.
+In brackets is the difference in all CPU time, which also holds every change in the machine's speed between two phases.
+
+| | Batched | v0.1.0 | Ratio | Single | v0.1.0 | Ratio |
+|---|--:|--:|--:|--:|--:|--:|
+| Before these changes, `88a25dd` | 106 (102) | | | 188 (208) | | |
+| `f1ab6f3` | 63 (54) | 266 (310) | 0.24 | 158 (168) | 223 (281) | 0.71 |
+| | 89 (81) | 201 (228) | **0.44** | 158 (181) | 214 (265) | 0.74 |
+| | 68 (40) | 258 (246) | 0.27 | 229 (257) | 224 (236) | **1.02** |
+| The same, with a full window | 45 (54) | 221 (227) | 0.20 | 108 (118) | 197 (236) | 0.55 |
+| `6f6881f` | 55 (46) | 228 (267) | 0.24 | 159 (165) | 201 (215) | 0.79 |
+| | 65 (82) | 223 (264) | 0.29 | 143 (161) | 174 (175) | 0.83 |
+| | 59 (80) | 154 (121) | 0.38 | 107 (121) | 245 (244) | 0.44 |
+
+The target of 60 us, where v0.1.0 takes 140, is a ratio of 0.43, and the aim of 35 one of 0.25. **Batched reads meet the target in six turns of seven, with a median of 0.27. Single reads miss it, at 0.74.**
+About half of a single read is its request and the wake-up. v0.1.0's client hardly batches at this rate, so its two columns differ only by noise.
+
+The saving is bought with latency. A batched read's p99 is 13 to 15 ms at any epoch, where `88a25dd` had 13 and 24 at old epochs, and v0.1.0 has 4 to 9. Single reads have 3 to 5 ms, and 14 in the one slow run.
+These costs leave out the slots' terms that every write moves for the readers' sake, which count as the write's.
 
 ## What gained nothing
 
