@@ -194,7 +194,7 @@ func (g *Group) step(from wire.Peer, data []byte) {
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
-			g.followLeader()
+			g.followLeader(from)
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		// Only a reply shows that the link works both ways. A sealer that cannot

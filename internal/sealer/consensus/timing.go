@@ -18,6 +18,10 @@ const (
 	electionTimeout = 600 * time.Millisecond
 	electionSpread  = 150 * time.Millisecond
 	loyaltyTimeout  = 500 * time.Millisecond
+	// Leaders that follow each other within briefLead are more likely busy than dead. From the
+	// third on, each is given electionTimeout more, up to maxPatience, until one has lasted calmLead.
+	briefLead, calmLead = 5 * time.Second, 30 * time.Second
+	maxPatience         = 4 * electionTimeout
 	// A failed campaign is repeated after retryTimeout plus a random part of
 	// retrySpread. One that has reached the real vote waits for fsyncs, and gets
 	// a timeout that doubles up to maxVoteTimeout.
@@ -51,6 +55,10 @@ type timing struct {
 	campaignAt  time.Duration
 	voteTimeout time.Duration
 	leaderHeard time.Duration
+
+	followed     wire.Peer // the last leader, this sealer included
+	followedFrom time.Duration
+	briefLeaders int
 
 	heard        map[wire.Peer]time.Duration
 	snapshotSent map[wire.Peer]time.Duration
@@ -114,15 +122,35 @@ func (g *Group) campaign() {
 	}
 }
 
-func (g *Group) followLeader() {
+func (g *Group) followLeader(leader wire.Peer) {
 	g.leaderHeard, g.voteTimeout = g.clock, 0
-	g.campaignIn(electionTimeout, electionSpread)
+	g.noteLeader(leader)
+	g.campaignIn(electionTimeout+g.patience(), electionSpread)
+}
+
+// noteLeader counts the leaders that did not last.
+func (g *Group) noteLeader(leader wire.Peer) {
+	lasted := g.clock - g.followedFrom
+	if lasted > calmLead {
+		g.briefLeaders = 0
+	}
+	if leader == g.followed {
+		return
+	}
+	if g.followed != 0 && lasted < briefLead {
+		g.briefLeaders++
+	}
+	g.followed, g.followedFrom = leader, g.clock
+}
+
+func (g *Group) patience() time.Duration {
+	return min(time.Duration(max(0, g.briefLeaders-1))*electionTimeout, maxPatience)
 }
 
 // loyal reports whether a living leader should outrank the candidate.
 func (g *Group) loyal(candidate wire.Peer) bool {
 	leader := g.Leader()
-	return leader == g.Self || leader != 0 && leader != candidate && g.clock-g.leaderHeard < loyaltyTimeout
+	return leader == g.Self || leader != 0 && leader != candidate && g.clock-g.leaderHeard < loyaltyTimeout+g.patience()
 }
 
 func (g *Group) diskStalled() bool { return g.writing && g.clock-g.writingSince > diskTimeout }
@@ -133,6 +161,7 @@ func (g *Group) roleChanged(role raft.StateType) {
 	case raft.StateLeader:
 		g.env.Log().Info("this sealer leads", "term", g.raft.BasicStatus().GetTerm())
 		g.voteTimeout = 0
+		g.noteLeader(g.Self)
 		for _, p := range g.Sealers {
 			g.heard[p] = g.clock
 		}

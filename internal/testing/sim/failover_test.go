@@ -234,3 +234,25 @@ func TestOneBadLinkDoesNotSlowALaterFailover(t *testing.T) {
 		t.Errorf("the slowest write took %v", slowest)
 	}
 }
+
+// Whoever leads is too busy to send its heartbeats in time, so replacing it cannot help.
+func TestSealersGrowPatientWithBusyLeaders(t *testing.T) {
+	const stall = 1100 * time.Millisecond
+	c := scenario(t, fiveByFive)
+	var leader *process
+	changes, busyAt := 0, map[*process]time.Duration{}
+	for start := c.Now(); c.Now() < start+30*time.Second; c.Run(50 * time.Millisecond) {
+		for _, p := range c.sealers {
+			if p.sealer().Leading() && c.Now() >= busyAt[p] {
+				if p != leader {
+					leader, changes = p, changes+1
+				}
+				p.Pause(stall)
+				busyAt[p] = c.Now() + stall + 200*time.Millisecond
+			}
+		}
+	}
+	if changes > 10 {
+		t.Errorf("the leader changed %d times in half a minute", changes)
+	}
+}
