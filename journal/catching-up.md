@@ -37,7 +37,7 @@ Asking for an older cut would guess at the lag, and serving uncommitted versions
 
 ## A wipe
 
-With that mended, a wipe took 115 s, and the peers still refused three quarters of the writes. Eight repairs each kept 16 requests under way, so a peer had 64 at once, of
+With that mended, the peers still refused three quarters of the writes during a wipe. Eight repairs each kept 16 requests under way, so a peer had 64 at once, of
 about 5 MB each. It ran short of memory, and spent half of its CPU time collecting and sweeping. The wiped node was 80% idle.
 
 | Change | Why |
@@ -55,3 +55,25 @@ bursts of computing, and a node that shares shards with a recovering one is not 
 
 A restarted node repaired its shards in the order of their numbers, two at a time. When another machine died, the shards that the two shared waited behind
 the rest, and held writes for 12 to 19 s. Those now go first, on turns of their own. Our first version took a member that it had not yet heard for absent, so that at a start every shard came first.
+
+On eight machines of four cores at 80,000 writes a second, a second machine was stopped about 8 s into the first one's restart. The slowest write took 4.6, 4.4 and 6.9 s, and the last run had 6 refusals.
+
+A backup that lacks a batch also asks the other backup for it, and then waits before a repair. It once did so for each new cut, so with epochs of half a second the wait never ended. It now asks once for each gap.
+
+## Results
+
+Three machines of 8 cores held 35 million records each in 1,328 MiB, under the registry mix with as many deletes as inserts. The node's cache was dropped
+each time, and it was timed from its death until it was ready. The rows are in the order of the changes, and other work made writes cheaper between them.
+
+| Build | Offered/s | Restart, s | Wipe, s | Meanwhile |
+|---|--:|--:|--:|---|
+| Before | 20,000 | 80 | 244 | Up to 70% refused |
+| Changes, one check, and a repair that keeps to its cut | 22,000 | 16.2 | 115, the end unloaded | 29,000 refused around the restart, and three quarters during the wipe |
+| One window, straight to tables, shared failover | 22,000 | 11.4 | 56 | The restart refused nothing. Reads were slow during the copy, and then the planner overloaded a peer |
+| The copy yields for up to 50 ms | 40,000 | 13.6 | 174, the end unloaded | About 2% refused: two nodes cannot lead that much |
+| For up to 20 ms, and the shards that it is to lead go first | 30,000 | 12.0, 11.4, 14.8 | 125, 136, 143 | Nothing refused. Over each of the two runs, p99 was 2.55 to 2.68 s for acknowledgements and 14 to 15 ms for reads |
+
+In the last row the worst ten seconds had 3.5 s and 32 ms, and the load ended 35 s before the third wipe did. A wiped node now leads its own shards again after 45 s,
+and its peers are then little busier than usual. So **the targets are met at 30,000 writes a second. At 40,000, which three nodes hold, the other two miss the limits.**
+
+A wipe runs at under half of the speed that we saw without yielding, which is the price of the peers' reads. A restart spends up to 4 s opening its store, and up to an epoch waiting for its first notice.

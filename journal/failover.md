@@ -81,13 +81,24 @@ eight deaths found these.
 
 | Seen | Cause | Change |
 |---|---|---|
-| One death held writes for 5.9 s, and its grants came 2.4 s after it | A stall on one link, seconds before, had lengthened one backup's grace, and a grant needs both backups | A pulse names the peers that its sender has given up and had found punctual. The others then allow those no more than the least grace |
+| One death held writes for up to 7.0 s, and its grants came 2.4 s after it | A stall on one link, seconds before, had lengthened one backup's grace, and a grant needs both backups | A pulse names the peers that its sender has given up and had found punctual. The others then allow those no more than the least grace |
 | A second death during a repair | [The shards without a quorum waited their turn](catching-up.md#a-second-death) | They go first |
 | A capped disk's writes took 4.4 to 4.6 s | It was 4 to 6 s before a record waited a whole second. Until then its batches only missed their seals, and waited 2 s for the next | A disk that alone turns slow gets interim seals for four epochs. In the simulation that is 2.8 s for 4.4 |
-| On 15 overloaded one-core machines, every primary failed over within a second | Their batches grew too old to seal (R17), and a new generation went to another member, which had all the terms to make | A backup that is as late does not offer to lead, so the same primary gets the new generation |
+| On 15 overloaded one-core machines, every primary failed over within a second | Their batches grew too old to seal (R17), and a new generation went to another member, which had all the terms to make | A backup that is as late does not offer to lead, so the same primary gets the new generation. Shown only in the simulation |
+| On 128 overloaded cores the sealers went through 17 terms in 21 s, without a root | Probably each new leader was too busy to send its heartbeats in time | From the third brief leader on, each gets 0.6 s more, up to 3 s in all. In the simulation that is at most 10 changes for 45. Not run on real machines |
 
 At first a pulse named every silent peer. The test of a node that stalls now and then failed over: the observer with the shortest grace decided for all.
 We did not lower the wait after which a disk counts as stuck. A hiccup of half a second would then move a node's primaries, where an interim seal moves nothing.
+
+| Slowest write at 80,000 a second, s | Before its change | After |
+|---|---|---|
+| A machine dies | 4.0, 4.49, 4.4, **7.9** | 4.4, 4.4, 3.9 |
+| The leading sealer dies with it | 4.1, **7.0**, 4.0, **7.2** | 3.5, 4.45, 3.4 |
+| A disk drops to 10 MiB/s | 4.4, **4.6**, 4.4 | 3.1, 4.2, **4.8** |
+
+The last two deaths of the first run came while the node before was still recovering, or had only just. The disk of 4.8 s turned slow 25 s after another had recovered, and most of its shards failed over 4 s after the first, which fits the
+rule for several slow disks. We did not repeat that one. A restarted node served its 384 shards after 8 to 16 s. Through the six deaths and returns of the second run, nothing was refused, and each ten seconds had a p99 of at most 2.9 s
+for acknowledgements and 31 ms for reads. No primary failed over without a fault.
 
 Without any fault, some write misses its seal every 10 to 20 s on these machines, and so takes 4.1 to 4.6 s. That is about the target itself. Interim seals for every
 late batch would remove it, but a large registry always has one, and would seal twice as often for good.

@@ -20,6 +20,8 @@ Pages are compared with what a scan of the disk gives, values included, and neve
 with the cache or the stored page list. So a repair does not need to know what is
 wrong, and reuses rows whose page list was lost.
 
+A replica that is only behind now asks for what has changed first: see [catching-up.md](catching-up.md).
+
 ## No marker for a repair in progress
 
 The plan was to mark a shard as half repaired, so that a crash would leave it unusable
