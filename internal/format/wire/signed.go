@@ -82,7 +82,10 @@ func (pc *ProofCodec) Walk(c *codec.C, p *WriteProof) {
 		c.Fixed(g.Signature[:])
 	}
 	codec.Uint(c, &p.Index)
-	c.BytesAfter(&p.Path, pc.path)
+	// A few bytes repeat a whole path, so without a bound a small message could fill megabytes.
+	if c.BytesAfter(&p.Path, pc.path); c.Decoding() && len(p.Path) > MaxGroupDepth*GroupHashBytes {
+		c.Fail("a path is longer than any group is deep")
+	}
 	pc.path = p.Path
 }
 
