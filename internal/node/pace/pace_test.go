@@ -118,7 +118,7 @@ func TestRoundsFollowTheLoad(t *testing.T) {
 			{0, 0, 0},
 			{100, 1, 2360 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
-			{1800, 1.7, 2500 * time.Millisecond},
+			{1800, 1.7, 2430 * time.Millisecond},
 			{5500, 3.5, 2550 * time.Millisecond},
 			{8500, 5, 2850 * time.Millisecond},
 			{500, 1, 2360 * time.Millisecond},
@@ -250,5 +250,18 @@ func TestAStallNarrowsTheWindowOnlyBriefly(t *testing.T) {
 	}
 	if s.Running(0, 5*interval); s.Window() != usual {
 		t.Errorf("the window has %d of %d bytes after some idle epochs", s.Window(), usual)
+	}
+}
+
+func TestAfterAStallSendersAreNotHeldBack(t *testing.T) {
+	for _, perSecond := range []float64{1000, 4000, 7000} {
+		m := newModel(100 * time.Millisecond)
+		m.run(10, perSecond)
+		m.cost = time.Hour
+		m.run(1, perSecond)
+		m.cost, m.credit, m.owed = cost, 0, 0
+		if m.run(1, perSecond); m.owed >= 1 {
+			t.Errorf("%v a second: an epoch later senders hold %.0f writes back", perSecond, m.owed)
+		}
 	}
 }
