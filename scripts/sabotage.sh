@@ -121,6 +121,25 @@ sabotage "the check of a known page's leaves" 'want ErrDamaged' \
 sabotage "the checksum of a partial version's digests" 'wrong digest' \
 	internal/node/store/trail.go ' || disk.Sum(p.data) != p.sum' ''
 
+sabotage "the check of a lent page's outer fences" 'with the wrong fence' \
+	internal/node/store/lend.go 'len(records) == 0 || len(e.Rest()) == 0 || ' ''
+
+sabotage "the check of a cached value against its hash" 'FAIL' \
+	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
+
+judges=(./internal/node/reads)
+
+sabotage "the check of a known cell's value" 'another value: got true' \
+	internal/node/reads/keptpage.go 'bytes.HasPrefix(k.records[k.starts[i-1]:], valueHash[:]) && ' ''
+
+sabotage "the window's end for a hot shard's ready slots" 'FAIL' \
+	internal/node/reads/ready.go ' || s.provable(s.view.Load(), epoch) != nil' ''
+
+judges=(./internal/net/signing)
+
+sabotage "the check that two signed paths have met" 'FAIL' \
+	internal/net/signing/tree.go ' && c.below == other.below' ''
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 

@@ -32,3 +32,22 @@ func TestLendPageChecksEveryRecordThatIsNotKnown(t *testing.T) {
 		e.Row().Hash()[0] ^= 1
 	}
 }
+
+// No key tells what a page's outer fences are, so knowing every record must not vouch for them.
+func TestLendPageChecksTheOuterFences(t *testing.T) {
+	s := openStore(t, vfs.NewMem(), testOptions(16, 16))
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 60, []byte("value")))
+	lends := func() bool {
+		return s.LendPage(v, 1, func([]byte, *[sha256.Size]byte, *page.Hash) bool { return true }, func(*page.Page, page.Tree) {})
+	}
+	_, _, _, err := s.PageTree(v, v.dir.fence(1))
+	if check(t, err); !lends() {
+		t.Fatal("memory lacks the page")
+	}
+	for _, fence := range [][]byte{v.dir.fence(1), v.dir.fence(2)} {
+		if fence[len(fence)-1] ^= 1; lends() {
+			t.Errorf("the page was lent with the wrong fence %q", fence)
+		}
+		fence[len(fence)-1] ^= 1
+	}
+}
