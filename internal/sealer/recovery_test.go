@@ -439,9 +439,14 @@ func TestForgedWitnessStopsNobody(t *testing.T) {
 
 // randomFaults breaks the sealers at random. At most one disk at a time has
 // lost what it acknowledged, which is the most that R14 promises to survive.
-func randomFaults(t *testing.T, seed uint64) uint64 {
+// Without anyClock most clocks are right, and the roots' dates must then rise.
+func randomFaults(t *testing.T, seed uint64, anyClock bool) uint64 {
 	w := newWorld(t, 3+2*int(seed%2), seed)
-	w.anyClock = true
+	if w.anyClock = anyClock; !anyClock {
+		for _, p := range w.sealers[len(w.sealers)/2:] {
+			p.Skew = 0
+		}
+	}
 	for _, n := range w.nodes {
 		n.tamper = func(r *wire.Report) { r.Witness = nil }
 	}
@@ -510,9 +515,13 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			if trace := randomFaults(t, seed); seed == 0 && trace != randomFaults(t, seed) {
+			if trace := randomFaults(t, seed, true); seed == 0 && trace != randomFaults(t, seed, true) {
 				t.Error("the seed does not replay")
 			}
+		})
+		t.Run(fmt.Sprint(seed, " with most clocks right"), func(t *testing.T) {
+			t.Parallel()
+			randomFaults(t, seed, false)
 		})
 	}
 }
