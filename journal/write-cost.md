@@ -91,3 +91,35 @@ Counted, and not built:
 | One pairing an epoch, not a job | About 1.5 us, now that jobs have some 650 writes. Unchecked terms would have to be hidden from every reader |
 | Values and digests hashed in lanes; a batch hashed through its writes' digests | About 0.5 us each |
 | AVX2 for the field | About as many instructions for each product as MULX |
+
+## The result
+
+**A write costs 13 to 15% less, and we had wanted 45% less.** These are three pairs of clusters side by side, each of three one-core nodes with 96 shards
+and 6,000 writes offered a second. The later commit has everyone's changes of the round, not only those above.
+
+| us for a sealed write | At the start | At the end |
+|---|--:|--:|
+| The primary's curve work | 25.1, 23.1, 20.8 | 19.0, 18.2, 15.7 |
+| The backups' | 6.5, 6.1, 5.3 | 5.2, 5.3, 4.6 |
+| Checking terms | 2.3, 2.1, 2.4 | **3.2, 3.0, 2.8** |
+| Applying batches | 22.2, 21.2, 19.1 | 15.2, 15.1, 13.8 |
+| Signatures, and parsing | 3.8, 3.7, 3.4 | 4.1, 3.8, 3.8 |
+| The WAL and transport | 5.7, 6.1, 4.8 | **7.8, 8.2, 6.1** |
+| Storing, the loop, the scheduler, the collector and the rest | 21.7, 20.9, 18.0 | 20.0, 18.8, 16.2 |
+| **A write** | 87, 83, 74 | 75, 72, 63 |
+| Its quarter of a read | 43, 47, 40 | 33, 33, 29 |
+
+We did not find out why the two bold rows rose.
+
+Against v0.1.0, three machines of 4 cores ran each version in turns, from a new registry each time: 20 s of warm-up, then 36 s, with batched reads and
+about 235 slots used in a shard. Nothing was refused and no answer was wrong.
+
+| | Sealed a second | For each server CPU-second | v0.1.0 | Times | Read p99, ms | v0.1.0's |
+|---|--:|--:|--:|--:|--:|--:|
+| 512 shards | 35,700 | 9,949, 10,084, 9,082 | 6,063, 6,011, 5,958 | 1.64, 1.68, 1.52 | 20 to 23 | 21 to 27 |
+| 256 shards, with AVX-512 off by `GODEBUG` | 17,950 | 5,161, 5,092, 5,300 | 3,061, 3,072, 3,350 | 1.69, 1.66, 1.58 | 21 to 22 | 9 to 13 |
+
+The second row meets its goal of 1.5, and the first misses its goal of 2. The acknowledgements' p99 was 2.4 to 2.5 s, and v0.1.0's 2.7 to 3.2.
+
+The warm-ups read 9 to 16% better for both versions, so a longer run may read lower still. The heaps were still growing, and on these virtual machines a
+gigabyte of fresh memory costs about 4 s: page faults were 8 of the 98 us in a profile. For that reason the curve's scratch memory now grows by doubling.
