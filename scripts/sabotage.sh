@@ -140,6 +140,11 @@ judges=(./internal/net/signing)
 sabotage "the check that two signed paths have met" 'FAIL' \
 	internal/net/signing/tree.go ' && c.below == other.below' ''
 
+judges=(./internal/format/wire -run NoPath)
+
+sabotage "the bound on a proof's path" 'want malformed' \
+	internal/format/wire/signed.go 'len(p.Path) > MaxGroupDepth*GroupHashBytes' 'false'
+
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
 
