@@ -25,9 +25,10 @@ const (
 	// is quick only while it is asked about few pages.
 	reach = 4
 
-	// A member's keys are cut in so many strips. It sheds one more with each roster that finds it
-	// lagging while the next has room, and takes one back after shedRosters that do not.
+	// A member's keys are cut in so many strips. It sheds one more with each roster that finds its queue
+	// shedFactor times the next one's, and takes one back after shedRosters that do not.
 	strips      = 32
+	shedFactor  = 8
 	shedRosters = 8
 )
 
@@ -41,9 +42,9 @@ type roster struct {
 	lag []int
 }
 
-// lags reports whether far more reads wait for n than for the holder next to it.
-func (n *node) lags(next *node) bool {
-	return n.latestReads.length.Load() > 2*next.latestReads.length.Load()+shortQueue
+// lags reports whether over so many times more reads wait for n than for the holder next to it.
+func (n *node) lags(next *node, times int32) bool {
+	return n.latestReads.length.Load() > times*next.latestReads.length.Load()+shortQueue
 }
 
 // followLag sets which strips the members shed, given the last roster or nil.
@@ -56,7 +57,7 @@ func (r *roster) followLag(old *roster) {
 		copy(r.lag, old.lag)
 	}
 	for i, n := range r.serving {
-		if next := r.serving[(i+1)%len(r.serving)]; n.lags(next) && next.latestReads.length.Load() < shortQueue {
+		if n.lags(r.serving[(i+1)%len(r.serving)], shedFactor) {
 			r.lag[i] = min(r.lag[i]+shedRosters, strips*shedRosters)
 		} else {
 			r.lag[i] = max(r.lag[i]-1, 0)
@@ -145,7 +146,7 @@ func (r *route) readOrder(key []byte) []*node {
 	}
 	first, second := serving[home], serving[(home+1)%len(serving)]
 	// Fixed shares would hold every holder to the pace of the slowest.
-	if first.lags(second) && roster.sheds(strip, at) {
+	if first.lags(second, 2) && roster.sheds(strip, at) {
 		first, second = second, first
 	}
 	// Members come early, since mirrors lack the epochs from before they came. An

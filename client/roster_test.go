@@ -172,7 +172,7 @@ func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
 		}
 		r.holders[1].latestReads.length.Store(shortQueue)
 		if shed, _ := pass(strips, longQueue); shed > 1 {
-			t.Errorf("%d keys were shed to a member without room", shed)
+			t.Errorf("%d keys were shed to a member with a queue of its own", shed)
 		}
 		time.Sleep(2 * maxHedgeDelay)
 		if shed, _ := pass(0, 0); shed != ownKeys {
