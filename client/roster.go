@@ -44,8 +44,11 @@ type roster struct {
 
 // lags reports whether over so many times more reads wait for n than for the holder next to it.
 func (n *node) lags(next *node, times int32) bool {
-	return n.latestReads.length.Load() > times*next.latestReads.length.Load()+shortQueue
+	return n.backlog() > times*next.backlog()+shortQueue
 }
+
+// backlog returns how many reads of single keys wait for n, at any epoch.
+func (n *node) backlog() int32 { return n.latestReads.length.Load() + n.namedReads.length.Load() }
 
 // followLag sets which strips the members shed, given the last roster or nil.
 //

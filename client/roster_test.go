@@ -170,7 +170,7 @@ func TestALaggingMemberShedsItsKeysAStripAtATime(t *testing.T) {
 				t.Errorf("after %s, %d keys were shed and %d moved, want %d to %d", c.what, shed, moved, c.least, c.most)
 			}
 		}
-		r.holders[1].latestReads.length.Store(shortQueue)
+		r.holders[1].namedReads.length.Store(shortQueue)
 		if shed, _ := pass(strips, longQueue); shed > 1 {
 			t.Errorf("%d keys were shed to a member with a queue of its own", shed)
 		}
