@@ -52,6 +52,26 @@ Eight servers of four cores had 1,024 shards, and one node was confined to two c
 with all cores and 122,600 with the slow node, and v0.1.0 121,100 and 122,600. So the slow node was not what limited either. That relief
 raises the peak, and that replicas follow, rests on the planner's tests against a model of the nodes.
 
+## Half speed
+
+One machine of 16 at half speed should cost at most 10% of the peak. Sixteen one-core machines had 512 shards, and a real-time loop took half of one's core.
+We judged by acknowledgements and refusals only: the p99 of reads was 30 to 150 ms with or without the slow node. An attempt on two-core machines was void, because the load's machine lost 39% of its time to its host.
+
+At first 49,300 writes a second passed without the loop and 34,000 with it, so 31% was lost. Near the peak no recipient has room, so the planner moved nothing.
+
+Now a node reports that it is *behind* when a batch has waited half an epoch for a core at the seal, in two epochs of three. While at most one node in eight is, it is relieved like a
+slow disk, whether or not the others have room. Its replicas begin to move after ten more seconds of lagging. A threshold of a whole epoch failed, because flow control holds the wait near 1 s: it took 80 s to shed the
+primaries, and moved no replica.
+
+| Run | 60 s with no slow node | Then 160 s with it, at 90% of that |
+|---|---|---|
+| 1 | 47,000 a second, p99 2.62 s | 6,206 refused in the first 20 s. Then p99 2.5 to 2.8 s |
+| 2 | 49,300, **3.99 s, 15,000 refused** | **73,773 refused (1%), 3.6 s and worse** |
+| 3 | 47,000, **3.14 s** | **66,311 refused (1%), 12.6 s** |
+
+So **the target is not met**. Commit 732e276 says that the cluster holds 90% of its peak, which was true of the first run only. In the other two the rate was already past the peak without the slow node,
+so they do not say how much it costs. There the node shed about 30% of its replicas, and was given some primaries back.
+
 ## Halves of a split
 
 While keys under one prefix grew at 20,000 writes a second, two of five nodes led 50% of the records each for the whole run. A primary
