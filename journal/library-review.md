@@ -211,3 +211,36 @@ they run out early. Backups then attest nothing and blame nobody. A publisher ca
 small-order encodings, and on 196 signatures with torsion added, with and without the vector code (`TestABatchAndASingleCheckAgreeOnEdgeCases`). No backup attests a replay into a split's upper half, whether its ids are in memory, on disk or only
 at a peer, while both attest a first write that is as old (`TestR17NoBackupAttestsAReplayAfterASplit`). In the proofs, every key, fence and value hash goes into a digest, held records too, and only
 the verifier adds openings up. Three minutes each of `FuzzMany` (6.0 million runs), `FuzzDiff` (3.3), `FuzzCheck` (1.3) and `edlanes`' `FuzzAgainstTheLibrary` (1.2) found nothing. The TypeScript was read, not fuzzed.
+
+## The fifth review, of the work on speed and recovery
+
+A reader who had written none of it went through what changed after `88a25dd`: shared signature paths, catching up and whole copies, recalled
+request ids, pulses and refunds, the store's caches, pending rows and folds, the tables of a hot shard, packed terms, the HTTP shortcut, the
+Go side of the curve's stripes, and the TypeScript watcher. It did not read the assembly or its generators, `pace`, the planner or the load generator.
+No path to a wrong answer, a lost write or a false seal turned up.
+
+| The code assumed | What is true | Now |
+|---|---|---|
+| A proof's path takes as much memory as it took bytes | A few bytes repeat the path before, whatever its length. A message of 36 KB decoded to 30 MB, before any signature was checked. Any publisher or peer could send one. | A path over 192 bytes is malformed. `TestNoPathIsLongerThanTheDeepestGroups` |
+| The threat model lists all that one liar can do | A pulse that calls a primary dead ends the patience that its backups had with its lateness. Each must still miss a pulse itself. | The table has a row for it |
+
+**Left as it is.** A `WantIDs` whose `After` is the largest number wraps round, and has a node read the notes of a whole window and not of 16 epochs.
+That only wastes work, which the threat model allows. `commitment.Join` and `curve.Add` now serve only tests and `research/bakeoff`, as the plain twin of `Rejoin`.
+
+**Sound, by reading.** Two paths share a root only if group, node, children and the rest of the path are all equal. A peer's changes are stored only once their page
+matches the sealed digest, and its ids only once they lead to the sealers' chain, which binds their order and epochs. The cache of values returns nothing that
+it has not hashed. A watcher takes a digest without its opening only from a proof of changes, whose slots must ascend, so none can be moved twice.
+
+| Relied on | Read against | Verdict |
+|---|---|---|
+| Buffers in huge pages stay zero when they are advised | madvise(2) | `MADV_DONTNEED` refills private anonymous memory with zeros |
+| Old epochs' uncompressed points | gnark-crypto's `RawBytes` and `SetBytes` | The identity comes back, and a point off the curve is refused |
+| One SHA-256 state for all short hashes | `_cloneInto` in @noble/hashes 2.5.1 | It resets the state, the length and both flags. The method is internal, and the version is pinned |
+| `node/store/disk`, as of `88a25dd` | open(2), io_submit(2) and statx(2), by another reader | Nothing found |
+| `net/signing`, as of `88a25dd` | RFC 8032 and the edwards25519 package, by that reader | Nothing found |
+| `net/http1/server` | RFC 9112, by that reader | Nothing found |
+
+**Sound, by test.** In 20 s each, the plain, MULX and vector kernels agreed with the reference on 64,473, 69,764 and 94,904 random sums of up to 450 terms, in mixed
+calls with equal and opposite points, edge scalars and shared scalars. A repair ended right when its peer added 70,000 keys or deletions to a page, the longest keys, or the longest value.
+Neither test is kept. 25 s each of `FuzzChunks` (85,000 runs), `FuzzReplies` (150,000) and `wire`'s `FuzzDecode` (1.2 million) found nothing, nor did the race detector in the short tests of 12 packages.
+`deadcode -test` found nothing, and `duplicates` only generated assembly, imports and boilerplate. No file of Go or TypeScript has 600 lines.
