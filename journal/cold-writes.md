@@ -3,7 +3,7 @@
 On a [dense node](dense.md) a page is written once in ten seconds, so no cache helps, and each of a write's three replicas reads
 the page's head, merges it with its pending rows and hashes it. That was over a third of all CPU time. Figures are us for one sealed
 write over its three replicas, from profiles of three 8-core machines under the steady load, unless they say otherwise. Those cores are
-about 1.7 times slower than a quiet one, and each profile is one run of 20 s.
+about 1.7 times slower than a quiet one, and each profile is one run of 20 s. Other parts of the node changed between them too, which the latencies include.
 
 ## The roofline
 
@@ -32,9 +32,9 @@ reads of 9.5 KB into huge pages, and 77,000 to 112,000 of 512 bytes: about 10 us
 
 | Change | Why | Its gain |
 |---|---|---|
-| A head is passed on in stretches between its pending rows | Each of its 90 rows was an item in three lists. Folds copy stretches of values too | With the next row, the store alone went from 43 to 26 us for one replica |
+| A head is passed on in stretches between its pending rows | Each of its 90 rows was an item in three lists. Folds copy stretches of values too | With the next row, the store alone went from 43 to 26 us for one replica, in two runs of slightly different size |
 | A page is known by the sum of its leaves | Its tree was hashed before the edit as well, only to check it. Eight bytes a page say that these leaves gave that digest | Half of the tree hashing |
-| Each page passes all stages before the next begins | A group went through a megabyte of buffers stage by stage | Editing and copying, from 13 to 7 |
+| Each page passes all stages before the next begins | A group went through a megabyte of buffers stage by stage | Editing and copying, from 13 to 8 |
 | Pending rows stay where they arrive, under a sorted index | Buckets were copied as they grew and scanned whole, and their many sizes left 140 MB of holes in the heap | 91 bytes a row in place of 110 and the holes |
 | Buffers are lent from one stretch of huge pages | The table above. The disk's ring has 256 descriptors, and a fold's read of 1 MiB took them all | With the next two rows, read p99 fell from 47 ms to 28, and acknowledgement p99 from 2.8 s or more to 2.5 |
 | A cold lookup reads the head, and then one value if it needs to | Values are three quarters of a block | |
@@ -54,7 +54,7 @@ a step's digests are short and stay in memory. Storing the steps a second time, 
 | Keeping inner nodes | An insert or a delete changes the tree's shape, and three writes in four are one |
 | Reading as writes arrive | Only the primary hears of them early, and an epoch's heads are 900 MB. Batches close all through the epoch, and the disk is in use nearly all the time |
 | A lower priority for bulk reads | Only the idle class has any effect, and another user of the disk could then starve the writes |
-| More pending rows | Each one a page costs a write about 2, and folds cost 60 divided by their number. The sum is flat from 5 to 8, so the collector gets the memory |
+| More pending rows | Each one a page costs a write about 2, and folds cost 80 divided by their number. The sum is flat from 5 to 8, so the collector gets the memory |
 
 ## Wrong guesses
 
