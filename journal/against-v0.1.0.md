@@ -48,4 +48,4 @@ reads have 42 where the budget has 15, and commitments 27 where the multiplier a
 compactions are put off in a run of a minute, and the page store reads values from the disk that v0.1.0 found in the file cache. The roofline
 still has room, so this is an open miss and not a limit.
 
-Nothing was run on 128 cores, on 1,000 machines or against etcd. Those figures are still [v0.1.0's](runs-v0.1.0).
+[flow-control.md](flow-control.md) has the cause of the sudden load's trouble, its cure, and the later runs on 128 cores.

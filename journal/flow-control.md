@@ -112,6 +112,38 @@ The cores served 3,750 reads a second each, just under the old threshold. So a f
 decided just past it. Epochs no longer alternate. The times are when answers came, in steps of 4 s, and the senders' own backlog lasts 2 s of them. The
 third run missed the limits again from 16 s on, while we were copying gigabytes to its machines. During a flood every reader waits seconds.
 
+### 128 cores
+
+32 machines of 4 cores, five of which also ran a sealer, and eight more for the load. There were 8,192 shards and 100 million records, 217 slots in the median shard.
+Rows with * followed the row above on its registry, and the others each had a new preload, of 80 to 111 s (v0.1.0: 183 s). Latencies are the range of the load machines' p99.
+
+| In order | Offered | Lasted | Sealed a second | For each CPU-second | Cores in use | Acknowledgement, s | Read, ms | Refused |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Now | 480,000 | 32 s | 429,000 | 7,220 | 46% | **3.1 to 3.3** | 23 to **331** | 0 |
+| Now* | 560,000 | 32 s | 497,000 | 7,430 | 52% | **4.4 to 4.6** | **30 to 44** | 0.07% |
+| Now* | 640,000 | 32 s | **Sealing stopped** | | | | | |
+| v0.1.0 | 400,000 | 32 s | 348,000 | 5,700 | 48% | **never** | **69 to 139** | **2%** |
+| Now | 400,000 | 5 minutes | 358,000 | 6,500 | 43% | **3.1 to 3.2** | 20 to **52** | 675 in all |
+| With the two cures below | 400,000 | 5 minutes | 358,000 | 6,750 | 41% | **3.02 to 3.08** | 20 to **47** | 0 |
+| The same | 340,000 | 96 s | 305,000 | 6,740 | 35% | 2.84 to 2.87 | 19 to 23 | 0 |
+| The same* | 560,000 | 36 s | 494,000 | 6,950 | 56% | **5.1 to 5.5** | **37 to 46** | **0.6%** |
+
+**The target of 800,000 is missed by far.** Only 305,000 kept every limit, in one short run, and no rate had three runs. v0.1.0's other two runs were lost to
+our timetable, so its best on these machines is not known. On other machines it once sealed 410,000.
+
+The nodes are not what gives out first. **A seal's answers came 0.25 to 0.6 s after it, against 0.1 s with 2,048 shards**, and the late writes mostly come with late roots.
+The sealers take 0.22 s for so many shards in `BenchmarkSeal`, and here they shared cores with busy nodes. That time comes out of the main round's lead, which also made
+four or five batches for each shard. The things to try next are sealers on machines of their own, and a shorter way from the cut to the notice.
+
+**At 640,000 the sealers went through 17 terms in 21 s with no root,** until we stopped them. We think that each new leader was swamped by repeated attestations, of which there
+were ever more, since finished writes went on making room. A window now stops growing once the seal is half an epoch late, and leaders that follow each other quickly get more time.
+**Only the simulation has tested those two cures.** The last row was meant to repeat 640,000, but one load machine started late, and 560,000 had not stopped the sealers before either.
+
+## The constants
+
+`node` and `pace` declare 101 numeric constants, where the first design had 106 and v0.1.0 had 86. The new pacing needs no fewer than the old, and other features of the same time added
+more. What went were duplicates: four waits before a retry, and limits that follow from R17 or from the node's own limit on batches.
+
 ## The limits
 
 A write takes credit when it is read. It makes room for the next when the primary has computed it and a backup has sent a **refund**, which rides
