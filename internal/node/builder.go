@@ -62,7 +62,9 @@ func (b *builder) build(attempts []*attempt) error {
 			a.err = b.repair(a)
 		default:
 			if a.err = b.found(a); a.err == nil {
-				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &replica.Meta{})})
+				// Without the start of the chain, no peer would believe the ids of the first cut.
+				meta := replica.Meta{IDChain: new(a.state.IDChain())}
+				founded = append(founded, store.Step{To: a.base.Version, Meta: codec.Append(nil, &meta)})
 			}
 		}
 	}
@@ -107,7 +109,7 @@ func (b *builder) found(a *attempt) error {
 	if err != nil {
 		return err
 	}
-	a.base = newBase(wire.Position{}, version, data, a.slice)
+	a.base, a.ids = newBase(wire.Position{}, version, data, a.slice), replica.IDsAt(&a.state)
 	return nil
 }
 

@@ -112,3 +112,24 @@ func TestAnIDIsNotTooOldWhileItsOnlyHolderIsDown(t *testing.T) {
 		t.Errorf("%v got %v/%v", sealed, got.Outcome, got.Reason)
 	}
 }
+
+// A backup that cannot recall the ids which its primary went by attests nothing, for as long as they last.
+func TestTheIDsOfAFirstCutThatWasReplayedAreRecalled(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, *firstSeed, oneShard)
+	late := c.newWrite(keyName(0))
+	c.put(keyName(1))
+	// No store has the cut yet.
+	for _, p := range c.nodes {
+		p.CutPower()
+	}
+	c.replaceDisk(c.harm(c.nodes[2]), sim.NewFiles())
+	c.heal()
+	c.everyReplicaServes()
+	c.awaitPrimary(1)
+	c.nodes[1].stop()
+	if got := c.attempt(1, late); got.Outcome != wire.Sealed {
+		t.Errorf("%v got %v/%v", late, got.Outcome, got.Reason)
+	}
+	c.finish()
+}
