@@ -1,8 +1,9 @@
 # The final checks
 
-There were four. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
+There were five. [The second](#the-second-check) followed the work on speed, and found two faults in recovery.
 [The third](#the-third-check) followed the work on mirrors, moves and memory, and found one in the Go client.
 [The fourth](#the-fourth-check) followed the new store, signed writes and the write stream, and found four.
+[The fifth](#the-fifth-check) followed the work on dense nodes, catching up and hot shards, and found a stall and an overrun of memory.
 
 ## The first check
 
@@ -388,3 +389,94 @@ which went with the old pacing, retries and listener were matched with their suc
 - On two cores, `TestANodeShortOfMemoryKeepsItsBudgetSaysWhyAndTakesDeletes` failed in one full run of two. A node decided nothing for 10 s, so a delete was
   never sent. We suspect that a starved node takes more than it can seal within R17's 8 s.
 - Since this check, a stalled node is named even while it repairs, and the scrub holds no core while it waits for the disk. Only the test suite has run on those.
+
+## The fifth check
+
+After `88a25dd` over 140 commits changed the store, repair, request ids, credit, failover, the check of signatures, the read caches
+and the curve code. They were checked independently of that work: at `efd4d5b` while the code still changed, at `3d8ff84`, and at
+`fbd5d57`, which adds only the one fix below. No run lost an acknowledged write, applied one twice or served a false proof.
+
+### What was promised, and what judged it
+
+| Promise | Judged by |
+|---|---|
+| Durable and sealed | `check`, across real power cuts. An unsynced test file was empty after one |
+| Exact roots | `check`, and a recount of every record at the end of each run |
+| No guessing | `check`, with two members down or cut off |
+| Only good proofs | `check` verifies each proof, and `bench` compares each answer with what was acknowledged. A history with one epoch altered was caught |
+| Recover, then serve | The simulation, and the removals of `scripts/sabotage.sh` |
+| At most once under one id; conditions; no read goes back; no minority misdates a root | `check`. On the machines at `3d8ff84`, no write ended `id_too_old` |
+| One dishonest node forges no signed write | The tests' dishonest node, on a real machine |
+| A fault costs only time | `chaos` and the simulation. **One seed stalled** |
+| A node stays within a tenth over its memory budget | Samples each second on the machines. **Not kept by dense nodes after a restart of all** |
+
+### At `3d8ff84`
+
+`bench` ran beside the recorder in each, and had no wrong answer. The writes and proofs are the recorder's. No run had a violation.
+
+| Where | Cluster and load | Faults | Sealed writes | Proofs |
+|---|---|---|--:|--:|
+| `chaos`, seed 6201 | 128 MiB; 1,000 writes a second of 1,500 bytes; 97 splits | 55 | 72,454 | 327,746 |
+| `chaos`, seed 6202 | 8 nodes; a hot shard read over three epochs; up to 30 mirrors in all | 66 | 75,087 | 359,095 |
+| `chaos`, seed 6203 | Built with `-race`, which reported nothing | 60 | 21,477 | 101,953 |
+| `chaos`, seed 6204 | The same, with a hot shard read over six epochs, and mirrors | 80 | 13,687 | 58,606 |
+| Five machines | 256 MiB; 3,000 writes a second of 800 bytes | See below | 43,773 | 193,066 |
+| The same, one node dishonest | 1,000 writes a second | A wipe, and a power cut of all | 13,384 | 62,256 |
+| Four dense machines | Shards of 366,000 records, 4.4 to 6.1 million records on a node, 390 MiB and under 40 MiB of file cache; 12,000 writes a second | See below | 43,822 | 192,957 |
+
+Both sets of machines had power cuts of one and four of all, one of those during the recovery from another; a partition and a one-way
+one; a clock a day out; a full disk; a slow disk; and a wipe. The wiped dense node lost power again 11 s into its copy.
+`audit --full` then recomputed the roots from 833,386, 921,132 and 8,110,160 records. The dishonest node lied 514 times as a primary, 415 as a
+backup and 285 about ids. `status` blamed it alone, and no record had its forged value.
+
+The first pass had the same kinds of run, with no violation and no race: 195 faults in `chaos`, and 4,000 seeds and 1,000 wide ones. There the dishonest node also lied to repairs.
+
+### One seed stalled
+
+Of seeds 6,200,001 to 6,216,000, and 4,000 wide ones, 6,206,817 failed. Two shards sealed nothing for the 60 s that it waits.
+
+A new shard was stored without the start of its chain of ids. A replica that lost power before storing the first cut replayed it from the
+WAL, and noted its ids without their link, so no peer would believe them. With one backup wiped and the other's disk full, the primary took a
+write with an old id, which the wiped backup could never vet. Each new generation began with that write again.
+
+A new shard now stores the start of its chain. `TestTheIDsOfAFirstCutThatWasReplayedAreRecalled` fails without that.
+
+### At `fbd5d57`
+
+| What | Result |
+|---|---|
+| Seeds 6,300,001 to 6,316,000, and 4,000 wide ones | All passed |
+| The four kinds of `chaos` run, seeds 6301 to 6304 | 184 faults, 126,163 sealed writes and 584,800 proofs; no violation and no race |
+| Five machines: a power cut of all seconds after the first writes, with a wipe; a cut of one, a partition, and a cut of all again | 15,433 sealed writes and 71,311 proofs; no violation. `audit --full` passed on 330,097 records |
+| `scripts/sabotage.sh` | Caught all 31 removals |
+
+Thirteen more guards of the new code were removed by hand, and six were noticed by no test. Two of those now are: a known cell's value, and the
+outer fences of a lent page. Two compare the group and the place of signed paths that meet, which their hashes bind already. Two have no test:
+a ready slot's check of its page's range, against rot in memory, and of its replica, after a repair.
+
+### Changes to existing tests
+
+Every change since `88a25dd` that removed a line of a test was read, except in benchmarks. No fault test's seed had been changed.
+
+| Test | What changed | |
+|---|---|---|
+| The sealers' `TestRandomFaults` | After seed 1 failed, dates had to rise only apart from whole hours | The test was wrong: all its clocks are an hour apart, and the manual lets a date step back then. The same seeds now also run with most clocks right and the exact check, as did 100 once |
+| The simulation's `slowestWrite` | It sends a write again after one lost and one refused attempt | As strict. A client does so, and the limit is the same |
+| `TestRoundsFollowTheLoad` | 2.5 s for 2.43 at one rate | Restored |
+| `TestAStallNarrowsTheWindowOnlyBriefly` | **Weaker.** Four idle epochs to recover, for one | It stays: after one the window has a fifth of its size. A new test requires that under load senders are not held back in that epoch |
+| `TestTheWindowFindsTheLimitOfASlowLink` | **Weaker.** It went with the old window, and required 90% of a link | Its successors in the simulation require 80% with one slow link, and 50% with two |
+| `TestForgetfulAndLaggingReplicasMoveNothing` | It recounts an epoch against that epoch's commitment, not the next one's | As strict |
+| `TestFalseRepliesAreRefused`, and the tests of recalled ids | Ported to the new repair and recall | As strict. False changes have a test of their own |
+| `TestPatientReadsOfABusyQueueTravelTogether` | It waits twice as long | It stays. Reads now gather for that long, as the changelog says |
+
+### What remains
+
+- **Dense nodes pass their memory budget after a restart of all under load.** With 390 MiB and four cores they peaked at 421 to 515 MiB, and
+  were back within 35 s. One also reached 450 while a wiped peer copied its shards. A heap profile had 184 MB in the curve code's scratch memory: 93 for writes, 63 for reads that found no terms, and 28
+  for loading shards. Each of those has its own limit on how many run at once, and nothing limits them together. One limit could delay reads, and was
+  not tried. The manual now says how much room to leave. Nodes of 256 MiB with small shards peaked at 228.
+- A replica that has missed many notices also notes some cuts without their links. If it then leads beside a wiped backup and the third member
+  is down, the same stall looks possible until the write's id expires, after two minutes. That comes from reading the code, and no run showed it.
+- `bench` gives up a write after 2 s without credit. Amid these faults it gave up about a fifth of its writes, at 128 MiB and on the dense machines.
+- Not checked: dense nodes of full size, with 35 million records; the dense shape and the dishonest node at `fbd5d57`; damaged files or failed fsyncs on real
+  machines; processors without AVX-512 under faults; macOS; and the figures for speed. Operators' commands, backups, witnesses and the browser client are left to `scripts/test.sh`.
