@@ -201,6 +201,17 @@ func TestDishonestNodes(t *testing.T) {
 		s.awaitLie("to a repair")
 		other.Resume()
 		s.Restart(t)
+		// A primary is the last to be asked for ids, so this time the liar is the first.
+		wiped.Kill()
+		Check(t, os.RemoveAll(wiped.DataDir))
+		Eventually(t, func() error {
+			if rest := s.keys(func(r httpwire.RouteJSON) bool { return r.Primary.String() != other.Name }); len(rest) > 0 {
+				return fmt.Errorf("%s does not yet lead %d shards", other.Name, len(rest))
+			}
+			return nil
+		})
+		Check(t, wiped.Start())
+		s.Restart(t)
 		s.awaitLie("about ids")
 		for i := range writes {
 			writes[i].RetryOf = results[i].ID
