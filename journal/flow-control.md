@@ -75,7 +75,8 @@ so the threads' own gain rests on the trace. Holding jobs back until the sweep h
 
 ## Results
 
-No run had a wrong answer. Latencies are p99, of the worse load machine, and bold figures miss a limit.
+No run had a wrong answer, but for 21 reported when two runs of `bench` overlapped on the same keys by mistake. Each then takes the other's writes for wrong
+answers: repeated on purpose, that gave 176 and 215, and none before or alone. Latencies are p99, of the worse load machine, and bold figures miss a limit.
 
 ### A sudden load
 
