@@ -468,6 +468,15 @@ Every change since `88a25dd` that removed a line of a test was read, except in b
 | `TestForgetfulAndLaggingReplicasMoveNothing` | It recounts an epoch against that epoch's commitment, not the next one's | As strict |
 | `TestFalseRepliesAreRefused`, and the tests of recalled ids | Ported to the new repair and recall | As strict. False changes have a test of their own |
 | `TestPatientReadsOfABusyQueueTravelTogether` | It waits twice as long | It stays. Reads now gather for that long, as the changelog says |
+| `TestWatchCatchesLies` | The lie that no page changed now covers diffs too, and honest nodes answer after the liar | It failed on two cores, with the right answer: a watcher that a holder refuses asks for all pages, and a lie that is overtaken is never read |
+| `TestDishonestNodes` | A second wipe makes the liar the first to be asked for ids | It failed on two cores, where the honest node was always asked first |
+
+### The upgrade
+
+Three machines of v0.1.0 with 526,040 records were upgraded to `fbd5d57` by the changelog's steps, and one was killed while it converted. All were ready 14 s after the new start.
+A pinned epoch and one from the window gave the same records to both programs, and the root was the same. The old receipts and export verified, and v0.1.0 verified a new receipt.
+Its unsigned write was `forbidden` until `credential allow-unsigned`. `bench` then had no wrong answer, and `audit --full` passed. v0.1.0's Go examples compile, and `apidiff` finds one change that
+a program could notice: a `Claim` no longer compares.
 
 ### What remains
 
