@@ -201,6 +201,8 @@ func TestDishonestNodes(t *testing.T) {
 		s.awaitLie("to a repair")
 		other.Resume()
 		s.Restart(t)
+		s.checkHistory()
+		s.Run(t, "", "audit", "--full").want(t, 0, "")
 		// A primary is the last to be asked for ids, so this time the liar is the first.
 		wiped.Kill()
 		Check(t, os.RemoveAll(wiped.DataDir))

@@ -14,7 +14,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
@@ -24,7 +23,6 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -218,7 +216,8 @@ func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
 
 func TestWatchCatchesLies(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords = 16 })
+	// Across a split no node can say which pages changed, and so none could lie about it.
+	c := Start(t, func(o *devcluster.Options) { o.Spec.PageRecords, o.Spec.Scaling.MaxShards = 16, o.Spec.Shards })
 	honest, saved := shell{config: c.ConfigPath()}, filepath.Join(t.TempDir(), "state")
 	churn(t, c.Client, rand.New(rand.NewPCG(5, 6)), 400)
 	key := []byte(watched + "300x")
@@ -251,22 +250,18 @@ func TestWatchCatchesLies(t *testing.T) {
 		changes.Moves = nil
 		reply.Proof = changes.Append(nil)
 	})
-	leaveItOut := editing(httpwire.PathDiff, func(_ string, _ *http.Request, reply *httpwire.Answer) {
-		runs, _ := proof.ParseDiff(reply.Proof, shape, len(held), func(i int) page.Record { return page.Record{Key: held[i]} })
-		for i := range runs {
-			if run := &runs[i]; len(run.Cells) > 1 {
-				run.Cells = slices.DeleteFunc(run.Cells, func(c proof.Cell) bool { return string(c.Key) == string(key) })
-				run.PageCells = uint32(len(run.Cells))
-			}
-		}
-		reply.Proof = proof.AppendDiff(nil, runs)
-	})
 	for name, change := range map[string]lie{
-		// If a holder cannot say which pages changed, a watcher asks for them all, so those must lie too.
-		"no page changed": func(node string, r *http.Request, reply []byte) []byte {
-			return leaveItOut(node, r, hideThePage(node, r, reply))
-		},
-		"the record is left out of its page": leaveItOut,
+		"no page changed": hideThePage,
+		"the record is left out of its page": editing(httpwire.PathDiff, func(_ string, _ *http.Request, reply *httpwire.Answer) {
+			runs, _ := proof.ParseDiff(reply.Proof, shape, len(held), func(i int) page.Record { return page.Record{Key: held[i]} })
+			for i := range runs {
+				if run := &runs[i]; len(run.Cells) > 1 {
+					run.Cells = slices.DeleteFunc(run.Cells, func(c proof.Cell) bool { return string(c.Key) == string(key) })
+					run.PageCells = uint32(len(run.Cells))
+				}
+			}
+			reply.Proof = proof.AppendDiff(nil, runs)
+		}),
 		"the page is shown as it was": editing(httpwire.PathDiff, func(node string, r *http.Request, reply *httpwire.Answer) {
 			query, old := r.URL.Query(), httpwire.Answer{}
 			query.Set("epoch", before)
@@ -276,7 +271,6 @@ func TestWatchCatchesLies(t *testing.T) {
 		}),
 		"the log is rewritten": newFork(t, c, result.Epoch).lie,
 	} {
-		t.Log("the lie is that", name)
 		fooled, _ := behindProxies(t, c, change)
 		if out := watch(fooled, 5); strings.Count(out.Stdout, "\n") != 1 {
 			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
@@ -288,9 +282,6 @@ func TestWatchCatchesLies(t *testing.T) {
 	fooled, proxies := behindProxies(t, c, func(node string, r *http.Request, reply []byte) []byte {
 		if node == holders[0].URL {
 			return hideThePage(node, r, reply)
-		}
-		if r.URL.Path == httpwire.PathChanges {
-			wait.For(r.Context(), time.Second) // A lie that is overtaken by the truth is never read.
 		}
 		return reply
 	})
