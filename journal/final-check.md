@@ -468,7 +468,7 @@ Every change since `88a25dd` that removed a line of a test was read, except in b
 | `TestForgetfulAndLaggingReplicasMoveNothing` | It recounts an epoch against that epoch's commitment, not the next one's | As strict |
 | `TestFalseRepliesAreRefused`, and the tests of recalled ids | Ported to the new repair and recall | As strict. False changes have a test of their own |
 | `TestPatientReadsOfABusyQueueTravelTogether` | It waits twice as long | It stays. Reads now gather for that long, as the changelog says |
-| `TestWatchCatchesLies` | Its shards no longer split | It failed on two cores, with the right answer: across a split a watcher asks for all pages, so there was no lie to catch. Our first guess, a lagging holder, was wrong |
+| `TestWatchCatchesLies` | Its shards no longer split | It failed on two cores, with the right answer: across a split a watcher asks for all pages, so there was no lie to catch. Our first guess, a lagging holder, was wrong. It still fails without the check of the proof. No test has a node lie across a split |
 | `TestDishonestNodes` | A second wipe makes the liar the first to be asked for ids | It failed on two cores, where the honest node was always asked first |
 
 ### The upgrade
