@@ -93,4 +93,6 @@ They keep a node from serving a proof that its client would reject.
 | A flipped bit in any number of points, which takes them off the curve | Negligible |
 | Errors that are small multiples of each other, such as two terms swapped by a bug | At most 1 in 2,048, with fresh weights for each check |
 
+That was a mistake, since peers choose some of these points. The weights [now have 62 bits](bugs/short-check-weights.md).
+
 The checks that face an attacker, a client's ([condition](../docs/commitment.md#conditions) 5) and the sealers' (condition 8), have 128-bit weights.

@@ -110,22 +110,11 @@ func (d *byDigit) sum(b *sumSet, e *equation) (timesDigits Point) {
 	return timesDigits
 }
 
-// faultWeight returns a weight for a check that looks for faults, not for an
-// attacker. It is never zero, so one bad point never passes. No value comes more
-// than once in 2,048 draws, so no errors cancel more often than that. Whether good
-// points pass does not depend on the weights, so a simulation stays repeatable.
-func faultWeight() int64 { return shortWeight(rand.Uint32()) }
-
-// shortWeight makes three signed digits of twelve random bits, so that the
-// weight costs three additions.
-func shortWeight(random uint32) (weight int64) {
-	const digits, places = 3, 8
-	for i := range digits {
-		weight += (1 - 2*int64(random&1)) << (i*places + int(random>>1%places))
-		random >>= 4
-	}
-	return weight
-}
+// checkWeight returns a weight for a node's check of terms and openings, which a dishonest peer
+// may have chosen. It is never zero, so one bad point never passes, and errors cancel once in
+// 2^62 checks: the generator is ChaCha8, seeded by the system. Whether good points pass does
+// not depend on the weights, so a simulation stays repeatable.
+func checkWeight() int64 { return 1 + rand.Int64N(1<<62) }
 
 // A SealedTop is what the sealers say of one shard at one epoch.
 type SealedTop struct {
@@ -155,7 +144,7 @@ func (c *Checker) CheckTops(root Point, tops []SealedTop) error {
 		total, one Scalar
 	)
 	for i, deed := range c.deedPoints(tops) {
-		t, r := &tops[i], faultWeight()
+		t, r := &tops[i], checkWeight()
 		for j, l := range c.top {
 			a[j][int(t.Shard)/l.under%l.radix].put(t.Opening.A[j], r)
 		}

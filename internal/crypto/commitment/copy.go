@@ -242,7 +242,7 @@ func copiesFit(adoptions []adoption) bool {
 			}
 			for node := 0; node < len(t.u) && c.hasSiblings(depth, a.version.span); node++ {
 				if known.u == nil || known.u[node] != t.u[node] || known.p[node] != t.p[node] {
-					r := faultWeight()
+					r := checkWeight()
 					f.us[len(c.top)+depth-1][node%radix].put(t.u[node], r)
 					f.ps.put(t.p[node], r)
 				}

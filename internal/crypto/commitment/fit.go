@@ -45,7 +45,7 @@ func termsFit(steps []*versionUpdate) bool {
 	defer f.release()
 	us, ps := &f.us, &f.ps
 	put := func(depth, digit int, u, p *Point) {
-		r := faultWeight()
+		r := checkWeight()
 		us[len(c.top)+depth-1][digit].put(*u, r)
 		ps.put(*p, r)
 	}

@@ -2,17 +2,24 @@ package commitment
 
 import "testing"
 
-// A sum of errors vanishes for one value of any bad point's weight at most, so
-// the commonest weight bounds the chance of a miss. docs/commitment.md states it.
-func TestFaultChecksMissAtMostOnceIn2048(t *testing.T) {
-	const draws = 1 << 16
-	times := map[int64]int{}
-	for random := range uint32(draws) {
-		times[shortWeight(random)]++
+// A sum of errors vanishes for one value of any bad point's weight at most. So a peer that
+// chooses its errors passes as often as it guesses a weight.
+func TestTheWeightsOfANodesChecksCannotBeGuessed(t *testing.T) {
+	const draws = 1 << 14
+	seen, ones := map[int64]bool{}, [62]int{}
+	for range draws {
+		weight := checkWeight()
+		if weight == 0 || seen[weight] {
+			t.Fatalf("the weight %d is zero or came twice, after %d draws", weight, len(seen))
+		}
+		seen[weight] = true
+		for bit := range ones {
+			ones[bit] += int(weight >> bit & 1)
+		}
 	}
-	for weight, got := range times {
-		if want := draws / 2048; weight == 0 || got > want {
-			t.Errorf("the weight %d comes %d times in %d, want a nonzero one at most %d times", weight, got, draws, want)
+	for bit, got := range ones {
+		if got < draws*2/5 || got > draws*3/5 {
+			t.Errorf("bit %d is set in %d of %d weights, want about half", bit, got, draws)
 		}
 	}
 }
