@@ -86,7 +86,7 @@ func (n *Node) recallIDs(s *shard) {
 // recallStored gives rc its next cuts from a store, and reports whether that had any.
 func recallStored(s *store.Store, rc *replica.Recall) bool {
 	last := rc.Through.Epoch
-	return rc.Add(s.NotesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
+	return !rc.Done() && rc.Add(s.NotesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
 }
 
 // recallFrom asks sources in turn until one has the next cuts of rc, and returns those that had none.

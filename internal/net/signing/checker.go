@@ -101,10 +101,15 @@ func (c *Checker) certify(s *wire.Signer) *Publisher {
 		return p
 	}
 	p.key, err = new(edwards25519.Point).SetBytes(s.Key[:])
-	if err != nil || cert.CheckSignature(x509.ECDSAWithSHA256, voucherMessage(&s.Key), s.Voucher) != nil {
+	if err != nil || anyoneSignsFor(p.key) || cert.CheckSignature(x509.ECDSAWithSHA256, voucherMessage(&s.Key), s.Voucher) != nil {
 		return nil
 	}
 	return p
+}
+
+// anyoneSignsFor reports whether a key has small order, so that one signature fits every message.
+func anyoneSignsFor(key *edwards25519.Point) bool {
+	return new(edwards25519.Point).MultByCofactor(key).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
 // A groupCheck is the test of one signature on one root.
