@@ -198,9 +198,9 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 	case "key", "key_hex":
 		return parseBytes(&q.Key, q.KeyRoom, name, value, wire.MaxKeyBytes)
 	case "start", "start_hex":
-		return parseBytes(&q.Start, nil, name, value, maxBoundBytes)
+		return parseBytes(&q.Start, nil, name, value, wire.MaxKeyBytes)
 	case "end", "end_hex":
-		return parseBytes(&q.End, nil, name, value, maxBoundBytes)
+		return parseBytes(&q.End, nil, name, value, wire.MaxKeyBytes)
 	case "prefix", "prefix_hex":
 		return parseBytes(prefix, nil, name, value, wire.MaxKeyBytes)
 	case "limit":
@@ -268,8 +268,6 @@ func (q *Query) set(name, value string, prefix *[]byte) (err error) {
 }
 
 const (
-	// maxBoundBytes allows for the string just after a key of the greatest length.
-	maxBoundBytes = wire.MaxKeyBytes + 1
 	// maxEpoch keeps log sizes exact in JavaScript, and far from overflow.
 	maxEpoch  = 1<<53 - 2
 	maxUint32 = 1<<32 - 1

@@ -103,8 +103,14 @@ func (x *exchange) setCondition(w *wire.Write) error {
 
 var exposeETag = []string{"ETag"}
 
+// renewable reports whether the reply may have an ETag, or be a 304. The tag names the value
+// alone, so a cache would renew with it an epoch and a proof that it must keep only briefly.
+func (x *exchange) renewable() bool { return !slices.Equal(x.answerPolicy(), cacheBriefly) }
+
 func (x *exchange) setETag(etag string) {
-	x.w.Header()["Etag"], x.w.Header()["Access-Control-Expose-Headers"] = []string{etag}, exposeETag
+	if x.renewable() {
+		x.w.Header()["Etag"], x.w.Header()["Access-Control-Expose-Headers"] = []string{etag}, exposeETag
+	}
 }
 
 func (x *exchange) sendNotModified() {
@@ -127,7 +133,7 @@ func (x *exchange) tagRecord(present bool, value []byte) (unchanged bool, err er
 	switch {
 	case match != nil && !listsTag(match, etag, false):
 		return false, httpwire.Errorf(httpwire.ConditionFailed, "the key has no record that If-Match names")
-	case listsTag(noneMatch, etag, true):
+	case x.renewable() && listsTag(noneMatch, etag, true):
 		x.sendNotModified()
 		return true, nil
 	}

@@ -68,7 +68,7 @@ func (s *Server) forward(x *exchange, own httpwire.Error) error {
 	}
 	for _, node := range x.inOrderOfAttempt(own.Nodes) {
 		reply, err := s.askHolder(x, node.URL, x.q, x.question, x.hold)
-		if err == nil && reply.status != http.StatusOK && reply.status != http.StatusNotModified {
+		if err == nil && reply.status != http.StatusOK && (reply.status != http.StatusNotModified || !x.renewable()) {
 			err = reply.refusal()
 		}
 		switch code := codeOf(err); {
@@ -121,8 +121,8 @@ func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byt
 	if err != nil {
 		return nil, errHolderFailed
 	}
-	for _, name := range []string{"If-Match", "If-None-Match"} {
-		request.Header[name] = x.r.Header[name]
+	if request.Header["If-Match"] = x.r.Header["If-Match"]; x.renewable() {
+		request.Header["If-None-Match"] = x.r.Header["If-None-Match"]
 	}
 	response, err := s.forwarder.Do(request)
 	if err != nil {

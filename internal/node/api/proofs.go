@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -260,13 +259,13 @@ func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
 
 func (s *Server) segment(x *exchange) error {
 	q := &x.q
-	if !page.Below(q.Start, q.End) {
-		return httpwire.Errorf(httpwire.BadInput, "the range is empty: start must sort before end")
-	}
 	if q.Limit == 0 {
 		q.Limit = httpwire.DefaultRangeRecords
 	}
 	question := proof.Question{Start: q.Start, End: q.End, Limit: int(q.Limit), KeysOnly: q.KeysOnly, Descending: q.Descending}
+	if err := verify.Question(question).Validate(); err != nil {
+		return httpwire.Errorf(httpwire.BadInput, "%v", err)
+	}
 	epoch, err := s.epoch(x, question.First())
 	if err != nil {
 		return err
