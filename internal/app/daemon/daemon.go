@@ -56,6 +56,11 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 	defer lock.Close()
+	claim, err := folder.ClaimData()
+	if err != nil {
+		return err
+	}
+	defer claim.Close()
 	p := &process{Process: folder, Options: options}
 	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
@@ -85,10 +90,14 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.env.Learn(p.Settings.Sealers)
+	go p.watchClaim(ctx, claim)
 	go p.env.Serve(ports.peers)
 	var site lateHandler
 	p.serveHTTP(ports, &site)
 	m, handler, err := open(ctx)
+	if err == nil {
+		err = claim.Label()
+	}
 	if err != nil {
 		if errors.Is(err, context.Canceled) {
 			return nil

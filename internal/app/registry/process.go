@@ -36,8 +36,8 @@ const (
 )
 
 // The versions of registry.json and process.json. The second stands for the whole folder of
-// a process: v0.1.0 would take today's data for damage, but it starts only on version 1.
-const specVersion, folderVersion = 1, 2
+// a process: earlier releases would take today's data for damage, but start only on their own versions.
+const specVersion, folderVersion = 1, 3
 
 // A Process is the content of a process.json: what a node or sealer is told
 // before it has heard from any other.

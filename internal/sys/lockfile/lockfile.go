@@ -5,18 +5,22 @@ package lockfile
 import (
 	"errors"
 	"fmt"
-	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
 )
 
-const name = "lock"
+// Name is that of the file which is locked.
+const Name = "lock"
 
-// Lock takes a folder's lock until the result is closed.
-func Lock(dir string) (io.Closer, error) {
-	f, err := os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)
+// A Held is a lock that this process has, until it is closed.
+type Held struct{ file *os.File }
+
+// Lock takes a folder's lock.
+func Lock(dir string) (*Held, error) {
+	f, err := os.OpenFile(filepath.Join(dir, Name), os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
@@ -31,13 +35,27 @@ func Lock(dir string) (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", dir, err)
 	}
-	return f, nil
+	return &Held{f}, nil
+}
+
+// Close lets go of the lock.
+func (h *Held) Close() error { return h.file.Close() }
+
+// Lost reports whether the folder's path has come to lead to another lock, or to none.
+// A disk that fails to say is no evidence of that.
+func (h *Held) Lost() bool {
+	named, err := os.Stat(h.file.Name())
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	held, err := h.file.Stat()
+	return err == nil && !os.SameFile(held, named)
 }
 
 // Holder returns the id of the process that has a folder's lock, or 0. The
 // holder itself must not ask, since closing the file would drop its lock.
 func Holder(dir string) int {
-	f, err := os.Open(filepath.Join(dir, name))
+	f, err := os.Open(filepath.Join(dir, Name))
 	if err != nil {
 		return 0
 	}

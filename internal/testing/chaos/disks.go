@@ -8,8 +8,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
 )
 
 const (
@@ -99,10 +102,11 @@ func (r *runner) oldMajority() error {
 func (r *runner) corrupt(p process) error {
 	r.kill(p)
 	// Files are drawn by kind, or the many slices of the opening key would take all the damage.
+	// The lock and the label hold no data.
 	byKind := map[string][]string{}
 	var kinds []string
 	err := filepath.WalkDir(p.DataDir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
+		if err == nil && entry.Type().IsRegular() && entry.Name() != lockfile.Name && !strings.HasPrefix(entry.Name(), registry.OwnerPrefix) {
 			kind := filepath.Dir(path) + filepath.Ext(path)
 			if byKind[kind] = append(byKind[kind], path); len(byKind[kind]) == 1 {
 				kinds = append(kinds, kind)

@@ -12,8 +12,8 @@ import (
 	"testing"
 )
 
-// firstRelease is the commit of v0.1.0. Not every clone has the tags.
-const firstRelease = "167632a"
+// The commits of the releases with formats 1 (v0.1.0) and 2. Not every clone has the tags.
+const firstRelease, secondRelease = "167632a", "4e21f80"
 
 // buildRelease builds the program of a release from this repository's history.
 func buildRelease(t *testing.T, commit string) string {
@@ -32,9 +32,12 @@ func buildRelease(t *testing.T, commit string) string {
 	return filepath.Join(dir, "shardroot")
 }
 
-func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
+func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, firstRelease) }
+func TestARegistryOfTheSecondReleaseIsUpgraded(t *testing.T) { testUpgrade(t, secondRelease) }
+
+func testUpgrade(t *testing.T, release string) {
 	t.Parallel()
-	old, dir := buildRelease(t, firstRelease), t.TempDir()
+	old, dir := buildRelease(t, release), t.TempDir()
 	runOld := func(args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), old, append(args, "--json", "--config", filepath.Join(dir, "client.json"))...)
@@ -80,7 +83,7 @@ func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 	Check(t, dev.Process.Signal(os.Interrupt))
 	Check(t, dev.Wait())
 	tables := filepath.Join(dir, "registry/machines/*/node-*/data/store/live/*.sst")
-	if found, _ := filepath.Glob(tables); len(found) < 3 {
+	if found, _ := filepath.Glob(tables); release == firstRelease && len(found) < 3 {
 		t.Fatalf("the old stores have only the tables %q", found)
 	}
 
@@ -90,7 +93,7 @@ func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 			t.Errorf("answer %d ends in %q, want %q", i, got[max(0, len(got)-300):], want[i][max(0, len(want[i])-300):])
 		}
 	}
-	// Readers of v0.1.0 go on working, but operators need today's program.
+	// Old readers go on working, but operators need today's program.
 	if out := Run(t, "", "pin", "--json", "--config", filepath.Join(dir, "client.json")); !strings.Contains(out.Stdout, `"epoch":`+epochs[0]+",") {
 		t.Errorf("got %+v, want the pin of epoch %s", out, epochs[0])
 	}
@@ -106,11 +109,11 @@ func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T) {
 
 	before := Files(t, filepath.Join(dir, "registry"))
 	for _, command := range [][]string{{old, "dev", "--dir", dir}, processes[0].Command, processes[len(processes)-1].Command} {
-		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 2")) {
+		if out, err := exec.CommandContext(t.Context(), command[0], command[1:]...).CombinedOutput(); err == nil || !bytes.Contains(out, []byte("format version 3")) {
 			t.Errorf("%q: got %v, %s; want a refusal", command, err, out)
 		}
 	}
 	if !maps.Equal(Files(t, filepath.Join(dir, "registry")), before) {
-		t.Error("v0.1.0 changed an upgraded folder")
+		t.Errorf("%s changed an upgraded folder", release)
 	}
 }

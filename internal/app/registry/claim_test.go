@@ -1,0 +1,62 @@
+package registry
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func processIn(dir string, id wire.Peer, key byte) *Process {
+	return &Process{Dir: dir, Self: wire.PeerInfo{ID: id, Key: wire.Hash{key}}}
+}
+
+func TestALabelledDataFolderIsRefusedToOthers(t *testing.T) {
+	dir := t.TempDir()
+	claim := func(id wire.Peer, key byte, label bool) error {
+		c, err := processIn(dir, id, key).ClaimData()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if label {
+			return c.Label()
+		}
+		return nil
+	}
+	// The first gives up before its label, as on the store of another registry.
+	for i, err := range []error{claim(2, 2, false), claim(1, 1, true), claim(1, 1, true)} {
+		if err != nil {
+			t.Fatalf("claim %d: %v", i, err)
+		}
+	}
+	for name, err := range map[string]error{"another node": claim(2, 2, true), "the same number with another key": claim(1, 2, true)} {
+		if err == nil || !strings.Contains(err.Error(), "holds the data of node-1-01") {
+			t.Errorf("%s: got %v, want a refusal that names the owner", name, err)
+		}
+	}
+}
+
+// The kernel's locks keep out other processes only, so the test runs itself as the second.
+func TestAnEmptyDataFolderIsClaimedByOneProcess(t *testing.T) {
+	const variable = "SHARDROOT_TEST_CLAIM"
+	if dir := os.Getenv(variable); dir != "" {
+		if _, err := processIn(dir, 2, 2).ClaimData(); err == nil || !strings.Contains(err.Error(), "in use") {
+			t.Errorf("got %v, want the folder to be in use", err)
+		}
+		return
+	}
+	dir := t.TempDir()
+	c, err := processIn(dir, 1, 1).ClaimData()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	second := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	second.Env = append(os.Environ(), variable+"="+dir)
+	if out, err := second.CombinedOutput(); err != nil {
+		t.Errorf("the second process: %v\n%s", err, out)
+	}
+}

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+)
+
+// runOn runs p, which must have ended, with its data folder leading to another.
+func runOn(t *testing.T, p *devcluster.Process, data, want string) {
+	t.Helper()
+	Check(t, errors.Join(os.Rename(p.DataDir, p.DataDir+".own"), os.Symlink(data, p.DataDir)))
+	wantFailure(t, 1, want, p.Command[1:]...)
+	Check(t, errors.Join(os.Remove(p.DataDir), os.Rename(p.DataDir+".own", p.DataDir)))
+}
+
+func TestADataFolderServesOnlyItsOwner(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	seal(t, c.Client, 0, 20)
+	for _, pair := range [][2]*devcluster.Process{{c.Nodes[0], c.Nodes[1]}, {c.Sealers[0], c.Sealers[1]}, {c.Nodes[0], c.Sealers[0]}} {
+		p, owner := pair[0], pair[1]
+		p.Kill()
+		owner.Kill()
+		before := Files(t, owner.DataDir)
+		runOn(t, p, owner.DataDir, "holds the data of "+owner.Name)
+		if !maps.Equal(Files(t, owner.DataDir), before) {
+			t.Errorf("%s changed the files of %s", p.Name, owner.Name)
+		}
+		c.Restart(t, p, owner)
+	}
+	if out := c.Run(t, "", "audit", "--full"); out.Code != 0 {
+		t.Errorf("audit: %+v", out)
+	}
+}
+
+func TestAProcessEndsWhenItsDataFolderIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	for _, p := range []*devcluster.Process{c.Nodes[0], c.Sealers[0]} {
+		Check(t, errors.Join(os.Rename(p.DataDir, p.DataDir+".hidden"), os.Mkdir(p.DataDir, 0o700)))
+		Eventually(t, func() error {
+			if p.Running() {
+				return errors.New(p.Name + " goes on in a folder that no restart would find")
+			}
+			return nil
+		})
+		c.Restart(t, p)
+	}
+}
