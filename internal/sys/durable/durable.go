@@ -18,10 +18,17 @@ import (
 // IsFull reports whether a write failed for lack of room.
 func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
-// IsUnreadable reports whether a read failed because the medium, or the file
-// system's checksum of it, is bad. Trying again will not help.
+// IsUnreadable reports whether the device, or the file system's checksum of it, failed a read.
+// A bad sector does that for ever, and storage that is out of reach does it for a while. The error
+// does not say which, so the bytes may be intact, and must not be taken for damaged or absent.
 func IsUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
+}
+
+// IsShortage reports whether a call failed because the machine was out of descriptors or
+// memory. That says nothing of any file, so the call is to be made again later.
+func IsShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EAGAIN)
 }
 
 // ReadFile returns the contents of a file. With an error, it returns what came
