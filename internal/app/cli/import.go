@@ -27,7 +27,8 @@ func importCommand(a *app) *cobra.Command {
 			"value, or key_hex and value_hex for raw bytes. FILE may be - for standard input.\n" +
 			"What range --json prints can be imported as it is.\n\n" +
 			"An import is not atomic. It goes on past a bad line, and names each line that did not\n" +
-			"seal. Of lines with one key, the last wins. Running it again is safe.",
+			"seal. Of lines with one key the last wins, unless an earlier one ended unknown. Running it\n" +
+			"again is safe. From a pipe, the last line of a table needs its line end.",
 		Example: "  shardroot import packages.csv\n  zcat dump.jsonl.gz | shardroot import -",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -54,6 +55,7 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 		return err
 	}
 	defer file.Close()
+	options.Piped = !isRegularFile(file)
 	source, err := importer.Open(file, options)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -65,9 +67,19 @@ func (a *app) importFile(ctx context.Context, path string, options importer.Opti
 	})
 	log.progress.clear()
 	if err != nil {
-		err = clientError(fmt.Errorf("%s: stopped before the end: %w", path, err))
+		err = stoppedImport(fmt.Errorf("%s: stopped before the end: %w", path, err), summary)
 	}
 	return cmp.Or(a.print(summary, "%s", describeImport(summary)), err, log.err, importError(summary))
+}
+
+// stoppedImport gives the exit code of an import that did not come to its end. That of a
+// refusal would say that the lines which it named are all that is missing.
+func stoppedImport(err error, s importer.Summary) error {
+	mayNotWrite := errors.Is(err, client.ErrReadOnly) && s.Sealed+s.Superseded+s.Unknown+s.BadLines == 0
+	if mayNotWrite || errors.Is(err, client.ErrBadProof) {
+		return clientError(err)
+	}
+	return err
 }
 
 // An importLog names the lines that did not seal: on standard error, and with

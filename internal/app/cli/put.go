@@ -38,7 +38,7 @@ func putCommand(a *app) *cobra.Command {
 		w, err := flags.write(a, args[0])
 		switch {
 		case err != nil:
-		case (len(args) == 2) == (*valueFile != ""):
+		case (len(args) == 2) == cmd.Flags().Changed("value-file"):
 			err = usageErrorf("give either VALUE or --value-file")
 		case len(args) == 2:
 			w.Value = []byte(args[1])
@@ -103,6 +103,8 @@ func (f writeFlags) write(a *app, key string) (w client.Write, err error) {
 	if f.cmd.Flags().Changed("retry-of") {
 		if w.RetryOf, err = client.ParseRequestID(*f.retryOf); err != nil {
 			return w, usageErrorf("--retry-of: %w", err)
+		} else if w.RetryOf == (client.RequestID{}) {
+			return w, usageErrorf("--retry-of: no write has an id of zeros")
 		}
 	}
 	w.Key, err = a.key(key)
@@ -112,9 +114,22 @@ func (f writeFlags) write(a *app, key string) (w client.Write, err error) {
 // openInput opens a file, or standard input for "-".
 func (a *app) openInput(path string) (io.ReadCloser, error) {
 	if path == "-" {
+		if file, ok := a.stdin.(*os.File); ok {
+			return file, nil
+		}
 		return io.NopCloser(a.stdin), nil
 	}
 	return os.Open(path)
+}
+
+// isRegularFile reports whether the end of r is that of a file, and not of a pipe, socket or terminal.
+func isRegularFile(r io.Reader) bool {
+	file, ok := r.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 func (a *app) readValue(path string) ([]byte, error) {
@@ -149,7 +164,7 @@ func outcomeOf(r client.Result) outcomeJSON {
 	if r.Epoch > 0 {
 		o.Epoch = &r.Epoch
 	}
-	if r.Attempts > 0 {
+	if r.Attempts > 0 || r.Outcome == client.Unknown {
 		o.ID = r.ID.String()
 	}
 	return o
@@ -171,19 +186,37 @@ func (o outcomeJSON) String() string {
 	return text
 }
 
+// writeOne returns an error only if w was never sent, by this command or an earlier one.
+func writeOne(ctx context.Context, c *client.Client, w client.Write) (client.Result, error) {
+	results, err := c.Write(ctx, w)
+	if err == nil {
+		return results[0], nil
+	}
+	result := client.Result{Outcome: client.Refused, Reason: client.Unreachable, Detail: err.Error()}
+	if errors.Is(err, client.ErrReadOnly) {
+		result.Reason = client.Forbidden
+	} else if ctx.Err() != nil {
+		result.Reason = client.Canceled
+	}
+	if w.RetryOf != (client.RequestID{}) {
+		// That this attempt was not sent says nothing of the one that it repeats.
+		result.Outcome, result.ID = client.Unknown, w.RetryOf
+	} else if result.Reason != client.Forbidden {
+		return result, clientError(fmt.Errorf("nothing was written: %w", err))
+	}
+	return result, nil
+}
+
 func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) error {
 	c, err := a.connect(client.Options{})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	results, err := c.Write(ctx, w)
-	if errors.Is(err, client.ErrReadOnly) {
-		results = []client.Result{{Outcome: client.Refused, Reason: client.Forbidden, Detail: err.Error()}}
-	} else if err != nil {
-		return clientError(fmt.Errorf("nothing was written: %w", err))
+	result, err := writeOne(ctx, c, w)
+	if err != nil {
+		return err
 	}
-	result := results[0]
 	object, remark := outcomeOf(result), ""
 	var failure error
 	switch result.Outcome {
@@ -194,7 +227,7 @@ func (a *app) writeAndConfirm(ctx context.Context, w client.Write, save string) 
 			failure = saveReceipt(ctx, c, save, answer.Receipt(), answer.Basis)
 		}
 	case client.Unknown:
-		remark = "\nThe write may yet be applied. To apply it at most once, repeat the command with --retry-of " + result.ID.String()
+		remark = "\nThe write may have been applied, or may yet be. To apply it at most once, repeat the command with --retry-of " + result.ID.String()
 	case client.Superseded:
 		remark = "\nA later write to the key landed in the same epoch."
 	case client.Refused:

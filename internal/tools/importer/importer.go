@@ -2,9 +2,10 @@
 package importer
 
 import (
+	"bytes"
 	"context"
 	"errors"
-	"io"
+	"fmt"
 	"time"
 
 	"github.com/shardroot/shardroot/client"
@@ -34,6 +35,7 @@ const (
 // A Writer is what Run needs of a client.Client.
 type Writer interface {
 	Submit(ctx context.Context, writes []client.Write, done func(i int, r client.Result)) error
+	StartGet(ctx context.Context, key []byte, done func(*client.Answer, error), options ...client.ReadOption)
 }
 
 // Events are called one at a time, on the goroutine that called Run.
@@ -45,10 +47,11 @@ type Events struct {
 
 // A Summary counts each line that is not blank or the first header once.
 type Summary struct {
+	// Sealed records are shown by the root of an epoch, even if another writer's equal record came last in it.
 	Sealed int `json:"sealed"`
-	// Replaced records gave way to a later line with the same key, unsent.
+	// Replaced records gave way to a later line with the same key.
 	Replaced   int    `json:"replaced"`
-	Superseded int    `json:"superseded"` // by somebody else's write
+	Superseded int    `json:"superseded"` // by somebody else's write of another value
 	Refused    int    `json:"refused"`
 	Unknown    int    `json:"unknown"`
 	BadLines   int    `json:"bad_lines"`
@@ -58,7 +61,8 @@ type Summary struct {
 
 // Run writes every record of source, and returns when each has an outcome. A
 // key has one write under way at a time, so its last line wins whatever is
-// retried. After an error, the Summary covers the records read before it.
+// retried. It returns nil only if it came to the end of source. After an error,
+// the Summary covers the records read before it.
 func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, error) {
 	r := &run{
 		writer: w, events: events,
@@ -70,26 +74,21 @@ func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, 
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
 	stopped := ctx.Done()
-	for r.err == nil || len(r.busy) > 0 {
+	for r.reading() || len(r.busy) > 0 {
 		select {
 		case <-r.inbox.changed:
 		case <-stopped:
 			stopped = nil
 		}
-		if r.err == nil || errors.Is(r.err, io.EOF) && ctx.Err() != nil {
-			r.err = ctx.Err()
-		}
+		r.stop(ctx.Err())
 		for _, e := range r.inbox.takeEndings() {
-			r.end(e)
+			r.end(ctx, e)
 		}
-		if r.err == nil && r.unfinishedBytes < maxUnfinishedBytes {
+		if r.reading() && r.unfinishedBytes < maxUnfinishedBytes {
 			r.takeIn()
 		}
 		r.send(ctx)
 		events.Progress(r.summary)
-	}
-	if errors.Is(r.err, io.EOF) {
-		return r.summary, nil
 	}
 	return r.summary, r.err
 }
@@ -106,8 +105,22 @@ type run struct {
 	unfinishedBytes int
 	sealedAt        time.Time
 
-	summary Summary
-	err     error // why reading stopped
+	summary  Summary
+	lastLine int   // that was taken in
+	atEnd    bool  // the source has said that it has no more
+	err      error // why the run stopped early
+}
+
+func (r *run) reading() bool { return !r.atEnd && r.err == nil }
+
+// stop ends the reading for a cause outside the source, unless that is nil.
+func (r *run) stop(cause error) {
+	if cause == nil || r.err != nil {
+		return
+	}
+	if r.err = cause; !r.atEnd && r.lastLine > 0 {
+		r.err = fmt.Errorf("nothing after line %d was read: %w", r.lastLine, cause)
+	}
 }
 
 // A refusal is the first one under a request id.
@@ -120,15 +133,22 @@ func (r *Record) weight() int { return len(r.Key) + len(r.Value) + recordOverhea
 
 func (r *run) takeIn() {
 	for _, line := range r.inbox.takeLines() {
-		if errors.Is(line.err, ErrRepeatedHeader) {
+		bad, isBad := errors.AsType[*LineError](line.err)
+		switch {
+		case line.err == nil:
+			r.lastLine = line.Line
+			r.admit(line.Record)
+		case isEnd(line.err):
+			r.atEnd = true
+		case !isBad:
+			r.err = line.err
+		case errors.Is(bad, ErrRepeatedHeader):
+			r.lastLine = bad.Line
 			r.summary.Headers++
-		} else if bad, ok := errors.AsType[*LineError](line.err); ok {
+		default:
+			r.lastLine = bad.Line
 			r.summary.BadLines++
 			r.events.BadLine(bad)
-		} else if line.err != nil {
-			r.err = line.err
-		} else {
-			r.admit(line.Record)
 		}
 	}
 }
@@ -156,18 +176,18 @@ func (r *run) send(ctx context.Context) {
 		for i, record := range records {
 			writes[i] = client.Write{Key: record.Key, Value: record.Value, ResendOf: r.refused[string(record.Key)].id}
 		}
-		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{&records[i], result}) })
+		err := r.writer.Submit(ctx, writes, func(i int, result client.Result) { r.inbox.addEnding(ending{Record: &records[i], Result: result}) })
 		if err == nil {
 			return
 		}
-		r.err = err
+		r.stop(err)
 		for i := range records {
-			r.end(ending{&records[i], client.Result{Outcome: client.Refused, Reason: client.Canceled}})
+			r.end(ctx, ending{Record: &records[i], Result: client.Result{Outcome: client.Refused, Reason: client.Canceled}})
 		}
 	}
 }
 
-func (r *run) end(e ending) {
+func (r *run) end(ctx context.Context, e ending) {
 	if r.resend(e) {
 		return
 	}
@@ -178,8 +198,11 @@ func (r *run) end(e ending) {
 		r.sealedAt = time.Now()
 		r.summary.Sealed++
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
-	case e.Outcome == client.Refused && next != nil:
+	case e.Outcome != client.Unknown && next != nil:
 		r.summary.Replaced++
+	case e.Outcome == client.Superseded && !e.compared:
+		r.compare(ctx, e)
+		return
 	case e.Outcome == client.Superseded:
 		r.unsealed(e, &r.summary.Superseded)
 	case e.Outcome == client.Refused:
@@ -194,6 +217,17 @@ func (r *run) end(e ending) {
 		r.busy[string(e.Key)] = nil
 		r.ready = append(r.ready, *next)
 	}
+}
+
+// compare ends a superseded record again, as sealed if a proof shows that the write which
+// followed it had the same value. Two imports of one file then both succeed.
+func (r *run) compare(ctx context.Context, e ending) {
+	r.writer.StartGet(ctx, e.Key, func(answer *client.Answer, err error) {
+		if e.compared = true; err == nil && answer.Present && bytes.Equal(answer.Value, e.Value) {
+			e.Outcome = client.Sealed
+		}
+		r.inbox.addEnding(e)
+	}, client.AtEpoch(e.Epoch))
 }
 
 // resend queues a record again if its refusal may pass. It does so even if a later

@@ -46,6 +46,21 @@ func (r *registry) Submit(_ context.Context, writes []client.Write, done func(in
 	return nil
 }
 
+func (r *registry) StartGet(_ context.Context, key []byte, done func(*client.Answer, error), _ ...client.ReadOption) {
+	time.AfterFunc(time.Second, func() { done(r.prove(string(key))) })
+}
+
+// prove shows other writers' records, whose keys say what they hold.
+func (r *registry) prove(key string) (*client.Answer, error) {
+	answer := new(client.Answer)
+	if value, ok := strings.CutPrefix(key, "holds "); ok {
+		answer.Present, answer.Value = true, []byte(value)
+	} else if key == "unproven" {
+		return nil, client.ErrBadProof
+	}
+	return answer, nil
+}
+
 var (
 	sealed     = client.Result{Outcome: client.Sealed, Epoch: 7, Attempts: 1}
 	overloaded = client.Result{Outcome: client.Refused, Reason: client.Overloaded, Attempts: 9}

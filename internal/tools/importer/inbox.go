@@ -29,6 +29,7 @@ type line struct {
 type ending struct {
 	*Record
 	client.Result
+	compared bool // with the record that superseded it
 }
 
 func newInbox() *inbox {

@@ -3,9 +3,10 @@ package importer
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"unicode/utf8"
+
+	"github.com/shardroot/shardroot/internal/format/jsonobject"
 )
 
 // A jsonSource reads lines such as these, and ignores other members:
@@ -19,14 +20,11 @@ type jsonSource struct {
 	Options
 }
 
+// A jsonLine has the JSON text of the members that matter, or nil.
 type jsonLine struct {
-	Key      json.RawMessage `json:"key"`
-	KeyHex   json.RawMessage `json:"key_hex"`
-	Value    json.RawMessage `json:"value"`
-	ValueHex json.RawMessage `json:"value_hex"`
+	Key, KeyHex, Value, ValueHex json.RawMessage
 	// These two mark the summary of a range.
-	Complete   json.RawMessage `json:"complete"`
-	ProofBytes json.RawMessage `json:"proof_bytes"`
+	Complete, ProofBytes json.RawMessage
 }
 
 func (s *jsonSource) Next() (Record, error) {
@@ -37,7 +35,7 @@ func (s *jsonSource) Next() (Record, error) {
 		}
 		// Each of several joined files may start with a mark.
 		l, err := s.parse(bytes.TrimSpace(bytes.TrimPrefix(line, []byte(byteOrderMark))))
-		if err == nil && l.Complete != nil && l.ProofBytes != nil && l.Key == nil && l.KeyHex == nil {
+		if err == nil && l.Complete != nil && l.ProofBytes != nil && l.Value == nil && l.ValueHex == nil {
 			continue
 		}
 		var key, value field
@@ -55,32 +53,21 @@ func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
 	if !utf8.Valid(line) {
 		return l, errNotUTF8
 	}
-	if !bytes.HasPrefix(line, []byte("{")) {
-		return l, errors.New("it is not a JSON object")
-	}
-	if err := json.Unmarshal(line, &l); err != nil {
-		return l, fmt.Errorf("it is not one JSON object: %w", err)
-	}
-	if s.KeyColumn == "key" && s.ValueColumn == "value" {
-		return l, nil
-	}
-	// Other names need a map, which is slower.
-	var members map[string]json.RawMessage
-	if err := json.Unmarshal(line, &members); err != nil {
-		return l, err
-	}
+	members, err := jsonobject.Members(line)
 	member := func(column string) (found json.RawMessage) {
-		for name, text := range members {
-			if names(name, column) {
+		for _, m := range members {
+			if names(m.Name, column) {
 				if found != nil {
 					err = fmt.Errorf("it has two members called %s", column)
 				}
-				found = text
+				found = m.Value
 			}
 		}
 		return found
 	}
-	l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix)
+	if l.Key, l.KeyHex = member(s.KeyColumn), member(s.KeyColumn+hexSuffix); l.Key == nil && l.KeyHex == nil {
+		l.Complete, l.ProofBytes = member("complete"), member("proof_bytes")
+	}
 	l.Value, l.ValueHex = member(s.ValueColumn), member(s.ValueColumn+hexSuffix)
 	return l, err
 }
@@ -119,7 +106,7 @@ func jsonField(name string, plain, hex json.RawMessage) (field, error) {
 	if err := json.Unmarshal(f.text, &text); err != nil {
 		return f, err
 	}
-	raw := f.text
+	raw := bytes.ReplaceAll(f.text, []byte(`\\`), nil) // An escaped backslash starts no escape.
 	f.text = []byte(text)
 	// The decoder silently turns half of a surrogate pair into U+FFFD.
 	replacement := []byte(string(utf8.RuneError))

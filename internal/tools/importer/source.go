@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/hex"
@@ -11,14 +10,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
-
-// maxLineBytes leaves room for the largest record with every byte escaped.
-const maxLineBytes = 8 * wire.MaxValueBytes
 
 // A Format is a way to write records in a file.
 type Format string
@@ -37,13 +30,13 @@ type Options struct {
 	// KeyColumn and ValueColumn name a table's columns or a JSON object's members,
 	// in any case. They are "key" and "value" by default.
 	KeyColumn, ValueColumn string
+	// Piped says that the input also ends if its producer dies, as a pipe does. A key or
+	// value that nothing follows, not even a line end, may then be a fragment.
+	Piped bool
 }
 
-const (
-	// hexSuffix ends the name of a column that spells raw bytes in hex.
-	hexSuffix     = "_hex"
-	byteOrderMark = "\ufeff"
-)
+// hexSuffix ends the name of a column that spells raw bytes in hex.
+const hexSuffix = "_hex"
 
 func endsInHex(name string) bool { return strings.HasSuffix(strings.ToLower(name), hexSuffix) }
 
@@ -62,15 +55,15 @@ type LineError struct {
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
 func (e *LineError) Unwrap() error { return e.Err }
 
-// A Source yields the records of a file. Next returns io.EOF at the end and a
+// A Source yields the records of a file. Next returns io.EOF itself at the end and a
 // *LineError for a bad line; any other error ends the file early.
 type Source interface{ Next() (Record, error) }
 
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
 func Open(r io.Reader, o Options) (Source, error) {
-	o = Options{cmp.Or(o.Format, Auto), cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")}
+	o = Options{cmp.Or(o.Format, Auto), cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value"), o.Piped}
 	in, first, err := firstLine(r)
-	if errors.Is(err, io.EOF) {
+	if isEnd(err) {
 		return &jsonSource{in, o}, nil
 	} else if err != nil {
 		return nil, err
@@ -86,58 +79,7 @@ func Open(r io.Reader, o Options) (Source, error) {
 	return openTableSource(in, string(first), o)
 }
 
-// firstLine starts to read text, and returns its first line that is not blank.
-func firstLine(r io.Reader) (in *lines, first []byte, err error) {
-	in = &lines{r: bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), 1<<16)}
-	switch first, err = in.next(); {
-	case err != nil:
-	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
-		err = errors.New("the file is a workbook or a zip archive; save the sheet as CSV in UTF-8")
-	case bytes.IndexByte(first, 0) >= 0:
-		err = fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", in.number)
-	case bytes.IndexByte(bytes.TrimSpace(first), '\r') >= 0:
-		err = errors.New("lines end with a carriage return alone; save the file with LF or CRLF line ends")
-	}
-	return in, first, err
-}
-
-// lines reads the lines that are not blank, without their LF or CRLF.
-type lines struct {
-	r      *bufio.Reader
-	number int
-	line   []byte
-	again  bool
-}
-
-func (l *lines) unread() { l.again = true }
-
-// next returns a line that is valid until the following call.
-func (l *lines) next() ([]byte, error) {
-	for !l.again {
-		l.line = l.line[:0]
-		l.number++
-		for more := true; more; {
-			part, isPrefix, err := l.r.ReadLine()
-			if errors.Is(err, io.EOF) && len(l.line) > 0 {
-				break
-			} else if err != nil {
-				return nil, err
-			}
-			if len(l.line) <= maxLineBytes {
-				l.line = append(l.line, part...)
-			}
-			more = isPrefix
-		}
-		if len(l.line) > maxLineBytes {
-			return nil, &LineError{l.number, fmt.Errorf("it is longer than %d bytes", maxLineBytes)}
-		}
-		l.again = len(bytes.TrimSpace(l.line)) > 0
-	}
-	l.again = false
-	return l.line, nil
-}
-
-var errNotUTF8 = errors.New("it is not UTF-8: save the file as UTF-8, or give raw bytes as key_hex and value_hex")
+var errNotUTF8 = errors.New("it is not UTF-8, or has half of a UTF-16 character: save the file as UTF-8, or give raw bytes as key_hex and value_hex")
 
 // A field is a key or value as the file spells it.
 type field struct {

@@ -15,8 +15,10 @@ import (
 // read describes all that a file yields: records, bad lines, and a fatal error.
 func read(input string, format Format) string { return readWith(input, Options{Format: format}) }
 
-func readWith(input string, o Options) string {
-	source, err := Open(strings.NewReader(input), o)
+func readWith(input string, o Options) string { return readFrom(strings.NewReader(input), o) }
+
+func readFrom(input io.Reader, o Options) string {
+	source, err := Open(input, o)
 	var out []string
 	for err == nil {
 		var r Record
@@ -29,13 +31,13 @@ func readWith(input string, o Options) string {
 			out = append(out, fmt.Sprintf("%d:%q=%q", r.Line, r.Key, r.Value))
 		}
 	}
-	if !errors.Is(err, io.EOF) {
+	if !isEnd(err) {
 		out = append(out, "stop "+err.Error())
 	}
 	return strings.Join(out, " ")
 }
 
-func utf16(text string, order unicode.Endianness, mark unicode.BOMPolicy) string {
+func inUTF16(text string, order unicode.Endianness, mark unicode.BOMPolicy) string {
 	encoded, _ := unicode.UTF16(order, mark).NewEncoder().String(text)
 	return encoded
 }
@@ -75,7 +77,7 @@ var files = []struct {
 	{"CSV joined without a line end", "key,value\na,1key,value\nb,2\n", Auto, `bad line 2: it has 3 fields, and the header has 2 3:"b"="2"`},
 	{"CSV with a header's words as data", "key,value\nkey,1\na,value\nb,\"key,value\"\nsep=,2\n", Auto, `2:"key"="1" 3:"a"="value" 4:"b"="key,value" 5:"sep="="2"`},
 	{"TSV joined", "key\tvalue\na\t1\nkey\tvalue\nb\t2\n", Auto, `2:"a"="1" header 4:"b"="2"`},
-	{"UTF-16 joined", strings.Repeat(utf16("key\tvalue\na\t1\n", unicode.LittleEndian, unicode.UseBOM), 2), Auto, `2:"a"="1" header 4:"a"="1"`},
+	{"UTF-16 joined", strings.Repeat(inUTF16("key\tvalue\na\t1\n", unicode.LittleEndian, unicode.UseBOM), 2), Auto, `2:"a"="1" header 4:"a"="1"`},
 	{"JSON Lines joined, with marks", strings.Repeat("\ufeff{\"key\":\"key\",\"value\":\"value\"}\n", 2), Auto, `1:"key"="value" 2:"key"="value"`},
 	{"what range prints", `{"key":"a","value":"1","complete":true,"proof_bytes":1}` + "\n" + `{"complete":true,"next":null,"proof_bytes":9}`, Auto, `1:"a"="1"`},
 	{"workbook", "PK\x03\x04\x14\x00", Auto, "stop the file is a workbook..."},
@@ -85,9 +87,9 @@ var files = []struct {
 	{"TSV quote is ambiguous", "key\tvalue\na\t\"x\"\n", Auto, "stop line 2: the field..."},
 	{"TSV quote as data", "key\tvalue\na\t\"x\"\n", TSV, `2:"a"="\"x\""`},
 	{"TSV quote as quoting", "key\tvalue\na\t\"x\"\n", CSV, `2:"a"="x"`},
-	{"UTF-16LE", utf16("key\tvalue\r\né\t😀\r\n", unicode.LittleEndian, unicode.UseBOM), Auto, `2:"é"="😀"`},
-	{"UTF-16BE", utf16(`{"key":"é","value":""}`, unicode.BigEndian, unicode.UseBOM), Auto, `1:"é"=""`},
-	{"UTF-16 without a mark", utf16("key,value\n", unicode.LittleEndian, unicode.IgnoreBOM), Auto, "stop line 1 has NUL bytes..."},
+	{"UTF-16LE", inUTF16("key\tvalue\r\né\t😀\r\n", unicode.LittleEndian, unicode.UseBOM), Auto, `2:"é"="😀"`},
+	{"UTF-16BE", inUTF16(`{"key":"é","value":""}`, unicode.BigEndian, unicode.UseBOM), Auto, `1:"é"=""`},
+	{"UTF-16 without a mark", inUTF16("key,value\n", unicode.LittleEndian, unicode.IgnoreBOM), Auto, "stop line 1 has NUL bytes..."},
 }
 
 func TestSources(t *testing.T) {
@@ -121,8 +123,9 @@ func TestLongLines(t *testing.T) {
 	long := strings.Repeat("x", maxLineBytes+1)
 	for input, want := range map[string]string{
 		"key\tvalue\na\t" + long + "\nb\t2":                          `bad line 2: it is longer than 8388608 bytes 3:"b"="2"`,
-		"key,value\na," + long + long + "\nb,2":                      "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
-		"key,value\n" + strings.Repeat("\n", maxLineBytes+1) + "b,2": "stop after line 1: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\na," + long + long + "\nb,2":                      "stop line 2: a row is longer than 8388608 bytes, or a quote is not closed",
+		"key,value\n" + strings.Repeat("\n", maxLineBytes+1) + "b,2": `8388611:"b"="2"`,
+		"key,value\na,\"" + strings.Repeat("x\n", maxLineBytes):      "stop line 2: a row is longer than 8388608 bytes, or a quote is not closed",
 		"key,value\na," + long[:wire.MaxValueBytes+1] + "\nb,2":      `bad line 2: the value has 1048577 bytes; values have at most 1048576 3:"b"="2"`,
 	} {
 		if got := read(input, Auto); got != want {

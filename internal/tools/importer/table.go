@@ -1,8 +1,6 @@
 package importer
 
 import (
-	"bufio"
-	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -20,14 +18,15 @@ var ErrRepeatedHeader = errors.New("it repeats the header")
 // A Table is the rows under a header, as people and spreadsheets save them.
 type Table struct {
 	Header []string // trimmed, in lower case
-	row    func() (cells []string, line int, err error)
+	rows   rowReader
 	fits   func(cells []string) bool // whether a row could be a header
+	ahead  func() (row, error)       // unless nil, gives a row that was read too early
 }
 
 // OpenTable starts to read CSV whose header has the given column.
 func OpenTable(r io.Reader, column string) (*Table, error) {
 	in, first, err := firstLine(r)
-	if errors.Is(err, io.EOF) {
+	if isEnd(err) {
 		return nil, errors.New("the file is empty")
 	} else if err != nil {
 		return nil, err
@@ -51,7 +50,9 @@ func openTable(in *lines, first string, format Format, fits func(header []string
 			first = string(next)
 		}
 	}
-	if t := tableUnder(in, first, format, fits); t != nil {
+	if t := tableUnder(in, first, format, fits); t != nil && strings.HasSuffix(first, "\r") {
+		return nil, errors.New("lines end with CR CR LF, as Python's csv writes on Windows without newline=''; save the file with LF or CRLF line ends")
+	} else if t != nil {
 		return t, nil
 	}
 	number := in.number
@@ -71,12 +72,13 @@ func openTable(in *lines, first string, format Format, fits func(header []string
 // tableUnder returns nil unless header fits with some delimiter.
 func tableUnder(in *lines, header string, format Format, fits func([]string) bool) *Table {
 	if cells := columnNames(strings.Split(header, "\t")); format != CSV && fits(cells) {
-		return &Table{cells, tabRows(in, format == Auto), fits}
+		return &Table{Header: cells, rows: &tabRows{in, format == Auto}, fits: fits}
 	}
 	for _, delimiter := range ",;\t" {
-		cells, err := csvReader(strings.NewReader(header), header, delimiter).Read()
-		if cells = columnNames(cells); format != TSV && err == nil && fits(cells) {
-			return &Table{cells, quotedRows(in, header, delimiter), fits}
+		rows := newQuotedRows(in, header, delimiter)
+		cells, err := rows.parse(header)
+		if cells = columnNames(slices.Clone(cells)); format != TSV && err == nil && fits(cells) {
+			return &Table{Header: cells, rows: rows, fits: fits}
 		}
 	}
 	return nil
@@ -100,26 +102,54 @@ func (t *Table) isHeader(cells []string) bool {
 	return t.fits(cells) || len(cells) == 1 && len(t.Header) > 1 && tableUnder(&lines{}, cells[0], Auto, t.fits) != nil
 }
 
-// Next returns the next row that is not blank, which is valid until the following
+// Next returns the next row that has more than spaces, which is valid until the following
 // call and has no more cells than the header. Its errors are those of a Source.
 func (t *Table) Next(leastCells int) (cells []string, line int, err error) {
-	for blank(cells) || len(cells) <= 2 && trimName(cells[0]) == "sep=" && blank(cells[1:]) {
-		if cells, line, err = t.row(); err != nil {
-			return nil, 0, err
+	r, err := t.next(leastCells, func(r *row) bool { return onlySpaces(r.cells) })
+	return r.cells, r.line, err
+}
+
+func (t *Table) next(leastCells int, blank func(*row) bool) (row, error) {
+	r, err := t.nextFilled(blank)
+	if err == nil && isDelimiterHint(r.text) {
+		// Only above a header is it a hint. Elsewhere it is a record with an empty value.
+		r.cells = slices.Clone(r.cells)
+		if under, err := t.nextFilled(blank); err == nil && t.isHeader(under.cells) {
+			r = under
+		} else {
+			t.ahead = func() (row, error) { return under, err }
 		}
 	}
-	if slices.EqualFunc(cells, t.Header, names) {
-		return nil, 0, &LineError{line, ErrRepeatedHeader}
+	switch {
+	case err != nil:
+		return row{}, err
+	case slices.EqualFunc(r.cells, t.Header, names):
+		t.rows.follow(r.text)
+		err = ErrRepeatedHeader
+	case t.isHeader(r.cells):
+		// The rows under another header would be read into the wrong columns.
+		return row{}, fmt.Errorf("line %d is a header that differs from the first; give each table a file of its own", r.line)
+	case r.strayCR:
+		err = errors.New("it has a carriage return that is no part of its line end; if that is data, quote it in CSV or use JSON Lines")
+	case len(r.cells) < leastCells || len(r.cells) > len(t.Header):
+		// Cells beyond the header are most likely part of an unquoted value.
+		err = fmt.Errorf("it has %d fields, and the header has %d", len(r.cells), len(t.Header))
+	default:
+		return r, nil
 	}
-	// The rows under another header would be read into the wrong columns.
-	if t.isHeader(cells) {
-		return nil, 0, fmt.Errorf("line %d is a header that differs from the first; give each table a file of its own", line)
+	return row{}, &LineError{r.line, err}
+}
+
+func (t *Table) nextFilled(blank func(*row) bool) (row, error) {
+	if ahead := t.ahead; ahead != nil {
+		t.ahead = nil
+		return ahead()
 	}
-	// Cells beyond the header are most likely part of an unquoted value.
-	if len(cells) < leastCells || len(cells) > len(t.Header) {
-		return nil, 0, &LineError{line, fmt.Errorf("it has %d fields, and the header has %d", len(cells), len(t.Header))}
+	for {
+		if r, err := t.rows.next(); err != nil || !blank(&r) {
+			return r, err
+		}
 	}
-	return cells, line, nil
 }
 
 // A tableSource reads a table that has one column of keys and one of values, in
@@ -127,6 +157,7 @@ func (t *Table) Next(leastCells int) (cells []string, line int, err error) {
 type tableSource struct {
 	table      *Table
 	key, value column
+	piped      bool
 }
 
 type column struct {
@@ -145,7 +176,7 @@ func openTableSource(in *lines, first string, o Options) (Source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &tableSource{table: table}
+	s := &tableSource{table: table, piped: o.Piped}
 	s.key, _ = findColumn(table.Header, o.KeyColumn)
 	s.value, _ = findColumn(table.Header, o.ValueColumn)
 	return s, nil
@@ -161,71 +192,30 @@ func findColumn(header []string, name string) (c column, found int) {
 }
 
 func (s *tableSource) Next() (Record, error) {
-	cells, line, err := s.table.Next(1 + max(s.key.index, s.value.index))
-	if err != nil {
+	used := 1 + max(s.key.index, s.value.index)
+	r, err := s.table.next(used, (*row).isEmpty)
+	switch {
+	case err != nil:
 		return Record{}, err
+	case r.unended && s.piped && len(r.cells) == used:
+		err = errors.New("the input ends without a line end, so it may have been cut short; if it is whole, add one, or import it from a file")
+	case r.marked:
+		err = errors.New("it starts with a byte-order mark, as a file does that was joined on without its header; delete the mark")
+	case onlySpaces(r.cells) && !strings.Contains(r.text, `"`):
+		err = errors.New("its fields have only spaces; delete it, or if they are data, quote them in CSV or use JSON Lines")
+	default:
+		return newRecord(r.line, s.key.of(r.cells), s.value.of(r.cells))
 	}
-	return newRecord(line, s.key.of(cells), s.value.of(cells))
+	return Record{}, &LineError{r.line, err}
+}
+
+// isEmpty reports whether r is a blank line, or a spreadsheet's empty row. Neither could be a record.
+func (r *row) isEmpty() bool {
+	return len(r.cells) < 2 && onlySpaces(r.cells) || !slices.ContainsFunc(r.cells, func(cell string) bool { return strings.Trim(cell, "\r") != "" })
 }
 
 func (c column) of(cells []string) field { return field{[]byte(cells[c.index]), c.isHex} }
 
-func blank(cells []string) bool {
+func onlySpaces(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
-}
-
-// tabRows splits lines at tabs. Spreadsheets quote TSV fields and Unix tools do
-// not, so a field that starts with a quote has two readings; if nobody chose
-// the format, it ends the file.
-func tabRows(in *lines, guessed bool) func() ([]string, int, error) {
-	return func() ([]string, int, error) {
-		line, err := in.next()
-		if err != nil {
-			return nil, 0, err
-		}
-		cells := strings.Split(string(line), "\t")
-		for _, cell := range cells {
-			if guessed && strings.HasPrefix(cell, `"`) {
-				return nil, 0, fmt.Errorf("line %d: the field %.40q starts with a quote: pass --format csv if a spreadsheet quoted it, or --format tsv if the quote is data", in.number, cell)
-			}
-		}
-		return cells, in.number, nil
-	}
-}
-
-// csvReader reads rows in the style of header. Spaces are data, unless the header
-// has one after each delimiter.
-func csvReader(in io.Reader, header string, delimiter rune) *csv.Reader {
-	r := csv.NewReader(in)
-	r.Comma, r.FieldsPerRecord, r.ReuseRecord = delimiter, -1, true
-	r.TrimLeadingSpace = delimiter != '\t' && strings.Count(header, string(delimiter)+" ") == strings.Count(header, string(delimiter))
-	return r
-}
-
-// quotedRows reads RFC 4180 rows. A misplaced quote ends the file, since the
-// lines after it might be the inside of a value.
-func quotedRows(in *lines, header string, delimiter rune) func() ([]string, int, error) {
-	limited := &io.LimitedReader{R: in.r}
-	buffered := bufio.NewReader(limited) // The CSV reader uses it as it is, and reads no further than a row.
-	r, last := csvReader(buffered, header, delimiter), in.number
-	return func() ([]string, int, error) {
-		limited.N = maxLineBytes
-		// A file that was joined on may start with a mark and a quoted header.
-		if start, _ := buffered.Peek(len(byteOrderMark) + 1); string(start) == byteOrderMark+`"` {
-			_, _ = buffered.Discard(len(byteOrderMark)) // They are buffered.
-		}
-		cells, err := r.Read()
-		if limited.N == 0 {
-			return nil, 0, fmt.Errorf("after line %d: a row is longer than %d bytes, or a quote is not closed", last, maxLineBytes)
-		}
-		var bad *csv.ParseError
-		if errors.As(err, &bad) {
-			return nil, 0, fmt.Errorf("line %d: %w; put such a field in quotes, and double the quotes inside it", in.number+bad.StartLine, bad.Err)
-		} else if err != nil {
-			return nil, 0, err
-		}
-		line, _ := r.FieldPos(0)
-		last = in.number + line
-		return cells, last, nil
-	}
 }

@@ -1,0 +1,73 @@
+// Package userfile saves the files that people name and keep: receipts, configs,
+// keys and states. It needs only the standard library, so the client can use it.
+package userfile
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// maxLinks is how many symbolic links Linux follows.
+const maxLinks = 40
+
+// Write is os.WriteFile, except that a reader, a failure or a crash finds the file whole,
+// old or new, and that the new one is durable once it returns nil. The file keeps its
+// owner, its mode and the symbolic links to it. A device or a pipe is simply written to.
+func Write(path string, data []byte, perm fs.FileMode) error {
+	old, err := os.Stat(path)
+	if err == nil && !old.Mode().IsRegular() {
+		return os.WriteFile(path, data, perm)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := replace(followLinks(path), old, data, perm); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+// followLinks returns the path of the file that path leads to, which need not exist. Paths
+// are not cleaned here, since ".." after a link to a folder means that folder's parent.
+func followLinks(path string) string {
+	for range maxLinks {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if dir, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = dir + target
+		}
+		path = target
+	}
+	return path
+}
+
+// replace puts a new file at path, where old is, or nothing if that is nil.
+func replace(path string, old fs.FileInfo, data []byte, perm fs.FileMode) error {
+	if old != nil {
+		perm = 0o600 // until it has the old one's owner
+	}
+	// The name is this call's own, so that two writers cannot mix their bytes.
+	dir, _ := filepath.Split(path)
+	f, err := os.OpenFile(dir+".shardroot-"+rand.Text()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	if err != nil {
+		return err
+	}
+	if old != nil {
+		err = inherit(f, old)
+	}
+	if err == nil {
+		_, err = f.Write(data)
+	}
+	if err = errors.Join(err, f.Sync(), f.Close()); err == nil {
+		err = os.Rename(f.Name(), path)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	return syncDir(dir + ".")
+}

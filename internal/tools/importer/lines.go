@@ -1,0 +1,153 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"golang.org/x/text/transform"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+const (
+	// maxLineBytes leaves room for the largest record with every byte escaped.
+	maxLineBytes    = 8 * wire.MaxValueBytes
+	readBufferBytes = 1 << 16
+	byteOrderMark   = "\ufeff"
+)
+
+// isEnd reports whether err is the end of the input. One that only wraps io.EOF is a
+// failure, such as that of a connection which was closed.
+func isEnd(err error) bool { return err == io.EOF } //nolint:errorlint // See above.
+
+// firstLine starts to read text, and returns its first line that is not blank.
+func firstLine(r io.Reader) (in *lines, first []byte, err error) {
+	in = &lines{r: bufio.NewReaderSize(r, readBufferBytes)}
+	start, err := in.r.Peek(2)
+	if err != nil && !isEnd(err) {
+		return nil, nil, err
+	}
+	if order := utf16Order(start); order != nil {
+		in.r = bufio.NewReaderSize(transform.NewReader(in.r, fromUTF16{order: order}), readBufferBytes)
+	}
+	switch first, err = in.next(); {
+	case err != nil:
+	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
+		err = errors.New("the file is a workbook or a zip archive; save the sheet as CSV in UTF-8")
+	case bytes.IndexByte(first, 0) >= 0:
+		err = fmt.Errorf("line %d has NUL bytes: the file is compressed, binary or UTF-16 without a byte-order mark; save it as UTF-8 text", in.number)
+	case bytes.IndexByte(bytes.TrimSpace(first), '\r') >= 0:
+		err = errors.New("lines end with a carriage return alone; save the file with LF or CRLF line ends")
+	}
+	return in, first, err
+}
+
+// lines reads whole lines. What came of a line before a read failed is never returned.
+type lines struct {
+	r      *bufio.Reader
+	number int
+	line   []byte
+	end    string // of the line: LF, CRLF, or at the end of the input CR or nothing
+	again  bool
+	err    error
+}
+
+func (l *lines) unread() { l.again = true }
+
+// next returns a line that is not blank, without its end. It is valid until the following call.
+func (l *lines) next() ([]byte, error) {
+	for !l.again {
+		if err := l.read(); err != nil {
+			return nil, err
+		}
+		l.again = len(bytes.TrimSpace(l.line)) > 0
+	}
+	l.again = false
+	return l.line, nil
+}
+
+// read moves to the following line, even if it is blank.
+func (l *lines) read() error {
+	l.line, l.end = l.line[:0], ""
+	for l.err == nil && l.end == "" {
+		part, err := l.r.ReadSlice('\n')
+		if len(l.line) <= maxLineBytes {
+			l.line = append(l.line, part...)
+		}
+		if err == nil {
+			l.end = "\n"
+		} else if !errors.Is(err, bufio.ErrBufferFull) {
+			l.err = err
+		}
+	}
+	if l.err != nil && (!isEnd(l.err) || len(l.line) == 0) {
+		return l.err
+	}
+	if l.number++; len(l.line) > maxLineBytes {
+		return &LineError{l.number, fmt.Errorf("it is longer than %d bytes", maxLineBytes)}
+	}
+	var hasCR bool
+	if l.line, hasCR = bytes.CutSuffix(l.line[:len(l.line)-len(l.end)], []byte("\r")); hasCR {
+		l.end = "\r" + l.end
+	}
+	if l.number == 1 {
+		l.line = bytes.TrimPrefix(l.line, []byte(byteOrderMark))
+	} else if utf16Order(l.line) != nil && bytes.IndexByte(l.line, 0) >= 0 {
+		// The rest would pass for UTF-8 with a NUL beside each letter.
+		l.err = fmt.Errorf("a file in UTF-16 starts on line %d; import it by itself", l.number)
+		return l.err
+	}
+	return nil
+}
+
+// utf16Order returns the byte order that text's first two bytes mark, or nil.
+func utf16Order(text []byte) binary.ByteOrder {
+	switch string(text[:min(2, len(text))]) {
+	case "\xff\xfe":
+		return binary.LittleEndian
+	case "\xfe\xff":
+		return binary.BigEndian
+	}
+	return nil
+}
+
+// fromUTF16 turns UTF-16 into UTF-8, and half of a character into a byte that UTF-8 never
+// has. The decoder of x/text would make it U+FFFD, which a record may rightly hold.
+type fromUTF16 struct {
+	transform.NopResetter
+	order binary.ByteOrder
+}
+
+// Transform implements transform.Transformer.
+func (d fromUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, _ error) {
+	for read < len(src) {
+		rest, r, size := src[read:], rune(-1), 1
+		if len(rest) >= 2 {
+			r, size = rune(d.order.Uint16(rest)), 2
+		}
+		if utf16.IsSurrogate(r) && len(rest) >= 4 {
+			if pair := utf16.DecodeRune(r, rune(d.order.Uint16(rest[2:]))); pair != utf8.RuneError {
+				r, size = pair, 4
+			}
+		}
+		switch {
+		case len(dst)-written < utf8.UTFMax:
+			return written, read, transform.ErrShortDst
+		case utf8.ValidRune(r):
+			written += utf8.EncodeRune(dst[written:], r)
+		case len(rest) < 4 && !atEOF:
+			return written, read, transform.ErrShortSrc
+		default:
+			dst[written] = 0xff
+			written++
+		}
+		read += size
+	}
+	return written, read, nil
+}
