@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -81,13 +82,14 @@ func ParseConfig(data []byte) (Config, error) {
 }
 
 // Save writes c in the current version of the format. A new file is readable
-// by its owner alone, since it may hold a private key.
+// by its owner alone, since it may hold a private key. If it fails, or the machine
+// does, the file is whole: as it was, or as it should be.
 func (c Config) Save(path string) error {
 	data, err := c.Bytes()
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o600)
+	return userfile.Write(path, data, 0o600)
 }
 
 // Bytes returns what Save writes.

@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 func init() {
@@ -198,8 +199,8 @@ func saveCredential(dir string, config client.Config, role pki.Role, pair pki.Ke
 		config.Certificate, config.Key, file = string(pair.Certificate), string(pair.Key), registry.PublisherFile
 	}
 	return path, errors.Join(config.Save(path),
-		os.WriteFile(filepath.Join(dir, file), pair.PEM(), 0o600),
-		os.WriteFile(filepath.Join(dir, registry.CAFile), []byte(config.CA), 0o644))
+		userfile.Write(filepath.Join(dir, file), pair.PEM(), 0o600),
+		userfile.Write(filepath.Join(dir, registry.CAFile), []byte(config.CA), 0o644))
 }
 
 func renewCommand(a *app) *cobra.Command {

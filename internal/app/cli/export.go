@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/sys/lockfile"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -39,26 +38,31 @@ func exportCommand(a *app) *cobra.Command {
 		Short: "Write one epoch's records to a folder, each shard with its proof",
 		Long: "Write one epoch's records to FOLDER while writes continue, one file for each shard.\n" +
 			"With an operator's credential it pins the epoch, and may then outlast the proof window.\n" +
-			"Run it again to fetch only the parts that are missing or damaged.",
+			"Run it again to fetch only the parts that are missing or damaged. Without --epoch, it fails on\n" +
+			"a folder whose export is finished, since that would be no new backup.",
 		Example: "  shardroot export backups/monday\n  shardroot export --epoch 4100 --share 2/8 backups/4100",
 		Args:    cobra.ExactArgs(1),
 	}
 	when, share := addWhenFlags(cmd, false), addShareFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		at, err := when.options()
+		if err != nil {
+			return err
+		}
 		c, err := a.connect(client.Options{})
 		if err != nil {
 			return err
 		}
 		defer c.Close()
-		e, err := a.openOrBeginExport(c, args[0], when, *share)
-		if err != nil {
-			return clientError(err)
-		}
-		lock, err := lockfile.Lock(e.Dir)
+		lock, err := backup.Claim(args[0])
 		if err != nil {
 			return err
 		}
 		defer lock.Close()
+		e, resumed, err := a.openOrBeginExport(c, args[0], when, at, *share)
+		if err != nil {
+			return clientError(err)
+		}
 		release := a.pinForExport(cmd, e.Signed.Epoch)
 		progress := a.progress("Shards exported")
 		report, err := e.Fetch(cmd.Context(), c, *share, progress.set)
@@ -69,6 +73,11 @@ func exportCommand(a *app) *cobra.Command {
 		// An export that is not finished leaves its pin to lapse, so that it can be resumed.
 		if len(report.Faults) == 0 {
 			release()
+		}
+		// Whoever names no epoch wants a backup of now, and a job that runs nightly must not get last night's.
+		if resumed && at == nil && report.Fetches == 0 && len(report.Faults) == 0 {
+			return fmt.Errorf("nothing was exported: %s already holds a finished export of epoch %d. Name a new folder for a new one, "+
+				"or add --epoch %[2]d to check and mend this one", e.Dir, e.Signed.Epoch)
 		}
 		return a.showExport(e, *share, report)
 	}
@@ -89,27 +98,24 @@ func (a *app) pinForExport(cmd *cobra.Command, epoch uint64) (release func()) {
 	return release
 }
 
-func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, share backup.Share) (*backup.Export, error) {
-	at, err := when.options()
-	if err != nil {
-		return nil, err
-	}
-	switch e, err := backup.Open(c.Verifier(), dir); {
-	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
-		return nil, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
-	case err == nil:
-		a.warn("%s already holds an export of epoch %d; going on with that one", dir, e.Signed.Epoch)
-		return e, nil
-	case !errors.Is(err, fs.ErrNotExist):
-		return nil, err
-	case at == nil && share.Count > 1:
-		return nil, usageErrorf("--share needs --epoch, so that every machine exports the same one")
-	}
+func (a *app) openOrBeginExport(c *client.Client, dir string, when *whenFlags, at []client.ReadOption, share backup.Share) (e *backup.Export, resumed bool, err error) {
 	config, err := a.clientConfig()
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return backup.Begin(when.cmd.Context(), c, config, dir, at...)
+	switch e, err = backup.Open(c.Verifier(), dir); {
+	case err == nil && at != nil && when.epoch != e.Signed.Epoch:
+		return nil, false, usageErrorf("%s holds an export of epoch %d, not %d", dir, e.Signed.Epoch, when.epoch)
+	case err == nil:
+		a.warn("%s already holds an export of epoch %d; going on with that one", dir, e.Signed.Epoch)
+		return e, true, e.Resume(when.cmd.Context(), c, config.Witnesses)
+	case !errors.Is(err, fs.ErrNotExist):
+		return nil, false, err
+	case at == nil && share.Count > 1:
+		return nil, false, usageErrorf("--share needs --epoch, so that every machine exports the same one")
+	}
+	e, err = backup.Begin(when.cmd.Context(), c, config, dir, at...)
+	return e, false, err
 }
 
 func verifyExportCommand(a *app) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -101,7 +102,7 @@ func saveReceipt(ctx context.Context, c *client.Client, path string, receipt *ve
 			receipt.SignedRoot = signed.Bytes()
 		}
 	}
-	if err := os.WriteFile(path, receipt.Bytes(), 0o666); err != nil {
+	if err := userfile.Write(path, receipt.Bytes(), 0o666); err != nil {
 		return fmt.Errorf("save the receipt: %w", err)
 	}
 	return nil

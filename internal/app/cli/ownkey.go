@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // This file holds the publisher's side of a credential whose key the operator never sees.
@@ -43,7 +44,7 @@ func requestCommand(a *app) *cobra.Command {
 				return err
 			}
 			path := filepath.Join(args[0], requestFile)
-			err = errors.Join(os.WriteFile(filepath.Join(args[0], ownKeyFile), key.PEM(), 0o600), os.WriteFile(path, pki.RequestPEM(request), 0o644))
+			err = errors.Join(userfile.Write(filepath.Join(args[0], ownKeyFile), key.PEM(), 0o600), userfile.Write(path, pki.RequestPEM(request), 0o644))
 			if err != nil {
 				return err
 			}

@@ -12,11 +12,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
-	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -151,7 +150,7 @@ func (w *watch) save() error {
 		return nil
 	}
 	began := time.Now()
-	err := durable.WriteFile(vfs.Default, w.statePath, w.watcher.State().Bytes())
+	err := userfile.Write(w.statePath, w.watcher.State().Bytes(), 0o666)
 	w.saveAt = time.Now().Add(saveCost * time.Since(began))
 	return err
 }

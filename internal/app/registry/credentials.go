@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 const (
@@ -55,10 +56,10 @@ func (f *founding) writeCredentials() error {
 	writer.Certificate, writer.Key = string(publisher.Certificate), string(publisher.Key)
 	path := func(name string) string { return filepath.Join(f.dir, name) }
 	return errors.Join(
-		os.WriteFile(path(AuthorityFile), pair.PEM(), 0o600),
-		os.WriteFile(path(CAFile), pair.Certificate, 0o644),
-		os.WriteFile(path(PublisherFile), publisher.PEM(), 0o600),
-		os.WriteFile(path(OperatorFile), operator.PEM(), 0o600),
+		userfile.Write(path(AuthorityFile), pair.PEM(), 0o600),
+		userfile.Write(path(CAFile), pair.Certificate, 0o644),
+		userfile.Write(path(PublisherFile), publisher.PEM(), 0o600),
+		userfile.Write(path(OperatorFile), operator.PEM(), 0o600),
 		reader.Save(path(ReaderFile)),
 		writer.Save(path(ClientFile)),
 	)
@@ -95,7 +96,7 @@ func (f *founding) writeIdentities(authority *pki.Authority) error {
 		p.Settings, p.Authority, p.ManifestHash = f.genesis.Settings, string(authority.Certificate()), manifestHash[:]
 		err := p.Write(identities[i])
 		if err == nil && p.Self.ID.IsSealer() {
-			err = os.WriteFile(p.Path(DeputyFile), deputy.PEM(), 0o600)
+			err = userfile.Write(p.Path(DeputyFile), deputy.PEM(), 0o600)
 		}
 		if err != nil {
 			return err
@@ -129,7 +130,7 @@ func NewSigningKey(path string) (ed25519.PublicKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	return public, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	return public, userfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
 }
 
 // ReadSigningKey reads what NewSigningKey wrote.

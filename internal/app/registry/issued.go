@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // IssuedDir lies beside an operator's config. It has the certificate of each credential that
@@ -22,8 +23,11 @@ func RecordIssued(dir string, cert *x509.Certificate) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
+	if err := syncPath(filepath.Dir(dir)); err != nil {
+		return err
+	}
 	path := filepath.Join(dir, fmt.Sprintf("%x.pem", sha256.Sum256(cert.Raw)))
-	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o644)
+	return userfile.Write(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Raw}), 0o644)
 }
 
 // An Issued is a certificate that was issued, and where it is kept.

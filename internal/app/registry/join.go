@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // applicantKeyFile holds a joining process's private key until it is certified.
@@ -74,7 +75,7 @@ func (a *Applicant) makeKeys() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key.PEM(), replaceFile(a.folder.Path(applicantKeyFile), key.PEM())
+	return key.PEM(), userfile.Write(a.folder.Path(applicantKeyFile), key.PEM(), 0o600)
 }
 
 // Admit completes the folder, and moves it to where ReadMachine finds it.
@@ -83,7 +84,7 @@ func (a *Applicant) Admit(w *wire.Welcome) (*Process, error) {
 	p.Self, p.Settings, p.Authority, p.ManifestHash = w.Self, w.Settings, string(w.Authority), w.ManifestHash
 	err := p.Write(pki.KeyPair{Certificate: w.Certificate, Key: a.Key.PEM()})
 	if err == nil && p.Self.ID.IsSealer() {
-		err = os.WriteFile(p.Path(DeputyFile), w.Issuer, 0o600)
+		err = userfile.Write(p.Path(DeputyFile), w.Issuer, 0o600)
 	}
 	if err == nil {
 		err = syncTree(p.Dir)

@@ -3,16 +3,15 @@ package registry
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // The files of a process's folder. Those outside DataDir change only with a new
@@ -117,7 +116,7 @@ func (p *Process) Write(identity pki.KeyPair) error {
 
 // WriteIdentity replaces the certificate and key of a process that may be running.
 func (p *Process) WriteIdentity(identity pki.KeyPair) error {
-	return replaceFile(p.Path(IdentityFile), identity.PEM())
+	return userfile.Write(p.Path(IdentityFile), identity.PEM(), 0o600)
 }
 
 // Save replaces the process.json of a folder that exists.
@@ -126,7 +125,7 @@ func (p *Process) Save() error {
 	if err != nil {
 		return err
 	}
-	return replaceFile(p.Path(processFile), data)
+	return userfile.Write(p.Path(processFile), data, 0o600)
 }
 
 // Upgrade gives a folder of an earlier release today's version, after which that release
@@ -137,31 +136,6 @@ func (p *Process) Upgrade() error {
 	}
 	p.Version = folderVersion
 	return p.Save()
-}
-
-// replaceFile writes a private file. A reader, or a crash, finds it whole, old or new.
-func replaceFile(path string, data []byte) error {
-	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path))
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	_, err = f.Write(data)
-	if err := errors.Join(err, keepOwner(f, path), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return errors.Join(os.Rename(f.Name(), path), syncPath(filepath.Dir(path)))
-}
-
-// keepOwner gives f the owner of the file that it will replace, so that a
-// command run as root does not lock a process out of its own file.
-func keepOwner(f *os.File, path string) error {
-	if old, err := os.Stat(path); err == nil {
-		if owner, ok := old.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {
-			return f.Chown(int(owner.Uid), int(owner.Gid))
-		}
-	}
-	return nil
 }
 
 // readJSON fills v from a file, and checks the version that is one of v's fields.

@@ -3,7 +3,10 @@ package durable
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Entries lists what a folder holds, without the lost+found that a file system
@@ -13,9 +16,9 @@ func Entries(dir string) ([]os.DirEntry, error) {
 	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.IsDir() && e.Name() == "lost+found" }), err
 }
 
-// MakeEmpty creates a private folder, unless it exists and is empty.
+// MakeEmpty durably creates a private folder, unless it exists and is empty.
 func MakeEmpty(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeDir(vfs.Default, filepath.Clean(dir)); err != nil {
 		return err
 	}
 	entries, err := Entries(dir)

@@ -29,6 +29,7 @@ type Report struct {
 	Parts   int // that are good
 	Records int
 	Bytes   int64
+	Fetches int     // parts that Fetch did not find in the folder, or found damaged
 	Faults  []Fault // by shard number
 }
 

@@ -1,46 +1,64 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/internal/sys/lockfile"
 	"github.com/shardroot/shardroot/internal/tools/audit"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// Begin starts an export of the epoch that when names, in a folder that is empty
-// or missing. The reader's config that it keeps there gets only config's public fields.
-func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
+// Claim makes dir if it is missing, and locks it until the result is closed. It leaves
+// a folder alone that is not empty and holds no export.
+func Claim(dir string) (io.Closer, error) {
 	entries, err := durable.Entries(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
+	foreign := false
 	for _, entry := range entries {
-		if name := entry.Name(); name != ReaderFile && name != ReaderFile+durable.TempSuffix && name != manifestFile+durable.TempSuffix {
-			return nil, fmt.Errorf("%s is not empty, and holds no export to go on with", dir)
+		switch entry.Name() {
+		case manifestFile:
+			return lockfile.Lock(dir)
+		case lockfile.Name, ReaderFile, ReaderFile + durable.TempSuffix, manifestFile + durable.TempSuffix:
+		default:
+			foreign = true
 		}
 	}
+	if foreign {
+		return nil, fmt.Errorf("%s is not empty, and holds no export to go on with", dir)
+	}
+	if err := durable.MakeDir(vfs.Default, dir); err != nil {
+		return nil, err
+	}
+	return lockfile.Lock(dir)
+}
+
+// Begin starts an export of the epoch that when names, in a claimed folder that holds
+// none. The reader's config that it keeps there gets only config's public fields.
+func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
 	var m manifest
-	err = c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
+	err := c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
 		m = manifest{at.Signed.Bytes(), audit.Shards(claimed)}
 		return audit.CheckCommitments(c.Verifier().Key().Params(), at.Root, claimed)
 	}, when...)
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.MakeDir(vfs.Default, dir); err != nil {
-		return nil, err
-	}
-	reader, err := client.Config{RegistryKey: config.RegistryKey, Seeds: config.Seeds}.Bytes()
+	reader, err := client.Config{RegistryKey: config.RegistryKey, Seeds: config.Seeds, Front: config.Front, Witnesses: config.Witnesses}.Bytes()
 	if err == nil {
 		err = durable.WriteFile(vfs.Default, filepath.Join(dir, ReaderFile), reader)
 	}
@@ -53,17 +71,33 @@ func Begin(ctx context.Context, c *client.Client, config client.Config, dir stri
 	return Open(c.Verifier(), dir)
 }
 
+// Resume returns nil only if c would have begun e: its root has the witnesses that
+// are required, and is the one that c's log has for that epoch.
+func (e *Export) Resume(ctx context.Context, c *client.Client, required client.Witnesses) error {
+	if err := required.Check(c.Verifier().Key(), e.Signed); err != nil {
+		return fmt.Errorf("%s was begun without these witnesses, so export to a new folder: %w", e.Dir, err)
+	}
+	signed, err := c.Root(ctx, client.AtEpoch(e.Signed.Epoch))
+	if err == nil && !bytes.Equal(signed.Leaf(), e.Signed.Leaf()) {
+		err = fmt.Errorf("%w: %s has another root for epoch %d than the registry's log", client.ErrBadProof, e.Dir, signed.Epoch)
+	}
+	return err
+}
+
 // Fetch writes each part of a share that is missing or damaged. The epoch must
 // stay provable meanwhile. A part gets its name only once it is proven, whole
 // and durable, so Fetch may be interrupted and repeated.
 func (e *Export) Fetch(ctx context.Context, c *client.Client, share Share, progress Progress) (Report, error) {
+	var fetched atomic.Int64
 	report, err := eachPart(ctx, share.Of(e.Shards), progress, func(ctx context.Context, shard verify.Shard) (Part, error) {
 		// A later release's part is not damaged, so it is not replaced.
 		if found, err := e.checkPart(shard); err == nil || errors.Is(err, codec.ErrVersion) {
 			return found, err
 		}
+		fetched.Add(1)
 		return e.fetchPart(ctx, c, shard)
 	})
+	report.Fetches = int(fetched.Load())
 	return report, errors.Join(err, durable.SyncDir(vfs.Default, e.Dir))
 }
 
