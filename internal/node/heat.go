@@ -78,14 +78,17 @@ func (n *Node) reportHeat() {
 			rates[shard] = float64(count) / elapsed.Seconds()
 		}
 	}
-	crowded := len(counts) > 0 && n.config.Crowded != nil && n.config.Crowded()
+	surplus, hotSurplus := n.reads.TakeSurplus()
+	crowded := (len(counts) > 0 || surplus > 0) && n.config.Crowded != nil && n.config.Crowded()
 	n.reads.Pace(h.flood.Pace(pace.Sign{
-		ReadsPerSecond: reads / elapsed.Seconds(), Cores: n.env.Cores(), Crowded: n.reads.Queued() || crowded, WindowFull: n.writes.full(),
+		ReadsPerSecond: (reads + float64(surplus)) / elapsed.Seconds(), Cores: n.env.Cores(),
+		Crowded: n.reads.Queued() || crowded, WindowFull: n.writes.full(),
 	}, now))
 	// Mirrors relieve a node only of shards that make most of its work. A pace
 	// may hold their reads below the node's writes.
-	overrun := crowded && 2*hotReads > work || len(h.overrun) > 0 && n.reads.Paced()
-	sign := pace.HotSign{ReadsPerSecond: hotReads / elapsed.Seconds(), Cores: n.env.Cores()}
+	hotWork := hotReads + float64(hotSurplus)
+	overrun := crowded && 2*hotWork > work+float64(surplus+hotSurplus) || len(h.overrun) > 0 && n.reads.Paced()
+	sign := pace.HotSign{ReadsPerSecond: hotWork / elapsed.Seconds(), Cores: n.env.Cores()}
 	if n.config.Busy != nil && len(rates) > 0 {
 		sign.Busy = min(1, n.config.Busy())
 	}

@@ -53,6 +53,8 @@ type Config struct {
 	Busy func() float64
 	// Stalled, unless nil, returns by how much the loop has run late in all.
 	Stalled func() time.Duration
+	// Within, unless nil, is wait.Within, which a simulation cannot use.
+	Within func(time.Duration, func()) bool
 	// Sealed is sent to, if that does not block, when a regular seal has been answered. The
 	// node then has the longest time until the next seal needs anything of it.
 	Sealed chan<- struct{}
@@ -132,7 +134,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	n.reads, err = reads.New(reads.Config{
 		Self: config.Self, Settings: config.Settings, Store: n.store,
 		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
-		Ask: n.Ask, Replica: n.readers.prover, Damaged: n.reportDamage,
+		Ask: n.Ask, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
 	})
 	if err == nil {
 		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published

@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/planner"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 )
 
@@ -38,7 +39,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	n, err := node.New(p.env, disk, data, node.Config{
 		Self: p.Self.ID, Settings: p.Settings, Keys: keys, Authority: []byte(p.Authority), MemoryBytes: p.liveBytes(), LastResort: spares.Repair,
 		Crowded: new(crowding).crowded, Busy: (&busyMeter{cores: p.env.Cores()}).busy, Stalled: p.env.stalledFor,
-		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed,
+		MaxShardBytes: p.shardBytes(), Outgrown: p.logOutgrown, Sealed: sealed, Within: wait.Within,
 	})
 	if outgrown, ok := errors.AsType[*node.OutgrownError](err); ok {
 		return nil, nil, withAdvice(outgrown)
@@ -46,6 +47,11 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		return nil, nil, err
 	}
 	go p.governMemory(ctx, n)
+	go func() {
+		for rest := n.Reads().FirstMapDelay(); wait.For(ctx, rest); {
+			rest = n.Reads().KeepMap()
+		}
+	}()
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })

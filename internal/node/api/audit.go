@@ -116,6 +116,13 @@ func (s *Server) pages(x *exchange) error {
 	if err != nil {
 		return err
 	}
+	growth := int64(jsonGrowth)
+	if q.Binary {
+		growth = 2
+	}
+	if err := x.hold(growth * sizeOfPages(pages)); err != nil {
+		return err
+	}
 	if q.Binary {
 		reply := httpwire.Pages{Pages: pages, Next: next}
 		if reply.Head, err = s.head(x, epoch); err != nil {
@@ -135,4 +142,14 @@ func (s *Server) pages(x *exchange) error {
 		reply.Pages = append(reply.Pages, httpwire.PageJSON{Slot: p.Slot, Lo: p.Lo, Hi: p.Hi, Records: records})
 	}
 	return x.sendJSON(http.StatusOK, reply)
+}
+
+func sizeOfPages(pages []httpwire.Page) (bytes int64) {
+	for _, p := range pages {
+		bytes += int64(len(p.Lo) + len(p.Hi))
+		for _, r := range p.Records {
+			bytes += int64(len(r.Key) + len(r.Value))
+		}
+	}
+	return bytes
 }

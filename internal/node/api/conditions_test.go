@@ -69,6 +69,7 @@ func TestWhatWouldBeIgnoredIsRefused(t *testing.T) {
 	for _, more := range []string{"&prefix=a", "&min_epoch=9", "&epoch=1", "&if_absent=1&if_absent=0", "&format=bin"} {
 		s.do(client, http.MethodDelete, one+more, nil).refused(httpwire.BadInput)
 	}
+	s.do(client, http.MethodPut, one, []byte("v"), "Origin", "").refused(httpwire.Forbidden)
 	if len(s.taken) > 0 {
 		t.Errorf("the nodes took %v", s.taken)
 	}

@@ -19,14 +19,16 @@ import (
 // An exchange is one request and its reply. Exchanges are reused with their
 // buffers, so that a hot read allocates little.
 type exchange struct {
-	w http.ResponseWriter
-	r *http.Request
-	q httpwire.Query
-	// The exchange has heldBytes of replyBytes, and may have a turn in its route's line.
-	replyBytes *allowance
-	heldBytes  int64
-	line       *line.Line
-	turn       line.Turn
+	w     http.ResponseWriter
+	r     *http.Request
+	q     httpwire.Query
+	began time.Time
+	// The exchange has heldBytes of replyBytes, which is all or none of neededBytes.
+	// It may have a turn in its route's line.
+	replyBytes             *allowance
+	neededBytes, heldBytes int64
+	line                   *line.Line
+	turn                   line.Turn
 	// conn is charged connBytes for the bodies that wait for the client.
 	conn      *conns.Conn
 	connBytes int64

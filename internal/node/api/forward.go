@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // This file passes a reader's question on to a node that holds the answer. It
@@ -18,20 +20,11 @@ const (
 	// forwardTimeout leaves a reader time for another holder. The wait for a
 	// minimum epoch is over by then, since this node has waited first.
 	forwardTimeout = 3 * time.Second
-	// maxForwardConns bounds the connections to one other node, and those kept idle in all.
-	maxForwardConns = 128
+	// No holder is waited for once a request is readTimeout old. A front gives a node 8 s.
+	readTimeout = 7 * time.Second
+	// maxAsked bounds the nodes that are asked about one key, those that others name included.
+	maxAsked = 24
 )
-
-func newForwarder() *http.Client {
-	return &http.Client{
-		Timeout: forwardTimeout,
-		Transport: &http.Transport{
-			MaxConnsPerHost: maxForwardConns, MaxIdleConnsPerHost: maxForwardConns, MaxIdleConns: maxForwardConns,
-			IdleConnTimeout: 10 * time.Second, DisableCompression: true,
-		},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-}
 
 // A holderReply is what another node answered.
 type holderReply struct {
@@ -42,13 +35,30 @@ type holderReply struct {
 
 var errHolderFailed = httpwire.Errorf(httpwire.Unavailable, "a node that holds the shard did not answer")
 
-// refusal returns why a reply is of no use.
-func (r *holderReply) refusal() error {
+// refusalOf returns why a reply is of no use, and the other nodes that it names. Only a
+// shard's holders know who had it before. Their addresses are taken from the map.
+func (s *Server) refusalOf(r *holderReply) (referred []httpwire.Node, _ error) {
 	var e httpwire.Error
 	if len(r.body) > smallBytes || json.Unmarshal(r.body, &e) != nil || e.Code == "" {
-		return errHolderFailed
+		return nil, errHolderFailed
 	}
-	return httpwire.Errorf(e.Code, "%.300s", e.Message)
+	for _, named := range e.Nodes[:min(len(e.Nodes), maxAsked)] {
+		if node, ok := s.cfg.Reads.Address(named.ID); ok && node.ID != s.cfg.Self {
+			referred = append(referred, node)
+		}
+	}
+	return referred, httpwire.Errorf(e.Code, "%.300s", e.Message)
+}
+
+// withReferrals returns the nodes that are left to ask, followed by those referred to that are new.
+func withReferrals(left, referred []httpwire.Node, asked []wire.Peer) []httpwire.Node {
+	for _, node := range referred {
+		waits := slices.ContainsFunc(left, func(n httpwire.Node) bool { return n.ID == node.ID })
+		if !waits && !slices.Contains(asked, node.ID) && len(left)+len(asked) < maxAsked {
+			left = append(slices.Clip(left), node)
+		}
+	}
+	return left
 }
 
 // inOrderOfAttempt turns a list of holders so that each attempt starts with another.
@@ -58,7 +68,7 @@ func (x *exchange) inOrderOfAttempt(nodes []httpwire.Node) []httpwire.Node {
 }
 
 // forward answers a read with the reply of one of the nodes that this node's own refusal
-// names. If none gives one it returns a refusal, which names nobody. A batch of keys has
+// names, or that theirs do. If none gives one it returns a refusal, which names nobody. A batch of keys has
 // no one holder, so its reader asks again and reaches another node.
 func (s *Server) forward(x *exchange, own httpwire.Error) error {
 	x.turn.Leave() // Two nodes that ask each other must not wait for each other's turns.
@@ -66,10 +76,14 @@ func (s *Server) forward(x *exchange, own httpwire.Error) error {
 	if x.r.Method == http.MethodPost && x.question == nil {
 		return failure
 	}
-	for _, node := range x.inOrderOfAttempt(own.Nodes) {
-		reply, err := s.askHolder(x, node.URL, x.q, x.question, x.hold)
+	var asked []wire.Peer
+	for left := x.inOrderOfAttempt(own.Nodes); len(left) > 0; {
+		reply, err := s.askHolder(x, left[0].URL, x.q, x.question, x.hold)
+		asked, left = append(asked, left[0].ID), left[1:]
 		if err == nil && reply.status != http.StatusOK && (reply.status != http.StatusNotModified || !x.renewable()) {
-			err = reply.refusal()
+			var referred []httpwire.Node
+			referred, err = s.refusalOf(reply)
+			left = withReferrals(left, referred, asked)
 		}
 		switch code := codeOf(err); {
 		case err == nil:
@@ -109,7 +123,9 @@ func (x *exchange) relay(reply *holderReply) error {
 // askHolder sends q to x's path on another node, with a body unless that is nil.
 // It calls admit with the size of the reply before it reads that into memory.
 func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byte, admit func(bytes int64) error) (*holderReply, error) {
-	if !s.liveness.up(url) {
+	ctx, cancel := context.WithDeadline(x.r.Context(), x.began.Add(readTimeout))
+	defer cancel()
+	if ctx.Err() != nil || !s.liveness.up(url) {
 		return nil, errHolderFailed
 	}
 	q.Local, q.Forward, q.Registry = true, false, s.fingerprint()[:httpwire.RegistryDigits]
@@ -117,7 +133,7 @@ func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byt
 	if body != nil {
 		method = http.MethodPost
 	}
-	request, err := http.NewRequestWithContext(x.r.Context(), method, url+x.r.URL.Path+"?"+q.Encode(), bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, url+x.r.URL.Path+"?"+q.Encode(), bytes.NewReader(body))
 	if err != nil {
 		return nil, errHolderFailed
 	}

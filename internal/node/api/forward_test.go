@@ -1,11 +1,17 @@
 package api_test
 
 import (
+	"encoding/json"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestForwardingReplacesRedirects(t *testing.T) {
@@ -54,5 +60,39 @@ func TestAReplyThatCachesKeepBrieflyCannotBeRenewed(t *testing.T) {
 				t.Errorf("%s with If-None-Match: got %d, want %d", url, r.status, wantStatus)
 			}
 		}
+	}
+}
+
+// A shard's members know who held it before, and the node that a reader asks does not.
+func TestForwardingFollowsAHoldersReferral(t *testing.T) {
+	s := newSite(t)
+	// The members of the shard from "g" all refer to node 5, at a false address.
+	var referrals atomic.Int64
+	holder := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.public[3].Listener.Addr().String()})
+	former := httptest.NewServer(holder)
+	defer former.Close()
+	member := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != httpwire.PathLive {
+			referrals.Add(1)
+			w.WriteHeader(httpwire.NotHeld.HTTPStatus())
+			_ = json.NewEncoder(w).Encode(httpwire.Error{Code: httpwire.NotHeld, Nodes: []httpwire.Node{{ID: 5, URL: "http://false.invalid"}, {ID: 2}, {ID: 99}}})
+		}
+	}))
+	defer member.Close()
+	for _, n := range s.Nodes[1:] {
+		s.SetURLs(n, member.URL, "")
+	}
+	s.AddPeer(wire.PeerInfo{ID: 5, URL: former.URL})
+	s.Seal()
+
+	var one httpwire.KeyJSON
+	s.get("/v1/key?key=h&epoch=1&forward=1").json(http.StatusOK, &one)
+	check(t, s.Verifier.CheckRecord(s.Root(1), []byte("h"), []byte("aitch"), one.Proof))
+	var many httpwire.PartsJSON
+	if s.postJSON("/v1/keys?epoch=1", `{"keys": ["h", "a/1"]}`).json(http.StatusOK, &many); !many.Complete {
+		t.Errorf("got %+v, want both keys", many.Items)
+	}
+	if got := referrals.Load(); got > 2*3 {
+		t.Errorf("the three members were asked %d times for two reads", got)
 	}
 }

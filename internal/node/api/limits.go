@@ -18,6 +18,8 @@ const (
 	heldShare    = 16
 	// smallBytes is the size up to which a reply is part of what any connection may hold.
 	smallBytes = 16 << 10
+	// lookupBytes is about what a batch needs for each key, beside its proof.
+	lookupBytes = 192
 	// routeTurns is how many replies a route with a line builds at once. Each such route
 	// has its own, since its turn may be spent waiting for a sealer.
 	routeTurns = 4
@@ -35,16 +37,17 @@ func newAllowance(budgetBytes int64) *allowance {
 	return a
 }
 
-// hold takes bytes from the allowance until the reply is sent, unless they are few.
+// hold adds bytes to what the reply needs. Unless that is little in all, it is taken from
+// the allowance until the reply is sent.
 func (x *exchange) hold(bytes int64) error {
-	if bytes <= smallBytes {
-		return nil
+	if more := x.neededBytes + bytes - x.heldBytes; x.neededBytes+bytes > smallBytes {
+		if left := &x.replyBytes.left; left.Add(-more)+more <= 0 {
+			left.Add(more)
+			return errRepliesFull
+		}
+		x.heldBytes += more
 	}
-	if left := &x.replyBytes.left; left.Add(-bytes)+bytes <= 0 {
-		left.Add(bytes)
-		return errRepliesFull
-	}
-	x.heldBytes += bytes
+	x.neededBytes += bytes
 	return nil
 }
 
@@ -66,7 +69,7 @@ func (x *exchange) awaitTurn() error {
 // that others need but its connection, which can be closed.
 func (x *exchange) giveAllBack() {
 	x.turn.Leave()
-	if x.heldBytes > 0 {
+	if x.neededBytes = 0; x.heldBytes > 0 {
 		x.replyBytes.left.Add(x.heldBytes)
 		x.heldBytes = 0
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -109,6 +110,7 @@ type gathering struct {
 	bytes int
 	// refusals holds, for each key that no part is about, why not and who may do better.
 	refusals []*httpwire.Error
+	asked    [][]wire.Peer // for each key
 }
 
 func (s *Server) many(x *exchange, inJSON bool) error {
@@ -116,10 +118,14 @@ func (s *Server) many(x *exchange, inJSON bool) error {
 	if err != nil {
 		return err
 	}
-	g := &gathering{keys: keys, refusals: make([]*httpwire.Error, len(keys))}
+	g := &gathering{keys: keys}
 	if g.epoch, err = s.epoch(x, keys[0]); err != nil {
 		return err
 	}
+	if err := x.hold(2 * lookupBytes * int64(len(keys))); err != nil {
+		return err
+	}
+	g.refusals, g.asked = make([]*httpwire.Error, len(keys)), make([][]wire.Peer, len(keys))
 	if err := s.proveOwn(x, g); err != nil {
 		return err
 	}
@@ -169,8 +175,8 @@ func (s *Server) gather(x *exchange, g *gathering) bool {
 	byNode := map[string][]int{}
 	for i, refusal := range g.refusals {
 		if refusal != nil && len(refusal.Nodes) > 0 {
-			url := refusal.Nodes[0].URL
-			byNode[url], refusal.Nodes = append(byNode[url], i), refusal.Nodes[1:]
+			next := refusal.Nodes[0]
+			byNode[next.URL], g.asked[i], refusal.Nodes = append(byNode[next.URL], i), append(g.asked[i], next.ID), refusal.Nodes[1:]
 		}
 	}
 	var group errgroup.Group
@@ -200,11 +206,12 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 			return errAnswersFull
 		}
 		g.bytes += int(bytes)
-		return x.hold(bytes)
+		return x.hold(2 * bytes)
 	})
 	var got httpwire.Parts
+	var referred []httpwire.Node
 	if err == nil && (reply.status != http.StatusOK || codec.Decode(reply.body, &got) != nil || !got.Fits(len(indexes))) {
-		err = reply.refusal()
+		referred, err = s.refusalOf(reply)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -213,6 +220,8 @@ func (s *Server) gatherFrom(x *exchange, g *gathering, url string, indexes []int
 		for _, i := range indexes {
 			if g.refusals[i].Code, g.refusals[i].Message = failure.Code, failure.Message; failure.Code == httpwire.TooLarge {
 				g.refusals[i].Nodes = nil
+			} else {
+				g.refusals[i].Nodes = withReferrals(g.refusals[i].Nodes, referred, g.asked[i])
 			}
 		}
 		return

@@ -215,6 +215,9 @@ func (s *Server) answerAll(ctx context.Context, x *exchange, questions []httpwir
 	if err != nil {
 		return nil, err
 	}
+	if err := x.hold(lookupBytes * int64(len(questions))); err != nil {
+		return nil, err
+	}
 	reply := &httpwire.Answers{Items: make([]httpwire.Item, len(questions))}
 	lookups := make([]reads.Lookup, len(questions))
 	for i, q := range questions {
@@ -253,7 +256,7 @@ func (s *Server) lookUp(x *exchange, lookups []reads.Lookup) {
 			return errAnswersFull
 		}
 		total += bytes
-		return x.hold(int64(bytes))
+		return x.hold(3 * int64(bytes)) // It is kept with its value, and copied into the reply.
 	})
 }
 

@@ -9,34 +9,23 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/signing"
 )
 
-const (
-	// burstSeconds is how much of its rate a publisher may save up.
-	burstSeconds = 2
-	// maxRecentCredentials bounds the certificates that need not be read again, at about 4 KiB each.
-	maxRecentCredentials = 1024
-)
+// maxRecentCredentials bounds the certificates that need not be read again, at about 4 KiB each.
+const maxRecentCredentials = 1024
 
 // publishers is the one place that decides who may write what, and how fast.
 type publishers struct {
 	revoked  func(*x509.Certificate) bool
 	mustSign func(certificate wire.Hash) bool
-	rates    sync.Map // from rateKey to *rate.Limiter; only the authority can add keys
+	quotas   sync.Map // from a name to its *quota; only the authority can add names
 
 	mu     sync.Mutex
 	recent map[string]*credential // by the certificate's bytes
-}
-
-type rateKey struct {
-	name            string
-	writesPerSecond uint32
 }
 
 // A credential is what a publisher's certificate says. It never changes.
@@ -46,7 +35,7 @@ type credential struct {
 	// unsigned stands in for the proof of each write that comes without one. All
 	// share it, so a message to a backup spells the certificate only once.
 	unsigned wire.WriteProof
-	rate     *rate.Limiter // nil if it has no limit
+	quota    *quota // nil if it has no limit
 }
 
 // A publisher is the sender of one request or stream.
@@ -63,7 +52,7 @@ func (ps *publishers) admit(r *http.Request) (*publisher, error) {
 	switch {
 	case p.credential == nil:
 		return nil, httpwire.Errorf(httpwire.Forbidden, "writes need a publisher's client certificate, on a node's write_url")
-	case r.Header.Get("Origin") != "":
+	case r.Header["Origin"] != nil:
 		// A browser that holds the certificate would show it for any site's script.
 		return nil, httpwire.Errorf(httpwire.Forbidden, "web pages may not write")
 	}
@@ -86,9 +75,9 @@ func (ps *publishers) credentialOf(state *tls.ConnectionState) *credential {
 		return nil
 	}
 	c := &credential{id: id, cert: cert, unsigned: signing.Unsigned(cert.Raw)}
-	if n := id.WritesPerSecond; n > 0 {
-		limiter, _ := ps.rates.LoadOrStore(rateKey{id.Name, n}, rate.NewLimiter(rate.Limit(n), burstSeconds*int(n)))
-		c.rate = limiter.(*rate.Limiter)
+	if id.WritesPerSecond > 0 {
+		shared, _ := ps.quotas.LoadOrStore(id.Name, new(quota))
+		c.quota = shared.(*quota)
 	}
 	if ps.recent == nil || len(ps.recent) >= maxRecentCredentials {
 		ps.recent = map[string]*credential{}
@@ -129,7 +118,7 @@ func (p *publisher) objection(w *wire.Write) wire.Reason {
 		return wire.BadInput
 	case p.barred, !p.id.MayWrite(w), !bytes.Equal(w.Proof.Group.Signer.Certificate, p.cert.Raw):
 		return wire.Forbidden
-	case p.rate != nil && !p.rate.AllowN(p.now, 1):
+	case p.quota != nil && !p.quota.take(p.now, p.id.WritesPerSecond):
 		return wire.RateLimited
 	}
 	return wire.NoReason

@@ -64,7 +64,7 @@ func (s *Server) redirect(x *exchange, nodes []httpwire.Node) bool {
 const (
 	probeTimeout  = 500 * time.Millisecond
 	probeLifetime = 500 * time.Millisecond
-	// maxProbes bounds the results remembered, and the idle connections.
+	// maxProbes bounds the results remembered.
 	maxProbes = 256
 )
 
@@ -72,7 +72,7 @@ const (
 // browsers cannot recover from a redirect to a dead one. It asks only addresses
 // from the shard map, and only when a redirect needs them.
 type liveness struct {
-	client http.Client
+	client *http.Client
 	mu     sync.Mutex
 	probes map[string]*probe
 }
@@ -82,15 +82,8 @@ type probe struct {
 	expires time.Time // zero while it runs
 }
 
-func newLiveness() *liveness {
-	return &liveness{
-		probes: map[string]*probe{},
-		client: http.Client{
-			Timeout:       probeTimeout,
-			Transport:     &http.Transport{MaxIdleConns: maxProbes, IdleConnTimeout: 10 * time.Second},
-			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		},
-	}
+func newLiveness(files int) *liveness {
+	return &liveness{probes: map[string]*probe{}, client: newPeerClient(files, probeTimeout)}
 }
 
 func (l *liveness) up(url string) bool {

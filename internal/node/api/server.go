@@ -20,6 +20,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sys/line"
+	"github.com/shardroot/shardroot/internal/sys/openfiles"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -81,7 +82,9 @@ type route struct {
 
 // New returns a node's Server.
 func New(cfg Config) *Server {
-	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), liveness: newLiveness(), senders: newSenders(cfg), forwarder: newForwarder()}
+	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), senders: newSenders(cfg)}
+	files := openfiles.Node()
+	s.liveness, s.forwarder = newLiveness(files.Probes), newPeerClient(files.Forwards, forwardTimeout)
 	s.publishers.revoked, s.publishers.mustSign = cfg.Revoked, cfg.MustSign
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
@@ -127,14 +130,14 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) serveRoute(route *route, w http.ResponseWriter, r *http.Request) {
-	start := time.Now()
 	s.keepFresh()
 	x := s.newExchange(w, r)
+	x.began = time.Now()
 	defer x.release()
 	if err := s.serve(route, x); err != nil {
 		s.refuse(x, err)
 	}
-	route.meter.Observe(time.Since(start).Seconds())
+	route.meter.Observe(time.Since(x.began).Seconds())
 }
 
 func (s *Server) serve(route *route, x *exchange) error {

@@ -58,7 +58,7 @@ func (s *Service) Pages(epoch uint64, shard uint32, start []byte, keysOnly bool)
 	}
 	err = s.inTurn(s.gate.slow, src, start, func(t *line.Turn) (err error) {
 		if err = s.checkState(t, src, start); err == nil {
-			pages, next, err = s.listPages(src, start, keysOnly)
+			pages, next, err = s.listPages(t, src, start, keysOnly)
 		}
 		return err
 	})
@@ -97,7 +97,7 @@ func (s *Service) firstKey(shard uint32) ([]byte, error) {
 }
 
 // listPages loads as many pages as will probably fit, and then reads all their values together.
-func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
+func (s *Service) listPages(t *line.Turn, src source, from []byte, keysOnly bool) (pages []httpwire.Page, next []byte, err error) {
 	const overheadBytes = 48 // of a page or a record in memory
 	valueBytes := int(src.state.Bytes() / max(1, src.state.Records()))
 	if keysOnly {
@@ -121,10 +121,11 @@ func (s *Service) listPages(src source, from []byte, keysOnly bool) (pages []htt
 			break
 		}
 	}
-	values, _, err := s.values(src, records, keysOnly, maxPagesBytes)
+	values, size, err := s.values(src, records, keysOnly, maxPagesBytes)
 	if err != nil {
 		return nil, nil, err
 	}
+	s.charge(t, len(records), size)
 	listed := make([]httpwire.Record, len(values))
 	for i, value := range values {
 		listed[i] = httpwire.Record{Key: records[i].Key, Value: value}

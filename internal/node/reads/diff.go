@@ -26,9 +26,11 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 	}
 	var runs []proof.Run
 	var olderErr error
+	var pages int
 	from := s.diffSource(newer, keysOnly)
 	from.Older = func(key []byte) (p *page.Page, err error) {
 		_, p, olderErr = s.cfg.Store.Page(older.state, key)
+		pages++
 		return p, olderErr
 	}
 	err = s.inTurn(s.gate.slow, newer, first, func(t *line.Turn) error {
@@ -37,6 +39,7 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 		} else if err != nil {
 			return err
 		}
+		s.charge(t, 2*pages*s.cfg.Settings.PageRecords, 0)
 		return s.openRuns(t, newer, runs)
 	})
 	if olderErr != nil {

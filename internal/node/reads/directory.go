@@ -18,7 +18,8 @@ import (
 )
 
 // This file knows who holds what. A Notice covers only the node's own shards,
-// so the whole map is fetched from a sealer, and only once somebody needs it.
+// so the whole map is fetched from a sealer: when somebody needs it, and at a slow
+// pace in any case, so that routing goes on when no sealer answers.
 
 const (
 	// mapRetryInterval is the least time between two fetches of the map.
@@ -29,6 +30,9 @@ const (
 	// peers in all. Each request counts as passOnCost more.
 	maxPassedOn = 4096
 	passOnCost  = 64
+	// All nodes together ask the sealers for one map in mapGap, unless readers need it sooner.
+	// No node asks more often than once in minMapRest.
+	mapGap, minMapRest = 100 * time.Millisecond, time.Second
 	// statusLifetime is how long one Status answers everybody.
 	statusLifetime = 250 * time.Millisecond
 	// maxSuggestions bounds the nodes that one refusal names.
@@ -93,13 +97,44 @@ type directory struct {
 
 func (s *Service) mapVersion(v *view) uint64 { return max(v.mapVersion, s.assigned.Load()) }
 
+func (s *Service) fresh(m *shardMap, v *view) bool {
+	return m != nil && m.version >= s.mapVersion(v) && !s.behind(v)
+}
+
+// fetch brings the map up to date. Calls may overlap, and the newest map stays.
+func (d *directory) fetch(s *Service, ask func(*Service, wire.Message) (*wire.Map, error)) error {
+	changes, err := ask(s, &wire.MapRequest{Since: cmp.Or(d.current.Load(), &shardMap{}).version})
+	for err == nil {
+		m := d.current.Load()
+		if m != nil && m.version >= changes.Version || d.current.CompareAndSwap(m, cmp.Or(m, &shardMap{}).with(changes)) {
+			break
+		}
+	}
+	return err
+}
+
+// FirstMapDelay returns when to call KeepMap after a start, at which all nodes may be starting.
+func (s *Service) FirstMapDelay() time.Duration { return time.Duration(s.cfg.Self.Number()) * mapGap }
+
+// KeepMap fetches what has changed in the map, if anything, and returns when to call it again.
+// No reader waits for it.
+func (s *Service) KeepMap() time.Duration {
+	d, v := &s.directory, s.view.Load()
+	if v.empty() || s.fresh(d.current.Load(), v) {
+		return minMapRest
+	}
+	if d.fetch(s, askPatiently[*wire.Map]) != nil {
+		return max(minMapRest, s.FirstMapDelay())
+	}
+	return max(minMapRest, time.Duration(len(d.current.Load().peers))*mapGap)
+}
+
 // shardMap returns the newest map that can be had. With the sealers out of
 // reach that is an old one, and only one caller at a time waits for them.
 func (s *Service) shardMap() (*shardMap, error) {
 	d := &s.directory
 	v, m := s.view.Load(), d.current.Load()
-	fresh := func() bool { return m != nil && m.version >= s.mapVersion(v) && !s.behind(v) }
-	if fresh() {
+	if s.fresh(m, v) {
 		return m, nil
 	}
 	if m == nil {
@@ -108,13 +143,9 @@ func (s *Service) shardMap() (*shardMap, error) {
 		return m, nil
 	}
 	defer d.fetching.Unlock()
-	if m = d.current.Load(); !fresh() && !s.cfg.Now().Before(d.retryAt) {
-		old := cmp.Or(m, &shardMap{})
-		var changes *wire.Map
-		if changes, d.err = ask[*wire.Map](s, &wire.MapRequest{Since: old.version}); d.err == nil && (m == nil || changes.Version > m.version) {
-			m = old.with(changes)
-			d.current.Store(m)
-		}
+	if m = d.current.Load(); !s.fresh(m, v) && !s.cfg.Now().Before(d.retryAt) {
+		d.err = d.fetch(s, ask[*wire.Map])
+		m = d.current.Load()
 		d.retryAt = s.cfg.Now().Add(mapRetryInterval)
 		if refusal, ok := errors.AsType[*httpwire.Error](d.err); ok && refusal.Code == httpwire.Overloaded {
 			d.retryAt = d.retryAt.Add(mapBusyInterval + rand.N(mapBusyInterval))
@@ -194,10 +225,11 @@ func (s *Service) Primary(key []byte) (httpwire.Node, bool) {
 	if route.Primary == s.cfg.Self {
 		return httpwire.NodeOf(wire.PeerInfo{ID: route.Primary}), true
 	}
-	return s.address(route.Primary)
+	return s.Address(route.Primary)
 }
 
-func (s *Service) address(p wire.Peer) (httpwire.Node, bool) {
+// Address returns where the map says that a node is.
+func (s *Service) Address(p wire.Peer) (httpwire.Node, bool) {
 	if p == 0 {
 		return httpwire.Node{}, false
 	}
@@ -243,7 +275,7 @@ func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, 
 		if p == s.cfg.Self || slices.Contains(peers[:i], p) || len(refusal.Nodes) == maxSuggestions {
 			continue
 		}
-		if node, ok := s.address(p); ok {
+		if node, ok := s.Address(p); ok {
 			refusal.Nodes = append(refusal.Nodes, node)
 		}
 	}

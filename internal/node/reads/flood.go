@@ -1,5 +1,7 @@
 package reads
 
+import "github.com/shardroot/shardroot/internal/sys/line"
+
 // One read in slowShare may be a slow one, as ranges and old epochs are in a usual load.
 const slowShare = 8
 
@@ -11,3 +13,23 @@ func (s *Service) Pace(perSecond float64) {
 
 // Queued reports whether such reads have queued for their turns since the last call.
 func (s *Service) Queued() bool { return s.gate.usual.Queued() }
+
+// A read of many records costs as much as one of a key for each recordsPerRead, and for each bytesPerRead.
+const recordsPerRead, bytesPerRead = 16, 16 << 10
+
+// charge counts a turn's work beyond one read of a key, so that a pace holds back costly reads as it does many.
+func (s *Service) charge(t *line.Turn, records, bytes int) {
+	surplus := records/recordsPerRead + bytes/bytesPerRead
+	if t.Reads = 1 + surplus; t.Line() == s.gate.slow {
+		t.Reads = max(1, t.Reads/slowShare)
+	}
+	if t.Line() == s.gate.hot {
+		s.hotSurplus.Add(uint64(surplus))
+	} else {
+		s.surplus.Add(uint64(surplus))
+	}
+}
+
+// TakeSurplus returns how many reads of one key the reads since its last call were worth, beyond
+// their number. It gives those of the hot line apart.
+func (s *Service) TakeSurplus() (usual, hot uint64) { return s.surplus.Swap(0), s.hotSurplus.Swap(0) }

@@ -55,9 +55,16 @@ func (s *Service) Key(dst []byte, epoch uint64, key []byte) (Found, error) {
 func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error) []byte {
 	b := keyBatches.Get().(*keyBatch)
 	defer keyBatches.Put(b)
-	b.service, b.proofs, b.admit, b.refusal = s, dst, admit, nil
+	b.service, b.proofs, b.sizes, b.admit, b.refusal = s, dst, b.sizes[:0], admit, nil
 	for some := range slices.Chunk(lookups, keysPerTurn) {
 		b.answer(some)
+	}
+	// Until now the lookups had only sizes, or they would keep every outgrown buffer alive.
+	at := len(dst)
+	for i, size := range b.sizes {
+		if size > 0 {
+			lookups[i].Proof, at = b.proofs[at:at+size:at+size], at+size
+		}
 	}
 	dst, b.service, b.proofs, b.admit = b.proofs, nil, nil, nil
 	return dst
@@ -67,6 +74,7 @@ func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error
 type keyBatch struct {
 	service *Service
 	proofs  []byte
+	sizes   []int // of each lookup's proof, or zero
 	admit   func(bytes int) error
 	refusal error // of all the lookups that are left
 
@@ -82,6 +90,8 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	s, wanted, stored := b.service, b.wanted[:len(lookups)], b.stored[:len(lookups)]
 	defer clear(wanted)
 	defer clear(stored)
+	first := len(b.sizes)
+	b.sizes = append(b.sizes, make([]int, len(lookups))...)
 	var queue *line.Line
 	for i := range lookups {
 		l, w := &lookups[i], &wanted[i]
@@ -117,7 +127,9 @@ func (b *keyBatch) answer(lookups []Lookup) {
 	}
 	for i := range lookups {
 		if w := &wanted[i]; w.err == nil {
+			before := len(b.proofs)
 			w.err = b.prove(&t, w, &stored[i], &lookups[i])
+			b.sizes[first+i] = len(b.proofs) - before
 		}
 	}
 	t.Leave()
@@ -147,8 +159,8 @@ func (b *keyBatch) prove(t *line.Turn, w *wantedSlot, stored *store.Lookup, l *L
 	}
 	opened := w.opened(nil, stored.Tree)
 	proofs := proof.AppendCell(b.proofs, &opened, stored.Index, stored.Cell, l.Key, l.Value)
-	if l.Proof = proofs[len(b.proofs):]; b.admit != nil {
-		if b.refusal = b.admit(len(l.Proof)); b.refusal != nil {
+	if b.admit != nil {
+		if b.refusal = b.admit(len(proofs) - len(b.proofs)); b.refusal != nil {
 			return b.refusal
 		}
 	}

@@ -86,10 +86,11 @@ func (s *Service) appendSegment(t *line.Turn, dst []byte, src source, q proof.Qu
 		}
 		pages[i] = slots[i].opened(hashed[i].Page, hashed[i].tree)
 	}
-	values, _, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
+	values, size, err := s.values(src, records, q.KeysOnly, maxSegmentBytes)
 	if err != nil {
 		return nil, err
 	}
+	s.charge(t, len(records), size)
 	if len(values) < len(records) {
 		q.Limit = len(values)
 	}

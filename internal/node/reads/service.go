@@ -10,7 +10,6 @@
 package reads
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -36,6 +35,8 @@ type Config struct {
 
 	// Ask sends a request to a sealer.
 	Ask func(wire.Message) (wire.Message, error)
+	// Within, unless nil, is wait.Within. It bounds a reader's wait for Ask.
+	Within func(time.Duration, func()) bool
 	// Replica returns a shard's prover, or nil unless the replica has recovered
 	// (R10). Every read calls it, so it should take no lock.
 	Replica func(shard uint32) *commitment.Prover
@@ -55,13 +56,13 @@ type Service struct {
 	checker   *commitment.Checker
 	lagEpochs uint64
 
-	view            atomic.Pointer[view]
-	key             atomic.Pointer[verify.RegistryKey]
-	heard           atomic.Uint64 // the newest epoch known to be sealed
-	assigned        atomic.Uint64 // the newest map version of an Assignment
-	onNewMap        atomic.Pointer[func()]
-	lastConsistency atomic.Pointer[consistency]
-	refreshed       atomic.Pointer[time.Time]
+	view                   atomic.Pointer[view]
+	key                    atomic.Pointer[verify.RegistryKey]
+	heard                  atomic.Uint64 // the newest epoch known to be sealed
+	assigned               atomic.Uint64 // the newest map version of an Assignment
+	onNewMap               atomic.Pointer[func()]
+	lastConsistency        atomic.Pointer[consistency]
+	refreshed, silentUntil atomic.Pointer[time.Time]
 
 	tail      *rootlog.Tail
 	directory directory
@@ -73,6 +74,7 @@ type Service struct {
 	oldRoots  *cache[uint64, *Root]
 	listed    listing
 
+	surplus, hotSurplus                                             atomic.Uint64 // see TakeSurplus
 	asking                                                          atomic.Int64
 	proofs, pageMisses, openingMisses, slowOpenings, sealerRequests atomic.Uint64
 }
@@ -91,6 +93,9 @@ func New(cfg Config) (*Service, error) {
 	key, err := verify.ParseRegistryKey(cfg.Settings.RegistryKey)
 	if err != nil {
 		return nil, fmt.Errorf("reads: %w", err)
+	}
+	if cfg.Within == nil {
+		cfg.Within = func(_ time.Duration, work func()) bool { work(); return true }
 	}
 	s := &Service{
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
@@ -167,27 +172,4 @@ func (s *Service) Replicas() []httpwire.ReplicaStats {
 		all = append(all, stats)
 	}
 	return all
-}
-
-// maxAsking bounds the requests to sealers that readers have in progress.
-const maxAsking = 48
-
-// ask returns a sealer's reply, or the refusal that its failure means to a reader.
-func ask[T wire.Message](s *Service, request wire.Message) (T, error) {
-	var none T
-	defer s.asking.Add(-1)
-	if s.asking.Add(1) > maxAsking {
-		return none, httpwire.Errorf(httpwire.Overloaded, "too many reads are waiting for a sealer")
-	}
-	s.sealerRequests.Add(1)
-	reply, err := wire.As[T](s.cfg.Ask(request))
-	if err == nil {
-		return reply, nil
-	}
-	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.TooOld {
-		return none, httpwire.Errorf(httpwire.OutsideWindow, "%v", err)
-	} else if ok && failure.Code == wire.Busy {
-		return none, httpwire.Errorf(httpwire.Overloaded, "%v", err)
-	}
-	return none, httpwire.Errorf(httpwire.Unavailable, "asking a sealer: %v", err)
 }

@@ -14,8 +14,10 @@ type Shares struct {
 	// PublicPort and PublisherPort are connections to the HTTP and HTTPS ports.
 	PublicPort, PublisherPort int
 	// A connection to the peer port is one of the Handshakes until it is known to be
-	// a node's or a visit. Those of sealers, and those that the process dials, are few.
+	// a node's or a visit. Those of sealers, and those that the process dials to its peers, are few.
 	Handshakes, Nodes, Visits int
+	// Forwards and Probes are connections to other nodes' HTTP ports, which any reader can cause.
+	Forwards, Probes int
 	// StoreFiles are those that the store keeps open for reading.
 	StoreFiles int
 }
@@ -35,6 +37,7 @@ func nodeShares(files int) Shares {
 	return Shares{
 		PublicPort: min(files/4, 32768), PublisherPort: min(files/4, 32768),
 		Handshakes: min(files/16, 4096), Nodes: files / 8,
+		Forwards: min(files/64*3, 4096), Probes: min(files/64, 1024),
 		StoreFiles: min(files/8, 16384),
 	}
 }

@@ -1,4 +1,4 @@
-// Package wait pauses for as long as a context allows.
+// Package wait pauses for as long as a context allows, or for work up to a limit.
 package wait
 
 import (
@@ -13,4 +13,20 @@ func For(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 	}
 	return ctx.Err() == nil
+}
+
+// Within runs work, and reports whether it ended within d. If not, it goes on alone.
+func Within(d time.Duration, work func()) bool {
+	done, timeout := make(chan struct{}), time.NewTimer(d)
+	defer timeout.Stop()
+	go func() {
+		defer close(done)
+		work()
+	}()
+	select {
+	case <-done:
+		return true
+	case <-timeout.C:
+		return false
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"maps"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
@@ -41,13 +43,21 @@ func TestAProcessEndsWhenItsDataFolderIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
 	for _, p := range []*devcluster.Process{c.Nodes[0], c.Sealers[0]} {
-		Check(t, errors.Join(os.Rename(p.DataDir, p.DataDir+".hidden"), os.Mkdir(p.DataDir, 0o700)))
+		// A volume that is mounted late has an older copy, in which the process could go on.
+		late := filepath.Join(t.TempDir(), "late")
+		p.Kill()
+		Check(t, os.CopyFS(late, os.DirFS(p.DataDir)))
+		c.Restart(t, p)
+		Check(t, errors.Join(os.Rename(p.DataDir, p.DataDir+".hidden"), os.Symlink(late, p.DataDir)))
 		Eventually(t, func() error {
 			if p.Running() {
 				return errors.New(p.Name + " goes on in a folder that no restart would find")
 			}
 			return nil
 		})
+		if log := p.LogTail(); !strings.Contains(log, "mounted over") {
+			t.Errorf("%s ended for another reason:\n%s", p.Name, log)
+		}
 		c.Restart(t, p)
 	}
 }

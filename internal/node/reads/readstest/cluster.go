@@ -169,6 +169,14 @@ func (c *Cluster) SetURLs(n *Node, url, writeURL string) {
 	c.mapVersion++
 }
 
+// AddPeer puts a node that holds nothing on the map, from the next epoch on.
+func (c *Cluster) AddPeer(p wire.PeerInfo) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.peers = append(c.peers, p)
+	c.mapVersion++
+}
+
 // Pin keeps an epoch provable.
 func (c *Cluster) Pin(epoch uint64) {
 	c.mu.Lock()

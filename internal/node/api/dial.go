@@ -1,0 +1,58 @@
+package api
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// newPeerClient returns a client for other nodes' public ports that holds at most so many
+// files. Any reader can make a node dial, and its store needs the rest. Idle connections
+// get half of them, so that a dial does not wait for one to time out.
+func newPeerClient(files int, timeout time.Duration) *http.Client {
+	d := &limitedDialer{files: semaphore.NewWeighted(int64(max(1, files))), timeout: timeout}
+	return &http.Client{
+		Timeout: timeout,
+		Transport: &http.Transport{
+			DialContext: d.dial, MaxConnsPerHost: maxConnsPerNode, MaxIdleConnsPerHost: maxConnsPerNode,
+			MaxIdleConns: max(1, min(maxIdleConns, files/2)), IdleConnTimeout: 10 * time.Second, DisableCompression: true,
+		},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
+
+const maxConnsPerNode, maxIdleConns = 128, 256
+
+type limitedDialer struct {
+	files *semaphore.Weighted
+	// timeout is needed since a Transport goes on dialling for a request that has ended.
+	timeout time.Duration
+}
+
+func (d *limitedDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, d.timeout)
+	defer cancel()
+	if err := d.files.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	if err != nil {
+		d.files.Release(1)
+		return nil, err
+	}
+	return &countedConn{conn, sync.OnceFunc(func() { d.files.Release(1) })}, nil
+}
+
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *countedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
+}
