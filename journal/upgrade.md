@@ -45,8 +45,8 @@ store, as after a wipe, and does not touch `data/pages`.
 | **Read through Pebble, and excise what is converted** | Chosen: an excision writes only the manifest, and frees each table with its last row |
 
 Both stores keep rows by key and batch, so rows and steps are copied and nothing is hashed. The node then recomputes
-every commitment, as at any start (R10). So a damaged block can be skipped up to the next page, and a fault in the
-conversion cannot give a wrong answer. The halves of a split shared rows in the old store, so each shard takes those of every
+every commitment, as at any start (R10). So a fault in the conversion cannot give a wrong answer. We first took that to mean that a
+damaged block can be skipped, [which lost data](bugs/upgrade-deletes-unread-store.md). The halves of a split shared rows in the old store, so each shard takes those of every
 range that it had, up to its last batch with that range. A file lists the finished shards. The WAL is left as it is,
 since old batches are still read, and their bytes are in the hash chain.
 

@@ -127,6 +127,14 @@ sabotage "the check of a lent page's outer fences" 'with the wrong fence' \
 sabotage "the check of a cached value against its hash" 'FAIL' \
 	internal/node/store/valuecache.go ' || sha256.Sum256(valueIn(guess)) != *hash' ''
 
+judges=(./internal/testing/fixtures -run 'OldRowsStay|ReadErrorsThatPass')
+
+sabotage "the check of a converted shard" 'FAIL: TestOldRowsStay' \
+	internal/node/upgrade/upgrade.go 'err = c.readBack(ctx, steps)' '_ = c.readBack(ctx, steps)'
+
+sabotage "the conversion's stop at a failed read" 'FAIL: TestReadErrorsThatPass' \
+	internal/node/upgrade/pebble.go 'return it.Error()' 'return nil'
+
 judges=(./internal/node/reads)
 
 sabotage "the check of a known cell's value" 'another value: got true' \

@@ -68,7 +68,9 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	if p.ProfilePort == 0 {
 		runtime.MemProfileRate = 0 // Nobody could read the samples, which cost a small node 1%.
 	}
-	if err := p.upgradeFolder(); err != nil {
+	if err := p.upgradeFolder(ctx); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	p.gate = newGate(folder, p.Log)

@@ -16,12 +16,12 @@ import (
 
 // upgradeFolder shuts earlier releases out of the process's folder. It leaves them
 // one whose store cannot be converted, since they can salvage that.
-func (p *process) upgradeFolder() error {
+func (p *process) upgradeFolder(ctx context.Context) error {
 	key, err := verify.ParseRegistryKey(p.Settings.RegistryKey)
 	if err != nil {
 		return err
 	}
-	if err := upgrade.Check(vfs.Default, p.Path(registry.DataDir), key.Params().ID, p.Log); err != nil {
+	if err := upgrade.Check(ctx, vfs.Default, p.Path(registry.DataDir), key.Params(), p.Log); err != nil {
 		return err
 	}
 	return p.Upgrade()

@@ -71,6 +71,18 @@ func findDatabase(disk vfs.FS, dir string) (string, error) {
 	return "", nil
 }
 
+// emptyTrash deletes the tables that v0.1.0 had replaced, and had yet to delete. It took
+// its time over that, so they may be half of the store.
+func emptyTrash(disk vfs.FS, dir string) error {
+	files, err := disk.List(dir)
+	for _, file := range files {
+		if strings.HasSuffix(file, ".sst.trash") {
+			err = errors.Join(err, disk.Remove(disk.PathJoin(dir, file)))
+		}
+	}
+	return err
+}
+
 // checkManifest compares Pebble's manifest with the checksum that v0.1.0 noted whenever it
 // synced that. Pebble would take damage to it for a torn write, and delete the later tables.
 func checkManifest(disk vfs.FS, dir string) error {
@@ -83,7 +95,11 @@ func checkManifest(disk vfs.FS, dir string) error {
 	const noteFormat = "1 %s %d %08x\n"
 	var name string
 	var size, sum uint32
-	note, _ := durable.ReadFile(disk, disk.PathJoin(dir, "SYNCED")) // It was never synced itself.
+	note, err := durable.ReadFile(disk, disk.PathJoin(dir, "SYNCED"))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// The note was never synced itself, so it may be missing, torn or old.
 	_, err = fmt.Sscanf(string(note), noteFormat, &name, &size, &sum)
 	if err != nil || string(note) != fmt.Sprintf(noteFormat, name, size, sum) || name != disk.PathBase(found.ManifestFilename) {
 		return nil
@@ -133,42 +149,35 @@ func (quiet) Errorf(string, ...any) {}
 
 // checkLabel refuses the store of another registry, or of another format.
 func (o *oldStore) checkLabel(registry [32]byte) error {
-	return o.scan([][]byte{{formatRow}, {formatRow + 1}}, func(_, label []byte) error {
+	return o.scan([]byte{formatRow}, []byte{formatRow + 1}, func(_, label []byte) error {
 		var id [32]byte
 		if err := codec.Decode(label, codec.Func(func(c *codec.C) { c.Version(oldVersion); c.Fixed(id[:]) })); err != nil {
 			return err
 		} else if id != registry {
-			return fmt.Errorf("it belongs to the registry %x", id)
+			return fmt.Errorf("%w, %x", errForeign, id)
 		}
 		return nil
 	})
 }
 
-// scan calls f with each row from the first of bounds to the last. After a damaged block it
-// goes on at the next bound. That is safe because the node checks every page against its
-// sealed commitment, and fetches those that lack something (R10).
-func (o *oldStore) scan(bounds [][]byte, f func(key, value []byte) error) error {
-	it, err := o.db.NewIter(&pebble.IterOptions{LowerBound: bounds[0], UpperBound: bounds[len(bounds)-1]})
+// scan calls f with each row in [start, end). It skips nothing: a read that fails may
+// work later, and the other replicas are being converted too, so none is known to have the rest.
+func (o *oldStore) scan(start, end []byte, f func(key, value []byte) error) error {
+	it, err := o.db.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {
 		return err
 	}
 	defer func() { _ = it.Close() }() // It only repeats the last error.
-	for next := 0; next < len(bounds)-1; {
-		for it.SeekGE(bounds[next]); it.Valid(); it.Next() {
-			for string(it.Key()) >= string(bounds[next+1]) {
-				next++
-			}
-			if err := f(it.Key(), it.Value()); err != nil {
-				return err
-			}
+	for it.First(); it.Valid(); it.Next() {
+		value, err := it.ValueAndErr()
+		if err == nil {
+			err = f(it.Key(), value)
 		}
-		if err := it.Error(); !pebble.IsCorruptionError(err) && !durable.IsUnreadable(err) {
+		if err != nil {
 			return err
 		}
-		o.log.Warn("the old store is damaged; what it lacks will be fetched from a peer", "error", it.Error())
-		next++
 	}
-	return nil
+	return it.Error()
 }
 
 // free deletes the rows in [start, end) without writing a table. Each file goes with its

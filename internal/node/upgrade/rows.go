@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -98,11 +99,11 @@ func parseStep(key, value []byte) (s oldStep, ok bool) {
 // eachStep calls f with a shard's steps, oldest first. Each is valid during the call.
 func (o *oldStore) eachStep(shard uint32, f func(*oldStep) error) error {
 	start, end := stepRows(shard)
-	return o.scan([][]byte{start, end}, func(key, value []byte) error {
+	return o.scan(start, end, func(key, value []byte) error {
 		if step, ok := parseStep(key, value); ok {
 			return f(&step)
 		}
-		return nil
+		return fmt.Errorf("the step %x is malformed", key)
 	})
 }
 

@@ -3,6 +3,8 @@
 //
 // Shards are converted in key order, a group at a time, and the old files are deleted as
 // their keys are passed, so the disk needs room for one group and not for a second store.
+// A shard's old rows go only once the new store has been read back, and has given the
+// page digests of its sealed versions.
 // Every kept version is carried over with its page digests, so no root changes. The WAL
 // stays as it is, and is replayed on top of the result.
 package upgrade
@@ -14,7 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -23,6 +25,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/node/replica"
@@ -35,6 +38,8 @@ const (
 	// oldDir is the old store in a node's data folder, and spentDir what it is called while it is deleted.
 	oldDir   = "store"
 	spentDir = "store.converted"
+	// keptDir is what it is called for good, if it has a shard that did not pass its check.
+	keptDir = "store.unchecked"
 	// doneFile, in oldDir, lists the shards that are whole in the new store.
 	doneFile = "CONVERTED"
 
@@ -49,24 +54,6 @@ const (
 	progressEvery = 2 * time.Second
 )
 
-// Check returns an error if the data folder has an old store that Run must not touch. It
-// changes nothing, so the release that wrote the store can still be started after an error.
-func Check(disk vfs.FS, dataDir string, registry [32]byte, log *slog.Logger) error {
-	dir, err := findDatabase(disk, disk.PathJoin(dataDir, oldDir))
-	if dir == "" {
-		return err
-	}
-	old, err := openOld(disk, dir, true, log)
-	if err != nil {
-		return fmt.Errorf("the store of v0.1.0 in %s cannot be opened: %w; let v0.1.0 salvage it before the upgrade, "+
-			"or delete %s so that the node fetches its shards from the others", dir, err, dataDir)
-	}
-	if err := errors.Join(old.checkLabel(registry), old.db.Close()); err != nil {
-		return fmt.Errorf("%s: %w", dir, err)
-	}
-	return nil
-}
-
 // Run converts the old store in dataDir, if there is one, into the store in storeDir, and
 // deletes it. If it fails or is killed at any step, the next Run goes on from there.
 func Run(ctx context.Context, disk vfs.FS, dataDir, storeDir string, options store.Options) error {
@@ -74,7 +61,11 @@ func Run(ctx context.Context, disk vfs.FS, dataDir, storeDir string, options sto
 	dir, err := findDatabase(disk, from)
 	if dir != "" {
 		c := &conversion{disk: disk, donePath: disk.PathJoin(from, doneFile), options: options}
-		err = c.run(ctx, dir, storeDir)
+		if err = c.run(ctx, dir, storeDir); err == nil && len(c.failed) > 0 {
+			kept := disk.PathJoin(dataDir, keptDir)
+			options.Log.Warn("what the old store has of some shards is kept; delete it once status shows every shard whole", "folder", kept, "shards", len(c.failed))
+			return errors.Join(disk.Rename(from, kept), durable.SyncDir(disk, dataDir))
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("converting the store of v0.1.0: %w", err)
@@ -98,6 +89,8 @@ type conversion struct {
 	store    *store.Store
 	donePath string
 	done     shardList
+	// failed are the shards whose pages did not match their digests. Their old rows stay.
+	failed   []*oldShard
 	runBytes int
 }
 
@@ -111,7 +104,10 @@ type oldShard struct {
 	number uint32
 	eras   []era
 	lo, hi []byte // cover all the eras
-	bytes  int64  // of its newest records
+	// mostBytes is the size of its records at the step that had the most.
+	mostBytes int64
+	// flaw is why it did not pass its check.
+	flaw error
 }
 
 // An era is a range that a shard had, up to a batch. Later rows in that range are another
@@ -128,6 +124,9 @@ func (s *oldShard) needs(c *rows.Change) bool {
 }
 
 func (c *conversion) run(ctx context.Context, dir, storeDir string) (err error) {
+	if err := emptyTrash(c.disk, dir); err != nil {
+		return err
+	}
 	if c.store, err = store.Open(c.disk, storeDir, c.options); err != nil {
 		return err
 	}
@@ -136,9 +135,19 @@ func (c *conversion) run(ctx context.Context, dir, storeDir string) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, c.old.db.Close()) }()
-	todo, totalBytes, err := c.survey()
+	if c.done, err = readDone(c.disk, c.donePath); err != nil {
+		return err
+	}
+	todo, err := c.old.survey(c.options.Params, c.done)
+	if err == nil {
+		err = c.saveDone() // It also tells Check that the conversion has begun.
+	}
 	if err != nil {
 		return err
+	}
+	var totalBytes int64
+	for _, s := range todo {
+		totalBytes += s.mostBytes
 	}
 	workers := max(1, min(runtime.GOMAXPROCS(0), int(c.options.MemoryBytes/workerBytes)))
 	c.runBytes = min(maxRunBytes, int(c.options.MemoryBytes)/runShare/workers)
@@ -148,18 +157,12 @@ func (c *conversion) run(ctx context.Context, dir, storeDir string) (err error) 
 	for doneBytes, toldAt := int64(0), began; len(todo) > 0; {
 		var group []*oldShard
 		for limit := doneBytes + min(totalBytes/groupShare, maxGroupBytes); len(todo) > 0 && doneBytes <= limit; todo = todo[1:] {
-			group, doneBytes = append(group, todo[0]), doneBytes+todo[0].bytes
+			group, doneBytes = append(group, todo[0]), doneBytes+todo[0].mostBytes
 		}
 		if err := c.convertGroup(ctx, group, workers); err != nil {
 			return err
 		}
-		// The group is listed as done, so no later Run will look for these rows.
-		for _, s := range group {
-			c.old.free(stepRows(s.number))
-		}
-		if len(todo) > 0 {
-			c.old.free(lowerRow(nil), lowerRow(todo[0].lo))
-		}
+		c.free(group, todo)
 		if time.Since(toldAt) >= progressEvery {
 			toldAt = time.Now()
 			log.Info("converting the store", "percent", 100*doneBytes/max(1, totalBytes), "shards_left", len(todo))
@@ -169,27 +172,56 @@ func (c *conversion) run(ctx context.Context, dir, storeDir string) (err error) 
 	return nil
 }
 
-// survey returns the shards that are still to be converted, in key order.
-func (c *conversion) survey() (todo []*oldShard, totalBytes int64, err error) {
-	if data, err := durable.ReadFile(c.disk, c.donePath); err == nil {
-		if _, err := frame.Next(data, &c.done); err != nil {
-			return nil, 0, fmt.Errorf("%s: %w", c.donePath, err)
+// free deletes what only shards that are listed as done have needed. No later Run looks for it.
+func (c *conversion) free(group, todo []*oldShard) {
+	for _, s := range group {
+		if s.flaw == nil {
+			c.old.free(stepRows(s.number))
 		}
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, 0, err
 	}
-	for number := range uint32(c.options.Params.Shards()) {
+	end := upperRow(nil)
+	if len(todo) > 0 {
+		end = lowerRow(todo[0].lo)
+	}
+	start := lowerRow(nil)
+	for _, s := range c.failed { // They are in key order too.
+		c.old.free(start, lowerRow(s.lo))
+		start = slices.MaxFunc([][]byte{start, upperRow(s.hi)}, bytes.Compare)
+	}
+	c.old.free(start, end)
+}
+
+func readDone(disk vfs.FS, path string) (done shardList, err error) {
+	data, err := durable.ReadFile(disk, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if _, err := frame.Next(data, &done); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return done, nil
+}
+
+func (c *conversion) saveDone() error {
+	return durable.WriteFile(c.disk, c.donePath, frame.Append(nil, &c.done))
+}
+
+// survey returns the shards that are still to be converted, in key order.
+func (o *oldStore) survey(params scheme.Params, done shardList) (todo []*oldShard, err error) {
+	for number := range uint32(params.Shards()) {
 		s := &oldShard{number: number}
-		if slices.Contains(c.done, number) {
+		if slices.Contains(done, number) {
 			continue
-		} else if err := c.old.eachStep(number, s.add); err != nil {
-			return nil, 0, err
+		} else if err := o.eachStep(number, s.add); err != nil {
+			return nil, err
 		} else if len(s.eras) > 0 {
-			todo, totalBytes = append(todo, s), totalBytes+s.bytes
+			todo = append(todo, s)
 		}
 	}
 	slices.SortStableFunc(todo, func(a, b *oldShard) int { return bytes.Compare(a.lo, b.lo) })
-	return todo, totalBytes, nil
+	return todo, nil
 }
 
 // add takes note of the shard's next step.
@@ -204,17 +236,16 @@ func (s *oldShard) add(step *oldStep) error {
 		}
 		s.eras = append(s.eras, e)
 	}
-	s.eras[len(s.eras)-1].lastSeq, s.bytes = step.seq, step.bytes
+	s.eras[len(s.eras)-1].lastSeq, s.mostBytes = step.seq, max(s.mostBytes, step.bytes)
 	return nil
 }
 
-// convertGroup makes shards whole in the new store, and then lists them as done. A crash
+// convertGroup makes shards whole in the new store, and then lists those that pass as done. A crash
 // before that finds all their rows still in the old store, and converts them again.
 func (c *conversion) convertGroup(ctx context.Context, group []*oldShard, workers int) error {
 	jobs, ctx := errgroup.WithContext(ctx)
 	jobs.SetLimit(workers)
 	for _, s := range group {
-		c.done = append(c.done, s.number)
 		jobs.Go(func() error {
 			if err := c.convert(ctx, s); err != nil {
 				return fmt.Errorf("shard %d: %w", s.number, err)
@@ -225,26 +256,33 @@ func (c *conversion) convertGroup(ctx context.Context, group []*oldShard, worker
 	if err := jobs.Wait(); err != nil {
 		return err
 	}
-	return durable.WriteFile(c.disk, c.donePath, frame.Append(nil, &c.done))
+	for _, s := range group {
+		if s.flaw == nil {
+			c.done = append(c.done, s.number)
+		} else {
+			// v0.1.0 may have been repairing it. The node checks it too, and fetches what it lacks.
+			c.options.Log.Warn("a converted shard is not as it was sealed", "shard", s.number, "error", s.flaw)
+			c.failed = append(c.failed, s)
+		}
+	}
+	return c.saveDone()
 }
 
 func (c *conversion) convert(ctx context.Context, s *oldShard) error {
 	if err := c.store.Drop(s.number); err != nil {
 		return err
 	}
-	steps, err := c.readSteps(s.number)
+	steps, err := c.readSteps(s)
 	if err != nil || len(steps) == 0 {
 		return err
 	}
-	// Damage costs the pages that it touches, since the scan can go on at each one.
-	newest, bounds := steps[len(steps)-1].To, [][]byte{lowerRow(s.lo)}
-	for i := 1; i < newest.SlotsUsed(); i++ {
-		bounds = append(bounds, lowerRow(newest.PageInfo(i).Lo))
-	}
+	newest := steps[len(steps)-1].To
 	var run []rows.Change
 	runBytes := 0
-	err = c.old.scan(append(bounds, upperRow(s.hi)), func(key, value []byte) error {
-		if change, ok := parseRecord(key, value); ok && s.needs(&change) {
+	err = c.old.scan(lowerRow(s.lo), upperRow(s.hi), func(key, value []byte) error {
+		if change, ok := parseRecord(key, value); !ok {
+			s.flaw = fmt.Errorf("the row %.80x is malformed", key)
+		} else if s.needs(&change) {
 			run, runBytes = append(run, change), runBytes+len(key)+len(value)
 		}
 		if runBytes <= c.runBytes {
@@ -257,10 +295,42 @@ func (c *conversion) convert(ctx context.Context, s *oldShard) error {
 	if err == nil {
 		err = c.restore(newest, run)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.store.RestoreSteps(steps)
 	}
-	return c.store.RestoreSteps(steps)
+	if err == nil {
+		err = c.readBack(ctx, steps)
+	}
+	if errors.Is(err, store.ErrDamaged) {
+		s.flaw, err = err, nil
+	}
+	return err
+}
+
+// readBack compares the new store with the digests that a shard's sealed commitments are made
+// of. It reads all of the newest version, values included. Of the first version, and of each
+// that a pin or a repair has left without its successor, it reads the pages that differ.
+func (c *conversion) readBack(ctx context.Context, steps []store.RestoredStep) error {
+	var checked *store.Version
+	for i, step := range slices.Backward(steps) {
+		if checked != nil && i > 0 && steps[i+1].Link == store.Applied && steps[i+1].PreviousSeq == step.To.Seq() {
+			continue
+		}
+		v, err := c.store.At(step.To.Shard(), step.To.Seq())
+		if err == nil && checked == nil {
+			_, err = c.store.Scrub(v, nil, math.MaxInt)
+		}
+		for k := 0; err == nil && checked != nil && k < v.SlotsUsed(); k++ {
+			if p := v.PageInfo(k); p.Digest != checked.Values().Get(p.Slot) {
+				_, err = c.store.PageAt(v, k)
+			}
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		checked = v
+	}
+	return nil
 }
 
 // restore stores rows, and does the folds that a running node would do in the background.
@@ -273,12 +343,13 @@ func (c *conversion) restore(newest *store.Version, run []rows.Change) error {
 }
 
 // readSteps returns the steps of a shard whose pages are known, oldest first.
-func (c *conversion) readSteps(shard uint32) (steps []store.RestoredStep, err error) {
+func (c *conversion) readSteps(shard *oldShard) (steps []store.RestoredStep, err error) {
 	var list pageList
-	err = c.old.eachStep(shard, func(s *oldStep) error {
-		version, err := c.store.Describe(shard, s.seq, bytes.Clone(s.lo), bytes.Clone(s.hi), list.follow(s))
+	err = c.old.eachStep(shard.number, func(s *oldStep) error {
+		version, err := c.store.Describe(shard.number, s.seq, bytes.Clone(s.lo), bytes.Clone(s.hi), list.follow(s))
 		if err != nil {
-			return nil //nolint:nilerr // It was unreadable in the old store too, and other replicas have it.
+			shard.flaw = err // A salvage has lost the step that this one builds on.
+			return nil
 		}
 		// Request ids are not carried over, so a write from before the upgrade is too old to be sent again (R7).
 		meta := replica.Meta{Position: s.position, Epoch: s.positionEpoch, IDsFrom: s.positionEpoch}
