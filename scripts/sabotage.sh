@@ -69,10 +69,36 @@ sabotage "waiting for a backup that lags" 'and its backup has' \
 	internal/node/allowance.go '-a.overdueBytes' ''
 
 sabotage "the sealers' roll call" ': R4:' \
-	internal/sealer/rollcall.go 's.vouched = s.sealersVouch()' 's.vouched = true'
+	internal/sealer/rollcall.go 's.vouched = s.sealersVouch() ||' 's.vouched = true ||'
+
+sabotage "keeping a root before it is shown" 'R14:' \
+	internal/node/readcontrol.go '<= c.kept.Load()' '<= c.kept.Load()+wire.NoEpoch/2'
+
+sabotage "keeping a root that a reader asked for" 'R14:' \
+	internal/node/kept.go 'asked.Epoch == wire.NoEpoch ||' 'true ||'
 
 sabotage "the majority's clock" 'is dated' \
 	internal/sealer/clock.go 'min(max(own, earliest), latest)' 'own+0*(earliest+latest)'
+
+judges=(./internal/sealer -skip RandomFaults)
+
+sabotage "sparing a log that cannot be read" 'FAIL: TestLogsThatCannotBeRead' \
+	internal/sealer/consensus/reading.go 'g.TrustDisk && !durable.IsUnreadable(r.flaw)' 'true'
+
+sabotage "noticing a displaced log" 'FAIL: TestFilesPutOverALiveLog' \
+	internal/sealer/consensus/writer.go 'return errDisplaced' 'return nil'
+
+sabotage "the silence of a first folder" 'FAIL: TestFirstFoldersDoNotVote' \
+	internal/sealer/consensus/admission.go 'g.facts.Learner, g.returned = true, true' 'g.returned = false'
+
+sabotage "waiting for every node" 'signed two roots' \
+	internal/sealer/rollcall.go 'len(awaited) == 0 ||' 'len(awaited) < roll/2 ||'
+
+sabotage "holding back a seal of an old disk" 'FAIL: TestASealThatWasNeverCommitted' \
+	internal/sealer/rollcall.go 'return s.vouched || t.witnessed' 'return true'
+
+sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
+	internal/sealer/consensus/admission.go 'g.trusting() && len(g.awaited()) == 0' 'g.trusting()'
 
 judges=(./internal/crypto/commitment -run Packed)
 

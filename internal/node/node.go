@@ -88,6 +88,7 @@ type Node struct {
 	pipeline
 	readers  readControl
 	session  session
+	kept     keeper
 	peers    peers
 	rescue   rescue
 	meter    *meter
@@ -134,13 +135,14 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	n.reads, err = reads.New(reads.Config{
 		Self: config.Self, Settings: config.Settings, Store: n.store,
 		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
-		Ask: n.Ask, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
+		Ask: n.askForReader, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
 	})
 	if err == nil {
 		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published
 		n.recovery.builder = builder{env: env, config: &n.config, store: n.store, relay: n.relay, oldestKeptID: n.oldestKeptID}
 		n.upkeep.scrubber = scrubber{env: env, store: n.store, damaged: n.reportDamage, counts: &n.counts}
 		n.connectPipeline(checker)
+		n.readers.kept = &n.kept.anywhere
 		err = n.openLog()
 	}
 	if err != nil {
@@ -150,6 +152,9 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		n.shard(number).life = stored
 	}
 	n.reorder()
+	if err := n.openKept(); err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
 	if err := n.checkStoredFit(); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}

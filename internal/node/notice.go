@@ -22,6 +22,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	s.judgedLag.Store(m.JudgedLag)
 	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
+	n.keepWitness()
 	s.report.Attestations = nil
 	n.epoch, n.pins = m.Epoch, m.Pins
 	n.revoked.Extend(m.RevokedFrom, m.Revoked)

@@ -20,11 +20,18 @@ type session struct {
 	judgedLag atomic.Uint64 // as in that notice; jobs read it too
 	interim   bool          // that notice was of an interim seal
 
-	// witness is the newest signed root, which is also in the WAL (R14).
+	// witness is the newest signed root, which is on its way to the keeper and the WAL (R14).
 	witness      []byte
 	witnessEpoch uint64
 
 	report wire.Report // being gathered
+}
+
+// witnessed takes a root that did not come in a notice.
+func (s *session) witnessed(root keptRoot) {
+	if root.epoch > s.witnessEpoch {
+		s.witness, s.witnessEpoch = root.signedRoot, root.epoch
+	}
 }
 
 // reattest has a new home told of everything that is not sealed.
@@ -60,6 +67,12 @@ func (n *Node) sendReport() {
 		if s.informed {
 			r.Epoch = n.epoch
 		}
+		if s.witnessEpoch > n.epoch {
+			r.Witness = s.witness
+		}
+	}
+	if hello, ok := m.(*wire.Hello); ok {
+		hello.First = n.kept.first
 	}
 	if m != nil {
 		n.env.Send(to, m)

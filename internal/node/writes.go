@@ -223,11 +223,17 @@ func (n *Node) releaseAnswers() {
 	if n.readers.publishing {
 		return
 	}
+	// A refusal names no epoch, and does not wait for a disk that may hang.
+	unkept, held := n.readers.unkept(), n.writes.answers[:0]
 	for _, a := range n.writes.answers {
-		a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
+		if a.result.Epoch >= unkept {
+			held = append(held, a)
+		} else {
+			a.ticket.Request.(*request).decided(int(a.ticket.Index), a.result)
+		}
 	}
-	clear(n.writes.answers)
-	n.writes.answers = n.writes.answers[:0]
+	clear(n.writes.answers[len(held):])
+	n.writes.answers = held
 }
 
 // published is called when more epochs are readable.

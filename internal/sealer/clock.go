@@ -66,6 +66,9 @@ func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
 	if s.whole {
 		answer.Epoch = s.ledger.Epoch
 	}
+	if !s.vouched {
+		answer.Lost = s.Lost
+	}
 	s.env.Send(from, answer)
 }
 

@@ -93,7 +93,7 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 			return
 		}
 		s.session(from)
-		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces}, Kept: keptEpoch(wire.NoEpoch, m.Witness)})
+		s.outbox.add(wire.Relayed{Node: from, Hello: &wire.Hello{Boot: m.Boot, Replaces: m.Replaces, First: m.First}, Kept: s.keptEpoch(wire.NoEpoch, m.Witness)})
 	case *wire.Report:
 		if m.Boot == 0 || m.Boot != node.Boot {
 			s.tellBoot(node)
@@ -158,7 +158,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 
 	relayed := *r
 	relayed.Witness = nil
-	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed, Kept: keptEpoch(r.Epoch, r.Witness)})
+	s.outbox.add(wire.Relayed{Node: g.node, Report: &relayed, Kept: s.keptEpoch(r.Epoch, r.Witness)})
 }
 
 // assign tells nodes of the grants that have just committed.

@@ -22,6 +22,7 @@ type public struct {
 	shown  *epoch
 	leader wire.Peer
 	filled bool
+	whole  bool // it can vouch for the log when another sealer starts
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers, if informed
@@ -41,7 +42,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled, clockError: s.clockError}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled, whole: s.whole, clockError: s.clockError}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
 		p.silent = s.group.Silent()
 	}
@@ -56,7 +57,7 @@ func (s *Sealer) State() *ledger.State { return s.public.Load().state }
 // root to show, and knows a leader. Another sealer may then be taken down. It may be called from anywhere.
 func (s *Sealer) Ready() bool {
 	p := s.public.Load()
-	return p.shown != nil && p.leader != 0 && p.filled
+	return p.shown != nil && p.leader != 0 && p.filled && p.whole
 }
 
 // Probed is told whether a node's ports for clients answered. It may be called from anywhere.

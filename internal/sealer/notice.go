@@ -140,7 +140,7 @@ func (s *Sealer) show() {
 		return
 	}
 	t := s.tallies[s.built.state.Epoch]
-	if t == nil || t.signedRoot == nil {
+	if t == nil || t.signedRoot == nil || !s.mayShow(t) {
 		return
 	}
 	s.shown = &epoch{state: s.built.state, view: s.built.view, signedRoot: t.signedRoot, interim: s.built.interim}

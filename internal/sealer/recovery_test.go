@@ -119,7 +119,7 @@ func TestCreatingARegistryIsExplicit(t *testing.T) {
 	}
 	for _, p := range w.sealers {
 		p.wipe()
-		p.override = true
+		p.trustDisk = true
 		p.start()
 	}
 	w.stalls()
@@ -146,7 +146,7 @@ func TestHistoryFollowsASnapshot(t *testing.T) {
 	p := w.followers()[0]
 	w.sealers[0].Amend(wire.Amendment{Pin: []uint64{2}})
 	w.seals(150)
-	if info, err := p.fs().Stat(dataDir + "/log"); err != nil || info.Size() > 100<<10 {
+	if info, err := p.fs().Stat(dataDir + "/raft/log"); err != nil || info.Size() > 100<<10 {
 		t.Fatalf("the log was not compacted: %d bytes, %v", info.Size(), err)
 	}
 	p.wipe()
@@ -194,7 +194,7 @@ func TestDamagedFilesDropNoShard(t *testing.T) {
 			w.seals(5)
 			p := w.leader()
 			p.kill()
-			for _, file := range []string{"log", "tables/0", "tables/3"} {
+			for _, file := range []string{"raft/log", "tables/0", "tables/3"} {
 				p.damage(file, spoil)
 			}
 			p.start()
@@ -383,7 +383,9 @@ func TestOverrideStartsABareMajority(t *testing.T) {
 		w.run(interval / 2)
 		killAll(w.sealers...)
 		for _, p := range w.sealers[:len(w.sealers)/2+1] {
-			p.override = true
+			for _, lost := range w.sealers[len(w.sealers)/2+1:] {
+				p.lost = append(p.lost, lost.ID)
+			}
 			p.start()
 		}
 		w.seals(3)
@@ -401,7 +403,7 @@ func TestTwoEmptyDisksNeedTheOverride(t *testing.T) {
 	w.stalls()
 	for _, p := range w.sealers[1:] {
 		p.kill()
-		p.override = true
+		p.trustDisk = true
 		p.start()
 	}
 	w.seals(3)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
@@ -12,24 +13,31 @@ import (
 // This file is the roll call of R14. Any sealer that starts may have an old disk,
 // and if most have, their log lacks epochs that were signed. So after each start
 // the leader proposes nothing until those who would know have been heard: a majority
-// of the sealers that kept running, or else a majority of the nodes.
+// of the sealers that kept running, or else every node, since a root is shown as soon
+// as one node has kept it. See journal/bugs/one-epoch-signed-twice-k1.md.
 
 // rollCallLogInterval is how often a leader says that it is waiting for nodes.
 const rollCallLogInterval = 5 * time.Second
 
 type rollCall struct {
-	// whole is set once this boot has applied a seal that was made after it started.
+	// whole is set once this boot has applied an entry that followed a roll call.
 	// Whatever its disk had forgotten, it then has again.
 	whole bool
 
 	// The call is for boots, which have been the sealers' since calledAt.
 	boots    []wire.SealerBoot
 	calledAt time.Duration
-	// kept has the epoch of the newest root of each node that has been heard since.
-	kept map[wire.Peer]uint64
-	// vouched is set once the log is known to have every signed epoch.
+	// heard has what each node has said since.
+	heard map[wire.Peer]voice
+	// vouched is set once the log is known to have every epoch that was shown.
 	vouched       bool
 	rollCallLogAt time.Duration
+}
+
+// A voice is a node's answer to the roll call.
+type voice struct {
+	kept  uint64 // the epoch of its newest root
+	first bool   // it had never run before, and no sealer had registered it
 }
 
 // watchBoots begins a new roll call if some sealer has started, this one included.
@@ -38,28 +46,45 @@ func (s *Sealer) watchBoots() {
 		return
 	}
 	now := s.env.Now()
-	s.boots, s.calledAt, s.kept, s.vouched = s.group.Boots(), now, map[wire.Peer]uint64{}, false
+	s.boots, s.calledAt, s.heard, s.vouched = s.group.Boots(), now, map[wire.Peer]voice{}, false
 	s.checkInAt, s.rollCallLogAt = now, now+rollCallLogInterval
 	for i := range s.outbox.messages {
 		s.outbox.messages[i].Kept = wire.NoEpoch // The node may have had newer roots since.
 	}
 }
 
-// keptEpoch returns the newest epoch of which a node has the root, or zero. A false
-// claim counts as one voice; only a signed root can stop the sealers.
-func keptEpoch(noticed uint64, witness []byte) uint64 {
+// heedEntry takes an entry of the present leader as word that its roll call has ended.
+func (s *Sealer) heedEntry() {
+	if s.watchBoots(); s.group.AppliedFromLeader() {
+		s.whole, s.vouched = true, true
+		s.show()
+	}
+}
+
+// mayShow keeps a root back during a roll call, unless a node has it already. An old disk
+// may end with a seal that was never committed, and whose epoch was then given another root.
+func (s *Sealer) mayShow(t *tally) bool { return s.vouched || t.witnessed }
+
+// keptEpoch returns the newest epoch of which a node has the root, or zero. It returns
+// wire.NoEpoch for a root that is not the log's. A false claim holds the roll call up,
+// as silence does; only a signed root can stop the sealers.
+func (s *Sealer) keptEpoch(noticed uint64, witness []byte) (epoch uint64) {
 	if noticed != wire.NoEpoch {
-		return noticed
+		epoch = noticed
 	}
-	if root, err := verify.ParseSignedRoot(witness); err == nil {
-		return root.Epoch
+	root, err := verify.ParseSignedRoot(witness)
+	switch {
+	case err != nil:
+		return epoch
+	case s.contradicts(root):
+		return wire.NoEpoch
 	}
-	return 0
+	return max(epoch, root.Epoch)
 }
 
 func (s *Sealer) hearKept(m *wire.Relayed) {
-	if !s.vouched && s.kept != nil && m.Kept != wire.NoEpoch {
-		s.kept[m.Node] = max(s.kept[m.Node], m.Kept)
+	if !s.vouched && s.heard != nil && m.Kept != wire.NoEpoch {
+		s.heard[m.Node] = voice{max(s.heard[m.Node].kept, m.Kept), m.Hello != nil && m.Hello.First}
 	}
 }
 
@@ -68,19 +93,9 @@ func (s *Sealer) callRoll() bool {
 	if s.vouched || s.lacksWitness() {
 		return !s.lacksWitness()
 	}
-	if s.vouched = s.sealersVouch(); s.vouched {
-		return true
-	}
-	now := s.env.Now()
-	present, vouching, registered := s.countNodes()
-	// If every node has answered, waiting could teach nothing more.
-	s.vouched = vouching > registered/2 || present == registered || s.Override && now-s.calledAt > overrideWait
-	if s.vouched {
-		// Those that started with the majority get a moment to show a newer root.
-		s.sealAt = max(s.sealAt, now+min(s.interval(), minWitnessWait))
-	} else if now >= s.rollCallLogAt {
-		s.rollCallLogAt = now + rollCallLogInterval
-		s.env.Log().Warn("waiting for nodes to show their newest roots", "shown", vouching, "needed", registered/2+1)
+	if s.vouched = s.sealersVouch() || s.nodesVouch(); s.vouched {
+		// This makes the followers whole, so that the next start need not wait for every node.
+		s.group.Propose(codec.Append(nil, &ledger.Entry{}))
 	}
 	return s.vouched
 }
@@ -100,21 +115,44 @@ func (s *Sealer) sealersVouch() bool {
 	return vouching >= s.roots.Majority()
 }
 
-// countNodes returns how many nodes have no root beyond the log, how many of those
-// have kept a root at all, and how many nodes there are. A log that has sealed nothing
-// cannot tell which nodes have ever run, and then expects no root of any.
-func (s *Sealer) countNodes() (present, vouching, registered int) {
+// nodesVouch reports whether no node can hold a root beyond the log, and says for which it waits.
+func (s *Sealer) nodesVouch() bool {
+	lost := map[wire.Peer]bool{}
+	for _, p := range s.Lost {
+		lost[p] = true
+	}
+	for _, c := range s.checkIns {
+		for _, p := range c.Lost {
+			lost[p] = lost[p] || c.Asked >= s.calledAt
+		}
+	}
+	// A log that has sealed nothing cannot tell which nodes have ever run.
 	founding := s.ledger.Epoch == 0
+	var awaited []wire.Peer
+	roll, unused := 0, 0
 	for _, n := range s.ledger.Nodes {
 		if n == nil || n.Standing == ledger.Gone || n.BootCount == 0 && !founding {
 			continue
 		}
-		registered++
-		if epoch, heard := s.kept[n.ID]; heard && epoch <= s.ledger.Epoch {
-			if present++; epoch > 0 || founding {
-				vouching++
+		roll++
+		if v, heard := s.heard[n.ID]; heard && v.kept <= s.ledger.Epoch {
+			if v.first {
+				unused++
 			}
+		} else if !lost[n.ID] {
+			awaited = append(awaited, n.ID)
 		}
 	}
-	return present, vouching, registered
+	now := s.env.Now()
+	// An earlier first start would have used over half of the nodes, and so one of these.
+	if len(awaited) == 0 || founding && unused > roll/2 {
+		// Those that are on no roll get a moment to show a newer root.
+		s.sealAt = max(s.sealAt, now+min(s.interval(), minWitnessWait))
+		return true
+	}
+	if now >= s.rollCallLogAt {
+		s.rollCallLogAt = now + rollCallLogInterval
+		s.env.Log().Warn("waiting for nodes to show their newest roots; start them, or name any that are gone for good with --lost", "silent", wire.Names(awaited))
+	}
+	return false
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
@@ -99,23 +100,28 @@ func TestLaggingSealerDoesNotVouchForOldDisks(t *testing.T) {
 	w.stalls()
 }
 
-func TestColdStartNeedsMostNodesOrTheOverride(t *testing.T) {
+func TestColdStartNeedsEveryNodeThatIsNotLost(t *testing.T) {
 	w := running(t, 3)
 	w.run(interval / 2)
 	w.coldStart(w.copyDisks())
-	w.nodes[0].start()
-	w.nodes[1].start()
+	for _, n := range w.nodes[:3] {
+		n.start()
+	}
 	w.stalls()
-	w.nodes[2].start()
+	w.nodes[3].start()
 	w.seals(2)
 
-	w.run(interval / 2)
+	// The word may be given to any one sealer, and covers only those that it names.
 	for _, p := range w.sealers {
-		p.override = true
+		w.run(interval / 2)
+		p.lost = []wire.Peer{w.nodes[2].id, w.nodes[3].id}
+		w.coldStart(w.copyDisks())
+		w.nodes[0].start()
+		w.stalls()
+		w.nodes[1].start()
+		w.seals(2)
+		p.lost = nil
 	}
-	w.coldStart(w.copyDisks())
-	w.nodes[0].start()
-	w.seals(2)
 }
 
 func TestRestartOfOneSealerWaitsForNoNodes(t *testing.T) {

@@ -34,8 +34,10 @@ type Config struct {
 	Settings wire.Settings
 	Signer   ed25519.PrivateKey
 	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
-	// Override lets a bare majority of sealers start; see consensus.Config.
-	Override bool
+	// Lost has the nodes and sealers that are gone for good, and are not waited for (R14).
+	Lost []wire.Peer
+	// TrustDisk lets a sealer vote that has lost entries; see consensus.Config.
+	TrustDisk bool
 	// MaxConnections, unless zero, is how many connections of nodes the process accepts.
 	MaxConnections int
 	// Planner, if set, decides splits and moves.
@@ -113,7 +115,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.newestKey.Store(key)
 	s.public.Store(&public{})
 	s.history.tail = rootlog.NewTail(maxHistory)
-	group := consensus.Config{Self: config.Self, Override: config.Override}
+	group := consensus.Config{Self: config.Self, Lost: config.Lost, TrustDisk: config.TrustDisk}
 	group.CheckEntry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
 	for _, p := range config.Settings.Sealers {
 		if group.Sealers = append(group.Sealers, p.ID); p.ID != config.Self {
@@ -279,6 +281,7 @@ func (r *replicated) Apply(data []byte) error {
 		return errors.New("sealer: an entry came before any snapshot")
 	}
 	s.stirred = true
+	s.heedEntry()
 	s.noteGrants(entry.Grants)
 	effects := s.ledger.Apply(&entry)
 	s.pool.ledgerChanged()
@@ -297,7 +300,6 @@ func (r *replicated) Apply(data []byte) error {
 		}
 		return nil
 	}
-	s.whole = s.whole || s.group.Current()
 	s.noteSeal()
 	s.rhythm(s.env.Now())
 	s.sealedEpoch()

@@ -141,6 +141,8 @@ type standIn struct {
 	epoch      uint64
 	witness    []byte
 	greeted    bool
+	first      bool // no earlier boot has spoken
+	spoke      bool
 	shards     []wire.ShardState
 	registered uint64 // the newest epoch that anyone had seen when this boot began
 }
@@ -148,6 +150,7 @@ type standIn struct {
 func (n *standIn) start() {
 	boot := wire.Boot(n.Rand.Uint64() | 1)
 	n.down, n.boot, n.known, n.epoch, n.shards, n.greeted = false, boot, wire.BootIs{}, wire.NoEpoch, nil, false
+	n.first = !n.spoke
 	n.home, n.switchAt, n.registered = n.id.Number(), n.Now()+time.Second, n.newest
 	var tick func()
 	tick = func() {
@@ -165,9 +168,10 @@ func (n *standIn) start() {
 }
 
 func (n *standIn) report(full bool) {
+	n.spoke = true
 	home := wire.Sealer(n.home%len(n.sealers) + 1)
 	if n.known.Boot != n.boot {
-		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown()})
+		n.Send(n.id, home, &wire.Hello{Boot: n.boot, Replaces: n.known.Boot, Witness: n.shown(), First: n.first})
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}

@@ -19,10 +19,8 @@ const (
 	// maxSuspects bounds the shown roots that wait to be checked.
 	maxSuspects = 64
 	// A start listens to nodes for an epoch before it seals, and at least for
-	// minWitnessWait. An overridden one listens for overrideWait, and then goes on
-	// however few it has heard.
+	// minWitnessWait.
 	minWitnessWait = time.Second
-	overrideWait   = 10 * time.Second
 	// lostAfter is how long a leader lacks a shown root before it stops. A leader
 	// that is merely deposed finds that out well before.
 	lostAfter = 10 * time.Second
@@ -40,36 +38,46 @@ type witnesses struct {
 	verifying bool
 
 	witness      []byte // the newest good signed root that was shown
+	witnessRoot  *verify.SignedRoot
 	witnessEpoch uint64
 	spreadAt     time.Duration
 	lackedSince  time.Duration // zero unless this sealer leads and lacks it
 }
 
 // awaitWitnesses gives nodes time to show their roots before the first seal.
-func (s *Sealer) awaitWitnesses() {
-	wait := max(s.interval(), minWitnessWait)
-	if s.Override {
-		wait = max(wait, overrideWait)
-	}
-	s.sealAt = s.env.Now() + wait
-}
+func (s *Sealer) awaitWitnesses() { s.sealAt = s.env.Now() + max(s.interval(), minWitnessWait) }
 
 // takeWitness compares a signed root that anyone may have made up with the log.
 func (s *Sealer) takeWitness(signedRoot []byte) {
-	if len(signedRoot) == 0 || bytes.Equal(signedRoot, s.witness) {
+	if len(signedRoot) == 0 {
 		return
 	}
 	shown, err := verify.ParseSignedRoot(signedRoot)
 	if err != nil {
 		return
 	}
-	if t := s.tallies[shown.Epoch]; t != nil && t.head != nil && bytes.Equal(t.head.Header().Leaf(), shown.Leaf()) {
+	if t := s.tallies[shown.Epoch]; t != nil && t.head != nil && !s.contradicts(shown) {
+		t.witnessed = true
+		s.show()
+		return
+	}
+	if bytes.Equal(signedRoot, s.witness) {
 		return
 	}
 	if len(s.suspects) < maxSuspects && !slices.ContainsFunc(s.suspects, func(b []byte) bool { return bytes.Equal(b, signedRoot) }) {
 		s.suspects = append(s.suspects, bytes.Clone(signedRoot))
 	}
 	s.verifySuspects()
+}
+
+// contradicts reports whether the log has lately given the epoch of shown another root.
+func (s *Sealer) contradicts(shown *verify.SignedRoot) bool {
+	t := s.tallies[shown.Epoch]
+	return t != nil && t.head != nil && !bytes.Equal(t.head.Header().Leaf(), shown.Leaf())
+}
+
+func errOtherRoot(epoch uint64) error {
+	return fmt.Errorf("%w: a node holds another signed root for epoch %d", ErrHistoryLost, epoch)
 }
 
 func (s *Sealer) verifySuspects() {
@@ -89,7 +97,7 @@ func (s *Sealer) verifySuspects() {
 			good[i] = shown
 			own, err := s.roots.Get(shown.Epoch)
 			if err == nil && (own.Root != wire.Hash(shown.Root) || own.UnixMilli != shown.Time.UnixMilli()) {
-				conflict = fmt.Errorf("%w: a node holds another signed root for epoch %d", ErrHistoryLost, shown.Epoch)
+				conflict = errOtherRoot(shown.Epoch)
 			}
 		}
 	}, func() {
@@ -99,7 +107,7 @@ func (s *Sealer) verifySuspects() {
 		}
 		for i, shown := range good {
 			if shown != nil && shown.Epoch > s.witnessEpoch {
-				s.witness, s.witnessEpoch = suspects[i], shown.Epoch
+				s.witness, s.witnessRoot, s.witnessEpoch = suspects[i], shown, shown.Epoch
 			}
 		}
 		s.verifying = false
@@ -121,6 +129,8 @@ func (s *Sealer) heedWitness() {
 		}
 	}
 	switch {
+	case s.witnessRoot != nil && s.contradicts(s.witnessRoot): // It was shown before the log got there.
+		s.env.Fail(errOtherRoot(s.witnessEpoch))
 	case !s.lacksWitness() || s.group.Leading() == 0:
 		s.lackedSince = 0
 	case s.lackedSince == 0:

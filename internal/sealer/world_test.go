@@ -167,7 +167,9 @@ type process struct {
 	*world
 	*sim.Process
 	*sealer.Sealer // of its last boot
-	override       bool
+	lost           []wire.Peer
+	trustDisk      bool
+	mount          func(vfs.FS) vfs.FS // unless nil, comes between the sealer and its disk
 	mayFail        bool
 	failure        error
 	// successor, if set, is the state in which this machine was given the seat.
@@ -182,7 +184,10 @@ func (w *world) addSealer(id wire.Peer) *process {
 			config.Settings.RegistryKey, config.Settings.Sealers = p.successor.RegistryKey, p.successor.Sealers
 			config.Signer = successorKey(id)
 		}
-		config.Override, config.Planner = p.override, w.planner
+		config.Lost, config.TrustDisk, config.Planner = p.lost, p.trustDisk, w.planner
+		if p.mount != nil {
+			fs = p.mount(fs)
+		}
 		p.Sealer, err = sealer.New(env, fs, dataDir, config)
 		return p.Sealer, err
 	})

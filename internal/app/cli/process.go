@@ -25,6 +25,7 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	var (
 		dir     string
 		options daemon.Options
+		word    override
 		level   slog.Level
 	)
 	cmd := &cobra.Command{
@@ -42,7 +43,10 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 			if folder.Role() != role {
 				return usageErrorf("%s is the folder of %v, not of a %s", dir, folder.Self.ID, role)
 			}
-			options.Log = a.logger(level)
+			if err := word.check(folder); err != nil {
+				return err
+			}
+			options.Log, options.Lost, options.TrustDisk = a.logger(level), word.lost, word.trustDisk
 			return daemon.Run(cmd.Context(), folder, options)
 		},
 	}
@@ -54,8 +58,7 @@ func processCommand(a *app, role pki.Role) *cobra.Command {
 	flags.IntVar(&options.ProfilePort, "pprof-port", 0, "serve Go profiles on this loopback `port`")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "the least `level` to log: debug, info, warn or error")
 	if role == pki.Sealer {
-		flags.BoolVar(&options.TrustDisk, "trust-disk", false,
-			"start without enough other sealers or nodes to vouch for this disk; if it is an old copy, sealed writes can be lost")
+		word.add(flags)
 		flags.DurationVar(&options.ClockOffset, "clock-offset", 0, "add this `duration` to the time of day, for fault tests")
 	}
 	return cmd
@@ -65,6 +68,7 @@ type serveFlags struct {
 	resources   daemon.Resources
 	bind        string
 	profilePort int
+	word        override
 }
 
 func (f *serveFlags) add(flags *pflag.FlagSet) {
@@ -82,6 +86,7 @@ func serveCommand(a *app) *cobra.Command {
 		RunE:  func(cmd *cobra.Command, args []string) error { return a.serve(cmd.Context(), args[0], f) },
 	}
 	f.add(cmd.Flags())
+	f.word.add(cmd.Flags())
 	return cmd
 }
 
@@ -94,6 +99,9 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	if err != nil {
 		return err
 	}
+	if err := f.word.check(folders...); err != nil {
+		return err
+	}
 	lock, err := lockfile.Lock(dir)
 	if err != nil {
 		return err
@@ -102,6 +110,9 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	commandLines := daemon.CommandLines(binary, folders, f.resources, f.profilePort)
 	for i := range commandLines {
 		commandLines[i] = append(commandLines[i], "--bind="+f.bind, fmt.Sprint("--json=", a.json))
+		if folders[i].Role() == pki.Sealer {
+			commandLines[i] = append(commandLines[i], f.word.args()...)
+		}
 	}
 	daemon.Supervise(ctx, commandLines, a.stderr, a.logger(slog.LevelInfo))
 	return nil

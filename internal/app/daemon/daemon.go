@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
@@ -35,7 +36,8 @@ type Options struct {
 	ProfilePort int
 	// ClockOffset is added to the time of day that the machine sees, for fault tests.
 	ClockOffset time.Duration
-	// TrustDisk lets a sealer start without its peers' word (R14).
+	// Lost and TrustDisk are the operator's word to a sealer (R14); see sealer.Config.
+	Lost      []wire.Peer
 	TrustDisk bool
 }
 

@@ -52,6 +52,15 @@ func ParsePeer(name string) (Peer, error) {
 	return 0, fmt.Errorf("%q is not a name such as node-7 or sealer-2", name)
 }
 
+// Names returns the peers' names with commas between, as a flag takes them.
+func Names(peers []Peer) string {
+	names := make([]string, len(peers))
+	for i, p := range peers {
+		names[i] = p.String()
+	}
+	return strings.Join(names, ",")
+}
+
 // A Boot is the random, nonzero name of one run of one process.
 type Boot uint64
 

@@ -18,6 +18,8 @@ func init() { register(10, &Hello{}, &Report{}) }
 type Hello struct {
 	Boot, Replaces Boot
 	Witness        []byte // as in Report
+	// First says that no earlier boot has run on the node's disk.
+	First bool
 }
 
 // Walk implements codec.Walker.
@@ -25,6 +27,7 @@ func (h *Hello) Walk(c *codec.C) {
 	codec.Uint(c, &h.Boot)
 	codec.Uint(c, &h.Replaces)
 	c.Bytes(&h.Witness)
+	c.Bool(&h.First)
 }
 
 // A Report is everything that a registered node tells the sealers. One goes

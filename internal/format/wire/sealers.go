@@ -206,6 +206,8 @@ type CheckIn struct {
 	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
 	Whole bool
 	Epoch uint64
+	// Lost has those that the sender's operator has called gone for good, while a roll call lasts.
+	Lost []Peer
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -217,6 +219,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.UnixMilli)
 	c.Bool(&m.Whole)
 	codec.Uint(c, &m.Epoch)
+	codec.Each(c, &m.Lost, codec.Uint[Peer])
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

@@ -29,6 +29,7 @@ type admission struct {
 	// earlier boot helped to commit lies at or before it.
 	floor     wire.LogPosition
 	takeovers int
+	returned  bool // the peers recalled a boot while this sealer was nameless
 
 	nextPoll, nextWaitLog time.Duration
 }
@@ -42,12 +43,17 @@ func (g *Group) majority() int { return len(g.Sealers)/2 + 1 }
 
 // quorum returns how many others must answer: enough to include one from any
 // majority that counted this sealer.
-func (g *Group) quorum() int {
-	if g.Override {
-		return g.majority() - 1
-	}
-	return min(len(g.Sealers)-g.majority()+1, len(g.Sealers)-1)
+func (g *Group) quorum() int { return min(len(g.Sealers)-g.majority()+1, len(g.Sealers)-1) }
+
+// awaited returns the others that have not answered this boot, and are not lost.
+func (g *Group) awaited() []wire.Peer {
+	return slices.DeleteFunc(slices.Clone(g.Sealers), func(p wire.Peer) bool {
+		return p == g.Self || g.answers[p] != nil || slices.Contains(g.Lost, p)
+	})
 }
+
+// trusting reports whether this sealer has lost entries, and is to vote all the same.
+func (g *Group) trusting() bool { return g.facts.Learner && g.TrustDisk && g.flaw == nil }
 
 // newBoot takes a name that outranks every known boot of this sealer, and falls
 // silent until that name is admitted.
@@ -55,6 +61,14 @@ func (g *Group) newBoot() {
 	boots := slices.Clone(g.facts.Boots)
 	boots[g.seat()] = wire.SealerBoot{Count: boots[g.seat()].Count + 1, ID: wire.Boot(g.env.Rand().Uint64() | 1)}
 	g.facts.Boots = boots
+	g.askAgain()
+}
+
+// nameless reports whether the disk recalls no boot of this sealer. It then polls without a
+// name, to learn whether its peers recall one. A first folder may stand for a disk that was lost.
+func (g *Group) nameless() bool { return g.facts.Boots[g.seat()].Count == 0 }
+
+func (g *Group) askAgain() {
 	g.raft, g.queue = nil, nil
 	g.answers = map[wire.Peer]*wire.Consensus{}
 	g.nextPoll, g.nextWaitLog = g.clock, g.clock+waitLogInterval
@@ -66,6 +80,9 @@ func (g *Group) learnBoots(boots []wire.SealerBoot) {
 	for seat, boot := range boots {
 		if !boot.After(g.facts.Boots[seat]) {
 			continue
+		}
+		if seat == g.seat() && g.nameless() {
+			g.facts.Learner, g.returned = true, true
 		}
 		g.facts.Boots = slices.Clone(g.facts.Boots) // Messages and jobs share the old one.
 		g.facts.Boots[seat] = boot
@@ -93,24 +110,23 @@ func (g *Group) tellBoots(to wire.Peer, m *wire.Consensus) {
 // poll asks for admission, and later for a lower floor while there is no
 // leader: the furthest position may have been uncommitted, on a sealer now dead.
 func (g *Group) poll() {
-	if g.clock < g.nextPoll || g.raft != nil && (g.Leader() != 0 || !g.log.last().Before(g.floor)) {
+	if g.clock < g.nextPoll || g.raft != nil && g.Leader() != 0 {
+		return
+	}
+	awaited := g.awaited()
+	waiting := g.raft == nil || g.trusting() && len(awaited) > 0
+	if !waiting && !g.log.last().Before(g.floor) {
 		return
 	}
 	g.nextPoll = g.clock + pollInterval
-	var silent []wire.Peer
 	for _, p := range g.Sealers {
-		if p == g.Self {
-			continue
-		}
-		g.send(p, &wire.Consensus{Kind: wire.Poll})
-		if g.answers[p] == nil {
-			silent = append(silent, p)
+		if p != g.Self {
+			g.send(p, &wire.Consensus{Kind: wire.Poll})
 		}
 	}
-	if g.raft == nil && g.clock >= g.nextWaitLog {
+	if waiting && g.clock >= g.nextWaitLog {
 		g.nextWaitLog = g.clock + waitLogInterval
-		g.env.Log().Warn("waiting for other sealers to confirm this start",
-			"answered", len(g.answers), "needed", g.quorum(), "silent", silent)
+		g.env.Log().Warn("waiting for other sealers to confirm this start; name any that are gone for good with --lost", "silent", wire.Names(awaited))
 	}
 	g.admit()
 }
@@ -131,7 +147,13 @@ func (g *Group) takeAnswer(from wire.Peer, m *wire.Consensus) {
 
 // admit sets the floor once a quorum has answered, and starts raft.
 func (g *Group) admit() {
-	if len(g.answers) < g.quorum() || g.failed {
+	quorate := len(g.answers) >= g.quorum()
+	if !quorate && len(g.awaited()) > 0 || g.failed {
+		return
+	}
+	if g.nameless() {
+		g.newBoot()
+		g.rewrite = true
 		return
 	}
 	term, positions := g.facts.Term, []wire.LogPosition{{}}
@@ -139,22 +161,27 @@ func (g *Group) admit() {
 		term, positions = max(term, a.Term), append(positions, a.Last)
 	}
 	slices.SortFunc(positions, wire.LogPosition.Compare)
-	// Any quorum's furthest position will do, so take the nearest of those. An
-	// override has no true quorum, and heeds everyone that it can hear.
-	if g.floor = positions[g.quorum()]; g.Override {
-		g.floor = positions[len(positions)-1]
+	furthest := positions[len(positions)-1]
+	// Nothing has been lost while no log has moved on.
+	if g.raft == nil && g.flaw == nil && g.facts.Vote == 0 && g.log.last() == founding && !founding.Before(furthest) {
+		g.facts.Learner = false
+	}
+	// Any quorum's furthest position will do, so take the nearest of those. The
+	// operator's word is about all that are left, and so all are heeded.
+	if g.floor = furthest; quorate && !g.trusting() {
+		g.floor = positions[g.quorum()]
 	}
 	if g.raft != nil || g.writing {
 		return
 	}
 	g.facts.Term, g.facts.Vote = term, raftID(g.Self) // The vote of this term is spent.
-	g.env.Log().Info("the sealer is admitted", "term", term, "override", g.Override)
+	g.env.Log().Info("the sealer is admitted", "term", term, "by_quorum", quorate, "must_catch_up", g.facts.Learner)
 	g.startRaft()
 }
 
 // mayVoteFor reports whether this sealer may back a log that ends at last.
 func (g *Group) mayVoteFor(last wire.LogPosition) bool {
-	return (!g.facts.Learner || g.Override) && last.Index > 0 && !last.Before(g.floor)
+	return (!g.facts.Learner || g.trusting() && len(g.awaited()) == 0) && last.Index > 0 && !last.Before(g.floor)
 }
 
 // fromLeader reports whether an entry of this term is the present leader's. That

@@ -10,7 +10,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -55,9 +57,11 @@ func (l *lone) votes(term uint64, last wire.LogPosition) bool {
 
 func TestVotesAfterAStart(t *testing.T) {
 	disk, l := vfs.NewMem(), new(lone)
-	err := Create(disk, "data", []byte("genesis"))
+	r := records()
+	r[1].Boots = []wire.SealerBoot{{Count: 1, ID: 1}}
+	err := durable.WriteFile(disk, logName, frame.Append(frame.Append(nil, r[0]), r[1]))
 	if err == nil {
-		l.group, err = Open(l, disk, "data", Config{Self: wire.Sealer(1), Sealers: []wire.Peer{wire.Sealer(1), wire.Sealer(2), wire.Sealer(3)}}, l)
+		l.group, err = Open(l, disk, "", Config{Self: wire.Sealer(1), Sealers: []wire.Peer{wire.Sealer(1), wire.Sealer(2), wire.Sealer(3)}}, l)
 	}
 	if err != nil {
 		t.Fatal(err)

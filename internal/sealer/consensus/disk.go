@@ -18,10 +18,18 @@ import (
 
 // The log is one file of framed records, each written by one fsync. The first
 // record holds the snapshot. Compaction replaces the whole file.
+//
+// A sealer writes it in liveDir, which no first folder has, so that unpacking one
+// again replaces nothing. The log beside liveDir is the founding one, or that of
+// an earlier release. It is read only while there is no other.
 const (
 	logName     = "log"
+	liveDir     = "raft"
 	diskVersion = 1
 )
+
+// founding is where a new registry's log ends.
+var founding = wire.LogPosition{Term: 1, Index: 1}
 
 // facts are what a sealer remembers beside its entries. Each record has them all.
 type facts struct {
@@ -61,13 +69,15 @@ func (r *record) Walk(c *codec.C) {
 // refuses to replace a log.
 func Create(disk vfs.FS, dir string, snapshot []byte) error {
 	path := disk.PathJoin(dir, logName)
-	if _, err := disk.Stat(path); err == nil {
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
+	for _, taken := range []string{path, disk.PathJoin(dir, liveDir)} {
+		if _, err := disk.Stat(taken); err == nil {
+			return fmt.Errorf("%s: %w", taken, fs.ErrExist)
+		}
 	}
 	if err := durable.MakeDir(disk, dir); err != nil {
 		return err
 	}
-	first := record{facts: facts{Term: 1, Commit: 1}, SnapshotAt: wire.LogPosition{Term: 1, Index: 1}, Snapshot: snapshot}
+	first := record{facts: facts{Term: 1, Commit: 1}, SnapshotAt: founding, Snapshot: snapshot}
 	return durable.WriteFile(disk, path, frame.Append(nil, &first))
 }
 
@@ -75,6 +85,14 @@ func Create(disk vfs.FS, dir string, snapshot []byte) error {
 type memory struct {
 	*raft.MemoryStorage
 	voters *raftpb.ConfState
+}
+
+func newMemory(sealers []wire.Peer) memory {
+	m := memory{raft.NewMemoryStorage(), &raftpb.ConfState{}}
+	for _, p := range sealers {
+		m.voters.Voters = append(m.voters.Voters, raftID(p))
+	}
+	return m
 }
 
 // The methods of a MemoryStorage fail only for indexes out of range.
@@ -122,28 +140,14 @@ func (m memory) replay(r *record) error {
 	return nil
 }
 
-// read loads the log file, which may be missing. A bad sector ends it, as a
-// broken record does.
-func (m memory) read(disk vfs.FS, path string) (facts, error) {
-	data, readErr := durable.ReadFile(disk, path)
-	if readErr != nil && !errors.Is(readErr, fs.ErrNotExist) && !durable.IsUnreadable(readErr) {
-		return facts{}, readErr
-	}
-	f, err := m.load(data)
-	f.Learner = f.Learner || readErr != nil
-	return f, err
-}
-
 // load replays a log file up to its first broken record. Dropping the rest is
 // safe whatever broke it: the result is an old disk, and every start is treated
-// as one (R14). A break that no crash explains also makes the sealer a learner.
-func (m memory) load(data []byte) (facts, error) {
-	f := facts{Learner: true}
-	for len(data) > 0 {
+// as one (R14). It returns frame.ErrBroken for a break that no crash explains.
+func (m memory) load(data []byte) (f facts, err error) {
+	for first := true; first || len(data) > 0; first = false {
 		var r record
 		rest, err := frame.Next(data, &r)
-		if errors.Is(err, frame.ErrBroken) {
-			f.Learner = f.Learner || len(rest) > 0
+		if errors.Is(err, frame.ErrBroken) && !first && len(rest) == 0 && !holdsFrame(data) {
 			break
 		}
 		if err == nil {
@@ -155,4 +159,14 @@ func (m memory) load(data []byte) (facts, error) {
 		f, data = r.facts, rest
 	}
 	return f, nil
+}
+
+// holdsFrame reports whether an intact frame starts anywhere in data. None follows a torn one.
+func holdsFrame(data []byte) bool {
+	for at := range data {
+		if _, _, err := frame.Cut(data[at:]); err == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -2,11 +2,9 @@ package consensus
 
 import (
 	"bytes"
-	"syscall"
+	"errors"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -43,42 +41,20 @@ func TestLoad(t *testing.T) {
 		name    string
 		file    []byte
 		last    wire.LogPosition
-		learner bool
+		damaged bool
 	}{
 		{"whole", file, wire.LogPosition{Term: 3, Index: 3}, false},
 		{"torn", file[:len(file)-1], wire.LogPosition{Term: 2, Index: 4}, false},
 		{"garbled at the end", flip(len(file) - 1), wire.LogPosition{Term: 2, Index: 4}, false},
 		{"rotten in the middle", flip(ends[1] - 1), wire.LogPosition{Term: 1, Index: 1}, true},
+		{"a rotten length in the middle", flip(ends[0]), wire.LogPosition{Term: 1, Index: 1}, true},
 		{"rotten snapshot", flip(ends[0] - 1), wire.LogPosition{}, true},
 		{"empty", nil, wire.LogPosition{}, true},
 	} {
 		log := emptyLog()
 		f, err := log.load(c.file)
-		if err != nil || log.last() != c.last || f.Term != c.last.Term || f.Learner != c.learner {
-			t.Errorf("%s: got %+v up to %v, %v; want it up to %v with learner %v", c.name, f, log.last(), err, c.last, c.learner)
-		}
-	}
-}
-
-func TestABadSectorMakesALearner(t *testing.T) {
-	mem := vfs.NewMem()
-	if err := Create(mem, "d", []byte("genesis")); err != nil {
-		t.Fatal(err)
-	}
-	for cause, fatal := range map[error]bool{syscall.EIO: false, syscall.EMFILE: true} {
-		reads := 0
-		disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileRead {
-				if reads++; reads > 1 {
-					return cause
-				}
-			}
-			return nil
-		}))
-		log := emptyLog()
-		f, err := log.read(disk, "d/"+logName)
-		if (err != nil) != fatal || !fatal && (!f.Learner || log.last().Index != 1) {
-			t.Errorf("%v: got %+v up to %v, %v", cause, f, log.last(), err)
+		if (err != nil) != c.damaged || err != nil && !errors.Is(err, frame.ErrBroken) || log.last() != c.last || f.Term != c.last.Term {
+			t.Errorf("%s: got %+v up to %v, %v; want it up to %v with damage %v", c.name, f, log.last(), err, c.last, c.damaged)
 		}
 	}
 }
@@ -88,7 +64,7 @@ type raw []byte
 func (r raw) Walk(c *codec.C) { c.Fixed(r) }
 
 func TestAnotherFormatIsNotTakenForDamage(t *testing.T) {
-	if _, err := emptyLog().load(frame.Append(nil, raw{diskVersion + 1})); err == nil {
+	if _, err := emptyLog().load(frame.Append(nil, raw{diskVersion + 1})); err == nil || errors.Is(err, frame.ErrBroken) {
 		t.Error("a log of a later version was dropped without an error")
 	}
 }

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -42,12 +41,33 @@ type State interface {
 type Config struct {
 	Self    wire.Peer
 	Sealers []wire.Peer // in the same order on every sealer
-	// Override is the operator's word that the sealers still running hold
-	// everything that was committed. A bare majority then admits this sealer,
-	// and it votes even with an empty disk.
-	Override bool
+	// Lost is the operator's word that these peers are gone for good, and that the other
+	// sealers hold everything that was committed. Those then suffice to admit this one.
+	Lost []wire.Peer
+	// TrustDisk is the operator's word that what this sealer has lost is held by another.
+	// It then votes for the furthest log, once all that are not Lost have answered.
+	TrustDisk bool
 	// CheckEntry, unless nil, is shown each stored entry before Open rewrites the log.
 	CheckEntry func(entry []byte) error
+}
+
+// Check refuses a Config with which no group could work.
+func (c *Config) Check() error {
+	if !slices.Contains(c.Sealers, c.Self) {
+		return fmt.Errorf("%v is not one of this registry's sealers", c.Self)
+	}
+	for _, p := range c.Lost {
+		if p == c.Self {
+			return fmt.Errorf("%v is called lost, but is the sealer that starts here", p)
+		} else if p.IsSealer() && !slices.Contains(c.Sealers, p) {
+			return fmt.Errorf("%v is called lost, but is not one of this registry's sealers", p)
+		}
+	}
+	left := slices.DeleteFunc(slices.Clone(c.Sealers), func(p wire.Peer) bool { return slices.Contains(c.Lost, p) })
+	if len(left) <= len(c.Sealers)/2 {
+		return fmt.Errorf("only %d of %d sealers are not called lost, and a root needs most of them", len(left), len(c.Sealers))
+	}
+	return nil
 }
 
 // A Group is one sealer's part in the replicated log.
@@ -64,57 +84,41 @@ type Group struct {
 	busy    bool // advance is on the stack
 
 	writer
+	sparing
 	admission
 	timing
 }
 
 // Open reads the log in dir, restores state from its snapshot, and starts to
-// ask for admission. Without a readable snapshot the sealer starts as a learner.
+// ask for admission. Without a whole log the sealer starts as a learner.
 func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) (*Group, error) {
-	if !slices.Contains(config.Sealers, config.Self) {
-		return nil, fmt.Errorf("%v is not one of this registry's sealers", config.Self)
-	}
-	g := &Group{Config: config, env: env, state: state}
-	g.log = memory{raft.NewMemoryStorage(), &raftpb.ConfState{}}
-	for _, p := range config.Sealers {
-		g.log.voters.Voters = append(g.log.voters.Voters, raftID(p))
-	}
-	g.disk, g.path = disk, disk.PathJoin(dir, logName)
-	var err error
-	if g.facts, err = g.log.read(disk, g.path); err != nil {
-		return nil, fmt.Errorf("%s: %w", g.path, err)
-	}
-	for _, e := range g.log.image(g.facts).Entries {
-		if config.CheckEntry == nil || len(e.GetData()) == 0 {
-			continue
-		}
-		if err := config.CheckEntry(e.GetData()); err != nil {
-			return nil, fmt.Errorf("%s: entry %d: %w", g.path, e.GetIndex(), err)
-		}
-	}
-	if g.facts.Learner {
-		env.Log().Warn("the sealer's log is missing or damaged; it will catch up from the others before it votes", "path", g.path)
-	}
-	if snap := must(g.log.Snapshot()); !raft.IsEmptySnap(snap) {
-		if err := g.restore(snap); err != nil {
-			return nil, fmt.Errorf("%s: %w", g.path, err)
-		}
-	}
-	g.facts.Boots = append(g.facts.Boots, make([]wire.SealerBoot, len(config.Sealers))...)[:len(config.Sealers)]
-	g.clockAt = env.Now()
-	g.newBoot()
-
-	// What was read may never have been synced, and may end in a torn record.
-	if err := durable.MakeDir(disk, dir); err != nil {
+	if err := config.Check(); err != nil {
 		return nil, err
 	}
-	image := g.log.image(g.facts)
-	g.snapshotBytes, g.durable = len(image.Snapshot), g.log.last()
-	return g, g.write(image, true)
+	g := &Group{Config: config, env: env, state: state}
+	g.disk, g.path, g.firstPath = disk, disk.PathJoin(dir, liveDir, logName), disk.PathJoin(dir, logName)
+	r, err := g.read()
+	if err != nil {
+		return nil, err
+	}
+	if r.flaw != nil {
+		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw)
+	}
+	g.clockAt = env.Now()
+	if err := g.adopt(r); err != nil || g.flaw != nil {
+		return g, err
+	}
+	// What was read may never have been synced, and may end in a torn record.
+	return g, g.write(g.log.image(g.facts), true)
 }
 
 // Close releases the log file. No job may be running.
-func (g *Group) Close() error { return g.file.Close() }
+func (g *Group) Close() error {
+	if g.file == nil {
+		return nil
+	}
+	return g.file.Close()
+}
 
 func raftID(p wire.Peer) uint64 { return uint64(p.Number()) }
 
@@ -138,6 +142,9 @@ func (g *Group) Leading() uint64 {
 // Current reports whether the state holds everything that was committed before
 // this process started. Until then it must be shown to nobody (R14).
 func (g *Group) Current() bool { return g.current }
+
+// AppliedFromLeader reports whether the present leader proposed the last entry that was applied.
+func (g *Group) AppliedFromLeader() bool { return g.fromLeader(g.applied.Term) }
 
 // Applied returns the index of the last entry that the state holds.
 func (g *Group) Applied() uint64 { return g.applied.Index }

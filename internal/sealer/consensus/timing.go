@@ -72,6 +72,7 @@ func (g *Group) Tick() {
 	g.runClock()
 	g.lastTick = g.clockAt
 	g.poll()
+	g.reread()
 	switch {
 	case g.raft == nil:
 	case g.Leader() == g.Self:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"log"
 	"time"
 
@@ -30,8 +31,11 @@ var quietLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 // A writer moves the log to the disk, one job at a time.
 type writer struct {
 	disk vfs.FS
-	path string
-	file vfs.File // belongs to the running job
+	// path is that of the live log, and firstPath that of the one that it takes over from.
+	path, firstPath string
+	// file and its size belong to the running job.
+	file      vfs.File
+	fileBytes int64
 
 	queue   []*raftpb.Message // raft's requests to store
 	pollers []wire.Peer       // they are answered after the next write
@@ -68,7 +72,7 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 
 // flush starts one write of everything that waits.
 func (g *Group) flush() {
-	if g.writing || g.failed || len(g.queue) == 0 && len(g.pollers) == 0 && !g.rewrite {
+	if g.writing || g.failed || len(g.queue) == 0 && len(g.pollers) == 0 && (!g.rewrite || g.flaw != nil) {
 		return
 	}
 	requests, pollers, owner, before := g.queue, g.pollers, g.raft, g.facts
@@ -78,7 +82,7 @@ func (g *Group) flush() {
 		g.fail(err)
 		return
 	}
-	whole := g.rewrite || snap != nil
+	whole := (g.rewrite || snap != nil) && g.flaw == nil
 	if whole {
 		r = g.log.image(g.facts)
 		g.rewrite, g.snapshotBytes, g.entryBytes = false, len(r.Snapshot), 0
@@ -87,11 +91,7 @@ func (g *Group) flush() {
 	// The commit index can be learnt again, so it alone is not worth an fsync.
 	needed := whole || len(r.Entries) > 0 || len(pollers) > 0 || r.Term != before.Term || r.Vote != before.Vote
 	g.writing, g.writingSince = true, g.clock
-	g.env.Go(machine.Urgent, func() {
-		if needed {
-			err = g.write(r, whole)
-		}
-	}, func() {
+	g.store(r, whole, needed && g.flaw == nil, func(err error) {
 		g.writing, g.durable = false, last
 		if err == nil && snap != nil {
 			err = g.restore(snap)
@@ -101,7 +101,7 @@ func (g *Group) flush() {
 			return
 		}
 		for _, p := range pollers {
-			// The answer names only boots that are on the disk.
+			// The answer names only boots that are on the disk, unless that is spared.
 			g.env.Send(p, &wire.Consensus{Kind: wire.PollAnswer, Boots: r.Boots, Term: r.Term, Last: last})
 		}
 		for _, request := range requests {
@@ -113,6 +113,24 @@ func (g *Group) flush() {
 		}
 		g.admit()
 		g.advance()
+	})
+}
+
+// store writes r in a job if that is needed, and then calls done. If the file has been
+// taken from under the process, it writes the whole log anew.
+func (g *Group) store(r *record, whole, needed bool, done func(error)) {
+	var err error
+	g.env.Go(machine.Urgent, func() {
+		if needed {
+			err = g.write(r, whole)
+		}
+	}, func() {
+		if !errors.Is(err, errDisplaced) {
+			done(err)
+			return
+		}
+		g.env.Log().Warn("the sealer's log was removed or replaced while in use; it is written anew", "path", g.path)
+		g.store(g.log.image(r.facts), true, true, done)
 	})
 }
 
@@ -137,6 +155,10 @@ func (g *Group) absorb(requests []*raftpb.Message) (r *record, snap *raftpb.Snap
 		if m.GetTerm() != 0 {
 			g.facts.Term, g.facts.Vote, g.facts.Commit = m.GetTerm(), m.GetVote(), m.GetCommit()
 		}
+		// A leader counts on an entry of its own term, and all that is committed comes before it.
+		if g.flaw != nil && (snap != nil || len(m.GetEntries()) > 0) && g.log.last().Term == g.facts.Term {
+			g.flaw, g.rewrite = nil, true
+		}
 	}
 	if g.facts.Learner && g.fromLeader(g.log.last().Term) {
 		g.env.Log().Info("the sealer has caught up, and votes again")
@@ -146,12 +168,30 @@ func (g *Group) absorb(requests []*raftpb.Message) (r *record, snap *raftpb.Snap
 	return r, snap, nil
 }
 
+// errDisplaced means that the log's name no longer leads to the file that is being written.
+var errDisplaced = errors.New("the log has been displaced")
+
 // write makes r durable, as the whole file or at its end.
 func (w *writer) write(r *record, whole bool) error {
 	data := frame.Append(nil, r)
-	if !whole {
-		// A crash here leaves a torn last record, which nobody was told of.
-		return durable.Append(w.file, data)
+	if whole {
+		return w.replace(data)
+	}
+	// A crash here leaves a torn last record, which nobody was told of.
+	if err := durable.Append(w.file, data); err != nil {
+		return err
+	}
+	w.fileBytes += int64(len(data))
+	info, err := w.disk.Stat(w.path)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != w.fileBytes {
+		return errDisplaced
+	}
+	return err
+}
+
+func (w *writer) replace(data []byte) error {
+	if err := durable.MakeDir(w.disk, w.disk.PathDir(w.path)); err != nil {
+		return err
 	}
 	file, err := durable.Rewrite(w.disk, w.path, data)
 	if err != nil {
@@ -159,7 +199,9 @@ func (w *writer) write(r *record, whole bool) error {
 	}
 	if w.file != nil {
 		err = w.file.Close()
+	} else {
+		_ = w.disk.Remove(w.firstPath) // If it stays, or comes back, it is not read.
 	}
-	w.file = file
+	w.file, w.fileBytes = file, int64(len(data))
 	return err
 }

@@ -65,9 +65,9 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 		{node.Folder.Dir, "data/wal/*.wal", "data/wal", func(data []byte) []byte { data[7] = laterVersion; return data }},
 		{node.Folder.Dir, "data/pages/*", "data/pages", laterFrame},
 		{sealer.Folder.Dir, "key/manifest", "", laterManifest},
-		{sealer.Folder.Dir, "data/log", "data/log", laterFrame},
+		{sealer.Folder.Dir, "data/raft/log", "data/raft/log", laterFrame},
 		{sealer.Folder.Dir, "data/roots/headers", "data/roots", laterFrame},
-		{sealer.Folder.Dir, "data/tables/*[0-9]", "data/log", laterFrame},
+		{sealer.Folder.Dir, "data/tables/*[0-9]", "data/raft/log", laterFrame},
 		{export, "manifest", "", replacing("export 1\n", "export 2\n")},
 		{export, "shard-00001", "", replacing("part 1\n", "part 2\n")},
 	} {

@@ -45,6 +45,7 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 		c.Sealers[0].Kill()
 		for _, p := range nodes {
 			p.Kill()
+			c.Sealers[0].Command = append(c.Sealers[0].Command, "--lost="+p.Name)
 		}
 		Check(t, c.Sealers[0].Start())
 	}

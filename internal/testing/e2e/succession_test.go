@@ -150,8 +150,8 @@ func TestASealerThatMissedAHandoverReturns(t *testing.T) {
 	seal(t, c.Client, 0, 50)
 }
 
-// TestTrustDiskStartsABareMajority loses one sealer of three for good while all are down.
-func TestTrustDiskStartsABareMajority(t *testing.T) {
+// TestABareMajorityStartsWithoutALostSealer loses one sealer of three for good while all are down.
+func TestABareMajorityStartsWithoutALostSealer(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
 	records := seal(t, c.Client, 0, 100)
@@ -175,7 +175,7 @@ func TestTrustDiskStartsABareMajority(t *testing.T) {
 	}
 	for _, p := range survivors {
 		p.Kill()
-		p.Command = append(p.Command, "--trust-disk")
+		p.Command = append(p.Command, "--lost=sealer-1")
 		Check(t, p.Start())
 	}
 	awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+2)

@@ -75,8 +75,9 @@ type cluster struct {
 	genesis  wire.Genesis
 
 	nodes, sealers []*process
-	mover          wire.Peer // see move
-	crowded        bool      // what the nodes are told of their cores
+	mover          wire.Peer   // see move
+	lost           []wire.Peer // what starting sealers are told
+	crowded        bool        // what the nodes are told of their cores
 	model
 	writers
 	readers
@@ -115,7 +116,7 @@ func newCluster(t *testing.T, seed uint64, l layout) *cluster {
 	c.watch()
 	for i, signer := range signers {
 		p := c.supervise(wire.Sealer(i+1), func(env machine.Env, fs vfs.FS) (machine.Machine, error) {
-			config := sealer.Config{Self: wire.Sealer(i + 1), Settings: c.genesis.Settings, Signer: signer, Deeds: c.setup.Manifest.DeedKeys}
+			config := sealer.Config{Self: wire.Sealer(i + 1), Settings: c.genesis.Settings, Signer: signer, Deeds: c.setup.Manifest.DeedKeys, Lost: c.lost}
 			if c.planner != nil {
 				config.Planner = c.planner(c)
 			}

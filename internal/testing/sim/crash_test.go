@@ -105,8 +105,9 @@ func TestPowerCutJustAfterAnAcknowledgement(t *testing.T) {
 				for _, p := range map[string][]*process{"the primary": c.nodes[:1], "a backup": c.nodes[1:2], "everything": c.all()}[name] {
 					p.CutPower()
 				}
-				// Any one node may then stay away.
+				// Any one node may then stay away. Sealers that have all restarted must be told so.
 				lost.stop()
+				c.lost = []wire.Peer{lost.ID}
 				for _, p := range c.nodes {
 					if p != lost {
 						c.proves(p, w)

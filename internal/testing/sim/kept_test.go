@@ -1,0 +1,71 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads"
+)
+
+// This file requires that a root is on some node's disk before a client hears of it (R14).
+
+func TestARootThatNoNodeHasKeptIsNotShown(t *testing.T) {
+	c := scenario(t, oneShard)
+	w := c.newWrite(keyName(1))
+	for _, p := range c.nodes {
+		p.Disk.SlowPart, p.Disk.SlowTime = "root.", 8*c.interval
+	}
+	c.submit(1, w)
+	c.await("the write to be sealed", func() bool { return w.fate.Epoch != 0 })
+	c.Run(c.interval)
+	shown := false
+	c.read(c.nodes[1], func(s *reads.Service) error {
+		_, err := s.Root(w.fate.Epoch)
+		return err
+	}, func(err error) { shown = err == nil })
+	c.Run(c.interval)
+	for _, p := range c.nodes {
+		shown = shown || p.node().Reads().Newest().Epoch >= w.fate.Epoch
+	}
+	if shown || w.answers > 0 {
+		t.Errorf("R14: epoch %d is on no node's disk; shown: %v, answers: %d", w.fate.Epoch, shown, w.answers)
+	}
+	c.heal()
+	c.await("the answer", w.decided)
+	c.settle()
+}
+
+func TestANodeWithoutRoomKeepsItsNewestRoot(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[0]
+	c.nodes[1].stop()
+	c.nodes[2].stop()
+	p.Disk.Full = true
+	c.seals(4)
+	c.await("it to show the epoch", func() bool { return p.node().Reads().Newest().Epoch == c.epoch() })
+	shown := c.epoch()
+	var hello *wire.Hello
+	c.onSend = func(_, _ wire.Peer, m wire.Message) {
+		if h, ok := m.(*wire.Hello); ok && hello == nil {
+			hello = h
+		}
+	}
+	p.CutPower()
+	c.await("it to start", func() bool { return hello != nil })
+	if root, err := c.key.CheckSignedRoot(hello.Witness); err != nil || root.Epoch < shown || hello.First {
+		t.Errorf("R14: it showed epoch %d, and starts with %+v, %v, first: %v", shown, root, err, hello.First)
+	}
+	c.finish()
+}
+
+func TestANodeWhoseDiskHangsServesWhatItsPeersHaveKept(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[2]
+	p.Disk.Stalled = true
+	c.seals(3)
+	epoch := c.epoch()
+	if c.Run(c.interval); p.node().Reads().Newest().Epoch < epoch {
+		t.Errorf("it shows epoch %d, want %d", p.node().Reads().Newest().Epoch, epoch)
+	}
+	c.finish()
+}
