@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -12,6 +13,8 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -68,6 +71,9 @@ func (e *env) Learn(peers []wire.PeerInfo) {
 // a failed write as a good one (R13).
 func (e *env) Fail(err error) {
 	e.log.Error("stopping", "err", err)
+	if errors.Is(err, node.ErrReplaced) || errors.Is(err, consensus.ErrTwin) {
+		os.Exit(exitExpelled) // Started again, it would be the later copy, and end the other.
+	}
 	os.Exit(1)
 }
 

@@ -117,39 +117,28 @@ func (f *founding) writeOpeningKey(ctx context.Context, progress func(done, tota
 	return setup.WriteManifest(vfs.Default, dir, f.manifest)
 }
 
-// shareOpeningKey gives the other sealers the manifest, with which they fetch
-// the rest. Those on the first sealer's machine use its copy.
+// shareOpeningKey gives the other sealers the manifest, with which they fetch the rest.
 func (f *founding) shareOpeningKey() error {
-	first := f.sealers[0]
 	for _, p := range f.sealers[1:] {
-		err := os.MkdirAll(p.Dir, 0o700)
-		switch {
-		case err != nil:
-		case filepath.Dir(p.Dir) == filepath.Dir(first.Dir):
-			err = os.Symlink(filepath.Join("..", filepath.Base(first.Dir), KeyDir), p.Path(KeyDir))
-		default:
-			err = setup.WriteManifest(vfs.Default, p.Path(KeyDir), f.manifest)
-		}
-		if err != nil {
+		if err := errors.Join(os.MkdirAll(p.Dir, 0o700), setup.WriteManifest(vfs.Default, p.Path(KeyDir), f.manifest)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// dealOpeningKey gives each sealer its share of the slices, unless all keep all, so that no
-// sealer's machine needs room for the whole key. With hard links this one needs room for one.
+// dealOpeningKey gives each sealer its share of the slices, so that no sealer's machine needs
+// room for the whole key. If all keep all, only those on the first sealer's machine get them,
+// and the others fetch them. With hard links this machine needs room for one key.
 func (f *founding) dealOpeningKey() error {
 	first := f.sealers[0]
 	keys := setup.NewFolder(vfs.Default, first.Path(KeyDir), f.manifest, nil)
 	for shard := range uint32(f.shape.Shards()) {
 		keepers := keyshare.Keepers(f.genesis.Sealers, shard)
-		if len(keepers) == len(f.sealers) {
-			return nil
-		}
 		var err error
 		for _, p := range f.sealers[1:] {
-			if err == nil && slices.Contains(keepers, p.Self.ID) {
+			dealt := len(keepers) < len(f.sealers) || filepath.Dir(p.Dir) == filepath.Dir(first.Dir)
+			if err == nil && dealt && slices.Contains(keepers, p.Self.ID) {
 				err = keys.Link(shard, p.Path(KeyDir))
 			}
 		}

@@ -1,12 +1,14 @@
 package registry
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -90,21 +92,45 @@ func (m Machine) peers(nodesBefore, sealersBefore int, domainPerProcess bool) []
 	return peers
 }
 
-// SpreadSealers gives one sealer each to count machines, taking sites in turn.
+// Among returns m as a part of a registry that has the given processes. Unless m names them, it
+// has the domain of those on its host, and the site of those in its domain. A host whose
+// processes are in several domains has none to give.
+func (m Machine) Among(peers []wire.PeerInfo) Machine {
+	var domains []string
+	for _, p := range peers {
+		if host, _, _ := net.SplitHostPort(p.Addr); strings.EqualFold(host, m.Host) && !slices.Contains(domains, p.Domain) {
+			domains = append(domains, p.Domain)
+		}
+	}
+	if len(domains) == 1 {
+		m.Domain = cmp.Or(m.Domain, domains[0])
+	}
+	if i := slices.IndexFunc(peers, func(p wire.PeerInfo) bool { return p.Domain == m.Domain }); i >= 0 {
+		m.Site = cmp.Or(m.Site, peers[i].Site)
+	}
+	return m
+}
+
+// SpreadSealers gives one sealer each to count machines, taking sites in turn, and within them domains.
 func SpreadSealers(machines []Machine, count int) error {
 	if count > len(machines) {
 		return fmt.Errorf("%d sealers need as many machines, and there are %d", count, len(machines))
 	}
-	inSite := map[string]int{}
+	inSite, inDomain := map[string]int{}, map[string]int{}
+	domain := func(m *Machine) string { return cmp.Or(m.Domain, m.Host) }
+	emptier := func(a, b *Machine) bool {
+		return cmp.Or(cmp.Compare(inSite[a.Site], inSite[b.Site]), cmp.Compare(inDomain[domain(a)], inDomain[domain(b)])) < 0
+	}
 	for range count {
 		var best *Machine
 		for i := range machines {
-			if m := &machines[i]; m.Sealers == 0 && (best == nil || inSite[m.Site] < inSite[best.Site]) {
+			if m := &machines[i]; m.Sealers == 0 && (best == nil || emptier(m, best)) {
 				best = m
 			}
 		}
 		best.Sealers = 1
 		inSite[best.Site]++
+		inDomain[domain(best)]++
 	}
 	return nil
 }

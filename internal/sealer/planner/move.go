@@ -76,18 +76,24 @@ func (r *round) finishMove(s *shard, to *host) bool {
 	return true
 }
 
-// outgoing returns the member whose seat a learner should take, or nil if R12 and
-// maxPeers let it take none. That is the one it was meant for, unless another has
+// outgoing returns the member whose seat a learner should take, or nil if R12, the sites
+// and maxPeers let it take none. That is the one it was meant for, unless another has
 // to go or a new leader does not know.
 func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 	rank := func(h *host) int {
 		switch {
 		case s.successors[h.ID] != 0:
 			return -1
-		case !h.up && h.unwanted() && h.ID != s.Primary:
-			return 4
+		case !r.keepsSites(s, h, to):
+			// A copy in the wrong site is better than none, so rescue may have chosen one.
+			if h.lost() && (h.ID == meant || meant == 0) {
+				return 3
+			}
+			return -1
+		case h.lost() && h.ID != s.Primary:
+			return 5
 		case h.unwanted():
-			return 3
+			return 4
 		case h.ID == meant:
 			return 2
 		case meant == 0 && s.healthy && !r.withinMaxPeers(s, h, to):
@@ -239,7 +245,7 @@ func (r *round) rescue() {
 		}
 		to := r.recipient(l.shard, l.from, func(to *host) bool { return r.fitsSite(l.shard, l.from, to) })
 		if to == nil {
-			to = r.recipient(l.shard, l.from, func(*host) bool { return true })
+			to = r.recipient(l.shard, l.from, func(to *host) bool { return l.from.lost() || r.keepsSites(l.shard, l.from, to) })
 		}
 		r.move(l.shard, l.from, to)
 	}

@@ -36,15 +36,21 @@ func (r *round) fitsDomain(s *shard, from, to *host) bool {
 	})
 }
 
-// fitsSite reports whether to's site has room for from's seat.
+// fitsSite reports whether to's site has room for from's seat, whichever of the shard's
+// other moves end first.
 func (r *round) fitsSite(s *shard, from, to *host) bool {
 	others := 0
 	for _, p := range s.Members {
-		if p != from.ID && r.host(s.seat(p)).Site == to.Site {
+		if p != from.ID && (r.host(p).Site == to.Site || r.host(s.seat(p)).Site == to.Site) {
 			others++
 		}
 	}
 	return others < r.perSite
+}
+
+// keepsSites reports whether to may take from's seat without making one site's loss cost more.
+func (r *round) keepsSites(s *shard, from, to *host) bool {
+	return to.Site == from.Site || r.fitsSite(s, from, to)
 }
 
 // partners yields the hosts that have or will have the seats beside from's. Any

@@ -53,13 +53,15 @@ func (r *round) planSplits() {
 	}
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(b.need, a.need) })
 
-	// Shards never merge, so a number is spent for good. As the last ones go, a
-	// shard must need one ever more: otherwise a log would spend them all on its
+	// Shards never merge, so a number is spent for good. As the last ones go, the end
+	// of a log must need one ever more: otherwise it would spend them all on its
 	// first records, and then keep all the rest in one shard.
 	spare := r.policy.Spare(len(r.state.Shards), len(r.state.Spare))
 	for _, c := range claims[:min(len(claims), maxSplits)] {
-		if c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
+		if spare == 0 {
 			return
+		} else if c.narrow && c.need*float64(spare*scarceShare) < float64(r.policy.MaxShards) {
+			continue
 		}
 		r.propose(c.shard, ledger.Change{Kind: ledger.ReserveSplit})
 		spare--

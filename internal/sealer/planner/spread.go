@@ -84,7 +84,7 @@ func (r *round) lighten(from *host) {
 // suits reports whether a move leaves the sites no less even, and makes few enough
 // peers. One that is pressing may take nodes past usualPeers.
 func (r *round) suits(s *shard, from, to *host, pressing bool) bool {
-	if to.Site != from.Site && !r.fitsSite(s, from, to) {
+	if !r.keepsSites(s, from, to) {
 		return false
 	}
 	_, crowding := r.newPeers(s, from, to)

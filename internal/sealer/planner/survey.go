@@ -116,6 +116,9 @@ func (h *host) forecast() float64 { return h.weight + h.coming }
 // unwanted reports whether the host's replicas must go elsewhere.
 func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
 
+// lost reports whether they must, and serve nobody meanwhile.
+func (h *host) lost() bool { return h.unwanted() && !h.up }
+
 // A round is the making of one plan.
 type round struct {
 	*Planner
