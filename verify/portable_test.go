@@ -31,6 +31,9 @@ func TestVectorsInWebAssembly(t *testing.T) {
 	binary := filepath.Join(t.TempDir(), "verify.wasm")
 	goCommand(t, "js", "wasm", "test", "-c", "-o", binary, ".")
 	if _, err := exec.LookPath("node"); err != nil {
+		if os.Getenv("CI") != "" {
+			t.Fatal("this test needs Node.js")
+		}
 		t.Skip("the verifier builds, but running it needs Node.js")
 	}
 	runner := filepath.Join(goCommand(t, "js", "wasm", "env", "GOROOT"), "lib", "wasm", "wasm_exec_node.js")

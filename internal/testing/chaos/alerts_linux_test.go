@@ -79,7 +79,7 @@ func (p prometheus) awaitAlert(name, process string) {
 
 func TestPrometheusFindsEachFault(t *testing.T) {
 	if _, err := exec.LookPath("prometheus"); err != nil {
-		t.Skip(err)
+		e2e.Lacks(t, "Prometheus", err)
 	}
 	t.Parallel()
 	w := watch(t)
@@ -141,7 +141,7 @@ func TestPrometheusFindsEachFault(t *testing.T) {
 
 func TestEachAlertFiresForItsOwnFault(t *testing.T) {
 	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip(err)
+		e2e.Lacks(t, "Prometheus", err)
 	}
 	t.Parallel()
 	cmd := exec.CommandContext(t.Context(), "promtool", "test", "rules", "../../../deploy/alerts_test.yml")

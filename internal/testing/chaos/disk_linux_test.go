@@ -36,7 +36,7 @@ func (w *watched) tamperWithFsync(t *testing.T, p process, injection string) (st
 	}
 	if !strings.Contains(line, " attached") {
 		w.finish(t)
-		t.Skipf("strace cannot attach: %s %v", line, err)
+		e2e.Lacks(t, "strace, and the right to attach it", fmt.Sprint(line, err))
 	}
 	return stop
 }
@@ -87,7 +87,7 @@ func (w *watched) moveToSmallDisk(t *testing.T, p process) (fill, free func()) {
 		if w.recorder != nil {
 			w.finish(t)
 		}
-		t.Skipf("cannot mount a small file system: %s %v", out, err)
+		e2e.Lacks(t, "the right to mount a small file system", fmt.Sprint(string(out), err))
 	}
 	p.Kill()
 	p.Command = append(append(mount, p.DataDir), p.Command...)

@@ -22,7 +22,7 @@ var stanzaName = regexp.MustCompile(`(?ms)\APackage: ([^\n]+)$.*?^Version: ([^\n
 func debianIndex(t *testing.T) (stanzas map[string]string, lines []byte) {
 	dump, err := exec.CommandContext(t.Context(), "apt-cache", "dumpavail").Output()
 	if err != nil || len(dump) == 0 {
-		t.Skip("this machine has no Debian package index; apt-get update fetches one")
+		Lacks(t, "a Debian package index", "apt-get update fetches one")
 	}
 	stanzas = map[string]string{}
 	var out bytes.Buffer

@@ -31,7 +31,7 @@ func startNginx(t *testing.T, nodes [3]string) nginx {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
 		if program, err = exec.LookPath("/usr/sbin/nginx"); err != nil {
-			t.Skip(err)
+			Lacks(t, "nginx", err)
 		}
 	}
 	dir, port := t.TempDir(), devcluster.FreePorts(2)

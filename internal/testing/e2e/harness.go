@@ -74,6 +74,15 @@ func Check(t testing.TB, err error) {
 	}
 }
 
+// Lacks skips a test that needs something which this machine does not have. In CI it fails the test.
+func Lacks(t testing.TB, what string, why any) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("this test needs %s: %v", what, why)
+	}
+	t.Skipf("this test needs %s: %v", what, why)
+}
+
 // Eventually waits until try succeeds.
 func Eventually(t testing.TB, try func() error) {
 	t.Helper()

@@ -146,7 +146,7 @@ func testLimits(t *testing.T, c *Cluster, _ shell) {
 	}
 	confined := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", `mount --bind "$0" /proc && GOMAXPROCS=1 exec "$@"`, filepath.Join(root, "proc")}
 	if out, err := exec.Command(confined[0], append(confined[1:], "true")...).CombinedOutput(); err != nil {
-		t.Skipf("cannot mount over /proc: %s %v", out, err)
+		Lacks(t, "the right to mount over /proc", fmt.Sprint(string(out), err))
 	}
 	node := c.Nodes[len(c.Nodes)-1]
 	node.Kill()
@@ -167,7 +167,7 @@ func TestAMachineChangesItsAddress(t *testing.T) {
 	const host = "127.0.0.9"
 	probe, err := net.Listen("tcp", host+":0")
 	if err != nil {
-		t.Skip("needs more loopback addresses than one:", err)
+		Lacks(t, "more loopback addresses than one", err)
 	}
 	probe.Close()
 	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })

@@ -30,7 +30,7 @@ func TestHTTPReferenceRunsAsWritten(t *testing.T) {
 	t.Parallel()
 	for _, tool := range []string{"bash", "curl", "jq"} {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
+			Lacks(t, "the programs of the manual's examples", err)
 		}
 	}
 	page, err := os.ReadFile(filepath.Join("..", "..", "..", "docs", "http-api.md"))

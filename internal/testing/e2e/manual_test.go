@@ -57,7 +57,7 @@ type manual struct {
 func newManual(t *testing.T) *manual {
 	probe, err := net.Listen("tcp", "127.0.0.7:0")
 	if err != nil {
-		t.Skip("needs more loopback addresses than one:", err)
+		Lacks(t, "more loopback addresses than one", err)
 	}
 	probe.Close()
 	port := devcluster.FreePorts(5)

@@ -203,7 +203,7 @@ func bash(t *testing.T, script string, tools ...string) *exec.Cmd {
 	t.Helper()
 	for _, tool := range append(tools, "bash") {
 		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
+			Lacks(t, "the programs of the manual's examples", err)
 		}
 	}
 	cmd := exec.CommandContext(t.Context(), "bash", "-c", script)

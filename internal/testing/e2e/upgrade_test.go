@@ -12,32 +12,12 @@ import (
 	"testing"
 )
 
-// The commits of the releases with formats 1 (v0.1.0) and 2. Not every clone has the tags.
-const firstRelease, secondRelease = "167632a", "4e21f80"
-
-// buildRelease builds the program of a release from this repository's history.
-func buildRelease(t *testing.T, commit string) string {
-	t.Helper()
-	Binary(t)
-	source, err := exec.Command("git", "-C", "../../..", "archive", commit).Output()
-	if err != nil {
-		t.Skipf("this checkout lacks the commit %s: %v", commit, err)
-	}
-	dir := t.TempDir()
-	build := exec.Command("sh", "-c", "tar -x && go build -o shardroot ./cmd/shardroot")
-	build.Dir, build.Stdin = dir, bytes.NewReader(source)
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building %s: %v\n%s", commit, err, out)
-	}
-	return filepath.Join(dir, "shardroot")
-}
-
-func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, firstRelease) }
-func TestARegistryOfTheSecondReleaseIsUpgraded(t *testing.T) { testUpgrade(t, secondRelease) }
+func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, FirstRelease) }
+func TestARegistryOfTheSecondReleaseIsUpgraded(t *testing.T) { testUpgrade(t, SecondRelease) }
 
 func testUpgrade(t *testing.T, release string) {
 	t.Parallel()
-	old, dir := buildRelease(t, release), t.TempDir()
+	old, dir := Release(t, release), t.TempDir()
 	runOld := func(args ...string) string {
 		t.Helper()
 		cmd := exec.CommandContext(t.Context(), old, append(args, "--json", "--config", filepath.Join(dir, "client.json"))...)
@@ -83,7 +63,7 @@ func testUpgrade(t *testing.T, release string) {
 	Check(t, dev.Process.Signal(os.Interrupt))
 	Check(t, dev.Wait())
 	tables := filepath.Join(dir, "registry/machines/*/node-*/data/store/live/*.sst")
-	if found, _ := filepath.Glob(tables); release == firstRelease && len(found) < 3 {
+	if found, _ := filepath.Glob(tables); release == FirstRelease && len(found) < 3 {
 		t.Fatalf("the old stores have only the tables %q", found)
 	}
 

@@ -1,0 +1,27 @@
+// Package known marks the tests that show a bug which is not fixed yet. Such a test still runs,
+// and fails once its bug is gone, so that the mark goes too.
+//
+// Each bug has a name, a row in the README's known issues, and a file in journal/bugs whose
+// state is open. The package's own tests keep those in step.
+package known
+
+import "testing"
+
+// Bug takes what a test saw of the named bug, which is nil if the system behaved.
+func Bug(t testing.TB, name string, shown error) {
+	t.Helper()
+	if shown == nil {
+		t.Errorf("the known bug %s did not show; if it is fixed, make this a plain test, and update the README and journal/bugs/%[1]s.md", name)
+	}
+	BugAtTimes(t, name, shown)
+}
+
+// BugAtTimes is Bug for a test that depends on the machine's timing. It only reports.
+func BugAtTimes(t testing.TB, name string, shown error) {
+	t.Helper()
+	if shown != nil {
+		t.Logf("the known bug %s showed, as expected: %v", name, shown)
+	} else {
+		t.Logf("the known bug %s did not show this time", name)
+	}
+}
