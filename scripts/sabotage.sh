@@ -12,7 +12,7 @@ status=0
 # sabotage NAME RULE [FILE OLD NEW]... replaces each OLD with NEW, and requires a
 # failure of the tests in judges that matches RULE.
 sabotage() {
-	local name=$1 rule=$2 overlay= text copy
+	local name=$1 rule=$2 overlay='' text copy
 	shift 2
 	[[ $name =~ $only ]] || return 0
 	rm -rf "$work/internal"

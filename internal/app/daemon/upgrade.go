@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,7 +25,7 @@ func (p *process) upgradeFolder(ctx context.Context) error {
 	if err := upgrade.Check(ctx, vfs.Default, p.Path(registry.DataDir), key.Params(), p.Log); err != nil {
 		return err
 	}
-	return p.Upgrade()
+	return errors.Join(p.Upgrade(), p.DropDeadKeyLink())
 }
 
 // convertStore converts the node's store if an earlier release wrote it. The new store gets
