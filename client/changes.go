@@ -25,6 +25,11 @@ func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, ne
 			return nil
 		})
 	a.blameless = !c.log.holds(older) || !c.log.holds(newer)
-	err = a.run(ctx, c)
-	return slots, err
+	if err := a.run(ctx, c); err != nil {
+		return nil, err
+	}
+	if c.log.holds(newer) {
+		raise(&c.log.shown, newer.Epoch)
+	}
+	return slots, nil
 }

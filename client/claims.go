@@ -23,7 +23,7 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 	if err != nil {
 		return err
 	}
-	r.raiseFloor(c.floorOf(&c.router.highest))
+	r.raiseFloor(c.router.highest.Load())
 	return newAsk(r, c.bulkPace, httpwire.PathCommitments, new(r.query()), func(int) []*node { return c.anyNodes() },
 		func(ctx context.Context, n *node, reply *httpwire.Commitments) error {
 			at, err := r.basis(ctx, n, &reply.Head)
@@ -36,6 +36,9 @@ func (c *Client) Commitments(ctx context.Context, check func(Basis, []Commitment
 			}
 			if err := check(at, all); err != nil {
 				return badProof(n, err)
+			}
+			if at.Signed != nil {
+				raise(&c.log.shown, at.Epoch)
 			}
 			return nil
 		}).run(ctx, c)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -30,8 +31,8 @@ const (
 
 // Options adjust a client. The zero value of each field means its default.
 type Options struct {
-	// MaxRootAge is the age at which a root no longer counts as the latest. If
-	// negative, none is too old.
+	// MaxRootAge is how far a root's date may be from this machine's clock, either
+	// way, for it to count as the latest. If negative, any date will do.
 	MaxRootAge time.Duration
 	// KnownRoot is a signed root from an earlier run, as verify.SignedRoot.Bytes
 	// returns it. The client then accepts only roots of the same log.
@@ -92,6 +93,9 @@ func New(config Config, options Options) (*Client, error) {
 	verifier, err := config.Verifier()
 	if err != nil {
 		return nil, err
+	}
+	if options.ReadTimeout < 0 || options.MaxCreditWait < 0 {
+		return nil, errors.New("ReadTimeout and MaxCreditWait cannot be negative")
 	}
 	options.MaxRootAge = cmp.Or(options.MaxRootAge, DefaultMaxRootAge)
 	if len(config.Witnesses.Keys) > 0 {

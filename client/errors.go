@@ -11,8 +11,8 @@ var (
 	// ErrBadProof means that some node's answer did not verify and no other
 	// node gave a good one. Check the registry key and the root that you named.
 	ErrBadProof = errors.New("a proof did not verify")
-	// ErrStale means that the newest root on offer is older than
-	// Options.MaxRootAge, or than one that this client has seen. Check the
+	// ErrStale means that the newest root on offer is dated further from now than
+	// Options.MaxRootAge, or is behind one that this client has seen. Check the
 	// clock and the sealers; a read that names its epoch still works.
 	ErrStale = errors.New("stale root")
 	// ErrOutsideWindow means that the epoch is too old to prove. Read a newer one.

@@ -1,55 +1,20 @@
 package client
 
 import (
+	"fmt"
 	"hash/maphash"
 	"sync/atomic"
 	"time"
 )
 
-// nearEpochs is how far past the newest signed root an acknowledgement is simply
-// believed. A false one within it delays reads until its epoch comes.
-const nearEpochs = 32
-
-// A floor is the oldest epoch that a read of the latest may answer from.
-type floor struct {
-	epoch atomic.Uint64
-	// far stands for the acknowledgements that were not near. They count in full
-	// until a signed root shows what they can have meant.
-	far atomic.Pointer[farClaim]
-}
-
-type farClaim struct {
-	epoch uint64    // the greatest that was named
-	at    time.Time // when the last came
-}
-
-func (f *floor) raise(epoch uint64, far bool) {
-	if !far {
-		raise(&f.epoch, epoch)
-		return
-	}
-	for {
-		old, claim := f.far.Load(), &farClaim{epoch, time.Now()}
-		if old != nil {
-			claim.epoch = max(epoch, old.epoch)
-		}
-		if f.far.CompareAndSwap(old, claim) {
-			return
-		}
-	}
-}
-
-// inherit starts a new floor from another.
-func (f *floor) inherit(from *floor) {
-	f.far.Store(from.far.Load())
-	f.epoch.Store(from.epoch.Load())
-}
+// This file defines "the latest epoch". A floor is the oldest epoch that a read of the latest
+// may answer from, and only an epoch that the sealers' signatures bear out ever raises one.
 
 // A shardFloor is the floor of each key of a shard. A mirrored shard's holders get an
 // epoch at different moments, and with one floor for all its keys, an answer from the
 // first would make the reads at all the others wait.
 type shardFloor struct {
-	all floor
+	all atomic.Uint64
 	// byKey is nil unless the shard is mirrored, and newest is the greatest that it has held.
 	byKey  atomic.Pointer[keyFloors]
 	newest atomic.Uint64
@@ -65,12 +30,12 @@ func (k *keyFloors) of(key []byte) *atomic.Uint64 {
 	return &k[maphash.Bytes(keyFloorSeed, key)%uint64(len(k))]
 }
 
-func (f *shardFloor) raise(key []byte, epoch uint64, far bool) {
-	if byKey := f.byKey.Load(); byKey != nil && !far {
+func (f *shardFloor) raise(key []byte, epoch uint64) {
+	if byKey := f.byKey.Load(); byKey != nil {
 		raise(&f.newest, epoch)
 		raise(byKey.of(key), epoch)
 	} else {
-		f.all.raise(epoch, far)
+		raise(&f.all, epoch)
 	}
 }
 
@@ -78,37 +43,56 @@ func (f *shardFloor) raise(key []byte, epoch uint64, far bool) {
 // It must not overlap raise.
 func (f *shardFloor) tellKeysApart(byKey *keyFloors) {
 	if f.byKey.Load() != byKey {
-		raise(&f.all.epoch, f.newest.Load())
+		raise(&f.all, f.newest.Load())
 		f.byKey.Store(byKey)
 	}
 }
 
-// floorIn returns the floor of key, or with nil the greatest of any key.
-func (c *Client) floorIn(f *shardFloor, key []byte) uint64 {
+// of returns the floor of key, or with nil the greatest of any key.
+func (f *shardFloor) of(key []byte) uint64 {
 	if byKey := f.byKey.Load(); byKey != nil && key != nil {
-		return max(byKey.of(key).Load(), c.floorOf(&f.all))
+		return max(byKey.of(key).Load(), f.all.Load())
 	}
-	return max(f.newest.Load(), c.floorOf(&f.all))
+	return max(f.newest.Load(), f.all.Load())
 }
 
-// floorOf returns f's epoch. A root that was sealed after an acknowledgement came
-// covers it if it was true, so that root's epoch takes the place of a far claim.
-// The clocks may disagree, and so both must show MaxRootAge to have passed.
-func (c *Client) floorOf(f *floor) uint64 {
-	claim := f.far.Load()
-	if claim == nil {
-		return f.epoch.Load()
+// floorOf returns the floor that this client's reads and writes have given key. Without a
+// map it cannot tell one key's from another's.
+func (r *router) floorOf(key []byte) uint64 {
+	if t := r.current.Load(); t != nil {
+		return t.find(key).floor.of(key)
 	}
-	margin := c.options.MaxRootAge
-	if margin < 0 {
-		margin = DefaultMaxRootAge
+	return r.highest.Load()
+}
+
+// floor returns the floor of every key. It is the greatest of three epochs: the last that the
+// caller was shown as a whole or gave; the first of the last sealers, since retired ones can sign
+// any root for an epoch before; and the last of the longest log, once nodes have had time to hear of it.
+func (l *rootLog) floor() uint64 {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	floor := l.shown.Load()
+	if successions := l.key.Successions(); len(successions) > 0 {
+		floor = max(floor, successions[len(successions)-1].Epoch)
 	}
-	s := c.log.latest()
-	if s == nil || s.Epoch < claim.epoch && min(time.Since(claim.at), s.Time.Sub(claim.at)) <= margin {
-		c.refreshRoot()
-		return max(f.epoch.Load(), claim.epoch)
+	behind := uint64(1)
+	if now() < l.settledAt {
+		behind++
 	}
-	raise(&f.epoch, min(s.Epoch, claim.epoch))
-	f.far.CompareAndSwap(claim, nil)
-	return f.epoch.Load()
+	return max(floor, max(l.tip.Size, behind)-behind)
+}
+
+// checkAge returns an error if a root in the log with that date may be older than limit. One that is
+// dated far ahead may be of any age, and none is younger than the log has been without growing.
+func (l *rootLog) checkAge(date time.Time, limit time.Duration) error {
+	l.mu.RLock()
+	still := now() - l.grewAt
+	l.mu.RUnlock()
+	if ahead := time.Until(date); ahead > limit {
+		return fmt.Errorf("is dated %v ahead of this machine's clock, so its age is unknown", ahead.Round(time.Second))
+	}
+	if age := max(time.Since(date), still); age > limit {
+		return fmt.Errorf("is %v old", age.Round(time.Second))
+	}
+	return nil
 }

@@ -44,11 +44,12 @@ func (c *Client) GetMany(ctx context.Context, keys [][]byte, options ...ReadOpti
 		return nil, errors.New("there are no keys")
 	}
 	order := make([]int, len(keys))
+	keys = slices.Clone(keys) // The caller may reuse them, and the receipt needs them as they are.
 	for i, key := range keys {
 		if err := verify.ValidateKey(key); err != nil {
 			return nil, fmt.Errorf("key %d: %w", i, err)
 		}
-		order[i] = i
+		order[i], keys[i] = i, bytes.Clone(key)
 	}
 	r, err := c.beginRead(ctx, options)
 	if err != nil {
@@ -76,7 +77,7 @@ func (r *read) pin(ctx context.Context) (Basis, error) {
 	if r.root != nil {
 		return Basis{Epoch: r.epoch.N, Root: *r.root}, nil
 	}
-	r.raiseFloor(r.client.floorOf(&r.client.router.highest))
+	r.raiseFloor(r.client.router.highest.Load())
 	signed, err := r.signedRoot(ctx)
 	if err != nil {
 		return Basis{}, err

@@ -104,10 +104,10 @@ func (r *read) witnessSegment(s *Segment) {
 // reached the highest. So a short range first tries to end within its own shard.
 func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, error) {
 	c := r.client
-	highest := c.floorOf(&c.router.highest)
+	highest := c.router.highest.Load()
 	if t := c.router.current.Load(); t != nil && !r.epoch.Set && !q.Descending && q.Limit > 0 && q.Limit <= httpwire.DefaultRangeRecords {
 		first := t.find(q.Start)
-		r.raiseFloor(c.floorIn(&first.floor, nil))
+		r.raiseFloor(first.floor.of(nil))
 		s, err := r.segment(ctx, q)
 		if err != nil || s.Epoch >= highest {
 			return s, err

@@ -1,9 +1,10 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -15,24 +16,24 @@ type ReadOption func(*read)
 
 // AtEpoch reads exactly this epoch, under its signed root.
 func AtEpoch(epoch uint64) ReadOption {
-	return func(r *read) { r.epoch = httpwire.Some(epoch) }
+	return func(r *read) { r.name(epoch, r.root) }
 }
 
 // AtRoot reads an epoch under a root that the caller trusts, and consults no
 // signature.
 func AtRoot(epoch uint64, root verify.Root) ReadOption {
-	return func(r *read) { r.epoch, r.root = httpwire.Some(epoch), &root }
+	return func(r *read) { r.name(epoch, &root) }
 }
 
 // MinEpoch requires the latest epoch to be at least this one, such as one that
 // another client was acknowledged with.
 func MinEpoch(epoch uint64) ReadOption {
-	return func(r *read) { r.minEpoch = epoch }
+	return func(r *read) { r.raiseFloor(epoch) }
 }
 
 // FromNode asks one node's own replica, once, and nobody else.
 func FromNode(url string) ReadOption {
-	return func(r *read) { r.nodeURL = url }
+	return func(r *read) { r.nodeURL = &url }
 }
 
 // Unchecked skips the pairing check, which is most of a read's cost, so the
@@ -64,10 +65,17 @@ type read struct {
 	epoch     httpwire.Optional
 	root      *verify.Root
 	minEpoch  uint64
-	nodeURL   string
+	nodeURL   *string
 	only      *node
 	unchecked bool
 	anyAge    bool
+	// conflicting says that two options name different epochs or roots.
+	conflicting bool
+}
+
+func (r *read) name(epoch uint64, root *verify.Root) {
+	r.conflicting = r.conflicting || r.epoch.Set && r.epoch.N != epoch || r.root != nil && *r.root != *root
+	r.epoch, r.root = httpwire.Some(epoch), root
 }
 
 func (c *Client) newRead(options []ReadOption) (*read, error) {
@@ -75,11 +83,14 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 	for _, option := range options {
 		option(r)
 	}
-	if r.nodeURL == "" {
+	if r.conflicting || r.epoch.Set && r.epoch.N < r.minEpoch {
+		return nil, errors.New("no epoch meets all of the read's options")
+	}
+	if r.nodeURL == nil {
 		return r, nil
 	}
 	var err error
-	r.only, err = c.directory.node(r.nodeURL)
+	r.only, err = c.directory.node(*r.nodeURL)
 	return r, err
 }
 
@@ -122,8 +133,10 @@ func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, 
 	if err != nil {
 		return at, err
 	}
-	if limit := r.client.options.MaxRootAge; !r.epoch.Set && !r.anyAge && limit >= 0 && time.Since(s.Time) > limit {
-		return at, fmt.Errorf("%w: the latest on %s, of epoch %d, is %v old", ErrStale, n.url, s.Epoch, time.Since(s.Time).Round(time.Second))
+	if limit := r.client.options.MaxRootAge; !r.epoch.Set && !r.anyAge && limit >= 0 {
+		if err := r.client.log.checkAge(s.Time, limit); err != nil {
+			return at, fmt.Errorf("%w: the latest on %s, of epoch %d, %w", ErrStale, n.url, s.Epoch, err)
+		}
 	}
 	if r.only == nil {
 		r.client.sawMapVersion(n, head.MapVersion)
@@ -134,7 +147,7 @@ func (r *read) basis(ctx context.Context, n *node, head *httpwire.Head) (Basis, 
 
 // newAsk returns the ask that sends q to path on behalf of r.
 func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query, nodes func(round int) []*node, accept func(context.Context, *node, *T) error) ask[T] {
-	known := max(r.client.log.have().N, r.client.router.highest.epoch.Load())
+	known := r.client.log.signed.Load()
 	return ask[T]{
 		pace: p, nodes: nodes, only: r.only, accept: accept,
 		fetch: func(ctx context.Context, n *node) (*T, error) {
@@ -192,15 +205,13 @@ func (r *read) keyAsk(key []byte) (ask[httpwire.Answer], *Answer, error) {
 		return ask[httpwire.Answer]{}, nil, fmt.Errorf("the key has %d bytes; keys have 1 to %d", len(key), MaxKeyBytes)
 	}
 	c := r.client
-	divided := false
-	if t := c.router.current.Load(); t != nil {
-		route := t.find(key)
-		r.raiseFloor(c.floorIn(&route.floor, key))
-		divided = route.spread.Load() != nil
-	}
-	answer := &Answer{Key: key}
+	t := c.router.current.Load()
+	divided := t != nil && t.find(key).spread.Load() != nil
+	r.raiseFloor(c.router.floorOf(key))
+	// The caller may reuse its key. It may change the answer's too, while a hedged request outlives the read.
+	answer := &Answer{Key: bytes.Clone(key)}
 	q := r.query()
-	q.Key = append([]byte(nil), key...) // A hedged request may outlive the read.
+	q.Key = bytes.Clone(key)
 	a := newAsk(r, c.keyPace, httpwire.PathKey, &q, r.holders(key),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if answer.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
@@ -250,7 +261,7 @@ func (r *read) conclude(answer *Answer, err error) (*Answer, error) {
 // witness keeps later reads of key, or of its whole shard, from going back before
 // epoch. An epoch that only the caller vouches for does not count.
 func (r *read) witness(key []byte, epoch uint64, whole bool) {
-	if r.root == nil {
+	if r.root == nil || epoch <= r.client.log.signed.Load() {
 		r.client.router.witness(key, epoch, whole)
 	}
 }

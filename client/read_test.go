@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -199,38 +198,6 @@ func TestReadsNeverGoBackBehindARangeFromBeforeASplit(t *testing.T) {
 	must(scan(t, c, verify.Question{}, func() {}))
 	f.setAll(faults{lag: 1})
 	wantError(t, c, "date", client.ErrStale)
-}
-
-func TestReadsRecoverFromAFalseAcknowledgement(t *testing.T) {
-	f := newFake(t, nil)
-	f.nodes[0].set(script(func([]wire.Write, func() []wire.Result) []wire.Result {
-		return []wire.Result{{Outcome: wire.Sealed, Epoch: 1 << 40}}
-	}, honest))
-	c := f.client(client.Options{MaxRootAge: 50 * time.Millisecond})
-	must(c.Put(t.Context(), []byte("a"), []byte("lost")))
-	wantError(t, c, "a", client.ErrStale)
-
-	// The sealers' clock moves on, and a true acknowledgement follows the false one.
-	f.mu.Lock()
-	f.clock = func() time.Time { return time.Now().Add(time.Hour) }
-	f.mu.Unlock()
-	f.put(nil)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	for err := client.ErrStale; errors.Is(err, client.ErrStale); {
-		_, err = c.Get(ctx, []byte("a"))
-	}
-	if ctx.Err() != nil {
-		t.Fatal("the reads never recovered")
-	}
-	must(c.Put(t.Context(), []byte("a"), []byte("mine")))
-	f.setAll(faults{lag: 1})
-	wantError(t, c, "a", client.ErrStale)
-	f.setAll(faults{})
-	wantValue(t, c, "a", "mine")
-	if _, err := scan(t, c, verify.Question{Limit: 100}, func() {}); err != nil {
-		t.Errorf("Range: %v", err)
-	}
 }
 
 func TestATrueAcknowledgementOfAFarEpochCounts(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -33,8 +34,14 @@ type rootLog struct {
 	tip   verify.Checkpoint // the longest seen
 	roots map[uint64]*verify.SignedRoot
 
-	newest    *verify.SignedRoot
-	settledAt time.Duration // of newest
+	newest            *verify.SignedRoot
+	grewAt, settledAt time.Duration // of tip
+
+	// signed is the newest epoch that the sealers are known to have signed, whether or not witnesses have.
+	signed  atomic.Uint64
+	seeking singleflight.Group // the searches for a later one, by epoch
+	// shown is the newest epoch whose root the caller has asked for or given.
+	shown atomic.Uint64
 
 	polling  atomic.Bool
 	polledAt atomic.Int64
@@ -46,14 +53,24 @@ func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy)
 	if known == nil {
 		return nil
 	}
-	s, err := key.CheckSignedRoot(known)
+	s, _, err := l.checkSigned(known)
 	if err != nil {
 		return err
 	}
-	if l.add(s, verify.Checkpoint{}); witnesses.check(key, s) != nil {
+	if l.add(s, key, verify.Checkpoint{}); witnesses.check(key, s) != nil {
 		delete(l.roots, s.Epoch) // It still ties the client to its log.
 	}
 	return nil
+}
+
+// checkSigned returns a root if the sealers signed it, and the key that says who they are.
+func (l *rootLog) checkSigned(data []byte) (*verify.SignedRoot, *verify.RegistryKey, error) {
+	key, _ := l.trusted()
+	s, err := key.CheckSignedRoot(data)
+	if err == nil {
+		raise(&l.signed, s.Checkpoint.Size-1)
+	}
+	return s, key, err
 }
 
 // holds reports whether h is known to be signed.
@@ -77,49 +94,32 @@ func (l *rootLog) have() httpwire.Optional {
 	return httpwire.Some(l.newest.Epoch)
 }
 
-func (l *rootLog) latest() *verify.SignedRoot {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return l.newest
-}
-
-// floor returns the oldest epoch that still counts as the latest.
-func (l *rootLog) floor() uint64 {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	switch {
-	case l.newest == nil:
-		return 0
-	case now() < l.settledAt:
-		return l.newest.Epoch - 1
-	}
-	return l.newest.Epoch
-}
-
 func (l *rootLog) trusted() (*verify.RegistryKey, verify.Checkpoint) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	return l.key, l.tip
 }
 
-// add keeps s, which is consistent with linked. It reports false if the tip has
-// moved since, so that s might extend linked in another way.
-func (l *rootLog) add(s *verify.SignedRoot, linked verify.Checkpoint) bool {
+// add keeps s, which has passed under key and is consistent with linked. It reports false if either has
+// moved since, so that s might be from retired sealers, or extend linked in another way.
+func (l *rootLog) add(s *verify.SignedRoot, key *verify.RegistryKey, linked verify.Checkpoint) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if s.Checkpoint.Size > linked.Size {
-		if l.tip != linked {
-			return false
+	grows := s.Checkpoint.Size > linked.Size
+	if l.key != key || grows && l.tip != linked {
+		return false
+	}
+	if grows {
+		if l.tip, l.grewAt = s.Checkpoint, now(); linked.Size > 0 {
+			l.settledAt = l.grewAt + settleTime
 		}
-		l.tip = s.Checkpoint
 	}
 	if key, err := l.key.Follow(s.Successions); err == nil {
 		l.key = key
 	}
-	if l.newest == nil {
+	raise(&l.signed, s.Checkpoint.Size-1)
+	if l.newest == nil || s.Epoch > l.newest.Epoch {
 		l.newest = s
-	} else if s.Epoch > l.newest.Epoch {
-		l.newest, l.settledAt = s, now()+settleTime
 	}
 	if len(l.roots) >= maxCachedRoots {
 		for epoch := range l.roots {
@@ -132,8 +132,8 @@ func (l *rootLog) add(s *verify.SignedRoot, linked verify.Checkpoint) bool {
 	return true
 }
 
-// rootOf returns the signed root of head's epoch. A new one must be signed and
-// in the log that the client follows; n supplies whatever head lacks for that.
+// rootOf returns the signed root of head's epoch. A new one must pass the sealers, the
+// witnesses and the log that the client follows; n supplies whatever head lacks for that.
 func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*verify.SignedRoot, error) {
 	if s := c.log.get(head.Epoch); s != nil {
 		return s, nil
@@ -146,8 +146,7 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 		}
 		signed = answer.SignedRoot
 	}
-	key, _ := c.log.trusted()
-	s, err := key.CheckSignedRoot(signed)
+	s, key, err := c.log.checkSigned(signed)
 	if err != nil {
 		return nil, badProof(n, err)
 	}
@@ -158,11 +157,16 @@ func (c *Client) rootOf(ctx context.Context, n *node, head *httpwire.Head) (*ver
 		return nil, err
 	}
 	for {
-		_, tip := c.log.trusted()
+		current, tip := c.log.trusted()
+		if current != key {
+			if s, key, err = c.log.checkSigned(s.Bytes()); err != nil {
+				return nil, badProof(n, err)
+			}
+		}
 		if err := c.link(ctx, n, tip, s.Checkpoint, head.Consistency); err != nil {
 			return nil, err
 		}
-		if c.log.add(s, tip) {
+		if c.log.add(s, key, tip) {
 			return s, nil
 		}
 	}
@@ -204,14 +208,24 @@ func followUp[T any, P walker[T]](ctx context.Context, c *Client, n *node, path 
 
 // Root returns the latest signed root, or the one that AtEpoch names. With
 // MinEpoch it waits a few seconds for that epoch, which is how to follow the
-// roots as they come. The caller must not change the result.
+// roots as they come. No later read of the latest epoch is older than the result,
+// which the caller must not change.
 func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.SignedRoot, error) {
 	r, err := c.newRead(options)
 	if err != nil {
 		return nil, err
 	}
+	held := r.root
 	r.root = nil
-	return r.signedRoot(ctx)
+	s, err := r.signedRoot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if held != nil && *held != s.Root {
+		return nil, fmt.Errorf("%w: the sealers signed the root %v for epoch %d, not %v", ErrBadProof, s.Root, s.Epoch, *held)
+	}
+	raise(&c.log.shown, s.Epoch)
+	return s, nil
 }
 
 func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
@@ -220,7 +234,7 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 		return s, nil
 	}
 	have := c.log.have()
-	waits := r.minEpoch > have.N
+	waits := r.minEpoch > max(have.N, c.log.signed.Load())
 	r.raiseFloor(have.N)
 	var at Basis
 	a := newAsk(r, c.rootPace, httpwire.PathRoot, new(r.query()), func(int) []*node { return c.anyNodes() },

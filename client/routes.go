@@ -118,7 +118,7 @@ func shuffle(nodes []*node) {
 type router struct {
 	current atomic.Pointer[table] // nil until the first load
 	// highest is the greatest floor of any shard.
-	highest floor
+	highest atomic.Uint64
 	// swap is held for writing to replace the table, and for reading to raise a
 	// floor, so that no floor is raised on a shard that has just been split.
 	swap  sync.RWMutex
@@ -133,23 +133,23 @@ type router struct {
 func (r *router) witness(key []byte, epoch uint64, whole bool) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
-	r.highest.raise(epoch, false)
+	raise(&r.highest, epoch)
 	if t := r.current.Load(); t != nil && whole {
-		t.find(key).floor.all.raise(epoch, false)
+		raise(&t.find(key).floor.all, epoch)
 	} else if t != nil {
-		t.find(key).floor.raise(key, epoch, false)
+		t.find(key).floor.raise(key, epoch)
 	}
 }
 
-// witnessWrites is witness for the writes that were decided. Epochs after near are far; see floor.
-func (r *router) witnessWrites(writes []*pending, near uint64) {
+// witnessWrites is witness for the writes that were decided.
+func (r *router) witnessWrites(writes []*pending) {
 	r.swap.RLock()
 	defer r.swap.RUnlock()
 	t := r.current.Load()
 	for _, p := range writes {
 		if epoch := p.last.epoch; p.decided() {
-			r.highest.raise(epoch, epoch > near)
-			p.routeIn(t).floor.raise(p.Key, epoch, epoch > near)
+			raise(&r.highest, epoch)
+			p.routeIn(t).floor.raise(p.Key, epoch)
 		}
 	}
 }
@@ -181,7 +181,7 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 		}
 		if route.history == nil {
 			route.history = new(history)
-			route.floor.all.inherit(&r.highest)
+			route.floor.all.Store(r.highest.Load())
 		}
 		route.floor.tellKeysApart(r.keyFloorsOf(route))
 	}

@@ -242,13 +242,12 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	// Request ids need a recent epoch, but only one whose root has been checked.
 	w.rootIsOld = w.rootIsOld || progress.Epoch > w.client.log.have().N+maxIDEpochLag
 	w.mu.Unlock()
-	if t := w.client.router.current.Load(); progress.MapVersion > t.version {
+	t := w.client.router.current.Load()
+	if progress.MapVersion > t.version {
 		w.noteNewMap(t.readerAt(l.url), progress.MapVersion)
 	}
 	if len(answered) > 0 {
-		w.settling <- struct{}{}
-		w.settle(answered)
-		<-w.settling
+		w.conclude(answered, t.readerAt(l.url))
 	}
 	return err
 }

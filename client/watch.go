@@ -73,12 +73,16 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions, when ...ReadOp
 			state.pages = appendPages(state.pages, &segment.Range)
 		}
 	}
+	raise(&c.log.shown, at.Epoch)
 	return &Watcher{client: c, keysOnly: options.KeysOnly, state: state, linked: true}, nil
 }
 
 // ResumeWatch returns a Watcher that goes on from a saved state, however old. Its
 // first Next proves that the root log has only grown since.
 func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
+	if s, _, err := c.log.checkSigned(state.Signed.Bytes()); err == nil { // Otherwise Next says what is wrong.
+		raise(&c.log.shown, s.Epoch)
+	}
 	return &Watcher{client: c, keysOnly: keysOnly, state: state}
 }
 

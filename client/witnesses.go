@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,9 +39,12 @@ type policy struct {
 }
 
 func (w Witnesses) policy() (policy, error) {
-	p := policy{need: cmp.Or(w.Need, len(w.Keys))}
+	p := policy{need: cmp.Or(w.Need, len(slices.Compact(slices.Sorted(slices.Values(w.Keys)))))}
 	if p.need < 0 || p.need > len(w.Keys) || len(w.Keys) > httpwire.MaxWitnesses {
 		return p, fmt.Errorf("witnesses: %d are needed and %d are listed; a list has at most %d", p.need, len(w.Keys), httpwire.MaxWitnesses)
+	}
+	if len(w.Keys) == 0 && len(w.Relays) > 0 {
+		return p, errors.New("witnesses: there are relays and no keys")
 	}
 	for _, text := range w.Keys {
 		witness, err := verify.ParseWitness(text)
@@ -77,8 +81,8 @@ func (c *Client) useWitnesses(w Witnesses) (err error) {
 	if c.witnessing.policy, err = w.policy(); err != nil {
 		return err
 	}
-	if len(w.Keys) > 0 != (len(w.Relays) > 0) {
-		return errors.New("witnesses: keys and relays each need the other")
+	if len(w.Keys) > 0 && len(w.Relays) == 0 {
+		return errors.New("witnesses: there are keys and no relays")
 	}
 	for _, url := range w.Relays {
 		relay, err := c.directory.node(url)
@@ -162,21 +166,4 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 		return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
 	}
 	return found, nil
-}
-
-// Consistency returns what some node offers as the proof that the root log of
-// newSize extends that of oldSize. The caller checks it.
-func (c *Client) Consistency(ctx context.Context, oldSize, newSize uint64) (proof []tlog.Hash, err error) {
-	err = ask[httpwire.Consistency]{
-		pace: c.rootPace, sealed: true,
-		nodes: func(int) []*node { return c.anyNodes() },
-		fetch: func(ctx context.Context, n *node) (*httpwire.Consistency, error) {
-			return fetchBinary[httpwire.Consistency](ctx, c, n, httpwire.PathConsistency, httpwire.Query{OldSize: oldSize, NewSize: newSize}, nil)
-		},
-		accept: func(_ context.Context, _ *node, reply *httpwire.Consistency) error {
-			proof = reply.Proof
-			return nil
-		},
-	}.run(ctx, c)
-	return proof, err
 }

@@ -91,6 +91,7 @@ const (
 	Forbidden       Reason = "forbidden"
 	BadInput        Reason = "bad_input"
 	Unreachable     Reason = "unreachable" // the connection to the primary failed
+	Unconfirmed     Reason = "unconfirmed" // the primary named an epoch that no node showed to be signed
 	Canceled        Reason = "canceled"    // the context ended, or the client was closed
 )
 
@@ -185,6 +186,8 @@ func (p *pending) prepare(w *Write, id wire.RequestID) error {
 		p.ID, p.signedBefore = wire.RequestID(w.ResendOf), true
 	}
 	switch {
+	case w.ResendOf != (RequestID{}) && w.ResendOf != RequestID(p.ID):
+		return errors.New("RetryOf and ResendOf name different ids")
 	case w.IfAbsent && w.IfValueHash != nil:
 		return errors.New("a write has at most one condition")
 	case w.IfAbsent:

@@ -42,6 +42,7 @@ type writer struct {
 	mu      sync.Mutex
 	lanes   map[string]*lane // by the primary's URL
 	retries []retry
+	claims  map[*claim]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
 	hadCompany         bool // several left then
@@ -57,7 +58,7 @@ type writer struct {
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	return &writer{
 		client: c, signer: signer, transport: newStreamTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, alarm: time.NewTimer(0),
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, claims: map[*claim]bool{}, alarm: time.NewTimer(0),
 	}
 }
 
@@ -106,7 +107,7 @@ func (p *pending) deliver() {
 // finish gives admitted writes their results.
 func (w *writer) finish(writes []*pending) {
 	var weight int64
-	w.client.router.witnessWrites(writes, w.client.log.have().N+nearEpochs)
+	w.client.router.witnessWrites(writes)
 	for _, p := range writes {
 		weight += p.weight()
 		p.deliver()
@@ -311,6 +312,7 @@ func (w *writer) followPrimaries(t *table) {
 // sweep ends the writes that are abandoned.
 func (w *writer) sweep() {
 	waiting, sent := w.recall(func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
+	sent = append(sent, w.recallClaims()...)
 	for _, p := range waiting {
 		p.last.reason = Canceled
 	}

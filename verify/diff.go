@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"slices"
+
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 )
@@ -17,6 +19,9 @@ type Span = proof.Span
 func (v *Verifier) CheckDiff(root Root, spans []Span, held []Record, keysOnly bool, p []byte) ([]Range, error) {
 	if err := proof.ValidateSpans(spans); err != nil {
 		return nil, err
+	}
+	if slices.ContainsFunc(held, func(r Record) bool { return len(r.Key) > page.MaxKeyBytes }) {
+		return nil, invalid("a held record's key is too long")
 	}
 	runs, err := proof.ParseDiff(p, v.key.params.Shape, len(held), func(i int) page.Record {
 		return page.Record{Key: held[i].Key, ValueHash: held[i].ValueHash}

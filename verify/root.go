@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/mod/sumdb/tlog"
@@ -102,7 +103,8 @@ func (s *SignedRoot) Bytes() []byte { return codec.Append(nil, codec.Func(s.walk
 
 // CheckSignedRoot parses a signed root, and returns it if a majority of the
 // registry's sealers signed it. It follows any successions that the root brings;
-// pass them to [RegistryKey.Follow] to keep them.
+// pass them to [RegistryKey.Follow] to keep them. No signature covers their list,
+// so the result has k's own in their place, and verifies under the founding key too.
 //
 // The caller compares the epoch with the one it asked for, or the time with its
 // clock: an old root stays validly signed for ever.
@@ -120,6 +122,15 @@ func (k *RegistryKey) CheckSignedRoot(data []byte) (*SignedRoot, error) {
 	}
 	if err := checkMajority(k.Sealers(c.Size-1), k.CheckpointText(c), s.Signatures); err != nil {
 		return nil, invalid("checkpoint of size %d: %w", c.Size, err)
+	}
+	n := len(s.Successions)
+	for n < len(k.successions) && k.successions[n].Epoch < c.Size {
+		n++
+	}
+	if n > 0 {
+		if s.Successions = slices.Clone(k.successions[:n]); len(s.Bytes()) > maxSignedRootBytes {
+			return nil, invalid("the signed root has no room for its successions")
+		}
 	}
 	return s, nil
 }

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/base64"
@@ -41,10 +42,14 @@ func (w Witness) KeyHash() [4]byte { return w.keyHash }
 
 // CheckWitnesses returns nil only if at least need of witnesses cosigned the
 // checkpoint of s, which came from [RegistryKey.CheckSignedRoot]. A key that is
-// listed twice counts once.
+// listed twice counts once. A need of zero means all of them.
 func (k *RegistryKey) CheckWitnesses(s *SignedRoot, witnesses []Witness, need int) error {
-	signed := map[string]bool{}
+	if need < 0 {
+		return fmt.Errorf("%d is not a number of witnesses", need)
+	}
+	listed, signed := map[string]bool{}, map[string]bool{}
 	for _, w := range witnesses {
+		listed[string(w.key)] = true
 		// Only the first cosignature that names a witness is tried, which bounds the work.
 		i := slices.IndexFunc(s.Cosignatures, func(c Cosignature) bool { return c.KeyHash == w.keyHash })
 		if i < 0 || w.key == nil {
@@ -56,7 +61,7 @@ func (k *RegistryKey) CheckWitnesses(s *SignedRoot, witnesses []Witness, need in
 			signed[string(w.key)] = true
 		}
 	}
-	if len(signed) < need {
+	if need = cmp.Or(need, len(listed)); len(signed) < need {
 		return invalid("checkpoint of size %d is cosigned by %d of the witnesses, and %d are required", s.Checkpoint.Size, len(signed), need)
 	}
 	return nil

@@ -59,7 +59,9 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.P
 	for range maxConflicts {
 		var consistency []tlog.Hash
 		if size := s.Checkpoint.Size; *known > size {
-			return none, fmt.Errorf("it has seen a longer log, of size %d", *known)
+			// Nobody vouches for that size, so the next offer finds it out afresh.
+			err, *known = fmt.Errorf("it has seen a longer log, of size %d", *known), 0
+			return none, err
 		} else if *known > 0 && *known < size {
 			if consistency, err = c.Consistency(ctx, *known, size); err != nil {
 				return none, err
@@ -75,8 +77,12 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.P
 		case status != http.StatusConflict:
 			return none, fmt.Errorf("HTTP status %d: %.200q", status, reply)
 		}
+		offered := *known
 		if *known, err = strconv.ParseUint(strings.TrimSpace(string(reply)), 10, 63); err != nil {
+			*known = 0
 			return none, fmt.Errorf("a conflict without a size: %.200q", reply)
+		} else if *known == offered {
+			return none, fmt.Errorf("it has cosigned another log of size %d, so the log has forked", offered)
 		}
 	}
 	return none, errors.New("others keep giving it checkpoints first")

@@ -1,0 +1,113 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+)
+
+// This file holds back a primary's decision until the sealers' signatures show that its epoch has
+// come. Later reads must be no older, and one false epoch would otherwise fail them all.
+
+// A claim is some writes that one node has decided, in epochs that were not known to be signed.
+// writer.mu guards it.
+type claim struct{ writes []*pending }
+
+// unconfirmed reports whether p was decided in an epoch after signed.
+func (p *pending) unconfirmed(signed uint64) bool { return p.decided() && p.last.epoch > signed }
+
+// conclude settles writes that a node has answered, each once its epoch is known to be signed.
+func (w *writer) conclude(answered []*pending, from []*node) {
+	held, epoch, signed := new(claim), uint64(0), w.client.log.signed.Load()
+	answered = slices.DeleteFunc(answered, func(p *pending) bool {
+		if !p.unconfirmed(signed) {
+			return false
+		}
+		held.writes, epoch = append(held.writes, p), max(epoch, p.last.epoch)
+		return true
+	})
+	if len(held.writes) > 0 {
+		w.mu.Lock()
+		w.claims[held] = true
+		if slices.ContainsFunc(held.writes, w.abandoned) {
+			w.sweepDue.Store(true) // The last sweep may have come too early for it.
+			w.wakeToFlush()
+		}
+		w.mu.Unlock()
+		go w.confirm(held, epoch, from)
+	}
+	w.settleInTurn(answered)
+}
+
+func (w *writer) settleInTurn(writes []*pending) {
+	if len(writes) > 0 {
+		w.settling <- struct{}{}
+		w.settle(writes)
+		<-w.settling
+	}
+}
+
+// confirm settles a claim whose last epoch is that. A decision that no root bears out resolves nothing.
+func (w *writer) confirm(held *claim, epoch uint64, from []*node) {
+	err := w.client.seekSigned(epoch, from)
+	w.mu.Lock()
+	delete(w.claims, held)
+	w.mu.Unlock()
+	signed := w.client.log.signed.Load()
+	for _, p := range held.writes {
+		if p.unconfirmed(signed) {
+			p.last = verdict{reason: Unconfirmed, detail: fmt.Sprintf("the primary named epoch %d, and no node showed that it is signed: %v", p.last.epoch, err)}
+		}
+	}
+	w.settleInTurn(held.writes)
+}
+
+// recallClaims takes the abandoned writes out of their claims, and ends their attempts.
+func (w *writer) recallClaims() (taken []*pending) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for held := range w.claims {
+		held.writes = slices.DeleteFunc(held.writes, func(p *pending) bool {
+			if !w.abandoned(p) {
+				return false
+			}
+			p.last, taken = verdict{reason: Canceled}, append(taken, p)
+			return true
+		})
+	}
+	return taken
+}
+
+// seekSigned returns nil once the sealers' signatures show that epoch has come, and waits for no witness.
+// Callers share a search. One that was under way may have been for a false claim, made too early, so it gets a second.
+func (c *Client) seekSigned(epoch uint64, first []*node) (err error) {
+	for tries, led := 0, false; tries < 2 && !led && c.log.signed.Load() < epoch; tries++ {
+		_, err, _ = c.log.seeking.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
+			led = true
+			return nil, c.askSigned(epoch, first)
+		})
+	}
+	return err
+}
+
+func (c *Client) askSigned(epoch uint64, first []*node) error {
+	return ask[httpwire.Answer]{
+		pace:  c.rootPace,
+		nodes: func(int) []*node { return c.anyNodes(first...) },
+		fetch: func(ctx context.Context, n *node) (*httpwire.Answer, error) {
+			return fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{MinEpoch: epoch, Signed: true, Local: true}, nil)
+		},
+		accept: func(_ context.Context, n *node, answer *httpwire.Answer) error {
+			if _, _, err := c.log.checkSigned(answer.SignedRoot); err != nil {
+				return badProof(n, err)
+			}
+			if c.log.signed.Load() < epoch {
+				return fmt.Errorf("%w: %s sent a root from before epoch %d", ErrStale, n.url, epoch)
+			}
+			return nil
+		},
+	}.run(c.life, c)
+}
