@@ -1,5 +1,7 @@
 // The questions that a caller asks, and the answers that proofs show.
 
+import type { BytesOrText } from "./bytes.js";
+
 /** One epoch's entry in the root log. */
 export interface Header {
   epoch: number;
@@ -38,6 +40,9 @@ export interface RangeQuestion {
   /** The records come greatest first, so the limit keeps the last of the range. */
   descending?: boolean;
 }
+
+/** A question as a caller may put it, with bounds that are bytes or text. */
+export type AskedRange = Omit<RangeQuestion, "start" | "end"> & { start: BytesOrText; end: BytesOrText };
 
 /** What a watcher keeps of a record. */
 export interface HeldRecord {

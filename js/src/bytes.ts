@@ -11,9 +11,14 @@ export type BytesOrText = Uint8Array | string;
 
 const encoder = new TextEncoder();
 
+/** Reports whether value is a Uint8Array, of this realm or another. No other array is sure to hold bytes. */
+export function isBytes(value: unknown): value is Uint8Array {
+  return ArrayBuffer.isView(value) && Object.prototype.toString.call(value) === "[object Uint8Array]";
+}
+
 /** Returns the bytes of input, in an array that the caller does not share. */
 export function toBytes(input: BytesOrText): Uint8Array {
-  if (input instanceof Uint8Array) return new Uint8Array(input);
+  if (isBytes(input)) return new Uint8Array(input);
   if (typeof input !== "string") throw new TypeError("expected a string or a Uint8Array");
   // TextEncoder would substitute U+FFFD, and so ask about a different key.
   if (/\p{Surrogate}/u.test(input)) throw new RangeError("the text has a lone surrogate, which UTF-8 cannot hold");

@@ -2,12 +2,12 @@ import { base64 } from "@scure/base";
 import type { Header, KeyAnswer, RangeAnswer, RangeQuestion } from "./answers.js";
 import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1 } from "./curve.js";
-import { must, StaleRootError } from "./errors.js";
+import { must } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
 import type { Connection, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
-import { checkOptions, type Kinds } from "./options.js";
+import { type Kinds, parseOptions } from "./options.js";
 import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
@@ -34,7 +34,7 @@ export interface ClientOptions extends NodeOptions {
   registryKey: Uint8Array | string;
   /** Any older signed root, as bytes or base64. Only logs that extend its log are accepted. */
   signedRoot?: Uint8Array | string;
-  /** The age, by this device's clock, at which a root no longer counts as the latest. The default is 5 minutes. */
+  /** How far a root's date may be from this device's clock, either way, for it to count as the latest. The default is 5 minutes. */
   maxRootAgeMs?: number;
   witnesses?: WitnessPolicy;
 }
@@ -69,11 +69,11 @@ export interface WatchOptions extends ReadOptions {
 }
 
 const CLIENT_OPTIONS: Kinds<ClientOptions> = {
-  registryKey: "bytes", signedRoot: "bytes", maxRootAgeMs: "number", witnesses: "object",
-  nodes: "object", front: "string", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function",
+  registryKey: "bytes", signedRoot: "bytes?", maxRootAgeMs: "number", witnesses: "object",
+  nodes: "strings?", front: "string?", allowReferral: "function", timeoutMs: "number", onBadAnswer: "function?",
 };
-const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "object" };
-const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes", start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean", descending: "boolean" };
+const READ_OPTIONS: Kinds<ReadOptions> = { epoch: "number", minEpoch: "number", signal: "signal?" };
+const RANGE_OPTIONS: Kinds<RangeOptions> = { ...READ_OPTIONS, prefix: "bytes?", start: "bytes?", end: "bytes?", limit: "number", keysOnly: "boolean?", descending: "boolean?" };
 
 /** What backs an answer. */
 export interface Proven {
@@ -127,21 +127,29 @@ function proven(root: TrustedRoot, evidence: Evidence): Proven {
  * NoAnswerError when none is left.
  */
 export class Client {
+  /** @internal */
+  readonly nodes: Nodes;
+  /** @internal */
+  readonly log: Follower;
+
   private constructor(
-    private readonly nodes: Nodes,
-    private readonly log: Follower,
+    nodes: Nodes,
+    log: Follower,
     private readonly maxRootAgeMs: number,
-  ) {}
+  ) {
+    this.nodes = nodes;
+    this.log = log;
+  }
 
   /** Loads the registry key. It sends no request. */
   static async create(options: ClientOptions): Promise<Client> {
-    checkOptions(options, CLIENT_OPTIONS);
+    options = parseOptions(options, CLIENT_OPTIONS);
     const { registryKey, signedRoot, witnesses, maxRootAgeMs = DEFAULT_MAX_ROOT_AGE_MS } = options;
     if (!(maxRootAgeMs > 0)) throw new RangeError("maxRootAgeMs must be above 0");
     const verifier = await Verifier.create(registryKey, witnesses);
     const nodes = new Nodes(options, verifier.fingerprint);
     const known = typeof signedRoot === "string" ? base64.decode(signedRoot) : signedRoot && toBytes(signedRoot);
-    const relays = witnesses?.need ? new Relays(witnesses) : undefined;
+    const relays = verifier.witnesses.need > 0 ? new Relays(verifier.witnesses) : undefined;
     return new Client(nodes, new Follower(verifier, known, relays), maxRootAgeMs);
   }
 
@@ -159,13 +167,12 @@ export class Client {
 
   /** Fetches and checks a signed root. */
   async root(options: ReadOptions = {}): Promise<Header> {
-    checkOptions(options, READ_OPTIONS);
-    return headerOf(await this.trustedRoot(options));
+    return headerOf(await this.trustedRoot(parseOptions(options, READ_OPTIONS)));
   }
 
   /** Proves a key's record, or its absence. */
   async get(key: BytesOrText, options: ReadOptions = {}): Promise<KeyAnswer & Proven> {
-    checkOptions(options, READ_OPTIONS);
+    options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
     return this.nodes.ask(options.signal, async (node) => {
@@ -176,7 +183,7 @@ export class Client {
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */
   async getMany(keys: readonly BytesOrText[], options: ReadOptions = {}): Promise<{ answers: KeyAnswer[] } & Proven> {
-    checkOptions(options, READ_OPTIONS);
+    options = parseOptions(options, READ_OPTIONS);
     if (!Array.isArray(keys) || keys.length === 0) throw new RangeError("give an array of at least one key");
     const bytes = Array.from(keys, keyOf);
     const root = await this.trustedRoot(options);
@@ -186,7 +193,7 @@ export class Client {
 
   /** Proves all the records of a range, up to a limit, at one epoch. To go on, ask again with `start: next`, or `end: next` if descending, at `header.epoch`. */
   async range(options: RangeOptions = {}): Promise<RangeAnswer & Proven> {
-    checkOptions(options, RANGE_OPTIONS);
+    options = parseOptions(options, RANGE_OPTIONS);
     const question = questionOf(options);
     const { scan, root, segments } = await this.scan(question, options);
     return { ...scan.answer, ...proven(root, { question, proofs: segments }) };
@@ -197,7 +204,7 @@ export class Client {
    * that epoch. It holds them in memory. `range` gives the records themselves at the same epoch.
    */
   async watch(options: WatchOptions = {}): Promise<Watcher> {
-    checkOptions(options, { ...READ_OPTIONS, prefix: "bytes", keysOnly: "boolean" });
+    options = parseOptions(options, { ...READ_OPTIONS, prefix: "bytes?", keysOnly: "boolean?" });
     const source: WatchSource = {
       nodes: this.nodes,
       verifier: this.verifier,
@@ -245,7 +252,7 @@ export class Client {
     const named = epoch ?? minEpoch ?? 0;
     if (!Number.isSafeInteger(named) || named < 0) throw new RangeError("an epoch is a whole number from 0 up");
     if (epoch !== undefined) return { epoch };
-    return { min_epoch: Math.max(named, (this.log.head?.checkpoint.size ?? 0) - 1) };
+    return { min_epoch: Math.max(named, this.log.floor) };
   }
 
   /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
@@ -257,15 +264,8 @@ export class Client {
     return { root, proof };
   }
 
-  private checkEpoch({ epoch, timeMs }: Header, when: When): void {
-    if (when.epoch !== undefined) {
-      must(epoch === when.epoch, `asked for epoch ${when.epoch}, and got ${epoch}`);
-      return;
-    }
-    if (epoch < when.min_epoch) throw new StaleRootError(`epoch ${epoch} is older than ${when.min_epoch}`);
-    const ageMs = Date.now() - timeMs;
-    if (ageMs > this.maxRootAgeMs) {
-      throw new StaleRootError(`the root of epoch ${epoch} is ${Math.round(ageMs / 1000)} s old by this device's clock`);
-    }
+  private checkEpoch(header: Header, when: When): void {
+    if (when.epoch === undefined) this.log.checkLatest(header, when.min_epoch, this.maxRootAgeMs);
+    else must(header.epoch === when.epoch, `asked for epoch ${when.epoch}, and got ${header.epoch}`);
   }
 }

@@ -3,7 +3,7 @@
 import { expand_message_xmd } from "@noble/curves/abstract/hash-to-curve.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import * as mcl from "mcl-wasm";
-import { hash, toBigInt, toHex } from "./bytes.js";
+import { hash, isBytes, toBigInt, toHex } from "./bytes.js";
 import { must } from "./errors.js";
 
 export type G1 = mcl.G1;
@@ -78,7 +78,7 @@ function pointAt(x: mcl.Fp, wanted: (y: bigint) => boolean): G1 | undefined {
 
 /** Decodes a compressed point. G1 has prime order, so being on the curve is enough. */
 export function decodeG1(bytes: Uint8Array): G1 {
-  must(bytes.length === G1_BYTES, "a point is not 32 bytes");
+  must(isBytes(bytes) && bytes.length === G1_BYTES, "a point is not 32 bytes");
   const encoded = toBigInt(bytes);
   const flags = Number(encoded >> 254n);
   const x = BigInt.asUintN(254, encoded);

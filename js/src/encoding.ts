@@ -1,6 +1,6 @@
 // The notation of docs/formats.md. Every value has one encoding.
 
-import { concat, copy, equal, MAX_KEY_BYTES, shared, toBytes } from "./bytes.js";
+import { concat, copy, equal, isBytes, MAX_KEY_BYTES, shared, toBytes } from "./bytes.js";
 import { must } from "./errors.js";
 
 /** Reads fields in order, and throws a VerificationError on anything malformed. */
@@ -11,6 +11,7 @@ export class Reader {
     private readonly data: Uint8Array,
     maxBytes: number,
   ) {
+    must(isBytes(data), "the input is not a Uint8Array");
     must(data.length <= maxBytes, `the input is over ${maxBytes} bytes`);
   }
 

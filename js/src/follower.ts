@@ -2,7 +2,7 @@
 
 import type { Checkpoint, Header } from "./answers.js";
 import { equal } from "./bytes.js";
-import { ForkError, must } from "./errors.js";
+import { ForkError, must, StaleRootError } from "./errors.js";
 import type { Connection, Query } from "./http.js";
 import type { Relays } from "./relays.js";
 import { checkConsistency } from "./rootlog.js";
@@ -14,15 +14,19 @@ const MAX_CACHED_ROOTS = 256;
 export interface TrustedRoot {
   header: Header;
   checkpoint: Checkpoint;
+  /** It verifies under the founding key. */
   signedRoot: Uint8Array;
 }
 
-/** Holds the longest log seen so far, and accepts only roots that agree with it. */
+/** Holds the longest log seen so far. Every root passes the sealers, the witnesses and that log here, in that order. */
 export class Follower {
   /** The root that came with the largest checkpoint. */
   head: TrustedRoot | undefined;
+  /** When the head last moved, by a clock that nobody sets. Every root that is held was sealed before. */
+  private grewAt = performance.now();
+  /** The newest epoch that `confirm` has seen signed. */
+  private confirmed = 0;
   private readonly byEpoch = new Map<number, TrustedRoot>();
-  private lastTurn: Promise<unknown> = Promise.resolve();
 
   constructor(
     public verifier: Verifier,
@@ -30,9 +34,34 @@ export class Follower {
     private readonly relays: Relays | undefined,
   ) {
     if (!signedRoot) return;
-    const { header, checkpoint, verifier: extended } = verifier.checkSignedRoot(signedRoot);
-    this.head = { header, checkpoint, signedRoot };
+    const { verifier: extended, ...root } = verifier.provenRoot(signedRoot);
+    this.head = root;
     this.verifier = extended;
+  }
+
+  /**
+   * The oldest epoch that counts as the latest: the newest that signatures show to have come. Retired sealers
+   * can sign any root for an epoch before their succession, so that one counts too.
+   */
+  get floor(): number {
+    return Math.max((this.head?.checkpoint.size ?? 1) - 1, this.confirmed, this.verifier.lastSuccession);
+  }
+
+  /** Throws a StaleRootError unless a trusted root is of minEpoch or later, and at most maxAgeMs old. */
+  checkLatest({ epoch, timeMs }: Header, minEpoch: number, maxAgeMs: number): void {
+    if (epoch < minEpoch) throw new StaleRootError(`epoch ${epoch} is older than ${minEpoch}`);
+    const seconds = (ms: number) => Math.round(ms / 1000);
+    const [aheadMs, ageMs] = [timeMs - Date.now(), Math.max(Date.now() - timeMs, performance.now() - this.grewAt)];
+    if (aheadMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is dated ${seconds(aheadMs)} s ahead of this device's clock, so its age is unknown`);
+    if (ageMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is ${seconds(ageMs)} s old by this device's clock`);
+  }
+
+  /** Has node show that the sealers have reached an epoch, which raises the floor. It waits for no witness. */
+  async confirm(node: Connection, epoch: number): Promise<void> {
+    const reply = await node.get("root", { min_epoch: epoch });
+    const reached = this.verifier.sealedRoot(reply.base64("signed_root")).checkpoint.size - 1;
+    this.confirmed = Math.max(this.confirmed, reached);
+    if (reached < epoch) throw new StaleRootError(`epoch ${reached} is older than ${epoch}`);
   }
 
   /** Returns an epoch's root, from node unless it is known. */
@@ -46,41 +75,38 @@ export class Follower {
   async fetch(node: Connection, query: Query): Promise<TrustedRoot> {
     const have = this.head && this.head.checkpoint.size - 1;
     const reply = await node.get("root", { ...query, have });
-    const offer = { signedRoot: reply.base64("signed_root"), have, consistency: reply.hexList("consistency") };
-    if (this.relays) {
-      offer.signedRoot = await this.relays.cosign(node, this.verifier, offer.signedRoot);
-      offer.consistency = []; // It may lead to another size than the cosigned one.
-    }
-    // Roots are adopted one at a time, so that the head cannot move while one is being tied to it.
-    const turn = this.lastTurn.then(() => this.adopt(node, offer));
-    this.lastTurn = turn.catch(() => undefined);
-    return turn;
+    const [signedRoot, consistency] = [reply.base64("signed_root"), reply.hexList("consistency")];
+    if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
+    // The node's proof may lead to another size than the cosigned one.
+    return this.adopt(node, { signedRoot: await this.relays.cosign(node, this.verifier.sealedRoot(signedRoot)), have, consistency: [] });
   }
 
-  private async adopt(node: Connection, { signedRoot, have, consistency }: Offer): Promise<TrustedRoot> {
-    for (const known of this.byEpoch.values()) if (equal(known.signedRoot, signedRoot)) return known;
-    const { header, checkpoint, verifier } = this.verifier.checkSignedRoot(signedRoot);
-    const root = { header, checkpoint, signedRoot };
-    const head = this.head ?? root;
-    const [older, newer] = checkpoint.size < head.checkpoint.size ? [root, head] : [head, root];
-    const [from, to] = [older.checkpoint, newer.checkpoint];
-    if (from.size === to.size) {
-      if (!equal(from.hash, to.hash)) throw new ForkError([older.signedRoot, newer.signedRoot]);
-    } else if (older === head && from.size - 1 === have && consistency.length > 0) {
-      checkConsistency(from, to, consistency);
-    } else {
-      const reply = await node.get("consistency", { old_size: from.size, new_size: to.size });
-      checkConsistency(from, to, reply.hexList("consistency"));
-    }
+  /** No call waits for another's node. So others may move the head meanwhile, and then the root is tied to the new one. */
+  private async adopt(node: Connection, offer: Offer): Promise<TrustedRoot> {
+    for (const known of this.byEpoch.values()) if (equal(known.signedRoot, offer.signedRoot)) return known;
+    for (;;) {
+      const [head, before] = [this.head, this.verifier];
+      const { verifier, ...root } = before.provenRoot(offer.signedRoot);
+      const grows = !head || root.checkpoint.size > head.checkpoint.size;
+      const [older, newer] = grows ? [head, root] : [root, head];
+      if (older?.checkpoint.size === newer.checkpoint.size) {
+        if (!equal(older.checkpoint.hash, newer.checkpoint.hash)) throw new ForkError([newer.signedRoot, older.signedRoot]);
+      } else if (older) {
+        const [from, to] = [older.checkpoint, newer.checkpoint];
+        const offered = grows && from.size - 1 === offer.have && offer.consistency.length > 0;
+        checkConsistency(from, to, offered ? offer.consistency : (await node.get("consistency", { old_size: from.size, new_size: to.size })).hexList("consistency"));
+      }
+      if (this.verifier !== before || (grows && this.head !== head)) continue;
 
-    this.head = newer;
-    this.verifier = verifier;
-    this.byEpoch.set(header.epoch, root);
-    for (const oldest of this.byEpoch.keys()) {
-      if (this.byEpoch.size <= MAX_CACHED_ROOTS) break;
-      this.byEpoch.delete(oldest);
+      if (grows) [this.head, this.grewAt] = [root, performance.now()];
+      this.verifier = verifier;
+      this.byEpoch.set(root.header.epoch, root);
+      for (const oldest of this.byEpoch.keys()) {
+        if (this.byEpoch.size <= MAX_CACHED_ROOTS) break;
+        this.byEpoch.delete(oldest);
+      }
+      return root;
     }
-    return root;
   }
 }
 

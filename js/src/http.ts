@@ -99,6 +99,8 @@ export class Connection {
     readonly url: string,
     private readonly timeoutMs: number,
     readonly signal: AbortSignal | undefined,
+    /** When the call began to ask nodes, by `performance.now`. */
+    readonly beganAt: number,
     /** If the URL is a front's, what every query gains or loses. */
     private readonly front?: Query,
   ) {}

@@ -5,7 +5,7 @@
  * @packageDocumentation
  */
 
-export type { Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
+export type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
 export { type BytesOrText, fromHex, toHex } from "./bytes.js";
 export { Client, type ClientOptions, type ClientState, type Proven, type RangeOptions, type ReadOptions, type WatchOptions } from "./client.js";
 export { type Failure, ForkError, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./errors.js";

@@ -5,6 +5,7 @@ import type { Span } from "./bytes.js";
 import type { G1 } from "./curve.js";
 import { Reader } from "./encoding.js";
 import { must } from "./errors.js";
+import { parseList } from "./options.js";
 import { MAX_PROOF_BYTES, readCell, readG1 } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
 
@@ -47,13 +48,14 @@ function readMany(scheme: Scheme, keys: readonly Uint8Array[], proof: Uint8Array
 export function checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[], parts: readonly Part[]): Map<number, KeyAnswer> {
   const answers = new Map<number, KeyAnswer>();
   const claims: Claim[] = [];
-  for (const { indexes, proof } of parts) {
+  for (const part of parseList("the parts", parts)) {
+    const indexes = parseList("a part's indexes", part.indexes);
     const asked = indexes.map((i) => {
-      const key = keys[i];
+      const key = Number.isInteger(i) ? keys[i] : undefined;
       must(key !== undefined, "a proof is about a key that was not asked for");
       return key;
     });
-    for (const [j, { claim, answer }] of readMany(scheme, asked, proof).entries()) {
+    for (const [j, { claim, answer }] of readMany(scheme, asked, part.proof).entries()) {
       answers.set(indexes[j] as number, answer);
       must(claims.push(claim) === answers.size, "a key has two proofs");
     }

@@ -8,6 +8,10 @@ const MAX_REFERRALS = 6;
 /** Failed nodes to remember. They are asked last, until they answer well again. */
 const MAX_SUSPECTS = 256;
 
+const DEFAULT_TIMEOUT_MS = 10_000;
+/** A timer that is set for longer fires at once. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
 /** Ways to put a question to a front. Each has its own place in a cache, and goes to another holder first. */
 const FRONT_ATTEMPTS = 3;
 /** How much of a fingerprint names a registry in a URL. */
@@ -19,8 +23,8 @@ export interface NodeOptions {
   nodes?: readonly string[];
   /** In place of `nodes`: the base URL of a proxy or CDN with nodes behind it. Every request goes there. */
   front?: string;
-  /** Decides whether to ask a node that another node names. By default, any HTTP or HTTPS origin is asked. */
-  allowReferral?: (origin: string) => boolean;
+  /** Only if it gives `true` is a node asked that another node names. By default, any HTTP or HTTPS origin is asked. */
+  allowReferral?: (origin: string) => boolean | Promise<boolean>;
   /** How long one request may take. The default is 10 seconds. */
   timeoutMs?: number;
   /** Hears of each answer that was false, malformed or stale, before another node is tried. */
@@ -36,6 +40,9 @@ function httpURL(text: string): URL | undefined {
   }
 }
 
+/** Makes the connections of one call. */
+type Connect = (url: string, front?: Query) => Connection;
+
 /** The seed nodes, and those that they name. */
 export class Nodes {
   private readonly seeds: string[];
@@ -47,10 +54,12 @@ export class Nodes {
     private readonly options: NodeOptions,
     private readonly fingerprint = "",
   ) {
+    if (options.timeoutMs !== undefined && options.timeoutMs <= 0) throw new RangeError("timeoutMs must be above 0");
     if (options.front && options.nodes) throw new RangeError("give nodes or a front, not both");
     this.seeds = (options.front ? [options.front] : (options.nodes ?? [])).map((text) => {
       const url = httpURL(text);
       if (!url) throw new RangeError(`${text} is not an HTTP or HTTPS URL`);
+      if (url.username || url.password || url.search || url.hash) throw new RangeError(`the URL of ${url.origin} may have a path, but no user, query or fragment`);
       return url.origin + url.pathname.replace(/\/+$/, "");
     });
     if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
@@ -59,7 +68,9 @@ export class Nodes {
   /** Runs attempt, which must verify what it fetches, on one node after another until it succeeds. */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>): Promise<T> {
     const failures: Failure[] = [];
-    for (const node of this.options.front ? this.throughFront(signal) : this.direct(signal, failures)) {
+    const [timeoutMs, beganAt] = [Math.min(this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS), performance.now()];
+    const connect: Connect = (url, front) => new Connection(url, timeoutMs, signal, beganAt, front);
+    for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures)) {
       try {
         const result = await attempt(node);
         this.suspects.delete(node.url);
@@ -75,35 +86,42 @@ export class Nodes {
     throw new NoAnswerError(failures);
   }
 
-  private connect(url: string, signal: AbortSignal | undefined, front?: Query): Connection {
-    return new Connection(url, this.options.timeoutMs ?? 10_000, signal, front);
-  }
-
-  private throughFront(signal: AbortSignal | undefined): Connection[] {
+  private throughFront(connect: Connect): Connection[] {
     const registry = this.fingerprint.slice(0, REGISTRY_DIGITS);
     return Array.from({ length: FRONT_ATTEMPTS }, (_, n) =>
-      this.connect(this.seeds[0] as string, signal, { local: undefined, forward: 1, registry, attempt: n || undefined }),
+      connect(this.seeds[0] as string, { local: undefined, forward: 1, registry, attempt: n || undefined }),
     );
   }
 
   /** Yields each seed, and then the nodes that it names. The caller adds to failures before it takes the next. */
-  private *direct(signal: AbortSignal | undefined, failures: readonly Failure[]): Generator<Connection> {
+  private async *direct(connect: Connect, failures: Failure[]): AsyncGenerator<Connection> {
     const untried = (url: string) => failures.every((failure) => failure.node !== url);
     for (const seed of this.trustiestFirst(this.seeds)) {
       let queue = [seed];
       for (let asked = 0; asked <= MAX_REFERRALS; asked++) {
         const node = queue.find(untried);
         if (node === undefined) break;
-        yield this.connect(node, signal);
+        yield connect(node);
         const error = failures.at(-1)?.error;
-        if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...this.referrals(error)]);
+        if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...(await this.referrals(error, failures))]);
       }
     }
   }
 
-  private referrals(refusal: RefusedError): string[] {
-    const origins = refusal.referrals.slice(0, MAX_SUSPECTS).flatMap((text) => httpURL(text)?.origin ?? []);
-    return origins.filter((origin) => this.options.allowReferral?.(origin) ?? true);
+  /** Returns the origins that a refusal names and the guard allows. A guard that is at fault allows nothing, and adds to failures. */
+  private async referrals(refusal: RefusedError, failures: Failure[]): Promise<string[]> {
+    const { allowReferral = () => true } = this.options;
+    const allowed = [];
+    for (const origin of refusal.referrals.slice(0, MAX_SUSPECTS).flatMap((text) => httpURL(text)?.origin ?? [])) {
+      try {
+        const verdict: unknown = await allowReferral(origin);
+        if (verdict === true) allowed.push(origin);
+        else if (verdict) throw new RangeError("allowReferral must give true or false");
+      } catch (error) {
+        failures.push({ node: origin, error: new Error(`it was not asked: ${String(error)}`, { cause: error }) });
+      }
+    }
+    return allowed;
   }
 
   private trustiestFirst(nodes: readonly string[]): string[] {

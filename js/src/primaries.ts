@@ -3,6 +3,7 @@
 /// <reference types="node" />
 import type { IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
+import { TLSSocket } from "node:tls";
 import { compare, concat, fromHex, toBigInt } from "./bytes.js";
 import { Reader } from "./encoding.js";
 import { must, RefusedError } from "./errors.js";
@@ -12,6 +13,9 @@ import type { Nodes } from "./nodes.js";
 /** It outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUT_MS = 12_000;
 const MAX_REPLY_BYTES = 1 << 20;
+
+/** The API's errors that a node gives only before it has taken any of a request's writes. */
+const REFUSALS = ["bad_input", "too_large", "forbidden", "overloaded", "recovering", "unavailable"];
 
 const OUTCOMES = ["unknown", "sealed", "superseded", "refused"] as const;
 const REASONS = [
@@ -25,7 +29,7 @@ export interface Verdict {
   outcome: (typeof OUTCOMES)[number];
   /** With `sealed`, `superseded` and the reason `condition_failed`. */
   epoch?: number;
-  /** With `refused` and `unknown`: a reason of the HTTP API, or `unreachable`. */
+  /** With `refused` and `unknown`: a reason of the HTTP API, `unreachable`, `unconfirmed` or `canceled`. */
   reason?: string;
   /** More about the reason, for people. */
   detail?: string;
@@ -35,8 +39,8 @@ export interface Verdict {
 export class Routes {
   private constructor(private readonly shards: { lo: Uint8Array; url: string | undefined }[]) {}
 
-  static fetch(nodes: Nodes): Promise<Routes> {
-    return nodes.ask(undefined, async (node) => {
+  static fetch(nodes: Nodes, signal: AbortSignal): Promise<Routes> {
+    return nodes.ask(signal, async (node) => {
       const map = await node.get("map", {});
       const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
       const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
@@ -60,7 +64,7 @@ export class Routes {
 /** Returns connections that show a publisher's certificate, and accept any node of the registry under any host name. */
 export function newAgent(ca: string, cert: string, key: string): Agent {
   return new Agent({
-    ca, cert, key, keepAlive: true, minVersion: "TLSv1.3",
+    ca, cert, key, rejectUnauthorized: true, keepAlive: true, minVersion: "TLSv1.3",
     checkServerIdentity: (_, { subjectaltname = "" }) =>
       subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
   });
@@ -86,13 +90,12 @@ function readFrames(body: Uint8Array, verdicts: Map<number, Verdict>): void {
 export async function post(agent: Agent, url: string, body: Uint8Array): Promise<(index: number) => Verdict> {
   const verdicts = new Map<number, Verdict>();
   const chunks: Uint8Array[] = [];
-  // Until a connection is up, nothing can have been applied.
-  let rest: Verdict = { outcome: "refused", reason: "unreachable" };
-  const connected = () => (rest = { outcome: "unknown", reason: "unreachable" });
+  let socket: unknown;
+  let rest: Verdict;
   try {
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }, resolve);
-      sent.on("error", reject).on("socket", (socket) => (sent.reusedSocket ? connected() : socket.once("secureConnect", connected)));
+      sent.on("error", reject).on("socket", (given) => (socket = given));
       sent.end(body);
     });
     try {
@@ -108,10 +111,11 @@ export async function post(agent: Agent, url: string, body: Uint8Array): Promise
     rest = { outcome: "unknown", reason: "timed_out" };
   } catch (error) {
     const detail = error instanceof Error ? error.message : String(error);
+    // A request leaves only after a handshake, which may have been an earlier request's.
+    rest = { outcome: socket instanceof TLSSocket && socket.authorized ? "unknown" : "refused", reason: "unreachable", detail };
     // A node sends a TLS alert about a certificate only in a handshake, and so has read no request.
-    if (/alert.*(certificate|unknown ca)/.test(detail)) rest = { outcome: "refused", reason: "forbidden" };
-    if (error instanceof RefusedError) rest = { outcome: "refused", reason: error.code };
-    rest.detail = detail;
+    if (/^ERR_SSL_.*ALERT_.*(CERTIFICATE|UNKNOWN_CA)/.test((error as NodeJS.ErrnoException).code ?? "")) rest = { outcome: "refused", reason: "forbidden", detail };
+    if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
   return (index) => verdicts.get(index) ?? rest;
 }

@@ -1,13 +1,13 @@
 // Range proofs, and diffs, which are range proofs less the records that the reader holds.
 
-import type { HeldRecord, RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
+import type { AskedRange, HeldRecord, RangeAnswer, RangeQuestion, RangeRecord } from "./answers.js";
 import {
-  below, compare, EMPTY, equal, greatest, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, type Span, within,
+  below, compare, EMPTY, equal, greatest, hash, HASH_BYTES, leastBound, MAX_KEY_BYTES, MAX_VALUE_BYTES, type Span, toBytes, within,
 } from "./bytes.js";
 import { decodeG1, type G1, G1_BYTES } from "./curve.js";
 import { Reader, repeat } from "./encoding.js";
 import { must } from "./errors.js";
-import { checkOptions } from "./options.js";
+import { parseOptions } from "./options.js";
 import { type Cell, fence, pageDigest, readPath } from "./page.js";
 import { MAX_PROOF_BYTES } from "./proof.js";
 import type { Claim, Scheme } from "./scheme.js";
@@ -142,15 +142,17 @@ export const recordOf = ({ key, value, valueHash }: RangeRecord): RangeRecord =>
 /** Follows a range through its segments. A segment that fails leaves the scan as it was. */
 export class RangeScan {
   readonly pages: ProvenPage[] = [];
+  private readonly question: RangeQuestion;
   private count = 0;
   /** Where the part not yet proven starts, or ends if descending; undefined once the answer is complete. */
   private next: Uint8Array | undefined;
 
   constructor(
     private readonly scheme: Scheme,
-    private readonly question: RangeQuestion,
+    asked: AskedRange,
   ) {
-    checkOptions(question, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean", descending: "boolean" });
+    const { start, end, ...rest } = parseOptions(asked, { start: "bytes", end: "bytes", limit: "number", keysOnly: "boolean?", descending: "boolean?" });
+    const question = (this.question = { start: toBytes(start), end: toBytes(end), ...rest });
     const fault = faultOf(question);
     must(fault === undefined, fault ?? "");
     this.next = question.descending ? question.end : question.start;

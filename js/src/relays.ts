@@ -5,8 +5,8 @@ import { list, varint } from "./encoding.js";
 import { must, NoAnswerError, RefusedError } from "./errors.js";
 import type { Connection } from "./http.js";
 import { Nodes } from "./nodes.js";
-import { moveSignedRoot, splitSignedRoot, type WitnessPolicy, Witnesses } from "./rootlog.js";
-import type { Verifier } from "./verifier.js";
+import { moveSignedRoot, type Witnesses } from "./rootlog.js";
+import type { ProvenRoot } from "./verifier.js";
 
 /** A witness has 10 s to answer, and may just have begun on an older checkpoint. */
 const PATIENCE_MS = 30_000;
@@ -23,27 +23,27 @@ export class Relays {
   private readonly relays: Nodes;
   private readonly wanted: Uint8Array;
 
-  constructor(policy: WitnessPolicy) {
-    if (!policy.relays?.length) throw new RangeError("a client that requires witnesses needs the URL of a relay");
-    this.relays = new Nodes({ nodes: policy.relays, allowReferral: () => false });
-    this.wanted = concat([varint(policy.need), list(new Witnesses(policy).keyHashes.map(fromHex))]);
+  constructor({ relays, need, keyHashes }: Witnesses) {
+    if (relays.length === 0) throw new RangeError("a client that requires witnesses needs the URL of a relay");
+    this.relays = new Nodes({ nodes: relays, allowReferral: () => false });
+    this.wanted = concat([varint(need), list(keyHashes.map(fromHex))]);
   }
 
-  /** Returns node's signed root under a cosigned checkpoint. It verifies only if that log holds it. */
-  async cosign(node: Connection, verifier: Verifier, signedRoot: Uint8Array): Promise<Uint8Array> {
-    const { header, checkpoint } = splitSignedRoot(signedRoot);
-    const [cosigned, size] = await this.ask(node.signal, async (relay) => {
+  /** Returns a root that node sent and the sealers signed, under a cosigned checkpoint. It verifies only if that log holds it. */
+  async cosign(node: Connection, { header, checkpoint, signedRoot, verifier }: ProvenRoot): Promise<Uint8Array> {
+    const [cosigned, size] = await this.ask(node, async (relay) => {
       const reply = await relay.post("cosigned", concat([Uint8Array.of(1), varint(checkpoint.size), this.wanted]));
-      const { size } = verifier.checkSignedRoot(reply).checkpoint;
-      must(size >= checkpoint.size, "the relay sent an older checkpoint");
-      return [reply, size] as const;
+      const root = verifier.provenRoot(reply);
+      must(root.checkpoint.size >= checkpoint.size, "the relay sent an older checkpoint");
+      return [root.signedRoot, root.checkpoint.size] as const;
     });
     const reply = header.epoch + 1 < size ? await node.get("consistency", { old_size: header.epoch + 1, new_size: size }) : undefined;
     return moveSignedRoot(signedRoot, cosigned, reply?.hexList("consistency") ?? []);
   }
 
-  private async ask<T>(signal: AbortSignal | undefined, attempt: (relay: Connection) => Promise<T>): Promise<T> {
-    for (const deadline = performance.now() + PATIENCE_MS; ; ) {
+  /** A call has one patience, however many nodes it asks. */
+  private async ask<T>({ signal, beganAt }: Connection, attempt: (relay: Connection) => Promise<T>): Promise<T> {
+    for (const deadline = beganAt + PATIENCE_MS; ; ) {
       try {
         return await this.relays.ask(signal, attempt);
       } catch (error) {

@@ -2,14 +2,15 @@
 
 import { base64 } from "@scure/base";
 import type { Checkpoint, Header } from "./answers.js";
-import { concat, equal, hash, HASH_BYTES, toBytes, toHex, uint } from "./bytes.js";
+import { concat, equal, hash, HASH_BYTES, isBytes, toBytes, toHex, uint } from "./bytes.js";
 import { G1_BYTES } from "./curve.js";
 import { list, Reader, varint } from "./encoding.js";
 import { must } from "./errors.js";
-import { checkOptions } from "./options.js";
+import { parseList, parseOptions } from "./options.js";
 import { type Lineage, PUBLIC_KEY_BYTES, readSignatures, readSuccessions, SIGNATURE_BYTES, signs } from "./sealers.js";
 
 const MAX_SIGNED_ROOT_BYTES = 2 << 20;
+const MAX_WITNESSES = 64;
 const KEY_HASH_BYTES = 4;
 const COSIGNATURE_ALGORITHM = 4;
 
@@ -17,7 +18,8 @@ const COSIGNATURE_ALGORITHM = 4;
 export interface WitnessPolicy {
   /** Verifier keys, each `name+hash+key`. */
   keys: readonly string[];
-  need: number;
+  /** If it is 0 or left out, all of them must cosign. */
+  need?: number;
   /** The URLs of witness relays, from which a `Client` fetches cosignatures. */
   relays?: readonly string[];
 }
@@ -54,6 +56,9 @@ function climb(start: Uint8Array, at: bigint, last: bigint, path: readonly Uint8
 /** Throws a VerificationError unless proof shows that the newer log extends the older. */
 export function checkConsistency(older: Checkpoint, newer: Checkpoint, proof: readonly Uint8Array[]): void {
   const problem = "the newer root log does not extend the older";
+  const isHash = (bytes: unknown) => isBytes(bytes) && bytes.length === HASH_BYTES;
+  proof = parseList("the proof", proof);
+  must([older.size, newer.size].every(Number.isSafeInteger) && [older.hash, newer.hash, ...proof].every(isHash), "a size or a hash is malformed");
   must(older.size >= 1 && older.size <= newer.size, problem);
   if (older.size === newer.size) {
     must(proof.length === 0 && equal(older.hash, newer.hash), problem);
@@ -63,7 +68,7 @@ export function checkConsistency(older: Checkpoint, newer: Checkpoint, proof: re
   while (at % 2n === 1n) [at, last] = [at >> 1n, last >> 1n];
   // An older tree whose size is a power of two is itself a node, and the proof leaves it out.
   const [start, ...path] = at === 0n ? [older.hash, ...proof] : proof;
-  must(start?.length === HASH_BYTES, problem);
+  must(start !== undefined, problem);
   const { whole, prefix } = climb(start, at, last, path);
   must(equal(prefix, older.hash) && equal(whole, newer.hash), problem);
 }
@@ -71,13 +76,18 @@ export function checkConsistency(older: Checkpoint, newer: Checkpoint, proof: re
 /** A parsed WitnessPolicy. */
 export class Witnesses {
   private readonly witnesses: { keyHash: string; publicKey: Uint8Array }[];
-  private readonly need: number;
+  /** It is 0 only if there are no witnesses. */
+  readonly need: number;
+  readonly relays: readonly string[];
 
   constructor(policy: WitnessPolicy = { keys: [], need: 0 }) {
-    checkOptions(policy, { keys: "object", need: "number", relays: "object" });
-    const { keys, need } = policy;
-    if (!Number.isInteger(need) || need < 0) throw new RangeError("the number of witnesses needed must be a whole number");
-    this.need = need;
+    const { keys = [], need, relays = [] } = parseOptions<Partial<WitnessPolicy>>(policy, { keys: "strings", need: "number", relays: "strings?" });
+    if (keys.length === 0 && (need !== 0 || relays.length > 0)) throw new RangeError("witnesses has no keys; to require none, leave it out");
+    this.need = need || new Set(keys).size;
+    if (!Number.isInteger(this.need) || this.need < 0 || this.need > keys.length || keys.length > MAX_WITNESSES) {
+      throw new RangeError(`${this.need} witnesses are needed and ${keys.length} are listed; a list has at most ${MAX_WITNESSES}`);
+    }
+    this.relays = relays;
     this.witnesses = keys.map((text) => {
       const [, name = "", keyHash, encoded = ""] = /^([^+\s]+)\+([0-9a-f]{8})\+(.+)$/.exec(text) ?? [];
       const key = base64.decode(encoded);
@@ -108,7 +118,7 @@ export class Witnesses {
 }
 
 /** Parses a signed root up to its signatures, which are left in `rest`, and checks nothing. */
-export function splitSignedRoot(signedRoot: Uint8Array) {
+function splitSignedRoot(signedRoot: Uint8Array) {
   const r = new Reader(signedRoot, MAX_SIGNED_ROOT_BYTES);
   must(r.u8() === 1, "this is not a signed root of version 1");
   const header: Header = { epoch: r.varint("the epoch"), root: r.fixed(G1_BYTES), timeMs: r.varint("the time") };
@@ -136,7 +146,10 @@ export function moveSignedRoot(signedRoot: Uint8Array, onto: Uint8Array, consist
   return concat([...start, varint(checkpoint.size), checkpoint.hash, list(path), onto.subarray(rest.since(0).length)]);
 }
 
-/** Checks a signed root, and returns it with the lineage extended by its successions. */
+/**
+ * Checks a signed root, and returns it with the lineage extended by its successions. No signature covers the
+ * list of those, so the bytes that it returns have the lineage's own, and verify under the founding key too.
+ */
 export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
   const { header, checkpoint, inclusion, rest: r } = splitSignedRoot(signedRoot);
   const signatures = readSignatures(r);
@@ -145,16 +158,19 @@ export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnes
     timeS: r.bigVarint(),
     signature: r.fixed(SIGNATURE_BYTES),
   }));
+  const start = r.since(0);
   const successions = readSuccessions(r);
   r.end();
 
   must(header.epoch < checkpoint.size, "the epoch is past the end of the root log");
   const lineage = known.extend(successions);
   const leaf = hash(toBytes("\0shardroot header 1\n"), uint(8, header.epoch), header.root, uint(8, header.timeMs));
-  const { whole } = climb(leaf, BigInt(header.epoch), BigInt(checkpoint.size - 1), inclusion);
-  must(equal(whole, checkpoint.hash), "the root is not in the root log");
+  const { whole: top } = climb(leaf, BigInt(header.epoch), BigInt(checkpoint.size - 1), inclusion);
+  must(equal(top, checkpoint.hash), "the root is not in the root log");
   const text = toBytes(`shardroot/${toHex(id)}\n${checkpoint.size}\n${base64.encode(checkpoint.hash)}\n`);
   lineage.checkSigned(checkpoint.size - 1, text, signatures);
   witnesses.check(text, cosignatures);
-  return { header, checkpoint, lineage };
+  const whole = concat([start, lineage.encodeUpTo(checkpoint.size - 1, successions.length)]);
+  must(whole.length <= MAX_SIGNED_ROOT_BYTES, "the signed root has no room for its successions");
+  return { header, checkpoint, lineage, signedRoot: whole };
 }

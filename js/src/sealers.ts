@@ -104,6 +104,16 @@ export class Lineage {
     checkMajority(sealers, message, signatures);
   }
 
+  /** The first epoch of the last sealers that are known. */
+  get lastEpoch(): number {
+    return Number(this.successions.at(-1)?.epoch ?? 0n);
+  }
+
+  /** Encodes the successions that lead from the founding to an epoch's sealers, and at least `least` of them. */
+  encodeUpTo(epoch: number, least: number): Uint8Array {
+    return list(this.successions.filter((s, i) => i < least || s.epoch <= epoch).map((s) => s.encoded));
+  }
+
   /** Encodes the whole registry key. */
   encode(): Uint8Array {
     return concat([this.founding, list(this.successions.map((s) => s.encoded))]);

@@ -1,10 +1,11 @@
 import { base64 } from "@scure/base";
-import type { Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer, RangeQuestion } from "./answers.js";
-import { type BytesOrText, hash, toBytes, toHex } from "./bytes.js";
+import type { AskedRange, Checkpoint, Header, HeldRecord, KeyAnswer, Part, RangeAnswer } from "./answers.js";
+import { below, type BytesOrText, hash, HASH_BYTES, isBytes, MAX_KEY_BYTES, toBytes, toHex } from "./bytes.js";
 import { decodeG1, loadCurve } from "./curve.js";
 import { Reader } from "./encoding.js";
 import { must } from "./errors.js";
 import { checkParts } from "./many.js";
+import { parseList, parseOptions } from "./options.js";
 import { readChanges, readKeyProof, readShardProof } from "./proof.js";
 import { checkDiff, RangeScan } from "./range.js";
 import { decodeReceipt } from "./receipt.js";
@@ -21,6 +22,9 @@ export interface SignedRoot {
   /** The verifier, extended by any changes of sealers that the signed root carried. Use it from now on. */
   verifier: Verifier;
 }
+
+/** @internal A checked root, with bytes that verify under the founding key. */
+export type ProvenRoot = SignedRoot & { signedRoot: Uint8Array };
 
 /** What a receipt shows. The receipt chose its own question, so show that with the answer. */
 export type ReceiptAnswer = (({ kind: "key" } & KeyAnswer) | ({ kind: "range" } & RangeAnswer) | { kind: "keys"; answers: KeyAnswer[] }) & {
@@ -42,18 +46,22 @@ export interface ShardProof {
 export class Verifier {
   /** @internal */
   readonly scheme: Scheme;
+  /** @internal */
+  readonly witnesses: Witnesses;
 
   private constructor(
     scheme: Scheme,
     private readonly lineage: Lineage,
-    private readonly witnesses: Witnesses,
+    witnesses: Witnesses,
   ) {
     this.scheme = scheme;
+    this.witnesses = witnesses;
   }
 
   /** Checks and loads a registry key, given as bytes or as the base64 of a client config's `registry_key`. */
   static async create(registryKey: Uint8Array | string, witnesses?: WitnessPolicy): Promise<Verifier> {
     const bytes = typeof registryKey === "string" ? base64.decode(registryKey) : toBytes(registryKey);
+    const policy = new Witnesses(witnesses);
     const r = new Reader(bytes, MAX_REGISTRY_KEY_BYTES);
     r.magic("shardroot key 1\n");
     await loadCurve();
@@ -61,7 +69,7 @@ export class Verifier {
     const founders = readSealers(r);
     const lineage = new Lineage(r.since(0), founders).extend(readSuccessions(r));
     r.end();
-    return new Verifier(scheme, lineage, new Witnesses(witnesses));
+    return new Verifier(scheme, lineage, policy);
   }
 
   /** The registry key, with every change of sealers that this verifier knows. */
@@ -74,6 +82,11 @@ export class Verifier {
     return toHex(hash(this.lineage.founding));
   }
 
+  /** @internal The first epoch of the last sealers that it knows. */
+  get lastSuccession(): number {
+    return this.lineage.lastEpoch;
+  }
+
   /** Checks a record or absence proof for key under root. */
   checkKey(root: Uint8Array, key: BytesOrText, proof: Uint8Array): KeyAnswer {
     const { claim, answer } = readKeyProof(this.scheme, toBytes(key), proof);
@@ -83,22 +96,23 @@ export class Verifier {
 
   /** Checks parts that together are about each of keys once, and returns the answers in the order of keys. */
   checkMany(root: Uint8Array, keys: readonly BytesOrText[], parts: readonly Part[]): KeyAnswer[] {
-    const answers = checkParts(this.scheme, decodeG1(root), keys.map(toBytes), parts);
-    must(answers.size === keys.length, `${keys.length - answers.size} of the keys have no proof`);
-    return keys.map((_, i) => answers.get(i) as KeyAnswer);
+    const asked = parseList("the keys", keys).map(toBytes);
+    const answers = checkParts(this.scheme, decodeG1(root), asked, parts);
+    must(answers.size === asked.length, `${asked.length - answers.size} of the keys have no proof`);
+    return asked.map((_, i) => answers.get(i) as KeyAnswer);
   }
 
   /** Checks a whole range proof: one that ends complete or at the question's limit. */
-  checkRange(root: Uint8Array, question: RangeQuestion, segments: readonly Uint8Array[]): RangeAnswer {
+  checkRange(root: Uint8Array, question: AskedRange, segments: readonly Uint8Array[]): RangeAnswer {
     const scan = new RangeScan(this.scheme, question);
     const point = decodeG1(root);
-    for (const segment of segments) scan.add(point, segment);
+    for (const segment of parseList("the segments", segments)) scan.add(point, segment);
     must(scan.rest === undefined, "the range proof stops early");
     return scan.answer;
   }
 
   /** Checks one segment of a range proof, which may stop early. */
-  checkSegment(root: Uint8Array, question: RangeQuestion, segment: Uint8Array): RangeAnswer {
+  checkSegment(root: Uint8Array, question: AskedRange, segment: Uint8Array): RangeAnswer {
     const scan = new RangeScan(this.scheme, question);
     scan.add(decodeG1(root), segment);
     return scan.answer;
@@ -127,24 +141,42 @@ export class Verifier {
   }
 
   /** Checks a diff of spans for a caller who holds their earlier records, and returns an answer for each span that it reaches. */
-  checkDiff(root: Uint8Array, spans: readonly { start: Uint8Array; end: Uint8Array }[], held: readonly HeldRecord[], keysOnly: boolean, diff: Uint8Array): RangeAnswer[] {
-    const bounds = spans.map(({ start, end }) => ({ lo: start, hi: end }));
-    const records = held.map(({ key, valueHash }) => ({ key, valueHash }));
+  checkDiff(root: Uint8Array, spans: readonly { start: BytesOrText; end: BytesOrText }[], held: readonly HeldRecord[], keysOnly: boolean, diff: Uint8Array): RangeAnswer[] {
+    parseOptions({ keysOnly }, { keysOnly: "boolean!" });
+    const bounds = parseList("the spans", spans).map(({ start, end }) => ({ lo: toBytes(start), hi: toBytes(end) }));
+    must(bounds.every(({ lo }, i) => i === 0 || !below(lo, bounds[i - 1]?.hi ?? lo)), "the spans of a diff are out of order");
+    const records = parseList("the held records", held).map(({ key, valueHash }) => {
+      // A leaf has one reading only if its hash has this length.
+      must(isBytes(valueHash) && valueHash.length === HASH_BYTES, "a held record's value hash is not 32 bytes");
+      const record = { key: toBytes(key), valueHash: toBytes(valueHash) };
+      must(record.key.length <= MAX_KEY_BYTES, "a held record's key is too long");
+      return record;
+    });
     return checkDiff(this.scheme, decodeG1(root), bounds, records, keysOnly, diff).map((scan) => scan.answer);
   }
 
   /** Checks a signed root. It stays valid for ever, so compare its epoch or time with what you asked for. */
   checkSignedRoot(signedRoot: Uint8Array): SignedRoot {
-    const { header, checkpoint, lineage } = readSignedRoot(this.scheme.id, this.lineage, this.witnesses, signedRoot);
-    const verifier = lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses);
+    const { header, checkpoint, verifier } = this.provenRoot(signedRoot);
     return { header, checkpoint, verifier };
+  }
+
+  /** @internal It is checkSignedRoot, with the bytes to keep. */
+  provenRoot(signedRoot: Uint8Array, witnesses = this.witnesses): ProvenRoot {
+    const { lineage, ...root } = readSignedRoot(this.scheme.id, this.lineage, witnesses, signedRoot);
+    return { ...root, verifier: lineage === this.lineage ? this : new Verifier(this.scheme, lineage, this.witnesses) };
+  }
+
+  /** @internal It is provenRoot for the sealers' signatures alone. */
+  sealedRoot(signedRoot: Uint8Array): ProvenRoot {
+    return this.provenRoot(signedRoot, new Witnesses());
   }
 
   /** Checks a saved receipt against root if one is given, and otherwise against the signed root inside it. */
   checkReceipt(receipt: Uint8Array, root?: Uint8Array): ReceiptAnswer {
     const { signedRoot, ...saved } = decodeReceipt(receipt);
     let header: Header | undefined;
-    if (!root) {
+    if (root === undefined) {
       must(signedRoot.length > 0, "the receipt holds no signed root, so checking it needs a root");
       header = this.checkSignedRoot(signedRoot).header;
       root = header.root;

@@ -14,7 +14,7 @@ import { list, withLength } from "./encoding.js";
 import { NoAnswerError, RefusedError } from "./errors.js";
 import { afterHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
-import { checkOptions } from "./options.js";
+import { parseOptions } from "./options.js";
 import { inParallel, pieces } from "./parallel.js";
 import { checkDiff, type Held, type ProvenPage, recordOf, type Shown, type Statement } from "./range.js";
 import type { Verifier } from "./verifier.js";
@@ -130,11 +130,11 @@ export class Watcher {
    * sealed within a few seconds it rejects with a NoAnswerError, and may be called again.
    */
   async next(options: { signal?: AbortSignal } = {}): Promise<Update> {
-    checkOptions(options, { signal: "object" });
+    const { signal } = parseOptions(options, { signal: "signal?" });
     if (this.moving) throw new Error("next was called before the last call had ended");
     this.moving = true;
     try {
-      const [{ signal }, epoch] = [options, this.at.epoch + 1];
+      const epoch = this.at.epoch + 1;
       const latest = await this.source.root({ minEpoch: epoch, signal });
       return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch((error: unknown) => {
         if (latest.epoch > epoch && leftWindow(error)) return this.moveTo(latest, signal);

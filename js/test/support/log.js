@@ -84,15 +84,18 @@ export class TestLog {
     return from >= Math.min(to, this.headers.length) ? [] : subproof(from, this.leaves(to), true);
   }
 
-  /** Serves the log as a node would, until test t ends, but pays no heed to `min_epoch`. */
+  /** Answers a request as a node would, but pays no heed to `min_epoch`. */
+  answer({ pathname, searchParams }) {
+    const number = (name) => (searchParams.has(name) ? Number(searchParams.get(name)) : undefined);
+    const proof = (from, to) => this.consistency(from, to).map((h) => h.toString("hex"));
+    if (pathname === "/v1/consistency") return { body: { consistency: proof(number("old_size"), number("new_size")) } };
+    const consistency = searchParams.has("have") ? proof(number("have") + 1, this.headers.length) : undefined;
+    return { body: { epoch: number("epoch") ?? this.headers.length - 1, signed_root: this.signedRoot(number("epoch")).toString("base64"), consistency } };
+  }
+
+  /** Serves the log until test t ends. */
   async serve(t) {
-    const server = await serve(({ pathname, searchParams }) => {
-      const number = (name) => (searchParams.has(name) ? Number(searchParams.get(name)) : undefined);
-      const proof = (from, to) => this.consistency(from, to).map((h) => h.toString("hex"));
-      if (pathname === "/v1/consistency") return { body: { consistency: proof(number("old_size"), number("new_size")) } };
-      const consistency = searchParams.has("have") ? proof(number("have") + 1, this.headers.length) : undefined;
-      return { body: { signed_root: this.signedRoot(number("epoch")).toString("base64"), consistency } };
-    });
+    const server = await serve((url) => this.answer(url));
     t.after(server.close);
     return server.url;
   }
