@@ -35,7 +35,9 @@ func getCommand(a *app) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options = append(options, client.FromNode(*node))
+		if cmd.Flags().Changed("node") {
+			options = append(options, client.FromNode(*node))
+		}
 		switch many := cmd.Flags().Changed("keys-from"); {
 		case many == (len(args) == 1), many && *raw:
 			return usageErrorf("give a KEY, or --keys-from without --raw")
@@ -98,7 +100,11 @@ func saveReceipt(ctx context.Context, c *client.Client, path string, receipt *ve
 		return nil
 	}
 	if at.Signed == nil {
-		if signed, err := c.Root(ctx, client.AtEpoch(at.Epoch), client.FromNode(at.Node)); err == nil && signed.Root == at.Root {
+		options := []client.ReadOption{client.AtRoot(at.Epoch, at.Root)}
+		if at.Node != "" {
+			options = append(options, client.FromNode(at.Node))
+		}
+		if signed, err := c.Root(ctx, options...); err == nil {
 			receipt.SignedRoot = signed.Bytes()
 		}
 	}
