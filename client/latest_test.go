@@ -35,7 +35,7 @@ func TestRetiredSealersCannotSignTheLatestRoot(t *testing.T) {
 
 func TestNoLatestReadIsOlderThanWhatTheCallerWasShownOrGave(t *testing.T) {
 	for name, show := range map[string]func(*testing.T, *fake, *client.Client) *client.Client{
-		"a watch step": func(t *testing.T, f *fake, c *client.Client) *client.Client {
+		"a watch step": func(t *testing.T, _ *fake, c *client.Client) *client.Client {
 			must(must(c.Watch(t.Context(), client.WatchOptions{RootsOnly: true}, client.AtEpoch(1))).Next(t.Context()))
 			return c
 		},
