@@ -169,6 +169,25 @@ sabotage "the check of a known cell's value" 'another value: got true' \
 sabotage "the window's end for a hot shard's ready slots" 'FAIL' \
 	internal/node/reads/ready.go ' || s.provable(s.view.Load(), epoch) != nil' ''
 
+judges=(./internal/sealer -run 'RootLog|SyncFailed|FailedReadOfTheArchive')
+
+sabotage "the sync of old roots before a sealer is ready" 'FAIL: TestReadySealerHolds' \
+	internal/sealer/archiving.go '(compacted != nil || found != nil)' 'compacted != nil'
+
+sabotage "the rewriting of roots whose sync may have failed" 'FAIL: TestRootsWhoseSyncFailed' \
+	internal/sealer/archive/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
+
+sabotage "the wait for roots that another sealer cannot read" 'FAIL: TestFailedRead' \
+	internal/sealer/mendroots.go 'other == nil || other.Unread' 'other == nil'
+
+judges=(./internal/sealer/admin ./internal/sealer/ledger)
+
+sabotage "a forced removal's wait for newer reports" 'FAIL: TestForcedRemovalGoes' \
+	internal/sealer/admin/evidence.go ' || found.Epoch <= asked' ''
+
+sabotage "the ledger's refusal of a removal that was overtaken" 'FAIL: TestRemovalIsRefused' \
+	internal/sealer/ledger/amend.go 'l.Shards[number].ChangedEpoch >= unchecked || ' ''
+
 judges=(./internal/net/signing)
 
 sabotage "the check that two signed paths have met" 'FAIL' \

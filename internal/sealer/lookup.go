@@ -21,11 +21,13 @@ type public struct {
 	state  *ledger.State // with the newest grants; nil until the sealer is current
 	shown  *epoch
 	leader wire.Peer
-	filled bool
-	whole  bool // it can vouch for the log when another sealer starts
+	// applied is the last entry of the log that state holds, and archivedEnd the first epoch that is not yet archived.
+	applied, archivedEnd uint64
+	lack                 wire.Lack
+	lost                 int
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
-	silent   []wire.Peer // sealers, if informed
+	silent   []wire.Peer // sealers that say nothing or lag, if informed
 
 	clockError time.Duration
 }
@@ -42,9 +44,14 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), filled: s.filled, whole: s.whole, clockError: s.clockError}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), clockError: s.clockError}
+	s.watchProgress()
+	p.applied, p.lack, p.lost = s.group.Applied(), s.lack(), s.stock.lost
+	if s.archived != nil {
+		p.archivedEnd = s.archived.Epoch + 1
+	}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
-		p.silent = s.group.Silent()
+		p.silent = s.idleSealers()
 	}
 	s.public.Store(p)
 }
@@ -52,13 +59,6 @@ func (s *Sealer) publish() {
 // State returns the committed state as of the last tick, or nil while the sealer
 // may show none (R14). It may be called from anywhere.
 func (s *Sealer) State() *ledger.State { return s.public.Load().state }
-
-// Ready reports whether the sealer has caught up, its archive too, has a signed
-// root to show, and knows a leader. Another sealer may then be taken down. It may be called from anywhere.
-func (s *Sealer) Ready() bool {
-	p := s.public.Load()
-	return p.shown != nil && p.leader != 0 && p.filled && p.whole
-}
 
 // Probed is told whether a node's ports for clients answered. It may be called from anywhere.
 func (s *Sealer) Probed(node wire.Peer, reached bool) { s.health.Probed(node, reached) }
@@ -69,18 +69,29 @@ func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
 // Unaware returns how many nodes may still take writes without having heard of an
 // epoch. It blocks, and must not be called on the loop.
 func (s *Sealer) Unaware(epoch uint64) (int, error) {
-	ask, leader := s.env.Call, s.public.Load().leader
-	switch leader {
-	case 0:
-		return 0, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
-	case s.Self:
-		ask = s.Answer
-	}
-	reply, err := wire.As[*wire.Unaware](ask(leader, &wire.UnawareRequest{Epoch: epoch}))
+	reply, err := wire.As[*wire.Unaware](s.Ask(s.public.Load().leader, &wire.UnawareRequest{Epoch: epoch}))
 	if err != nil {
 		return 0, err
 	}
 	return int(reply.Nodes), nil
+}
+
+// Leader returns the sealer that this one follows or is, or zero. It may be called from anywhere.
+func (s *Sealer) Leader() wire.Peer { return s.public.Load().leader }
+
+// Applied returns the last entry of the log that State holds. It may be called from anywhere.
+func (s *Sealer) Applied() uint64 { return s.public.Load().applied }
+
+// Ask puts a sealer's question to one of them, which may be this one, or the zero
+// that stands for a missing Leader. It blocks, and must not be called on the loop.
+func (s *Sealer) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
+	switch to {
+	case 0:
+		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
+	case s.Self:
+		return s.Answer(to, request)
+	}
+	return s.env.Call(to, request)
 }
 
 // Answer implements machine.Machine.
@@ -93,7 +104,9 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 	if !errors.Is(err, archive.ErrMissing) {
 		return reply, err
 	}
-	if from.IsSealer() {
+	if from.IsSealer() && errors.Is(err, archive.ErrUnread) {
+		return nil, wire.Failf(wire.Unavailable, "%v: %v", s.Self, err)
+	} else if from.IsSealer() {
 		return nil, wire.Failf(wire.NotHeld, "%v: %v", s.Self, err)
 	}
 	// The backfill will fetch it; until then another sealer answers.
@@ -127,9 +140,19 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 			return &wire.Unaware{Nodes: uint32(s.health.Unaware(p.state, r.Epoch))}, nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
+	case *wire.ReadinessRequest:
+		return &wire.Readiness{Applied: p.applied, Lack: s.allLacks(p)}, nil
+	case *wire.ExpendableRequest:
+		if p.leader == s.Self {
+			return &wire.Expendable{Epoch: p.state.Epoch, Short: s.health.Needing(p.state, r.Node)}, nil
+		}
+		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
-		return s.loggedRoots(r, p.state.Epoch+1), nil
+		return s.storedRoots(r, p.archivedEnd), nil
 	case *wire.TableRequest:
+		if r.Epoch >= p.archivedEnd {
+			return nil, wire.Failf(wire.TooNew, "%v has not archived epoch %d", s.Self, r.Epoch)
+		}
 		file, err := s.tables.File(r.Epoch)
 		return &wire.TableReply{File: file}, err
 	}

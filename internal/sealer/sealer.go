@@ -42,6 +42,8 @@ type Config struct {
 	MaxConnections int
 	// Planner, if set, decides splits and moves.
 	Planner Planner
+	// KeyShare, if set, says what the process lacks of its share of the opening key.
+	KeyShare func() wire.Lack
 	// Amended, if set, is told on the loop of each amendment that is applied,
 	// with the state that it left and why it was refused, if it was.
 	Amended func(id uint64, state *ledger.State, refusal error)
@@ -80,6 +82,7 @@ type Sealer struct {
 	leadership
 	lookups
 	amending
+	progress
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
@@ -174,11 +175,15 @@ type process struct {
 	failure        error
 	// successor, if set, is the state in which this machine was given the seat.
 	successor *ledger.State
+	faults    errorfs.Injector // if set, sees each call to the disk
 }
 
 func (w *world) addSealer(id wire.Peer) *process {
 	p := &process{world: w}
 	p.Process = w.Add(id, func(env machine.Env, fs vfs.FS) (_ machine.Machine, err error) {
+		if p.faults != nil {
+			fs = errorfs.Wrap(fs, p.faults)
+		}
 		config := w.config(id)
 		if p.successor != nil {
 			config.Settings.RegistryKey, config.Settings.Sealers = p.successor.RegistryKey, p.successor.Sealers

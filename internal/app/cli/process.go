@@ -95,7 +95,7 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	if err != nil {
 		return err
 	}
-	folders, err := registry.ReadMachine(dir)
+	folders, err := registry.ExpectedOn(dir)
 	if err != nil {
 		return err
 	}

@@ -26,7 +26,7 @@ func readyCommand(a *app) *cobra.Command {
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "ready FOLDER",
-		Short: "Wait until one machine's nodes and sealers have caught up and are in service",
+		Short: "Wait until one machine's nodes and sealers have caught up, so that the next can be taken down",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			folders, err := registry.ReadMachine(args[0])

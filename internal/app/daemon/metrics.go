@@ -96,7 +96,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_nodes_down", Help: "Nodes that have fallen silent.", Value: nodesDown},
 		{Name: "cluster_nodes_unreachable", Help: "Nodes that are up, and whose ports for clients do not answer.", Value: unreachable},
 		{Name: "cluster_nodes_slow", Help: "Nodes that stall, or whose disk or processor is slower than the others'.", Value: slow},
-		{Name: "cluster_sealers_down", Help: "Sealers that have fallen silent.", Value: sealersDown},
+		{Name: "cluster_sealers_down", Help: "Sealers that have fallen silent or behind.", Value: sealersDown},
 	}
 }
 

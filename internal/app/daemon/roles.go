@@ -82,7 +82,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
 		Self: p.Self.ID, Settings: p.Settings, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
-		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape),
+		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -92,7 +92,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	p.gate.desk.Store(desk)
 	go p.watchStanding(ctx, s.Ready)
 	go p.watchReach(ctx, s)
-	go p.env.key.Complete(ctx)
+	go p.env.key.Keep(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {
 			return state.Epoch
@@ -106,13 +106,9 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 			return append(slices.Concat(p.metrics(), p.hostMetrics(disk), cluster.metrics()),
 				api.Metric{Name: "sealed_epoch", Help: "The newest epoch that this sealer knows.", Value: float64(epoch())},
 				api.Metric{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: s.ClockError().Seconds()},
+				api.Metric{Name: "sealer_lost", Help: "Old roots, shard tables and slices of the opening key that no sealer has.", Value: float64(s.LostRecords() + p.env.key.Lost())},
 				api.Metric{Name: "sealer_leading", Help: "1 while this sealer leads.", Value: oneIf(s.Leading())})
 		},
-		Ready: func() error {
-			if !s.Ready() {
-				return errors.New("the sealer has not caught up with the others")
-			}
-			return nil
-		},
+		Ready: s.Unready,
 	}), nil
 }

@@ -1,13 +1,10 @@
 package registry
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
@@ -63,37 +60,6 @@ func ReadProcess(dir string) (*Process, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", p.Path(processFile), err)
 	}
 	return p, nil
-}
-
-// ReadMachine reads the folders of all the processes of one machine, nodes first.
-func ReadMachine(dir string) ([]*Process, error) {
-	processes, err := readProcesses(dir)
-	if err == nil && len(processes) == 0 {
-		err = fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
-	}
-	return processes, err
-}
-
-// readProcesses passes over hidden folders, which are those of unfinished joins.
-func readProcesses(dir string) ([]*Process, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	var processes []*Process
-	for _, entry := range entries {
-		folder := filepath.Join(dir, entry.Name())
-		if _, err := os.Stat(filepath.Join(folder, processFile)); err != nil || strings.HasPrefix(entry.Name(), ".") {
-			continue
-		}
-		p, err := ReadProcess(folder)
-		if err != nil {
-			return nil, err
-		}
-		processes = append(processes, p)
-	}
-	slices.SortFunc(processes, func(a, b *Process) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
-	return processes, nil
 }
 
 // Path returns the path of a file in the process's folder.

@@ -3,6 +3,7 @@ package setup
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -85,29 +86,45 @@ func (f *Folder) section(shard uint32, section int) ([]byte, error) {
 	if err == nil || f.fetch == nil {
 		return data, err
 	}
-	if _, err, _ := f.fetching.Do(slicePath(f.fs, "", shard), func() (any, error) { return nil, f.replace(shard) }); err != nil {
+	if err := f.Ensure(shard); err != nil {
 		return nil, err
 	}
 	return f.readSection(shard, section)
 }
 
+// Ensure checks all of a slice's file, and durably fetches it unless it is intact. If the
+// fetch fails, the error is also ErrNotHeld unless the file may be there and intact.
+func (f *Folder) Ensure(shard uint32) error {
+	_, err, _ := f.fetching.Do(slicePath(f.fs, "", shard), func() (any, error) { return nil, f.replace(shard) })
+	return err
+}
+
+// Uncache has a slice's file next read from the disk, where the system allows that.
+func (f *Folder) Uncache(shard uint32) {
+	if file, err := f.fs.Open(slicePath(f.fs, f.dir, shard)); err == nil {
+		durable.Uncache(file)
+		_ = file.Close() // Nothing was written.
+	}
+}
+
 // replace fetches a slice's file, unless an earlier call just has.
 func (f *Folder) replace(shard uint32) error {
-	if _, err := f.readSlice(shard); err == nil {
-		return nil
+	_, own := f.readSlice(shard)
+	if own == nil || f.fetch == nil {
+		return own
 	}
 	file, err := f.download(shard)
 	for attempt := 1; errors.Is(err, errDamaged) && attempt < fetchAttempts; attempt++ {
 		file, err = f.download(shard)
 	}
 	if err != nil {
-		return fmt.Errorf("fetch: %w", err)
+		return fmt.Errorf("%w; fetch: %w", own, err)
 	}
-	// The directory is not synced: a slice that a crash loses is fetched again.
-	if err := f.fs.MkdirAll(f.fs.PathJoin(f.dir, slicesName), 0o755); err != nil {
+	// This may become the last copy, and nobody can make another.
+	if err := durable.MakeDir(f.fs, f.fs.PathJoin(f.dir, slicesName)); err != nil {
 		return err
 	}
-	return durable.Replace(f.fs, slicePath(f.fs, f.dir, shard), file)
+	return durable.WriteFile(f.fs, slicePath(f.fs, f.dir, shard), file)
 }
 
 func (f *Folder) readSection(shard uint32, section int) (_ []byte, err error) {
@@ -145,7 +162,8 @@ func (f *Folder) download(shard uint32) ([]byte, error) {
 	return file, f.layout.check(file, f.manifest.SliceHashes[shard])
 }
 
-// readSlice returns the checked file of a slice, and never fetches.
+// readSlice returns the checked file of a slice, and never fetches. A failed read
+// is not ErrNotHeld, since it says nothing of the file.
 func (f *Folder) readSlice(shard uint32) ([]byte, error) {
 	if int64(shard) >= int64(len(f.manifest.SliceHashes)) {
 		return nil, ErrNotHeld
@@ -153,6 +171,8 @@ func (f *Folder) readSlice(shard uint32) ([]byte, error) {
 	file, err := durable.ReadFile(f.fs, slicePath(f.fs, f.dir, shard))
 	if err == nil {
 		err = f.layout.check(file, f.manifest.SliceHashes[shard])
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotHeld, err)

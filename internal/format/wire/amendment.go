@@ -27,13 +27,20 @@ type Amendment struct {
 	// Unsigned has publishers' certificates, in DER, whose writes are to need no
 	// signature. Any primary can then forge those writes, until they are revoked.
 	Unsigned [][]byte
+	// Unchecked, unless zero, is the first epoch that came too late for the sealer who found
+	// Remove or Join to be safe. They are refused if what that rested on has changed since.
+	Unchecked uint64
 }
 
 // Walk implements codec.Walker.
 func (a *Amendment) Walk(c *codec.C) {
 	a.WalkFirst(c)
 	codec.Each(c, &a.Unsigned, (*codec.C).Bytes)
+	a.WalkLast(c)
 }
+
+// WalkLast walks the parts that the fifth version of a log entry added.
+func (a *Amendment) WalkLast(c *codec.C) { codec.Uint(c, &a.Unchecked) }
 
 // WalkFirst walks the parts that every version of a log entry starts with.
 func (a *Amendment) WalkFirst(c *codec.C) {

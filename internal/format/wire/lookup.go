@@ -230,7 +230,7 @@ func (n *NodeStatus) Walk(c *codec.C) {
 type Status struct {
 	Epoch       uint64
 	Leader      Peer
-	Down        []Peer // nodes and sealers that are silent
+	Down        []Peer // nodes and sealers that are silent, and sealers that lag
 	Shards      []ShardStatus
 	Nodes       []NodeStatus // those that are up and hold shards
 	SpareShards uint32

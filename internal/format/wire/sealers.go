@@ -172,8 +172,8 @@ func (r *LoggedRoot) Walk(c *codec.C) {
 	codec.List(c, &r.Signatures)
 }
 
-// A RootsReply holds the epochs asked for, up to the first that its sender lacks.
-type RootsReply struct{ Roots []LoggedRoot }
+// A RootsReply holds the epochs asked for, up to the newest that its sender has archived.
+type RootsReply struct{ Roots []StoredRoot }
 
 // Walk implements codec.Walker.
 func (r *RootsReply) Walk(c *codec.C) { codec.List(c, &r.Roots) }

@@ -187,14 +187,19 @@ func (f *Fetcher) retry(ctx context.Context, what string, try func() error) erro
 		if err == nil {
 			return nil
 		}
-		if time.Since(logged) > waitLogInterval {
-			f.log.Warn("still waiting for "+what, "err", err)
-			logged = time.Now()
-		}
-		left, _ := f.resting()
-		wait.For(ctx, max(left, minBackoff))
+		f.rest(ctx, what, err, &logged)
 	}
 	return ctx.Err()
+}
+
+// rest waits out the back-off after a failure, and reports whether ctx still lasts.
+func (f *Fetcher) rest(ctx context.Context, what string, failure error, logged *time.Time) bool {
+	if time.Since(*logged) > waitLogInterval {
+		f.log.Warn("still waiting for "+what, "err", failure)
+		*logged = time.Now()
+	}
+	left, _ := f.resting()
+	return wait.For(ctx, max(left, minBackoff))
 }
 
 // resting returns how long the back-off still lasts, and why it began.
@@ -211,6 +216,7 @@ func (f *Fetcher) ask(peers []wire.Peer, request wire.Message, accept func(data 
 		return err
 	}
 	err := errors.New("there is no peer to ask")
+	sources := slices.Clone(peers)
 	for _, source := range f.failedLast(peers) {
 		var reply *wire.SliceReply
 		if reply, err = wire.As[*wire.SliceReply](f.call(source, request)); err == nil {
@@ -219,6 +225,9 @@ func (f *Fetcher) ask(peers []wire.Peer, request wire.Message, accept func(data 
 		if err == nil || isBusy(err) {
 			break
 		}
+		if hasCode(err, wire.NotHeld) {
+			sources = slices.DeleteFunc(sources, func(p wire.Peer) bool { return p == source })
+		}
 		// A node that answers may only be a moment behind with its notice.
 		if _, answered := errors.AsType[*wire.Failure](err); !answered || source.IsSealer() {
 			f.mu.Lock()
@@ -226,8 +235,23 @@ func (f *Fetcher) ask(peers []wire.Peer, request wire.Message, accept func(data 
 			f.mu.Unlock()
 		}
 	}
-	return f.finish(err)
+	// A sealer does not back off while others answer, since they may have its next slice.
+	if err == nil || isBusy(err) || len(sources) == len(peers) || !f.self.IsSealer() {
+		err = f.finish(err)
+	}
+	if err != nil {
+		return &unsuppliedError{err, sources}
+	}
+	return nil
 }
+
+// An unsuppliedError ends a round of asking in which only sources did not say that they lack the thing.
+type unsuppliedError struct {
+	error
+	sources []wire.Peer
+}
+
+func (e *unsuppliedError) Unwrap() error { return e.error }
 
 // finish ends a back-off after a success, and begins a longer one after a failure.
 func (f *Fetcher) finish(err error) error {
@@ -261,7 +285,9 @@ func (f *Fetcher) failedLast(peers []wire.Peer) []wire.Peer {
 	return append(good, failed...)
 }
 
-func isBusy(err error) bool {
+func isBusy(err error) bool { return hasCode(err, wire.Busy) }
+
+func hasCode(err error, code wire.FailureCode) bool {
 	failure, ok := errors.AsType[*wire.Failure](err)
-	return ok && failure.Code == wire.Busy
+	return ok && failure.Code == code
 }

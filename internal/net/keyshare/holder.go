@@ -32,6 +32,7 @@ type Holder struct {
 	folder atomic.Pointer[setup.Folder]
 	// These return the manifest's file, encoded once for all who ask.
 	manifest, brief func() []byte
+	share           share
 }
 
 // NewHolder returns a Holder that has nothing until Open.
@@ -76,17 +77,6 @@ func (h *Holder) Open(ctx context.Context, fs vfs.FS, dir string, hash []byte) (
 	return h.folder.Load(), nil
 }
 
-// Complete fetches the slices that are missing from a sealer's share. It follows Open.
-func (h *Holder) Complete(ctx context.Context) {
-	folder := h.folder.Load()
-	for shard := range uint32(folder.Manifest().Params.Shards()) {
-		if h.keeps(shard) && h.retry(ctx, "the opening key", func() error { _, err := folder.Slice(shard); return err }) != nil {
-			return
-		}
-	}
-	h.log.Info("holding its share of the opening key")
-}
-
 // Answer serves a *wire.SliceRequest or a *wire.ManifestRequest.
 func (h *Holder) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	folder := h.folder.Load()
@@ -102,15 +92,17 @@ func (h *Holder) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 	}
 	piece, err := folder.Piece(slice.Shard, slice.Offset)
 	if err != nil && h.supplies(from, slice.Shard) {
-		if _, err = folder.Slice(slice.Shard); err == nil {
+		if err = folder.Ensure(slice.Shard); err == nil {
 			piece, err = folder.Piece(slice.Shard, slice.Offset)
 		}
 	}
 	switch {
 	case isBusy(err):
 		return nil, err
-	case err != nil:
+	case errors.Is(err, setup.ErrNotHeld):
 		return nil, &wire.Failure{Code: wire.NotHeld, Detail: err.Error()}
+	case err != nil:
+		return nil, &wire.Failure{Code: wire.Unavailable, Detail: err.Error()}
 	}
 	return &wire.SliceReply{Data: piece}, nil
 }

@@ -6,6 +6,7 @@ package admin
 import (
 	"context"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -37,7 +38,9 @@ type Sealer interface {
 	Revocations() *pki.Revocations
 	Unaware(epoch uint64) (int, error)
 	ClockError() time.Duration
-	Answer(from wire.Peer, request wire.Message) (wire.Message, error)
+	Leader() wire.Peer
+	Applied() uint64
+	Ask(to wire.Peer, request wire.Message) (wire.Message, error)
 }
 
 // A Desk answers one sealer's visitors. It is safe for concurrent use once its fields are set.
@@ -72,7 +75,9 @@ func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, err
 		d.Sealer.Amend(a)
 		select {
 		case o := <-applied:
-			if o.refusal != nil {
+			if errors.Is(o.refusal, ledger.ErrOvertaken) {
+				return nil, o.refusal
+			} else if o.refusal != nil {
 				return nil, wire.Failf(wire.Invalid, "%v", o.refusal)
 			}
 			return o.state, nil
@@ -146,12 +151,13 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Join != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
 		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
-	if n := state.Node(a.Remove); n != nil && a.Force {
-		if err := d.checkExpendable(state, n); err != nil {
-			return nil, err
-		}
+	var err error
+	if a.Unchecked = 0; a.Force && holdsShards(state, a.Remove) {
+		state, err = d.removeByForce(ctx, *a, state.Epoch)
+	} else {
+		a.Force = false // The ledger then refuses a node that has been given a shard meanwhile.
+		state, err = d.commit(ctx, *a)
 	}
-	state, err := d.commit(ctx, *a)
 	if err != nil {
 		return nil, err
 	}
@@ -203,29 +209,6 @@ func describe(a *wire.Amendment) (attributes []any) {
 		add(true, "invite", a.Invite.Place.Addr)
 	}
 	return attributes
-}
-
-// status returns the leading sealer's view of who is up.
-func (d *Desk) status() (*wire.Status, error) {
-	return wire.As[*wire.Status](d.Sealer.Answer(0, &wire.StatusRequest{}))
-}
-
-// checkExpendable returns nil if two other members of each of n's shards hold its sealed cut.
-func (d *Desk) checkExpendable(state *ledger.State, n *ledger.Node) error {
-	status, err := d.status()
-	if err != nil {
-		return err
-	}
-	for _, s := range status.Shards {
-		needed := uint8(3)
-		if slices.Contains(s.Unhealthy, n.ID) {
-			needed = 2
-		}
-		if shard := state.Shard(s.Shard); shard != nil && slices.Contains(shard.Members, n.ID) && s.Healthy < needed {
-			return wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", s.Shard, n.ID)
-		}
-	}
-	return nil
 }
 
 func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {

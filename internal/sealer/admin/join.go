@@ -40,7 +40,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
-		if state, invitation, err = d.use(ctx, state, invitation.Place.ID, join); err != nil {
+		if state, invitation, err = d.use(ctx, invitation.Place.ID, join); err != nil {
 			return nil, err
 		}
 	}
@@ -63,36 +63,17 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 }
 
 // use commits the first use of an invitation, which is for seat unless that is zero.
-func (d *Desk) use(ctx context.Context, state *ledger.State, seat wire.Peer, join *wire.Join) (*ledger.State, *ledger.Invitation, error) {
+func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join) (state *ledger.State, _ *ledger.Invitation, err error) {
 	if seat != 0 {
-		if err := d.checkReplaceable(state, seat); err != nil {
-			return nil, nil, err
-		}
+		state, err = d.replace(ctx, wire.Amendment{Join: join}, seat)
+	} else {
+		state, err = d.commit(ctx, wire.Amendment{Join: join})
 	}
-	state, err := d.commit(ctx, wire.Amendment{Join: join})
 	if err != nil {
 		return nil, nil, err
 	}
 	invitation, err := state.Invitation(join, 0)
 	return state, invitation, err
-}
-
-// checkReplaceable returns nil if enough other sealers are up to admit a newcomer to seat (R14).
-func (d *Desk) checkReplaceable(state *ledger.State, seat wire.Peer) error {
-	status, err := d.status()
-	if err != nil {
-		return err
-	}
-	others := len(state.Sealers) - 1
-	for _, p := range status.Down {
-		if p.IsSealer() && p != seat {
-			others--
-		}
-	}
-	if needed := len(state.Sealers)/2 + 1; others < needed {
-		return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d", seat, needed, others)
-	}
-	return nil
 }
 
 func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate) (wire.Message, error) {

@@ -4,7 +4,8 @@
 // Every sealer's archive says the same, so nothing here is irreplaceable. What
 // is missing or fails its checksum reads as ErrMissing, and is fetched from
 // another sealer. An archive that was last written in another format version
-// is refused when it is opened. All methods block, and are safe for concurrent use.
+// is refused when it is opened. All methods block, and are safe for concurrent use
+// unless they say otherwise.
 package archive
 
 import (
@@ -29,6 +30,9 @@ const formatVersion = 1
 
 // ErrMissing means that this sealer lacks the record. Ask another.
 var ErrMissing = errors.New("not in this sealer's archive")
+
+// ErrUnread is an ErrMissing that says nothing of the record, which may be intact.
+var ErrUnread = fmt.Errorf("%w while its disk fails to read it", ErrMissing)
 
 // checkVersion returns an error if data starts with an intact frame of another
 // format version.
@@ -70,15 +74,27 @@ func (s slots) put(number uint64, walk func(*codec.C)) error {
 }
 
 func (s slots) get(number uint64, walk func(*codec.C)) error {
-	data := make([]byte, s.size)
-	if _, err := s.file.ReadAt(data, int64(number)*int64(s.size)); err != nil && !errors.Is(err, io.EOF) {
-		return fmt.Errorf("%w: %w", ErrMissing, err)
+	return s.run(number, number+1)(number, walk)
+}
+
+// run reads the slots from first up to end at once, and returns a get for them.
+func (s slots) run(first, end uint64) func(number uint64, walk func(*codec.C)) error {
+	data := make([]byte, int(end-first)*s.size)
+	_, err := s.file.ReadAt(data, int64(first)*int64(s.size))
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+	case end-first > 1:
+		return s.get // A bad sector hides only the slots that lie on it.
+	default:
+		return func(uint64, func(*codec.C)) error { return fmt.Errorf("%w: %w", ErrUnread, err) }
 	}
-	got := slot{walk: walk}
-	if _, err := frame.Next(data, &got); err != nil || got.number != number {
-		return ErrMissing
+	return func(number uint64, walk func(*codec.C)) error {
+		got := slot{walk: walk}
+		if _, err := frame.Next(data[int(number-first)*s.size:][:s.size], &got); err != nil || got.number != number {
+			return ErrMissing
+		}
+		return nil
 	}
-	return nil
 }
 
 // checkVersion looks at the last slot, which a later release would have added,
@@ -91,7 +107,7 @@ func (s slots) checkVersion() error {
 	size := int64(s.size)
 	for _, number := range []int64{0, max(0, info.Size()-1) / size} {
 		data := make([]byte, 2*size)
-		n, _ := s.file.ReadAt(data, number*size) // What cannot be read is missing.
+		n, _ := s.file.ReadAt(data, number*size) // A bad sector must not stop the start.
 		if err := checkVersion(data[:n]); err != nil {
 			return err
 		}
@@ -104,7 +120,8 @@ func (s slots) checkVersion() error {
 type Roots struct {
 	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
-	whole                               atomic.Uint64
+	dirty                               atomic.Bool // something was written since the last Sync began
+	mending
 }
 
 // OpenRoots opens or creates the root log in dir. The key must have followed
@@ -125,10 +142,11 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 			return nil, errors.Join(err, r.Close())
 		}
 	}
-	var whole uint64
-	if r.marker.get(0, func(c *codec.C) { codec.Uint(c, &whole) }) == nil {
-		r.whole.Store(whole)
+	if r.marker.get(0, walkMarker(&r.marked)) != nil {
+		r.marked = 0
 	}
+	r.settled, r.doubts = r.marked, map[uint64]bool{}
+	r.dirty.Store(true)
 	return r, durable.SyncDir(fs, dir)
 }
 
@@ -147,39 +165,21 @@ func (r *Roots) Close() (err error) {
 	return err
 }
 
-// Sync makes all earlier writes durable.
+// Sync makes all earlier writes durable. Its calls do not overlap.
 func (r *Roots) Sync() error {
-	whole := r.Whole()
+	if !r.dirty.Swap(false) {
+		return nil
+	}
 	for _, s := range r.files()[:3] {
 		if err := s.file.Sync(); err != nil {
 			return err
 		}
 	}
-	// Losing the marker costs only a longer check after the next start.
-	return r.marker.put(0, func(c *codec.C) { codec.Uint(c, &whole) })
+	return nil
 }
 
-// Whole returns the first epoch that is not known to be stored in full. It goes
-// back whenever a read finds a hole.
-func (r *Roots) Whole() uint64 { return r.whole.Load() }
-
-// Advance moves Whole past epoch, if that is Whole and is stored in full.
-func (r *Roots) Advance(epoch uint64) bool {
-	var added []int64
-	for i := tlog.StoredHashCount(int64(epoch)); i < tlog.StoredHashCount(int64(epoch+1)); i++ {
-		added = append(added, i)
-	}
-	root, err := r.Get(epoch)
-	if err == nil {
-		_, err = r.ReadHashes(added)
-	}
-	return err == nil && root.Signatures != nil && r.whole.CompareAndSwap(epoch, epoch+1)
-}
-
-func (r *Roots) hole(epoch uint64) {
-	for whole := r.Whole(); epoch < whole && !r.whole.CompareAndSwap(whole, epoch); {
-		whole = r.Whole()
-	}
+func walkSignatures(signatures *[]wire.Signature) func(*codec.C) {
+	return func(c *codec.C) { codec.List(c, signatures) }
 }
 
 func walkHeader(root *[32]byte, unixMilli *int64) func(*codec.C) {
@@ -189,30 +189,56 @@ func walkHeader(root *[32]byte, unixMilli *int64) func(*codec.C) {
 	}
 }
 
+// Parts returns the header and the hashes of h's epoch.
+func Parts(h *ledger.Head) (wire.StoredRoot, error) {
+	root := wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Root: wire.Hash(h.Root), UnixMilli: h.UnixMilli}, HasHeader: true}
+	_, hashes, err := rootlog.Append(h.Header(), h.Hashes())
+	for _, hash := range hashes {
+		root.Hashes = append(root.Hashes, wire.Hash(hash))
+	}
+	return root, err
+}
+
 // Put stores a committed epoch.
 func (r *Roots) Put(h *ledger.Head) error {
-	first, hashes, err := rootlog.Append(h.Header(), h.Hashes())
-	for i := 0; i < len(hashes) && err == nil; i++ {
-		err = r.hashes.put(uint64(first)+uint64(i), func(c *codec.C) { c.Fixed(hashes[i][:]) })
-	}
+	root, err := Parts(h)
 	if err != nil {
 		return err
 	}
-	return r.headers.put(h.Epoch, walkHeader((*[32]byte)(&h.Root), &h.UnixMilli))
+	return r.write(h.Epoch, &root)
 }
 
 // PutSignatures stores good signatures of an epoch by a majority.
 func (r *Roots) PutSignatures(epoch uint64, signatures []wire.Signature) error {
-	signatures = signatures[:r.Majority()]
-	return r.signatures.put(epoch, func(c *codec.C) { codec.List(c, &signatures) })
+	return r.write(epoch, &wire.StoredRoot{LoggedRoot: wire.LoggedRoot{Signatures: signatures[:r.Majority()]}})
+}
+
+// firstHash returns the index of the first hash that an epoch adds.
+func firstHash(epoch uint64) uint64 { return uint64(tlog.StoredHashCount(int64(epoch))) }
+
+// write stores the parts that root has.
+func (r *Roots) write(epoch uint64, root *wire.StoredRoot) (err error) {
+	defer r.dirty.Store(true)
+	for i := 0; i < len(root.Hashes) && err == nil; i++ {
+		if root.Hashes[i] != (wire.Hash{}) {
+			err = r.hashes.put(firstHash(epoch)+uint64(i), root.Hashes[i].Walk)
+		}
+	}
+	if err == nil && root.HasHeader {
+		err = r.headers.put(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
+	}
+	if err == nil && len(root.Signatures) > 0 {
+		err = r.signatures.put(epoch, walkSignatures(&root.Signatures))
+	}
+	return err
 }
 
 // Get returns an epoch, with a majority's signatures or with none.
 func (r *Roots) Get(epoch uint64) (root wire.LoggedRoot, err error) {
 	err = r.headers.get(epoch, walkHeader((*[32]byte)(&root.Root), &root.UnixMilli))
-	if err != nil || r.signatures.get(epoch, func(c *codec.C) { codec.List(c, &root.Signatures) }) != nil {
+	if err != nil || r.signatures.get(epoch, walkSignatures(&root.Signatures)) != nil {
 		root.Signatures = nil
-		r.hole(epoch)
+		r.doubt(epoch)
 	}
 	return root, err
 }
@@ -255,7 +281,7 @@ func (r *Roots) ReadHashes(indexes []int64) ([]tlog.Hash, error) {
 	for i, index := range indexes {
 		if err := r.hashes.get(uint64(index), func(c *codec.C) { c.Fixed(hashes[i][:]) }); err != nil {
 			level, n := tlog.SplitStoredHashIndex(index)
-			r.hole(uint64(n+1)<<level - 1)
+			r.doubt(uint64(n+1)<<level - 1)
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,9 +31,13 @@ type table struct {
 	Shards []*ledger.Shard
 }
 
-func (t *table) Walk(c *codec.C) {
+func walkTableStart(c *codec.C, epoch *uint64) {
 	c.Version(formatVersion)
-	codec.Uint(c, &t.Epoch)
+	codec.Uint(c, epoch)
+}
+
+func (t *table) Walk(c *codec.C) {
+	walkTableStart(c, &t.Epoch)
 	codec.Each(c, &t.Shards, func(c *codec.C, s **ledger.Shard) {
 		if c.Decoding() {
 			*s = new(ledger.Shard)
@@ -44,9 +49,22 @@ func (t *table) Walk(c *codec.C) {
 func parseTable(epoch uint64, file []byte) (*table, error) {
 	var t table
 	if rest, err := frame.Next(file, &t); err != nil || len(rest) > 0 || t.Epoch != epoch {
-		return nil, fmt.Errorf("%w: the table of epoch %d is damaged", ErrMissing, epoch)
+		return nil, errDamaged(epoch)
 	}
 	return &t, nil
+}
+
+// checkTable tests a file's checksum, and that it starts as the epoch's table does.
+func checkTable(epoch uint64, file []byte) error {
+	start := codec.Append(nil, codec.Func(func(c *codec.C) { walkTableStart(c, &epoch) }))
+	if payload, rest, err := frame.Cut(file); err != nil || len(rest) > 0 || !bytes.HasPrefix(payload, start) {
+		return errDamaged(epoch)
+	}
+	return nil
+}
+
+func errDamaged(epoch uint64) error {
+	return fmt.Errorf("%w: the table of epoch %d is damaged", ErrMissing, epoch)
 }
 
 // Tables holds the shards of past epochs, in one file an epoch.
@@ -56,8 +74,9 @@ type Tables struct {
 	// encoded is the buffer of Put, whose calls do not overlap.
 	encoded []byte
 
-	mu   sync.Mutex
-	held map[uint64]bool // false for a file that was found damaged
+	mu sync.Mutex
+	// held has the files that exist. One is true if this process wrote it, or found it intact when it last read it.
+	held map[uint64]bool
 }
 
 // OpenTables opens or creates the tables in dir.
@@ -73,20 +92,21 @@ func OpenTables(fs vfs.FS, dir string) (*Tables, error) {
 	t := &Tables{fs: fs, dir: dir, held: map[uint64]bool{}}
 	for _, name := range names {
 		if epoch, err := strconv.ParseUint(name, 10, 64); err == nil {
-			t.held[epoch] = true
+			t.held[epoch] = false
 		} else if strings.HasSuffix(name, durable.TempSuffix) {
 			if err := fs.Remove(fs.PathJoin(dir, name)); err != nil {
 				return nil, err
 			}
 		}
 	}
-	return t, t.checkVersion()
+	// The last process may have ended between a file's rename and the sync of that.
+	return t, errors.Join(t.checkVersion(), durable.SyncDir(fs, dir))
 }
 
 // checkVersion looks at the newest table that is intact.
 func (t *Tables) checkVersion() error {
 	for _, epoch := range slices.Backward(slices.Sorted(maps.Keys(t.held))) {
-		file, _ := durable.ReadFile(t.fs, t.path(epoch)) // What cannot be read is missing.
+		file, _ := durable.ReadFile(t.fs, t.path(epoch)) // A bad sector must not stop the start.
 		if _, _, err := frame.Cut(file); err == nil {
 			return checkVersion(file)
 		}
@@ -106,7 +126,7 @@ func (t *Tables) has(epoch uint64) bool {
 
 // Put durably stores the shards of s, unless its epoch is held already.
 func (t *Tables) Put(s *ledger.State) error {
-	if t.has(s.Epoch) {
+	if t.Check(s.Epoch) == nil {
 		return nil
 	}
 	rows, full := table{Epoch: s.Epoch}, fullBefore(s.Epoch)
@@ -138,37 +158,50 @@ func (t *Tables) write(epoch uint64, file []byte) error {
 	return nil
 }
 
+// Check reads an epoch's file, and returns nil if it is intact.
+func (t *Tables) Check(epoch uint64) error {
+	_, err := t.File(epoch)
+	return err
+}
+
 // File returns an epoch's file, for another sealer.
 func (t *Tables) File(epoch uint64) ([]byte, error) {
-	file, _, err := t.read(epoch)
+	file, _, err := t.read(epoch, false)
 	return file, err
 }
 
-func (t *Tables) read(epoch uint64) ([]byte, *table, error) {
-	if !t.has(epoch) {
+// read tries the disk whatever it gave before, since an error may have passed.
+// Without all it leaves out the shards, which are slow to decode.
+func (t *Tables) read(epoch uint64, all bool) (file []byte, rows *table, err error) {
+	t.mu.Lock()
+	_, exists := t.held[epoch]
+	t.mu.Unlock()
+	if !exists {
 		return nil, nil, ErrMissing
 	}
-	file, err := durable.ReadFile(t.fs, t.path(epoch))
-	var rows *table
-	if err == nil {
+	switch file, err = durable.ReadFile(t.fs, t.path(epoch)); {
+	case errors.Is(err, fs.ErrNotExist):
+		err = ErrMissing
+	case err != nil:
+		err = fmt.Errorf("%w: %w", ErrUnread, err)
+	case all:
 		rows, err = parseTable(epoch, file)
+	default:
+		err = checkTable(epoch, file)
 	}
-	if err != nil {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if t.held[epoch] {
-			t.held[epoch] = false
-		}
-		return nil, nil, fmt.Errorf("%w: %w", ErrMissing, err)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if _, exists = t.held[epoch]; exists {
+		t.held[epoch] = err == nil
 	}
-	return file, rows, nil
+	return file, rows, err
 }
 
 // Get returns the shards of an epoch by number, of which there are count.
 func (t *Tables) Get(epoch uint64, count int) ([]*ledger.Shard, error) {
 	shards := make([]*ledger.Shard, count)
 	for _, e := range slices.Compact([]uint64{fullBefore(epoch), epoch}) {
-		_, rows, err := t.read(e)
+		_, rows, err := t.read(e, true)
 		if err != nil {
 			return nil, err
 		}
@@ -182,9 +215,9 @@ func (t *Tables) Get(epoch uint64, count int) ([]*ledger.Shard, error) {
 	return shards, nil
 }
 
-// wanted returns the epochs whose files the provable epochs of s are read from,
+// Wanted returns the epochs whose files the provable epochs of s are read from,
 // in ascending order.
-func wanted(s *ledger.State) []uint64 {
+func Wanted(s *ledger.State) []uint64 {
 	var epochs []uint64
 	for _, pin := range s.Pins {
 		epochs = append(epochs, pin, fullBefore(pin))
@@ -198,12 +231,12 @@ func wanted(s *ledger.State) []uint64 {
 	return slices.Compact(epochs)
 }
 
-// Missing returns the files that s needs and that are not held, oldest first.
-func (t *Tables) Missing(s *ledger.State) []uint64 { return slices.DeleteFunc(wanted(s), t.has) }
+// Missing returns the files that s needs and that are not known to be intact, oldest first.
+func (t *Tables) Missing(s *ledger.State) []uint64 { return slices.DeleteFunc(Wanted(s), t.has) }
 
 // Prune removes the files before the epoch of s that it does not need.
 func (t *Tables) Prune(s *ledger.State) error {
-	keep := wanted(s)
+	keep := Wanted(s)
 	t.mu.Lock()
 	all := slices.Sorted(maps.Keys(t.held))
 	t.mu.Unlock()

@@ -166,6 +166,25 @@ func (t *Tracker) Holds(s *ledger.State, shard uint32, p wire.Peer) (ledger.Node
 	return n.nodeBoot, ok && n.epoch == s.Epoch && n.ready(shard)
 }
 
+// Needing returns the shards of p that lack two other members who Hold them.
+func (t *Tracker) Needing(s *ledger.State, p wire.Peer) (shards []uint32) {
+	if s.Node(p) == nil {
+		return nil
+	}
+	for _, shard := range s.Node(p).Holds {
+		others := 0
+		for _, member := range s.Shard(shard).Members {
+			if _, holds := t.Holds(s, shard, member); holds && member != p {
+				others++
+			}
+		}
+		if others < 2 {
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
 // Serves reports whether p, a follower of the shard, was ready at its last report.
 func (t *Tracker) Serves(p wire.Peer, shard uint32) bool {
 	n := t.last(p)

@@ -10,6 +10,9 @@ import (
 
 // This file applies what operators decide about pins, credentials and nodes.
 
+// ErrOvertaken refuses an amendment that was checked against an older state. Check it again.
+var ErrOvertaken = errors.New("the registry changed while the request was being checked")
+
 // amend applies a's parts in order, and returns why it stopped.
 func (l *Ledger) amend(a *wire.Amendment) error {
 	for _, info := range a.Nodes {
@@ -42,9 +45,9 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		{a.Lease != nil, func() error { return l.lease(a.Lease) }},
 		{a.Drain != 0, func() error { return l.setStanding(a.Drain, Draining) }},
 		{a.Undrain != 0, func() error { return l.setStanding(a.Undrain, Active) }},
-		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force) }},
+		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force, a.Unchecked) }},
 		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli) }},
-		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli) }},
+		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
 	} {
 		if part.present {
@@ -196,7 +199,7 @@ func (l *Ledger) canSpare(n *Node) error {
 }
 
 // remove ends a node's boot, so that nothing it has said counts, and revokes its key.
-func (l *Ledger) remove(p wire.Peer, force bool) error {
+func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 	n, err := l.Member(p)
 	if err != nil {
 		if l.Node(p) != nil {
@@ -211,6 +214,10 @@ func (l *Ledger) remove(p wire.Peer, force bool) error {
 		members := l.Shards[number].Members
 		if slices.Contains(members, p) && slices.ContainsFunc(members, func(q wire.Peer) bool { return l.Node(q).Standing == Gone }) {
 			return fmt.Errorf("shard %d has not yet replaced the last node that was removed", number)
+		}
+		restarted := func(q wire.Peer) bool { return q != p && l.Node(q).BootEpoch+1 >= unchecked }
+		if unchecked != 0 && (l.Shards[number].ChangedEpoch >= unchecked || slices.ContainsFunc(members, restarted)) {
+			return fmt.Errorf("%w: shard %d has changed", ErrOvertaken, number)
 		}
 	}
 	if err := l.canSpare(n); err != nil {

@@ -125,6 +125,9 @@ func TestNothingIsSealedUntilAHandoverIsSigned(t *testing.T) {
 	amend(t, l, consent(0, 1), "")
 	amend(t, l, join(2, 1), "being replaced") // Two successions cannot start with one epoch.
 	seal(t, l, nil)
+	overtaken := join(2, 1)
+	overtaken.Unchecked = 1
+	amend(t, l, overtaken, "another sealer was replaced")
 	next, err := verify.ParseRegistryKey(l.RegistryKey)
 	if err != nil {
 		t.Fatal(err)

@@ -8,9 +8,9 @@ import (
 )
 
 // The second version of an entry added Reliefs, the third stood for Seal.StepsBack, and
-// the fourth has the rest at its end. The rules of Apply are part of the format: a log
+// the later ones have the rest at their end. The rules of Apply are part of the format: a log
 // that is replayed under others gives other roots.
-const reliefVersion, stepBackVersion, entryVersion = 2, 3, 4
+const reliefVersion, stepBackVersion, signedVersion, entryVersion = 2, 3, 4, 5
 
 // An Entry is one step of the sealers' log. Its parts apply in the order of its
 // fields, and each part that does not fit the state at that moment is skipped.
@@ -36,7 +36,7 @@ func (e *Entry) Walk(c *codec.C) {
 	if version == stepBackVersion && e.Seal != nil {
 		e.Seal.StepsBack = true
 	}
-	if version < entryVersion {
+	if version < signedVersion {
 		return
 	}
 	codec.Each(c, &e.Unsigned, (*codec.C).Bytes)
@@ -48,6 +48,9 @@ func (e *Entry) Walk(c *codec.C) {
 		for i := range e.Seal.Cuts {
 			e.Seal.Cuts[i].IDs.Walk(c)
 		}
+	}
+	if version == entryVersion {
+		e.WalkLast(c)
 	}
 }
 

@@ -101,7 +101,7 @@ func (l *Ledger) vacant(place wire.PeerInfo) error {
 	return nil
 }
 
-func (l *Ledger) join(j *wire.Join, unixMilli int64) error {
+func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	invitation, err := l.Invitation(j, unixMilli)
 	if err != nil || invitation.used() {
 		return err
@@ -113,7 +113,7 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64) error {
 	}
 	if place.ID.IsSealer() {
 		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure + 1
-		err = l.startHandover(place, j.Signer)
+		err = l.startHandover(place, j.Signer, unchecked)
 	} else if place.ID = wire.Node(max(1, len(l.Nodes))); !l.putNode(place) {
 		err = fmt.Errorf("all %d node numbers are used", MaxNodeNumber)
 	}
@@ -151,7 +151,7 @@ func (s *State) Succession(key *verify.RegistryKey) verify.Succession {
 
 // startHandover refuses whatever the registry key would, since a Handover that
 // cannot complete would end all sealing.
-func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]byte) error {
+func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]byte, unchecked uint64) error {
 	key, err := verify.ParseRegistryKey(l.RegistryKey)
 	if err != nil {
 		return err
@@ -159,6 +159,8 @@ func (l *Ledger) startHandover(to wire.PeerInfo, signer [ed25519.PublicKeySize]b
 	switch past := key.Successions(); {
 	case l.Handover != nil || len(past) > 0 && past[len(past)-1].Epoch > l.Epoch:
 		return errors.New("another sealer is being replaced")
+	case unchecked != 0 && len(past) > 0 && past[len(past)-1].Epoch >= unchecked:
+		return fmt.Errorf("%w: another sealer was replaced", ErrOvertaken)
 	case len(past) >= verify.MaxSuccessions:
 		return fmt.Errorf("sealers can be replaced at most %d times", verify.MaxSuccessions)
 	case slices.ContainsFunc(key.Sealers(l.Epoch), func(k ed25519.PublicKey) bool { return k.Equal(ed25519.PublicKey(signer[:])) }):

@@ -1,0 +1,120 @@
+package keyshare
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/setup"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+// This file keeps a sealer's share whole. The key's secrets are gone, so a slice
+// that all its keepers lose can never be made again.
+
+// scrubGap is the time between two slices of the scrub.
+const scrubGap = time.Second
+
+// A share is what this process has found of each slice that it has checked.
+type share struct {
+	mu    sync.Mutex
+	found map[uint32]finding
+}
+
+// A finding with neither part is that of an intact slice.
+type finding struct {
+	lack wire.Lack
+	lost bool // every sealer has said that it lacks the slice
+}
+
+// wanting returns the slices of the share that are unchecked, or that somebody may yet supply.
+func (h *Holder) wanting() (shards []uint32, lack wire.Lack) {
+	h.share.mu.Lock()
+	defer h.share.mu.Unlock()
+	for shard := range uint32(h.folder.Load().Manifest().Params.Shards()) {
+		found, checked := h.share.found[shard]
+		if !checked {
+			found.lack.What = "unchecked"
+		}
+		if found.lack.What != "" && h.keeps(shard) {
+			shards, lack = append(shards, shard), lack.And(found.lack)
+		}
+	}
+	return shards, lack
+}
+
+// Lack says what is missing from a sealer's share, and not known to be lost. It follows Open.
+func (h *Holder) Lack() wire.Lack {
+	shards, lack := h.wanting()
+	if len(shards) > 0 {
+		lack.What = fmt.Sprintf("it has yet to check or fetch %d slices of the opening key", len(shards))
+	}
+	return lack
+}
+
+// Lost returns how many slices of the share no sealer has.
+func (h *Holder) Lost() (count int) {
+	h.share.mu.Lock()
+	defer h.share.mu.Unlock()
+	for _, found := range h.share.found {
+		if found.lost {
+			count++
+		}
+	}
+	return count
+}
+
+// check reads a slice, fetches it if need be, and notes the outcome. A slice that is lost is no error.
+func (h *Holder) check(shard uint32) error {
+	var found finding
+	err := h.folder.Load().Ensure(shard)
+	if err != nil {
+		found.lack.What = err.Error()
+	}
+	if unsupplied, ok := errors.AsType[*unsuppliedError](err); ok && errors.Is(err, setup.ErrNotHeld) {
+		found = finding{wire.Lacking(err.Error(), unsupplied.sources), len(unsupplied.sources) == 0}
+	}
+	h.share.mu.Lock()
+	defer h.share.mu.Unlock()
+	if found.lost && !h.share.found[shard].lost {
+		h.log.Error("no sealer has a slice of the opening key; copy it from a first folder or a node", "shard", shard)
+	}
+	if h.share.found == nil {
+		h.share.found = map[uint32]finding{}
+	}
+	if h.share.found[shard] = found; found.lost {
+		return nil
+	}
+	return err
+}
+
+// Complete checks each slice of a sealer's share, and returns once it has all that any
+// sealer has. One that cannot be fetched holds up no other. It follows Open.
+func (h *Holder) Complete(ctx context.Context) {
+	logged := time.Now()
+	for shards, _ := h.wanting(); len(shards) > 0 && ctx.Err() == nil; shards, _ = h.wanting() {
+		for _, shard := range shards {
+			if err := h.check(shard); err != nil && !h.rest(ctx, "the opening key", err, &logged) {
+				return
+			}
+		}
+	}
+}
+
+// Keep completes a sealer's share, and then scrubs it until ctx ends.
+func (h *Holder) Keep(ctx context.Context) {
+	if h.Complete(ctx); ctx.Err() == nil && h.Lost() == 0 {
+		h.log.Info("holding its share of the opening key")
+	}
+	folder := h.folder.Load()
+	for shard := uint32(0); wait.For(ctx, scrubGap); shard = (shard + 1) % uint32(folder.Manifest().Params.Shards()) {
+		if h.keeps(shard) {
+			folder.Uncache(shard)
+			_ = h.check(shard) // Complete tries again, and says why.
+		}
+		h.Complete(ctx) // The share also grows if two sealers come to be on one machine.
+	}
+}

@@ -1,0 +1,130 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+)
+
+// This file commits the changes that give a machine up. Each waits until the others have
+// shown, after the request came, that they can do without it. The ledger then makes sure
+// that nothing has come between that evidence and the change.
+
+const (
+	// Evidence is awaited for evidenceEpochs and evidenceSlack, and asked for every evidencePoll.
+	evidenceEpochs = 3
+	evidenceSlack  = 3 * time.Second
+	evidencePoll   = 20 * time.Millisecond
+	// sealersWait is how long the sealers have to store an entry and say so. It outlasts a
+	// connection's attempt, so that one that is gone has failed by then.
+	sealersWait = 3 * time.Second
+	// maxEvidenceWait leaves time to answer within one visit.
+	maxEvidenceWait = 12 * time.Second
+)
+
+func holdsShards(state *ledger.State, p wire.Peer) bool {
+	n, err := state.Member(p)
+	return err == nil && len(n.Holds) > 0
+}
+
+// removeByForce commits a once two other members of each of the node's shards
+// have said that they hold the newest cut. The request came in the epoch asked.
+func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64) (*ledger.State, error) {
+	patience := min(evidenceEpochs*d.Welcome.Settings.EpochInterval+evidenceSlack, maxEvidenceWait)
+	refusal := wire.Failf(wire.Unavailable, "no epoch is being sealed, so nothing is known of the other replicas")
+	var fewest []uint32
+	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && wait.For(ctx, evidencePoll); {
+		found, err := wire.As[*wire.Expendable](d.Sealer.Ask(d.Sealer.Leader(), &wire.ExpendableRequest{Node: a.Remove}))
+		switch {
+		case err != nil || found.Epoch <= asked:
+		case len(found.Short) == 0:
+			a.Unchecked, asked = found.Epoch+1, found.Epoch
+			if state, err := d.commit(ctx, a); !errors.Is(err, ledger.ErrOvertaken) {
+				return state, err
+			}
+			refusal = wire.Failf(wire.Unavailable, "%v", ledger.ErrOvertaken)
+		case fewest == nil || len(found.Short) <= len(fewest): // Just after a seal nobody has reported.
+			fewest = found.Short
+			refusal = wire.Failf(wire.Invalid, "shard %d is not known to have two healthy replicas besides %v", fewest[0], a.Remove)
+		}
+	}
+	return nil, refusal
+}
+
+// replace commits a, which gives seat to a newcomer, if enough other sealers are ready to
+// admit that (R14) and to hand it all that they keep.
+func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer) (*ledger.State, error) {
+	// A sealer that has applied this entry has a disk that works now.
+	state, err := d.commit(ctx, wire.Amendment{})
+	if err != nil {
+		return nil, err
+	}
+	if err := d.checkReplaceable(ctx, state, seat, d.Sealer.Applied()); err != nil {
+		return nil, err
+	}
+	a.Unchecked = state.Epoch + 1
+	if state, err = d.commit(ctx, a); errors.Is(err, ledger.ErrOvertaken) {
+		return nil, wire.Failf(wire.Unavailable, "%v", err)
+	}
+	return state, err
+}
+
+// checkReplaceable returns nil if enough sealers other than seat are ready, and have applied an entry of the log.
+func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, sealersWait)
+	defer cancel()
+	said, needed := map[wire.Peer]*wire.Readiness{}, len(state.Sealers)/2+1
+	answers := make(chan func())
+	for _, p := range state.Sealers {
+		go d.pollReadiness(ctx, p.ID, func(r *wire.Readiness) {
+			select {
+			case answers <- func() { said[p.ID] = r }:
+			case <-ctx.Done():
+			}
+		})
+	}
+	for {
+		// What only a dead sealer has is lost already, and must not keep its seat empty for ever.
+		dead := ctx.Err() != nil && said[seat] == nil
+		var unready []string
+		for _, p := range slices.DeleteFunc(slices.Clone(state.Sealers), func(p wire.PeerInfo) bool { return p.ID == seat }) {
+			switch r := said[p.ID]; {
+			case r == nil:
+				unready = append(unready, fmt.Sprintf("%v is down", p.ID))
+			case r.What != "" && (r.Source != seat || !dead):
+				unready = append(unready, fmt.Sprintf("%v is not ready: %s", p.ID, r.What))
+			case r.Applied < applied:
+				unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))
+			}
+		}
+		if ready := len(state.Sealers) - 1 - len(unready); ready >= needed {
+			return nil
+		} else if ctx.Err() != nil {
+			return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d: %s", seat, needed, ready, strings.Join(unready, "; "))
+		}
+		select {
+		case note := <-answers:
+			note()
+		case <-ctx.Done():
+		}
+	}
+}
+
+// pollReadiness passes on each of a sealer's answers until ctx ends.
+func (d *Desk) pollReadiness(ctx context.Context, p wire.Peer, heard func(*wire.Readiness)) {
+	for ; ctx.Err() == nil; wait.For(ctx, evidencePoll) {
+		r, err := wire.As[*wire.Readiness](d.Sealer.Ask(p, &wire.ReadinessRequest{}))
+		if failure, answered := errors.AsType[*wire.Failure](err); answered {
+			heard(&wire.Readiness{Lack: wire.Lack{What: failure.Detail}})
+		} else if err == nil {
+			heard(r)
+		}
+	}
+}

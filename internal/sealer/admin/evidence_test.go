@@ -1,0 +1,156 @@
+package admin
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+const testInterval = 2 * time.Second
+
+// A standIn is a leading sealer with one shard, on nodes 1 to 3, whose log takes every amendment.
+type standIn struct {
+	Sealer
+	desk    *Desk
+	began   time.Time
+	tracker *health.Tracker
+	// report returns what a node says of an epoch, or nil.
+	report    func(p wire.Peer, epoch uint64) *wire.Report
+	readiness map[wire.Peer]*wire.Readiness
+	refusals  []error // of the next amendments
+	amended   []wire.Amendment
+}
+
+func newStandIn() *standIn {
+	s := &standIn{began: time.Now()}
+	s.tracker = health.NewTracker(func() time.Duration { return time.Since(s.began) }, testInterval)
+	s.desk = &Desk{Sealer: s, Welcome: wire.Welcome{Settings: wire.Settings{EpochInterval: testInterval}}}
+	return s
+}
+
+func (s *standIn) Leader() wire.Peer { return wire.Sealer(1) }
+func (s *standIn) Applied() uint64   { return 50 }
+
+func (s *standIn) State() *ledger.State {
+	state := &ledger.State{Shards: []*ledger.Shard{{ShardState: wire.ShardState{Members: []wire.Peer{1, 2, 3}}}}, Nodes: []*ledger.Node{nil}}
+	state.Epoch = 10 + uint64(time.Since(s.began)/testInterval)
+	for i := range 3 {
+		state.Nodes = append(state.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1)}, Boot: 1, Holds: []uint32{0}})
+		state.Sealers = append(state.Sealers, wire.PeerInfo{ID: wire.Sealer(i + 1)})
+	}
+	return state
+}
+
+func (s *standIn) Amend(a wire.Amendment) {
+	var refusal error
+	if len(s.refusals) > 0 {
+		refusal, s.refusals = s.refusals[0], s.refusals[1:]
+	}
+	s.amended = append(s.amended, a)
+	s.desk.Amended(a.ID, s.State(), refusal)
+}
+
+func (s *standIn) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
+	if r, ok := request.(*wire.ExpendableRequest); ok {
+		state := s.State()
+		for _, n := range state.Nodes[1:] {
+			if report := s.report(n.ID, state.Epoch); report != nil {
+				report.Epoch, report.HasHealth = state.Epoch, true
+				s.tracker.Hear(n.CurrentBoot(), report)
+			}
+		}
+		return &wire.Expendable{Epoch: state.Epoch, Short: s.tracker.Needing(state, r.Node)}, nil
+	}
+	if s.readiness[to] == nil {
+		return nil, errors.New("connection refused")
+	}
+	return s.readiness[to], nil
+}
+
+func wantRefusal(t *testing.T, err error, want string) {
+	t.Helper()
+	failure, _ := errors.AsType[*wire.Failure](err)
+	if want == "" && err != nil || want != "" && (failure == nil || failure.Code != wire.Invalid || !strings.Contains(failure.Detail, want)) {
+		t.Errorf("got %v, want the refusal %q", err, want)
+	}
+}
+
+func TestForcedRemovalGoesByReportsThatFollowIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		node    wire.Peer
+		report  *wire.Report // what node says of the epochs after the request
+		refusal string
+	}{
+		"the node itself has just died": {node: 1},
+		"the node itself is behind":     {node: 1, report: &wire.Report{Unready: []uint32{0}}},
+		"another has just died":         {node: 2, refusal: "shard 0"},
+		"another is behind":             {node: 2, report: &wire.Report{Unready: []uint32{0}}, refusal: "shard 0"},
+		"another's disk hangs":          {node: 3, report: &wire.Report{Stuck: true}, refusal: "shard 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStandIn()
+				asked := s.State().Epoch
+				s.report = func(p wire.Peer, epoch uint64) *wire.Report {
+					if p == c.node && epoch > asked {
+						return c.report
+					}
+					return new(wire.Report)
+				}
+				_, err := s.desk.removeByForce(t.Context(), wire.Amendment{Remove: 1, Force: true}, asked)
+				if wantRefusal(t, err, c.refusal); (len(s.amended) > 0) != (c.refusal == "") {
+					t.Errorf("committed %+v", s.amended)
+				}
+			})
+		})
+	}
+}
+
+func TestForcedRemovalThatIsOvertakenIsCheckedAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newStandIn()
+		s.report = func(wire.Peer, uint64) *wire.Report { return new(wire.Report) }
+		s.refusals = []error{ledger.ErrOvertaken}
+		_, err := s.desk.removeByForce(t.Context(), wire.Amendment{Remove: 1, Force: true}, 10)
+		if err != nil || len(s.amended) != 2 || s.amended[0].Unchecked != 12 || s.amended[1].Unchecked != 13 {
+			t.Errorf("got %v after %+v, want one try for each of two epochs", err, s.amended)
+		}
+	})
+}
+
+func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
+	seat, ready := wire.Sealer(3), &wire.Readiness{Applied: 50}
+	waitsFor := func(p wire.Peer) *wire.Readiness {
+		return &wire.Readiness{Applied: 50, Lack: wire.Lack{What: "it lacks a root", Source: p}}
+	}
+	for name, c := range map[string]struct {
+		other, old *wire.Readiness
+		refusal    string
+	}{
+		"all are ready":                      {ready, ready, ""},
+		"the old one is dead":                {ready, nil, ""},
+		"another is dead or has never run":   {nil, ready, "sealer-2 is down"},
+		"another's disk has just hung":       {&wire.Readiness{Applied: 49}, ready, "does not keep up"},
+		"another is still fetching":          {waitsFor(0), nil, "lacks a root"},
+		"another needs the old one":          {waitsFor(seat), ready, "lacks a root"},
+		"another needs the old one, in vain": {waitsFor(seat), nil, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStandIn()
+				s.readiness = map[wire.Peer]*wire.Readiness{wire.Sealer(1): ready, wire.Sealer(2): c.other, seat: c.old}
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				last := s.amended[len(s.amended)-1]
+				if wantRefusal(t, err, c.refusal); (last.Join != nil && last.Unchecked == 11) != (c.refusal == "") {
+					t.Errorf("committed %+v", last)
+				}
+			})
+		})
+	}
+}

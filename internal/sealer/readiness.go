@@ -1,0 +1,105 @@
+package sealer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file says whether a sealer could stand in for another. That takes progress
+// and not just replies, since heartbeats are answered without the disk.
+
+const (
+	// maxLag is how long a sealer may lack an epoch that another has.
+	maxLag = 4 * time.Second
+	// maxArchiveWait is how long one write of the archive may take.
+	maxArchiveWait = 10 * time.Second
+)
+
+// progress has, for each sealer, the epoch that it is to reach next.
+type progress struct{ goals map[wire.Peer]goal }
+
+type goal struct {
+	epoch uint64
+	since time.Duration
+}
+
+// watchProgress gives each sealer that has reached its goal the newest epoch as its next.
+func (s *Sealer) watchProgress() {
+	if s.goals == nil {
+		s.goals = map[wire.Peer]goal{}
+	}
+	newest := s.ledger.Epoch
+	for _, c := range s.checkIns {
+		newest = max(newest, c.Epoch)
+	}
+	reached := func(p wire.Peer, epoch uint64) {
+		if epoch >= min(s.goals[p].epoch, newest) {
+			s.goals[p] = goal{newest, s.env.Now()}
+		}
+	}
+	reached(s.Self, s.ledger.Epoch)
+	for _, p := range s.others {
+		reached(p, s.checkIns[p].Epoch)
+	}
+}
+
+func (s *Sealer) lags(p wire.Peer) bool { return s.env.Now()-s.goals[p].since > maxLag }
+
+// idleSealers returns those that a leader does not hear, or that do not keep up with it.
+func (s *Sealer) idleSealers() []wire.Peer {
+	silent := s.group.Silent()
+	return slices.DeleteFunc(slices.Clone(s.others), func(p wire.Peer) bool { return !s.lags(p) && !slices.Contains(silent, p) })
+}
+
+// lack returns what keeps the log or the archive from being ready.
+func (s *Sealer) lack() wire.Lack {
+	switch {
+	case s.group.Leader() == 0:
+		return wire.Lack{What: "it knows no leader"}
+	case !s.whole:
+		return wire.Lack{What: "the sealers have committed nothing since it started"}
+	case s.lags(s.Self):
+		return wire.Lack{What: fmt.Sprintf("it is stuck at epoch %d behind the others, as when its disk hangs", s.ledger.Epoch)}
+	case s.writing && s.env.Now()-s.writingSince > maxArchiveWait:
+		return wire.Lack{What: "its disk does not finish writing old roots"}
+	case !s.stock.surveyed || s.stock.end < s.followedFrom:
+		return wire.Lack{What: "it is still checking or fetching old roots"}
+	}
+	return s.stock.lack
+}
+
+func (s *Sealer) allLacks(p *public) wire.Lack {
+	switch {
+	case p.shown == nil:
+		return wire.Lack{What: "it has not caught up with the others"}
+	case s.KeyShare == nil:
+		return p.lack
+	}
+	return p.lack.And(s.KeyShare())
+}
+
+// Unready returns why no other sealer should be taken down, or nil. A ready sealer keeps
+// up with the log, and durably holds every old root, shard table and slice of the opening
+// key that it should and that some sealer has. It may be called from anywhere.
+func (s *Sealer) Unready() error {
+	switch lack := s.allLacks(s.public.Load()); {
+	case lack.What == "":
+		return nil
+	case lack.Source == s.Self:
+		return fmt.Errorf("%s, which its own disk fails to read and no other sealer has", lack.What)
+	case lack.Source != 0:
+		return fmt.Errorf("%s, which only %v may have", lack.What, lack.Source)
+	default:
+		return errors.New(lack.What)
+	}
+}
+
+// Ready reports whether Unready is nil.
+func (s *Sealer) Ready() bool { return s.Unready() == nil }
+
+// LostRecords returns how many old roots and shard tables no sealer has. It may be called from anywhere.
+func (s *Sealer) LostRecords() int { return s.public.Load().lost }
