@@ -63,6 +63,19 @@ type lastSealed struct {
 	seq     uint64 // of the last of them
 	until   time.Duration
 	asked   uint64 // the first batch of the last gap that this node has asked to have filled
+	// The other backup asks only once, and may have heard of the seal first.
+	early struct {
+		by         *peer
+		seq, epoch uint64
+	}
+}
+
+// answerResend sends p the batches after seq. If p knew of a later epoch, it gets those that it sealed when this node does too.
+func (n *Node) answerResend(s *shard, p *peer, seq, epoch uint64) {
+	if early := &s.lastSealed.early; epoch > n.epoch && !s.Leads() {
+		early.by, early.seq, early.epoch = p, seq, epoch
+	}
+	n.resend(s, p, seq)
 }
 
 func (n *Node) keepSealed(s *shard, batches [][]byte) {
@@ -77,6 +90,10 @@ func (n *Node) reviewLastSealed(s *shard) {
 	k, now, state := &s.lastSealed, n.env.Now(), s.State()
 	if now >= k.until {
 		k.batches = nil
+	}
+	if k.early.by != nil && n.epoch >= k.early.epoch {
+		n.resendSealed(s, k.early.by, k.early.seq)
+		k.early.by = nil
 	}
 	if !s.listed || !s.Member() || s.Base() == nil || s.Linked() || k.asked == s.Head().Seq+1 {
 		return

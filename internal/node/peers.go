@@ -263,7 +263,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 	n.onRefunds(p, m.Refunds)
 	for _, r := range m.Resends {
 		if s := n.shards[r.Shard]; s != nil && s.listed {
-			n.resend(s, p, r.Seq)
+			n.answerResend(s, p, r.Seq, m.Epoch)
 		}
 	}
 	n.soon()
