@@ -2,10 +2,13 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -14,6 +17,10 @@ import (
 // No node is believed about which records changed. A watcher holds the prefix's keys
 // and value hashes, page by page. Each epoch it has every shard prove which pages
 // differ, proves those afresh, and compares.
+
+// lackedEpochs is for how long a watcher asks for an epoch that is in the window and that no
+// node holds. After a split or a move that passes sooner, and after repairs it lasts.
+const lackedEpochs = 10
 
 // WatchOptions say what a Watcher follows.
 type WatchOptions struct {
@@ -42,6 +49,8 @@ type Watcher struct {
 	keysOnly bool
 	state    *WatchState
 	linked   bool // the state's root is known to be in the client's log
+	// lackedSince is the latest epoch when no node was first found to hold the next, or 0.
+	lackedSince uint64
 }
 
 // Watch proves the keys and value hashes under a prefix, at the latest epoch or the
@@ -86,13 +95,21 @@ func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
 	return &Watcher{client: c, keysOnly: keysOnly, state: state}
 }
 
-// State returns all that w knows. Later calls of Next leave the result as it is.
+// State returns all that w knows. Later calls of Next leave the result as it is. Save it in
+// one transaction with the changes up to it: an older state does not fit a newer copy.
 func (w *Watcher) State() *WatchState { return w.state }
 
 // Next moves to the next epoch, or to the latest if the next is no longer provable.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
-func (w *Watcher) Next(ctx context.Context) (*Update, error) {
+func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }
+
+// NextUpTo is Next that never goes past the epoch last. If that is no longer
+// provable either, it returns ErrOutsideWindow.
+func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	next := w.state.Signed.Epoch + 1
+	if next > last {
+		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
+	}
 	latest, err := w.client.Root(ctx, MinEpoch(next))
 	if err != nil {
 		return nil, err
@@ -108,10 +125,22 @@ func (w *Watcher) Next(ctx context.Context) (*Update, error) {
 		return nil, err
 	}
 	update, err := w.moveTo(ctx, signed)
-	if errors.Is(err, ErrOutsideWindow) && latest.Epoch > next {
-		return w.moveTo(ctx, latest)
+	if target := min(latest.Epoch, last); !w.isLost(err, latest.Epoch) || target == next {
+		return update, err
+	} else if signed, err = w.client.Root(ctx, AtEpoch(target)); err != nil {
+		return nil, err
 	}
-	return update, err
+	return w.moveTo(ctx, signed)
+}
+
+// isLost reports whether a move to the next epoch that ended in err is not worth trying again.
+func (w *Watcher) isLost(err error, latest uint64) bool {
+	if codeOf(err) != httpwire.NotHeld {
+		w.lackedSince = 0
+		return errors.Is(err, ErrOutsideWindow)
+	}
+	w.lackedSince = cmp.Or(w.lackedSince, latest)
+	return latest >= w.lackedSince+lackedEpochs
 }
 
 // checkInLog returns nil only if s is signed, and in the log that the client follows.
@@ -141,6 +170,6 @@ func (w *Watcher) moveTo(ctx context.Context, signed *verify.SignedRoot) (*Updat
 		}
 	}
 	state.Signed = signed
-	w.state = &state
+	w.state, w.lackedSince = &state, 0
 	return update, nil
 }

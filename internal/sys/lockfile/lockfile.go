@@ -19,21 +19,26 @@ const Name = "lock"
 type Held struct{ file *os.File }
 
 // Lock takes a folder's lock.
-func Lock(dir string) (*Held, error) {
-	f, err := os.OpenFile(filepath.Join(dir, Name), os.O_RDWR|os.O_CREATE, 0o600)
+func Lock(dir string) (*Held, error) { return lock(dir, filepath.Join(dir, Name)) }
+
+// LockFile takes the lock of a file that is replaced as it is used. The lock lies beside it.
+func LockFile(path string) (*Held, error) { return lock(path, path+"."+Name) }
+
+func lock(what, path string) (*Held, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	if err := unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}); err != nil {
 		f.Close()
-		if pid := Holder(dir); pid != 0 {
-			return nil, fmt.Errorf("%s is in use by process %d", dir, pid)
+		if pid := holder(path); pid != 0 {
+			return nil, fmt.Errorf("%s is in use by process %d", what, pid)
 		}
 		// A holder in another container has no id here.
 		if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
-			return nil, fmt.Errorf("%s is in use by another process, perhaps in another container", dir)
+			return nil, fmt.Errorf("%s is in use by another process, perhaps in another container", what)
 		}
-		return nil, fmt.Errorf("lock %s: %w", dir, err)
+		return nil, fmt.Errorf("lock %s: %w", what, err)
 	}
 	return &Held{f}, nil
 }
@@ -54,8 +59,10 @@ func (h *Held) Lost() bool {
 
 // Holder returns the id of the process that has a folder's lock, or 0. The
 // holder itself must not ask, since closing the file would drop its lock.
-func Holder(dir string) int {
-	f, err := os.Open(filepath.Join(dir, Name))
+func Holder(dir string) int { return holder(filepath.Join(dir, Name)) }
+
+func holder(path string) int {
+	f, err := os.Open(path)
 	if err != nil {
 		return 0
 	}

@@ -4,11 +4,13 @@ package userfile
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 )
 
 // maxLinks is how many symbolic links Linux follows.
@@ -24,15 +26,15 @@ func Write(path string, data []byte, perm fs.FileMode) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := replace(followLinks(path), old, data, perm); err != nil {
+	if err := replace(Target(path), old, data, perm); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
 }
 
-// followLinks returns the path of the file that path leads to, which need not exist. Paths
+// Target returns the path of the file that path leads to, which need not exist. Paths
 // are not cleaned here, since ".." after a link to a folder means that folder's parent.
-func followLinks(path string) string {
+func Target(path string) string {
 	for range maxLinks {
 		target, err := os.Readlink(path)
 		if err != nil {
@@ -52,8 +54,8 @@ func replace(path string, old fs.FileInfo, data []byte, perm fs.FileMode) error 
 		perm = 0o600 // until it has the old one's owner
 	}
 	// The name is this call's own, so that two writers cannot mix their bytes.
-	dir, _ := filepath.Split(path)
-	f, err := os.OpenFile(dir+".shardroot-"+rand.Text()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
+	dir, name := filepath.Split(path)
+	f, err := os.OpenFile(dir+tempPrefix(name)+rand.Text()+".tmp", os.O_WRONLY|os.O_CREATE|os.O_EXCL, perm)
 	if err != nil {
 		return err
 	}
@@ -70,4 +72,21 @@ func replace(path string, old fs.FileInfo, data []byte, perm fs.FileMode) error 
 		return errors.Join(err, os.Remove(f.Name()))
 	}
 	return syncDir(dir + ".")
+}
+
+// tempPrefix starts the names of a file's unfinished replacements. Its own name may be too long to add to.
+func tempPrefix(name string) string {
+	return fmt.Sprintf(".shardroot-%.8x-", sha256.Sum256([]byte(name)))
+}
+
+// Tidy deletes what calls of Write left beside path when they were killed. None may be under way.
+func Tidy(path string) error {
+	dir, name := filepath.Split(Target(path))
+	entries, err := os.ReadDir(dir + ".")
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), tempPrefix(name)) {
+			err = errors.Join(err, os.Remove(dir+entry.Name()))
+		}
+	}
+	return err
 }

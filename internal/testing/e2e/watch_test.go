@@ -149,7 +149,7 @@ func TestWatchCatchesUpFromBeyondTheWindow(t *testing.T) {
 	want := watchedAt(t, c.Client, last)
 	awaitForgotten(t, c, last)
 
-	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--state", state, "--until", fmt.Sprint(last))
+	lines := sh.lines(t, 0, "watch", "--prefix", watched, "--state", state, "--until", fmt.Sprint(pinnedWrite(t, c, "other", "1")))
 	lines[0].want(t, "event", "start", "epoch", left)
 	replay(t, mirror, lines, func(object, uint64) {})
 	if end := lines[len(lines)-1]; end.text("skipped") == "0" || !maps.Equal(mirror, want) {
