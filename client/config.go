@@ -2,13 +2,17 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/jsonobject"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/verify"
@@ -62,6 +66,7 @@ func LoadConfig(path string) (Config, error) {
 
 // ParseConfig decodes the content of a client.json file.
 func ParseConfig(data []byte) (Config, error) {
+	data = bytes.TrimPrefix(data, []byte("\ufeff")) // Some editors add it.
 	var c Config
 	if err := json.Unmarshal(data, &c); err != nil {
 		return Config{}, fmt.Errorf("not a client config: %w", err)
@@ -75,10 +80,24 @@ func ParseConfig(data []byte) (Config, error) {
 	// A misspelt field must not be ignored: it may be the one that requires witnesses.
 	strict := json.NewDecoder(bytes.NewReader(data))
 	strict.DisallowUnknownFields()
-	if err := strict.Decode(new(Config)); err != nil {
+	if err := cmp.Or(strict.Decode(new(Config)), checkRepeats(data)); err != nil {
 		return Config{}, fmt.Errorf("client config: %w", err)
 	}
 	return c, nil
+}
+
+// checkRepeats refuses an object that has a field twice, in any case, since the decoder ignores the first.
+func checkRepeats(object []byte) error {
+	members, err := jsonobject.Members(object)
+	for i := 0; i < len(members) && err == nil; i++ {
+		m := members[i]
+		if slices.ContainsFunc(members[:i], func(earlier jsonobject.Member) bool { return strings.EqualFold(earlier.Name, m.Name) }) {
+			err = fmt.Errorf("the field %q is given twice", m.Name)
+		} else if m.Value[0] == '{' {
+			err = checkRepeats(m.Value)
+		}
+	}
+	return err
 }
 
 // Save writes c in the current version of the format. A new file is readable

@@ -99,11 +99,7 @@ func (b *benchFlags) run(cmd *cobra.Command, a *app) error {
 			b.options.VerifyShare = 0.01
 		}
 	}
-	path, err := a.configPath()
-	if err != nil {
-		return err
-	}
-	config, err := client.LoadConfig(path)
+	config, err := a.clientConfig()
 	if err != nil {
 		return err
 	}
@@ -151,10 +147,13 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	case !given("seed"):
 		s.Seed = rand.Uint64()
 	}
-	if b.trace != "" {
-		return b.readTrace(a)
+	if err := b.refuseIdleFlags(cmd); err != nil {
+		return bench.Load{}, err
 	}
-	if err := b.chooseKeys(); err != nil {
+	if b.trace != "" {
+		return b.readTrace(a, given("duration"))
+	}
+	if err := b.chooseKeys(a); err != nil {
 		return bench.Load{}, err
 	}
 	switch b.load {
@@ -174,7 +173,24 @@ func (b *benchFlags) build(cmd *cobra.Command, a *app) (bench.Load, error) {
 	return bench.Load{}, usageErrorf("--load is %q; want registry, steady, overwrite, delete, hot-shard or append", b.load)
 }
 
-func (b *benchFlags) readTrace(a *app) (bench.Load, error) {
+// refuseIdleFlags refuses the flags that the chosen load does not read.
+func (b *benchFlags) refuseIdleFlags(cmd *cobra.Command) error {
+	hotOnly, whenHot := []string{"zipf", "epochs", "write-rate"}, "with --load hot-shard"
+	switch {
+	case b.trace != "":
+		return refuseFlags(cmd, "on a trace", append(hotOnly, "records", "rate", "read-rate", "value-bytes", "key-bytes", "keys", "prefix", "preload-rate", "hex")...)
+	case b.keys != "random" && b.keys != "ascending":
+		if err := refuseFlags(cmd, "on a file of names", "prefix", "key-bytes", "hex"); err != nil {
+			return err
+		}
+	}
+	if b.load == "hot-shard" {
+		return refuseFlags(cmd, whenHot, "read-rate")
+	}
+	return refuseFlags(cmd, "but "+whenHot, hotOnly...)
+}
+
+func (b *benchFlags) readTrace(a *app, cutShort bool) (bench.Load, error) {
 	in := a.stdin
 	if b.trace != "-" {
 		f, err := os.Open(b.trace)
@@ -184,11 +200,18 @@ func (b *benchFlags) readTrace(a *app) (bench.Load, error) {
 		defer func() { _ = f.Close() }()
 		in = f
 	}
-	return bench.ReadTrace(in, b.spec.Part, b.spec.Parts, b.spec.Lanes)
+	load, err := bench.ReadTrace(in, b.spec.Part, b.spec.Parts, b.spec.Lanes)
+	if cutShort {
+		load.EndAt(b.spec.Duration)
+	}
+	return load, err
 }
 
-func (b *benchFlags) chooseKeys() error {
-	prefix := []byte(b.prefix)
+func (b *benchFlags) chooseKeys(a *app) error {
+	prefix, err := a.key(b.prefix)
+	if err != nil {
+		return err
+	}
 	if b.load == "hot-shard" && b.prefix == "" {
 		// Keys that share four random bytes fall in one shard.
 		prefix = bench.RandomKeys(nil, 4)(b.spec.Seed, 0)

@@ -55,7 +55,7 @@ func contributeCommand(a *app) *cobra.Command {
 			progress := a.progress("Making slices")
 			key, err := ceremony.Contribute(cmd.Context(), vfs.Default, dir, params, party, progress.set)
 			progress.clear()
-			return a.printKey(key, err, "Publish the folder, and keep the fingerprint to look for in the combined key.")
+			return a.printKey(key, err, nil, "Publish the folder, and keep the fingerprint to look for in the combined key.")
 		},
 	}
 	flags := cmd.Flags()
@@ -87,7 +87,7 @@ func combineCommand(a *app) *cobra.Command {
 			progress := a.progress("Adding slices")
 			key, err := ceremony.Combine(cmd.Context(), vfs.Default, dir, inputs, progress.set)
 			progress.clear()
-			return a.printKey(key, err, "Each party should now verify this key, with --includes and its own fingerprint.")
+			return a.printKey(key, err, nil, "Each party should now verify this key, with --includes and its own fingerprint.")
 		},
 	}
 	cmd.Flags().StringVar(&dir, "out", "", "the `folder` to write")
@@ -100,7 +100,7 @@ func verifyKeyCommand(a *app) *cobra.Command {
 		Use:   "verify DIR [--includes FINGERPRINT]",
 		Short: "Check every proof and point of a contribution or a combined key",
 		Long: "Check every proof and point of a contribution or a combined key.\n" +
-			"With --config, also check that the registry key in that file is made from this key.",
+			"With --config or SHARDROOT_CONFIG, also check that the registry key in that file is made from this key.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			key, err := ceremony.Open(vfs.Default, args[0])
@@ -113,15 +113,17 @@ func verifyKeyCommand(a *app) *cobra.Command {
 					return withCode(exitBadProof, fmt.Errorf("the key has no contribution with the fingerprint %q", want))
 				}
 			}
-			if a.config != "" {
-				if err := checkPinned(a.config, key); err != nil {
+			config, compared := a.namedConfig(), "No config was named, so no registry key was compared with it."
+			if config != "" {
+				if err := checkPinned(config, key); err != nil {
 					return err
 				}
+				compared = "The registry key in " + config + " is made from it."
 			}
 			progress := a.progress("Checking slices")
 			err = key.Verify(cmd.Context(), progress.set)
 			progress.clear()
-			return a.printKey(key, err, "The key verifies. It is safe if any one of these parties forgot its secrets.")
+			return a.printKey(key, err, new(config != ""), "The key verifies. It is safe if any one of these parties forgot its secrets.\n"+compared)
 		},
 	}
 	cmd.Flags().StringArrayVar(&includes, "includes", nil, "fail unless the contribution with this `fingerprint` is part of the key")
@@ -150,6 +152,7 @@ type keyResult struct {
 	ShardNumbers  int                  `json:"shard_numbers"`
 	Slots         int                  `json:"slots"`
 	Contributions []contributionResult `json:"contributions"`
+	Compared      *bool                `json:"registry_key_compared,omitempty"` // by verify
 }
 
 type contributionResult struct {
@@ -159,7 +162,7 @@ type contributionResult struct {
 
 func describeKey(key *ceremony.Key) keyResult {
 	params, hash := key.Manifest.Params, key.Manifest.Hash()
-	r := keyResult{hex.EncodeToString(hash[:]), hex.EncodeToString(params.ID[:]), params.Shards(), params.Slots(), nil}
+	r := keyResult{hex.EncodeToString(hash[:]), hex.EncodeToString(params.ID[:]), params.Shards(), params.Slots(), nil, nil}
 	for _, c := range key.Transcript {
 		fingerprint := c.Fingerprint(params)
 		r.Contributions = append(r.Contributions, contributionResult{c.Name, hex.EncodeToString(fingerprint[:])})
@@ -168,11 +171,12 @@ func describeKey(key *ceremony.Key) keyResult {
 }
 
 // printKey ends a step of the ceremony with its key and some advice, or its error.
-func (a *app) printKey(key *ceremony.Key, err error, advice string) error {
+func (a *app) printKey(key *ceremony.Key, err error, compared *bool, advice string) error {
 	if err != nil {
 		return keyError(err)
 	}
 	r := describeKey(key)
+	r.Compared = compared
 	var parties strings.Builder
 	for _, c := range r.Contributions {
 		fmt.Fprintf(&parties, "fingerprint  %s  %s\n", c.Fingerprint, c.Party)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,15 +24,31 @@ func (a *app) clientConfig() (client.Config, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("there is no client config at %s: run 'shardroot dev', or name one with --config or SHARDROOT_CONFIG", path)
 	}
-	w := &config.Witnesses
+	config.Witnesses = a.witnessesOver(config.Witnesses)
+	return config, err
+}
+
+// witnessesOver returns w with the fields that flags replace.
+func (a *app) witnessesOver(w client.Witnesses) client.Witnesses {
 	if a.witnesses.Keys != nil {
 		w.Keys, w.Need = a.witnesses.Keys, 0
 	}
 	if a.witnesses.Relays != nil {
 		w.Relays = a.witnesses.Relays
 	}
-	w.Need = cmp.Or(a.witnesses.Need, w.Need)
-	return config, err
+	if a.needGiven {
+		w.Need = a.witnesses.Need
+	}
+	return w
+}
+
+// offlineVerifier returns config's verifier. Relays are not needed offline, but without
+// keys they would require nothing of a root.
+func offlineVerifier(config client.Config) (*verify.Verifier, error) {
+	if w := config.Witnesses; len(w.Relays) > 0 && len(w.Keys) == 0 {
+		return nil, errors.New("witnesses: a relay is named, but no witness's key")
+	}
+	return config.Verifier()
 }
 
 // offline returns what commands that need no network take from the config.
@@ -42,7 +57,7 @@ func (a *app) offline() (*verify.Verifier, client.Witnesses, error) {
 	if err != nil {
 		return nil, client.Witnesses{}, err
 	}
-	v, err := config.Verifier()
+	v, err := offlineVerifier(config)
 	return v, config.Witnesses, err
 }
 

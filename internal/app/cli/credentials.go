@@ -76,6 +76,9 @@ func issueCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if cmd.Flags().Changed("rate") && f.rate == 0 {
+				return usageErrorf("--rate is at least 1; leave it out for no limit")
+			}
 			return a.issue(cmd, id, &f)
 		},
 	}
@@ -141,6 +144,14 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, f *issueFlags) error {
 	config, err := a.clientConfig()
 	if err != nil {
 		return err
+	}
+	// Witnesses that flags name go into the new config, which must work.
+	if a.witnesses.Keys != nil || a.witnesses.Relays != nil || a.needGiven {
+		c, err := client.New(config, client.Options{})
+		if err != nil {
+			return withCode(exitUsage, err)
+		}
+		c.Close()
 	}
 	own, err := a.configPath()
 	if err != nil {

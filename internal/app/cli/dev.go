@@ -68,6 +68,9 @@ func checkDevFlags(flags *pflag.FlagSet, o *devcluster.Options) error {
 	} else if err != nil {
 		return err
 	}
+	if err := devcluster.CheckSources(o.Dir, o.Spec); err != nil {
+		return usageErrorf("%w; leave the flag out, or use another --dir", err)
+	}
 	fixed := map[string]any{
 		"shards": have.Shards, "slots": have.Slots, "page-records": have.PageRecords,
 		"window": have.WindowEpochs, "epoch-interval": have.EpochInterval,

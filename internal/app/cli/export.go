@@ -146,6 +146,8 @@ func verifyExportCommand(a *app) *cobra.Command {
 		}
 		if info, err := os.Stat(args[0]); err != nil {
 			return err
+		} else if !info.IsDir() && share.Count > 1 {
+			return usageErrorf("--share divides a folder, and %s is one part", args[0])
 		} else if !info.IsDir() {
 			return a.verifyPart(v, args[0], expect)
 		}
@@ -180,8 +182,9 @@ func (a *app) verifyPart(v *verify.Verifier, path string, expect func(*verify.Si
 		OK      bool   `json:"ok"`
 		Shard   uint32 `json:"shard"`
 		Records int    `json:"records"`
+		Bytes   int64  `json:"bytes"`
 		basis
-	}{true, p.Number, p.Records, at}, "ok: %s, all that shard %d had %v", count(p.Records, "record"), p.Number, at)
+	}{true, p.Number, p.Records, p.Bytes, at}, "ok: %s, all that shard %d had %v", count(p.Records, "record"), p.Number, at)
 }
 
 // showExport names each part that is not good, and returns the exit code's error.

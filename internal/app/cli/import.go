@@ -39,7 +39,7 @@ func importCommand(a *app) *cobra.Command {
 		if !slices.Contains([]importer.Format{importer.Auto, importer.JSONL, importer.CSV, importer.TSV}, importer.Format(*format)) {
 			return usageErrorf("--format is auto, jsonl, csv or tsv, not %q", *format)
 		}
-		return a.importFile(cmd.Context(), args[0], importer.Options{Format: importer.Format(*format), KeyColumn: *keyColumn, ValueColumn: *valueColumn})
+		return a.importFile(cmd.Context(), args[0], importer.Options{Format: importer.Format(*format), KeyColumn: *keyColumn, ValueColumn: *valueColumn, HexKeys: a.hex})
 	}
 	return cmd
 }

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -58,7 +61,8 @@ func acceptCommand(a *app) *cobra.Command {
 		Use:   "accept FOLDER ANSWER",
 		Short: "Complete a requested credential with the operator's answer",
 		Long: "Join the key in a folder that 'credential request' made with the client.json that the operator sent\n" +
-			"back. The folder then holds a credential like any other. A renewed one is accepted the same way.",
+			"back. The folder then holds a credential like any other. A renewed one is accepted the same way,\n" +
+			"and changes only the credential in the folder's client.json.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
 			key, err := os.ReadFile(filepath.Join(args[0], ownKeyFile))
@@ -66,6 +70,9 @@ func acceptCommand(a *app) *cobra.Command {
 				return err
 			}
 			config, err := client.LoadConfig(args[1])
+			if err == nil {
+				config, err = renewed(filepath.Join(args[0], registry.ClientFile), config)
+			}
 			if err != nil {
 				return err
 			}
@@ -83,4 +90,31 @@ func acceptCommand(a *app) *cobra.Command {
 				id.Name, a.describeRights(id), expires.Format(time.DateOnly), path)
 		},
 	}
+}
+
+// renewed returns the config at path with the answer's certificate, or the answer if there is none.
+// The operator is whom a publisher's witnesses and registry key guard against, so those stay.
+func renewed(path string, answer client.Config) (client.Config, error) {
+	own, err := client.LoadConfig(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return answer, nil
+	} else if err != nil {
+		return own, err
+	}
+	ours, err := own.Verifier()
+	if err != nil {
+		return own, err
+	}
+	theirs, err := answer.Verifier()
+	if err != nil {
+		return own, err
+	}
+	if ours.Key().Fingerprint() != theirs.Key().Fingerprint() {
+		return own, fmt.Errorf("the answer has the registry key %s, and %s has %s; to move to another registry, delete that file first",
+			theirs.Key().Fingerprint(), path, ours.Key().Fingerprint())
+	}
+	if own.Certificate, own.CA = answer.Certificate, cmp.Or(own.CA, answer.CA); len(own.Witnesses.Keys) == 0 {
+		own.Witnesses = answer.Witnesses
+	}
+	return own, nil
 }

@@ -19,7 +19,8 @@ func restoreCommand(a *app) *cobra.Command {
 		Short: "Load an export into a new registry",
 		Long: "Load the export in FOLDER into the new, empty registry that --config names, and prove that it\n" +
 			"then holds those records and no others. The new registry has its own id, keys and root log,\n" +
-			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n\n" +
+			"so no published epoch gets a second root. Running it again is safe, and writes only what is missing.\n" +
+			"The export must have the witnesses of OLD_CONFIG, or of --witness.\n\n" +
 			"To bring back one lost shard of a running registry, see docs/backups.md instead.",
 		Example: "  shardroot --config new/client.json restore backups/monday --from old/reader.json",
 		Args:    cobra.ExactArgs(1),
@@ -35,12 +36,13 @@ func restoreCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
+func (a *app) planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []backup.Source, err error) {
 	config, err := client.LoadConfig(oldConfig)
 	if err != nil {
 		return nil, nil, err
 	}
-	v, err := config.Verifier()
+	config.Witnesses = a.witnessesOver(config.Witnesses)
+	v, err := offlineVerifier(config)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -63,7 +65,7 @@ func planRestore(dir, oldConfig, fillDir string) (e *backup.Export, spans []back
 }
 
 func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error {
-	e, spans, err := planRestore(dir, oldConfig, fillDir)
+	e, spans, err := a.planRestore(dir, oldConfig, fillDir)
 	if err != nil {
 		return err
 	}
@@ -74,7 +76,12 @@ func (a *app) restore(ctx context.Context, dir, oldConfig, fillDir string) error
 			a.warn("the keys from %s up to %s go back to epoch %d", a.showKey(s.Lo), a.showBound(s.Hi), s.From.Signed.Epoch)
 		}
 	}
-	c, err := a.connect(client.Options{WritePatience: importPatience})
+	// The flags are about the export. The new registry may have no witnesses yet, unless they name a relay for it.
+	target := *a
+	if a.witnesses.Relays == nil {
+		target.witnesses, target.needGiven = client.Witnesses{}, false
+	}
+	c, err := target.connect(client.Options{WritePatience: importPatience})
 	if err != nil {
 		return err
 	}

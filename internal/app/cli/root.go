@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -30,6 +31,7 @@ type app struct {
 	json      bool
 	hex       bool
 	witnesses client.Witnesses // in place of the config's
+	needGiven bool             // witnesses.Need is too, even if it is 0
 }
 
 // The groups under which help lists commands.
@@ -86,8 +88,9 @@ func (a *app) rootCommand() *cobra.Command {
 		Long: "A sharded state store whose every answer is checked against one 32-byte root.\n\n" +
 			"Exit codes: 0 done; 1 failed; 2 wrong usage; 3 proven absent; 4 refused;\n" +
 			"5 a proof did not verify; 6 outcome unknown; 7 superseded.",
-		SilenceErrors: true,
-		SilenceUsage:  true,
+		PersistentPreRunE: a.checkWitnessFlags,
+		SilenceErrors:     true,
+		SilenceUsage:      true,
 	}
 	root.Version = version
 	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
@@ -100,9 +103,9 @@ func (a *app) rootCommand() *cobra.Command {
 	flags.StringVar(&a.config, "config", "", "the client's config `file` (default $SHARDROOT_CONFIG, else that of the default dev folder)")
 	flags.BoolVar(&a.json, "json", false, "print one JSON object a line")
 	flags.BoolVar(&a.hex, "hex", false, "read keys as hex")
-	flags.StringArrayVar(&a.witnesses.Keys, "witness", nil, "accept only roots that the witness with this verifier `key` cosigned; may be repeated")
-	flags.IntVar(&a.witnesses.Need, "witnesses-needed", 0, "require only `N` of the witnesses (default all)")
-	flags.StringArrayVar(&a.witnesses.Relays, "witness-relay", nil, "fetch cosignatures from this `URL`; may be repeated")
+	flags.StringArrayVar(&a.witnesses.Keys, witnessFlag, nil, "accept only roots that the witness with this verifier `key` cosigned; may be repeated")
+	flags.IntVar(&a.witnesses.Need, neededFlag, 0, "require only `N` of the witnesses (default all)")
+	flags.StringArrayVar(&a.witnesses.Relays, relayFlag, nil, "fetch cosignatures from this `URL`; may be repeated")
 	root.AddGroup(
 		&cobra.Group{ID: groupStart, Title: "Try it:"},
 		&cobra.Group{ID: groupRecords, Title: "Write, prove and verify:"},
@@ -111,6 +114,7 @@ func (a *app) rootCommand() *cobra.Command {
 	for _, build := range commands {
 		root.AddCommand(withExitCodes(build(a)))
 	}
+	makeStrict(root)
 	return root
 }
 
@@ -140,12 +144,12 @@ func defaultDevDir() (string, error) {
 	return filepath.Join(home, ".shardroot", "dev"), nil
 }
 
+// namedConfig returns the path that the flag or the environment gives, or "".
+func (a *app) namedConfig() string { return cmp.Or(a.config, os.Getenv("SHARDROOT_CONFIG")) }
+
 // configPath returns where the client's config file should be.
 func (a *app) configPath() (string, error) {
-	if a.config != "" {
-		return a.config, nil
-	}
-	if path := os.Getenv("SHARDROOT_CONFIG"); path != "" {
+	if path := a.namedConfig(); path != "" {
 		return path, nil
 	}
 	dir, err := defaultDevDir()

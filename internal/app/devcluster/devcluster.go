@@ -22,11 +22,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -141,7 +139,7 @@ func (c *Cluster) start(ctx context.Context, o Options) error {
 // allowCurl lets the first publisher write without signing, in a cluster that was
 // made without that, as v0.1.0 made them.
 func (c *Cluster) allowCurl(ctx context.Context) error {
-	config, err := client.LoadConfig(c.ConfigPath())
+	config, err := c.foundersConfig()
 	if err != nil {
 		return err
 	}
@@ -190,6 +188,11 @@ func (c *Cluster) create(ctx context.Context, o Options) error {
 	if _, err := registry.Create(ctx, unfinished, spec, o.Progress); err != nil {
 		return err
 	}
+	if spec.Sample != nil {
+		if err := durable.WriteFile(vfs.Default, filepath.Join(unfinished, sampleFile), digestOf(spec.Sample)); err != nil {
+			return err
+		}
+	}
 	return os.Rename(unfinished, c.RegistryDir())
 }
 
@@ -226,14 +229,7 @@ func (c *Cluster) load(o Options) (err error) {
 			return err
 		}
 	}
-	config, err := client.LoadConfig(filepath.Join(c.RegistryDir(), registry.ClientFile))
-	if err != nil {
-		return err
-	}
-	if _, err := client.LoadConfig(c.ConfigPath()); errors.Is(err, codec.ErrVersion) {
-		return err // A later release wrote it, and may have put more in it.
-	}
-	return config.Save(c.ConfigPath())
+	return c.writeConfig()
 }
 
 // RegistryDir returns the registry's folder, as init would have written it.

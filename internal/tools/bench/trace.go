@@ -84,6 +84,20 @@ func ReadTrace(r io.Reader, part, parts, lanes int) (Load, error) {
 	return load, nil
 }
 
+// EndAt leaves out the operations of a trace that are due at end or later.
+func (l *Load) EndAt(end time.Duration) {
+	l.Duration, l.ReadCount = min(l.Duration, end), 0
+	for i, lane := range l.Run {
+		ops := slices.DeleteFunc(slices.Collect(lane), func(op Op) bool { return op.At >= end })
+		for _, op := range ops {
+			if op.Kind >= Get {
+				l.ReadCount++
+			}
+		}
+		l.Run[i] = slices.Values(ops)
+	}
+}
+
 func inOrder(lanes [][]Op) (seqs []iter.Seq[Op]) {
 	for _, ops := range lanes {
 		slices.SortStableFunc(ops, func(a, b Op) int { return cmp.Compare(a.At, b.At) })

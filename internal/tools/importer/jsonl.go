@@ -76,6 +76,7 @@ func (s *jsonSource) fields(l *jsonLine) (key, value field, err error) {
 	if key, err = jsonField(s.KeyColumn, l.Key, l.KeyHex); err != nil {
 		return key, value, err
 	}
+	key.isHex = key.isHex || s.HexKeys
 	if c := l.Key; len(c) > 0 && (c[0] == '{' || c[0] == '[') {
 		return key, value, fmt.Errorf("%s is not a string or a number", s.KeyColumn)
 	}

@@ -30,6 +30,8 @@ type Options struct {
 	// KeyColumn and ValueColumn name a table's columns or a JSON object's members,
 	// in any case. They are "key" and "value" by default.
 	KeyColumn, ValueColumn string
+	// HexKeys says that keys are in hex, whatever their column is called.
+	HexKeys bool
 	// Piped says that the input also ends if its producer dies, as a pipe does. A key or
 	// value that nothing follows, not even a line end, may then be a fragment.
 	Piped bool
@@ -61,7 +63,8 @@ type Source interface{ Next() (Record, error) }
 
 // Open starts to read UTF-8, or UTF-16 that begins with a byte-order mark.
 func Open(r io.Reader, o Options) (Source, error) {
-	o = Options{cmp.Or(o.Format, Auto), cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value"), o.Piped}
+	o.Format = cmp.Or(o.Format, Auto)
+	o.KeyColumn, o.ValueColumn = cmp.Or(trimName(o.KeyColumn), "key"), cmp.Or(trimName(o.ValueColumn), "value")
 	in, first, err := firstLine(r)
 	if isEnd(err) {
 		return &jsonSource{in, o}, nil

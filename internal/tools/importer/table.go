@@ -178,6 +178,7 @@ func openTableSource(in *lines, first string, o Options) (Source, error) {
 	}
 	s := &tableSource{table: table, piped: o.Piped}
 	s.key, _ = findColumn(table.Header, o.KeyColumn)
+	s.key.isHex = s.key.isHex || o.HexKeys
 	s.value, _ = findColumn(table.Header, o.ValueColumn)
 	return s, nil
 }
