@@ -15,8 +15,6 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
-var errNoKey = errors.New("the shard's slice of the opening key is not here yet")
-
 // A builder gives replicas their bases. It runs in jobs, and has none of the loop's state.
 type builder struct {
 	env          machine.Env
@@ -40,6 +38,10 @@ type attempt struct {
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
 
+	// stored says that the store has the shard, as of the batch storedSeq.
+	stored    bool
+	storedSeq uint64
+
 	base *replica.Step
 	ids  replica.IDs
 	err  error
@@ -53,6 +55,7 @@ func (b *builder) build(attempts []*attempt) error {
 	var founded []store.Step
 	for _, a := range attempts {
 		a.stages.end("wait")
+		a.storedSeq, a.stored = b.store.StoredSeq(a.state.Shard)
 		switch {
 		case a.chore == loading:
 			a.err = b.load(a)
@@ -148,7 +151,7 @@ func (b *builder) repair(a *attempt) error {
 	for _, source := range a.sources {
 		target.Supply = b.supply(a, source.id)
 		err := run(func(m wire.Message) (wire.Message, error) { return source.call(b.env, m) })
-		if err == nil || errors.Is(err, errNoKey) {
+		if err == nil || errors.Is(err, setup.ErrUnavailable) {
 			return err
 		}
 		errs, early = fmt.Errorf("%w; %v: %w", errs, source.id, err), early || repair.TooEarly(err)
@@ -180,18 +183,10 @@ func (b *builder) supply(a *attempt, source wire.Peer) repair.Supply {
 // fetchKey gives a its slice of the opening key, which may mean waiting for a peer.
 func (b *builder) fetchKey(a *attempt) (err error) {
 	if a.slice == nil {
-		a.slice, err = sliceOf(b.config.Keys, a.state.Shard)
+		a.slice, err = b.config.Keys.Slice(a.state.Shard)
 		a.stages.end("key")
 	}
 	return err
-}
-
-func sliceOf(keys *setup.Folder, shard uint32) (*commitment.Slice, error) {
-	slice, err := keys.Slice(shard)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", errNoKey, err)
-	}
-	return slice, nil
 }
 
 func newBase(at wire.Position, version *store.Version, data commitment.Point, slice *commitment.Slice) *replica.Step {

@@ -1,10 +1,12 @@
 package node
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 )
 
 // A task applies one shard's new batches and moves its commitment.
@@ -14,6 +16,7 @@ type task struct {
 	prover  *commitment.Prover
 	prepare bool // keep opening terms too
 	attests bool // and report the top ones
+	replays bool // the shard does not serve yet
 	fromSeq uint64
 	from    replica.Computed
 	steps   []*replica.Step // a job reads only their batches
@@ -30,7 +33,7 @@ func newTask(s *shard, keepTerms bool) *task {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(),
+		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.life != serving,
 		fromSeq: from.Seq, from: from.Computed, steps: steps,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {
@@ -64,7 +67,7 @@ func (c *computer) apply(t *task) (err error) {
 		r, b := &t.results[i], &step.Batch
 		if b.SplitTo == 0 {
 			r.Version, r.Applied, err = c.store.Apply(version, b.Seq, b.Writes)
-		} else {
+		} else if err = c.checkHalf(t, version, b.SplitAt); err == nil {
 			r.Child = new(replica.Computed)
 			r.Version, r.Child.Version, err = c.store.Split(version, b.Seq, b.SplitAt, b.SplitTo)
 		}
@@ -74,6 +77,15 @@ func (c *computer) apply(t *task) (err error) {
 		version = r.Version
 	}
 	return nil
+}
+
+// checkHalf reads the values that a replayed split gives away. A commit that cannot copy one
+// ends the process, so after the restart the shard must be repaired instead.
+func (c *computer) checkHalf(t *task, v *store.Version, at []byte) (err error) {
+	if t.replays {
+		_, err = c.store.Scrub(v, at, math.MaxInt)
+	}
+	return err
 }
 
 // moveCommitments fills in the commitments of the tasks' results, by deltas.
@@ -104,7 +116,7 @@ func (c *computer) planCurveWork(work *curveWork, t *task) error {
 			work.move(t.slice, before, r, i == 0)
 		}
 		if r.Child != nil {
-			childSlice, err := sliceOf(c.keys, r.Child.Version.Shard())
+			childSlice, err := c.keys.Slice(r.Child.Version.Shard())
 			if err != nil {
 				return err
 			}

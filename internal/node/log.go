@@ -95,7 +95,10 @@ func (n *Node) openLog() (err error) {
 			n.env.Log().Warn("skipping a WAL record", "error", err)
 		}
 	})
-	return errors.Join(err, foreign)
+	if err == nil && foreign != nil {
+		return errors.Join(foreign, n.log.wal.Close())
+	}
+	return err
 }
 
 func (n *Node) replay(record []byte) error {

@@ -125,6 +125,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		Params:      config.Keys.Manifest().Params,
 		PageRecords: config.Settings.PageRecords,
 		MemoryBytes: n.memory(storeMemoryPercent),
+		Now:         env.Now,
 		Log:         env.Log(),
 		Damaged:     n.reportDamage,
 		Failed:      env.Fail,
@@ -151,6 +152,10 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	for _, number := range n.store.Shards() {
 		n.shard(number).life = stored
 	}
+	for _, number := range n.store.Unfinished() {
+		n.shard(number) // so that its rows are dropped if the shard has left
+	}
+	n.upkeep.unread.err = n.Unread()
 	n.reorder()
 	if err := n.openKept(); err != nil {
 		return nil, errors.Join(err, n.Close())

@@ -7,6 +7,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/signing"
 	"github.com/shardroot/shardroot/internal/node/pace"
 	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // retryWait is the wait before any job that failed is tried again.
@@ -69,8 +70,8 @@ func (n *Node) keepsTerms(s *shard) bool {
 // finishTask takes what a job computed for a shard.
 func (n *Node) finishTask(t *task) {
 	switch s := t.shard; {
-	case errors.Is(t.err, errNoKey):
-		s.retryAt = n.env.Now() + retryWait
+	case passing(t.err):
+		n.tryLater(s, t.err)
 	case t.err != nil:
 		n.damage(s, t.err)
 	default:
@@ -84,11 +85,11 @@ func (n *Node) finishTask(t *task) {
 	}
 }
 
-// storeFailed ends the process (R13), unless the store only lacks room.
+// storeFailed ends the process (R13), unless the store only lacks room or descriptors.
 func (n *Node) storeFailed(err error) {
 	if errors.Is(err, store.ErrDiskFull) {
 		n.upkeep.space.full = true
-	} else {
+	} else if !durable.IsShortage(err) {
 		n.env.Fail(err)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -84,7 +85,8 @@ func (n *Node) vital(s *shard) bool {
 
 // reviewCheck queues the check of a loaded shard, once it is clear that no repair will make one.
 func (n *Node) reviewCheck(s *shard) {
-	if s.unchecked && s.atRest() && s.listed && s.Base() != nil && (s.Linked() || !s.Follows()) {
+	if s.unchecked && s.atRest() && s.listed && s.Base() != nil && (s.Linked() || !s.Follows()) &&
+		n.env.Now() >= s.retryAt && s.Base().Seq >= min(s.fallback.replayTo, s.Head().Seq) {
 		n.recovery.enqueue(s, checking)
 	}
 }
@@ -103,12 +105,17 @@ func (n *Node) reviewRecovery(s *shard) {
 	if !s.atRest() || s.life == damaged || now < s.retryAt {
 		return
 	}
+	if n.reviewCheck(s); !s.atRest() {
+		return
+	}
 	chore := repairing
 	switch {
 	case s.Advances():
 		if s.Head().Version == nil {
 			n.touch(s)
 		}
+		return
+	case s.life == stored && n.halfIsBusy(s):
 		return
 	case s.life == stored:
 		chore = loading
@@ -183,7 +190,7 @@ func (n *Node) startRecovery() {
 	}
 	for _, s := range r.waiting {
 		if s.chore == repairing && s.repair.target == nil {
-			s.Shed()
+			s.Shed(s.storedSeq)
 		}
 	}
 }
@@ -228,14 +235,14 @@ func (n *Node) makeRoom() bool {
 			if s.chore != repairing && s.chore != outrun || s.Base() != nil {
 				continue
 			}
-			if bytes := s.SheddableBytes(); bytes > mostBytes {
+			if bytes := s.SheddableBytes(s.storedSeq); bytes > mostBytes {
 				largest, mostBytes = s, bytes
 			}
 		}
 		if largest == nil {
 			return false
 		}
-		largest.Shed()
+		largest.Shed(largest.storedSeq)
 		largest.chore = outrun
 		n.writes.heldBytes -= mostBytes
 	}
@@ -267,26 +274,34 @@ func (n *Node) newAttempt(s *shard) *attempt {
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
 	n.touch(s)
-	if a.early && n.keepTarget(a) {
+	s.storedSeq = a.storedSeq
+	fellBack := a.chore == repairing && err != nil && n.fallBack(a)
+	if a.early && !fellBack && n.keepTarget(a) {
 		return
 	}
 	s.chore, s.repair = idle, repairPlan{}
 	a.stages.end("flush")
 	switch a.chore {
 	case checking:
-		if s.unchecked = false; err != nil {
+		if s.unchecked = passing(err); s.unchecked {
+			n.tryLater(s, err)
+		} else if err != nil {
 			n.damage(s, err)
+		} else {
+			s.fallback = fallback{}
 		}
 		return
 	case loading:
 		n.recovery.loading--
-		if s.unchecked = err == nil; !errors.Is(err, errNoKey) {
+		if s.unchecked = err == nil; !passing(err) {
 			s.life = recovering
 		}
 		if errors.Is(err, codec.ErrVersion) {
 			// The next attempt would be a repair, which replaces what is stored.
 			n.env.Fail(fmt.Errorf("shard %d: run the release that wrote it: %w", s.Shard(), err))
 			return
+		} else if errors.Is(err, store.ErrDamaged) {
+			n.damage(s, err)
 		}
 	}
 	if err != nil {
@@ -294,6 +309,9 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 		n.counts.FailedRecoveries++
 		s.retryAt = n.env.Now() + retryWait
 		return
+	}
+	if a.chore == repairing {
+		s.fallback = fallback{}
 	}
 	if a.chore == repairing && a.state.Cut.Seq > 0 {
 		n.counts.Repairs++

@@ -28,6 +28,7 @@ const (
 // space is what a node knows of its room.
 type space struct {
 	short, full bool
+	clogged     bool // the store's folds wait for failed reads to pass, and its memory is used up
 	putsGoOn    bool // in some shard that it is a member of
 	measuring   bool
 	measureAt   time.Duration
@@ -42,7 +43,9 @@ func (n *Node) measureSpace() {
 	s.measuring, s.measureAt = true, now+pulseInterval
 	// What is accepted and not yet stored will take room in both logs.
 	free, owedBytes := int64(math.MaxInt64), 2*(n.writes.heldBytes+n.commits.bytes)
+	clogged := false
 	n.env.Go(machine.Urgent, func() {
+		clogged = n.store.Clogged()
 		// A file system that cannot say is full when a write says so.
 		if usage, err := n.fs.GetDiskUsage(n.dir); err == nil {
 			free = int64(usage.AvailBytes) - n.store.ReserveBytes()
@@ -56,14 +59,15 @@ func (n *Node) measureSpace() {
 		if free-owedBytes > ampleBytes {
 			s.measureAt = now + ampleInterval
 		}
-		s.measuring, s.short, s.full = false, short, full
+		s.measuring, s.short, s.full, s.clogged = false, short, full, clogged
 	})
 }
 
 // full reports whether the node must take no batches, not even deletes. Those cost no
 // memory, so an outgrown node is full only while other members' room lets puts go on.
 func (n *Node) full() bool {
-	return n.log.full || n.upkeep.space.full || n.upkeep.space.putsGoOn && n.outgrown != nil && n.outgrown.ShardBytes > n.config.MaxShardBytes/16*17
+	return n.log.full || n.upkeep.space.full || n.upkeep.space.clogged ||
+		n.upkeep.space.putsGoOn && n.outgrown != nil && n.outgrown.ShardBytes > n.config.MaxShardBytes/16*17
 }
 
 // reviewRoom finds out which shards must refuse puts.
@@ -80,7 +84,7 @@ func (n *Node) lack() wire.Reason {
 	switch {
 	case n.log.full || n.upkeep.space.short || n.upkeep.space.full:
 		return wire.DiskFull
-	case n.outgrown != nil:
+	case n.outgrown != nil || n.upkeep.space.clogged:
 		return wire.MemoryFull
 	}
 	return wire.NoReason

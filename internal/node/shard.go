@@ -19,7 +19,8 @@ import (
 //	                                           serving ─────────────────┘
 //
 // A shard that serves goes on doing so, for the epochs that it has, while it is
-// repaired for being behind. One that recovers can be found damaged too.
+// repaired for being behind. One that recovers can be found damaged too. One that no
+// peer repairs is stored again, if its store and its batches lead to the sealed cut.
 type life uint8
 
 const (
@@ -55,7 +56,11 @@ type shard struct {
 	listed  bool          // the newest notice names this node for it
 	touched bool          // it is on the agenda
 
-	repair repairPlan
+	repair   repairPlan
+	fallback fallback
+	// storedSeq is the last batch that the store had of it at its last attempt.
+	storedSeq uint64
+	warnAt    time.Duration // when an error that may pass is next logged
 	// unchecked says that its pages have not been compared with the page list that it was loaded from.
 	unchecked bool
 

@@ -17,10 +17,12 @@ type upkeep struct {
 	dropping bool
 	scrubber scrubber
 	space    space
+	unread   unread
 }
 
 func (n *Node) tickUpkeep() {
 	n.measureSpace()
+	n.tickUnread()
 	n.upkeep.scrubber.tick(n.ordered)
 }
 

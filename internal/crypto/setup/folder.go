@@ -24,6 +24,9 @@ const (
 // ErrNotHeld means that this folder has no good copy of a slice. Ask another peer.
 var ErrNotHeld = errors.New("this slice of the opening key is not held here")
 
+// ErrUnavailable means that a Slice got a part neither from the disk nor from a peer. Try again later.
+var ErrUnavailable = errors.New("it cannot be read or fetched now")
+
 // ErrBrief means that a node's manifest was found where a whole key's is needed.
 var ErrBrief = errors.New("this is a node's part of an opening key, without the deed keys")
 
@@ -65,12 +68,12 @@ func slicePath(fs vfs.FS, dir string, shard uint32) string {
 // damage. Each call returns a new Slice, whose memory goes when it does.
 func (f *Folder) Slice(shard uint32) (*commitment.Slice, error) {
 	if _, err := f.section(shard, 0); err != nil {
-		return nil, fmt.Errorf("opening key of shard %d: %w", shard, err)
+		return nil, fmt.Errorf("opening key of shard %d: %w: %w", shard, ErrUnavailable, err)
 	}
 	return commitment.NewSlice(f.checker, shard, func(chunk int, part commitment.Part) ([]Point, error) {
 		data, err := f.section(shard, chunk*commitment.Parts+int(part))
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 		}
 		points := make([]Point, len(data)/pointBytes)
 		return points, decodePoints(points, data)

@@ -50,21 +50,37 @@ func (r *Replica) After(seq uint64) []*Step {
 	return r.chain[i:]
 }
 
-// Shed drops the batches up to the sealed cut from a replica that cannot use
-// them, since it will be repaired past them.
-func (r *Replica) Shed() { r.loose = slices.DeleteFunc(r.loose, r.sheds) }
+// Shed drops the batches up to the sealed cut from a replica that is to be repaired past
+// them. It keeps those that it has logged after storedSeq. It may have attested them, and
+// the repair may find that no peer's store has them either (R9).
+func (r *Replica) Shed(storedSeq uint64) {
+	r.loose = slices.DeleteFunc(r.loose, func(s *Step) bool { return r.sheds(s, storedSeq) })
+}
 
 // SheddableBytes returns the memory of the batches that Shed would drop.
-func (r *Replica) SheddableBytes() (bytes int64) {
+func (r *Replica) SheddableBytes(storedSeq uint64) (bytes int64) {
 	for _, s := range r.loose {
-		if r.sheds(s) {
+		if r.sheds(s, storedSeq) {
 			bytes += s.MemoryBytes()
 		}
 	}
 	return bytes
 }
 
-func (r *Replica) sheds(s *Step) bool { return s.Seq <= r.state.Cut.Seq }
+func (r *Replica) sheds(s *Step, storedSeq uint64) bool {
+	return s.Seq <= r.state.Cut.Seq && (!s.Logged || s.Seq <= storedSeq)
+}
+
+// Reaches reports whether a replica without a base has every batch from after storedSeq to the sealed cut.
+func (r *Replica) Reaches(storedSeq uint64) bool {
+	cut := r.state.Cut
+	for _, s := range slices.Backward(slices.SortedFunc(slices.Values(r.loose), func(a, b *Step) int { return bySeq(a, b.Seq) })) {
+		if cut.Seq > storedSeq && s.Position == cut {
+			cut = wire.Position{Seq: s.Seq - 1, Hash: s.Batch.Previous}
+		}
+	}
+	return cut.Seq == storedSeq
+}
 
 func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
 

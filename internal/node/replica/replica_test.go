@@ -336,7 +336,7 @@ func TestR8APrimaryThatLostItsChainStopsLeading(t *testing.T) {
 	b := newBench(t, 1)
 	b.batch(0)
 	b.Reset()
-	b.Shed()
+	b.Shed(b.State().Cut.Seq)
 	b.SetBase(&Step{Computed: Computed{Version: new(store.Version)}}, IDs{})
 	if b.Leads() {
 		t.Error("it leads the same generation again")

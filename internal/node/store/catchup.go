@@ -3,6 +3,8 @@ package store
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -44,12 +46,13 @@ func (r *Rebuild) Behind() (seq uint64, ok bool) {
 
 // PutChanges stores changes[k] in the page first+k, if that makes the page right, and
 // returns the pages for which it does not. Like Load it hashes all their keys and
-// value hashes (R10), and leaves their other values to reads and the scrub.
+// value hashes (R10), and leaves the values that a step vouches for to reads and the scrub.
 func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32, err error) {
 	s, v, h, g := r.store, r.to, newHasher(), r.store.newGatherer(r.to)
 	defer h.release()
 	defer g.Release()
 	right := r.changes[:0]
+	var failure error
 	err = g.each(len(changes), func(k int) int { return first + k }, rows.Heads, func(k int, stored []rows.Item) bool {
 		i, start, ok := first+k, len(right), false
 		if right, ok = r.appendChanges(right, i, changes[k]); ok {
@@ -58,14 +61,19 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 			h.spare = h.spare[:0].AddChanged(h.other, right[start:])
 			ok = h.matches(&s.params, v, i, h.spare)
 		}
+		if left := slices.DeleteFunc(stored, func(item rows.Item) bool { return !r.leftOver(item) }); ok && len(left) > 0 {
+			var sound []rows.Item
+			sound, failure = g.soundItems(left)
+			ok = len(sound) == len(left)
+		}
 		if ok {
 			r.know(uint32(i), h.spare)
 		} else {
 			right, differing = right[:start], append(differing, uint32(i))
 		}
-		return true
+		return failure == nil
 	})
-	if r.changes = right; err != nil {
+	if r.changes, err = right, errors.Join(err, failure); err != nil {
 		return nil, g.explain(err)
 	}
 	return differing, r.put(right)

@@ -61,7 +61,8 @@ func (s *Store) Commit(steps []Step) error {
 	if err := s.commit(plans); err != nil {
 		return fmt.Errorf("store: committing: %w", err)
 	}
-	return s.catchUp()
+	s.catchUp()
+	return nil
 }
 
 func (s *Store) commit(plans []plan) error {
@@ -182,8 +183,8 @@ func (p *plan) setPages(before *Version) {
 	p.trace = newTrace(&p.record, before, v)
 }
 
-// copyRows gives a split's upper half rows of its own. It checks nothing: Split has
-// just checked the pages, and a value that has rotted is found as it would be in the parent.
+// copyRows gives a split's upper half rows of its own, and fails if it cannot read them all. Split
+// has just checked the pages, and a value that has rotted is found as it would be in the parent.
 func (s *Store) copyRows(p *plan) error {
 	v, g := p.to, s.newGatherer(p.to)
 	defer g.Release()
@@ -202,7 +203,21 @@ func (s *Store) copyRows(p *plan) error {
 		}
 		changes, kept = changes[:0], kept[:0]
 	}
-	err := g.eachRecord(0, v.dir.len(), func(row rows.Row, value []byte) {
+	h, next := newHasher(), 0
+	defer h.release()
+	found := func(number int) []rows.Item {
+		items := g.Rows(number)
+		if g.Lost() && failure == nil { // A repair may have stored that block's rows again.
+			h.spare = g.page(h.spare[:0], h, next, items)
+			failure = g.explain(h.check(&s.params, v, next, h.spare))
+		}
+		next++
+		return items
+	}
+	err := g.eachRecord(0, v.dir.len(), found, func(row rows.Row, value []byte) {
+		if value == nil && failure == nil {
+			failure = g.explain(errBadValue)
+		}
 		start := len(kept)
 		kept = append(append(kept, row.Key()...), value...)
 		c := rows.Change{Value: kept[start+len(row.Key()):], Seq: row.Seq()}
@@ -224,7 +239,8 @@ func (s *Store) putRows(h *history, changes []rows.Change) error {
 	if err := s.db.Put([]rows.Run{{Set: h.set, Changes: changes}}); err != nil {
 		return err
 	}
-	return s.catchUp()
+	s.catchUp()
+	return nil
 }
 
 // writeSteps durably stores the plans' steps, whose rows are durable, and records them in memory.

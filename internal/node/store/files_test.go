@@ -176,8 +176,8 @@ func TestAReaderKeepsTheFilesThatAFoldReplaces(t *testing.T) {
 	s.Prune(0, seal(t, s, v, puts(0, 600, []byte("new"))).Seq(), nil)
 	tidy(t, s)
 	check(t, g.Run())
-	if items := g.Rows(0); g.Lost || len(items) == 0 || s.Stats().Folds == folds {
-		t.Errorf("after %d folds the reader got %d rows, and lost some: %v", s.Stats().Folds-folds, len(items), g.Lost)
+	if items := g.Rows(0); g.Lost() || len(items) == 0 || s.Stats().Folds == folds {
+		t.Errorf("after %d folds the reader got %d rows, and lost some: %v", s.Stats().Folds-folds, len(items), g.Lost())
 	}
 }
 

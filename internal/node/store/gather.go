@@ -165,6 +165,8 @@ func (g *gatherer) explain(err error) error {
 	}
 	if errors.Is(err, ErrDamaged) && !g.store.keeps(g.base) {
 		err = ErrNotKept
+	} else if failure := g.Failure(); failure != nil && errors.Is(err, ErrDamaged) {
+		err = fmt.Errorf("%w: %w", err, failure)
 	}
 	return g.version.errorf("%w", err)
 }

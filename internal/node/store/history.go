@@ -31,8 +31,6 @@ type history struct {
 	badValue bool
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
-	// idleSince is where the window started when a shard without a step was first seen not to be written.
-	idleSince uint64
 }
 
 func setID(life, shard uint32) rows.SetID { return rows.SetID(life)<<32 | rows.SetID(shard) }
@@ -185,7 +183,6 @@ func (s *Store) historyOf(shard uint32) *history {
 		s.lastLife++
 		s.shards[shard] = &history{set: s.db.NewSet(setID(s.lastLife, shard))}
 	}
-	s.shards[shard].idleSince = 0
 	return s.shards[shard]
 }
 

@@ -114,16 +114,11 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 
 // Drop deletes a shard. It works on a full disk too, but a restart may then find a part
 // of the shard again, as a damaged one.
-func (s *Store) Drop(shard uint32) error { return s.drop(shard, func(*history) bool { return true }) }
-
-func (s *Store) drop(shard uint32, unwanted func(*history) bool) error {
+func (s *Store) Drop(shard uint32) error {
 	s.steps.Lock()
 	defer s.steps.Unlock()
 	var gone *history
 	s.withHistory(shard, func(h *history) {
-		if !unwanted(h) {
-			return
-		}
 		gone = h
 		delete(s.shards, shard)
 		for i := range h.steps {

@@ -110,19 +110,19 @@ func (s *Store) Dump(v *Version, from, to int, record func(key, value []byte), e
 	if len(g.deltas) > 0 {
 		return v.errorf("%w", ErrNotKept)
 	}
-	return g.explain(g.eachRecord(from, to, func(row rows.Row, value []byte) { record(row.Key(), value) }, endPage))
+	return g.explain(g.eachRecord(from, to, g.Rows, func(row rows.Row, value []byte) { record(row.Key(), value) }, endPage))
 }
 
-// eachRecord lends record the rows that the disk has of the pages [from, to), with their
-// values, and calls endPage after each page, until that returns false.
-func (g *gatherer) eachRecord(from, to int, record func(row rows.Row, value []byte), endPage func() bool) error {
+// eachRecord lends record the rows that found takes from the disk of the pages [from, to), with
+// their values, and calls endPage after each page, until that returns false.
+func (g *gatherer) eachRecord(from, to int, found func(number int) []rows.Item, record func(row rows.Row, value []byte), endPage func() bool) error {
 	return g.eachRow(from, to, groupPages, func(i int) int64 {
 		_, sizeBytes := g.want(i, rows.Values)
 		return sizeBytes
-	}, g.Rows, record, endPage)
+	}, found, record, endPage)
 }
 
-// eachRow is eachRecord for the rows that want asks for and found returns, of up to so many pages at once.
+// eachRow is eachRecord for the rows that want asks for, of up to so many pages at once.
 func (g *gatherer) eachRow(from, to, pages int, want func(i int) (sizeBytes int64), found func(number int) []rows.Item,
 	record func(row rows.Row, value []byte), endPage func() bool,
 ) error {
@@ -168,21 +168,14 @@ func (g *gatherer) eachRow(from, to, pages int, want func(i int) (sizeBytes int6
 // go on from, or nil at the end of the shard. An empty start is the beginning.
 func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, err error) {
 	first := v.dir.find(start)
-	if head, ok := s.head(v.shard); ok && first == 0 {
-		// A restart will need the page list too.
-		if _, _, err := s.readVersion(v.shard, head.seq); errors.Is(err, ErrDamaged) {
+	if first == 0 {
+		if err := s.checkHead(v.shard); err != nil {
 			return nil, err
 		}
 	}
-	h, g := newHasher(), s.newGatherer(v)
-	defer h.release()
+	g := s.newGatherer(v)
 	defer g.Release()
-	err = g.eachPage(h, first, v.dir.len(), rows.Values, true, func(i int, e entries, items []rows.Item) error {
-		if sound, err := g.soundItems(items); err != nil {
-			return err
-		} else if len(sound) < len(items) {
-			return errBadValue
-		}
+	err = g.scrub(first, v.dir.len(), func(i int, e entries) error {
 		_, sizeBytes := e.Totals()
 		if budgetBytes -= len(e) + int(sizeBytes); budgetBytes > 0 || i+1 == v.dir.len() {
 			return nil
@@ -191,6 +184,30 @@ func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, e
 		return errEnough
 	})
 	return next, err
+}
+
+// checkHead returns ErrDamaged if the disk does not give the page list that a restart would need.
+func (s *Store) checkHead(shard uint32) error {
+	if head, ok := s.head(shard); ok {
+		if _, _, err := s.readVersion(shard, head.seq); errors.Is(err, ErrDamaged) {
+			return err
+		}
+	}
+	return nil
+}
+
+// scrub checks the pages [from, to) with their values, and passes each to yield until that returns an error.
+func (g *gatherer) scrub(from, to int, yield func(i int, e entries) error) error {
+	h := newHasher()
+	defer h.release()
+	return g.eachPage(h, from, to, rows.Values, true, func(i int, e entries, items []rows.Item) error {
+		if sound, err := g.soundItems(items); err != nil {
+			return err
+		} else if len(sound) < len(items) {
+			return errBadValue
+		}
+		return yield(i, e)
+	})
 }
 
 // soundItems returns the items whose values match their hashes, in the same memory.

@@ -25,9 +25,11 @@ type Rebuild struct {
 	// known has the totals of the pages that are known to be right, by their indexes.
 	known map[uint32]totals
 	// rotten has the pages whose keys and hashes are right, but not all their values. Those of a page
-	// that is behind are checked only if one is known to be bad, since that costs a wait for each page.
+	// that is behind are checked only if one is known to be bad, since that costs a wait for each page,
+	// or if it has rows from after headSeq, which a crash may have torn.
 	rotten   map[uint32]bool
 	badValue bool
+	headSeq  uint64
 	// bare says that the disk had no record of the shard, so that none can be stale.
 	bare    bool
 	losses  uint64        // of the store, before it began
@@ -55,7 +57,7 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.rebuilding = to
-	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: h.badValue, losses: s.losses.Load()}, nil
+	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq}, nil
 }
 
 // eachStored lends yield the rows that the disk has of each of the pages, which ascend. Calling
@@ -133,7 +135,7 @@ func (r *Rebuild) SetPages(pages []uint32, records [][]page.Record) (missing []p
 func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missing []page.Record, deletions []rows.Change, err error) {
 	err = r.eachStored(pages, func(k int, stored []rows.Item, check func() []rows.Item) {
 		wanted, sound := want(k), stored
-		if r.badValue || r.rotten[pages[k]] {
+		if r.badValue || r.rotten[pages[k]] || slices.ContainsFunc(stored, r.leftOver) {
 			sound = check()
 		}
 		for _, record := range wanted {
@@ -153,6 +155,9 @@ func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missi
 	})
 	return missing, deletions, err
 }
+
+// leftOver reports whether no step vouches for a row. It is from a commit or a repair that was cut short.
+func (r *Rebuild) leftOver(item rows.Item) bool { return item.Row.Seq() > r.headSeq }
 
 // PutPages checks and stores records[k] as the whole of page pages[k], where pages ascend. It hashes
 // everything once, and keeps the pages in memory for their readers. EndPages must follow the last call.
@@ -259,7 +264,7 @@ func (r *Rebuild) check() (found totals, err error) {
 	}
 	s, v, h := r.store, r.to, newHasher()
 	defer h.release()
-	if s.losses.Load() != r.losses {
+	if s.db.Losses() != r.losses {
 		return s.verify(v)
 	}
 	g := s.newGatherer(v)
@@ -294,6 +299,8 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 	// A step that is only being mended keeps its place in the history.
 	if _, old, err := s.readVersion(v.shard, v.Seq()); err == nil {
 		p.record.epoch, p.record.link, p.record.previousSeq, p.record.note = old.epoch, old.link, old.previousSeq, old.note
+	} else if !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrNotKept) {
+		return nil, err
 	} else if head, ok := s.head(v.shard); ok && head.seq == v.Seq() {
 		p.record.epoch = head.epoch
 	}
@@ -301,5 +308,6 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 		return nil, v.errorf("%w", err)
 	}
 	s.withHistory(v.shard, func(h *history) { h.badValue = h.badValue && !r.badValue })
+	p.history.set.Repaired()
 	return v, nil
 }

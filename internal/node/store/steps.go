@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -92,12 +93,19 @@ func (s *Store) replaySteps() (map[uint32]*life, error) {
 
 // adopt makes the histories from what both logs and the tables hold.
 func (s *Store) adopt(lives map[uint32]*life) {
-	// A life that has rows and no step yet is an unfinished repair, and ends any earlier one.
-	for _, set := range s.db.Sets() {
+	// A life that has rows and no step is an unfinished repair. It may have begun at a start that could not
+	// read an earlier one, so it ends only a life that has no step either. If this start could not read
+	// everything, it may be finished after all, and the earlier one is kept beside it.
+	unread := s.Unread() != nil
+	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
+	for _, set := range sets {
 		shard := shardOf(set.ID)
-		if h := s.shards[shard]; h != nil && h.set.ID > set.ID {
+		if l := lives[shard]; l != nil && !l.dropped && l.id < set.ID && !unread {
 			set.Drop()
 			continue
+		}
+		if h := s.shards[shard]; h != nil && unread {
+			s.doubtedSets = append(s.doubtedSets, h.set)
 		} else if h != nil {
 			h.set.Drop()
 		}
@@ -135,6 +143,9 @@ func (s *Store) readSteps(shard uint32, choose func(*history) []stepRef, use fun
 	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {
 		return err
+	}
+	if err := reads.Failure(); err != nil {
+		return fmt.Errorf("%w: %w", errBadStep, err)
 	}
 	stored := make([]*storedStep, len(steps))
 	for i, body := range bodies {
@@ -215,10 +226,15 @@ func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 }
 
 // Load is Head, but also recomputes every page's digest from the stored keys and
-// value hashes. It trusts no stored leaf (R10).
+// value hashes. It trusts no stored leaf (R10). Once a value has been found bad, it checks all those too.
 func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 	if v, meta, err = s.Head(shard); err == nil {
 		_, err = s.verify(v)
+	}
+	badValue := false
+	if s.viewHistory(shard, func(h *history) { badValue = h.badValue }); badValue && err == nil {
+		_, err = s.Scrub(v, nil, math.MaxInt)
+		s.withHistory(shard, func(h *history) { h.badValue = err != nil })
 	}
 	if err != nil {
 		return nil, nil, err

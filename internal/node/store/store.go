@@ -30,6 +30,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,8 +47,8 @@ var (
 	// ErrNotKept means that the version was never committed here, or has been
 	// pruned. Ask another replica.
 	ErrNotKept = errors.New("that version of the shard is not kept")
-	// ErrDamaged means that stored data is unreadable or wrong. Repair the
-	// shard from a peer.
+	// ErrDamaged means that stored data is wrong, or that the disk does not give it, which may pass.
+	// The store keeps what it has. Repair the shard from a peer, or else Load it again.
 	ErrDamaged = errors.New("stored data is damaged")
 	// ErrDiskFull means that the call lacked room. Repeat it later.
 	ErrDiskFull = disk.ErrFull
@@ -78,12 +79,15 @@ type Options struct {
 	// MemoryBytes bounds caches, indexes and buffers; garbage that awaits the
 	// collector comes on top. Zero means 256 MiB.
 	MemoryBytes int64
+	// Now is a clock that never goes back. Without one no failed read ever counts as a
+	// bad sector, and Open fails if any does.
+	Now func() time.Duration
 	// Log, if not nil, is told of damaged files.
 	Log *slog.Logger
 	// Damaged, if not nil, is told of a shard in which Tidy has met damage.
 	Damaged func(shard uint32, err error)
 	// Failed, if not nil, is called once, from any goroutine, when a write or
-	// fsync fails for any reason but lack of room (R13). Every later write returns that error.
+	// fsync fails for any reason but lack of room or descriptors (R13). Every later write returns that error.
 	Failed func(error)
 }
 
@@ -100,8 +104,7 @@ type Store struct {
 	pageReads, valueReads atomic.Uint64
 	// squeezedPendingBytes is what the last Squeeze left for pending rows.
 	squeezedPendingBytes atomic.Int64
-	// losses counts the folds that met damage.
-	losses atomic.Uint64
+	damaged              func(shard uint32, err error)
 
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
@@ -116,12 +119,14 @@ type Store struct {
 	cleanThrough uint32
 	// epoch is the latest of any step, and oldestEpoch the start of the window.
 	epoch, oldestEpoch uint64
-	// searchedEpoch is the oldestEpoch at the last search for abandoned repairs.
-	searchedEpoch uint64
+	// After a start that could not read everything, the segments of steps through this
+	// one stay, and so do these rows of earlier lives.
+	doubtedThrough uint32
+	doubtedSets    []*rows.Set
 }
 
 // Open opens or creates the store in dir, which needs no room if it exists. Of a damaged
-// store it keeps what is readable; Load finds out which shards have lost something.
+// store it uses what is readable; Load finds out which shards have lost something. See also Unread.
 func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if err := options.Params.Validate(); err != nil {
 		return nil, fmt.Errorf("store: %w", err)
@@ -137,7 +142,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	s := &Store{
-		params: options.Params, pageRecords: options.PageRecords,
+		params: options.Params, pageRecords: options.PageRecords, damaged: options.Damaged,
 		shards: map[uint32]*history{}, stepBytes: map[uint32]int64{},
 	}
 	var err error
@@ -164,6 +169,10 @@ func (s *Store) start(options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	now := options.Now
+	if now == nil {
+		now = func() time.Duration { return 0 }
+	}
 	s.db, err = rows.Open(s.dir, rows.Options{
 		MemoryBytes: share(filesPercent), Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Dropped: func(id rows.SetID) bool {
@@ -171,13 +180,23 @@ func (s *Store) start(options Options) (err error) {
 			l := lives[shardOf(id)]
 			return l != nil && (id < l.id || id == l.id && l.dropped)
 		},
-		Lost: func(id rows.SetID) {
-			s.losses.Add(1)
-			options.Damaged(shardOf(id), fmt.Errorf("store: %w: a fold could not read a block", ErrDamaged))
+		Check: s.checkNewest, Now: now,
+		GaveUp: func(id rows.SetID) {
+			s.damaged(shardOf(id), fmt.Errorf("store: %w: a fold has left out rows that past epochs may need", ErrDamaged))
+		},
+		Lost: func(id rows.SetID, err error) {
+			if errors.Is(err, ErrDamaged) {
+				s.damaged(shardOf(id), err)
+			}
 		},
 	})
 	if err != nil {
 		return err
+	}
+	if err := s.Unread(); err != nil && options.Now == nil {
+		return err
+	} else if err != nil {
+		s.beginDoubt()
 	}
 	s.cache.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
 	s.adopt(lives)
@@ -201,6 +220,22 @@ func (s *Store) Shards() []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
 		return len(s.shards[shard].steps) == 0
 	})
+}
+
+// Unfinished returns the shards that have rows and no committed version, as a first repair
+// leaves them when it is cut short. They stay until a Drop.
+func (s *Store) Unfinished() []uint32 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.shards)), func(shard uint32) bool {
+		return len(s.shards[shard].steps) > 0
+	})
+}
+
+// StoredSeq returns a shard's last committed batch.
+func (s *Store) StoredSeq(shard uint32) (seq uint64, ok bool) {
+	head, ok := s.head(shard)
+	return head.seq, ok
 }
 
 // Newest returns a shard's last committed version, or nil if that cannot be read. It reads no records.

@@ -22,9 +22,8 @@ func (s *Store) Tidy() (more bool, err error) {
 	s.limitPending()
 	// Each of these may make the room that another lacks.
 	cleaned, cleanErr := s.cleanSteps()
-	dropErr := s.dropAbandoned()
 	folded, err := s.db.Tidy()
-	if err = errors.Join(cleanErr, dropErr, err); err != nil {
+	if err = errors.Join(cleanErr, err); err != nil {
 		return false, fmt.Errorf("store: tidying: %w", err)
 	}
 	return cleaned || folded, nil
@@ -48,56 +47,26 @@ func (s *Store) returnValueRoom() {
 }
 
 // catchUp has a writer fold when Tidy has not kept up, which holds pending rows to their
-// limits and slows the writer down.
-func (s *Store) catchUp() error {
+// limits and slows the writer down. A fold that fails is Tidy's to try again, and to report.
+func (s *Store) catchUp() {
 	for s.db.Behind() {
-		folded, err := s.db.Tidy()
-		if err != nil && !errors.Is(err, ErrDiskFull) {
-			return fmt.Errorf("store: tidying: %w", err)
-		}
-		if !folded {
-			break
+		if folded, _ := s.db.Tidy(); !folded {
+			return
 		}
 	}
-	return nil
 }
-
-// dropAbandoned deletes the rows of first repairs that nobody has gone on with for a long time.
-func (s *Store) dropAbandoned() (err error) {
-	var abandoned []uint32
-	s.mu.Lock()
-	if s.oldestEpoch >= s.searchedEpoch+holdEpochs {
-		s.searchedEpoch = s.oldestEpoch
-		for shard, h := range s.shards {
-			if len(h.steps) > 0 {
-				continue
-			}
-			if h.idleSince == 0 {
-				h.idleSince = s.oldestEpoch
-			} else if s.oldestEpoch >= h.idleSince+abandonEpochs {
-				abandoned = append(abandoned, shard)
-			}
-		}
-	}
-	s.mu.Unlock()
-	for _, shard := range slices.Sorted(slices.Values(abandoned)) {
-		err = errors.Join(err, s.drop(shard, func(h *history) bool { return h.idleSince > 0 }))
-	}
-	return err
-}
-
-// abandonEpochs is how long a first repair may pause and still find its rows.
-const abandonEpochs = 150
 
 // cleanSteps deletes the oldest segment of the log of steps if little of it is needed, or
 // little of the whole log. Those steps, which are pinned or of idle shards, are first appended again.
+// One that cannot be read stays where it is, and keeps its segment for as long as it is needed.
 func (s *Store) cleanSteps() (cleaned bool, err error) {
-	if !s.worthCleaning() {
+	if !s.worthCleaning() && !s.steps.Keeps() {
 		return false, nil
 	}
 	s.steps.Lock()
 	defer s.steps.Unlock()
 	if !s.worthCleaning() {
+		s.trimSteps(0)
 		return false, nil
 	}
 	oldest, _ := s.steps.Oldest()
@@ -124,7 +93,7 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 	}
 	err = s.steps.Append(func() {
 		for i, body := range bodies {
-			if body != nil { // A step that is lost stays so, and reading it reports the damage.
+			if body != nil {
 				steps[i].at = s.steps.Put(body, 0)
 			}
 		}
@@ -141,9 +110,22 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 				s.account(&h.steps[k], 1)
 			}
 		})
+		if bodies[i] == nil && (i == 0 || bodies[i-1] != nil || shards[i-1] != shards[i]) {
+			if err := s.checkHead(shards[i]); err != nil {
+				s.damaged(shards[i], err)
+			}
+		}
 	}
-	s.steps.Trim(seglog.Start(oldest.Number + 1))
+	s.trimSteps(seglog.Start(oldest.Number + 1))
 	return true, nil
+}
+
+// trimSteps trims the log of steps before p, and keeps the segments that are or may be needed. The caller holds its lock.
+func (s *Store) trimSteps(p seglog.Position) {
+	s.mu.RLock()
+	needed, doubtedThrough := maps.Clone(s.stepBytes), s.doubtedThrough
+	s.mu.RUnlock()
+	s.steps.Trim(p, func(segment uint32) bool { return needed[segment] > 0 || segment <= doubtedThrough })
 }
 
 // stepHeaderBytes is more than the log adds to a step, apart from padding.

@@ -10,6 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// With about one factor in two hundred, two of a test's values would share a tag, and the cache lose one.
+func init() { tagFactor = 0x9e3779b97f4a7c15 }
+
 // cacheWith returns a store with so little memory that its value cache has one stripe, and the values that it was offered.
 func cacheWith(t *testing.T, memoryBytes int64, count int) (s *Store, values [][]byte) {
 	options, rng := testOptions(8, 16), rand.New(rand.NewPCG(1, 1))

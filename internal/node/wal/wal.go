@@ -9,12 +9,14 @@
 //
 // Reading skips whatever fails a checksum or cannot be read. That is safe because
 // the log is not the authority on what was sealed: a replica that misses a sealed
-// batch learns so from the sealers, and repairs itself. A segment of another
-// version is not damage, and Open refuses it.
+// batch learns so from the sealers, and repairs itself. But a failed read may pass,
+// and no peer may have the batch, so such a segment stays until GiveUpUnread. A
+// segment of another version is not damage, and Open refuses it.
 package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +44,7 @@ const (
 	recordOverhead = frame.Overhead + 1
 )
 
-// ErrFull means that the disk had no room. Nothing of that Append may be
+// ErrFull means that the disk had no room, or the process no descriptor. Nothing of that Append may be
 // relied on, and it may be repeated later. After any other error the process
 // must stop (R13).
 var ErrFull = errors.New("wal: the disk is full")
@@ -51,10 +53,23 @@ var ErrFull = errors.New("wal: the disk is full")
 type Log struct {
 	fs         vfs.FS
 	dir        string
+	dirHandle  vfs.File // so that no sync of the folder needs a descriptor
 	segments   []uint64 // those on disk, ascending
 	file       vfs.File // the last segment, unless the next Append must start one
 	buf        []byte
 	blockBytes int // of which the file takes only multiples
+
+	// holes are the reads that failed in Open, and unread is the first one's error.
+	holes  []hole
+	unread error
+	// kept has the segments with holes, which Detach leaves.
+	kept []uint64
+}
+
+// A hole is the rest of a segment, from where a read failed.
+type hole struct {
+	segment uint64
+	at      int64
 }
 
 // Open reads the log in dir, creating it if need be, and passes each intact
@@ -80,7 +95,13 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 			return nil, fmt.Errorf("wal: segment %d: %w", n, err)
 		}
 	}
-	return l, durable.SyncDir(fs, dir)
+	if l.dirHandle, err = fs.OpenDir(dir); err != nil {
+		return nil, fmt.Errorf("wal: %w", err)
+	}
+	if err := l.dirHandle.Sync(); err != nil {
+		return nil, errors.Join(fmt.Errorf("wal: fsync: %w", err), l.Close())
+	}
+	return l, nil
 }
 
 func (l *Log) path(segment uint64) string {
@@ -92,24 +113,45 @@ func (l *Log) path(segment uint64) string {
 // page cache only. If that Append's fsync failed, the cache takes its pages for
 // clean and no later fsync writes them, so they are written again.
 func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
-	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
+	info, err := l.fs.Stat(l.path(segment))
 	if err != nil {
 		return err
 	}
+	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return l.passOver(hole{segment, 0}, err)
+	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	var data bytes.Buffer
-	if _, err := io.Copy(&data, f); err != nil && !durable.IsUnreadable(err) {
+	data := make([]byte, info.Size())
+	if n, err := io.ReadFull(f, data); err != nil {
+		if err := l.passOver(hole{segment, int64(n)}, err); err != nil {
+			return err
+		}
+		data = data[:n]
+	}
+	if err := checkVersion(data); err != nil {
 		return err
 	}
-	if err := checkVersion(data.Bytes()); err != nil {
-		return err
-	}
-	last := scan(data.Bytes(), replay)
-	// A file system may scribble on what it is given to write.
-	if _, err := f.WriteAt(bytes.Clone(data.Bytes()[last:]), int64(last)); err != nil {
+	last := scan(data, replay)
+	// A file system may scribble on what it is given to write. One that copies on
+	// writing may be too full, which must not keep the node from making room.
+	if _, err := f.WriteAt(bytes.Clone(data[last:]), int64(last)); err != nil && !durable.IsFull(err) {
 		return err
 	}
 	return f.Sync()
+}
+
+// passOver notes a read that the disk has failed, and returns any other error.
+func (l *Log) passOver(h hole, err error) error {
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if !disk.IsFailedRead(err) {
+		return err
+	}
+	l.holes, l.kept = append(l.holes, h), append(l.kept, h.segment)
+	l.unread = cmp.Or(l.unread, fmt.Errorf("reading %s at byte %d: %w", l.path(h.segment), h.at, err))
+	return nil
 }
 
 // checkVersion refuses a segment whose start is sound but for its version.
@@ -127,10 +169,9 @@ func checkVersion(segment []byte) error {
 
 // scan passes on the intact records of a segment, and returns the offset of the
 // last Append. It stops at a damaged length: searching for the next frame could
-// take a user's value for a record.
+// take a user's value for a record. Damage to the magic costs nothing.
 func scan(segment []byte, replay func([]byte)) (lastAppend int) {
-	data, ok := bytes.CutPrefix(segment, []byte(magic))
-	for ok && len(data) > 0 {
+	for data := segment[min(len(magic), len(segment)):]; len(data) > 0; {
 		offset := len(segment) - len(data)
 		payload, rest, err := frame.Cut(data)
 		switch data = rest; {
@@ -162,8 +203,9 @@ func (l *Log) Append(records []Record) error {
 	kept := len(l.segments)
 	if err := l.write(records); err != nil {
 		// The segment may end in part of a record, so nothing more goes in it.
-		_ = l.Close()
-		if !durable.IsFull(err) {
+		created := l.file != nil
+		_ = l.closeSegment()
+		if !durable.IsFull(err) && (created || !durable.IsShortage(err)) {
 			return fmt.Errorf("wal: %w", err)
 		}
 		// Otherwise each retry would leave a file, and take whatever room was freed.
@@ -189,7 +231,7 @@ func (l *Log) write(records []Record) error {
 		}
 		l.file, l.blockBytes, l.segments = f, disk.WriteDirectly(f), append(l.segments, n)
 		l.buf = append(l.buf, magic...)
-		if err := durable.SyncDir(l.fs, l.dir); err != nil {
+		if err := l.dirHandle.Sync(); err != nil {
 			// The cause is not wrapped: a failed fsync is never taken for a full disk.
 			return errors.New("fsync " + l.dir + ": " + err.Error())
 		}
@@ -241,14 +283,19 @@ func (l *Log) next() uint64 {
 }
 
 // Rotate makes the next Append start a segment, and returns that segment's number.
-func (l *Log) Rotate() (uint64, error) { return l.next(), l.Close() }
+func (l *Log) Rotate() (uint64, error) { return l.next(), l.closeSegment() }
 
-// Detach forgets the segments before the given one, and returns a function
-// that deletes them. That function may run beside later Appends.
+// Detach forgets the segments before the given one, but for those that could not be read,
+// and returns a function that deletes them. That function may run beside later Appends.
 func (l *Log) Detach(before uint64) func() error {
-	n, _ := slices.BinarySearch(l.segments, before)
-	old := l.segments[:n:n]
-	l.segments = l.segments[n:]
+	var old []uint64
+	l.segments = slices.DeleteFunc(l.segments, func(segment uint64) bool {
+		goes := segment < before && !slices.Contains(l.kept, segment)
+		if goes {
+			old = append(old, segment)
+		}
+		return goes
+	})
 	return func() error {
 		var errs []error
 		for _, segment := range old {
@@ -258,8 +305,32 @@ func (l *Log) Detach(before uint64) func() error {
 	}
 }
 
-// Close closes the segment being written.
-func (l *Log) Close() error {
+// Unread returns the error of the first read that failed in Open, or nil.
+func (l *Log) Unread() error { return l.unread }
+
+// ReadsAgain repeats one of those reads, each in its turn, and reports whether it now
+// succeeds. It may run beside any other call.
+func (l *Log) ReadsAgain(turn int) bool {
+	if len(l.holes) == 0 {
+		return false
+	}
+	h := l.holes[turn%len(l.holes)]
+	f, err := l.fs.Open(l.path(h.segment))
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	_, err = io.CopyN(io.Discard, f, h.at+1)
+	return err == nil
+}
+
+// GiveUpUnread lets Detach have the segments that could not be read.
+func (l *Log) GiveUpUnread() { l.kept = nil }
+
+// Close closes the log's files.
+func (l *Log) Close() error { return errors.Join(l.closeSegment(), l.dirHandle.Close()) }
+
+func (l *Log) closeSegment() error {
 	f := l.file
 	if l.file = nil; f == nil {
 		return nil

@@ -107,8 +107,8 @@ func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 	for i := range data {
 		flipped := slices.Clone(data)
 		flipped[i] ^= 4
-		// The checksum of the empty frame that starts an Append covers no record.
-		harmless := i >= len(magic)+frame.Overhead-4 && i < len(magic)+frame.Overhead
+		// The magic and the checksum of the empty frame that starts an Append cover no record.
+		harmless := i < len(magic) || i >= len(magic)+frame.Overhead-4 && i < len(magic)+frame.Overhead
 		for k, damaged := range [][]byte{flipped, data[:i]} {
 			n := 0
 			scan(damaged, func(r []byte) {
@@ -195,13 +195,14 @@ func TestAnotherVersionIsRefusedButDamageIsSkipped(t *testing.T) {
 	if bits.OnesCount8(magic[at])%2 == 0 {
 		t.Error("other releases would take this version for damage")
 	}
+	replayed := 0
 	opens := func(version byte, rest []byte) error {
 		fs := vfs.NewMem()
 		l, _ := open(t, fs)
 		if err := durable.WriteFile(fs, l.path(1), slices.Concat([]byte(magic[:at]), []byte{version}, rest)); err != nil {
 			t.Fatal(err)
 		}
-		_, err := Open(fs, "wal", func([]byte) { t.Errorf("version %d was replayed", version) })
+		_, err := Open(fs, "wal", func([]byte) { replayed++ })
 		return err
 	}
 	intact := frame.Append(nil, codec.Func((&Record{1, []byte("body")}).write))
@@ -211,9 +212,12 @@ func TestAnotherVersionIsRefusedButDamageIsSkipped(t *testing.T) {
 	if err := opens(magic[at]^3, intact[1:]); err != nil {
 		t.Errorf("a torn start: %v", err)
 	}
+	if replayed > 0 {
+		t.Error("another version was replayed")
+	}
 	for bit := range 8 {
-		if err := opens(magic[at]^1<<bit, intact); err != nil {
-			t.Errorf("bit %d of the version flipped: %v", bit, err)
+		if err := opens(magic[at]^1<<bit, intact); err != nil || replayed != bit+1 {
+			t.Errorf("bit %d of the version flipped: %v, or its record was lost", bit, err)
 		}
 	}
 }

@@ -32,10 +32,29 @@ type Disk struct {
 	// FailSync makes the next fsync fail. As on Linux, its bytes stay readable
 	// until the power fails, and no later fsync writes them.
 	FailSync bool
+	// Fault, unless nil, is asked before each call, which fails with any error that it returns.
+	// That harms no byte, except that an fsync fails as with FailSync.
+	Fault func(call Call, path string) error
 
 	crashIn int
 	crash   func()
 }
+
+// A Call is a kind of call to a file system.
+type Call string
+
+// The Calls.
+const (
+	Open   Call = "open"
+	Create Call = "create"
+	Read   Call = "read"
+	Write  Call = "write"
+	Sync   Call = "sync"
+	Stat   Call = "stat"
+	List   Call = "list"
+	Rename Call = "rename"
+	Remove Call = "remove"
+)
 
 // CrashAfter has crash end the running boot just before the nth change to the
 // disk from now, counting from 1.

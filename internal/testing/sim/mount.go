@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -85,6 +86,17 @@ func failed(op, name string, errno syscall.Errno) error {
 	return &fs.PathError{Op: op, Path: name, Err: errno}
 }
 
+// fault returns the error that the disk's Fault gives a call.
+func (m *mount) fault(call Call, name string) error {
+	if !m.live() || m.boot.Disk.Fault == nil {
+		return nil
+	}
+	if err := m.boot.Disk.Fault(call, name); err != nil {
+		return &fs.PathError{Op: string(call), Path: name, Err: err}
+	}
+	return nil
+}
+
 // lookup returns the inode at a path, or nil. The caller holds the lock.
 func (m *mount) lookup(name string) *inode {
 	n := m.files.root
@@ -100,7 +112,9 @@ func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	f := &file{mount: m, name: name, inode: new(inode)}
 	err := m.change(name, false, func() error {
 		dir := m.lookup(path.Dir(name))
-		if dir == nil {
+		if err := m.fault(Create, name); err != nil {
+			return err
+		} else if dir == nil {
 			return failed("create", name, syscall.ENOENT)
 		} else if m.full() {
 			return failed("create", name, syscall.ENOSPC)
@@ -114,7 +128,12 @@ func (m *mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	return f, nil
 }
 
-func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) { return m.open(Open, name) }
+
+func (m *mount) open(call Call, name string) (vfs.File, error) {
+	if err := m.fault(call, name); err != nil {
+		return nil, err
+	}
 	m.files.mu.Lock()
 	defer m.files.mu.Unlock()
 	n := m.lookup(name)
@@ -125,8 +144,8 @@ func (m *mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 }
 
 func (m *mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	if f, err := m.Open(name); err == nil {
-		return f, nil
+	if f, err := m.Open(name); !errors.Is(err, fs.ErrNotExist) {
+		return f, err
 	}
 	return m.Create(name, category)
 }
@@ -135,7 +154,9 @@ func (m *mount) OpenDir(name string) (vfs.File, error) { return m.Open(name) }
 
 func (m *mount) Remove(name string) error {
 	return m.change(name, false, func() error {
-		if m.lookup(name) == nil {
+		if err := m.fault(Remove, name); err != nil {
+			return err
+		} else if m.lookup(name) == nil {
 			return failed("remove", name, syscall.ENOENT)
 		}
 		m.lookup(path.Dir(name)).edit(edit{remove: path.Base(name)})
@@ -159,7 +180,9 @@ func (m *mount) RemoveAll(name string) error {
 func (m *mount) Rename(from, to string) error {
 	return m.change(to, false, func() error {
 		n := m.lookup(from)
-		if n == nil {
+		if err := m.fault(Rename, to); err != nil {
+			return err
+		} else if n == nil {
 			return failed("rename", from, syscall.ENOENT)
 		} else if path.Dir(from) != path.Dir(to) {
 			return failed("rename", from, syscall.EXDEV)
@@ -170,8 +193,8 @@ func (m *mount) Rename(from, to string) error {
 }
 
 func (m *mount) MkdirAll(name string, mode fs.FileMode) error {
-	if _, err := m.Stat(name); err == nil {
-		return nil
+	if _, err := m.Stat(name); !errors.Is(err, fs.ErrNotExist) {
+		return err
 	}
 	if err := m.MkdirAll(path.Dir(name), mode); err != nil {
 		return err
@@ -183,6 +206,9 @@ func (m *mount) MkdirAll(name string, mode fs.FileMode) error {
 }
 
 func (m *mount) List(dir string) ([]string, error) {
+	if err := m.fault(List, dir); err != nil {
+		return nil, err
+	}
 	m.files.mu.Lock()
 	defer m.files.mu.Unlock()
 	n := m.lookup(dir)
@@ -193,7 +219,7 @@ func (m *mount) List(dir string) ([]string, error) {
 }
 
 func (m *mount) Stat(name string) (vfs.FileInfo, error) {
-	f, err := m.Open(name)
+	f, err := m.open(Stat, name)
 	if err != nil {
 		return nil, err
 	}
@@ -232,6 +258,9 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.mount.fault(Read, f.name); err != nil {
+		return 0, err
+	}
 	f.mount.files.mu.Lock()
 	defer f.mount.files.mu.Unlock()
 	n := copy(p, f.inode.data[min(int(offset), len(f.inode.data)):])
@@ -252,6 +281,10 @@ func (f *file) Read(p []byte) (int, error) {
 // WriteAt writes half of what it is given if the disk is full.
 func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 	err := f.mount.change(f.name, false, func() (err error) {
+		if err = f.mount.fault(Write, f.name); err != nil {
+			p = nil
+			return err
+		}
 		if f.mount.full() && int(offset)+len(p) > len(f.inode.data) {
 			p, err = p[:len(p)/2], failed("write", f.name, syscall.ENOSPC)
 		}
@@ -270,7 +303,8 @@ func (f *file) Write(p []byte) (int, error) {
 func (f *file) Sync() error {
 	b := f.mount.boot
 	return f.mount.change(f.name, true, func() error {
-		if !f.mount.live() || !b.Disk.FailSync {
+		err := f.mount.fault(Sync, f.name)
+		if err == nil && (!f.mount.live() || !b.Disk.FailSync) {
 			f.inode.sync()
 			return nil
 		}
@@ -279,7 +313,7 @@ func (f *file) Sync() error {
 		if j := b.world.running; j != nil {
 			j.syncFailed = true
 		}
-		return ErrSync
+		return cmp.Or(err, ErrSync)
 	})
 }
 

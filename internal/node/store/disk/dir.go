@@ -38,7 +38,7 @@ type Options struct {
 	// BufferBytes is memory that the Dir keeps for direct reads and writes. Those that find no room there take more.
 	BufferBytes int
 	// Failed is called once, when a write or sync fails for any reason but lack of
-	// room (R13). Every later one returns that error.
+	// room or descriptors (R13). Every later one returns that error.
 	Failed func(error)
 }
 
@@ -46,11 +46,15 @@ type Options struct {
 type Dir struct {
 	fs      vfs.FS
 	path    string
+	handle  vfs.File // of the folder, so that no sync of it needs a descriptor
 	options Options
 	label   []byte // framed
 	failure atomic.Pointer[error]
 	buffers buffers
 	bulk    chan struct{} // the turns that are taken
+	// holes are the reads that failed at the start, and unread is the first one's error.
+	holes  []hole
+	unread error
 
 	// Reads counts requests to the device, and the others what they and the writes moved.
 	Reads, ReadBytes, WrittenBytes atomic.Uint64
@@ -73,7 +77,8 @@ type File struct {
 	dir  *Dir
 	name string
 	size atomic.Int64
-	gone atomic.Bool
+	// A file is retired, and then gone.
+	retired, gone atomic.Bool
 
 	// The rest is guarded by dir.mu.
 	handle vfs.File // nil while it is closed
@@ -105,6 +110,9 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 	if err != nil {
 		return nil, err
 	}
+	if d.handle, err = fs.OpenDir(path); err != nil {
+		return nil, err
+	}
 	slices.Sort(names)
 	for _, name := range names {
 		bare := strings.TrimSuffix(name, durable.TempSuffix)
@@ -122,7 +130,10 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		}
 	}
 	// The process that named these files may have died before it synced the folder.
-	return d, durable.SyncDir(fs, path)
+	if err := d.handle.Sync(); err != nil {
+		return nil, errors.Join(fmt.Errorf("fsync %s: %w", path, err), d.Close())
+	}
+	return d, nil
 }
 
 func (f *File) inspect() error {
@@ -135,7 +146,7 @@ func (f *File) inspect() error {
 	b := NewReadGroup()
 	defer b.Release()
 	start := b.Add(f, 0, int(min(info.Size(), mostLabelBytes)))
-	if err := b.Run(); err != nil {
+	if err := b.RunAtStart(); err != nil {
 		return err
 	}
 	if label, _, err := frame.Cut(b.Bytes(start)); err == nil && !bytes.Equal(label, f.dir.options.Label) {
@@ -208,6 +219,7 @@ func (d *Dir) Leave(v Visit) {
 
 // Retire gives a file to Sweep. No later Visit may read it.
 func (d *Dir) Retire(f *File) {
+	f.retired.Store(true)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.retired[d.era] = append(d.retired[d.era], f)
@@ -289,12 +301,15 @@ func (d *Dir) shut(i int) vfs.File {
 	return handle
 }
 
-// Close closes the files that are open for reading.
+// Close closes the folder, and the files that are open for reading.
 func (d *Dir) Close() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for len(d.open) > 0 {
 		err = errors.Join(err, d.shut(0).Close())
+	}
+	if d.handle != nil {
+		err, d.handle = errors.Join(err, d.handle.Close()), nil
 	}
 	return err
 }

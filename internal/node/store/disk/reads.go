@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"unsafe"
@@ -38,6 +40,7 @@ type ReadGroup struct {
 	reads    []read
 	requests []request
 	done     int // requests that have been run
+	failure  error
 	loans    []loan
 	// arena is for the reads that get no loan.
 	arena []byte
@@ -73,7 +76,7 @@ func (b *ReadGroup) Reset() {
 	}
 	clear(b.loans)
 	clear(b.requests)
-	b.loans = b.loans[:0]
+	b.loans, b.failure = b.loans[:0], nil
 	b.reads, b.requests, b.done, b.taken = b.reads[:0], b.requests[:0], 0, 0
 }
 
@@ -104,7 +107,7 @@ func (b *ReadGroup) Add(f *File, at int64, length int) Ticket {
 	return Ticket(len(b.reads) - 1)
 }
 
-// Bytes returns the result of a read after Run, or nil if the disk has lost any of it.
+// Bytes returns the result of a read after Run, or nil if any of it did not come.
 func (b *ReadGroup) Bytes(t Ticket) []byte {
 	r := &b.reads[t]
 	s := &b.requests[r.request]
@@ -115,21 +118,49 @@ func (b *ReadGroup) Bytes(t Ticket) []byte {
 	return s.data[from : from+r.length : from+r.length]
 }
 
-// Run does the reads that were added since the last Run. Bytes that are missing or
-// unreadable are no error: the error is one that may pass, such as a lack of descriptors.
+// IsFailedRead reports whether an error is the disk's refusal to give bytes that it was known to have.
+func IsFailedRead(err error) bool {
+	return durable.IsUnreadable(err) || errors.Is(err, os.ErrNotExist) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// Run does the reads that were added since the last Run. Its error is one of the machine, such as a
+// lack of descriptors. One bad sector must not cost the other reads, so a read that the disk fails
+// only gives no Bytes. Those may be intact, and whoever would delete or replace them must ask for Failure.
 func (b *ReadGroup) Run() error {
 	first := b.done
 	if err := b.runAll(); err != nil {
 		return err
 	}
-	// One bad sector must not cost the reads that only shared its request.
+	// What did not come is asked for once more, without the reads that shared its request.
+	again := len(b.requests)
 	for t := len(b.reads) - 1; t >= 0 && b.reads[t].request >= first; t-- {
-		if r := &b.reads[t]; b.requests[r.request].err != nil {
-			b.requests = append(b.requests, request{file: b.requests[r.request].file, from: r.at, to: r.at + int64(r.length)})
+		r := &b.reads[t]
+		if s, end := &b.requests[r.request], r.at+int64(r.length); end > s.from+int64(len(s.data)) && end <= s.file.Size() {
+			b.requests = append(b.requests, request{file: s.file, from: r.at, to: end})
 			r.request = len(b.requests) - 1
 		}
 	}
-	return b.runAll()
+	if again == len(b.requests) {
+		return nil
+	}
+	err := b.runAll()
+	for t := 0; t < len(b.reads) && err == nil && b.failure == nil; t++ {
+		b.failure = b.failureOf(Ticket(t))
+	}
+	return err
+}
+
+// Failure returns the error of a read that the disk has failed since the last Reset, or nil.
+// A read past the end of a file that was found cut short is no failure, but damage.
+func (b *ReadGroup) Failure() error { return b.failure }
+
+func (b *ReadGroup) failureOf(t Ticket) error {
+	r := &b.reads[t]
+	s := &b.requests[r.request]
+	if r.length == 0 || b.Bytes(t) != nil || r.at+int64(r.length) > s.file.Size() {
+		return nil
+	}
+	return fmt.Errorf("reading %s at byte %d: %w", s.file.path(), r.at, cmp.Or(s.err, io.ErrUnexpectedEOF))
 }
 
 func (b *ReadGroup) runAll() error {
@@ -141,7 +172,7 @@ func (b *ReadGroup) runAll() error {
 		group := b.requests[start:b.done]
 		b.run(group)
 		for i := range group {
-			if err := group[i].err; err != nil && !durable.IsUnreadable(err) && !errors.Is(err, os.ErrNotExist) {
+			if err := group[i].err; err != nil && !IsFailedRead(err) {
 				return err
 			}
 		}

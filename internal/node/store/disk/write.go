@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -41,7 +42,9 @@ func (d *Dir) Create(name string) (*Writer, error) {
 	}
 	w := &Writer{File: &File{dir: d, name: name}}
 	var err error
-	if w.handle, err = d.fs.Create(w.File.path(), vfs.WriteCategoryUnspecified); err != nil {
+	if w.handle, err = d.fs.Create(w.File.path(), vfs.WriteCategoryUnspecified); durable.IsShortage(err) {
+		return nil, err // Nothing was written, so the call may be repeated.
+	} else if err != nil {
 		return nil, d.writeFailed(err)
 	}
 	w.direct = goDirect(w.handle)
@@ -150,7 +153,7 @@ func (w *Writer) Sync() error {
 
 func (w *Writer) syncName() {
 	d := w.File.dir
-	if err := durable.SyncDir(d.fs, d.path); err != nil {
+	if err := d.handle.Sync(); err != nil {
 		w.err = d.fail(fmt.Errorf("fsync %s: %w", d.path, err))
 	}
 	w.named = true
@@ -187,11 +190,13 @@ func (f *File) Rewrite(from int64) error {
 	}
 	buf := make([]byte, min(writeBytes, f.Size()-from))
 	for ; from < f.Size() && err == nil; from += writeBytes {
-		n, _ := handle.ReadAt(buf, from) // What cannot be read was not relied on.
-		_, err = handle.WriteAt(buf[:n], from)
+		piece := buf[:min(int64(len(buf)), f.Size()-from)]
+		var n int
+		if n, err = handle.ReadAt(piece, from); n == len(piece) {
+			_, err = handle.WriteAt(piece, from)
+		} else if errors.Is(err, io.EOF) {
+			err = io.ErrUnexpectedEOF
+		}
 	}
-	if err == nil {
-		err = handle.SyncData()
-	}
-	return errors.Join(err, handle.Close())
+	return errors.Join(err, handle.SyncData(), handle.Close())
 }

@@ -9,8 +9,9 @@
 //
 // No file lists the others. Open reads every table's index, and then the log.
 //
-// The package checks checksums, but not digests. What it cannot read it leaves out,
-// so its user must compare each page that it puts together with that page's digest.
+// The package checks checksums, but not digests. A Reader leaves out what it cannot read, so
+// its user must compare each page that it puts together with that page's digest. Nothing that
+// could not be read is deleted or outranked until that user has found it replaced (see loss.go).
 package rows
 
 import (
@@ -21,6 +22,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
@@ -35,9 +37,15 @@ type Options struct {
 	Dropped func(SetID) bool
 	// Needs says what a fold must keep of a Set.
 	Needs func(SetID) Needs
-	// Lost is told when a fold has met a block that cannot be read.
-	Lost func(SetID)
-	Log  *slog.Logger
+	// Check returns an error unless r gives the Set's newest version, values included, in [lo, hi).
+	Check func(r *Reader, id SetID, lo, hi []byte) error
+	// Lost is told what Check has said of a range in which the disk gave trouble.
+	Lost func(SetID, error)
+	// GaveUp is told when a fold has left out rows or values that the newest version does not need.
+	GaveUp func(SetID)
+	// Now is a clock that never goes back.
+	Now func() time.Duration
+	Log *slog.Logger
 }
 
 // A DB is safe for concurrent use, except that one Set's rows are put by one call at a time.
@@ -60,6 +68,7 @@ type DB struct {
 	// expired is the first segment of the log that has rows from inside the proof window.
 	expired atomic.Uint32
 	folds   atomic.Uint64
+	doubt
 
 	mu   sync.Mutex
 	sets []*Set // replaced, never changed in place
@@ -116,16 +125,19 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 		return byID[id]
 	}
 	for _, f := range slices.Backward(dir.Found(TableSuffix)) {
-		t, err := readTable(dir, f)
+		t, unread, err := db.readTable(f)
 		if err != nil {
 			return nil, err
+		}
+		if unread {
+			db.unreadTables = append(db.unreadTables, f)
+			continue
 		}
 		if t == nil {
 			options.Log.Warn("a table is damaged, and its pages will be fetched again", "file", f.Name())
 			dir.Retire(f)
 			continue
 		}
-		db.lastTable.Store(max(db.lastTable.Load(), t.number))
 		db.log.Pass(t.folded)
 		if s := setOf(t.set); s != nil {
 			s.cover(t)
@@ -142,6 +154,9 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 			s.takeRecord(at, body)
 		}
 	})
+	if dir.Unread() != nil {
+		db.beginDoubt()
+	}
 	return db, err
 }
 

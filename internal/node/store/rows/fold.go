@@ -66,10 +66,13 @@ type fold struct {
 	needs  Needs
 	// targetBytes is the size at which a table ends.
 	targetBytes int64
+	// before is the setback of the last try, or nil.
+	before *setback
 
 	writer *disk.Writer
 	tables []*table // the last is being written, unless writer is nil
 	err    error
+	gaveUp bool // on something that it could not read
 
 	*foldScratch
 }
@@ -109,7 +112,7 @@ func (f *fold) run() error {
 		}
 	}()
 	f.needs = f.db.options.Needs(f.set.ID)
-	r, lost := &f.reader, false
+	r := &f.reader
 	r.begin(f.db)
 	r.Yield()
 	r.folding = true
@@ -123,18 +126,17 @@ func (f *fold) run() error {
 		if f.err = r.Run(); f.err == nil {
 			f.writeRound(r)
 		}
-		lost = lost || r.Lost
 	}
 	r.clear()
 	clear(f.items[:cap(f.items)]) // or they would keep the pending rows that have just been folded
 	if f.writer != nil {
 		f.publish()
 	}
-	if f.install(); lost && f.err == nil {
-		f.db.options.Lost(f.set.ID)
-	}
-	if errors.Is(f.err, errDropped) {
+	if f.install(); errors.Is(f.err, errDropped) {
 		return nil
+	}
+	if f.review(); f.lacked() {
+		return nil // The parts wait, and other folds go on.
 	}
 	return f.err
 }
@@ -171,6 +173,11 @@ func (f *fold) writeRound(r *Reader) {
 		lo, hi, newest := r.wants[i].lo.key, r.wants[i].hi.key, &f.needs.Ranges[len(f.needs.Ranges)-1]
 		f.plan(lo, hi, r.all(i, within(lo, hi, newest.Lo, newest.Hi)))
 	}
+	if r.Lost() {
+		if f.err = f.excuseBlocks(r); f.err != nil {
+			return
+		}
+	}
 	next, start := 0, 0
 	// begin writes the rows of every block that starts at or before an item.
 	begin := func(item int) {
@@ -181,8 +188,8 @@ func (f *fold) writeRound(r *Reader) {
 		}
 	}
 	err := r.EachValue(f.items, func(i int, value []byte) bool {
-		if begin(i); value == nil {
-			value, r.Lost = make([]byte, f.items[i].valueBytes), true
+		if begin(i); value == nil && f.err == nil {
+			value, f.err = make([]byte, f.items[i].valueBytes), f.excuseValue(r, i, i < f.planned[next-1].pastAt)
 		}
 		if f.err == nil {
 			f.writer.Write(value)
@@ -302,7 +309,7 @@ func (b *block) count(row Row) {
 
 func (f *fold) create(lo []byte) {
 	t := &table{
-		number: f.db.lastTable.Add(1), set: f.set.ID, folded: f.folded, floor: f.needs.Floor, needsSum: f.needs.sum(),
+		number: f.db.nextTable(f.folded), set: f.set.ID, folded: f.folded, floor: f.needs.Floor, needsSum: f.needs.sum(),
 		fences: slices.Clone(lo), firstEnd: uint32(len(lo)),
 	}
 	if f.writer, f.err = f.db.dir.Create(fmt.Sprintf("%016x", t.number) + TableSuffix + durable.TempSuffix); f.err == nil {
@@ -337,6 +344,7 @@ func (f *fold) install() {
 		for _, p := range f.parts {
 			p.folding = false
 		}
+		f.setBack()
 		for _, t := range f.tables {
 			f.db.dir.Retire(t.file)
 		}

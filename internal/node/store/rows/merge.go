@@ -105,8 +105,8 @@ func (r *Reader) openBlock(k int, w *want) {
 	if wanted.data == nil {
 		data := r.reads.Bytes(wanted.ticket)
 		prefetch.Slice(data[:min(len(data), int(b.headBytes))])
-		if data == nil || disk.Sum(data[:b.headBytes]) != b.headSum {
-			r.Lost = true
+		if len(data) < int(b.headBytes) || disk.Sum(data[:b.headBytes]) != b.headSum || r.omits(wanted, wholeBlock) {
+			r.lose(wanted, wholeBlock)
 			return
 		}
 		wanted.data = data
@@ -114,11 +114,11 @@ func (r *Reader) openBlock(k int, w *want) {
 	if !wanted.past {
 		return
 	}
-	past := Row(wanted.data[b.headBytes:b.rowBytes()])
-	if disk.Sum(past) != b.pastSum {
-		r.Lost = true
+	if int64(len(wanted.data)) < b.rowBytes() || disk.Sum(wanted.data[b.headBytes:b.rowBytes()]) != b.pastSum || r.omits(wanted, onlyPast) {
+		r.lose(wanted, onlyPast)
 		return
 	}
+	past := Row(wanted.data[b.headBytes:b.rowBytes()])
 	first, valueBytes := len(r.pasts), int64(0)
 	for ; past.sound(0); past = past[past.Size():] {
 		if prefix := PrefixOf(past.Key()); wanted.clip.holds(prefix, past.Key()) && past.Seq() <= w.seq {
@@ -127,7 +127,8 @@ func (r *Reader) openBlock(k int, w *want) {
 		valueBytes += int64(past.ValueBytes())
 	}
 	if len(past) > 0 || valueBytes > b.valueBytes {
-		r.pasts, r.Lost = r.pasts[:first], true
+		r.pasts = r.pasts[:first]
+		r.lose(wanted, onlyPast)
 	}
 	// The past's values end the block.
 	for i := first; i < len(r.pasts); i++ {
@@ -147,7 +148,7 @@ func (r *Reader) mergeHead(k int, w *want, others []Item, stretches bool) []Item
 	atLo, atHi := bytes.Equal(t.fence(wanted.index), w.lo.key), bytes.Equal(t.fence(wanted.index+1), w.hi.key)
 	for head, offset := Row(wanted.data[:b.headBytes]), b.rowBytes(); len(head) > 0; atLo = false {
 		if !head.sound(page.HashBytes) {
-			r.Lost = true
+			r.lose(wanted, wholeBlock)
 			break
 		}
 		item := itemOf(head, PrefixOf(head.Key()), k, offset)

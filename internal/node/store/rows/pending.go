@@ -28,8 +28,9 @@ type pending struct {
 	memoryBytes, logBytes int64
 	// garbageBytes is the size of the records that these rows replace.
 	garbageBytes int64
-	oldest       seglog.Position
-	minSeq       uint64
+	// oldest and newest bound where the rows lie in the log.
+	oldest, newest seglog.Position
+	minSeq         uint64
 }
 
 // A chunk has some rows, each followed by the Position of its value.
@@ -98,7 +99,8 @@ func (p *pending) add(r Row, at seglog.Position) {
 	}
 	p.index = append(p.index, ref(PrefixOf(key[len(p.common):])>>placeBits<<placeBits)|place)
 	p.logBytes += int64(r.Size() + r.ValueBytes())
-	p.oldest, p.minSeq, c.minSeq = min(p.oldest, at), min(p.minSeq, r.Seq()), min(c.minSeq, r.Seq())
+	p.oldest, p.newest = min(p.oldest, at), max(p.newest, at)
+	p.minSeq, c.minSeq = min(p.minSeq, r.Seq()), min(c.minSeq, r.Seq())
 }
 
 func (p *pending) addChunk(sizeBytes int) {

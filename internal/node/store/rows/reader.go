@@ -1,6 +1,8 @@
 package rows
 
 import (
+	"cmp"
+
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/spare"
@@ -35,8 +37,8 @@ type Reader struct {
 	wants  []want
 	blocks []wantedBlock
 	rows   []Row // pending
-	// Lost says that some block was left out because it is damaged.
-	Lost bool
+	// losses are what was left out because it is damaged or unreadable, and omitted what is to be, whatever the disk gives.
+	losses, omitted []loss
 
 	pending, pasts, others, merged []Item
 	valueScratch
@@ -55,6 +57,7 @@ type wantedBlock struct {
 	// clip is the part of the want that the table answers for.
 	clip   interval
 	ticket disk.Ticket
+	length int64 // that the ticket is for
 	past   bool
 	data   []byte // set by Rows
 }
@@ -74,8 +77,9 @@ func (r *Reader) clear() {
 	clear(r.wants)
 	clear(r.blocks)
 	clear(r.rows)
-	r.wants, r.blocks, r.rows, r.Lost = r.wants[:0], r.blocks[:0], r.rows[:0], false
+	r.wants, r.blocks, r.rows, r.losses = r.wants[:0], r.blocks[:0], r.rows[:0], nil
 	r.reads.Reset()
+	r.valueFailure = nil
 	r.db.dir.Leave(r.visit)
 }
 
@@ -90,7 +94,7 @@ func (r *Reader) Release() {
 	r.clear()
 	r.reads.Rest()
 	r.valueReads.Rest()
-	r.db = nil
+	r.db, r.omitted = nil, nil
 	readers.Put(r)
 }
 
@@ -141,7 +145,7 @@ func (r *Reader) wantPart(p *part, clip interval, since, seq uint64, depth Depth
 		if depth == Values && b.bytes() <= smallBlockBytes || depth == everything && b.bytes() <= 2*r.db.tableBytes {
 			length = b.bytes()
 		}
-		r.blocks = append(r.blocks, wantedBlock{table: t, index: i, clip: clip, ticket: r.reads.Add(t.file, b.at, int(length)), past: past})
+		r.blocks = append(r.blocks, wantedBlock{table: t, index: i, clip: clip, ticket: r.reads.Add(t.file, b.at, int(length)), length: length, past: past})
 		sizeBytes += length
 	}
 	return sizeBytes
@@ -154,4 +158,30 @@ func (r *Reader) Yield() { r.reads.Bulk, r.valueReads.Bulk = true, true }
 func (r *Reader) Group() *disk.ReadGroup { return &r.reads }
 
 // Run reads all that has been wanted.
-func (r *Reader) Run() error { return r.reads.Run() }
+func (r *Reader) Run() error {
+	err := r.reads.Run()
+	// A bad sector among a block's values must not cost its rows, nor one in its past its head.
+	for again := r.reads.Failure() != nil; again && err == nil; err = r.reads.Run() {
+		again = false
+		for i := range r.blocks {
+			wanted := &r.blocks[i]
+			b := &wanted.table.blocks[wanted.index]
+			if r.reads.Bytes(wanted.ticket) != nil || wanted.length == int64(b.headBytes) {
+				continue
+			}
+			if wanted.length > b.rowBytes() {
+				wanted.length = b.rowBytes()
+			} else {
+				wanted.length = int64(b.headBytes)
+			}
+			wanted.ticket, again = r.reads.Add(wanted.table.file, b.at, int(wanted.length)), true
+		}
+	}
+	return err
+}
+
+// Lost reports whether any rows were left out since the last Reset.
+func (r *Reader) Lost() bool { return len(r.losses) > 0 }
+
+// Failure returns the error of a read that the disk has failed since the last Reset, or nil.
+func (r *Reader) Failure() error { return cmp.Or(r.reads.Failure(), r.valueFailure) }

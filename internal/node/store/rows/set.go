@@ -24,6 +24,8 @@ type Set struct {
 	// logged is past every row that the log has of the Set.
 	logged seglog.Position
 	floor  uint64
+	// doubted says that a start could not read everything, and that the Set may have rows in what it missed.
+	doubted bool
 }
 
 // A part is the keys from its bound up to the next part's: at most one table, and
@@ -35,7 +37,11 @@ type part struct {
 	folding bool
 	// due says that the part is worth folding, however much room there is.
 	due bool
+	// setback, unless nil, says that its last fold failed.
+	setback *setback
 }
+
+func (p *part) isDue() bool { return p.due || p.table != nil && p.table.suspect.Load() }
 
 func (p *part) tableBytes() int64 {
 	if p.table == nil {

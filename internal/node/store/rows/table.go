@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -22,10 +23,14 @@ import (
 //
 // A write or an absence thus reads only a head. The file's name is its number, and
 // then the offset, length and CRC-32C of its index, so no other file describes it.
+// The upper half of the number is at least the segment of folded, so that a start which
+// cannot read the table still knows how far the log had come.
 type table struct {
 	number uint64
 	file   *disk.File
 	users  int // parts; guarded by the Set's lock
+	// suspect says that a Reader has had trouble with some block, so that the table is to be written anew.
+	suspect atomic.Bool
 
 	set SetID
 	// folded is where the log stood for the Set when the table was made. Earlier
@@ -61,6 +66,7 @@ const (
 	LogSuffix   = ".rows"
 
 	tableNameFormat = "%016x-%x-%x-%08x"
+	segmentShift    = 32 // within a table's number
 )
 
 func (b *block) rowBytes() int64 { return int64(b.headBytes) + int64(b.pastBytes) }
@@ -146,24 +152,35 @@ func parseIndex(index []byte, start, end int64) *table {
 	return t
 }
 
-// readTable returns the table in a file, or nil if its index is lost.
-func readTable(dir *disk.Dir, f *disk.File) (*table, error) {
+// readTable returns the table in a file, or nil if its index is damaged or, with unread, cannot be read.
+func (db *DB) readTable(f *disk.File) (t *table, unread bool, err error) {
 	var number uint64
 	var at, length int64
 	var sum uint32
 	if _, err := fmt.Sscanf(f.Name(), tableNameFormat, &number, &at, &length, &sum); err != nil || //nolint:nilerr // A wrong name is damage.
 		at < 0 || length <= 0 || length > f.Size()-at {
-		return nil, nil
+		return nil, false, nil
 	}
+	db.lastTable.Store(max(db.lastTable.Load(), number))
+	db.log.Pass(seglog.Start(uint32(number >> segmentShift)))
 	b := disk.NewReadGroup()
 	defer b.Release()
 	ticket := b.Add(f, at, int(length))
-	if err := b.Run(); err != nil || b.Bytes(ticket) == nil || !disk.Mend(b.Bytes(ticket), sum) {
-		return nil, err
+	if err := b.RunAtStart(); err != nil || b.Bytes(ticket) == nil || !disk.Mend(b.Bytes(ticket), sum) {
+		return nil, b.Failure() != nil, err
 	}
-	t := parseIndex(b.Bytes(ticket), dir.Start(), at)
-	if t != nil {
+	if t = parseIndex(b.Bytes(ticket), db.dir.Start(), at); t != nil {
 		t.number, t.file = number, f
 	}
-	return t, nil
+	return t, false, nil
+}
+
+// nextTable returns the number of a new table, whose folded is given.
+func (db *DB) nextTable(folded seglog.Position) uint64 {
+	for {
+		last := db.lastTable.Load()
+		if next := max(last+1, uint64(folded.Segment())<<segmentShift); db.lastTable.CompareAndSwap(last, next) {
+			return next
+		}
+	}
 }

@@ -3,6 +3,7 @@ package rows
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 )
@@ -71,6 +72,7 @@ func (t *table) bytesOutside(lo, hi []byte) (sizeBytes int64) {
 type pressure struct {
 	memory, pending, log float64
 	oldestSegment        uint32
+	at                   time.Duration
 }
 
 func (db *DB) pressure() pressure {
@@ -86,6 +88,7 @@ func (db *DB) pressure() pressure {
 		pending:       float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
 		log:           max(float64(logBytes)/float64(logFactor*pendingLimit), float64(expiredBytes)/float64(expiredLimit)),
 		oldestSegment: oldest.Number,
+		at:            db.options.Now(),
 	}
 }
 
@@ -106,7 +109,7 @@ func (db *DB) Lagging() bool {
 }
 
 // Tidy makes one fold, if any is called for, and frees the files that it can. It reports
-// whether it folded. Several calls may run side by side.
+// whether it folded, or else found that a part must wait. Several calls may run side by side.
 func (db *DB) Tidy() (folded bool, err error) {
 	db.trim()
 	now := db.pressure()
@@ -137,10 +140,10 @@ func (db *DB) choose(now pressure) *fold {
 		for _, s := range db.Sets() {
 			s.mu.RLock()
 			for _, p := range s.parts {
-				if p.due {
+				if p.isDue() {
 					db.foldDue.Store(true)
 				}
-				if worth := db.worth(p, now); worth > bestWorth {
+				if worth := db.worth(p, now); worth > bestWorth && !s.doubted {
 					best, bestSet, bestWorth = p, s, worth
 				}
 			}
@@ -162,11 +165,11 @@ func (db *DB) worth(p *part, now pressure) float64 {
 	const first = 1 << 20
 	cost := float64(p.tableBytes() + p.logBytes + fileBytes)
 	switch {
-	case p.folding || p.empty() && !p.due:
+	case p.folding || p.empty() && !p.isDue() || p.setback != nil && now.at < p.setback.retryAt:
 		return 0
 	case now.memory > 1 && !p.empty():
 		return first * float64(p.memoryBytes) / cost
-	case p.due:
+	case p.isDue():
 		return 2 + float64(p.logBytes)/cost
 	case now.log > 1 && p.oldest.Segment() <= now.oldestSegment:
 		return 1 + float64(p.logBytes)/cost
@@ -187,7 +190,7 @@ func (s *Set) claim(p *part) *fold {
 	end, sizeBytes, targetBytes := first+1, p.tableBytes()+p.logBytes, s.db.targetBytes()
 	joins := func(other *part) bool {
 		more := other.tableBytes() + other.logBytes
-		if other.folding || more > targetBytes/8 && sizeBytes+more > targetBytes/2 {
+		if other.folding || other.setback != nil || p.setback != nil || more > targetBytes/8 && sizeBytes+more > targetBytes/2 {
 			return false
 		}
 		sizeBytes += more
@@ -200,6 +203,7 @@ func (s *Set) claim(p *part) *fold {
 		end++
 	}
 	f := &fold{db: s.db, set: s, parts: slices.Clone(s.parts[first:end]), lo: s.parts[first].key, hi: s.end(end - 1), folded: s.logged}
+	f.before = p.setback
 	// Leaves make rows a little larger in a table than in the log.
 	sizeBytes += sizeBytes / 16
 	f.targetBytes = sizeBytes / (sizeBytes/targetBytes + 1)
@@ -216,15 +220,28 @@ func (db *DB) trim() {
 	}
 	db.log.Lock()
 	defer db.log.Unlock()
-	oldest := db.log.End()
+	first, _ := db.log.Oldest()
+	oldest, kept := db.log.End(), [][2]uint32{{0, db.doubtedThrough}}
+	if first.File == nil {
+		first.Number = oldest.Segment()
+	}
 	for _, s := range db.Sets() {
 		s.mu.RLock()
 		for _, p := range s.parts {
-			if !p.empty() {
+			if p.empty() {
+				continue
+			}
+			if !s.doubted && p.setback == nil {
 				oldest = min(oldest, p.oldest)
+			}
+			// A part that cannot be folded keeps only its own segments.
+			if s.doubted || p.setback != nil || p.oldest.Segment() < first.Number {
+				kept = append(kept, [2]uint32{p.oldest.Segment(), p.newest.Segment()})
 			}
 		}
 		s.mu.RUnlock()
 	}
-	db.log.Trim(oldest)
+	db.log.Trim(oldest, func(segment uint32) bool {
+		return slices.ContainsFunc(kept, func(r [2]uint32) bool { return r[0] <= segment && segment <= r[1] })
+	})
 }

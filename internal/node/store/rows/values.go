@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
@@ -14,7 +15,9 @@ type valueScratch struct {
 	order      []uint64
 	tickets    []disk.Ticket
 	valueReads disk.ReadGroup
-	folding    bool
+	// valueFailure is the first Failure of those.
+	valueFailure error
+	folding      bool
 }
 
 const orderItemBits, orderOffsetBits = 20, 28
@@ -38,7 +41,7 @@ func (r *Reader) AtHand(item *Item) []byte {
 }
 
 // EachValue lends yield the items' values in turn, until it returns false. It passes
-// nil for one that the disk has lost, and checks none against its hash.
+// nil for one that the disk does not give, and checks none against its hash.
 func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) error {
 	reads := &r.valueReads
 	defer reads.Reset()
@@ -48,6 +51,7 @@ func (r *Reader) EachValue(items []Item, yield func(i int, value []byte) bool) e
 		if err := reads.Run(); err != nil {
 			return err
 		}
+		r.valueFailure = cmp.Or(r.valueFailure, reads.Failure())
 		for i := start; i < end; i++ {
 			value := r.AtHand(&items[i])
 			if t := r.tickets[i-start]; t != noTicket {

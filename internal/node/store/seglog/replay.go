@@ -42,7 +42,7 @@ type window struct {
 }
 
 // at returns the bytes from an offset on: at least length, which the file has.
-// Those that cannot be read are zeros.
+// Those that cannot be read are zeros, and the folder remembers them as unread.
 func (w *window) at(offset, length int64) ([]byte, error) {
 	if offset < w.from || offset+length > w.from+int64(len(w.data)) {
 		end := min(offset+max(length, windowBytes), w.file.Size())
@@ -50,7 +50,7 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 		for at := offset; at < end; at += pieceBytes {
 			w.reads.Add(w.file, at, int(min(pieceBytes, end-at)))
 		}
-		if err := w.reads.Run(); err != nil {
+		if err := w.reads.RunAtStart(); err != nil {
 			return nil, err
 		}
 		w.from, w.data = offset, w.data[:0]
@@ -65,8 +65,8 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 	return w.data[offset-w.from:], nil
 }
 
-// Replay lends yield the body of each intact record, in order, with the Position of
-// that body. Its tail follows it, and may be cut short. Everything replayed is durable.
+// Replay lends yield the body of each intact record, in order, with the Position of that
+// body. Its tail follows it, whole but unchecked. Everything replayed is durable.
 func (l *Log) Replay(yield func(at Position, body []byte)) error {
 	w := window{reads: disk.NewReadGroup()}
 	defer w.reads.Release()
@@ -84,7 +84,7 @@ func (l *Log) Replay(yield func(at Position, body []byte)) error {
 				continue
 			}
 			h, ok := parseHeader(data, offset, !lost)
-			if lost = !ok || offset+headerBytes+h.bodyBytes > s.File.Size(); lost {
+			if lost = !ok || offset+headerBytes+h.bodyBytes+h.tailBytes > s.File.Size(); lost {
 				offset++
 				continue
 			}
@@ -106,7 +106,8 @@ func (l *Log) Replay(yield func(at Position, body []byte)) error {
 	}
 	// Only the last Append can have missed its sync. A disk that is too full to
 	// take it again must not keep the node from starting, and from making room.
-	if err := w.file.Rewrite(lastAppend); err != nil && !durable.IsFull(err) {
+	// Nor must a bad sector that the replay has passed over.
+	if err := w.file.Rewrite(lastAppend); err != nil && !durable.IsFull(err) && (!disk.IsFailedRead(err) || l.dir.Unread() == nil) {
 		return err
 	}
 	return nil

@@ -1,4 +1,4 @@
-// Package seglog is a log of records in numbered files, which are deleted oldest
+// Package seglog is a log of records in numbered files, which are trimmed oldest
 // first. The store has two: one of rows, and one of steps.
 //
 // A record is a header, a body and a tail:
@@ -65,8 +65,10 @@ type Log struct {
 
 	mu       sync.RWMutex
 	segments []Segment // ascending
-	// trimmed has the segments that a reader who began before their Trim may still ask for.
+	// trimmed has the segments that are kept after their Trim, and those that a reader who began
+	// before it may still ask for.
 	trimmed []Segment
+	kept    []Segment
 }
 
 // New returns the log whose files in dir have a suffix. It must be replayed before use.
@@ -169,8 +171,10 @@ func (l *Log) Roll() {
 // End returns a Position that no record has reached. The caller holds the lock.
 func (l *Log) End() Position { return Start(l.next) }
 
-// Trim retires the segments that lie wholly before p. The caller holds the lock.
-func (l *Log) Trim(p Position) {
+// Trim takes the segments that lie wholly before p out of the log, and retires them. Those that
+// keep names stay readable until a later call's does not, so that one which is still needed
+// holds no others back. A restart finds them in the log again. The caller holds the lock.
+func (l *Log) Trim(p Position, keep func(segment uint32) bool) {
 	if p >= l.End() {
 		l.Roll()
 	}
@@ -178,10 +182,23 @@ func (l *Log) Trim(p Position) {
 	defer l.mu.Unlock()
 	l.trimmed = slices.DeleteFunc(l.trimmed, func(s Segment) bool { return s.File.Gone() })
 	for len(l.segments) > 0 && l.segments[0].Number < p.Segment() {
-		l.dir.Retire(l.segments[0].File)
-		l.trimmed = append(l.trimmed, l.segments[0])
+		l.trimmed, l.kept = append(l.trimmed, l.segments[0]), append(l.kept, l.segments[0])
 		l.segments = slices.Delete(l.segments, 0, 1)
 	}
+	l.kept = slices.DeleteFunc(l.kept, func(s Segment) bool {
+		if keep(s.Number) {
+			return false
+		}
+		l.dir.Retire(s.File)
+		return true
+	})
+}
+
+// Keeps reports whether any segment that was trimmed is still kept.
+func (l *Log) Keeps() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.kept) > 0
 }
 
 // File returns the file that p lies in, or nil. The caller was already visiting the
@@ -217,8 +234,8 @@ func (l *Log) BytesBefore(segment uint32) (sizeBytes int64) {
 	return sizeBytes
 }
 
-// Bodies reads the bodies of records again, and returns nil for those that are
-// damaged or trimmed. They are valid until b is reset. The caller is visiting the folder.
+// Bodies reads the bodies of records again, and returns nil for those that are damaged,
+// unreadable or gone. They are valid until b is reset. The caller is visiting the folder.
 func (l *Log) Bodies(b *disk.ReadGroup, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
 	tickets, bodies := make([]disk.Ticket, count), make([][]byte, count)
 	for i := range count {

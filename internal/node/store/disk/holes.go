@@ -1,0 +1,43 @@
+package disk
+
+// This file remembers what a start could not read. The store's picture of itself then lacks
+// whatever those bytes say, and only another start can take that in.
+
+// A hole is a read that failed at the start.
+type hole struct {
+	file   *File
+	at     int64
+	length int
+}
+
+// RunAtStart is Run for the reads from which a start learns what the folder holds.
+func (b *ReadGroup) RunAtStart() error {
+	if err := b.Run(); err != nil || b.failure == nil {
+		return err
+	}
+	for t, r := range b.reads {
+		if err := b.failureOf(Ticket(t)); err != nil {
+			f := b.requests[r.request].file
+			if f.dir.holes = append(f.dir.holes, hole{f, r.at, r.length}); f.dir.unread == nil {
+				f.dir.unread = err
+			}
+		}
+	}
+	return nil
+}
+
+// Unread returns the error of the first read that failed at the start, or nil.
+func (d *Dir) Unread() error { return d.unread }
+
+// ReadsAgain repeats one of the reads that failed at the start, each in its turn,
+// and reports whether it now succeeds.
+func (d *Dir) ReadsAgain(turn int) bool {
+	if len(d.holes) == 0 {
+		return false
+	}
+	defer d.Leave(d.Visit())
+	h, b := d.holes[turn%len(d.holes)], NewReadGroup()
+	defer b.Release()
+	t := b.Add(h.file, h.at, h.length)
+	return !h.file.retired.Load() && b.Run() == nil && b.Bytes(t) != nil
+}

@@ -1,0 +1,208 @@
+package rows
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file decides when bytes that cannot be read may go. A fold's table outranks those that it
+// read, so whatever it leaves out is lost, even if the old file stays.
+//
+// Nothing goes that the newest version needs: a repair must have stored it again. History is not
+// repaired, so it goes too, but if the disk failed the read, only once that has lasted.
+
+const (
+	// Lasting is how long the disk must have failed a read for that to count as a bad sector.
+	Lasting = 4 * time.Minute
+	// foldRetry is the wait before a part is folded again after a failure.
+	foldRetry = 5 * time.Second
+)
+
+var errLacking = errors.New("rows or values that may be needed are damaged or unreadable")
+
+// lacking returns errLacking, with any failed read that caused it.
+func lacking(r *Reader) error { return errors.Join(errLacking, r.Failure()) }
+
+// A loss is rows of one block that a Reader has left out.
+type loss struct {
+	table *table
+	index int
+	extent
+}
+
+type extent uint8
+
+const (
+	wholeBlock extent = iota
+	onlyPast
+)
+
+func (r *Reader) lose(b *wantedBlock, e extent) {
+	r.losses = append(r.losses, loss{b.table, b.index, e})
+	b.table.suspect.Store(true)
+	r.db.foldDue.Store(true)
+}
+
+func (r *Reader) omits(b *wantedBlock, e extent) bool {
+	return len(r.omitted) > 0 && slices.Contains(r.omitted, loss{b.table, b.index, e})
+}
+
+// A setback is what a part remembers of the folds that have failed.
+type setback struct {
+	retryAt time.Duration
+	// unread says that each of them since failingSince met a failed read.
+	unread       bool
+	failingSince time.Duration
+}
+
+// setBack has the parts of a fold that failed wait, so that other folds go on. The caller holds the Set's lock.
+func (f *fold) setBack() {
+	if errors.Is(f.err, disk.ErrFull) || durable.IsShortage(f.err) {
+		return // Every fold would fail alike.
+	}
+	now := f.db.options.Now()
+	b := setback{retryAt: now + foldRetry, unread: disk.IsFailedRead(f.err), failingSince: now}
+	if f.before != nil && f.before.unread {
+		b.failingSince = f.before.failingSince
+	} else if b.unread {
+		f.db.patientUntil.Store(int64(now + Lasting))
+	}
+	for _, p := range f.parts {
+		p.setback = new(b)
+		f.db.markDue(p)
+	}
+	f.db.trimDue.Store(true)
+}
+
+// Repaired lets the folds that have failed be tried again at once.
+func (s *Set) Repaired() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range s.parts {
+		if b := p.setback; b != nil {
+			p.setback = &setback{unread: b.unread, failingSince: b.failingSince}
+		}
+	}
+}
+
+// mayPass returns an error if the disk has failed one of r's reads, unless that has lasted.
+func (f *fold) mayPass(r *Reader) error {
+	if b := f.before; b != nil && b.unread && f.db.options.Now()-b.failingSince >= Lasting || r.Failure() == nil {
+		return nil
+	}
+	return lacking(r)
+}
+
+// excuseBlocks returns an error unless the fold may go on without the rows that r has lost.
+func (f *fold) excuseBlocks(r *Reader) error {
+	if err := f.mayPass(r); err != nil {
+		return err
+	}
+	// The disk may give those rows the next time, and they must not vouch for their own replacement.
+	without := f.db.NewReader()
+	defer without.Release()
+	without.omitted = r.losses
+	for _, l := range r.losses {
+		lo, hi := maxKey(f.lo, l.table.fence(l.index)), page.MinBound(f.hi, l.table.fence(l.index+1))
+		if err := f.db.options.Check(without, f.set.ID, lo, hi); err != nil {
+			return errors.Join(lacking(r), err)
+		}
+	}
+	f.giveUp()
+	return nil
+}
+
+// excuseValue returns an error unless the fold may go on without the value of an item.
+func (f *fold) excuseValue(r *Reader, i int, inHead bool) error {
+	item, newest := &f.items[i], &f.needs.Ranges[len(f.needs.Ranges)-1]
+	if inHead && page.Below(item.Row.Key(), newest.Hi) && !page.Below(item.last().Key(), newest.Lo) {
+		return lacking(r)
+	}
+	if err := f.mayPass(r); err != nil {
+		return err
+	}
+	f.giveUp()
+	return nil
+}
+
+func (f *fold) giveUp() {
+	f.db.losses.Add(1)
+	f.gaveUp = true
+}
+
+// Losses counts the times that a fold has left something out.
+func (db *DB) Losses() uint64 { return db.losses.Load() }
+
+// lacked reports whether the fold has failed for want of some rows or values.
+func (f *fold) lacked() bool { return errors.Is(f.err, errLacking) }
+
+// review asks for a repair of what a fold lacked. It also follows the fold of a table that has given
+// trouble, since a repair could not delete the stale records of a block that it could not read.
+func (f *fold) review() {
+	troubled := slices.ContainsFunc(f.parts, func(p *part) bool { return p.table != nil && p.table.suspect.Load() })
+	if f.lacked() && f.before == nil {
+		f.db.options.Log.Warn("a fold waits for rows that it cannot read", "error", f.err)
+	}
+	if f.gaveUp && f.err == nil {
+		f.db.options.GaveUp(f.set.ID)
+	} else if troubled && f.err == nil || f.lacked() {
+		r := f.db.NewReader()
+		defer r.Release()
+		if err := f.db.options.Check(r, f.set.ID, f.lo, f.hi); err != nil {
+			f.db.options.Lost(f.set.ID, err)
+		}
+	}
+}
+
+// doubt is what a DB holds back while it has bytes that may yet be read.
+type doubt struct {
+	losses atomic.Uint64
+	// patientUntil is when the latest failure will have lasted.
+	patientUntil atomic.Int64
+	// After a start that could not read everything, these tables and the segments through this one
+	// stay. The log's lock guards them.
+	unreadTables   []*disk.File
+	doubtedThrough uint32
+}
+
+// beginDoubt keeps every Set from being folded, since any may have rows in what Open could not read.
+func (db *DB) beginDoubt() {
+	for _, s := range db.sets {
+		s.doubted = true
+	}
+	db.doubtedThrough = db.log.Last().Segment()
+	db.patientUntil.Store(int64(db.options.Now() + Lasting))
+}
+
+// Trust says that the Set needs nothing that Open could not read.
+func (s *Set) Trust() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.doubted = false
+	s.db.foldDue.Store(true)
+}
+
+// GiveUpUnread says that of every Set, and lets those files go.
+func (db *DB) GiveUpUnread() {
+	for _, s := range db.Sets() {
+		s.Trust()
+	}
+	db.log.Lock()
+	defer db.log.Unlock()
+	for _, f := range db.unreadTables {
+		db.dir.Retire(f)
+	}
+	db.unreadTables, db.doubtedThrough = nil, 0
+	db.trimDue.Store(true)
+}
+
+// Clogged reports whether the pending rows have passed their limit while folds wait for a failure to pass.
+func (db *DB) Clogged() bool {
+	return db.options.Now() < time.Duration(db.patientUntil.Load()) && db.pendingMemoryBytes.Load() > db.memoryLimitBytes.Load()/4*5
+}

@@ -1,0 +1,310 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// An ailingDisk fails the reads that bad names, and harms no byte. It has a clock that the test moves.
+type ailingDisk struct {
+	vfs.FS
+	bad     func(path string) error
+	now     time.Duration
+	damaged int // times that the store has said so
+}
+
+func newAilingDisk(mem *vfs.MemFS) *ailingDisk {
+	d := new(ailingDisk)
+	d.FS = errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileReadAt && d.bad != nil {
+			return d.bad(op.Path)
+		}
+		return nil
+	}))
+	return d
+}
+
+func (d *ailingDisk) fail(err error, parts ...string) {
+	d.bad = func(path string) error {
+		if slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(path, part) }) {
+			return err
+		}
+		return nil
+	}
+}
+
+func (d *ailingDisk) open(t *testing.T) *Store {
+	options := smallFiles()
+	options.Now = func() time.Duration { return d.now }
+	options.Damaged = func(uint32, error) { d.damaged++ }
+	return openStore(t, d, options)
+}
+
+// pass lets time pass, with tidying.
+func (d *ailingDisk) pass(t *testing.T, s *Store, by time.Duration) {
+	for end := d.now + by; d.now < end; d.now += 10 * time.Second {
+		tidy(t, s)
+	}
+}
+
+func (want story) allHeld(t *testing.T, s *Store) {
+	t.Helper()
+	for shard := range uint32(2) {
+		if seq, err := want.holds(s, shard); seq != 16 {
+			t.Fatalf("shard %d is at batch %d (%v), want 16", shard, seq, err)
+		}
+	}
+}
+
+// writeElsewhere follows a story with writes to another shard, which make for folds and cleaning.
+func writeElsewhere(t *testing.T, s *Store) {
+	for v, i := s.Empty(2, nil, nil), 0; i < 40; i++ {
+		v = seal(t, s, v, puts(0, 50, []byte{byte(i)}))
+		s.Prune(0, 12, []uint64{storyPin})
+		s.Prune(1, 12, []uint64{storyPin})
+		s.Prune(2, v.Seq(), nil)
+		tidy(t, s)
+	}
+}
+
+// repairTo brings a shard of s to a version that source has.
+func repairTo(t *testing.T, s, source *Store, v *Version) {
+	lo, hi := v.Range()
+	to, err := s.Describe(v.shard, v.Seq(), lo, hi, v.pageList())
+	check(t, err)
+	r, err := s.Rebuild(to)
+	check(t, err)
+	pages, err := r.Differing()
+	check(t, err)
+	for _, i := range pages {
+		p, err := source.PageAt(v, int(i))
+		check(t, err)
+		missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
+		check(t, err)
+		for _, record := range missing {
+			value, err := source.Value(v, record)
+			check(t, err)
+			check(t, r.PutValues([]page.Record{record}, [][]byte{value}))
+		}
+	}
+	_, err = r.Finish(v.Seq(), nil, nil)
+	check(t, err)
+}
+
+func TestAStartThatCannotReadAFileLosesNothing(t *testing.T) {
+	mem, want := vfs.NewCrashableMem(), story{}
+	want.tell(t, openStore(t, mem, smallFiles()), func([]*Version) {})
+	check(t, durable.SyncDir(mem, "store"))
+	for _, path := range append(filesOf(t, mem, ""), rows.TableSuffix, rows.LogSuffix, stepsSuffix, "store") {
+		for _, cause := range []error{syscall.EIO, io.EOF} {
+			d := newAilingDisk(mem.CrashClone(vfs.CrashCloneCfg{}))
+			d.fail(cause, path)
+			if _, err := Open(d, "store", smallFiles()); err == nil {
+				t.Errorf("%s: a store without a clock opened", path)
+			}
+			s := d.open(t)
+			if strings.HasPrefix(path, "store/") {
+				writeElsewhere(t, s)
+			}
+			if d.pass(t, s, 2*Lasting); s.Unread() == nil || s.ReadsAgain(0) {
+				t.Errorf("%s: the store does not know what it lacks", path)
+			}
+			if d.bad = nil; !s.ReadsAgain(0) {
+				t.Errorf("%s: the store does not notice that the disk is well", path)
+			}
+			want.allHeld(t, d.open(t))
+		}
+	}
+}
+
+func TestWhatIsCommittedBesideUnreadFilesOutranksThem(t *testing.T) {
+	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.TableSuffix, rows.LogSuffix, stepsSuffix}} {
+		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+		s := d.open(t)
+		seal(t, s, s.Empty(1, nil, nil), nil) // It takes the first life.
+		old, v := s.Empty(0, nil, nil), source.Empty(0, nil, nil)
+		for i := range 20 {
+			writes := puts(0, 100, []byte{byte(i)})
+			old, v = seal(t, s, old, writes), seal(t, source, v, writes)
+			s.Prune(0, old.Seq(), nil)
+			tidy(t, s)
+		}
+		if logs := filesOf(t, d, rows.LogSuffix); len(logs) > 0 {
+			t.Fatalf("the log still has %v, which show how far it had come", logs)
+		}
+		var paths []string
+		for _, suffix := range hidden {
+			paths = append(paths, filesOf(t, d, suffix)...)
+		}
+		d.fail(syscall.EIO, paths...)
+		v = seal(t, source, v, puts(0, 10, []byte("new")))
+		repairTo(t, d.open(t), source, v)
+		d.bad = nil
+		if got, _, err := d.open(t).Load(0); err != nil || got.Seq() != v.Seq() {
+			t.Errorf("with %v unread, a repair did not outlast the next start (%v)", hidden, err)
+		}
+	}
+}
+
+func TestARepairThatWasCutShortDoesNotOutrankUnreadFiles(t *testing.T) {
+	d, want := newAilingDisk(vfs.NewMem()), story{}
+	want.tell(t, d.open(t), func([]*Version) {})
+	d.fail(syscall.EIO, filesOf(t, d, "")...)
+	check(t, d.open(t).Restore(0, nil, []rows.Change{{Record: page.Record{Key: numbered(1)}, Seq: 20}}))
+	d.fail(syscall.EIO, stepsSuffix)
+	tidy(t, d.open(t))
+	d.bad = nil
+	want.allHeld(t, d.open(t))
+}
+
+func TestFoldsAndCleaningThatCannotReadLoseNothing(t *testing.T) {
+	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, stepsSuffix} {
+		for _, cause := range []error{syscall.EIO, io.EOF} {
+			d, want := newAilingDisk(vfs.NewMem()), story{}
+			s, met := d.open(t), false
+			want.tell(t, s, func([]*Version) {
+				d.fail(cause, suffix)
+				for _, shard := range s.Shards() {
+					s.Prune(shard, s.epoch-min(s.epoch, 4), []uint64{storyPin})
+				}
+				tidy(t, s)
+				d.bad, d.now, met = nil, d.now+10*time.Second, met || d.damaged > 0
+			})
+			d.fail(cause, filesOf(t, d, suffix)...)
+			writeElsewhere(t, s)
+			if d.bad = nil; !met && !s.steps.Keeps() {
+				t.Errorf("%s: no read that mattered has failed", suffix)
+			}
+			want.allHeld(t, d.open(t))
+		}
+	}
+}
+
+// badTable returns a store with a pinned version and a newer one, and a table of both that it cannot read.
+func badTable(t *testing.T, newer int) (d *ailingDisk, s *Store, v *Version, path string) {
+	d = newAilingDisk(vfs.NewMem())
+	s = d.open(t)
+	v = seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("pinned")))
+	tidy(t, s)
+	v = apply(t, s, v, puts(0, newer, []byte("newer")))
+	path = filesOf(t, d, rows.TableSuffix)[0]
+	d.fail(syscall.EIO, path)
+	check(t, s.Commit([]Step{{To: v, Epoch: 2}}))
+	s.Prune(0, 2, []uint64{1})
+	return d, s, v, path
+}
+
+func TestHistoryIsGivenUpOnlyOnceAFailureHasLasted(t *testing.T) {
+	for _, lasts := range []bool{false, true} {
+		d, s, v, path := badTable(t, 600)
+		if d.pass(t, s, Lasting/2); lasts {
+			d.pass(t, s, Lasting)
+		} else {
+			d.bad = nil
+			d.pass(t, s, time.Minute)
+		}
+		pinned, err := s.At(0, 1)
+		check(t, err)
+		_, err = contents(s, pinned)
+		if lost := err != nil; lost != lasts || lost != (d.damaged > 0) || damagedPages(t, s, v) > 0 {
+			t.Errorf("a failure that lasts (%v) lost history: %v, and told of it %d times", lasts, lost, d.damaged)
+		}
+		if slices.Contains(filesOf(t, d, ""), path) {
+			t.Errorf("a failure that lasts (%v): the table was not folded in the end", lasts)
+		}
+	}
+}
+
+func TestABadSectorGoesOnlyOnceItsRecordsAreStoredAgain(t *testing.T) {
+	d, s, v, _ := badTable(t, 1)
+	source := openStore(t, vfs.NewMem(), smallFiles())
+	sealed := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("pinned"))), puts(0, 1, []byte("newer")))
+	other := s.Empty(1, nil, nil)
+	for i := range 60 {
+		other = seal(t, s, other, puts(0, 100, []byte{byte(i)}))
+		s.Prune(1, other.Seq(), nil)
+		d.pass(t, s, 10*time.Second)
+	}
+	if logs := filesOf(t, d, rows.LogSuffix); len(logs) > 3 || d.damaged == 0 {
+		t.Errorf("a part that cannot be folded keeps the segments %v, and was told of %d times", logs, d.damaged)
+	}
+	// A repair that can read the table stores nothing, and so must not let it go.
+	bad := d.bad
+	d.bad = nil
+	repairTo(t, s, source, sealed)
+	// Nor must the table vouch for its own replacement, if only the fold's reads of it fail.
+	d.bad = func(path string) error {
+		if strings.Contains(string(debug.Stack()), "checkNewest") {
+			return nil
+		}
+		return bad(path)
+	}
+	d.pass(t, s, time.Minute)
+	d.bad = nil
+	if _, err := s.Scrub(v, nil, 1<<30); err != nil {
+		t.Fatalf("the table was outranked before its records were replaced: %v", err)
+	}
+	d, s, v, path := badTable(t, 1)
+	if damagedPages(t, s, v) == 0 {
+		t.Fatal("no record needs the table")
+	}
+	d.pass(t, s, 2*Lasting)
+	repairTo(t, s, source, sealed)
+	if d.pass(t, s, time.Minute); slices.Contains(filesOf(t, d, ""), path) || damagedPages(t, s, v) > 0 {
+		t.Error("the table is still needed after a repair")
+	}
+}
+
+func TestASplitThatCannotBeCopiedIsNotCommitted(t *testing.T) {
+	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix} {
+		d := newAilingDisk(vfs.NewMem())
+		s := d.open(t)
+		v := seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("folded")))
+		tidy(t, s)
+		left, right, err := s.Split(seal(t, s, v, puts(500, 505, []byte("pending"))), 3, numbered(300), 1)
+		check(t, err)
+		want, err := contents(s, right)
+		check(t, err)
+		steps := []Step{{To: left, Epoch: 3}, {To: right, Epoch: 3}}
+		if d.fail(syscall.EIO, suffix); !errors.Is(s.Commit(steps), syscall.EIO) {
+			t.Errorf("the upper half was committed without its %s", suffix)
+		}
+		d.bad = nil
+		check(t, s.Commit(steps))
+		if got, err := contents(d.open(t), right); err != nil || !maps.Equal(got, want) {
+			t.Errorf("%s: the upper half has %d of %d records (%v)", suffix, len(got), len(want), err)
+		}
+	}
+}
+
+func TestACommitThatLacksADescriptorCanBeRepeated(t *testing.T) {
+	var shortage error
+	options := smallFiles()
+	options.Failed = func(err error) { t.Errorf("the store ended its writing: %v", err) }
+	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpOpenDir {
+			return shortage
+		}
+		return nil
+	})), options)
+	steps := []Step{{To: apply(t, s, s.Empty(0, nil, nil), puts(0, 5, []byte("x")))}}
+	if shortage = syscall.EMFILE; !errors.Is(s.Commit(steps), shortage) {
+		t.Error("a commit made a file without a descriptor")
+	}
+	shortage = nil
+	check(t, s.Commit(steps))
+}

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file looks after a node that has started without some bytes of its store or WAL, because the
+// disk failed to read them. If that passes, the node starts again, and has lost nothing. If it is a bad
+// sector, the shards that it hit are repaired. The files stay until every shard is whole without them.
+
+// probeInterval is how often one of the failed reads is repeated.
+const probeInterval = time.Second
+
+type unread struct {
+	err     error // nil if there is nothing to look after
+	since   time.Duration
+	turn    int
+	running bool
+	dueAt   time.Duration
+}
+
+// Unread returns the error of a read that the disk failed in New, or nil. The node
+// runs all the same, but loses less time if it is made anew once the disk is well.
+func (n *Node) Unread() error { return cmp.Or(n.store.Unread(), n.log.wal.Unread()) }
+
+func (n *Node) tickUnread() {
+	u, now := &n.upkeep.unread, n.env.Now()
+	if u.err == nil || u.running || now < u.dueAt {
+		return
+	}
+	if u.turn == 0 {
+		u.since = now
+		n.counts.Damaged++
+		n.env.Log().Warn("the node runs without what its disk cannot read, and keeps those files until every shard is whole", "error", u.err)
+	}
+	var whole []uint32
+	for _, s := range n.ordered {
+		if s.life == serving {
+			whole = append(whole, s.Shard())
+		}
+	}
+	// A shard that serves may still lack past epochs, which no repair brings.
+	lasted := now-u.since >= store.Lasting
+	done := lasted && n.session.informed && len(whole) == len(n.ordered)
+	turn, readable := u.turn, false
+	u.running, u.turn = true, turn+1
+	n.env.Go(machine.Urgent, func() {
+		if readable = n.store.ReadsAgain(turn) || n.log.wal.ReadsAgain(turn); readable || !lasted {
+			return
+		}
+		for _, number := range whole {
+			n.store.Trust(number)
+		}
+		if done {
+			n.store.GiveUpUnread()
+		}
+	}, func() {
+		u.running, u.dueAt = false, n.env.Now()+probeInterval
+		if readable {
+			n.env.Fail(fmt.Errorf("the disk gives what it did not at the start, so the node must start again: %w", u.err))
+		} else if done {
+			n.env.Log().Warn("every shard is whole without what the disk cannot read, so those files go", "error", u.err)
+			n.log.wal.GiveUpUnread()
+			u.err = nil
+		}
+	})
+}
