@@ -1,7 +1,5 @@
-import atexit
 import os
 import shutil
-import subprocess
 import time
 
 from longlinks import CONTROL, Cluster, finish, request, until
@@ -11,16 +9,8 @@ PATIENCE = 30
 c = Cluster("--nodes", 5, "--shards", 1, "--max-shards", 1, "--window", 3)
 a, b, dead = (c.nodes[i - 1] for i in c.routes()[0]["members"])
 
-# Two members get disks of their own.
 for node in a, b:
-    node.kill()
-    node.data = node.command[node.command.index("--dir") + 1] + "/data"
-    os.rename(node.data, node.data + ".old")
-    os.mkdir(node.data)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=300m", "disk", node.data], check=True)
-    atexit.register(subprocess.run, ["umount", "-l", node.data])
-    shutil.copytree(node.data + ".old", node.data, dirs_exist_ok=True)
-    node.start()
+    node.give_disk("300m")
 c.whole()
 if c.run("put", "key", "value").returncode:
     finish(2, "set-up failed: the put was not sealed")

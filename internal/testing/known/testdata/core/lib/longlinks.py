@@ -121,8 +121,16 @@ class Process:
             self.child.wait()
             self.child = None
 
-    def signal(self, which):
-        self.child.send_signal(which)
+    def give_disk(self, size):
+        """Restarts the process on a disk of its own. The script must be in a mount namespace of its own."""
+        self.kill()
+        self.data = self.command[self.command.index("--dir") + 1] + "/data"
+        os.rename(self.data, self.data + ".old")
+        os.mkdir(self.data)
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size}", "disk", self.data], check=True)
+        atexit.register(subprocess.run, ["umount", "-l", self.data])
+        shutil.copytree(self.data + ".old", self.data, dirs_exist_ok=True)
+        self.start()
 
     def ready(self):
         return request(self.url + "/readyz", timeout=2)[0] == 200
