@@ -8,7 +8,10 @@ import (
 )
 
 // The commits of the releases with formats 1 (v0.1.0) and 2. Not every clone has the tags.
-const FirstRelease, SecondRelease = "167632a", "4e21f80"
+const (
+	FirstRelease  = "167632a"
+	SecondRelease = "4e21f80"
+)
 
 // Release builds the program of a release from this repository's history.
 func Release(t testing.TB, commit string) string {
