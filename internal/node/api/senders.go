@@ -49,10 +49,10 @@ func newSenders(cfg Config) *senders {
 	return ss
 }
 
-func (ss *senders) addStream(st *stream) (remove func()) {
+func (ss *senders) addStream(st *stream, publisher string) (remove func()) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	st.account, ss.streams[st] = ss.pool.Open(), struct{}{}
+	st.account, ss.streams[st] = ss.pool.Open(publisher), struct{}{}
 	ss.startReviewing()
 	return func() {
 		ss.mu.Lock()
@@ -67,7 +67,7 @@ func (ss *senders) addRequest(publisher string) (_ *credit.Account, remove func(
 	defer ss.mu.Unlock()
 	r := ss.requesters[publisher]
 	if r == nil {
-		r = &requester{Account: ss.pool.Open()}
+		r = &requester{Account: ss.pool.Open(publisher)}
 		ss.requesters[publisher] = r
 	}
 	r.requests++
@@ -98,7 +98,7 @@ func (ss *senders) hasten(delay time.Duration) {
 
 // pressed reports whether some sender may soon have to wait.
 func (ss *senders) pressed() bool {
-	return 2*ss.pool.Held() >= ss.pool.Level() || ss.pool.Waiting() > 0
+	return 2*ss.pool.Held() >= ss.pool.LeastLevel() || ss.pool.Waiting() > 0
 }
 
 // took is called when a sender has taken credit.
@@ -110,7 +110,7 @@ func (ss *senders) took() {
 
 func (ss *senders) review() {
 	ss.pool.Review()
-	now, level, mapVersion := time.Now(), ss.pool.Level(), ss.reads.Newest().MapVersion
+	now, mapVersion := time.Now(), ss.reads.Newest().MapVersion
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
 	interval := calmInterval
@@ -118,7 +118,7 @@ func (ss *senders) review() {
 		interval = reviewInterval
 	}
 	for st := range ss.streams {
-		st.review(now.Add(interval-reviewInterval), level, mapVersion) // Its silence may last until the next review.
+		st.review(now.Add(interval-reviewInterval), mapVersion) // Its silence may last until the next review.
 	}
 	// An account outlasts its requests, so that its demand is not forgotten between them.
 	for name, r := range ss.requesters {

@@ -66,7 +66,7 @@ func (s *Server) writeStream(x *exchange) error {
 	defer end()
 	st := &stream{server: s, conn: conn, end: end, delay: delay, owed: make(chan struct{}, maxOwedMessages), telling: true}
 	st.teller = time.AfterFunc(time.Hour, st.tell)
-	defer s.senders.addStream(st)()
+	defer s.senders.addStream(st, p.id.Name)()
 	st.teller.Reset(0)
 	for number := uint64(0); st.receive(ctx, buffered.Reader, p, number); {
 		number++
@@ -115,7 +115,7 @@ func (st *stream) noteReady(sub *submission) {
 
 // leisure returns by how much a frame may be late. None is while its credit may be awaited.
 func (st *stream) leisure() time.Duration {
-	if pool := st.server.senders.pool; 4*st.account.Held() < pool.Level() && pool.Waiting() == 0 {
+	if 4*st.account.Held() < st.account.Level() && st.server.senders.pool.Waiting() == 0 {
 		return min(st.delay, st.server.cfg.Writer.Leeway())
 	}
 	return 0
@@ -130,7 +130,8 @@ func (st *stream) tellAfter(delay time.Duration) {
 }
 
 // review sends a frame without results if the publisher needs one.
-func (st *stream) review(now time.Time, level int64, mapVersion uint64) {
+func (st *stream) review(now time.Time, mapVersion uint64) {
+	level := st.account.Level()
 	st.mu.Lock()
 	defer st.mu.Unlock()
 	// The level moves all the time, which matters only to a publisher who is near it.
@@ -146,7 +147,7 @@ func (st *stream) review(now time.Time, level int64, mapVersion uint64) {
 func (st *stream) tell() {
 	s := st.server
 	s.senders.pool.Grant()
-	newest, level := s.cfg.Reads.Newest(), s.senders.pool.Level()
+	newest, level := s.cfg.Reads.Newest(), st.account.Level()
 	st.mu.Lock()
 	ready := st.ready
 	st.ready, st.toldAt, st.toldLevel, st.toldMapVersion = nil, time.Now(), level, newest.MapVersion

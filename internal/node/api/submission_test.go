@@ -29,7 +29,7 @@ func TestAWriteThatIsNeverDecidedTimesOutAndReturnsItsCreditOnce(t *testing.T) {
 		s, pool := &Server{cfg: Config{Writer: node}, senders: new(senders)}, credit.NewPool(node.Window)
 		p := &publisher{credential: &credential{id: pki.Identity{Role: pki.Publisher}, cert: new(x509.Certificate), unsigned: signing.Unsigned(nil)}}
 		writes := []wire.Write{readstest.Put("a", "1"), readstest.Put("b", "2"), readstest.Put("c", "3")}
-		sub := &submission{account: pool.Open(), ready: func(*submission) {}}
+		sub := &submission{account: pool.Open(""), ready: func(*submission) {}}
 		sub.account.TryTake(sizeOf(writes))
 		s.submit(sub, p, writes, time.Second)
 		sealed := wire.Result{Outcome: wire.Sealed, Epoch: 3}

@@ -4,8 +4,9 @@
 // returns it when it is decided. A sender that has none left waits, so overload slows
 // senders down and nothing is read only to be refused.
 //
-// Every sender has the same limit, the level. It is set so that the window is just used up
-// if light senders go on as they have, and heavy ones each take the level: max-min fairness.
+// Every publisher has the same limit. It is set so that the window is just used up if light
+// ones go on as they have, and heavy ones each take the limit: max-min fairness. A publisher's
+// limit is divided among its senders in the same way, which gives each sender its level.
 // The window grows through each epoch and falls at the seal, as all senders' holdings do. So
 // the level is a share of it, which is worked out from the peaks of both.
 package credit
@@ -26,22 +27,31 @@ const wholeShare = 1 << 20
 
 // A Pool is one node's credit. It is safe for concurrent use.
 type Pool struct {
-	window  func() int64
-	held    atomic.Int64
-	share   atomic.Int64 // the level, in parts of wholeShare
-	waiting atomic.Int64
+	window     func() int64
+	held       atomic.Int64
+	share      atomic.Int64 // the publishers' limit, in parts of wholeShare
+	leastShare atomic.Int64 // of any sender
+	waiting    atomic.Int64
 
 	mu             sync.Mutex
 	peak, lastPeak int64 // of the window
-	accounts       map[*Account]struct{}
+	publishers     map[string]*publisher
 	waiters        []*waiter // oldest first
 	periodEnd      time.Time
 }
 
+// A publisher is the senders of one name.
+type publisher struct {
+	name     string
+	share    atomic.Int64          // their level, in parts of wholeShare
+	accounts map[*Account]struct{} // guarded by the Pool's mu
+}
+
 // An Account is one sender's part of a Pool.
 type Account struct {
-	pool *Pool
-	held atomic.Int64
+	pool      *Pool
+	publisher *publisher
+	held      atomic.Int64
 	// These are guarded by pool.mu.
 	peak, lastPeak int64
 }
@@ -54,29 +64,42 @@ type waiter struct {
 
 // NewPool returns a Pool that asks window for its size in bytes, often and from any goroutine.
 func NewPool(window func() int64) *Pool {
-	return &Pool{window: window, accounts: map[*Account]struct{}{}}
+	return &Pool{window: window, publishers: map[string]*publisher{}}
 }
 
-// Open returns a new sender's account. Review must be called regularly while any is open.
-func (p *Pool) Open() *Account {
-	a := &Account{pool: p}
+// Open returns the account of a publisher's new sender. Review must be called regularly while any is open.
+func (p *Pool) Open(name string) *Account {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.accounts[a] = struct{}{}; len(p.accounts) == 1 {
+	first, pub := len(p.publishers) == 0, p.publishers[name]
+	if pub == nil {
+		pub = &publisher{name: name, accounts: map[*Account]struct{}{}}
+		pub.share.Store(p.share.Load())
+		p.publishers[name] = pub
+	}
+	a := &Account{pool: p, publisher: pub}
+	if pub.accounts[a] = struct{}{}; first {
 		p.review(time.Now())
 	}
 	return a
 }
 
-// Close ends the account's claim to a share. What it holds must still be returned.
+// Close ends the account's claim to a share, once. What it holds must still be returned.
 func (a *Account) Close() {
 	a.pool.mu.Lock()
 	defer a.pool.mu.Unlock()
-	delete(a.pool.accounts, a)
+	if delete(a.publisher.accounts, a); len(a.publisher.accounts) == 0 {
+		delete(a.pool.publishers, a.publisher.name)
+	}
 }
 
-// Level returns how many bytes each sender may hold.
-func (p *Pool) Level() int64 { return max(1, p.window()*p.share.Load()/wholeShare) }
+// Level returns how many bytes the sender may hold.
+func (a *Account) Level() int64 { return a.pool.bytesOf(a.publisher.share.Load()) }
+
+// LeastLevel returns the lowest level of any sender.
+func (p *Pool) LeastLevel() int64 { return p.bytesOf(p.leastShare.Load()) }
+
+func (p *Pool) bytesOf(share int64) int64 { return max(1, p.window()*share/wholeShare) }
 
 // Held returns how many bytes all senders hold.
 func (p *Pool) Held() int64 { return p.held.Load() }
@@ -97,17 +120,36 @@ func (p *Pool) review(now time.Time) {
 		p.periodEnd, p.lastPeak, p.peak = now.Add(demandPeriod), p.peak, 0
 	}
 	p.peak = max(1, p.peak, p.window())
-	demands := make([]int64, 0, len(p.accounts))
-	for a := range p.accounts {
-		if newPeriod {
-			a.lastPeak, a.peak = a.peak, a.Held()
-		}
-		demands = append(demands, max(a.peak, a.lastPeak))
-	}
 	window := max(p.peak, p.lastPeak)
-	p.share.Store((levelOf(window, demands)*wholeShare + window - 1) / window)
+	shareOf := func(bytes int64) int64 { return (bytes*wholeShare + window - 1) / window }
+	totals, demands := make([]int64, 0, len(p.publishers)), []int64(nil)
+	for _, pub := range p.publishers {
+		var total int64
+		for a := range pub.accounts {
+			if newPeriod {
+				a.lastPeak, a.peak = a.peak, a.Held()
+			}
+			total += a.demand()
+		}
+		totals = append(totals, total)
+	}
+	limit := levelOf(window, totals)
+	least := limit
+	for _, pub := range p.publishers {
+		demands = demands[:0]
+		for a := range pub.accounts {
+			demands = append(demands, a.demand())
+		}
+		level := levelOf(limit, demands)
+		pub.share.Store(shareOf(level))
+		least = min(least, level)
+	}
+	p.share.Store(shareOf(limit))
+	p.leastShare.Store(shareOf(least))
 	p.grant()
 }
+
+func (a *Account) demand() int64 { return max(a.peak, a.lastPeak) }
 
 // levelOf returns the level at which the demands, each cut off there, add up to window. If
 // they add up to less, the largest could grow to the level. It sorts demands.
@@ -130,8 +172,8 @@ func levelOf(window int64, demands []int64) int64 {
 // part of the window is not, so that it never waits for a seal behind heavy ones.
 func (p *Pool) tryTake(a *Account, bytes int64) bool {
 	held, window := a.Held(), p.window()
-	withinLevel := held < p.Level() && p.Held() < window+window/2
-	if !withinLevel && held+bytes > window/int64(max(1, len(p.accounts))) {
+	withinLevel := held < a.Level() && p.Held() < window+window/2
+	if !withinLevel && held+bytes > window/int64(max(1, len(p.publishers)*len(a.publisher.accounts))) {
 		return false
 	}
 	p.held.Add(bytes)

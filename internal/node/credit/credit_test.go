@@ -2,6 +2,7 @@ package credit
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -36,8 +37,8 @@ func fill(a *Account, step int64) {
 func TestSendersThatStartAtOnceStayNearTheWindowAndALightOneGetsIn(t *testing.T) {
 	p := NewPool(func() int64 { return 1000 })
 	var all []*Account
-	for range 20 {
-		all = append(all, p.Open())
+	for i := range 20 {
+		all = append(all, p.Open(fmt.Sprint(i)))
 	}
 	for _, a := range all[1:] {
 		fill(a, 100)
@@ -53,7 +54,7 @@ func TestSendersThatStartAtOnceStayNearTheWindowAndALightOneGetsIn(t *testing.T)
 func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(func() int64 { return 1000 })
-		first, second := p.Open(), p.Open()
+		first, second := p.Open("first"), p.Open("second")
 		epoch := func(senders ...*Account) {
 			first.Return(first.Held())
 			second.Return(second.Held())
@@ -80,7 +81,7 @@ func TestASecondLoaderGetsHalfAndTheFirstAllAgain(t *testing.T) {
 func TestAWaitEndsWithCreditOrWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := NewPool(func() int64 { return 1000 })
-		a, results := p.Open(), make(chan error, 2)
+		a, results := p.Open(""), make(chan error, 2)
 		if !a.TryTake(5000) {
 			t.Fatal("an idle pool refused a large write")
 		}
@@ -94,6 +95,31 @@ func TestAWaitEndsWithCreditOrWithItsContext(t *testing.T) {
 		a.Return(5000)
 		if p.Grant(); <-results != nil || p.Held() != 9 {
 			t.Errorf("%d bytes are held, want 9", p.Held())
+		}
+	})
+}
+
+func TestAPublishersShareDoesNotGrowWithItsConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := NewPool(func() int64 { return 1600 })
+		small, idle := p.Open("small"), p.Open("big")
+		defer idle.Close()
+		senders := []*Account{small}
+		for range 8 {
+			senders = append(senders, p.Open("big"))
+		}
+		for range 8 {
+			for _, a := range senders {
+				a.Return(a.Held())
+			}
+			for _, a := range slices.Backward(senders) {
+				fill(a, 10)
+			}
+			time.Sleep(2 * time.Second)
+			p.Review()
+		}
+		if big := p.Held() - small.Held(); small.Held() != 800 || big != 800 {
+			t.Errorf("one connection holds %d, and eight of another publisher %d; want 800 each", small.Held(), big)
 		}
 	})
 }
