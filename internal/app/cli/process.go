@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -114,17 +116,25 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 			commandLines[i] = append(commandLines[i], f.word.args()...)
 		}
 	}
-	daemon.Supervise(ctx, commandLines, a.stderr, a.logger(slog.LevelInfo))
+	output := a.stderr // Each process has a queue of its own in front of it.
+	daemon.Supervise(ctx, commandLines, output, a.logger(slog.LevelInfo))
 	return nil
 }
 
 const profilePortsUsage = "serve Go profiles on loopback, one `port` for each process from this one up, nodes first"
 
-// logger returns a structured log on standard error, in JSON with --json.
+// logger returns a structured log on standard error, in JSON with --json. From then on
+// the program outlives the reader of that, and does not wait for one that has stalled.
 func (a *app) logger(level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) // A write then fails, in place of ending the program.
+	queue, options := &logQueue{out: a.stderr}, &slog.HandlerOptions{Level: level}
+	log := slog.New(slog.NewTextHandler(queue, options))
 	if a.json {
-		return slog.New(slog.NewJSONHandler(a.stderr, options))
+		log = slog.New(slog.NewJSONHandler(queue, options))
 	}
-	return slog.New(slog.NewTextHandler(a.stderr, options))
+	queue.dropped = func(lines int) {
+		log.Warn("lines of this log were lost, since it could not be written", "lines", lines)
+	}
+	a.stderr = queue
+	return log
 }
