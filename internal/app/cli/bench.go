@@ -271,6 +271,9 @@ func (b *benchFlags) report(ctx context.Context, a *app, config client.Config, l
 	for _, cause := range slices.Sorted(maps.Keys(r.Failures)) {
 		fmt.Fprintf(&failures, "\n  %d times %q", r.Failures[cause], cause)
 	}
+	for _, e := range r.Evidence {
+		fmt.Fprintf(&failures, "\n  wrong at epoch %d, key %s: %s", e.Epoch, e.KeyHex, inline([]byte(e.What)))
+	}
 	err = a.print(r, "writes   %.0f sealed/s, %.0f superseded/s; acknowledged in %s (p50), %s (p99)\n"+
 		"reads    %.0f/s; %s (p50), %s (p99); p99 for older epochs %s, for ranges %s\n"+
 		"roots    at most %s apart\n%s"+

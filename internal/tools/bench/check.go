@@ -3,40 +3,47 @@ package bench
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
 	"runtime"
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
 )
 
 // A ledger records every write's outcome and everything that reads showed, and
 // compares them once the run is over. Keys and values are kept as 64-bit
-// hashes, so that a hundred million fit in memory.
+// hashes in a spool, and compared a part at a time, so that memory does not limit a run.
 type ledger struct {
 	seed  maphash.Seed
+	spool spool
 	parts [ledgerParts]ledgerPart
 
 	mu     sync.Mutex
-	ranges []provenRange
+	ranges list // of provenRange
 }
 
 const (
 	ledgerParts = 256
-	// Events are kept in chunks, since copying a list that has grown long would hold up the load.
-	chunkEvents = 1024
+	eventBytes  = 8 + 8 + 4 + 1
+	// rangeBatchBytes of ranges are compared with the load's keys in one pass over those.
+	rangeBatchBytes = 128 << 20
+	// Each part has metWords of bits that say which keys it may have met.
+	metWords = 1 << 14
+	// recentKeys is how many keys a pass remembers, so as not to enter a hot one's omissions again.
+	recentKeys = 1 << 16
 )
 
 type ledgerPart struct {
 	mu     sync.Mutex
-	full   [][]event
-	events []event
+	events list
 }
 
 // An event is a write that was sealed or left unknown, or a read.
@@ -54,6 +61,7 @@ const (
 	unknownWrite eventKind = iota
 	sealedWrite
 	read
+	omission // of a key from a range, which is a read of no record
 )
 
 // A provenRange says that [start, end) held exactly these keys.
@@ -61,6 +69,14 @@ type provenRange struct {
 	start, end []byte // an empty end has no bound
 	epoch      uint64
 	keys       []uint64
+}
+
+// Walk implements codec.Walker.
+func (r *provenRange) Walk(c *codec.C) {
+	c.Bytes(&r.start)
+	c.Bytes(&r.end)
+	codec.Uint(c, &r.epoch)
+	codec.Each(c, &r.keys, codec.Uint[uint64])
 }
 
 func newLedger() *ledger { return &ledger{seed: maphash.MakeSeed()} }
@@ -76,10 +92,9 @@ func (l *ledger) add(key, value []byte, present bool, epoch uint64, kind eventKi
 	}
 	p := &l.parts[partOf(e.key)]
 	p.mu.Lock()
-	if len(p.events) == cap(p.events) {
-		p.full, p.events = append(p.full, p.events), make([]event, 0, chunkEvents)
-	}
-	p.events = append(p.events, e)
+	order := binary.LittleEndian
+	p.events.tail = append(order.AppendUint32(order.AppendUint64(order.AppendUint64(p.events.tail, e.key), e.value), e.epoch), byte(e.kind))
+	l.spool.settle(&p.events)
 	p.mu.Unlock()
 }
 
@@ -102,14 +117,16 @@ func (l *ledger) saw(key, value []byte, present bool, epoch uint64) {
 func (l *ledger) sawSegment(s *client.Segment) {
 	r := provenRange{start: s.Question.Start, end: s.Question.End, epoch: s.Epoch}
 	if !s.Complete {
-		r.end = bytes.Clone(s.Next)
+		r.end = s.Next
 	}
 	for _, record := range s.Records {
 		l.saw(record.Key, record.Value, true, s.Epoch)
 		r.keys = append(r.keys, l.hash(record.Key))
 	}
+	slices.Sort(r.keys)
 	l.mu.Lock()
-	l.ranges = append(l.ranges, r)
+	l.ranges.tail = frame.Append(l.ranges.tail, &r)
+	l.spool.settle(&l.ranges)
 	l.mu.Unlock()
 }
 
@@ -117,22 +134,26 @@ func (l *ledger) sawSegment(s *client.Segment) {
 // passed over in a range. No other can be judged, so the ledger grows with the run alone.
 func (l *ledger) addPreload(lanes []iter.Seq[Op], epoch uint64) {
 	l.addOmissions(lanes)
+	// A key that only shares a bit with one that was met is entered to no purpose, and no harm.
 	var met [ledgerParts][]uint64
 	l.eachPart(func(i int, events []event) {
-		for _, e := range events {
-			met[i] = append(met[i], e.key)
+		if len(events) > 0 {
+			met[i] = make([]uint64, metWords)
 		}
-		slices.Sort(met[i])
-		met[i] = slices.Clone(slices.Compact(met[i]))
+		for _, e := range events {
+			word, bit := bitOf(e.key)
+			met[i][word] |= bit
+		}
 	})
-	if !slices.ContainsFunc(met[:], func(keys []uint64) bool { return len(keys) > 0 }) {
+	if !slices.ContainsFunc(met[:], func(bits []uint64) bool { return bits != nil }) {
 		return // A command that only preloads has nothing to judge.
 	}
 	eachLane(lanes, func(lane iter.Seq[Op]) {
 		var value []byte
 		for op := range lane {
 			key := l.hash(op.Key)
-			if _, found := slices.BinarySearch(met[partOf(key)], key); found {
+			word, bit := bitOf(key)
+			if bits := met[partOf(key)]; bits != nil && bits[word]&bit != 0 {
 				value = op.appendValue(value[:0])
 				l.add(op.Key, value, true, epoch, sealedWrite)
 			}
@@ -140,14 +161,22 @@ func (l *ledger) addPreload(lanes []iter.Seq[Op], epoch uint64) {
 	})
 }
 
+func bitOf(key uint64) (word, bit uint64) { return key >> 7 % metWords, 1 << (key >> 1 % 64) }
+
 // eachPart calls f, concurrently, with a copy of each part's events.
 func (l *ledger) eachPart(f func(i int, events []event)) {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for i := range l.parts {
 		group.Go(func() error {
-			p := &l.parts[i]
-			f(i, slices.Concat(append(p.full, p.events)...))
+			var events []event
+			l.spool.each(&l.parts[i].events, func(chunk []byte) {
+				for b := range slices.Chunk(chunk, eventBytes) {
+					order := binary.LittleEndian
+					events = append(events, event{order.Uint64(b), order.Uint64(b[8:]), order.Uint32(b[16:]), eventKind(b[20])})
+				}
+			})
+			f(i, events)
 			return nil
 		})
 	}
@@ -157,25 +186,53 @@ func (l *ledger) eachPart(f func(i int, events []event)) {
 // wrongAnswers compares the reads with the writes, given the load's lanes. A
 // key is judged from its first acknowledged write on, since the cluster need
 // not have been empty.
-func (l *ledger) wrongAnswers(lanes []iter.Seq[Op]) uint64 {
+// It returns the count, and some of the mismatches.
+func (l *ledger) wrongAnswers(lanes []iter.Seq[Op]) (wrong uint64, some []mismatch) {
 	l.addOmissions(lanes)
-	var wrong atomic.Uint64
-	l.eachPart(func(_ int, events []event) { wrong.Add(judge(events)) })
-	return wrong.Load()
+	var mu sync.Mutex
+	l.eachPart(func(_ int, events []event) {
+		judge(events, func(m mismatch) {
+			mu.Lock()
+			defer mu.Unlock()
+			if wrong++; len(some) < maxEvidence {
+				some = append(some, m)
+			}
+		})
+	})
+	return wrong, some
 }
 
 // addOmissions turns each written key that a range passed over into a read
 // that found it absent.
 func (l *ledger) addOmissions(lanes []iter.Seq[Op]) {
-	if len(l.ranges) == 0 {
-		return
+	var batch []provenRange
+	batchBytes := 0
+	l.spool.each(&l.ranges, func(chunk []byte) {
+		for batchBytes += len(chunk); len(chunk) > 0; {
+			var r provenRange
+			rest, err := frame.Next(chunk, &r)
+			if err != nil {
+				l.spool.fail(err)
+				return
+			}
+			batch, chunk = append(batch, r), rest
+		}
+		if batchBytes >= rangeBatchBytes {
+			l.addOmissionsOf(batch, lanes)
+			batch, batchBytes = nil, 0
+		}
+	})
+	if len(batch) > 0 {
+		l.addOmissionsOf(batch, lanes)
 	}
-	slices.SortFunc(l.ranges, func(a, b provenRange) int { return bytes.Compare(a.start, b.start) })
+}
+
+func (l *ledger) addOmissionsOf(ranges []provenRange, lanes []iter.Seq[Op]) {
+	slices.SortFunc(ranges, func(a, b provenRange) int { return bytes.Compare(a.start, b.start) })
 	below := func(key, end []byte) bool { return len(end) == 0 || bytes.Compare(key, end) < 0 }
 	// reach[i] is the furthest end among the first i+1 ranges.
-	reach := make([][]byte, len(l.ranges))
-	for i, r := range l.ranges {
-		slices.Sort(r.keys)
+	reach := make([][]byte, len(ranges))
+	for i, r := range ranges {
 		if reach[i] = r.end; i > 0 && len(r.end) > 0 && below(r.end, reach[i-1]) {
 			reach[i] = reach[i-1]
 		}
@@ -183,15 +240,18 @@ func (l *ledger) addOmissions(lanes []iter.Seq[Op]) {
 	var wg sync.WaitGroup
 	for _, lane := range lanes {
 		wg.Go(func() {
+			recent := make([]uint64, recentKeys)
 			for op := range lane {
-				if op.Kind != Put {
+				key := l.hash(op.Key)
+				if op.Kind != Put || recent[key>>1%recentKeys] == key {
 					continue
 				}
-				after := sort.Search(len(l.ranges), func(i int) bool { return bytes.Compare(l.ranges[i].start, op.Key) > 0 })
+				recent[key>>1%recentKeys] = key
+				after := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].start, op.Key) > 0 })
 				for i := after - 1; i >= 0 && below(op.Key, reach[i]); i-- {
-					if r := &l.ranges[i]; below(op.Key, r.end) {
-						if _, shown := slices.BinarySearch(r.keys, l.hash(op.Key)); !shown {
-							l.saw(op.Key, nil, false, r.epoch)
+					if r := &ranges[i]; below(op.Key, r.end) {
+						if _, shown := slices.BinarySearch(r.keys, key); !shown {
+							l.add(op.Key, nil, false, r.epoch, omission)
 						}
 					}
 				}
@@ -201,10 +261,10 @@ func (l *ledger) addOmissions(lanes []iter.Seq[Op]) {
 	wg.Wait()
 }
 
-// judge counts the reads that show neither the last acknowledged write at
+// judge reports the reads that show neither the last acknowledged write at
 // their epoch nor a write of unknown outcome, and the second acknowledgements
 // for one key in one epoch.
-func judge(events []event) (wrong uint64) {
+func judge(events []event, wrong func(mismatch)) {
 	slices.SortFunc(events, func(a, b event) int {
 		if a.key != b.key {
 			return cmp.Compare(a.key, b.key)
@@ -227,12 +287,11 @@ func judge(events []event) (wrong uint64) {
 			possible[e.value] = true
 		case e.kind == sealedWrite:
 			if last != nil && last.epoch == e.epoch {
-				wrong++
+				wrong(mismatch{*e, *last})
 			}
 			last = e
 		case last != nil && e.value != last.value && !possible[e.value]:
-			wrong++
+			wrong(mismatch{*e, *last})
 		}
 	}
-	return wrong
 }

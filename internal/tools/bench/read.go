@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/hex"
 	"iter"
 	"math/rand/v2"
 	"time"
@@ -45,7 +46,7 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 		return
 	}
 	r.crowd.nextReader().StartGet(ctx, op.Key, func(a *client.Answer, err error) {
-		var check func() error
+		var check func() *Evidence
 		if err == nil {
 			check = r.got(op.Kind, a)
 		}
@@ -53,7 +54,7 @@ func (r *runner) startRead(ctx context.Context, op Op) {
 	}, options...)
 }
 
-func (r *runner) endRead(timing int, due time.Duration, check func() error, err error) {
+func (r *runner) endRead(timing int, due time.Duration, check func() *Evidence, err error) {
 	defer r.underWay.Done()
 	r.reading.Add(-1)
 	if err != nil {
@@ -67,32 +68,41 @@ func (r *runner) endRead(timing int, due time.Duration, check func() error, err 
 	}
 }
 
-func (r *runner) verify(check func() error) {
+func (r *runner) verify(check func() *Evidence) {
 	r.meter.verified.Add(1)
-	if err := check(); err != nil {
-		r.wrong(err.Error())
+	if e := check(); e != nil {
+		r.wrong(*e)
 	}
 }
 
+// badProof returns nil if err is.
+func badProof(key []byte, epoch uint64, err error) *Evidence {
+	if err == nil {
+		return nil
+	}
+	return &Evidence{hex.EncodeToString(key), epoch, err.Error()}
+}
+
 // got records an answer, and returns a function that verifies its proof.
-func (r *runner) got(kind Kind, a *client.Answer) func() error {
+func (r *runner) got(kind Kind, a *client.Answer) func() *Evidence {
 	r.meter.proofBytes.Add(uint64(len(a.Proof) - len(a.Value)))
 	if kind != GetAbsent {
 		r.ledger.saw(a.Key, a.Value, a.Present, a.Epoch)
 	} else if a.Present {
-		r.wrong("a record for a key that was never written")
+		r.wrong(Evidence{hex.EncodeToString(a.Key), a.Epoch, "a record for a key that was never written"})
 	}
-	return func() error {
+	return func() *Evidence {
 		_, err := r.client.Verifier().CheckKey(a.Root, a.Key, a.Proof)
-		return err
+		return badProof(a.Key, a.Epoch, err)
 	}
 }
 
 // scan reads and records a range, and returns a function that verifies its proofs.
-func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) (func() error, error) {
+func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) (func() *Evidence, error) {
 	var (
 		question = verify.Question{Start: op.Key, End: op.End, Limit: op.Limit}
 		root     verify.Root
+		epoch    uint64
 		proofs   [][]byte
 	)
 	for segment, err := range r.crowd.nextReader().Range(ctx, question, options...) {
@@ -100,11 +110,11 @@ func (r *runner) scan(ctx context.Context, op *Op, options []client.ReadOption) 
 			return nil, err
 		}
 		r.ledger.sawSegment(segment)
-		root, proofs = segment.Root, append(proofs, segment.Proof)
+		root, epoch, proofs = segment.Root, segment.Epoch, append(proofs, segment.Proof)
 	}
-	return func() error {
+	return func() *Evidence {
 		_, err := r.client.Verifier().CheckRange(root, question, proofs)
-		return err
+		return badProof(question.Start, epoch, err)
 	}, nil
 }
 

@@ -114,4 +114,5 @@ type Report struct {
 	MedianSlotsUsed   uint32         `json:"median_slots_used"`
 	PreloadSeconds    float64        `json:"preload_s"`
 	Failures          map[string]int `json:"failures,omitempty"` // by cause
+	Evidence          []Evidence     `json:"evidence,omitempty"` // of the first wrong answers
 }

@@ -59,11 +59,13 @@ type runner struct {
 
 	mu       sync.Mutex
 	failures map[string]int
+	evidence []Evidence
 }
 
 // Run sends a load and reports on it. Wrong answers are in the report, and are no error.
 func Run(ctx context.Context, config client.Config, load Load, options Options) (*Report, error) {
 	r := &runner{options: options, ledger: newLedger(), failures: map[string]int{}}
+	defer func() { _ = r.ledger.spool.close() }() // Its failure matters only to a run that is judged.
 	began := time.Now()
 	if !options.SkipPreload {
 		if err := r.preload(ctx, config, load); err != nil {
@@ -80,7 +82,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	err := r.crowd.open(configs, client.Options{
 		UnbatchedReads: !options.BatchedReads, MaxPendingBytes: math.MaxInt32, WritePatience: options.WritePatience,
 		MaxCreditWait: maxCreditWait,
-		OnBadAnswer:   func(_ string, err error) { r.wrong(err.Error()) },
+		OnBadAnswer:   func(_ string, err error) { r.wrong(Evidence{What: err.Error()}) },
 	})
 	if err != nil {
 		return nil, err
@@ -99,7 +101,12 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 	report.StartedAt, report.Sealed, report.Reads = r.start.Unix(), r.meter.sealed.Load(), r.meter.read.Load()
 
 	r.readBack(ctx, load)
-	if wrong := r.wrongAnswers(load); wrong > 0 {
+	wrong, mismatches := r.wrongAnswers(load)
+	if err := r.ledger.spool.close(); err != nil {
+		return nil, err
+	}
+	report.Evidence = append(r.evidence, r.ledger.explain(mismatches, slices.Concat(load.Preload, load.Run))...)
+	if wrong > 0 {
 		r.failures["wrong: not what was acknowledged"] = int(wrong)
 		r.meter.wrong.Add(wrong)
 	}
@@ -115,7 +122,7 @@ func Run(ctx context.Context, config client.Config, load Load, options Options) 
 
 // wrongAnswers judges the run. An earlier run may have changed any preloaded record,
 // and then those are judged only from their first write in this one.
-func (r *runner) wrongAnswers(load Load) uint64 {
+func (r *runner) wrongAnswers(load Load) (uint64, []mismatch) {
 	if !load.Distinct || r.options.SkipPreload && !r.options.Untouched {
 		return r.ledger.wrongAnswers(slices.Concat(load.Preload, load.Run))
 	}
@@ -289,9 +296,14 @@ func (r *runner) fail(timing int, cause string) {
 	r.noteCause(cause)
 }
 
-func (r *runner) wrong(cause string) {
+func (r *runner) wrong(e Evidence) {
 	r.meter.wrong.Add(1)
-	r.noteCause("wrong: " + cause)
+	r.noteCause("wrong: " + e.What)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.evidence) < maxEvidence {
+		r.evidence = append(r.evidence, e)
+	}
 }
 
 // followRoots times each root as a client would see it come.

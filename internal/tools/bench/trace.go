@@ -49,6 +49,7 @@ func ReadTrace(r io.Reader, part, parts, lanes int) (Load, error) {
 	preload, run := make([][]Op, lanes), make([][]Op, lanes)
 	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(nil, maxTraceLineBytes)
+	preloadedAt := map[string]int{} // where in its lane each key is
 	number := uint64(1)
 	for ; lines.Scan(); number++ {
 		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
@@ -68,8 +69,13 @@ func ReadTrace(r io.Reader, part, parts, lanes int) (Load, error) {
 		switch lane := keyHash / uint64(parts) % uint64(lanes); {
 		case keyHash%uint64(parts) != uint64(part):
 		case preloads:
+			// The preload's writes are not ordered, so only a key's last line is sent.
 			op.At = 0
-			preload[lane] = append(preload[lane], op)
+			if i, again := preloadedAt[string(op.Key)]; again {
+				preload[lane][i] = op
+				continue
+			}
+			preloadedAt[string(op.Key)], preload[lane] = len(preload[lane]), append(preload[lane], op)
 			load.PreloadCount++
 		default:
 			if run[lane] = append(run[lane], op); op.Kind >= Get {
