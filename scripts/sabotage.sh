@@ -185,6 +185,12 @@ judges=(./internal/sealer/admin ./internal/sealer/ledger)
 sabotage "a forced removal's wait for newer reports" 'FAIL: TestForcedRemovalGoes' \
 	internal/sealer/admin/evidence.go ' || found.Epoch <= asked' ''
 
+sabotage "the wait until a revocation binds the sealers" 'FAIL: TestRevokeSucceeds' \
+	internal/sealer/admin/credentials.go 'newest.JudgedFrom(settings.JudgedLag()) >= revokedFrom' 'revokedFrom > 0'
+
+sabotage "the end of a revoked operator's invitations" 'FAIL: TestRevokingAnOperator' \
+	internal/sealer/ledger/trust.go 'revoked(i.By) || ' ''
+
 sabotage "the ledger's refusal of a removal that was overtaken" 'FAIL: TestRemovalIsRefused' \
 	internal/sealer/ledger/amend.go 'l.Shards[number].ChangedEpoch >= unchecked || ' ''
 

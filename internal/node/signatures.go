@@ -45,7 +45,7 @@ type signatures struct {
 	bytes   int64 // waiting or being checked
 	running bool
 
-	unsigned atomic.Pointer[[]wire.Hash] // as in the newest notice
+	unsigned atomic.Pointer[[]wire.Allowance] // as in the newest notice
 	// last is the signer that was looked up last. Most writes follow one of the same.
 	last struct {
 		signer    *wire.Signer
@@ -184,7 +184,11 @@ func (n *Node) onChecked(a *arrival) {
 // given by its SHA-256, for unsigned writes. It may be called from anywhere.
 func (n *Node) MustSign(certificate wire.Hash) bool {
 	list := n.signatures.unsigned.Load()
-	return list != nil && !slices.Contains(*list, certificate)
+	return list != nil && !allowed(*list, certificate, wire.NoEpoch-1)
+}
+
+func allowed(list []wire.Allowance, certificate wire.Hash, judged uint64) bool {
+	return slices.ContainsFunc(list, func(a wire.Allowance) bool { return a.Hash == certificate && judged < a.Until })
 }
 
 // Standing goes by the time of the newest root, since this node's own clock may be wrong.
@@ -194,8 +198,13 @@ func (h host) Standing(signer *wire.Signer, judged uint64) replica.Standing {
 		last.signer, last.publisher = signer, n.signatures.checker.Publisher(signer)
 	}
 	p := last.publisher
-	if p == nil || !p.Signs() && (!n.session.informed || n.MustSign(p.CertificateHash)) ||
-		n.revoked.Had(p.Fingerprints[0], judged) || n.revoked.Had(p.Fingerprints[1], judged) {
+	if p == nil || n.revoked.Had(p.Fingerprints[0], judged) || n.revoked.Had(p.Fingerprints[1], judged) {
+		return replica.Barred
+	}
+	if list := n.signatures.unsigned.Load(); !p.Signs() && (list == nil || !allowed(*list, p.CertificateHash, judged)) {
+		if judged+wire.AllowanceMemory < n.epoch {
+			return replica.Expired // It may have been allowed then, so nobody is blamed.
+		}
 		return replica.Barred
 	}
 	sealedAt := n.reads.Newest().Time

@@ -136,7 +136,7 @@ func (s *Sealer) interimDue() bool {
 
 // sealInterim seals the cuts that are ready, if any are, and leaves the schedule as it is.
 func (s *Sealer) sealInterim() {
-	if cuts := s.pool.cuts(&s.ledger.State); len(cuts) > 0 && s.interimDue() {
+	if cuts := s.cuts(); len(cuts) > 0 && s.interimDue() {
 		s.propose(&ledger.Seal{Cuts: cuts}, 0)
 	}
 	s.interimAt = s.env.Now() + checkAheadPause

@@ -205,6 +205,11 @@ func (s *Sealer) misfits(claims []*claim, random *rand.ChaCha8) (failed []*claim
 	return failed
 }
 
+// cuts returns what the next seal can have.
+func (s *Sealer) cuts() []ledger.Cut {
+	return s.pool.cuts(&s.ledger.State, s.ledger.JudgedFrom(s.Settings.JudgedLag()))
+}
+
 // seal proposes the next epoch with whatever is checked. It waits for no shard (R3).
 func (s *Sealer) seal() {
 	// Nodes time their batches by the root's time, so it leaves out how long the check took.
@@ -212,7 +217,7 @@ func (s *Sealer) seal() {
 	if late > s.interval()/latePart {
 		late = 0
 	}
-	cuts := s.pool.cuts(&s.ledger.State)
+	cuts := s.cuts()
 	if !s.propose(&ledger.Seal{Cuts: cuts, Changes: s.plan(cuts)}, late) {
 		return
 	}

@@ -136,7 +136,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 	}
 	switch r := request.(type) {
 	case *wire.UnawareRequest:
-		if p.leader == s.Self {
+		if p.leader == s.Self && p.state.Epoch >= r.Epoch {
 			return &wire.Unaware{Nodes: uint32(s.health.Unaware(p.state, r.Epoch))}, nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
@@ -275,10 +275,10 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	return s.env.Call(p.leader, &wire.StatusRequest{})
 }
 
-// unsignedInForce returns the certificates for unsigned writes that are neither revoked nor expired.
+// unsignedInForce returns the certificates for unsigned writes that are not withdrawn, revoked or expired.
 func (s *Sealer) unsignedInForce(state *ledger.State) (certificates [][]byte) {
 	for _, u := range state.Unsigned {
-		if cert, err := x509.ParseCertificate(u.Certificate); err == nil && !s.revoked.Covers(cert) && cert.NotAfter.UnixMilli() > state.UnixMilli {
+		if cert, err := x509.ParseCertificate(u.Certificate); err == nil && u.InForce() && !s.revoked.Covers(cert) && cert.NotAfter.UnixMilli() > state.UnixMilli {
 			certificates = append(certificates, u.Certificate)
 		}
 	}

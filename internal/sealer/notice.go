@@ -217,7 +217,7 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 		peers = e.shards[shard].AppendHolders(peers)
 	}
 	for _, u := range e.state.Unsigned {
-		notice.Unsigned = append(notice.Unsigned, u.Hash)
+		notice.Unsigned = append(notice.Unsigned, u.Allowance)
 	}
 	slices.Sort(peers)
 	peers = slices.Compact(peers)

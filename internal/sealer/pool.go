@@ -135,7 +135,8 @@ func (p pool) unchecked(s *ledger.State) (claims []*claim) {
 }
 
 // cuts returns the best checked cut of each shard that has one, by ascending number.
-func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
+// It leaves out those with a batch that was judged before judgedFrom.
+func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 	cuts = make([]ledger.Cut, 0, len(s.Shards))
 	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
 	for i, shard := range s.Shards {
@@ -143,7 +144,7 @@ func (p pool) cuts(s *ledger.State) (cuts []ledger.Cut) {
 			continue
 		}
 		c, backup := p.best(s, shard, true)
-		if c == nil {
+		if c == nil || c.Judged < judgedFrom {
 			continue
 		}
 		cut := ledger.Cut{

@@ -30,10 +30,10 @@ func allowUnsignedCommand(a *app) *cobra.Command {
 		Use:   "allow-unsigned FILE...",
 		Short: "Let publishers' credentials write without signing, as curl does",
 		Long: "Let the publishers' credentials in some PEM files write without signing, as if they had been issued\n" +
-			"with --unsigned. Any primary can then forge their writes. Only revoking them ends that.",
+			"with --unsigned. Any primary can then forge their writes. That ends when they expire, or when they or you are revoked.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, files []string) error {
-			var change wire.Amendment
+			var certificates [][]byte
 			var holders []pki.Identity
 			for _, file := range files {
 				cert, id, err := a.credentialIn(file)
@@ -42,9 +42,12 @@ func allowUnsignedCommand(a *app) *cobra.Command {
 				} else if id.Role != pki.Publisher {
 					return usageErrorf("nothing was changed: %s is the certificate of %v, who writes no records", file, id)
 				}
-				change.Unsigned, holders = append(change.Unsigned, cert.Raw), append(holders, id)
+				certificates, holders = append(certificates, cert.Raw), append(holders, id)
 			}
-			_, err := a.amend(cmd, change)
+			op, err := a.operator(cmd)
+			if err == nil {
+				err = operatorError(op.AllowUnsigned(cmd.Context(), certificates))
+			}
 			for i := 0; i < len(holders) && err == nil; i++ {
 				err = a.print(map[string]any{"name": holders[i].Name, "unsigned": true},
 					"publisher %s may write unsigned, so every primary is trusted with %s", holders[i].Name, a.describeRights(holders[i]))

@@ -16,10 +16,7 @@ func init() {
 	register(groupOperate, joinCommand)
 }
 
-const (
-	defaultInvitationLife = time.Hour
-	maxInvitationLife     = 30 * 24 * time.Hour
-)
+const defaultInvitationLife = time.Hour
 
 func inviteCommand(a *app) *cobra.Command {
 	var (
@@ -41,8 +38,8 @@ func inviteCommand(a *app) *cobra.Command {
 					return usageErrorf("--replace takes a sealer's name, such as sealer-2, not %q", replaces)
 				}
 			}
-			if validFor <= 0 || validFor > maxInvitationLife {
-				return usageErrorf("--valid must be positive and at most %v", maxInvitationLife)
+			if validFor <= 0 || validFor > wire.MaxInvitationLife {
+				return usageErrorf("--valid must be positive and at most %v", wire.MaxInvitationLife)
 			}
 			machine.Host = args[0]
 			if _, err := machine.Place(seat); err != nil {

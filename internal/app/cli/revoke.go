@@ -25,7 +25,8 @@ func revokeCommand(a *app) *cobra.Command {
 		Use:   "revoke ((publisher | operator) NAME | --file FILE)",
 		Short: "End a publisher's or an operator's rights, for good",
 		Long: "Revoke every credential with a name, future ones too, or with --file only the one in a PEM file.\n" +
-			"Once this has returned, no node takes a write of it, also on connections that are open.",
+			"Once this has returned, no node takes a write of it, also on connections that are open. An operator's\n" +
+			"unused invitations end too, and so does its leave for publishers to write unsigned.",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
 			var id pki.Identity
 			var fingerprint wire.Hash
@@ -51,6 +52,10 @@ func revokeCommand(a *app) *cobra.Command {
 			epoch, err := a.amend(cmd, wire.Amendment{Revoke: []wire.Hash{fingerprint}})
 			if err != nil {
 				return err
+			}
+			if id.Role == pki.Operator {
+				a.warn("its unused invitations are void, and publishers that it let write unsigned must sign until you allow that again; " +
+					"check 'shardroot members' for machines that it has already added")
 			}
 			return a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
 				"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch+1)

@@ -36,6 +36,9 @@ const (
 	releaseTimeout = 5 * time.Second
 
 	drainPoll = 500 * time.Millisecond
+
+	// maxCertificateBytes keeps a request within what a sealer reads of a visitor.
+	maxCertificateBytes = 60 << 10
 )
 
 // An Operator acts with one operator's credential. It is safe for concurrent use.
@@ -116,6 +119,22 @@ func (o *Operator) Amend(ctx context.Context, a wire.Amendment) (epoch uint64, e
 	defer o.mu.Unlock()
 	o.sealers = slices.Clone(done.Sealers)
 	return done.Epoch, nil
+}
+
+// AllowUnsigned lets publishers' certificates write unsigned. Many take several
+// changes, so after an error the first of them may be allowed.
+func (o *Operator) AllowUnsigned(ctx context.Context, certificates [][]byte) error {
+	for len(certificates) > 0 {
+		n := 1
+		for size := len(certificates[0]); n < len(certificates) && size+len(certificates[n]) <= maxCertificateBytes; n++ {
+			size += len(certificates[n])
+		}
+		if _, err := o.Amend(ctx, wire.Amendment{Unsigned: certificates[:n]}); err != nil {
+			return err
+		}
+		certificates = certificates[n:]
+	}
+	return nil
 }
 
 // Roster returns the sealers, the pins and one node, or with a zero node all of them.

@@ -7,9 +7,9 @@ import (
 )
 
 // An Amendment is a change to the sealers' state that no node's report causes.
-// Its parts apply in order, up to the first that is refused.
+// Its parts apply in order, and none does if one is refused.
 type Amendment struct {
-	// ID, unless zero, names it to the sealer that waits for the outcome.
+	// ID, unless zero, names it to the sealer that waits for the outcome, and keeps a copy from applying again.
 	ID        uint64
 	UnixMilli int64 // set by the leader
 
@@ -30,6 +30,19 @@ type Amendment struct {
 	// Unchecked, unless zero, is the first epoch that came too late for the sealer who found
 	// Remove or Join to be safe. They are refused if what that rested on has changed since.
 	Unchecked uint64
+	// By is the operator who asks, or zero. Revoking that one ends what the Amendment grants.
+	By Grantor
+	// Lapsed has the SHA-256 of each certificate for unsigned writes that is revoked or has expired.
+	Lapsed []Hash
+}
+
+// A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
+type Grantor struct{ Key, Name Hash }
+
+// Walk implements codec.Walker.
+func (g *Grantor) Walk(c *codec.C) {
+	g.Key.Walk(c)
+	g.Name.Walk(c)
 }
 
 // Walk implements codec.Walker.
@@ -40,7 +53,17 @@ func (a *Amendment) Walk(c *codec.C) {
 }
 
 // WalkLast walks the parts that the fifth version of a log entry added.
-func (a *Amendment) WalkLast(c *codec.C) { codec.Uint(c, &a.Unchecked) }
+func (a *Amendment) WalkLast(c *codec.C) {
+	codec.Uint(c, &a.Unchecked)
+	present := a.By != Grantor{} // Most entries are seals, and have none.
+	if c.Bool(&present); present {
+		a.By.Walk(c)
+	}
+	if present && a.By == (Grantor{}) {
+		c.Fail("an empty grantor")
+	}
+	codec.List(c, &a.Lapsed)
+}
 
 // WalkFirst walks the parts that every version of a log entry starts with.
 func (a *Amendment) WalkFirst(c *codec.C) {
@@ -72,6 +95,26 @@ func (r *Revocation) Walk(c *codec.C) {
 	r.Fingerprint.Walk(c)
 	codec.Uint(c, &r.Epoch)
 }
+
+// An Allowance lets the certificate with this SHA-256 write unsigned, in the batches
+// that are judged before the epoch Until. That is NoEpoch while it has no end.
+type Allowance struct {
+	Hash  Hash
+	Until uint64
+}
+
+// AllowanceMemory is for how many epochs an Allowance is listed after its end, so
+// that a backup knows of each one that its primary has lately gone by.
+const AllowanceMemory = 64
+
+// Walk implements codec.Walker.
+func (a *Allowance) Walk(c *codec.C) {
+	a.Hash.Walk(c)
+	codec.Uint(c, &a.Until)
+}
+
+// MaxInvitationLife is the longest that an Invite can be valid.
+const MaxInvitationLife = 30 * 24 * time.Hour
 
 // A Lease keeps Epoch provable for Epochs more, in place of any earlier Lease
 // of the same Holder. Zero Epochs end it.

@@ -68,8 +68,7 @@ type Notice struct {
 	// most what this boot last gave as Report.Revocations.
 	RevokedFrom uint64
 	Revoked     []Revocation
-	// Unsigned has the SHA-256 of each certificate whose writes need no signature.
-	Unsigned []Hash
+	Unsigned    []Allowance
 }
 
 // Walk implements codec.Walker.

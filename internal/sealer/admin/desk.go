@@ -17,7 +17,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
-	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 const (
@@ -25,10 +24,6 @@ const (
 	// changed, and at most maxOffers times.
 	offerInterval = time.Second
 	maxOffers     = 5
-	// A node refuses writes once its notice is lateNotice overdue, with a second to spare.
-	lateNotice = 7 * time.Second
-	// revocationPoll is how often the leader is asked whether the nodes know of a revocation.
-	revocationPoll = 50 * time.Millisecond
 )
 
 // A Sealer is what a Desk needs of a sealer.Sealer.
@@ -124,7 +119,7 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	}
 	switch r := request.(type) {
 	case *wire.Amendment:
-		return d.amend(ctx, state, id, r)
+		return d.amend(ctx, state, id, r, wire.Grantor{Key: pki.Fingerprint(visitor), Name: id.Fingerprint()})
 	case *wire.RosterRequest:
 		return roster(state, r.Node)
 	}
@@ -142,7 +137,7 @@ func (d *Desk) identify(visitor *x509.Certificate) (pki.Identity, error) {
 	return id, nil
 }
 
-func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment) (wire.Message, error) {
+func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Identity, a *wire.Amendment, by wire.Grantor) (wire.Message, error) {
 	isNew := func(p wire.PeerInfo) bool {
 		known, ok := state.Peer(p.ID)
 		known.Addr, known.URL, known.WriteURL, known.Tenure = p.Addr, p.URL, p.WriteURL, p.Tenure
@@ -151,8 +146,14 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Join != nil || a.Consent != nil || slices.ContainsFunc(a.Nodes, isNew) {
 		return nil, wire.Failf(wire.Denied, "a process is added only by invitation")
 	}
+	if a.Invite != nil && a.Invite.ValidFor > wire.MaxInvitationLife {
+		return nil, wire.Failf(wire.Invalid, "an invitation is valid for at most %v", wire.MaxInvitationLife)
+	}
 	var err error
-	if a.Unchecked = 0; a.Force && holdsShards(state, a.Remove) {
+	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
+		return nil, err
+	}
+	if a.Unchecked, a.By = 0, by; a.Force && holdsShards(state, a.Remove) {
 		state, err = d.removeByForce(ctx, *a, state.Epoch)
 	} else {
 		a.Force = false // The ledger then refuses a node that has been given a shard meanwhile.
@@ -165,27 +166,11 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 		d.Log.Info("committed an operator's change", append([]any{"operator", operator.Name}, describe(a)...)...)
 	}
 	if len(a.Revoke)+len(a.Unsigned) > 0 {
-		if err := d.awaitNodes(ctx, state); err != nil {
+		if err := d.awaitNodes(ctx, state, a.Revoke); err != nil {
 			return nil, err
 		}
 	}
 	return &wire.Done{Epoch: state.Epoch, Sealers: state.Sealers}, nil
-}
-
-// awaitNodes returns once no node takes writes without knowing the credentials of state.
-// Changes to them go out with the next epoch, and a node that misses it soon refuses all writes.
-func (d *Desk) awaitNodes(ctx context.Context, state *ledger.State) error {
-	for lastUnaware := time.Now(); time.Since(lastUnaware) < d.Welcome.Settings.EpochInterval+lateNotice; {
-		if d.Sealer.State().Epoch == state.Epoch {
-			lastUnaware = time.Now() // Notices that lack them may still be sent.
-		} else if unaware, err := d.Sealer.Unaware(state.Epoch + 1); err == nil && unaware == 0 {
-			break
-		}
-		if !wait.For(ctx, revocationPoll) {
-			return wire.Failf(wire.Unavailable, "the change is committed, but not every node has heard of it yet")
-		}
-	}
-	return nil
 }
 
 // describe returns the parts that a has, as attributes for the log.
@@ -222,7 +207,9 @@ func roster(state *ledger.State, only wire.Peer) (*wire.Roster, error) {
 		nodes, r.Revoked = []*ledger.Node{n}, nil
 	} else {
 		for _, u := range state.Unsigned {
-			r.Unsigned = append(r.Unsigned, u.Certificate)
+			if u.InForce() {
+				r.Unsigned = append(r.Unsigned, u.Certificate)
+			}
 		}
 	}
 	for _, n := range nodes {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,29 @@ import (
 
 // ErrOvertaken refuses an amendment that was checked against an older state. Check it again.
 var ErrOvertaken = errors.New("the registry changed while the request was being checked")
+
+// amendOnce applies all of a or none. A sealer offers it until it is applied, so a copy may
+// come late, and must not undo what has followed the first.
+func (l *Ledger) amendOnce(a *wire.Amendment) error {
+	switch {
+	case l.earlier:
+		return l.amend(a)
+	case a.ID != 0 && slices.Contains(l.Recent, a.ID):
+		return fmt.Errorf("%w: it came twice", ErrOvertaken)
+	case a.ID != 0:
+		l.Recent = with(l.Recent[max(0, len(l.Recent)+1-maxRecent):], a.ID)
+	}
+	if l.hasRevoked(a.By) {
+		return errors.New("the operator's credential was revoked")
+	}
+	before := l.Freeze()
+	err := l.amend(a)
+	if err != nil {
+		l.State = *before
+		l.Freeze()
+	}
+	return err
+}
 
 // amend applies a's parts in order, and returns why it stopped.
 func (l *Ledger) amend(a *wire.Amendment) error {
@@ -32,21 +56,20 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 	for _, epoch := range a.Unpin {
 		l.dropPins(func(p wire.Pin) bool { return p.Holder == 0 && p.Epoch == epoch })
 	}
-	for _, fingerprint := range a.Revoke {
-		if err := l.revoke(fingerprint); err != nil {
-			return err
-		}
+	if len(a.Lapsed) > 0 {
+		l.endUnsigned(func(u Unsigned) bool { return slices.Contains(a.Lapsed, u.Hash) })
 	}
 	for _, part := range []struct {
 		present bool
 		apply   func() error
 	}{
-		{len(a.Unsigned) > 0, func() error { return l.allowUnsigned(a.Unsigned) }},
+		{len(a.Revoke) > 0, func() error { return l.revokeAll(a.Revoke, a.By) }},
+		{len(a.Unsigned) > 0, func() error { return l.allowUnsigned(a.Unsigned, a.By) }},
 		{a.Lease != nil, func() error { return l.lease(a.Lease) }},
 		{a.Drain != 0, func() error { return l.setStanding(a.Drain, Draining) }},
 		{a.Undrain != 0, func() error { return l.setStanding(a.Undrain, Active) }},
 		{a.Remove != 0, func() error { return l.remove(a.Remove, a.Force, a.Unchecked) }},
-		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli) }},
+		{a.Invite != nil, func() error { return l.invite(a.Invite, a.UnixMilli, a.By) }},
 		{a.Join != nil, func() error { return l.join(a.Join, a.UnixMilli, a.Unchecked) }},
 		{a.Consent != nil, func() error { return l.consent(*a.Consent) }},
 	} {
@@ -114,8 +137,26 @@ func (l *Ledger) pin(p wire.Pin) error {
 		return fmt.Errorf("epoch %d is not sealed; the newest is %d", p.Epoch, l.Epoch)
 	case !l.Provable(p.Epoch):
 		return fmt.Errorf("epoch %d has left the proof window", p.Epoch)
-	case len(others) >= MaxPins:
+	case l.earlier && len(others) >= MaxPins:
 		return fmt.Errorf("a registry has at most %d pins", MaxPins)
+	}
+	// Operators and leases count apart, so that failed exports cannot keep an epoch from being pinned.
+	epochs, sharing := map[uint64]bool{p.Epoch: true}, []wire.Pin(nil)
+	for _, q := range others {
+		if (q.Holder == 0) == (p.Holder == 0) {
+			if epochs[q.Epoch] = true; q.Epoch == p.Epoch {
+				sharing = append(sharing, q)
+			}
+		}
+	}
+	switch {
+	case len(epochs) > MaxPins && p.Holder == 0:
+		return fmt.Errorf("a registry has at most %d pins", MaxPins)
+	case len(epochs) > MaxPins:
+		return fmt.Errorf("exports already hold %d epochs, which is the most", MaxPins)
+	case len(sharing) >= MaxPins:
+		// The others keep the epoch for longer, and a holder that still runs will renew its lease.
+		others = without(others, slices.MinFunc(sharing, func(a, b wire.Pin) int { return cmp.Compare(a.Until, b.Until) }))
 	}
 	l.setPins(append(others, p))
 	return nil
@@ -136,14 +177,22 @@ func (l *Ledger) setPins(pins []wire.Pin) {
 	l.Pins = slices.Compact(l.Pins)
 }
 
-// expire ends the leases and invitations whose time has come. Leases count
+// expire ends the leases, invitations and allowances whose time has come. Leases count
 // epochs, so none runs out while the sealers are down and cannot renew it.
 func (l *Ledger) expire() {
 	l.dropPins(func(p wire.Pin) bool { return p.Until <= l.Epoch })
-	expired := func(i Invitation) bool { return i.ExpiresUnixMilli < l.UnixMilli }
-	if slices.ContainsFunc(l.Invitations, expired) {
-		l.Invitations = slices.DeleteFunc(slices.Clone(l.Invitations), expired)
+	l.Invitations = dropping(l.Invitations, func(i Invitation) bool {
+		return i.ExpiresUnixMilli < l.UnixMilli && (l.earlier || !l.mayFinish(&i))
+	})
+	l.Unsigned = dropping(l.Unsigned, func(u Unsigned) bool { return !u.InForce() && u.Until+wire.AllowanceMemory < l.Epoch })
+}
+
+// dropping is slices.DeleteFunc for a list that frozen states share.
+func dropping[T any](list []T, drop func(T) bool) []T {
+	if !slices.ContainsFunc(list, drop) {
+		return list
 	}
+	return slices.DeleteFunc(slices.Clone(list), drop)
 }
 
 // Member returns a node that has not been removed, or why there is none.
@@ -223,8 +272,11 @@ func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 	if err := l.canSpare(n); err != nil {
 		return err
 	}
-	if err := l.revoke(n.Key); err != nil {
-		return err
+	if !l.IsRevoked(n.Key) {
+		if err := l.roomToRevoke(); err != nil {
+			return err
+		}
+		l.addRevocation(n.Key)
 	}
 	l.forgive(p)
 	l.MapVersion++

@@ -82,7 +82,12 @@ func TestAnInvitationWorksOnceAndInTime(t *testing.T) {
 	if len(l.Nodes) != 7 || l.Node(6).Key != (wire.Hash{1}) {
 		t.Errorf("got %d node numbers, want only node-6 added", len(l.Nodes))
 	}
-	if apply(t, l, &Entry{Seal: &Seal{Epoch: 1, UnixMilli: 1001}}); len(l.Invitations) > 0 {
+	apply(t, l, &Entry{Seal: &Seal{Epoch: 1, UnixMilli: 1001}})
+	amend(t, l, join(1, 1, 2000), "") // The machine has yet to finish joining.
+	amend(t, l, join(1, 2, 2000), "already used")
+	amend(t, l, join(2, 2, 2000), "expired")
+	apply(t, l, &Entry{Registrations: []Registration{{6, wire.Hello{Boot: 9}}}})
+	if seal(t, l, nil); len(l.Invitations) > 0 {
 		t.Error("expired invitations are kept")
 	}
 }

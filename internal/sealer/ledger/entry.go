@@ -20,12 +20,17 @@ type Entry struct {
 	Grants        []Grant
 	Seal          *Seal
 	Reliefs       []FirstMirrors
+
+	earlier bool // it was read in a version before the fifth, and keeps the rules of that
 }
 
 // Walk implements codec.Walker.
 func (e *Entry) Walk(c *codec.C) {
 	version := uint8(entryVersion)
 	c.Versions(&version, entryVersion)
+	if c.Decoding() {
+		e.earlier = version < entryVersion
+	}
 	e.WalkFirst(c)
 	codec.List(c, &e.Registrations)
 	codec.List(c, &e.Grants)

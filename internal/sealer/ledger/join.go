@@ -15,18 +15,19 @@ import (
 // This file admits new nodes, and hands a sealer's seat to a new machine.
 
 // ErrNoInvitation is the refusal of a secret that the ledger does not know.
-var ErrNoInvitation = errors.New("the invitation has expired, or is not this registry's")
+var ErrNoInvitation = errors.New("the invitation has expired, was made by an operator who has been revoked, or is not this registry's")
 
-// An Invitation stays until it expires, also when used, so that a Join whose
-// reply was lost can be repeated.
+// An Invitation stays until it expires. One that was used stays for as long as a Join
+// whose reply was lost may have to be repeated.
 type Invitation struct {
 	Digest wire.Hash
 	// Place has a Key, and a new node's ID, once the invitation is used.
 	Place            wire.PeerInfo
 	ExpiresUnixMilli int64
+	By               wire.Grantor // zero if it is from before that was recorded
 }
 
-// Walk implements codec.Walker.
+// Walk implements codec.Walker. It leaves By to the State.
 func (i *Invitation) Walk(c *codec.C) {
 	i.Digest.Walk(c)
 	i.Place.Walk(c)
@@ -35,10 +36,17 @@ func (i *Invitation) Walk(c *codec.C) {
 
 func (i *Invitation) used() bool { return i.Place.Key != wire.Hash{} }
 
+// mayFinish reports whether the machine that used i may still lack its certificate: a
+// node that has never started, or a sealer, whose starts the ledger does not know.
+func (s *State) mayFinish(i *Invitation) bool {
+	p, ok := s.Peer(i.Place.ID)
+	return ok && i.used() && p.Key == i.Place.Key && (p.ID.IsSealer() || s.Node(p.ID).BootCount == 0)
+}
+
 // Invitation returns the invitation that j may use at the given time, or why there is none.
 func (s *State) Invitation(j *wire.Join, unixMilli int64) (*Invitation, error) {
 	switch i := s.invitation(j.Digest); {
-	case i < 0 || s.Invitations[i].ExpiresUnixMilli < unixMilli:
+	case i < 0 || s.Invitations[i].ExpiresUnixMilli < unixMilli && !s.mayFinish(&s.Invitations[i]):
 		return nil, ErrNoInvitation
 	case s.Invitations[i].used() && s.Invitations[i].Place.Key != j.Key:
 		return nil, fmt.Errorf("the invitation was already used, by %v", s.Invitations[i].Place.ID)
@@ -56,7 +64,7 @@ func (s *State) Seat(p wire.Peer) int {
 	return slices.IndexFunc(s.Sealers, func(info wire.PeerInfo) bool { return info.ID == p })
 }
 
-func (l *Ledger) invite(invite *wire.Invite, unixMilli int64) error {
+func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) error {
 	place := invite.Place
 	switch {
 	case l.invitation(invite.Digest) >= 0:
@@ -72,7 +80,7 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64) error {
 		return err
 	}
 	place.Key, place.Tenure = wire.Hash{}, 0
-	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds()})
+	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds(), by})
 	return nil
 }
 
@@ -196,7 +204,7 @@ func (l *Ledger) consent(signature wire.Signature) error {
 	if key, err = key.Succeed(next); err != nil {
 		return err
 	}
-	l.addRevocation(l.Sealers[l.Seat(h.To.ID)].Key) // Past MaxRevocations, if need be.
+	l.addRevocation(l.Sealers[l.Seat(h.To.ID)].Key) // Past any limit, if need be.
 	l.MapVersion++
 	l.RegistryKey, l.Sealers, l.SealersVersion, l.Handover = key.Bytes(), slices.Clone(l.Sealers), l.MapVersion, nil
 	l.Sealers[l.Seat(h.To.ID)] = h.To

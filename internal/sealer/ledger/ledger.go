@@ -15,12 +15,19 @@ import (
 
 // Limits on the state.
 const (
-	MaxNodeNumber  = 1 << 20
+	MaxNodeNumber = 1 << 20
+	// Operators can pin MaxPins epochs, and leases as many more, with MaxPins leases of each.
 	MaxPins        = 64
 	MaxInvitations = 4096
-	MaxRevocations = 1 << 18
+	// Past SharedRevocations each operator's name has OwnRevocations more, so that none can use up
+	// the others' right to revoke it. MaxRevocations keeps a snapshot within one message.
+	SharedRevocations = 1 << 18
+	OwnRevocations    = 1024
+	MaxRevocations    = 1 << 20
 	// MaxUnsigned is low because every notice lists them.
 	MaxUnsigned = 1024
+	// maxRecent is how many amendments are remembered by their IDs.
+	maxRecent = 1024
 )
 
 // A Ledger is a State that entries can be applied to.
@@ -29,6 +36,7 @@ type Ledger struct {
 	params scheme.Params
 	// A frozen State shares Shards and Nodes until they are next written.
 	sharedShards, sharedNodes bool
+	earlier                   bool // as in the Entry that is being applied
 }
 
 // Found returns the ledger of a new registry, at epoch 0.
@@ -67,7 +75,7 @@ func Found(params scheme.Params, g *wire.Genesis) (*Ledger, error) {
 		l.Spare = append(l.Spare, uint32(i))
 	}
 	l.Root = l.Sum.FromJacobian(&root).Bytes()
-	return l, errors.Join(l.allowUnsigned(g.Unsigned), l.index())
+	return l, errors.Join(l.allowUnsigned(g.Unsigned, wire.Grantor{}), l.index())
 }
 
 // Restore returns the ledger whose State encodes as snapshot.
@@ -134,12 +142,13 @@ func (l *Ledger) Freeze() *State {
 type Effects struct {
 	Granted []uint32 // shards
 	Sealed  bool
-	Refusal error // why the Amendment was not applied in full
+	Refusal error // why the Amendment was not applied
 }
 
 // Apply takes the next committed entry. The ledger keeps its lists of points.
 func (l *Ledger) Apply(e *Entry) Effects {
-	effects := Effects{Refusal: l.amend(&e.Amendment)}
+	l.earlier = e.earlier
+	effects := Effects{Refusal: l.amendOnce(&e.Amendment)}
 	for _, r := range e.Registrations {
 		if n := l.Node(r.Node); n != nil && n.Standing != Gone && r.Boot != 0 && r.Boot != n.Boot && r.Replaces == n.Boot {
 			next := *n

@@ -257,7 +257,8 @@ func TestMove(t *testing.T) {
 			t.Fatalf("left in epoch %d and released in %d", left, l.Epoch)
 		}
 	}
-	apply(t, l, &Entry{Amendment: wire.Amendment{Pin: []uint64{left, left - 1}}})
+	amend(t, l, wire.Amendment{Pin: []uint64{left}}, "")
+	amend(t, l, wire.Amendment{Pin: []uint64{left - 1}}, "left the proof window")
 	if len(seal(t, l, nil, release).Leaving) == 0 || !slices.Equal(l.Pins, []uint64{left}) {
 		t.Fatalf("released with pins %v, want it held by the one pin that was in the window", l.Pins)
 	}

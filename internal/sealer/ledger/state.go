@@ -106,6 +106,8 @@ type State struct {
 	Revoked        []wire.Revocation // it only grows, so a node's knowledge of it is a length
 	Unsigned       []Unsigned
 	Faults         []wire.Fault // at most one for each node
+	Revokers       []Revoker
+	Recent         []uint64 // the IDs of the last amendments, oldest first
 }
 
 // Shard returns a shard's record, or nil.
@@ -145,10 +147,10 @@ func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 
-const snapshotVersion = 2
+const signedSnapshotVersion, snapshotVersion = 2, 3
 
 // Walk implements codec.Walker; the encoding is the log's snapshot. Version 1 ends
-// with the revocations, and lacks their epochs.
+// with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs.
 func (s *State) Walk(c *codec.C) {
 	version := uint8(snapshotVersion)
 	c.Versions(&version, snapshotVersion)
@@ -165,7 +167,7 @@ func (s *State) Walk(c *codec.C) {
 	codec.Uint(c, &s.SealersVersion)
 	codec.Optional(c, &s.Handover)
 	codec.List(c, &s.Invitations)
-	if version < snapshotVersion {
+	if version < signedSnapshotVersion {
 		codec.Each(c, &s.Revoked, func(c *codec.C, r *wire.Revocation) { r.Fingerprint.Walk(c) })
 		return
 	}
@@ -177,4 +179,19 @@ func (s *State) Walk(c *codec.C) {
 			shard.IDs.Walk(c)
 		}
 	}
+	if version < snapshotVersion {
+		for i := range s.Unsigned {
+			s.Unsigned[i].Until = wire.NoEpoch
+		}
+		return
+	}
+	for i := range s.Invitations {
+		s.Invitations[i].By.Walk(c)
+	}
+	for i := range s.Unsigned {
+		codec.Uint(c, &s.Unsigned[i].Until)
+		s.Unsigned[i].By.Walk(c)
+	}
+	codec.List(c, &s.Revokers)
+	codec.Each(c, &s.Recent, codec.Uint[uint64])
 }

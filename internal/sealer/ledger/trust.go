@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -17,13 +18,83 @@ func (s *State) IsRevoked(fingerprint wire.Hash) bool {
 	return slices.ContainsFunc(s.Revoked, func(r wire.Revocation) bool { return r.Fingerprint == fingerprint })
 }
 
-func (l *Ledger) revoke(fingerprint wire.Hash) error {
-	switch {
-	case l.IsRevoked(fingerprint):
-	case len(l.Revoked) >= MaxRevocations:
-		return fmt.Errorf("a registry has at most %d revocations", MaxRevocations)
-	default:
+// RevokedFrom returns the epoch from which the last of some fingerprints is revoked, or zero if none is.
+func (s *State) RevokedFrom(fingerprints []wire.Hash) uint64 {
+	for _, r := range slices.Backward(s.Revoked) {
+		if slices.Contains(fingerprints, r.Fingerprint) {
+			return r.Epoch
+		}
+	}
+	return 0
+}
+
+// JudgedFrom returns the oldest epoch that a batch of the next seal may have been judged by, as far
+// as revocations go. A batch that does not know of one gets lag epochs, and is then never sealed.
+func (s *State) JudgedFrom(lag uint64) uint64 {
+	known, _ := slices.BinarySearchFunc(s.Revoked, s.Epoch+1, func(r wire.Revocation, next uint64) int { return cmp.Compare(r.Epoch+lag, next) })
+	if known == 0 {
+		return 0
+	}
+	return s.Revoked[known-1].Epoch
+}
+
+func (s *State) hasRevoked(g wire.Grantor) bool {
+	return g != wire.Grantor{} && (s.IsRevoked(g.Key) || s.IsRevoked(g.Name))
+}
+
+// A Revoker counts what one operator has revoked past SharedRevocations.
+type Revoker struct {
+	Name  wire.Hash
+	Count uint32
+}
+
+// Walk implements codec.Walker.
+func (r *Revoker) Walk(c *codec.C) {
+	r.Name.Walk(c)
+	codec.Uint(c, &r.Count)
+}
+
+// revokeAll also ends what an operator among the fingerprints has granted: the invitations that
+// are not used, and the allowances to write unsigned. An invitation of unknown origin may be its.
+func (l *Ledger) revokeAll(fingerprints []wire.Hash, by wire.Grantor) error {
+	for _, fingerprint := range fingerprints {
+		if l.IsRevoked(fingerprint) {
+			continue
+		}
+		if err := cmp.Or(l.roomToRevoke(), l.chargeRevocation(by.Name)); err != nil {
+			return err
+		}
 		l.addRevocation(fingerprint)
+	}
+	if l.earlier {
+		return nil
+	}
+	revoked := func(g wire.Grantor) bool {
+		return slices.Contains(fingerprints, g.Key) || slices.Contains(fingerprints, g.Name)
+	}
+	l.Invitations = dropping(l.Invitations, func(i Invitation) bool { return !i.used() && (revoked(i.By) || i.By == wire.Grantor{}) })
+	l.endUnsigned(func(u Unsigned) bool { return u.By != wire.Grantor{} && revoked(u.By) })
+	return nil
+}
+
+func (l *Ledger) roomToRevoke() error {
+	if len(l.Revoked) >= MaxRevocations || l.earlier && len(l.Revoked) >= SharedRevocations {
+		return fmt.Errorf("a registry has at most %d revocations", MaxRevocations)
+	}
+	return nil
+}
+
+func (l *Ledger) chargeRevocation(name wire.Hash) error {
+	if len(l.Revoked) < SharedRevocations || l.earlier {
+		return nil
+	}
+	l.Revokers = slices.Clone(l.Revokers)
+	i := slices.IndexFunc(l.Revokers, func(r Revoker) bool { return r.Name == name })
+	if i < 0 {
+		i, l.Revokers = len(l.Revokers), append(l.Revokers, Revoker{Name: name})
+	}
+	if l.Revokers[i].Count++; l.Revokers[i].Count > OwnRevocations {
+		return fmt.Errorf("past %d revocations each operator can make %d more, and this one has: issue a credential for another operator", SharedRevocations, OwnRevocations)
 	}
 	return nil
 }
@@ -33,31 +104,42 @@ func (l *Ledger) addRevocation(fingerprint wire.Hash) {
 	l.Revoked = with(l.Revoked, wire.Revocation{Fingerprint: fingerprint, Epoch: l.Epoch + 1})
 }
 
-// An Unsigned is a publisher's certificate whose writes need no signature. None is ever
-// taken off the list, so a backup knows of each one that its primary did.
+// An Unsigned is a publisher's certificate whose writes need no signature, or lately needed none.
 type Unsigned struct {
 	Certificate []byte
-	Hash        wire.Hash
+	wire.Allowance
+	By wire.Grantor // who allowed it last; zero for a founding one, or from before that was recorded
 }
 
-// Walk implements codec.Walker.
+// InForce reports whether u has not been ended.
+func (u *Unsigned) InForce() bool { return u.Until == wire.NoEpoch }
+
+// Walk implements codec.Walker. It leaves Until and By to the State.
 func (u *Unsigned) Walk(c *codec.C) {
 	c.Bytes(&u.Certificate)
 	u.Hash.Walk(c)
 }
 
-func (l *Ledger) allowUnsigned(certificates [][]byte) error {
+func (l *Ledger) allowUnsigned(certificates [][]byte, by wire.Grantor) error {
 	for _, certificate := range certificates {
 		hash := wire.Hash(sha256.Sum256(certificate))
-		switch {
-		case slices.ContainsFunc(l.Unsigned, func(u Unsigned) bool { return u.Hash == hash }):
-		case len(l.Unsigned) >= MaxUnsigned:
-			return fmt.Errorf("a registry has at most %d credentials for unsigned writes", MaxUnsigned)
-		default:
-			l.Unsigned = with(l.Unsigned, Unsigned{bytes.Clone(certificate), hash})
+		others := dropping(l.Unsigned, func(u Unsigned) bool { return u.Hash == hash })
+		if len(dropping(others, func(u Unsigned) bool { return !u.InForce() })) >= MaxUnsigned {
+			return fmt.Errorf("a registry has at most %d credentials for unsigned writes that are neither revoked nor expired", MaxUnsigned)
 		}
+		l.Unsigned = with(others, Unsigned{bytes.Clone(certificate), wire.Allowance{Hash: hash, Until: wire.NoEpoch}, by})
 	}
 	return nil
+}
+
+// endUnsigned ends allowances from the next epoch on, which is when the nodes hear of it.
+func (l *Ledger) endUnsigned(ends func(Unsigned) bool) {
+	l.Unsigned = slices.Clone(l.Unsigned)
+	for i, u := range l.Unsigned {
+		if u.InForce() && ends(u) {
+			l.Unsigned[i].Until = l.Epoch + 1
+		}
+	}
 }
 
 // IsFaulty reports whether a node was caught sending a bad batch, and has not been

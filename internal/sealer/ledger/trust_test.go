@@ -1,0 +1,171 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+var alice, bob = wire.Grantor{Key: wire.Hash{1, 1}, Name: wire.Hash{1, 2}}, wire.Grantor{Key: wire.Hash{2, 1}, Name: wire.Hash{2, 2}}
+
+func by(operator wire.Grantor, a wire.Amendment) wire.Amendment {
+	a.By = operator
+	return a
+}
+
+func revoking(fingerprints ...wire.Hash) wire.Amendment { return wire.Amendment{Revoke: fingerprints} }
+
+func allowing(names ...string) (a wire.Amendment) {
+	for _, name := range names {
+		a.Unsigned = append(a.Unsigned, []byte(name))
+	}
+	return a
+}
+
+func reopened(t *testing.T, l *Ledger) *Ledger {
+	t.Helper()
+	l, err := Restore(params, codec.Append(nil, &l.State))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return l
+}
+
+func TestRevokingAnOperatorEndsWhatItGranted(t *testing.T) {
+	for name, fingerprint := range map[string]wire.Hash{"by its key": alice.Key, "by its name": alice.Name} {
+		t.Run(name, func(t *testing.T) {
+			l := started(t)
+			join := func(digest byte) wire.Amendment {
+				return wire.Amendment{Join: &wire.Join{Digest: wire.Hash{digest}, Key: wire.Hash{9, digest}}}
+			}
+			for i, operator := range []wire.Grantor{alice, alice, bob, {}} {
+				amend(t, l, by(operator, invite(byte(i), wire.PeerInfo{Addr: fmt.Sprint("x:", i)})), "")
+			}
+			amend(t, l, join(1), "")
+			amend(t, l, by(alice, allowing("hers", "taken over")), "")
+			amend(t, l, by(bob, allowing("taken over")), "")
+			l = reopened(t, l)
+			amend(t, l, by(bob, revoking(fingerprint)), "")
+			amend(t, l, join(0), "revoked")
+			amend(t, l, join(1), "")
+			amend(t, l, join(2), "")
+			amend(t, l, join(3), "revoked") // Nobody knows who made it.
+			if hers, other := l.Unsigned[0], l.Unsigned[1]; hers.Until != l.Epoch+1 || !other.InForce() {
+				t.Errorf("the allowances end with epochs %d and %d", hers.Until, other.Until)
+			}
+			// This was on its way through the log.
+			amend(t, l, by(alice, invite(7, wire.PeerInfo{Addr: "x:7"})), "revoked")
+		})
+	}
+}
+
+func TestLapsedCredentialsGiveUpTheirPlaces(t *testing.T) {
+	l := started(t)
+	var names []string
+	for i := range MaxUnsigned {
+		names = append(names, fmt.Sprint(i))
+	}
+	amend(t, l, allowing(names...), "")
+	amend(t, l, allowing("0"), "")
+	next := allowing("one more")
+	amend(t, l, next, "at most")
+	next.Lapsed = []wire.Hash{sha256.Sum256([]byte("5"))}
+	amend(t, l, next, "")
+	for range wire.AllowanceMemory + 1 {
+		seal(t, l, nil)
+	}
+	if len(l.Unsigned) != MaxUnsigned+1 {
+		t.Error("an allowance was forgotten while a backup may need it")
+	}
+	if seal(t, l, nil); len(l.Unsigned) != MaxUnsigned {
+		t.Errorf("%d allowances are listed, want %d", len(l.Unsigned), MaxUnsigned)
+	}
+}
+
+func TestNoOperatorUsesUpTheOthersRevocations(t *testing.T) {
+	l := started(t)
+	fingerprint := func(i int) (h wire.Hash) {
+		binary.BigEndian.PutUint64(h[8:], uint64(i+1))
+		return h
+	}
+	for i := range SharedRevocations {
+		l.Revoked = append(l.Revoked, wire.Revocation{Fingerprint: fingerprint(i)})
+	}
+	l.Revokers = []Revoker{{alice.Name, OwnRevocations - 1}}
+	amend(t, l, by(alice, revoking(fingerprint(-2))), "")
+	amend(t, l, by(alice, revoking(fingerprint(-3))), "another operator")
+	amend(t, l, by(alice, wire.Amendment{Remove: 5}), "")
+	amend(t, l, by(bob, revoking(alice.Name)), "")
+	if !l.IsRevoked(fingerprint(0)) || !l.IsRevoked(alice.Name) {
+		t.Error("a revocation is missing")
+	}
+}
+
+func TestExportsDoNotUseUpThePins(t *testing.T) {
+	l := started(t)
+	l.WindowEpochs = 1000
+	for range MaxPins + 1 {
+		seal(t, l, nil)
+	}
+	lease := func(holder, epoch uint64) wire.Amendment {
+		return wire.Amendment{Lease: &wire.Lease{Holder: holder, Epoch: epoch, Epochs: 300}}
+	}
+	for holder := range uint64(3 * MaxPins) { // One export fails again and again.
+		amend(t, l, lease(holder+1, 0), "")
+	}
+	if len(l.Pinned) != MaxPins {
+		t.Errorf("one epoch has %d leases, want %d", len(l.Pinned), MaxPins)
+	}
+	for epoch := range uint64(MaxPins) {
+		amend(t, l, lease(1000+epoch, epoch), "")
+		amend(t, l, wire.Amendment{Pin: []uint64{epoch + 1}}, "")
+	}
+	amend(t, l, lease(2000, MaxPins), "exports already hold")
+	amend(t, l, wire.Amendment{Pin: []uint64{0}}, "at most 64 pins")
+}
+
+func TestARefusedAmendmentChangesNothing(t *testing.T) {
+	l := started(t)
+	at := func(p wire.Peer, addr string) wire.PeerInfo {
+		info := l.Node(p).PeerInfo
+		info.Addr = addr
+		return info
+	}
+	amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{at(3, "c:1")}}, "")
+	before := string(codec.Append(nil, &l.State))
+	amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{at(1, "a:1"), at(2, "c:1")}}, "already has the address")
+	amend(t, l, wire.Amendment{Pin: []uint64{0}, Revoke: []wire.Hash{{7}}, Drain: 9}, "no node")
+	if string(codec.Append(nil, &l.State)) != before {
+		t.Error("the state has changed")
+	}
+}
+
+func TestALateCopyOfAnAmendmentUndoesNothing(t *testing.T) {
+	l := started(t)
+	pin := wire.Amendment{ID: 1, Pin: []uint64{0}}
+	amend(t, l, pin, "")
+	amend(t, l, wire.Amendment{ID: 2, Unpin: []uint64{0}}, "")
+	l = reopened(t, l)
+	if amend(t, l, pin, "twice"); len(l.Pins) > 0 {
+		t.Errorf("%v are pinned", l.Pins)
+	}
+}
+
+// A log that is applied again must give the state that it gave under the release that wrote it.
+func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
+	l := started(t)
+	data := codec.Append(nil, &Entry{Amendment: wire.Amendment{Pin: []uint64{0}, Drain: 9}})
+	added := len(codec.Append(nil, codec.Func(new(wire.Amendment).WalkLast)))
+	data[0] = signedVersion
+	var e Entry
+	if err := codec.Decode(data[:len(data)-added], &e); err != nil {
+		t.Fatal(err)
+	}
+	if apply(t, l, &e).Refusal == nil || len(l.Pins) != 1 {
+		t.Errorf("%v are pinned, want the part before the refusal applied", l.Pins)
+	}
+}
