@@ -126,7 +126,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Loads = true, n.stuck(), nil, nil
-	r.Cores = uint32(n.env.Cores())
+	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
 	reads := n.heat.takeEpoch()
 	for _, s := range n.ordered {
 		if !s.listed || !s.Follows() {

@@ -56,6 +56,7 @@ type shard struct {
 	listed  bool          // the newest notice names this node for it
 	touched bool          // it is on the agenda
 
+	listing  listing
 	repair   repairPlan
 	fallback fallback
 	// storedSeq is the last batch that the store had of it at its last attempt.

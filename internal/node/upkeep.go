@@ -70,7 +70,7 @@ func (n *Node) ageShards() {
 // committed, so nothing is recovering meanwhile.
 func (n *Node) dropShards() {
 	gone := func(s *shard) bool {
-		return !s.listed && s.atRest() && (s.Splits() == nil || !n.replays(s))
+		return !s.listed && s.disposable() && s.atRest() && (s.Splits() == nil || !n.replays(s))
 	}
 	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {
 		return
@@ -104,7 +104,7 @@ func (n *Node) dropShards() {
 		// again, or repairs it if the shard has come back.
 		for _, number := range left {
 			if s := n.shard(number); s.life == absent {
-				s.life = recovering
+				s.life, s.listing.released = recovering, true
 			}
 		}
 		n.reorder()

@@ -31,7 +31,7 @@ type Reliever interface {
 }
 
 const (
-	// maxChanges bounds each of the planned changes, handbacks and releases of one
+	// maxChanges bounds each of the planned changes, handbacks, releases and relistings of one
 	// seal. A new generation costs its shard the batches that are not yet sealed.
 	maxChanges = 256
 	// steadyEpochs is how long a node is up before it gets its shards back.
@@ -117,7 +117,7 @@ func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
 			releases = s.release(releases, shard)
 		}
 	}
-	return slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases)
+	return slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases, s.health.Relistings(&s.ledger.State, maxChanges))
 }
 
 // preferAnother appends the change that puts a member who is not faulty first, so that

@@ -55,6 +55,7 @@ type Report struct {
 	Cores     uint32
 	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
+	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
 	Loads     []Load   // the shards that it is a member of, or that were read
 }
 
@@ -76,6 +77,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Cores)
 	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
+	codec.Each(c, &r.Found, codec.Uint[uint32])
 	codec.List(c, &r.Loads)
 }
 

@@ -48,6 +48,7 @@ type node struct {
 	cores   int
 	paces   paces
 	unready []uint32 // ascending
+	found   []uint32
 	// recoveringAt is the epoch of its last report in which it was recovering.
 	recoveringAt uint64
 	loads        []wire.Load
@@ -98,7 +99,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
-		n.cores = int(r.Cores)
+		n.cores, n.found = int(r.Cores), r.Found
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 	}
 	if n.stuck || n.failed {

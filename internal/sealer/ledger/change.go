@@ -46,6 +46,11 @@ func (l *Ledger) changeHalf(next Shard, h *Change, was *Shard) {
 		ok = l.handBack(&next, h)
 	case Release:
 		ok = l.release(&next, h)
+	case Relist:
+		if n := l.Node(h.Node); n != nil && n.Standing != Gone && !slices.Contains(next.Holders(), h.Node) {
+			next.leave(h.Node, 0)
+			ok = true
+		}
 	}
 	if !ok {
 		return

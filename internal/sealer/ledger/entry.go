@@ -214,6 +214,8 @@ const (
 	// Release removes Node from Leaving once its epochs need no proofs. Holders
 	// are two members that hold a cut which was current after it left (R12).
 	Release
+	// Relist puts Node in Leaving, since it has found the shard on its disk. No epoch waits for it.
+	Relist
 )
 
 // A Change alters who holds a shard. Several may name one shard in one Seal. If that
