@@ -60,7 +60,7 @@ groups:
         expr: shardroot_root_age_seconds > 15 and on () min(shardroot_root_age_seconds) <= 15
         for: 1m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.process }} hears no sealer, or its clock is wrong."}
+        annotations: {summary: "{{ $labels.process }} hears no sealer."}
       - alert: ShardrootSlowDisk
         expr: rate(shardroot_disk_sync_seconds_total[1m]) / rate(shardroot_disk_syncs_total[1m]) > 0.2
         for: 20s

@@ -35,14 +35,7 @@ until its date has passed. Only a client that has seen a later epoch is safe fro
 Invitations are dated by the same time. A sealer whose clock is over an hour out certifies no process, because the
 certificate would be misdated; the visitor asks the next.
 
-## What is left
+## What was left
 
-With a sealer down *and* another's clock wrong there is no majority for the truth. A jump is still ignored. A clock that
-creeps away, or one that is slow by less than twice the length of an outage of all sealers, can be followed until the
-missing sealer returns. The second errs only into the past, where readers refuse a root as stale.
-
-## A minority over a span of time
-
-Simulated seed 5008429 misdated a root although no two of its three clocks were wrong at one instant: one was set right, and another went
-wrong within 3 s. The leader reads the clocks at different times, and no reading of remote clocks can avoid that. So the promise is about a
-minority over 3 s, and the simulation's fault now keeps to it.
+Letting the last root break ties followed a clock that crept, or that was slow after an outage, and readings of different ages could add up to a false
+majority. [The bug's file](bugs/slow-clocks-win-after-a-full-stop.md) tells what replaced that.

@@ -78,7 +78,7 @@ sabotage "keeping a root that a reader asked for" 'R14:' \
 	internal/node/kept.go 'asked.Epoch == wire.NoEpoch ||' 'true ||'
 
 sabotage "the majority's clock" 'is dated' \
-	internal/sealer/clock.go 'min(max(own, earliest), latest)' 'own+0*(earliest+latest)'
+	internal/sealer/clock.go 'c.reading(kind(&c.CheckIn), now, own))' 'own)'
 
 judges=(./internal/sealer -skip RandomFaults)
 

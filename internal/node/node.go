@@ -197,6 +197,8 @@ func (n *Node) Receive(from wire.Peer, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.CheckInRequest:
+		n.env.Send(from, &wire.CheckIn{Asked: m.Asked, UnixMilli: n.env.Wall().UnixMilli()})
 	case *wire.BootIs:
 		n.onBootIs(m)
 	case *wire.Notice:

@@ -1,6 +1,8 @@
 package sealer
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +18,12 @@ const (
 	checkInInterval = 220 * time.Millisecond
 	// checkInLife is how long an answer counts, from when it was asked for.
 	checkInLife = 3 * time.Second
+	// Clocks within maxClockSpread of each other agree, so a wrong one can misdate a root by that
+	// much while a sealer is down. Only those within timerSpread keep a sealer's timer set.
+	maxClockSpread = 2 * time.Second
+	timerSpread    = 200 * time.Millisecond
+	// stepWait is how long the clocks must hold to a new time.
+	stepWait = 500 * time.Millisecond
 	// maxRootLead is how far ahead of the clocks the last root may be for the next
 	// to follow it. Past that the last was misdated, and the next steps back.
 	maxRootLead = time.Second
@@ -24,16 +32,35 @@ const (
 	clockWarningInterval = time.Minute
 )
 
-// A checkIn is another sealer's newest answer. It was made between Asked and received.
+// A checkIn is another process's newest answer. It was made between Asked and received.
 type checkIn struct {
 	wire.CheckIn
 	received time.Duration
+}
+
+func (c *checkIn) fresh(now time.Duration) bool { return now-c.Asked <= checkInLife }
+
+// reading returns what a clock that said unixMilli may say now, as near as can be to want.
+func (c *checkIn) reading(unixMilli int64, now time.Duration, want int64) int64 {
+	return min(max(want, unixMilli+(now-c.received).Milliseconds()), unixMilli+(now-c.Asked).Milliseconds()+2)
+}
+
+// A leap is a step of the agreed time, away from a sealer's timer.
+type leap struct {
+	start          int64         // what timerStart would become
+	seenAt, heldAt time.Duration // first and last. No reading from before seenAt counts again
 }
 
 type clocks struct {
 	checkIns  map[wire.Peer]checkIn
 	checkInAt time.Duration
 	sealedAt  time.Duration // when the newest epoch was applied here
+
+	timerStart int64 // the agreed time when Env.Now was zero, or zero if there has been none
+	leap       leap
+	disputed   bool // the candidates were last far apart
+	jury       jury
+	datedAt    time.Duration // when the time was last known, or was last said not to be
 
 	clockError     time.Duration
 	clockWarningAt time.Duration
@@ -45,6 +72,7 @@ func (s *Sealer) checkIn() {
 	if now < s.checkInAt {
 		return
 	}
+	agreed, known := s.timeOfDay()
 	s.checkInAt = now + checkInInterval
 	for _, p := range s.others {
 		s.env.Send(p, &wire.CheckInRequest{Asked: now})
@@ -52,8 +80,14 @@ func (s *Sealer) checkIn() {
 	if !s.current {
 		return
 	}
-	if agreed, ok := s.timeOfDay(); ok {
-		s.clockError = s.env.Wall().Sub(agreed)
+	if s.disputed {
+		s.jury.summon(s.env, s.ledger.Nodes)
+	}
+	if known {
+		s.clockError, s.datedAt = s.env.Wall().Sub(agreed), now
+	} else if s.disputed && now-s.datedAt > rollCallLogInterval {
+		s.datedAt = now
+		s.env.Log().Warn("the sealers' clocks disagree, and the nodes' do not settle it; set the wrong ones, or start the sealers that are down", "ahead_of_this", s.clockOffsets())
 	}
 	if s.clockError.Abs() > maxClockError && now >= s.clockWarningAt {
 		s.clockWarningAt = now + clockWarningInterval
@@ -61,8 +95,18 @@ func (s *Sealer) checkIn() {
 	}
 }
 
+func (s *Sealer) clockOffsets() (offsets []string) {
+	now, own := s.env.Now(), s.env.Wall()
+	for _, p := range s.others {
+		if c, ok := s.checkIns[p]; ok && c.fresh(now) {
+			offsets = append(offsets, fmt.Sprint(p, ": ", time.UnixMilli(c.reading(c.UnixMilli, now, own.UnixMilli())).Sub(own).Round(time.Second)))
+		}
+	}
+	return offsets
+}
+
 func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
-	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), Whole: s.whole}
+	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Whole: s.whole}
 	if s.whole {
 		answer.Epoch = s.ledger.Epoch
 	}
@@ -78,37 +122,93 @@ func (s *Sealer) takeCheckIn(from wire.Peer, m *wire.CheckIn) {
 	}
 }
 
-// timeOfDay returns the time by the sealers' clocks, unless too few have been heard.
+// timeOfDay returns the time by the sealers' clocks, unless that is in doubt.
 //
-// The true time is no later than a majority of all the clocks say, and no earlier.
-// With every clock heard that leaves their median. With some missing it leaves
-// several, and the one that best continues the last root is taken.
+// The true time is no later than a majority of all the clocks say, and no earlier. With every
+// clock heard that leaves their median. With some missing it leaves several candidates, of which
+// one is right. If those are far apart, the sealers' timers choose among them, or else the nodes.
 func (s *Sealer) timeOfDay() (time.Time, bool) {
 	now, own := s.env.Now(), s.env.Wall().UnixMilli()
-	readings := []int64{own}
+	walls := s.candidates(own, func(c *wire.CheckIn) int64 { return c.UnixMilli })
+	if len(walls) == 0 {
+		return time.Time{}, false
+	}
+	// Among clocks that are equally good, the one that best continues the last root is taken.
+	best := nearest(walls, own)
+	if s.ledger != nil {
+		best = nearest(walls, s.ledger.UnixMilli+(now-s.sealedAt).Milliseconds())
+	}
+	if s.disputed = spread(walls) > maxClockSpread; !s.disputed {
+		return time.UnixMilli(best), s.believe(best, spread(walls))
+	}
+	timers := s.candidates(s.timerMilli(), func(c *wire.CheckIn) int64 { return c.TimerMilli })
+	if len(timers) > 0 && spread(timers) <= maxClockSpread/2 {
+		return time.UnixMilli(nearest(walls, timers[0])), true
+	}
+	best, ok := s.jury.choose(now, walls, best)
+	return time.UnixMilli(best), ok
+}
+
+// candidates returns, in order, the readings of one kind between which the truth lies if most
+// are right. It returns none if too few have been heard. Zero is no reading.
+func (s *Sealer) candidates(own int64, kind func(*wire.CheckIn) int64) []int64 {
+	now := s.env.Now()
+	var readings []int64
+	if own != 0 {
+		readings = append(readings, own)
+	}
 	for _, p := range s.others {
-		if c, ok := s.checkIns[p]; ok && now-c.Asked <= checkInLife {
+		if c, ok := s.checkIns[p]; ok && c.fresh(now) && c.Asked >= s.leap.seenAt && kind(&c.CheckIn) != 0 {
 			// A clock that may agree with this one counts as agreeing, so that the
 			// network's delays do not show in the roots.
-			earliest, latest := c.UnixMilli+(now-c.received).Milliseconds(), c.UnixMilli+(now-c.Asked).Milliseconds()+2
-			readings = append(readings, min(max(own, earliest), latest))
+			readings = append(readings, c.reading(kind(&c.CheckIn), now, own))
 		}
 	}
 	majority := s.roots.Majority()
 	if len(readings) < majority {
-		return time.Time{}, false
+		return nil
 	}
 	slices.Sort(readings)
-	// After a restart this is too early, if anything, so it never favours a clock that is ahead.
-	expected := s.ledger.UnixMilli + (now - s.sealedAt).Milliseconds()
-	distance := func(reading int64) int64 { return max(reading-expected, expected-reading) }
-	best := readings[len(readings)-majority]
-	for _, reading := range readings[len(readings)-majority : majority] {
-		if distance(reading) < distance(best) {
-			best = reading
+	return readings[len(readings)-majority : majority]
+}
+
+// believe reports whether a time on which the clocks agree may be used, and sets the timer by it.
+// The clocks are read at different moments, so one fault that has moved from clock to clock can look
+// like a majority. A step away from the timer is therefore believed only once new readings have held to it.
+func (s *Sealer) believe(unixMilli int64, spread time.Duration) bool {
+	now := s.env.Now()
+	start := unixMilli - now.Milliseconds()
+	if s.timerStart != 0 && apart(start, s.timerStart) <= maxClockSpread {
+		// A timer that followed clocks which are drawing apart would creep with them.
+		if s.leap.start = 0; spread <= timerSpread {
+			s.timerStart = start
 		}
+		return true
 	}
-	return time.UnixMilli(best), true
+	if apart(start, s.leap.start) > maxClockSpread || now-s.leap.heldAt > checkInLife/3 {
+		s.leap.start, s.leap.seenAt, s.checkInAt = start, now, now
+	}
+	if s.leap.heldAt = now; now-s.leap.seenAt < stepWait {
+		return false
+	}
+	s.timerStart = start
+	return true
+}
+
+// timerMilli returns the time on which the clocks last agreed, plus what this process has counted since, or zero.
+func (s *Sealer) timerMilli() int64 {
+	if s.timerStart == 0 {
+		return 0
+	}
+	return s.timerStart + s.env.Now().Milliseconds()
+}
+
+func apart(a, b int64) time.Duration { return time.UnixMilli(a).Sub(time.UnixMilli(b)).Abs() }
+
+func spread(sorted []int64) time.Duration { return apart(sorted[0], sorted[len(sorted)-1]) }
+
+func nearest(readings []int64, to int64) int64 {
+	return slices.MinFunc(readings, func(a, b int64) int { return cmp.Compare(max(a-to, to-a), max(b-to, to-b)) })
 }
 
 // ClockError returns how far this machine's clock is ahead of the time that the

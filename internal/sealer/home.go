@@ -81,6 +81,8 @@ func (s *Sealer) host(from wire.Peer, m wire.Message) {
 		s.takeWitness(m.Witness)
 	case *wire.Report:
 		s.takeWitness(m.Witness)
+	case *wire.CheckIn:
+		s.jury.hear(from, m, s.env.Now())
 	}
 	if !s.current || s.ledger.Node(from) == nil {
 		return

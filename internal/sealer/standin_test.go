@@ -131,6 +131,7 @@ type standIn struct {
 	*world
 	id   wire.Peer
 	down bool
+	skew time.Duration // of its clock
 	// tamper, if set, may change each report before it is sent.
 	tamper func(*wire.Report)
 
@@ -212,6 +213,8 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.CheckInRequest:
+		n.Send(n.id, from, &wire.CheckIn{Asked: m.Asked, UnixMilli: n.TrueTime().Add(n.skew).UnixMilli()})
 	case *wire.BootIs:
 		if m.Count > n.known.Count {
 			n.known, n.switchAt = *m, n.Now()+interval+500*time.Millisecond

@@ -190,7 +190,7 @@ type TableReply struct{ File []byte }
 // Walk implements codec.Walker.
 func (r *TableReply) Walk(c *codec.C) { c.Bytes(&r.File) }
 
-// A CheckInRequest asks another sealer for a CheckIn, at Asked on the sender's own timer.
+// A CheckInRequest asks another sealer, or a node, for a CheckIn, at Asked on the sender's own timer.
 type CheckInRequest struct{ Asked time.Duration }
 
 // IsHeartbeat lets the request overtake the bulk that waits before it.
@@ -199,10 +199,12 @@ func (*CheckInRequest) IsHeartbeat() bool { return true }
 // Walk implements codec.Walker.
 func (r *CheckInRequest) Walk(c *codec.C) { codec.Int(c, &r.Asked) }
 
-// A CheckIn gives a sealer's clock, and says how much of the log it can vouch for.
+// A CheckIn gives its sender's clock. A sealer's also says how much of the log it can vouch for.
 type CheckIn struct {
 	Asked     time.Duration // as in the request
 	UnixMilli int64
+	// TimerMilli is the time on which the sealers last agreed plus what the sender has counted since, or zero.
+	TimerMilli int64
 	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
 	Whole bool
 	Epoch uint64
@@ -217,6 +219,7 @@ func (*CheckIn) IsHeartbeat() bool { return true }
 func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.Asked)
 	codec.Int(c, &m.UnixMilli)
+	codec.Int(c, &m.TimerMilli)
 	c.Bool(&m.Whole)
 	codec.Uint(c, &m.Epoch)
 	codec.Each(c, &m.Lost, codec.Uint[Peer])

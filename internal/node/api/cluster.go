@@ -53,7 +53,11 @@ func (s *Server) status(x *exchange) error {
 		return err
 	}
 	reply := summarize(status, m, x.q.Detail)
-	reply.Root, reply.RootAgeMs = root.Root[:], max(0, time.Since(root.Time).Milliseconds())
+	now := time.Now()
+	if newest := s.cfg.Reads.Newest(); !newest.Time.IsZero() {
+		now = newest.Time.Add(newest.Age) // This machine's clock may be wrong.
+	}
+	reply.Root, reply.RootAgeMs = root.Root[:], max(0, now.Sub(root.Time).Milliseconds())
 	return x.sendJSON(http.StatusOK, reply)
 }
 

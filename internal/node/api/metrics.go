@@ -106,12 +106,13 @@ func (s *Server) metrics() []Metric {
 			serving++
 		}
 	}
-	rootAge := math.Inf(1)
+	rootAge, clockError := math.Inf(1), math.NaN()
 	if !newest.Time.IsZero() {
-		rootAge = time.Since(newest.Time).Seconds()
+		rootAge, clockError = newest.Age.Seconds(), (time.Since(newest.Time) - newest.Age).Seconds()
 	}
 	all := []Metric{
 		{Name: "root_age_seconds", Help: "Age of the newest root that this node serves; +Inf if it has none.", Value: rootAge},
+		{Name: "clock_error_seconds", Help: "How far this machine's clock is ahead of the time that the sealers agree on.", Value: clockError},
 		{Name: "served_epoch", Help: "The newest epoch that this node serves.", Value: float64(newest.Epoch)},
 		{Name: "served_replicas", Help: "Replicas that serve the newest epoch.", Value: serving},
 		{Name: "served_records", Help: "Records in those replicas.", Value: records},

@@ -116,6 +116,8 @@ func New(cfg Config) (*Service, error) {
 type Newest struct {
 	Epoch, MapVersion uint64
 	Time              time.Time // when it was sealed
+	// Age is how long ago that was. It does not depend on this machine's time of day.
+	Age time.Duration
 }
 
 // Newest returns the last epoch published.
@@ -124,7 +126,7 @@ func (s *Service) Newest() Newest {
 	if v.empty() {
 		return Newest{}
 	}
-	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time}
+	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time, Age: v.ageThen + s.cfg.Now().Sub(v.published)}
 }
 
 // OnNewMap has f called whenever the map's version may have risen. It must not block.

@@ -16,6 +16,7 @@ import (
 type view struct {
 	epoch      uint64
 	published  time.Time
+	ageThen    time.Duration // of the newest root, by the sealers' clocks
 	replaced   chan struct{} // closed when the next epoch's view is in place
 	mapVersion uint64
 	pins       []uint64

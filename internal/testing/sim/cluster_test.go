@@ -95,8 +95,6 @@ type process struct {
 	reading  bool
 	// harmedAt is when its disk last lost something that it had synced.
 	harmedAt time.Duration
-	// misheardUntil is when the others no longer go by the wrong clock that it had.
-	misheardUntil time.Duration
 }
 
 func TestMain(m *testing.M) {

@@ -45,19 +45,12 @@ func jumpClock(c *cluster, _ *process) func() {
 	if i := slices.IndexFunc(c.sealers, func(p *process) bool { return p.sealer() != nil && p.sealer().Leading() }); i >= 0 {
 		p = c.sealers[i]
 	}
-	// Sealers go by what they last heard of each other's clocks, so one that was just set right still counts.
-	wrong := c.wrongClocks()
-	for _, other := range c.sealers {
-		if other != p && other.Skew == 0 && c.Now() < other.misheardUntil {
-			wrong++
-		}
-	}
-	if wrong >= len(c.sealers)/2 {
+	if c.wrongClocks() >= len(c.sealers)/2 {
 		return nil
 	}
 	p.Skew = pick(c, []time.Duration{-24 * time.Hour, 24 * time.Hour, 400 * 24 * time.Hour})
 	c.Tell("%v's clock is %v out", p.ID, p.Skew)
-	return func() { p.Skew, p.misheardUntil = 0, c.Now()+clockTolerance }
+	return func() { p.Skew = 0 }
 }
 
 func (c *cluster) sealersDisks() (disks []*sim.Files) {
