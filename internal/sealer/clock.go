@@ -119,6 +119,7 @@ func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
 func (s *Sealer) takeCheckIn(from wire.Peer, m *wire.CheckIn) {
 	if now := s.env.Now(); m.Asked <= now && m.Asked >= s.checkIns[from].Asked {
 		s.checkIns[from] = checkIn{*m, now}
+		s.group.TimedRoundTrip(from, now-m.Asked)
 	}
 }
 
@@ -185,7 +186,7 @@ func (s *Sealer) believe(unixMilli int64, spread time.Duration) bool {
 		}
 		return true
 	}
-	if apart(start, s.leap.start) > maxClockSpread || now-s.leap.heldAt > checkInLife/3 {
+	if apart(start, s.leap.start) > maxClockSpread || now-s.leap.heldAt > checkInLife+checkInInterval {
 		s.leap.start, s.leap.seenAt, s.checkInAt = start, now, now
 	}
 	if s.leap.heldAt = now; now-s.leap.seenAt < stepWait {

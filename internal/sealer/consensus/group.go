@@ -104,7 +104,7 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 	if r.flaw != nil {
 		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw)
 	}
-	g.clockAt = env.Now()
+	g.clockAt, g.roundTrips = env.Now(), map[wire.Peer]*[4]time.Duration{}
 	if err := g.adopt(r); err != nil || g.flaw != nil {
 		return g, err
 	}
@@ -196,9 +196,6 @@ func (g *Group) step(from wire.Peer, data []byte) {
 			m.GetType() == raftpb.MsgPreVote && g.loyal(from) {
 			return
 		}
-		if m.GetType() == raftpb.MsgVote {
-			g.campaignIn(electionTimeout, electionSpread)
-		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
 		if m.GetTerm() >= g.raft.BasicStatus().GetTerm() {
 			g.followLeader(from)
@@ -219,6 +216,10 @@ func (g *Group) step(from wire.Peer, data []byte) {
 		}
 	}()
 	g.stepRaft(m)
+	// A vote that is refused must leave a rival's own timeout as it is.
+	if m.GetType() == raftpb.MsgVote && g.raft.BasicStatus().GetVote() == m.GetFrom() {
+		g.campaignIn(electionTimeout, electionSpread)
+	}
 }
 
 func (g *Group) stepRaft(m *raftpb.Message) {

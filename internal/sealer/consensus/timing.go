@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -28,6 +29,8 @@ const (
 	retryTimeout   = 100 * time.Millisecond
 	retrySpread    = 200 * time.Millisecond
 	maxVoteTimeout = 8 * time.Second
+	// maxRoundTrip bounds what distance adds to these timeouts; see campaignIn.
+	maxRoundTrip = 2 * time.Second
 	// firstCampaign leaves a sitting leader time to greet an admitted sealer.
 	firstCampaign = 200 * time.Millisecond
 	// quorumTimeout is how long a leader lasts without hearing from a majority.
@@ -59,6 +62,8 @@ type timing struct {
 	followed     wire.Peer // the last leader, this sealer included
 	followedFrom time.Duration
 	briefLeaders int
+
+	roundTrips map[wire.Peer]*[4]time.Duration // the last few to each sealer
 
 	heard        map[wire.Peer]time.Duration
 	snapshotSent map[wire.Peer]time.Duration
@@ -109,8 +114,32 @@ func (g *Group) PeerDown(p wire.Peer) {
 	}
 }
 
+// TimedRoundTrip takes how long a sealer took to answer a message that needed no disk.
+func (g *Group) TimedRoundTrip(p wire.Peer, took time.Duration) {
+	if g.roundTrips[p] == nil {
+		g.roundTrips[p] = &[4]time.Duration{took, took, took, took}
+	}
+	last := g.roundTrips[p]
+	copy(last[1:], last[:])
+	last[0] = took
+}
+
+// roundTrip returns the distance to the furthest sealer. A passing stall is no part of it.
+func (g *Group) roundTrip() (furthest time.Duration) {
+	for _, p := range g.Sealers {
+		if last := g.roundTrips[p]; last != nil && p != g.followed {
+			furthest = max(furthest, slices.Min(last[:]))
+		}
+	}
+	return min(furthest, maxRoundTrip)
+}
+
+// campaignIn sets when to campaign. Chance alone does not part sealers that are further from each
+// other than spread. So they also take turns, from the seat after the last leader's, and each turn is long
+// enough for the one before to ask for its votes.
 func (g *Group) campaignIn(least, spread time.Duration) {
-	g.campaignAt = g.clock + least + time.Duration(g.env.Rand().Uint64()%uint64(spread))
+	turn := (g.seat() + len(g.Sealers) - 1 - slices.Index(g.Sealers, g.followed)) % len(g.Sealers)
+	g.campaignAt = g.clock + least + time.Duration(1+2*turn)*g.roundTrip() + time.Duration(g.env.Rand().Uint64()%uint64(spread))
 }
 
 func (g *Group) campaign() {

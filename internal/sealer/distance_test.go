@@ -1,0 +1,49 @@
+package sealer_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, sealers := range []int{3, 5} {
+		for _, oneWay := range []time.Duration{40, 75, 100, 150, 300} {
+			oneWay *= time.Millisecond
+			t.Run(fmt.Sprint(sealers, " sealers ", oneWay), func(t *testing.T) {
+				w := running(t, sealers)
+				w.Distance = oneWay
+				w.seals(3)
+				longest := time.Duration(0)
+				for range 10 {
+					w.run(w.UpTo(interval))
+					old, began := w.leader(), w.Now()
+					if w.Chance(50) {
+						old.Kill()
+					} else {
+						old.CutPower()
+					}
+					w.leader()
+					longest = max(longest, w.Now()-began)
+					w.seals(1)
+					old.start()
+					w.await("it to be ready", 10*interval, old.Ready)
+					w.seals(2)
+				}
+				if t.Log(longest); longest > time.Second+16*oneWay {
+					t.Errorf("an election took %v", longest)
+				}
+			})
+		}
+	}
+}
+
+// A new reading of the clocks takes longer than they must hold to a step.
+func TestSealersThatAreVeryFarApartAgreeOnTheTime(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 3, 1)
+	w.Distance = 600 * time.Millisecond
+	startAll(w.sealers...)
+	w.await("an epoch", time.Minute, func() bool { return w.sealers[0].State() != nil && w.sealers[0].State().Epoch > 2 })
+}
