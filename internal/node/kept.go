@@ -78,7 +78,7 @@ func (k *keeper) openFiles(files vfs.FS, dir string, log *slog.Logger) (newest k
 			}
 		}
 		if durable.IsUnreadable(err) || durable.IsFull(err) {
-			log.Warn("the node starts without one copy of its newest root", "error", err)
+			log.Warn("the node starts without one copy of its newest root", "error", err.Error())
 		} else if err != nil {
 			return newest, fmt.Errorf("%s: %w", k.path(slot), err)
 		}
@@ -200,7 +200,7 @@ func (n *Node) keep(root keptRoot) error {
 	if errors.Is(err, errKeptSync) {
 		n.env.Fail(err)
 	} else if err != nil && !durable.IsFull(err) {
-		n.env.Log().Warn("the newest root cannot be written", "error", err)
+		n.env.Log().Warn("the newest root cannot be written", "error", err.Error())
 	}
 	return err
 }

@@ -20,7 +20,6 @@ type override struct {
 
 func (o *override) add(flags *pflag.FlagSet) {
 	flags.Func("lost", "do not wait for these `names`, such as node-3,sealer-3, which are gone for good; what only they hold is lost", func(list string) error {
-		// An empty list is an error, as an empty name is.
 		for name := range strings.SplitSeq(list, ",") {
 			p, err := wire.ParsePeer(strings.TrimSpace(name))
 			if err != nil {

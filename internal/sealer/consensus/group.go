@@ -102,7 +102,7 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 		return nil, err
 	}
 	if r.flaw != nil {
-		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw)
+		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw.Error())
 	}
 	g.clockAt, g.roundTrips = env.Now(), map[wire.Peer]*[4]time.Duration{}
 	if err := g.adopt(r); err != nil || g.flaw != nil {

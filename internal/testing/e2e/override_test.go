@@ -51,7 +51,7 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 		}
 	}
 	for lost, complaint := range map[string]string{
-		"":                  "not a name",
+		"":                  "empty",
 		"node-3,3":          "not a name",
 		"sealer-4":          "not one of this registry's sealers",
 		"sealer-1,sealer-2": "called lost",
