@@ -119,7 +119,8 @@ records a page, but finding them costs 0.5 and the tree adds half to the memory 
 - *The log would stay near twice what is pending.* When memory, and not the disk, sets how much may be pending, folds pick the fullest
   tables, and the emptier ones hold old segments. It reached 3 GB with 242 MB pending, so its limit went from three tenths of the tables to a fifth.
 - *Correcting one flipped bit everywhere is better than reporting it.* It was, until the scrub found nothing in tables with twenty
-  flipped bits, which then stayed on the disk. Only indexes and log records, on which many pages depend, are corrected now.
+  flipped bits, which then stayed on the disk. For a time only indexes and log records were corrected. Now a table
+  with a corrected bit is [written anew](bugs/flipped-bit-costs-a-page.md).
 - *The newest row of a key is always its block's head.* After a split the parent keeps the upper half's rows only for a pin, and the
   newest of those may be garbage. The test that cuts the power at every change found pinned pages with no head.
 - *A restart may forget what was pruned.* It may, but a fold after the restart then wrote a table that claimed to have thrown nothing

@@ -172,6 +172,7 @@ func (n *Node) checkpoint() {
 			}
 		})
 	}
+	n.logStored()
 	n.logEpoch()
 	n.log.bytes = 0
 }

@@ -15,8 +15,9 @@ import (
 
 // The kinds of WAL record.
 const (
-	batchRecord = 1 // an encoded wire.Batch
-	epochRecord = 2 // an encoded epochEntry
+	batchRecord  = 1 // an encoded wire.Batch
+	epochRecord  = 2 // an encoded epochEntry
+	storedRecord = 3 // an encoded storedEntry
 )
 
 var errUnknownKind = errors.New("unknown kind of record")
@@ -108,6 +109,16 @@ func (n *Node) replay(record []byte) error {
 			n.shard(step.Batch.Shard).Receive(step)
 		}
 		return err
+	}
+	if body, ok := bytes.CutPrefix(record, []byte{storedRecord}); ok {
+		var e storedEntry
+		if err := codec.Decode(body, &e); err != nil {
+			return err
+		}
+		for _, s := range e {
+			n.shard(s.shard).checkpointSeq = s.seq
+		}
+		return nil
 	}
 	body, ok := bytes.CutPrefix(record, []byte{epochRecord})
 	if !ok {

@@ -22,7 +22,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 	}{
 		{batchRecord, wire.BatchVersion + 1, codec.ErrVersion},
 		{epochRecord, wire.Version + 1, codec.ErrVersion},
-		{epochRecord + 1, wire.Version, errUnknownKind},
+		{storedRecord + 1, wire.Version, errUnknownKind},
 	} {
 		fs := vfs.NewMem()
 		log, err := wal.Open(fs, "wal", nil)

@@ -128,6 +128,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		Now:         env.Now,
 		Log:         env.Log(),
 		Damaged:     n.reportDamage,
+		Noticed:     n.upkeep.noticed.add,
 		Failed:      env.Fail,
 	})
 	if err != nil {

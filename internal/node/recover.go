@@ -275,6 +275,7 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
 	n.touch(s)
 	s.storedSeq = a.storedSeq
+	n.noticeLoss(s)
 	fellBack := a.chore == repairing && err != nil && n.fallBack(a)
 	if a.early && !fellBack && n.keepTarget(a) {
 		return

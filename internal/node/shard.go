@@ -59,9 +59,10 @@ type shard struct {
 	listing  listing
 	repair   repairPlan
 	fallback fallback
-	// storedSeq is the last batch that the store had of it at its last attempt.
-	storedSeq uint64
-	warnAt    time.Duration // when an error that may pass is next logged
+	// storedSeq is the last batch that the store had of it at its last attempt, and checkpointSeq
+	// at the last checkpoint before the start.
+	storedSeq, checkpointSeq uint64
+	warnAt                   time.Duration // when an error that may pass is next logged
 	// unchecked says that its pages have not been compared with the page list that it was loaded from.
 	unchecked bool
 

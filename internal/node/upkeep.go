@@ -18,11 +18,13 @@ type upkeep struct {
 	scrubber scrubber
 	space    space
 	unread   unread
+	noticed  noticed
 }
 
 func (n *Node) tickUpkeep() {
 	n.measureSpace()
 	n.tickUnread()
+	n.tickNoticed()
 	n.upkeep.scrubber.tick(n.ordered)
 }
 

@@ -318,22 +318,22 @@ func (n node) tidy() {
 	must(n, durable.SyncDir(n.fs, "store"))
 }
 
-// rottenCopy returns a copy of n that has rotted, met the damage and started again.
+// rottenCopy returns a copy of n that has rotted, met the damage, loaded those shards again as one
+// without peers does, and restarted.
 func (n node) rottenCopy(rng *rand.Rand, rottenBytes int, sealed []*store.Version) node {
 	n = newNode(n.TB, n.fs.CrashClone(vfs.CrashCloneCfg{})).rot(rng, rottenBytes)
-	n.hurt(sealed)
+	for _, shard := range n.hurt(sealed) {
+		n.hurt(sealed[shard : shard+1])
+	}
 	return n.restart()
 }
 
-func TestAFlippedBitCostsAtMostOnePage(t *testing.T) {
+func TestAFlippedBitLosesNothing(t *testing.T) {
 	original, sealed := twoRounds(t)
-	for seed := range uint64(24) {
-		n, fetched := original.rottenCopy(rand.New(rand.NewPCG(seed, 0)), 1, sealed), 0
-		for _, shard := range n.hurt(sealed) {
-			must(t, n.repair(sealed[shard], original.peer(countValues(&fetched))))
-		}
-		if hurt := n.hurt(sealed); hurt != nil || fetched > 16 {
-			t.Errorf("seed %d: one bit cost %d values, and left the shards %v damaged", seed, fetched, hurt)
+	for seed := range uint64(96) {
+		n := original.rottenCopy(rand.New(rand.NewPCG(seed, 0)), 1, sealed)
+		if hurt := n.hurt(sealed); hurt != nil {
+			t.Errorf("seed %d: one bit damaged the shards %v", seed, hurt)
 		}
 		must(t, n.Close())
 	}

@@ -183,10 +183,10 @@ func damagedPages(t *testing.T, s *Store, v *Version) (n int) {
 	return n
 }
 
-func TestAFlippedBitCostsAtMostOneBlock(t *testing.T) {
+func TestAFlippedBitInAnyFileCostsNoRecord(t *testing.T) {
 	fs, want := vfs.NewCrashableMem(), story{}
 	want.tell(t, openStore(t, fs, smallFiles()), func([]*Version) {})
-	rng, hurt := rand.New(rand.NewPCG(1, 1)), 0
+	rng, hurt, noticed := rand.New(rand.NewPCG(1, 1)), 0, 0
 	for _, path := range filesOf(t, fs, "") {
 		for range 40 {
 			rotten := fs.CrashClone(vfs.CrashCloneCfg{})
@@ -194,22 +194,28 @@ func TestAFlippedBitCostsAtMostOneBlock(t *testing.T) {
 				data[rng.IntN(len(data))] ^= 1 << rng.IntN(8)
 				return data
 			})
-			s, damaged := openStore(t, rotten, smallFiles()), 0
+			options, told := smallFiles(), false
+			options.Noticed = func(error) { told = true }
+			s := openStore(t, rotten, options)
 			for shard := range uint32(2) {
 				v, err := s.At(shard, 16)
 				if err != nil {
 					t.Fatalf("a bit of %s: shard %d has lost its page list: %v", path, shard, err)
 				}
-				damaged += damagedPages(t, s, v)
+				hurt += damagedPages(t, s, v)
+				if _, _, err := s.Load(shard); err != nil || damagedPages(t, s, v) > 0 {
+					t.Fatalf("a bit of %s cost shard %d a record (%v)", path, shard, err)
+				}
 			}
-			// A block is one page, or two if that has split since.
-			if hurt += damaged; damaged > 2 {
-				t.Fatalf("a bit of %s damaged %d pages", path, damaged)
+			if tidy(t, s); told {
+				if noticed++; slices.Contains(filesOf(t, rotten, ""), path) {
+					t.Fatalf("a bit of %s was mended, and stays on the disk", path)
+				}
 			}
 		}
 	}
-	if hurt == 0 {
-		t.Error("no bit did any damage")
+	if hurt == 0 || noticed == 0 {
+		t.Errorf("%d bits hit a value and %d a block's rows, want some of each", hurt, noticed)
 	}
 }
 

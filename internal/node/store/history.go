@@ -29,6 +29,8 @@ type history struct {
 	savedSeq uint64
 	// badValue says that a value has failed its hash since the last repair.
 	badValue bool
+	// unmendable is the checksum of the last bad value in which no one flipped bit was found.
+	unmendable uint32
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
 }

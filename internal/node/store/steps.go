@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -72,7 +71,7 @@ type foundStep struct {
 	lo, hi      []byte
 }
 
-func (s *Store) replaySteps() (map[uint32]*life, error) {
+func (s *Store) replaySteps(damaged func(error)) (map[uint32]*life, error) {
 	lives := map[uint32]*life{}
 	return lives, s.steps.Replay(func(at seglog.Position, body []byte) {
 		var r storedStep
@@ -88,7 +87,7 @@ func (s *Store) replaySteps() (map[uint32]*life, error) {
 			l.dropped = l.dropped || r.link == dropped
 			l.steps = append(l.steps, foundStep{r.ref(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
 		}
-	})
+	}, damaged)
 }
 
 // adopt makes the histories from what both logs and the tables hold.
@@ -226,14 +225,15 @@ func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 }
 
 // Load is Head, but also recomputes every page's digest from the stored keys and
-// value hashes. It trusts no stored leaf (R10). Once a value has been found bad, it checks all those too.
+// value hashes. It trusts no stored leaf (R10). Once a value has been found bad,
+// it checks all those too, and mends the ones that it can.
 func (s *Store) Load(shard uint32) (v *Version, meta []byte, err error) {
 	if v, meta, err = s.Head(shard); err == nil {
 		_, err = s.verify(v)
 	}
 	badValue := false
 	if s.viewHistory(shard, func(h *history) { badValue = h.badValue }); badValue && err == nil {
-		_, err = s.Scrub(v, nil, math.MaxInt)
+		err = s.mendValues(v)
 		s.withHistory(shard, func(h *history) { h.badValue = err != nil })
 	}
 	if err != nil {

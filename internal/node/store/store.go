@@ -82,10 +82,12 @@ type Options struct {
 	// Now is a clock that never goes back. Without one no failed read ever counts as a
 	// bad sector, and Open fails if any does.
 	Now func() time.Duration
-	// Log, if not nil, is told of damaged files.
+	// Log, if not nil, is told of folds that wait for the disk.
 	Log *slog.Logger
 	// Damaged, if not nil, is told of a shard in which Tidy has met damage.
 	Damaged func(shard uint32, err error)
+	// Noticed, if not nil, is told of damage to a file that names no shard to repair. It may be called in Open.
+	Noticed func(error)
 	// Failed, if not nil, is called once, from any goroutine, when a write or
 	// fsync fails for any reason but lack of room or descriptors (R13). Every later write returns that error.
 	Failed func(error)
@@ -140,6 +142,9 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if options.Damaged == nil {
 		options.Damaged = func(uint32, error) {}
 	}
+	if options.Noticed == nil {
+		options.Noticed = func(error) {}
+	}
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	s := &Store{
 		params: options.Params, pageRecords: options.PageRecords, damaged: options.Damaged,
@@ -165,7 +170,7 @@ func (s *Store) start(options Options) (err error) {
 	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
 	s.values.init(share(valuesPercent), &s.cache)
 	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(filesPercent))/2)
-	lives, err := s.replaySteps()
+	lives, err := s.replaySteps(options.Noticed)
 	if err != nil {
 		return err
 	}
@@ -180,7 +185,7 @@ func (s *Store) start(options Options) (err error) {
 			l := lives[shardOf(id)]
 			return l != nil && (id < l.id || id == l.id && l.dropped)
 		},
-		Check: s.checkNewest, Now: now,
+		Check: s.checkNewest, Now: now, Noticed: options.Noticed,
 		GaveUp: func(id rows.SetID) {
 			s.damaged(shardOf(id), fmt.Errorf("store: %w: a fold has left out rows that past epochs may need", ErrDamaged))
 		},

@@ -11,7 +11,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func Sum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
 
 // Mend reports whether data has the checksum want, after undoing one flipped bit in
-// either if that is all that is wrong. It is for bytes that many pages depend on.
+// either if that is all that is wrong.
 // Worse damage passes for one bit with a chance of 8*len(data) in 2^32, so what
 // the bytes say must still be checked against a digest.
 func Mend(data []byte, want uint32) bool {

@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -43,6 +44,8 @@ type Options struct {
 	Lost func(SetID, error)
 	// GaveUp is told when a fold has left out rows or values that the newest version does not need.
 	GaveUp func(SetID)
+	// Noticed is told of damage that asks for no repair, or that a check of the pages will find again.
+	Noticed func(error)
 	// Now is a clock that never goes back.
 	Now func() time.Duration
 	Log *slog.Logger
@@ -134,7 +137,7 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 			continue
 		}
 		if t == nil {
-			options.Log.Warn("a table is damaged, and its pages will be fetched again", "file", f.Name())
+			options.Noticed(fmt.Errorf("the index of %s is damaged, and its pages will be fetched again", f.Name()))
 			dir.Retire(f)
 			continue
 		}
@@ -153,7 +156,7 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 		if s := setOf(SetID(binary.LittleEndian.Uint64(body))); s != nil {
 			s.takeRecord(at, body)
 		}
-	})
+	}, options.Noticed)
 	if dir.Unread() != nil {
 		db.beginDoubt()
 	}

@@ -2,6 +2,7 @@ package rows
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -45,8 +46,27 @@ const (
 
 func (r *Reader) lose(b *wantedBlock, e extent) {
 	r.losses = append(r.losses, loss{b.table, b.index, e})
-	b.table.suspect.Store(true)
-	r.db.foldDue.Store(true)
+	r.suspect(b.table)
+}
+
+// intact reports whether rows of a block have their checksum, once any one flipped bit is undone.
+func (r *Reader) intact(b *wantedBlock, rows []byte, sum uint32) bool {
+	if disk.Sum(rows) == sum {
+		return true
+	}
+	if !disk.Mend(rows, sum) {
+		return false
+	}
+	if r.suspect(b.table) { // or the bit would stay on the disk until a second one joined it
+		r.db.options.Noticed(fmt.Errorf("%s has a flipped bit, and will be written anew", b.table.file.Name()))
+	}
+	return true
+}
+
+// suspect has a table folded soon, and reports whether that is news.
+func (r *Reader) suspect(t *table) bool {
+	defer r.db.foldDue.Store(true)
+	return !t.suspect.Swap(true)
 }
 
 func (r *Reader) omits(b *wantedBlock, e extent) bool {

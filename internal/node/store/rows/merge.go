@@ -8,7 +8,6 @@ import (
 	"sort"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
-	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/prefetch"
 )
 
@@ -105,7 +104,7 @@ func (r *Reader) openBlock(k int, w *want) {
 	if wanted.data == nil {
 		data := r.reads.Bytes(wanted.ticket)
 		prefetch.Slice(data[:min(len(data), int(b.headBytes))])
-		if len(data) < int(b.headBytes) || disk.Sum(data[:b.headBytes]) != b.headSum || r.omits(wanted, wholeBlock) {
+		if len(data) < int(b.headBytes) || !r.intact(wanted, data[:b.headBytes], b.headSum) || r.omits(wanted, wholeBlock) {
 			r.lose(wanted, wholeBlock)
 			return
 		}
@@ -114,7 +113,7 @@ func (r *Reader) openBlock(k int, w *want) {
 	if !wanted.past {
 		return
 	}
-	if int64(len(wanted.data)) < b.rowBytes() || disk.Sum(wanted.data[b.headBytes:b.rowBytes()]) != b.pastSum || r.omits(wanted, onlyPast) {
+	if int64(len(wanted.data)) < b.rowBytes() || !r.intact(wanted, wanted.data[b.headBytes:b.rowBytes()], b.pastSum) || r.omits(wanted, onlyPast) {
 		r.lose(wanted, onlyPast)
 		return
 	}

@@ -2,6 +2,7 @@ package seglog
 
 import (
 	"encoding/binary"
+	"fmt"
 
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/durable"
@@ -66,13 +67,16 @@ func (w *window) at(offset, length int64) ([]byte, error) {
 }
 
 // Replay lends yield the body of each intact record, in order, with the Position of that
-// body. Its tail follows it, whole but unchecked. Everything replayed is durable.
-func (l *Log) Replay(yield func(at Position, body []byte)) error {
+// body. Its tail follows it, whole but unchecked. Everything replayed is durable. damaged is told of
+// each segment that has lost a record before its last Append, which no crash does.
+func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) error {
 	w := window{reads: disk.NewReadGroup()}
 	defer w.reads.Release()
 	var lastAppend int64
 	for _, s := range l.segments {
 		w.file, w.data, lastAppend = s.File, w.data[:0], 0
+		// skipped says that more than padding has been passed over, and harmed that an Append came after that.
+		intactEnd, skipped, harmed := l.dir.Start(), false, false
 		// After damage, a header is looked for at every byte.
 		for offset, lost := l.dir.Start(), false; offset+headerBytes <= s.File.Size(); {
 			data, err := w.at(offset, headerBytes)
@@ -85,11 +89,11 @@ func (l *Log) Replay(yield func(at Position, body []byte)) error {
 			}
 			h, ok := parseHeader(data, offset, !lost)
 			if lost = !ok || offset+headerBytes+h.bodyBytes+h.tailBytes > s.File.Size(); lost {
-				offset++
+				offset, skipped = offset+1, true
 				continue
 			}
-			if h.first && offset > l.dir.Start() {
-				lastAppend = offset
+			if skipped = skipped || offset-intactEnd >= disk.PaddingBytes; h.first && offset > l.dir.Start() {
+				lastAppend, harmed = offset, skipped
 			}
 			offset += headerBytes
 			if data, err = w.at(offset, h.bodyBytes); err != nil {
@@ -97,8 +101,14 @@ func (l *Log) Replay(yield func(at Position, body []byte)) error {
 			}
 			if body := data[:h.bodyBytes]; disk.Mend(body, h.bodySum) {
 				yield(Start(s.Number)+Position(offset), body)
+			} else {
+				skipped = true
 			}
 			offset += h.bodyBytes + h.tailBytes
+			intactEnd = offset
+		}
+		if harmed && l.dir.Unread() == nil {
+			damaged(fmt.Errorf("%s has damaged records", s.File.Name()))
 		}
 	}
 	if w.file == nil {

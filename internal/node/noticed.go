@@ -1,0 +1,69 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+)
+
+// This file tells the operator of damage that takes no replica out of service, or that would
+// pass for a replica's being behind. The disk may have to be replaced all the same.
+
+// noticed gathers such damage from any goroutine, also before the loop runs.
+type noticed struct {
+	mu     sync.Mutex
+	errors []error
+}
+
+func (d *noticed) add(err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.errors = append(d.errors, err)
+}
+
+func (n *Node) tickNoticed() {
+	d := &n.upkeep.noticed
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, err := range d.errors {
+		n.env.Log().Warn("the store is damaged", "error", err)
+		n.counts.Damaged++
+	}
+	d.errors = nil
+}
+
+// A storedEntry says which batch the store had of each shard at a checkpoint. A store
+// that has lost its newest steps cannot tell that from a crash by itself.
+type storedEntry []storedShard
+
+type storedShard struct {
+	shard uint32
+	seq   uint64
+}
+
+func (e *storedEntry) Walk(c *codec.C) {
+	codec.Each(c, (*[]storedShard)(e), func(c *codec.C, s *storedShard) {
+		codec.Uint(c, &s.shard)
+		codec.Uint(c, &s.seq)
+	})
+}
+
+// logStored is for a checkpoint, at which the store has every base.
+func (n *Node) logStored() {
+	var e storedEntry
+	for _, s := range n.ordered {
+		if s.Base() != nil {
+			e = append(e, storedShard{s.Shard(), s.Base().Seq})
+		}
+	}
+	n.log.add(storedRecord, codec.Append(nil, &e))
+}
+
+// noticeLoss follows an attempt, and tells if the store has less of the shard than before the start.
+func (n *Node) noticeLoss(s *shard) {
+	if s.storedSeq < s.checkpointSeq {
+		n.upkeep.noticed.add(fmt.Errorf("it had shard %d as of batch %d, and has lost what came after batch %d", s.Shard(), s.checkpointSeq, s.storedSeq))
+	}
+	s.checkpointSeq = 0
+}

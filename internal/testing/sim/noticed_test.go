@@ -1,0 +1,74 @@
+package sim_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// edit changes each of p's files that has a suffix, or deletes it if change gives nil.
+func (c *cluster) edit(p *process, suffix string, change func([]byte) []byte) {
+	c.rotten[p.ID], p.harmedAt = true, c.Now()
+	fs := p.Disk.Files.FS()
+	for _, path := range slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, suffix) }) {
+		data, err := durable.ReadFile(fs, path)
+		if c.must(err); change(bytes.Clone(data)) == nil {
+			c.must(fs.Remove(path))
+		} else {
+			c.must(durable.WriteFile(fs, path, change(data)))
+		}
+	}
+}
+
+// A store that has lost its newest steps looks like one that is only behind.
+func TestDamageThatAStartFindsIsCounted(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func([]byte) []byte{
+		"none":      func(data []byte) []byte { return data },
+		"a hole":    func(data []byte) []byte { copy(data[100:], "junk"); return data },
+		"zeros":     func(data []byte) []byte { clear(data[len(data)/2:]); return data },
+		"cut short": func(data []byte) []byte { return data[:len(data)/2] },
+		"deleted":   func([]byte) []byte { return nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, oneShard)
+			p := c.nodes[2]
+			c.put(keys(0, keyCount)...)
+			c.seals(62) // A checkpoint comes.
+			p.stop()
+			c.put(keyName(1))
+			c.put(keyName(2))
+			c.edit(p, ".steps", change)
+			c.finish()
+			c.seals(1)
+			if got := p.node().Status().Damaged; (got > 0) != (name != "none") {
+				t.Errorf("the node counts damage %d times", got)
+			}
+		})
+	}
+}
+
+func TestALoneReplicaMendsAFlippedBit(t *testing.T) {
+	c := scenario(t, oneShard)
+	p, w := c.nodes[0], c.put(keyName(1))[0]
+	c.seals(62) // The WAL lets go of it.
+	p.heldDown = true
+	p.Kill() // A power cut could bring the WAL back.
+	for _, other := range c.nodes[1:] {
+		other.stop()
+	}
+	c.edit(p, ".table", func(data []byte) []byte {
+		if at := bytes.Index(data, w.Value); at >= 0 {
+			data[at] ^= 4
+		}
+		return data
+	})
+	p.resume()
+	c.serves(p, c.keyAt(c.epoch(), w.Key))
+	if c.seals(1); p.node().Status().Damaged == 0 {
+		t.Error("the bit did no damage")
+	}
+}
