@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -20,7 +19,7 @@ import (
 
 // lackedEpochs is for how long a watcher asks for an epoch that is in the window and that no
 // node holds. After a split or a move that passes sooner, and after repairs it lasts.
-const lackedEpochs = 10
+const lackedEpochs = 3
 
 // WatchOptions say what a Watcher follows.
 type WatchOptions struct {
@@ -48,7 +47,8 @@ type Watcher struct {
 	client   *Client
 	keysOnly bool
 	state    *WatchState
-	linked   bool // the state's root is known to be in the client's log
+	linked   bool   // the state's root is known to be in the client's log
+	latest   uint64 // the latest epoch when it last asked
 	// lackedSince is the latest epoch when no node was first found to hold the next, or 0.
 	lackedSince uint64
 }
@@ -110,9 +110,11 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	if next > last {
 		return nil, fmt.Errorf("the watcher is already at epoch %d, and may not go past %d", next-1, last)
 	}
-	latest, err := w.client.Root(ctx, MinEpoch(next))
-	if err != nil {
-		return nil, err
+	// The latest root may have to wait for its witnesses, so one that is behind does not ask at each step.
+	if w.latest < next {
+		if err := w.learnLatest(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if !w.linked {
 		if err := w.client.checkInLog(ctx, w.state.Signed); err != nil {
@@ -125,22 +127,37 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 		return nil, err
 	}
 	update, err := w.moveTo(ctx, signed)
-	if target := min(latest.Epoch, last); !w.isLost(err, latest.Epoch) || target == next {
+	if !lacksEpoch(err) {
+		w.lackedSince = 0
 		return update, err
+	}
+	if err := w.learnLatest(ctx); err != nil {
+		return nil, err
+	}
+	if target := min(w.latest, last); !w.isLost(err) || target == next {
+		return nil, err
 	} else if signed, err = w.client.Root(ctx, AtEpoch(target)); err != nil {
 		return nil, err
 	}
 	return w.moveTo(ctx, signed)
 }
 
-// isLost reports whether a move to the next epoch that ended in err is not worth trying again.
-func (w *Watcher) isLost(err error, latest uint64) bool {
-	if codeOf(err) != httpwire.NotHeld {
-		w.lackedSince = 0
-		return errors.Is(err, ErrOutsideWindow)
+// learnLatest waits a few seconds for an epoch after the watcher's.
+func (w *Watcher) learnLatest(ctx context.Context) error {
+	latest, err := w.client.Root(ctx, MinEpoch(w.state.Signed.Epoch+1))
+	if err == nil {
+		w.latest = latest.Epoch
 	}
-	w.lackedSince = cmp.Or(w.lackedSince, latest)
-	return latest >= w.lackedSince+lackedEpochs
+	return err
+}
+
+// isLost reports whether the next epoch, which err says that no node has, is not worth asking for again.
+func (w *Watcher) isLost(err error) bool {
+	if errors.Is(err, ErrOutsideWindow) {
+		return true
+	}
+	w.lackedSince = cmp.Or(w.lackedSince, w.latest)
+	return w.latest >= w.lackedSince+lackedEpochs
 }
 
 // checkInLog returns nil only if s is signed, and in the log that the client follows.

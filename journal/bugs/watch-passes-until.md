@@ -8,10 +8,7 @@ that was already past E, and Ctrl-C also gave exit code 0 at another epoch.
 
 **Fix.** `NextUpTo` takes the bound. The command starts no later than E, and exits with 0 only there. It gives up on E once a try that aimed at it is refused as outside the window.
 
-An epoch inside the window that every node lacks, as after repairs, stalled a watcher until it had left the window. It is now passed over
-once ten more epochs have been sealed. Passing it at once could skip a step that a stale map had hidden for a moment.
-
-**Tests.** `TestWatchEndsAtUntilOrFails`, `TestWatchWaitsAtItsStartAndPassesAnEpochThatNoNodeHolds`. `TestWatchCatchesUpFromBeyondTheWindow` relied on
+**Tests.** `TestWatchEndsAtUntilOrFails`. `TestWatchCatchesUpFromBeyondTheWindow` relied on
 passing its bound, and now names an epoch that is provable. The first case stops at E.
 
 **Cost.** A script that named a forgotten epoch to mean "catch up" must name the latest.

@@ -46,7 +46,8 @@ func ListIssued(dir string) (all []Issued, _ error) {
 	}
 	paths := []string{filepath.Join(dir, PublisherFile), filepath.Join(dir, OperatorFile)}
 	for _, file := range files {
-		if filepath.Ext(file.Name()) == ".pem" {
+		// An earlier release left an empty file when it ran out of room, and then issued nothing.
+		if info, err := file.Info(); filepath.Ext(file.Name()) == ".pem" && (err != nil || info.Size() > 0) {
 			paths = append(paths, filepath.Join(dir, IssuedDir, file.Name()))
 		}
 	}

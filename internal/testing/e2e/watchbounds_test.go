@@ -156,3 +156,25 @@ func TestWatchWaitsAtItsStartAndPassesAnEpochThatNoNodeHolds(t *testing.T) {
 		t.Errorf("got %s, %v; want both changes in one step", said, err)
 	}
 }
+
+// With witnesses, each question for the latest root takes as long as they do.
+func TestAWatchThatIsBehindDoesNotWaitForTheLatestRootAtEachStep(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 1 })
+	const steps = 12
+	Eventually(t, func() error {
+		_, err := c.Client.Root(t.Context(), client.AtEpoch(steps+1))
+		return err
+	})
+	var asked atomic.Int64
+	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if r.URL.Path == httpwire.PathRoot && !r.URL.Query().Has("epoch") {
+			asked.Add(1)
+		}
+		return ""
+	})
+	sh.last(t, 0, "watch", "--since=0", fmt.Sprint("--until=", steps)).want(t, "epoch", steps)
+	if got := asked.Load(); got >= steps {
+		t.Errorf("it asked for the latest root %d times in %d steps", got, steps)
+	}
+}

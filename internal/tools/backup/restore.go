@@ -83,8 +83,15 @@ func Restore(ctx context.Context, c *client.Client, spans []Source, events Resto
 	}
 	r := restoring{c, spans, root.Epoch}
 	records, missing, err := r.count(ctx, events.Checked)
-	if err != nil || missing == 0 {
-		return Restored{Records: records, Epoch: r.epoch}, err
+	if err != nil {
+		return Restored{}, err
+	}
+	if missing == 0 {
+		// The last writes of a run that was killed may have been sealed while this one counted.
+		if root, err = c.Root(ctx); err != nil {
+			return Restored{}, err
+		}
+		return Restored{Records: records, Epoch: root.Epoch}, nil
 	}
 	summary, err := r.write(ctx, func(sealed int) { events.Written(sealed, missing) })
 	if err != nil {
