@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/testing/e2e"
 	"github.com/shardroot/shardroot/internal/testing/known"
 )
@@ -23,8 +24,7 @@ const (
 	// A bug that any of so many runs shows is still there.
 	tries       = 3
 	scriptLimit = 10 * time.Minute
-	// A script's ports lie above those of devcluster.FreePorts, and below those of outgoing connections.
-	firstPort, portsEach, mostAtOnce = 20000, 200, 60
+	portsEach   = 200
 	// atTimesFile, beside a script, says why that shows its bug only at times.
 	atTimesFile = "at-times"
 )
@@ -48,14 +48,16 @@ func TestScripts(t *testing.T) {
 	checkout, err := filepath.Abs(root)
 	e2e.Check(t, err)
 	env := append(os.Environ(), "SR="+e2e.Binary(t), "OLD="+e2e.Release(t, e2e.FirstRelease), "REPO="+checkout, "PYTHONDONTWRITEBYTECODE=1")
-	ports := make(chan int, mostAtOnce)
-	for i := range mostAtOnce {
-		ports <- firstPort + i*portsEach
-	}
+	ports := make(chan int, len(scripts(t))) // Those that a script has used serve the next.
 	for _, script := range scripts(t) {
 		t.Run(nameOf(script), func(t *testing.T) {
 			t.Parallel()
-			port := <-ports
+			var port int
+			select {
+			case port = <-ports:
+			default:
+				port = devcluster.FreePorts(portsEach)
+			}
 			defer func() { ports <- port }()
 			env := append([]string{fmt.Sprint("PORT=", port)}, env...)
 			if _, err := os.Stat(filepath.Join(filepath.Dir(script), atTimesFile)); err == nil {
