@@ -27,8 +27,8 @@ const (
 
 var errRepliesFull = httpwire.Errorf(httpwire.Overloaded, "too many large replies are in progress; try again soon")
 
-// An allowance is the bytes that requests share. Nobody queues for it. The last
-// taker may overdraw it, so that no request is too large for an idle node.
+// An allowance is the bytes that requests share. Nobody queues for it. A request is refused
+// only while the others hold all of it, so that none is too large for an idle node.
 type allowance struct{ left atomic.Int64 }
 
 func newAllowance(budgetBytes int64) *allowance {
@@ -41,7 +41,7 @@ func newAllowance(budgetBytes int64) *allowance {
 // the allowance until the reply is sent.
 func (x *exchange) hold(bytes int64) error {
 	if more := x.neededBytes + bytes - x.heldBytes; x.neededBytes+bytes > smallBytes {
-		if left := &x.replyBytes.left; left.Add(-more)+more <= 0 {
+		if left := &x.replyBytes.left; left.Add(-more)+more+x.heldBytes <= 0 {
 			left.Add(more)
 			return errRepliesFull
 		}

@@ -53,6 +53,19 @@ func TestRepliesOfSmallPartsAreCountedBeforeTheyAreBuilt(t *testing.T) {
 	}
 }
 
+func TestAReplyIsNotRefusedForWhatItHoldsItself(t *testing.T) {
+	shared := newAllowance(heldShare * 4 * smallBytes)
+	first, second := &exchange{replyBytes: shared}, &exchange{replyBytes: shared}
+	for i := range 3 {
+		if err := first.hold(3 * smallBytes); err != nil {
+			t.Fatalf("part %d of the only reply: %v", i, err)
+		}
+	}
+	if second.hold(2*smallBytes) == nil {
+		t.Error("a second reply overdraws the allowance too")
+	}
+}
+
 func TestAPeerClientKeepsToItsFilesAndServesEveryRequest(t *testing.T) {
 	const files, nodes, requestsEach = 4, 6, 10
 	var mu sync.Mutex
