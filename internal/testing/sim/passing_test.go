@@ -277,3 +277,19 @@ func TestABadSectorKeepsNoNodeDown(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatFailOnEverySealerLoseNothing(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/8); seed++ {
+		for i, l := range lapses {
+			t.Run(fmt.Sprint(seed, " ", l.call, " ", l.err), func(t *testing.T) {
+				t.Parallel()
+				f := newFragile(t, seed*uint64(len(lapses))+uint64(i))
+				victims := pick(f.cluster, [][]*process{f.sealers, f.sealers, f.all()})
+				part := pick(f.cluster, []string{"", "", "log", "tables", "root"})
+				d := pick(f.cluster, []time.Duration{3 * time.Second, 20 * time.Second, 70 * time.Second})
+				f.suffer(victims, l, part, pick(f.cluster, []int{100, 100, 50, 10}), f.Chance(50), d)
+			})
+		}
+	}
+}
