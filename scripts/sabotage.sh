@@ -100,6 +100,17 @@ sabotage "holding back a seal of an old disk" 'FAIL: TestASealThatWasNeverCommit
 sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
 	internal/sealer/consensus/admission.go 'g.trusting() && len(g.awaited()) == 0' 'g.trusting()'
 
+judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
+
+sabotage "keeping logged batches until a store has them" 'FAIL' \
+	internal/node/replica/chain.go ' && (!s.Logged || s.Seq <= storedSeq)' ''
+
+sabotage "going back to a replica's own store" 'FAIL' \
+	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
+
+sabotage "keeping a WAL segment that could not be read" 'FAIL' \
+	internal/node/wal/wal.go ' && !slices.Contains(l.kept, segment)' ''
+
 judges=(./internal/crypto/commitment -run Packed)
 
 sabotage "the checksum of packed terms" 'seq 3, slot' \
@@ -109,6 +120,9 @@ judges=(./internal/node/repair ./internal/node/replica)
 
 sabotage "the check of a peer's changes" 'FAIL: TestFalseChangesAreNotStored' \
 	internal/node/store/catchup.go 'ok = h.matches(' 'ok = true || h.matches('
+
+sabotage "the check of the values that a crash left" 'FAIL: TestAValueThatACrashTore' \
+	internal/node/store/rebuild.go 'item.Row.Seq() > r.headSeq' 'false'
 
 sabotage "the check of recalled ids" 'FAIL: TestR7FalseIDsAreNotTaken' \
 	internal/node/replica/recall.go 'cut.before.Next(cut.epoch, cut.sum) == rc.Through' 'cut.epoch == rc.Through.Epoch'
@@ -137,6 +151,24 @@ sabotage "a split's upper half before its parent" "$lost" \
 
 sabotage "the end of writing after a failed fsync" 'failures told' \
 	internal/node/store/disk/write.go 'd.failure.CompareAndSwap(nil, &err)' 'true'
+
+sabotage "keeping the files of a start that could not read" 'FAIL: TestAStartThatCannotRead' \
+	internal/node/store/rows/db.go 'db.beginDoubt()' ''
+
+sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' \
+	internal/node/store/tidy.go 'needed[segment] > 0 ||' 'len(needed) < 0 ||'
+
+sabotage "the check of what replaces an unread block" 'outranked before' \
+	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
+
+sabotage "waiting for a failed read to last" 'FAIL: TestHistoryIsGivenUp' \
+	internal/node/store/rows/loss.go '|| r.Failure() == nil' '|| true'
+
+sabotage "numbering new files past the unread ones" 'did not outlast' \
+	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
+
+sabotage "numbering new lives past the unread ones" 'did not outlast' \
+	internal/node/store/doubt.go 's.lastLife += unreadLives' ''
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'
