@@ -156,7 +156,7 @@ func (b *builder) repair(a *attempt) error {
 		}
 		errs, early = fmt.Errorf("%w; %v: %w", errs, source.id, err), early || repair.TooEarly(err)
 	}
-	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state.Shard, run) {
+	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state, run) {
 		return nil
 	}
 	a.early = early

@@ -46,7 +46,7 @@ type Config struct {
 	Outgrown      func(*OutgrownError)
 	// LastResort, unless nil, is asked in a job for a shard that no peer supplied.
 	// It calls run with any source that it has, and reports whether that succeeded.
-	LastResort func(shard uint32, run func(repair.Call) error) bool
+	LastResort func(shard *wire.ShardState, run func(repair.Call) error) bool
 	// Crowded, unless nil, reports whether work has queued for the cores since it was last asked.
 	Crowded func() bool
 	// Busy, unless nil, returns the share of the cores that has lately been taken, by anyone.

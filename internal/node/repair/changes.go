@@ -22,6 +22,9 @@ func serveChanges(s *store.Store, v *store.Version, since uint64, first int) (wi
 	return &wire.RepairChanges{Data: w.pages()}, nil
 }
 
+// NoChanges returns the reply of a source that knows of none.
+func NoChanges() wire.Message { return &wire.RepairChanges{Data: new(pageWriter).pages()} }
+
 // catchUp applies the changes after the batch since, and returns the pages that still differ.
 func (r *run) catchUp(since uint64, pages int) (differing []uint32, err error) {
 	first, err := r.firstDiffering(pages)

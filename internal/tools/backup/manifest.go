@@ -20,6 +20,7 @@ import (
 
 const (
 	manifestFile  = "manifest"
+	partPrefix    = "shard-"
 	manifestMagic = "shardroot export 1\n"
 	// ReaderFile is the client config, without a credential, that an export keeps.
 	ReaderFile = "reader.json"
@@ -88,7 +89,7 @@ func Open(v *verify.Verifier, dir string) (*Export, error) {
 }
 
 func partPath(dir string, shard uint32) string {
-	return filepath.Join(dir, fmt.Sprintf("shard-%05d", shard))
+	return filepath.Join(dir, fmt.Sprintf("%s%05d", partPrefix, shard))
 }
 
 // A Share is one of several machines' portion of the shards: number Index of

@@ -3,9 +3,13 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sort"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +18,9 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/repair"
+	"github.com/shardroot/shardroot/internal/node/replica"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // A part that did not help is read again when it changes, or after spareRetry.
@@ -31,37 +38,90 @@ type Spares struct {
 }
 
 type failure struct {
-	file os.FileInfo
-	at   time.Time
+	stamp string // tells whether the file has changed
+	at    time.Time
 }
 
-// Repair calls run with a stand-in for a peer, if there is a part for shard. It
+// Repair calls run with a stand-in for a peer, if a part has the shard's keys. It
 // reports whether run succeeded.
-func (s *Spares) Repair(shard uint32, run func(repair.Call) error) bool {
-	path := partPath(s.Dir, shard)
-	file, err := os.Stat(path)
-	if err != nil {
-		return false
-	}
-	if known, ok := s.failed.Load(shard); ok {
-		if f := known.(failure); f.file.Size() == file.Size() && f.file.ModTime().Equal(file.ModTime()) && time.Since(f.at) < spareRetry {
-			return false
+func (s *Spares) Repair(state *wire.ShardState, run func(repair.Call) error) bool {
+	shard := verify.Shard{Number: state.Shard, Lo: state.Lo, Hi: state.Hi}
+	// Without a part of its own, a shard is worth another try when the folder changes.
+	seen, err := os.Stat(partPath(s.Dir, shard.Number))
+	if errors.Is(err, fs.ErrNotExist) {
+		if seen, err = os.Stat(s.Dir); errors.Is(err, fs.ErrNotExist) {
+			if _, err := os.Lstat(s.Dir); err != nil {
+				return false
+			}
 		}
 	}
-	err = withPart(path, func(p *part) error {
-		peer, err := newStandIn(p, s.Params)
+	stamp := fmt.Sprint(err)
+	if err == nil {
+		stamp = fmt.Sprint(seen.Size(), seen.ModTime(), seen.Mode())
+	}
+	if known, ok := s.failed.Load(shard.Number); ok && known.(failure).stamp == stamp && time.Since(known.(failure).at) < spareRetry {
+		return false
+	}
+	if err == nil {
+		err = s.try(shard, run)
+	}
+	if err == nil {
+		s.Log.Info("brought a shard back from its exported part", "shard", shard.Number)
+		return true
+	}
+	s.failed.Store(shard.Number, failure{stamp, time.Now()})
+	// An operator gives up the registry on the first of these, so nothing but the part's own bytes may cause it.
+	message := "an exported part could not be read or stored, and will be tried again"
+	if errors.Is(err, replica.ErrDiverged) || errors.Is(err, verify.ErrInvalid) {
+		message = "the exported part is damaged, or is not the shard as it was last sealed"
+	} else if errors.Is(err, errNoPart) {
+		message = "no exported part has the shard's keys"
+	}
+	s.Log.Warn(message, "shard", shard.Number, "folder", s.Dir, "error", err)
+	return false
+}
+
+var errNoPart = errors.New("no part covers its range")
+
+// try offers the shard's own part, or else that of the shard from which it has since split off.
+func (s *Spares) try(shard verify.Shard, run func(repair.Call) error) error {
+	paths := []string{partPath(s.Dir, shard.Number)}
+	if _, err := os.Stat(paths[0]); errors.Is(err, fs.ErrNotExist) {
+		entries, err := os.ReadDir(s.Dir)
 		if err != nil {
 			return err
 		}
-		return run(peer.answer)
-	})
-	if err != nil {
-		s.failed.Store(shard, failure{file, time.Now()})
-		s.Log.Warn("the exported part is damaged, or is not the shard as it was last sealed", "shard", shard, "error", err)
-		return false
+		paths = nil
+		for _, entry := range entries {
+			if name := entry.Name(); strings.HasPrefix(name, partPrefix) && !strings.HasSuffix(name, durable.TempSuffix) {
+				paths = append(paths, filepath.Join(s.Dir, name))
+			}
+		}
 	}
-	s.Log.Info("brought a shard back from its exported part", "shard", shard)
-	return true
+	failure := errNoPart
+	for _, path := range paths {
+		covers := false
+		err := withPart(path, func(p *part) error {
+			if covers = page.Within(shard.Lo, p.shard.Lo, p.shard.Hi) && bytes.Equal(page.MinBound(p.shard.Hi, shard.Hi), shard.Hi); !covers {
+				return nil
+			}
+			peer, err := newStandIn(p, s.Params)
+			if err == nil {
+				err = peer.narrow(s.Params, shard)
+			}
+			if err != nil {
+				return err
+			}
+			return run(peer.answer)
+		})
+		if covers || err != nil && path == partPath(s.Dir, shard.Number) {
+			return err
+		} else if err != nil {
+			// It may be the one that is wanted, or be damaged and of no concern to this shard.
+			failure = fmt.Errorf("%w, unless that is %v", errNoPart, err) //nolint:errorlint // See above.
+		}
+	}
+	return failure
 }
 
 // A standIn answers the requests of one repair from a part, one segment at a time.
@@ -69,6 +129,7 @@ type standIn struct {
 	part     *part
 	shape    scheme.Shape
 	pages    []wire.PageInfo
+	hi       []byte // where the last ends
 	segments []segmentAt
 
 	loaded int // the index of the segment in runs
@@ -81,7 +142,7 @@ type segmentAt struct {
 }
 
 func newStandIn(p *part, params scheme.Params) (*standIn, error) {
-	s := &standIn{part: p, shape: params.Shape, loaded: -1}
+	s := &standIn{part: p, shape: params.Shape, hi: p.shard.Hi, loaded: -1}
 	for offset := p.first; offset < p.end; {
 		runs, next, err := s.read(offset)
 		if err != nil {
@@ -97,10 +158,48 @@ func newStandIn(p *part, params scheme.Params) (*standIn, error) {
 	return s, nil
 }
 
+// narrow makes the pages those that splits alone would have left a shard inside the part's range.
+// The lower half keeps its slots, and the upper half numbers its own from 0, as in store.Split.
+func (s *standIn) narrow(params scheme.Params, shard verify.Shard) error {
+	if sameShard(shard, s.part.shard) {
+		return nil
+	}
+	first := sort.Search(len(s.pages), func(i int) bool { return bytes.Compare(s.pages[i].Lo, shard.Lo) > 0 }) - 1
+	end := sort.Search(len(s.pages), func(i int) bool { return !page.Below(s.pages[i].Lo, shard.Hi) })
+	if first < 0 || end <= first {
+		return errLacksKeys
+	}
+	s.pages, s.hi = s.pages[first:end], shard.Hi
+	s.pages[0].Lo = shard.Lo
+	for i := range s.pages {
+		records, err := s.pageRecords(i)
+		if err != nil {
+			return err
+		}
+		p := &s.pages[i]
+		if shard.Number != s.part.shard.Number {
+			p.Slot = uint32(i)
+		}
+		p.Digest = page.Digest(params, shard.Number, p.Slot, &page.Page{Lo: p.Lo, Hi: s.end(i), Records: records})
+	}
+	return nil
+}
+
+// end returns where a page ends.
+func (s *standIn) end(index int) []byte {
+	if index+1 < len(s.pages) {
+		return s.pages[index+1].Lo
+	}
+	return s.hi
+}
+
+var errLacksKeys = damaged(errors.New("the part lacks some of the shard's keys"))
+
 func (s *standIn) read(offset int64) (runs []proof.Run, next int64, err error) {
 	segment, next, err := readItem(s.part.file, offset)
 	if err == nil {
 		runs, err = proof.ParseRange(segment, s.shape)
+		err = damaged(err)
 	}
 	return runs, next, err
 }
@@ -120,7 +219,7 @@ func (s *standIn) from(key []byte) ([]proof.Cell, error) {
 			return run.Cells[j:], nil
 		}
 	}
-	return nil, errors.New("the part lacks some of the shard's keys")
+	return nil, errLacksKeys
 }
 
 func (s *standIn) answer(m wire.Message) (wire.Message, error) {
@@ -130,23 +229,23 @@ func (s *standIn) answer(m wire.Message) (wire.Message, error) {
 	case wire.RecordsPart:
 		records, err := s.pageRecords(int(request.Pages[0]))
 		return &wire.RepairRecords{Pages: [][]page.Record{records}}, err
+	case wire.ChangesPart:
+		// A part knows of no changes. A replica that is behind then asks for the pages that differ.
+		return repair.NoChanges(), nil
 	default:
 		return s.values(request.Records)
 	}
 }
 
 func (s *standIn) pageRecords(index int) (records []page.Record, err error) {
-	hi := s.part.shard.Hi
-	if index+1 < len(s.pages) {
-		hi = s.pages[index+1].Lo
-	}
-	for key := s.pages[index].Lo; ; {
+	lo, hi := s.pages[index].Lo, s.end(index)
+	for key := lo; ; {
 		cells, err := s.from(key)
 		if err != nil {
 			return nil, err
 		}
 		for _, cell := range cells {
-			if len(cell.Key) > 0 {
+			if len(cell.Key) > 0 && page.Within(cell.Key, lo, hi) {
 				records = append(records, page.Record{Key: bytes.Clone(cell.Key), ValueHash: cell.ValueHash})
 			}
 		}
