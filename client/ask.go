@@ -39,8 +39,10 @@ const (
 	maxRounds     = 6
 	firstPause    = 50 * time.Millisecond
 	maxRoundNodes = 24
-	// maxWaiting bounds the nodes that one read waits for at a time.
-	maxWaiting = 6
+	// A read waits for at most maxWaiting of a round's nodes at a time, and with those
+	// that the seeds lead to, for maxWaitingInAll.
+	maxWaiting      = 6
+	maxWaitingInAll = 24
 )
 
 // A pace tracks the latency of one kind of request, to decide when to hedge.
@@ -111,6 +113,12 @@ type ask[T any] struct {
 	blameless bool
 	// ofShard says that only a ready replica can answer.
 	ofShard bool
+	// ofRelay says that only the relays listed can answer. They wait before they refuse, and the caller asks again.
+	ofRelay bool
+	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
+	sparing bool
+	// spent is how much of the read's time had passed before the ask began.
+	spent time.Duration
 }
 
 type reply[T any] struct {
@@ -142,30 +150,45 @@ type asking[T any] struct {
 	replies chan reply[T]
 	deliver func(reply[T]) // never blocks
 
+	began     time.Duration
 	round     int
 	queue     []*node // this round's nodes; those before next have been asked
 	next      int
 	waiting   []attempt
-	failure   error // the most telling so far
-	transient bool  // some failure in this round may pass
+	transient bool // some failure in this round may pass
+
+	failures   map[*node]failed
+	seeds      []*node // nil until their turn begins
+	lastResort bool    // it began when all the rounds had failed
 }
 
 func (a ask[T]) run(ctx context.Context, c *Client) error {
 	if c.life.Err() != nil {
 		return ErrClosed
 	}
-	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	if a.pace == c.bulkPace {
+		return a.runBulk(ctx, c)
+	}
+	_, err := a.runOnce(ctx, c)
+	return err
+}
+
+func (a ask[T]) runOnce(ctx context.Context, c *Client) (*asking[T], error) {
+	s := &asking[T]{ask: a, client: c, began: now() - a.spent, replies: make(chan reply[T], maxWaitingInAll)}
+	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout-a.spent)
 	defer cancel()
-	s := &asking[T]{ask: a, client: c, replies: make(chan reply[T], maxWaiting)}
 	s.deliver = func(r reply[T]) { s.replies <- r }
 	s.beginRound()
 	s.askNext(limited)
-	return orEnded(ctx, s.await(limited, s.pace.delay()))
+	return s, orEnded(ctx, s.await(limited, s.pace.delay()))
 }
+
+// errOwnTimeout ends a context that the client, and not its caller, has limited.
+var errOwnTimeout = fmt.Errorf("%w", context.DeadlineExceeded)
 
 // orEnded returns err, or in its place the reason that the caller's context has ended.
 func orEnded(ctx context.Context, err error) error {
-	if err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil && !errors.Is(context.Cause(ctx), errOwnTimeout) {
 		return ctx.Err()
 	}
 	return err
@@ -186,11 +209,17 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 			case s.askNext(ctx):
 				timer.Reset(s.pace.delay())
 			case len(s.waiting) == 0 && !s.mayRepeat():
-				return s.giveUp(ctx)
+				if s.lastResort = true; !s.turnToSeeds() || !s.askNext(ctx) {
+					return s.giveUp(ctx)
+				}
+				timer.Reset(s.pace.delay())
 			default:
 				timer.Reset(firstPause<<s.round + rand.N(firstPause))
 			}
 		case <-timer.C:
+			if s.onlySilentSeedsLeft() {
+				return s.giveUp(ctx)
+			}
 			timer.Reset(s.onSilence(ctx))
 		case <-s.client.life.Done():
 			return ErrClosed
@@ -203,10 +232,10 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 // giveUp never returns nil. No failure is on record when the time ran out
 // before any node had failed for a reason of its own.
 func (s *asking[T]) giveUp(ctx context.Context) error {
-	if s.failure == nil {
-		return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, context.Cause(ctx))
+	if err := commonFailure(s.failures); err != nil {
+		return err
 	}
-	return s.failure
+	return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, context.Cause(ctx))
 }
 
 func (s *asking[T]) beginRound() {
@@ -235,10 +264,16 @@ func putLast(nodes []*node, last func(*node) bool) {
 	}
 }
 
-func (s *asking[T]) mayRepeat() bool { return s.only == nil && s.transient && s.round+1 < maxRounds }
+func (s *asking[T]) mayRepeat() bool {
+	return s.only == nil && s.transient && !s.lastResort && !s.ofRelay && s.round+1 < maxRounds
+}
 
-// askNext asks the next node of the round, and reports whether there was one.
+// askNext asks the next node that a seed leads to or the round has, and reports whether there was one.
 func (s *asking[T]) askNext(ctx context.Context) bool {
+	if n := s.nextBySeeds(); n != nil && len(s.waiting) < maxWaitingInAll {
+		s.send(ctx, n, false)
+		return true
+	}
 	for s.next < min(len(s.queue), maxRoundNodes) && len(s.waiting) < maxWaiting {
 		n := s.queue[s.next]
 		repeated := slices.Contains(s.queue[:s.next], n)
@@ -250,18 +285,22 @@ func (s *asking[T]) askNext(ctx context.Context) bool {
 			s.transient = true
 			continue
 		}
-		s.waiting = append(s.waiting, attempt{to: n, sentAt: now()})
-		if s.start != nil {
-			s.waiting[len(s.waiting)-1].ticket = s.start(ctx, n, s.patient && s.round == 0 && s.next == 1, s.deliver)
-			return true
-		}
-		go func() {
-			answer, err := s.fetch(ctx, n)
-			s.deliver(reply[T]{n, answer, err})
-		}()
+		s.send(ctx, n, s.patient && s.round == 0 && s.next == 1)
 		return true
 	}
 	return false
+}
+
+func (s *asking[T]) send(ctx context.Context, n *node, patient bool) {
+	s.waiting = append(s.waiting, attempt{to: n, sentAt: now()})
+	if s.start != nil {
+		s.waiting[len(s.waiting)-1].ticket = s.start(ctx, n, patient, s.deliver)
+		return
+	}
+	go func() {
+		answer, err := s.fetch(ctx, n)
+		s.deliver(reply[T]{n, answer, err})
+	}()
 }
 
 // withdraw takes the question out of the queues that it is still in. A node that
@@ -318,10 +357,18 @@ func (s *asking[T]) onSilence(ctx context.Context) time.Duration {
 	if s.move(ctx) {
 		return s.pace.delay()
 	}
-	if busy := s.busyFor(); busy > 0 && (s.next < len(s.queue) || s.waiting[0].to.latestReads.length.Load() > longQueue) {
+	if s.sparing && slices.ContainsFunc(s.waiting, func(a attempt) bool { return a.to.sending() || now()-a.sentAt < s.pace.longest }) {
+		return maxHedgeDelay
+	}
+	overrun := len(s.waiting) > 0 && s.waiting[0].to.latestReads.length.Load() > longQueue
+	if !overrun && now()-s.began > s.client.options.ReadTimeout/seedsShare {
+		s.turnToSeeds()
+	}
+	bySeeds := !overrun && s.nextBySeeds() != nil
+	if busy := s.busyFor(); busy > 0 && !bySeeds && (s.next < len(s.queue) || overrun) {
 		return busy
 	}
-	if s.next < len(s.queue) && len(s.waiting) > 0 {
+	if s.next < len(s.queue) && len(s.waiting) > 0 && !bySeeds {
 		waited := now() - s.waiting[len(s.waiting)-1].sentAt
 		if waited < s.pace.longest && !s.pace.mayHedge() {
 			return min(waited, s.pace.longest-waited)
@@ -357,6 +404,9 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 	}
 	if s.ofShard {
 		r.from.answered()
+		if s.seeds != nil && !slices.Contains(s.queue, r.from) {
+			s.client.doubtRoutes() // The map did not lead to it.
+		}
 	}
 	for _, loser := range s.waiting {
 		if !s.blameless && loser.sentAt < sentAt && loser.to.heardAt.Load() < int64(min(loser.sentAt, now()-maxHedgeDelay)) {
@@ -367,9 +417,14 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 }
 
 func (s *asking[T]) fail(n *node, err error) {
-	if s.failure == nil || telling(err) >= telling(s.failure) {
-		s.failure = err
+	if s.failures == nil {
+		s.failures = map[*node]failed{}
 	}
+	f := failed{err: s.failures[n].err}
+	if f.err == nil || telling(err) >= telling(f.err) {
+		f.err = err
+	}
+	s.failures[n] = f
 	if errors.Is(err, ErrBadProof) {
 		if !s.blameless {
 			s.client.caughtLying(n, err)
@@ -386,7 +441,7 @@ func (s *asking[T]) fail(n *node, err error) {
 		n.shun()
 		s.transient = true
 	case code == httpwire.NotHeld && !n.copying():
-		s.client.refreshRoutes(false, n)
+		s.client.refreshRoutes(n)
 		s.transient = true
 	case code == httpwire.Recovering, code == httpwire.NotHeld: // A new mirror says that until its first epoch.
 		n.copyingUntil.Store(int64(now() + copyingShun))
@@ -401,25 +456,15 @@ func (s *asking[T]) fail(n *node, err error) {
 		return
 	}
 	for _, other := range refusal.others[:min(len(refusal.others), maxRoundNodes)] {
-		if hinted, err := s.client.directory.node(other.URL); err == nil && !slices.Contains(s.queue, hinted) {
+		hinted, err := s.client.directory.node(other.URL)
+		if err != nil {
+			continue
+		}
+		if f.named = append(f.named, hinted); s.seeds == nil && !slices.Contains(s.queue, hinted) {
 			s.queue = append(s.queue, hinted)
 		}
 	}
-}
-
-// telling ranks failures by how much they tell the caller.
-func telling(err error) int {
-	switch code := codeOf(err); {
-	case errors.Is(err, ErrBadProof):
-		return 4
-	case errors.Is(err, ErrStale), errors.Is(err, ErrNotWitnessed), code == httpwire.OutsideWindow, code == httpwire.FutureEpoch, code == httpwire.BadInput:
-		return 3
-	case code == httpwire.NotHeld:
-		return 1
-	case code != "":
-		return 2
-	}
-	return 0
+	s.failures[n] = f
 }
 
 func (c *Client) caughtLying(n *node, err error) {

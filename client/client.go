@@ -38,7 +38,8 @@ type Options struct {
 	// returns it. The client then accepts only roots of the same log.
 	KnownRoot []byte
 	// ReadTimeout bounds one read, or one segment of a range, with its retries.
-	// Its default is 20 s longer if witnesses are required.
+	// Its default is 20 s longer if witnesses are required. A large reply that
+	// was arriving when it ran out is asked for again, with fewer beside it.
 	ReadTimeout time.Duration
 	// WritePatience is for how long a write is sent again after refusals that may
 	// pass, such as during a failover. One whose outcome is in doubt gets three
@@ -70,6 +71,7 @@ type Client struct {
 
 	directory  directory
 	router     router
+	downlink   link
 	log        rootLog
 	witnessing witnessing
 	rights     rights
@@ -174,7 +176,7 @@ func (c *Client) ready(ctx context.Context, needRoot bool) error {
 	if c.isReady(needRoot) {
 		return nil
 	}
-	limited, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	limited, cancel := context.WithTimeoutCause(ctx, c.options.ReadTimeout, errOwnTimeout)
 	defer cancel()
 	if err := c.starting.Acquire(limited, 1); err != nil {
 		return fmt.Errorf("wait for a seed node: %w", err)
@@ -182,10 +184,10 @@ func (c *Client) ready(ctx context.Context, needRoot bool) error {
 	defer c.starting.Release(1)
 	var group errgroup.Group
 	if c.router.current.Load() == nil {
-		group.Go(func() error { return c.loadRoutes(ctx, true) })
+		group.Go(func() error { return c.loadRoutes(limited, true) })
 	}
 	if needRoot && !c.log.have().Set {
-		group.Go(func() error { return c.pollRoot(ctx) })
+		group.Go(func() error { return c.pollRoot(limited) })
 	}
 	return group.Wait()
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"sort"
@@ -20,9 +21,6 @@ const (
 	// batchPages is how many changed pages are asked for together. Their diff
 	// usually fits in one reply, and a busy shard keeps several cores at work.
 	batchPages = 128
-	// After an absence, changed records that have at most maxValueGap others between
-	// them get their values from one range.
-	maxValueGap = 100
 )
 
 // A comparison finds what differs between two epochs, whose roots are trusted.
@@ -194,59 +192,45 @@ func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Ran
 }
 
 // reread is refresh for when no node has the older epoch. It reads all the keys and
-// value hashes again, and then the values around those that differ.
+// value hashes again, and then the values that differ.
 func (c comparison) reread(ctx context.Context, b *pageBatch) error {
+	before := len(b.changes)
 	for len(b.spans) > 0 {
 		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
 		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch)) {
 			if err != nil {
 				return err
 			}
-			before := len(b.changes)
-			if b.advance(&segment.Range); !c.keysOnly {
-				if err := c.fetchValues(ctx, segment.Records, b.changes[before:]); err != nil {
-					return err
-				}
-			}
+			b.advance(&segment.Range)
 		}
 	}
-	return nil
+	if c.keysOnly {
+		return nil
+	}
+	return c.fetchValues(ctx, b.changes[before:])
 }
 
-// fetchValues gives changes their values. Those that are no deletes are among records.
-func (c comparison) fetchValues(ctx context.Context, records []verify.Record, changes []Change) error {
-	lacking := map[string]*Change{}
+// fetchValues gives the changes that are no deletes their values.
+func (c comparison) fetchValues(ctx context.Context, changes []Change) error {
+	var lacking []*Change
+	var keys [][]byte
 	for i := range changes {
 		if !changes[i].Deleted {
-			lacking[string(changes[i].Key)] = &changes[i]
+			lacking, keys = append(lacking, &changes[i]), append(keys, changes[i].Key)
 		}
 	}
-	for first := 0; first < len(records); first++ {
-		if lacking[string(records[first].Key)] == nil {
-			continue
-		}
-		last := first
-		for i := first; i < min(len(records), last+maxValueGap+2); i++ {
-			if lacking[string(records[i].Key)] != nil {
-				last = i
-			}
-		}
-		q := verify.Question{Start: records[first].Key, Limit: last - first + 1}
-		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch)) {
-			if err != nil {
-				return err
-			}
-			for _, r := range segment.Records {
-				if change := lacking[string(r.Key)]; change != nil && change.ValueHash == r.ValueHash {
-					change.Value = r.Value
-					delete(lacking, string(r.Key))
-				}
-			}
-		}
-		first = last
+	if len(keys) == 0 {
+		return nil
 	}
-	if len(lacking) > 0 {
-		return fmt.Errorf("%w: the root proves two different answers from key %.80q on, so a shard's pages overlap", ErrBadProof, records[0].Key)
+	many, err := c.client.GetMany(ctx, keys, AtEpoch(c.newer.Epoch))
+	if err != nil {
+		return err
+	}
+	for i, answer := range many.Answers {
+		if !answer.Present || sha256.Sum256(answer.Value) != lacking[i].ValueHash {
+			return fmt.Errorf("%w: the root proves two different answers for key %.80q, so a shard's pages overlap", ErrBadProof, keys[i])
+		}
+		lacking[i].Value = answer.Value
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file holds back a primary's decision until the sealers' signatures show that its epoch has
@@ -87,13 +88,14 @@ func (c *Client) seekSigned(epoch uint64, first []*node) (err error) {
 	for tries, led := 0, false; tries < 2 && !led && c.log.signed.Load() < epoch; tries++ {
 		_, err, _ = c.log.seeking.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
 			led = true
-			return nil, c.askSigned(epoch, first)
+			return nil, c.askSigned(c.life, epoch, first, func(*verify.SignedRoot) bool { return true })
 		})
 	}
 	return err
 }
 
-func (c *Client) askSigned(epoch uint64, first []*node) error {
+// askSigned asks for the latest root, until one of that epoch or later is signed and will do.
+func (c *Client) askSigned(ctx context.Context, epoch uint64, first []*node, willDo func(*verify.SignedRoot) bool) error {
 	return ask[httpwire.Answer]{
 		pace:  c.rootPace,
 		nodes: func(int) []*node { return c.anyNodes(first...) },
@@ -101,13 +103,18 @@ func (c *Client) askSigned(epoch uint64, first []*node) error {
 			return fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{MinEpoch: epoch, Signed: true, Local: true}, nil)
 		},
 		accept: func(_ context.Context, n *node, answer *httpwire.Answer) error {
-			if _, _, err := c.log.checkSigned(answer.SignedRoot); err != nil {
+			s, _, err := c.log.checkSigned(answer.SignedRoot)
+			if err != nil {
 				return badProof(n, err)
 			}
-			if c.log.signed.Load() < epoch {
+			if s.Checkpoint.Size <= epoch {
 				return fmt.Errorf("%w: %s sent a root from before epoch %d", ErrStale, n.url, epoch)
 			}
+			if !willDo(s) {
+				return &Refusal{Node: n.url, Code: string(httpwire.FutureEpoch)} // It has no later one, which may be no fault.
+			}
+			c.log.datedAt.Store(int64(now()))
 			return nil
 		},
-	}.run(c.life, c)
+	}.run(ctx, c)
 }

@@ -58,12 +58,18 @@ type fakeNode struct {
 
 // faults say how a node misbehaves. The zero value is honest.
 type faults struct {
-	stall    string        // a path whose requests hang
-	refuse   httpwire.Code // the answer to every read of keys
-	lag      int           // epochs that it hides, ignoring min_epoch
-	history  *history      // served in place of the true one
-	doctor   func(*httpwire.Answer)
-	credit   uint64 // of its streams, unless zero
+	stall   string        // a path whose requests hang
+	refuse  httpwire.Code // the answer to every read of keys
+	lag     int           // epochs that it hides, ignoring min_epoch
+	history *history      // served in place of the true one
+	doctor  func(*httpwire.Answer)
+	credit  uint64 // of its streams, unless zero
+	// noChanges refuses all proofs of changes and diffs.
+	noChanges bool
+	// mostMessageWrites, unless zero, is the most in a message that ever arrives whole.
+	mostMessageWrites int
+	// pass, unless nil, sends the body of each reply to a read, outside the lock.
+	pass     func(w http.ResponseWriter, r *http.Request, body []byte)
 	lieOfMap func(*wire.Map)
 	// write, unless nil, replaces the results of a message. It calls apply to
 	// act honestly, and the writes beyond its results time out. If it returns nil, the connection is cut.
@@ -179,12 +185,20 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	n.mu.Lock()
-	defer n.mu.Unlock()
-	if reply, refusal := n.read(r.URL.Path, &q, body); refusal != nil {
+	reply, refusal := n.read(r.URL.Path, &q, body)
+	if refusal == nil {
+		body = codec.Append(nil, reply)
+	}
+	pass := n.faults.pass
+	n.mu.Unlock()
+	switch {
+	case refusal != nil:
 		w.WriteHeader(refusal.Code.HTTPStatus())
 		_, _ = w.Write(must(json.Marshal(refusal)))
-	} else {
-		_, _ = w.Write(codec.Append(nil, reply))
+	case pass != nil:
+		pass(w, r, body)
+	default:
+		_, _ = w.Write(body)
 	}
 }
 
@@ -222,6 +236,8 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 	answer := &httpwire.Answer{Head: head}
 	route := n.route(slices.Concat(q.Key, q.Start))
 	switch {
+	case (path == httpwire.PathChanges || path == httpwire.PathDiff) && n.faults.noChanges:
+		return nil, httpwire.Errorf(httpwire.OutsideWindow, "no")
 	case path == httpwire.PathRoot:
 	case n.faults.refuse != "":
 		return nil, httpwire.Errorf(n.faults.refuse, "no \x1b[31m")
@@ -233,6 +249,8 @@ func (n *fakeNode) read(path string, q *httpwire.Query, body []byte) (codec.Walk
 		answer.Proof = s.prove(q.Key)
 	case path == httpwire.PathRange:
 		answer.Proof = s.segment(proof.Question{Start: q.Start, End: q.End, Limit: int(min(q.Limit, fakeSegmentRecords)), KeysOnly: q.KeysOnly})
+	case path == httpwire.PathKeys && q.Shared:
+		return h.parts(n.t, head, body), nil
 	case path == httpwire.PathKeys:
 		return h.answers(n.t, head, body), nil
 	}

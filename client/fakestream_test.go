@@ -23,11 +23,16 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 	var runs []httpwire.Run
 	for number := uint64(0); ; number++ {
 		n.mu.Lock()
-		progress := httpwire.Progress{CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
+		progress := httpwire.Progress{Epoch: uint64(len(n.states) - 1), CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
+		most := n.faults.mostMessageWrites
 		n.mu.Unlock()
 		_, _ = conn.Write(httpwire.AppendFrame(nil, &progress))
 		var message httpwire.Writes
 		if httpwire.ReadFrame(buffered, httpwire.MaxBodyBytes, &message) != nil {
+			return
+		}
+		if most > 0 && len(message.Writes) > most {
+			_, _ = io.Copy(io.Discard, buffered) // It ends when the client gives up.
 			return
 		}
 		if runs = n.answer(number, message.Writes); runs == nil {

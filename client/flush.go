@@ -50,10 +50,10 @@ type departure struct {
 func (w *writer) flush() {
 	departures, ended := w.board()
 	var all []*wire.Write
-	epoch := w.client.log.have().N
+	epoch := w.client.log.signed.Load()
 	for _, d := range departures {
 		for _, p := range d.writes {
-			if p.attempts == 0 && !p.signedBefore && p.ID.Epoch+maxIDEpochLag < epoch {
+			if !p.left && p.ID.Epoch+maxIDEpochLag < epoch {
 				p.renew(epoch) // It has waited long, and nodes forget old ids.
 			}
 			all = append(all, &p.Write)
@@ -154,6 +154,7 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	for url, l := range w.lanes {
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
+			l.stream.silent = true
 			continue
 		}
 		if !l.waiting() {
@@ -162,7 +163,9 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			}
 			continue
 		}
-		if s := w.openStream(l); s.open() && wide && l.ripeAt(at) > at {
+		if s := w.openStream(l); at < s.heldUntil {
+			continue
+		} else if s.open() && wide && l.ripeAt(at) > at {
 			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/url"
@@ -27,6 +28,20 @@ type front struct {
 func (f *front) query(q httpwire.Query) *httpwire.Query {
 	q.Local, q.Forward, q.Registry, q.Attempt = false, true, f.registry, f.attempt
 	return &q
+}
+
+// fetchShared is fetchBinary, but first asks a front for what it has for all readers of the latest epoch. They
+// have seen different epochs, so they share a cached answer only if they ask without theirs.
+func fetchShared[T any, P walker[T]](ctx context.Context, c *Client, n *node, path string, q httpwire.Query) (*T, error) {
+	if _, shares := any(P(nil)).(*httpwire.Answer); shares && n.front != nil && !q.Epoch.Set {
+		shared := q
+		shared.MinEpoch, shared.Have, shared.Signed = 0, httpwire.Optional{}, true
+		reply, err := fetchBinary[T, P](ctx, c, n, path, shared, nil)
+		if answer, _ := any(reply).(*httpwire.Answer); err != nil || answer.Epoch >= q.MinEpoch {
+			return reply, err
+		}
+	}
+	return fetchBinary[T, P](ctx, c, n, path, q, nil)
 }
 
 // useSeeds sets the nodes that the client starts from. With a front it has no others.

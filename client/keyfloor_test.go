@@ -48,7 +48,7 @@ func TestAMapOfManyMirroredShardsTakesLittleMemory(t *testing.T) {
 	m.Routes[0].Lo, m.Routes[shards-1].Hi = nil, nil
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	err := new(router).install(nil, &m, new(directory), 0)
+	err := new(router).install(nil, &m, nil, new(directory), 0)
 	runtime.ReadMemStats(&after)
 	if got := (after.TotalAlloc - before.TotalAlloc) / shards; err != nil || got > mostBytesEach {
 		t.Errorf("got %v and %d bytes for each shard, want at most %d", err, got, mostBytesEach)

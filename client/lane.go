@@ -106,10 +106,10 @@ func (l *lane) rest(at time.Duration) {
 // board removes the writes for which the open stream has credit, as messages.
 func (l *lane) board(at time.Duration) (messages [][]*pending) {
 	l.rest(at)
-	room := l.stream.credit - l.stream.unansweredBytes - l.restingBytes
+	room := l.stream.window() - l.stream.unansweredBytes - l.restingBytes
 	for lead := int64(0); room > 0 && l.waiting(); {
 		var message []*pending
-		for size := int64(0); room > 0 && l.waiting() && size < maxMessageBytes && len(message) < maxMessageWrites; {
+		for size := int64(0); room > 0 && l.waiting() && size < l.stream.messageBytes() && len(message) < maxMessageWrites; {
 			// lead is how many more bytes the fresh writes have had than the others.
 			from, sign := &l.fresh, int64(1)
 			if len(l.fresh) == 0 || len(l.again) > 0 && lead >= 0 {

@@ -125,6 +125,9 @@ func TestAFalseAcknowledgementBlocksNoRead(t *testing.T) {
 		}
 		f.setAll(faults{lag: 1})
 		wantError(t, c, "apple", client.ErrStale)
+		if s, err := c.Root(t.Context()); !errors.Is(err, client.ErrStale) {
+			t.Errorf("Root: got %+v, %v, want ErrStale", s, err)
+		}
 		f.setAll(faults{})
 		wantValue(t, c, "apple", "mine")
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -91,6 +92,8 @@ type manyRead struct {
 	*read
 	group *errgroup.Group
 	turns *semaphore.Weighted
+	// cuts is how often a request has been too large for the link.
+	cuts atomic.Uint64
 
 	mu sync.Mutex // held to add a part
 	Many
@@ -103,12 +106,22 @@ func (g *manyRead) start(ctx context.Context, indexes []int) {
 		n := g.likelyHolder(g.Keys[i])
 		byNode[n] = append(byNode[n], i)
 	}
+	most := g.mostKeys()
 	for _, held := range byNode {
-		requests := (len(held) + partKeys - 1) / partKeys
+		requests := (len(held) + most - 1) / most
 		for some := range slices.Chunk(held, (len(held)+requests-1)/requests) {
 			g.group.Go(func() error { return g.prove(ctx, some) })
 		}
 	}
+}
+
+// mostKeys returns how many keys a request may have.
+func (g *manyRead) mostKeys() int {
+	most := partKeys
+	for range g.cuts.Load() {
+		most = max(1, most/narrowing)
+	}
+	return most
 }
 
 // likelyHolder returns the first holder of key that has not failed lately, or nil.
@@ -131,6 +144,11 @@ func (g *manyRead) prove(ctx context.Context, indexes []int) error {
 		return err
 	}
 	defer g.turns.Release(1)
+	cuts := g.cuts.Load()
+	if len(indexes) > g.mostKeys() {
+		g.start(ctx, indexes)
+		return nil
+	}
 	c, q := g.client, g.query()
 	q.Shared = true
 	keys := verify.Part{Indexes: indexes}.Of(g.Keys)
@@ -146,7 +164,13 @@ func (g *manyRead) prove(ctx context.Context, indexes []int) error {
 	a.fetch = func(ctx context.Context, n *node) (*httpwire.Parts, error) {
 		return fetchBinary[httpwire.Parts](ctx, c, n, httpwire.PathKeys, q, body)
 	}
-	return a.run(ctx, c)
+	err := a.run(ctx, c)
+	if errors.Is(err, errChoked) && len(indexes) > 1 {
+		raise(&g.cuts, cuts+1)
+		g.start(ctx, indexes)
+		return nil
+	}
+	return err
 }
 
 // add checks a reply about keys, which are those at indexes, and keeps it if all of

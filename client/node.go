@@ -48,6 +48,9 @@ type node struct {
 	front *front // nil unless it stands for Config.Front
 
 	heardAt      atomic.Int64 // when it last replied to anything
+	sendingAt    atomic.Int64 // when some of a large reply last came
+	noteSending  func()
+	misledUntil  atomic.Int64 // its maps are not wanted before
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
 	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
@@ -130,6 +133,7 @@ func (d *directory) node(address string) (*node, error) {
 	n := &node{url: address, host: http1.NewHost(d.life, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: dialTimeout, IdleTimeout: idleConnTimeout,
 	})}
+	n.noteSending = func() { n.sendingAt.Store(int64(now())) }
 	d.nodes[address] = n
 	return n, nil
 }
@@ -151,7 +155,7 @@ func (c *Client) fetch(ctx context.Context, n *node, path string, q *httpwire.Qu
 	}
 	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
 	status, reply, err := n.host.Do(ctx, &http1.Request{
-		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout),
+		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout), Arriving: n.noteSending,
 	})
 	switch {
 	case errors.Is(err, http1.ErrTooLarge):

@@ -41,9 +41,9 @@ type pending struct {
 	// inDoubt is set once an attempt is unresolved. From then on a refusal
 	// covers only its own attempt, and the outcome is Unknown (R6).
 	inDoubt bool
-	// signedBefore is set if the write brought its id from an earlier submission.
-	signedBefore bool
-	last         verdict
+	// left is set once a node may hold a signed copy, perhaps from an earlier submission. The id then stays.
+	left bool
+	last verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
 	// of them can tell whether the shard has a quorum.
 	detours int

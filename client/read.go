@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -71,6 +73,8 @@ type read struct {
 	anyAge    bool
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
+	// spent is the time that went on getting a map and a root. The read's first ask has that much less.
+	spent atomic.Int64
 }
 
 func (r *read) name(epoch uint64, root *verify.Root) {
@@ -97,8 +101,10 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 // beginRead is newRead for a question that the shard map routes.
 func (c *Client) beginRead(ctx context.Context, options []ReadOption) (*read, error) {
 	r, err := c.newRead(options)
-	if err == nil && r.only == nil {
+	if err == nil && r.only == nil && !c.isReady(!r.epoch.Set) {
+		began := now()
 		err = c.ready(ctx, !r.epoch.Set)
+		r.spent.Store(int64(now() - began))
 	}
 	return r, err
 }
@@ -151,9 +157,9 @@ func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query
 	return ask[T]{
 		pace: p, nodes: nodes, only: r.only, accept: accept,
 		fetch: func(ctx context.Context, n *node) (*T, error) {
-			return fetchBinary[T, P](ctx, r.client, n, path, *q, nil)
+			return fetchShared[T, P](ctx, r.client, n, path, *q)
 		},
-		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil, ofShard: true,
+		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil, ofShard: true, spent: time.Duration(r.spent.Swap(0)),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 const (
 	firstRetryDelay = 25 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
+	maxDoublings    = 8
 )
 
 // A retry is some writes whose attempts ended together.
@@ -21,11 +22,11 @@ type retry struct {
 
 // retryLater makes writes wait before they are routed again. None has had more than so many attempts.
 func (w *writer) retryLater(writes []*pending, attempts int) {
-	delay := min(firstRetryDelay<<min(attempts-1, suspectMapAttempts), maxRetryDelay)
+	delay := min(firstRetryDelay<<min(attempts-1, maxDoublings), maxRetryDelay)
 	r := retry{writes: writes, due: now() + delay/2 + rand.N(delay)}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.retries, w.rootIsOld = append(w.retries, r), true
+	w.retries = append(w.retries, r)
 	w.wakeBy(r.due)
 }
 

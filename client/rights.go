@@ -12,6 +12,7 @@ import (
 type rights struct {
 	text    string
 	expires time.Time
+	rate    int
 }
 
 func rightsOf(certificate string) (rights, error) {
@@ -20,8 +21,11 @@ func rightsOf(certificate string) (rights, error) {
 		return rights{}, err
 	}
 	id, err := pki.IdentityOf(cert)
-	return rights{id.Rights(), cert.NotAfter}, err
+	return rights{id.Rights(), cert.NotAfter, int(id.WritesPerSecond)}, err
 }
+
+// WriteRate returns how many writes a second each node takes under the client's credential, or 0 if there is no limit.
+func (c *Client) WriteRate() int { return c.rights.rate }
 
 // check returns why the client cannot write at all, or nil.
 func (r rights) check() error {

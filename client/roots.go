@@ -22,9 +22,6 @@ const (
 	// followUpTimeout bounds asking a node for the root or the consistency proof
 	// that its answer needs.
 	followUpTimeout = 2 * time.Second
-	// maxIDEpochAge is how long an epoch is used for request ids without looking
-	// for a newer one.
-	maxIDEpochAge = 4 * time.Second
 )
 
 // A rootLog holds signed roots that are all shown to be in one log.
@@ -43,13 +40,13 @@ type rootLog struct {
 	// shown is the newest epoch whose root the caller has asked for or given.
 	shown atomic.Uint64
 
-	polling  atomic.Bool
-	polledAt atomic.Int64
+	// datedAt is when a node last gave its newest root for the sake of writes.
+	datedAt atomic.Int64
 }
 
 func (l *rootLog) start(key *verify.RegistryKey, known []byte, witnesses policy) error {
 	l.key, l.roots = key, map[uint64]*verify.SignedRoot{}
-	l.polledAt.Store(-int64(maxIDEpochAge))
+	l.datedAt.Store(-int64(maxIDEpochAge))
 	if known == nil {
 		return nil
 	}
@@ -217,6 +214,7 @@ func (c *Client) Root(ctx context.Context, options ...ReadOption) (*verify.Signe
 	}
 	held := r.root
 	r.root = nil
+	r.raiseFloor(c.router.highest.Load())
 	s, err := r.signedRoot(ctx)
 	if err != nil {
 		return nil, err
@@ -252,34 +250,9 @@ func (r *read) signedRoot(ctx context.Context) (*verify.SignedRoot, error) {
 // pollRoot learns the latest root that some node has, however old it is.
 func (c *Client) pollRoot(ctx context.Context) error {
 	r := read{client: c, anyAge: true}
-	_, err := r.signedRoot(ctx)
-	c.log.polledAt.Store(int64(now()))
+	s, err := r.signedRoot(ctx)
+	if err == nil && isRecent(s) {
+		c.log.datedAt.Store(int64(now()))
+	}
 	return err
-}
-
-// refreshRoot calls pollRoot in the background, unless that is being done.
-func (c *Client) refreshRoot() {
-	if c.log.polling.CompareAndSwap(false, true) {
-		go func() {
-			defer c.log.polling.Store(false)
-			_ = c.pollRoot(c.life) // A write with an old id gets a new one.
-		}()
-	}
-}
-
-// recentEpoch readies the client for writes, and returns an epoch for their ids.
-func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
-	if c.closed.Load() {
-		return 0, ErrClosed
-	}
-	if err := c.ready(ctx, true); err != nil {
-		return 0, err
-	}
-	if now()-time.Duration(c.log.polledAt.Load()) >= maxIDEpochAge && c.log.polling.CompareAndSwap(false, true) {
-		defer c.log.polling.Store(false)
-		ctx, cancel := context.WithTimeout(ctx, followUpTimeout)
-		defer cancel()
-		_ = c.pollRoot(ctx) // An old epoch is safe; it only makes Unknown likelier.
-	}
-	return c.log.have().N, nil
 }

@@ -35,6 +35,7 @@ const (
 // hint: a wrong one costs time, never a right answer.
 type table struct {
 	version uint64
+	source  *node   // that sent this version
 	routes  []route // in key order; the first starts at the empty key
 	nodes   []*node
 	// byWriteURL has the same nodes. After a change of the map each of their streams asks for its own.
@@ -87,6 +88,8 @@ type history struct {
 	windowEnd, reads, hotUntil atomic.Int64
 	spread                     atomic.Pointer[spread] // nil unless it is hot
 	roster                     atomic.Pointer[roster]
+	// failingSince is when the attempts at writes began to fail, or zero if one has been decided since.
+	failingSince atomic.Int64
 }
 
 func raise(v *atomic.Uint64, to uint64) {
@@ -126,7 +129,7 @@ type router struct {
 
 	refreshing  atomic.Bool
 	refreshedAt atomic.Int64
-	reloadedAt  atomic.Int64
+	doubtedAt   atomic.Int64
 }
 
 // witness records that this client has read key at epoch, or with whole any of its shard's keys.
@@ -149,14 +152,17 @@ func (r *router) witnessWrites(writes []*pending) {
 	for _, p := range writes {
 		if epoch := p.last.epoch; p.decided() {
 			raise(&r.highest, epoch)
-			p.routeIn(t).floor.raise(p.Key, epoch)
+			route := p.routeIn(t)
+			if route.floor.raise(p.Key, epoch); route.failingSince.Load() != 0 {
+				route.failingSince.Store(0)
+			}
 		}
 	}
 }
 
 // install makes changes to base the current table. A nil base stands for the
 // empty table, and then the result replaces even a higher version.
-func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uint64) error {
+func (r *router) install(base *table, changes *wire.Map, from *node, d *directory, epoch uint64) error {
 	if base != nil && changes.Version <= base.version {
 		return nil
 	}
@@ -169,6 +175,9 @@ func (r *router) install(base *table, changes *wire.Map, d *directory, epoch uin
 	old := r.current.Load()
 	if base != nil && old != base {
 		return nil
+	}
+	if t.source = from; old != nil && old.source != nil && t.version < old.version {
+		old.source.misledUntil.Store(int64(now() + misledShun))
 	}
 	for i := range t.routes {
 		route := &t.routes[i]
@@ -272,9 +281,21 @@ func (c *Client) anyNodes(first ...*node) []*node {
 			nodes = append(nodes, t.anyNode(len(nodes) < spareNodes/2))
 		}
 	}
-	seeds := slices.Clone(c.seeds)
-	shuffle(seeds)
-	return append(nodes, seeds[:min(len(seeds), 2*spareNodes)]...)
+	return append(nodes, c.someSeeds()...)
+}
+
+// mapSources returns whom to ask for the map. One that is in doubt must not choose the sources of the next.
+func (c *Client) mapSources(afresh bool, first []*node) []*node {
+	if c.behindFront() {
+		return c.anyNodes()
+	}
+	var doubted *node
+	if t := c.router.current.Load(); afresh && t != nil {
+		doubted, first = t.source, c.someSeeds()
+	}
+	nodes, at := c.anyNodes(first...), int64(now())
+	putLast(nodes, func(n *node) bool { return n == doubted || at < n.misledUntil.Load() })
+	return nodes
 }
 
 // loadRoutes brings the table up to date, from one of first if they answer.
@@ -284,18 +305,17 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 	var q httpwire.Query
 	if afresh || base == nil {
 		base = nil
-		c.router.reloadedAt.Store(int64(now()))
 	} else {
 		q.Since = base.version
 	}
 	return ask[httpwire.Map]{
 		pace:  c.mapPace,
-		nodes: func(int) []*node { return c.anyNodes(first...) },
+		nodes: func(int) []*node { return c.mapSources(afresh, first) },
 		fetch: func(ctx context.Context, n *node) (*httpwire.Map, error) {
 			return fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)
 		},
 		accept: func(_ context.Context, n *node, m *httpwire.Map) error {
-			if err := c.router.install(base, &m.Map, &c.directory, c.log.have().N); err != nil {
+			if err := c.router.install(base, &m.Map, n, &c.directory, c.log.signed.Load()); err != nil {
 				return fmt.Errorf("%s: %w", n.url, err)
 			}
 			if c.writer != nil && c.router.current.Load() != base {
@@ -306,25 +326,32 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 	}.run(ctx, c)
 }
 
-// refreshRoutes calls loadRoutes in the background, unless that is being done
-// or has just been. With suspect, it starts afresh if it has not lately.
-func (c *Client) refreshRoutes(suspect bool, first ...*node) {
+// refreshRoutes brings the table up to date in the background, unless that is being done or has just been.
+func (c *Client) refreshRoutes(first ...*node) {
 	r := &c.router
 	if now()-time.Duration(r.refreshedAt.Load()) < minRefreshGap || !r.refreshing.CompareAndSwap(false, true) {
 		return
 	}
-	afresh := suspect && now()-time.Duration(r.reloadedAt.Load()) > minReloadGap
 	go func() {
 		defer r.refreshing.Store(false)
-		_ = c.loadRoutes(c.life, afresh, first...) // Whoever needs the map asks again.
+		_ = c.loadRoutes(c.life, false, first...) // Whoever needs the map asks again.
 		r.refreshedAt.Store(int64(now()))
 	}()
+}
+
+// doubtRoutes has a seed replace the whole table in the background, unless one has lately. It
+// waits for no refresh, which the nodes of a false map could keep under way for ever.
+func (c *Client) doubtRoutes() {
+	r := &c.router
+	if at := r.doubtedAt.Load(); (at == 0 || now()-time.Duration(at) > minReloadGap) && r.doubtedAt.CompareAndSwap(at, int64(now())) {
+		go func() { _ = c.loadRoutes(c.life, true) }() // Whoever still doubts the map asks again.
+	}
 }
 
 // sawMapVersion refreshes the table if n knows a newer one.
 func (c *Client) sawMapVersion(n *node, version uint64) {
 	if t := c.router.current.Load(); t != nil && version > t.version {
-		c.refreshRoutes(false, n)
+		c.refreshRoutes(n)
 	}
 }
 
@@ -340,7 +367,9 @@ func (r *read) holders(key []byte) func(round int) []*node {
 		if round == 0 && len(order) > 0 {
 			return order
 		}
-		c.refreshRoutes(round > 1)
+		if c.refreshRoutes(); round > 1 {
+			c.doubtRoutes()
+		}
 		others := c.anyNodes()
 		return append(order, others[0], others[len(others)-1])
 	}

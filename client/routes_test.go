@@ -23,7 +23,7 @@ func FuzzShardMap(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data, key []byte) {
 		var m wire.Map
 		var r router
-		if codec.Decode(data, &m) != nil || r.install(nil, &m, new(directory), 0) != nil {
+		if codec.Decode(data, &m) != nil || r.install(nil, &m, nil, new(directory), 0) != nil {
 			return
 		}
 		if route := r.current.Load().find(key); !page.Within(key, route.lo, route.hi) {
@@ -38,7 +38,7 @@ func TestOldEpochsAreAskedOfTheirOwnPrimary(t *testing.T) {
 	peers := []wire.PeerInfo{{ID: 1, URL: "http://a:1", WriteURL: "https://a:2"}, {ID: 2, URL: "http://b:1", WriteURL: "https://b:2"}}
 	// The shard splits by epoch 10, and its upper half has moved by epoch 20.
 	for i, routes := range [][]wire.Route{{{Primary: 1}}, {{Hi: middle, Primary: 1}, {Shard: 1, Lo: middle, Primary: 1}}, {{Shard: 1, Lo: middle, Primary: 2}}} {
-		if err := r.install(r.current.Load(), &wire.Map{Version: uint64(i + 1), Routes: routes, Peers: peers}, d, uint64(10*i)); err != nil {
+		if err := r.install(r.current.Load(), &wire.Map{Version: uint64(i + 1), Routes: routes, Peers: peers}, nil, d, uint64(10*i)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -46,14 +46,22 @@ type stream struct {
 	sending                 bool
 	heardAt, usedAt         time.Duration
 	roundTrip               time.Duration // a high estimate
+
+	// Nothing leaves before heldUntil, while a root is sought for the epoch that the node has named.
+	heldUntil time.Duration
+	undated   bool // such a search has failed
+	// narrowBytes, unless zero, is the size of its messages; see uplink.go.
+	narrowBytes int64
+	silent      bool // it was ended for that
 }
 
 // A flight is one message of writes.
 type flight struct {
-	sentAt     time.Duration
-	writes     []*pending // nil once answered or recalled
-	bytes      []int32    // of credit; zero once answered
-	unanswered int
+	sentAt      time.Duration
+	behindBytes int64      // that were unanswered then
+	writes      []*pending // nil once answered or recalled
+	bytes       []int32    // of credit; zero once answered
+	unanswered  int
 }
 
 func (s *stream) open() bool { return s.conn != nil }
@@ -93,7 +101,8 @@ func every(*pending) bool { return true }
 func (w *writer) openStream(l *lane) *stream {
 	if l.stream == nil {
 		ctx, end := context.WithCancelCause(w.client.life)
-		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now()}
+		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now(), narrowBytes: w.narrow[l.url]}
+		delete(w.narrow, l.url)
 		go w.runStream(ctx, l, l.stream)
 	}
 	return l.stream
@@ -127,6 +136,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	if opened {
 		w.mu.Lock()
 		s.conn, s.credit, s.roundTrip = conn, 1, min((now()-dialledAt)/2, maxRoundTrip) // The dialling took three.
+		w.holdForRoot(l, s, first.Epoch)
 		w.mu.Unlock()
 		w.endWhenIdle(s)
 		err = w.hear(l, s, first)
@@ -151,6 +161,12 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 		for _, p := range ended {
 			p.last = v
 		}
+	}
+	if s.silent {
+		s.narrowBytes = s.narrower()
+	}
+	if s.narrowBytes > 0 && !errors.Is(err, errIdle) {
+		w.narrow[l.url] = s.narrowBytes
 	}
 	s.conn, s.flights, l.stream = nil, nil, nil
 	if l.waiting() {
@@ -178,16 +194,34 @@ func refusalOfStream(url string, err error) verdict {
 	return v
 }
 
-// newStreamTransport returns what opens streams. It obeys HTTPS_PROXY and NO_PROXY.
-func newStreamTransport(settings *tls.Config) *http.Transport {
+// A streamDialer opens streams. It obeys HTTPS_PROXY and NO_PROXY.
+type streamDialer struct {
+	// A transport checks a proxy's certificate as it does the server's, unless it is told how to dial
+	// the first hop. It would then dial nodes that way too, so a proxy with TLS has a transport of its own.
+	plain, secureProxy *http.Transport
+}
+
+func newStreamDialer(settings *tls.Config) streamDialer {
 	settings.DynamicRecordSizingDisabled = true
-	return &http.Transport{
-		Proxy:       http.ProxyFromEnvironment,
-		DialContext: (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext,
-		// A connection that is not upgraded is not kept.
-		TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
-		MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	newTransport := func() *http.Transport {
+		return &http.Transport{
+			Proxy: http.ProxyFromEnvironment, DialContext: dialer.DialContext,
+			// A connection that is not upgraded is not kept.
+			TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
+			MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
+		}
 	}
+	d := streamDialer{newTransport(), newTransport()}
+	d.secureProxy.DialTLSContext = (&tls.Dialer{NetDialer: dialer}).DialContext
+	return d
+}
+
+func (d streamDialer) transportFor(request *http.Request) *http.Transport {
+	if proxy, _ := d.plain.Proxy(request); proxy != nil && proxy.Scheme == "https" { // The transport reports an error.
+		return d.secureProxy
+	}
+	return d.plain
 }
 
 // dialStream returns a connection that ends with ctx, and its first frame.
@@ -203,7 +237,7 @@ func (w *writer) dialStream(ctx context.Context, url string, answerDelay time.Du
 	if answerDelay > 0 {
 		request.Header.Set(httpwire.HeaderAnswerDelay, strconv.FormatInt(answerDelay.Milliseconds(), 10))
 	}
-	reply, err := w.transport.RoundTrip(request)
+	reply, err := w.dialer.transportFor(request).RoundTrip(request)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -239,8 +273,7 @@ func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	if l.waiting() {
 		w.wakeToFlush()
 	}
-	// Request ids need a recent epoch, but only one whose root has been checked.
-	w.rootIsOld = w.rootIsOld || progress.Epoch > w.client.log.have().N+maxIDEpochLag
+	w.holdForRoot(l, s, progress.Epoch)
 	w.mu.Unlock()
 	t := w.client.router.current.Load()
 	if progress.MapVersion > t.version {
@@ -276,6 +309,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 		l.note(v, bytes, at)
 	}
 	for len(s.flights) > 0 && s.flights[0].unanswered == 0 {
+		s.widen(s.flights[0], at)
 		s.flights[0], s.flights, s.firstFlight = nil, s.flights[1:], s.firstFlight+1
 	}
 	return answered, nil
@@ -283,9 +317,9 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 
 // launch sends a frame of writes on an open stream. The caller holds mu.
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
-	f := &flight{sentAt: now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
+	f := &flight{sentAt: now(), behindBytes: s.unansweredBytes, writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
 	for i, p := range writes {
-		f.bytes[i] = int32(p.Size())
+		f.bytes[i], p.left = int32(p.Size()), true
 		s.unansweredBytes += int64(f.bytes[i])
 	}
 	if len(s.flights) == 0 {

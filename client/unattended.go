@@ -11,8 +11,7 @@ import (
 // than its request.
 type unattended[T any] struct {
 	asking[T]
-	ctx   context.Context
-	began time.Duration
+	ctx context.Context
 	// quick reports whether accept can take an answer without waiting or much work.
 	quick func(*T) bool
 	done  func(error)
@@ -26,7 +25,7 @@ type unattended[T any] struct {
 // launch is run that returns at once, and later calls done. It needs a.start.
 // That ctx has ended may be noticed only at the time for a hedge.
 func (a ask[T]) launch(ctx context.Context, c *Client, quick func(*T) bool, done func(error)) {
-	u := &unattended[T]{asking: asking[T]{ask: a, client: c}, ctx: ctx, began: now(), quick: quick, done: done}
+	u := &unattended[T]{asking: asking[T]{ask: a, client: c, began: now()}, ctx: ctx, quick: quick, done: done}
 	u.deliver, u.patient = u.onReply, true
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -76,7 +75,7 @@ func (u *unattended[T]) onTimer() {
 
 // attend hands the ask to a goroutine, whose first silence ends after wait.
 func (u *unattended[T]) attend(wait time.Duration) {
-	u.replies = make(chan reply[T], maxWaiting)
+	u.replies = make(chan reply[T], maxWaitingInAll)
 	go func() {
 		limited, cancel := context.WithTimeout(u.ctx, u.client.options.ReadTimeout-(now()-u.began))
 		defer cancel()

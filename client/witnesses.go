@@ -75,6 +75,8 @@ type witnessing struct {
 	policy
 	relays []*node
 	newest atomic.Pointer[verify.SignedRoot] // that passed the policy
+	// divided says that the last root needed the cosignatures of several relays.
+	divided atomic.Bool
 }
 
 func (c *Client) useWitnesses(w Witnesses) (err error) {
@@ -132,7 +134,7 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 	var found *verify.SignedRoot
 	var coming atomic.Bool // a relay has said that its witnesses are at work
 	question := ask[verify.SignedRoot]{
-		pace: c.slowPace, blameless: true,
+		pace: c.slowPace, blameless: true, ofRelay: true,
 		nodes: func(int) []*node { return append([]*node(nil), w.relays...) },
 		fetch: func(ctx context.Context, relay *node) (*verify.SignedRoot, error) {
 			data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, body)
@@ -157,13 +159,24 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 			return nil
 		},
 	}
-	err := question.run(ctx, c)
-	for err != nil && coming.Swap(false) && ctx.Err() == nil {
+	pool := func() bool {
+		if found = c.pooled(ctx, key, request); found != nil {
+			w.newest.Store(found)
+		}
+		w.divided.Store(found != nil)
+		return found != nil
+	}
+	if w.divided.Load() && pool() {
+		return found, nil
+	}
+	for {
+		err := question.run(ctx, c)
+		if err == nil || pool() {
+			return found, nil
+		}
+		if !coming.Swap(false) || ctx.Err() != nil {
+			return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
+		}
 		time.Sleep(firstPause) // A relay waits before it refuses, unless it lies.
-		err = question.run(ctx, c)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
-	}
-	return found, nil
 }

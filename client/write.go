@@ -181,9 +181,9 @@ func increment(nonce *[16]byte) {
 func (p *pending) prepare(w *Write, id wire.RequestID) error {
 	p.Write = wire.Write{ID: id, Key: w.Key, Value: w.Value, Delete: w.Delete}
 	if w.RetryOf != (RequestID{}) {
-		p.ID, p.inDoubt, p.signedBefore = wire.RequestID(w.RetryOf), true, true
+		p.ID, p.inDoubt, p.left = wire.RequestID(w.RetryOf), true, true
 	} else if w.ResendOf != (RequestID{}) {
-		p.ID, p.signedBefore = wire.RequestID(w.ResendOf), true
+		p.ID, p.left = wire.RequestID(w.ResendOf), true
 	}
 	switch {
 	case w.ResendOf != (RequestID{}) && w.ResendOf != RequestID(p.ID):

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"crypto/tls"
-	"net/http"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,22 +16,21 @@ import (
 )
 
 const (
-	// watchInterval is how often a client with writes under way thinks of asking for
-	// the map and the root.
+	// watchInterval is how often a client with writes under way thinks of asking for the map.
 	watchInterval = 300 * time.Millisecond
 	// A write that has had no answer for overdueAfter has probably missed its seal.
 	overdueAfter = 2500 * time.Millisecond
-	// suspectMapAttempts failures of one write cast doubt on the map itself.
-	suspectMapAttempts = 8
+	// A shard that has decided no write for suspectMapAfter, whatever its primary says, casts doubt on the map itself.
+	suspectMapAfter = 5 * time.Second
 )
 
 // A writer moves pending writes between the lanes of their primaries, flights on
 // streams and waits for a retry. Its own goroutine runs only while there are some.
 type writer struct {
-	client    *Client
-	signer    *signing.Signer
-	transport *http.Transport
-	room      *semaphore.Weighted // of Options.MaxPendingBytes
+	client *Client
+	signer *signing.Signer
+	dialer streamDialer
+	room   *semaphore.Weighted // of Options.MaxPendingBytes
 	// settling holds one for each stream that is handing out results. A seal decides
 	// two seconds of writes at once, and on every core they would keep reads waiting.
 	settling chan struct{}
@@ -50,15 +48,15 @@ type writer struct {
 	running bool
 	alarm   *time.Timer
 	wakeAt  time.Duration
-	// These are reasons to ask for the root and the map.
-	rootIsOld bool
-	newMap    uint64 // a version that some node has
+	newMap  uint64 // a version that some node has
+	// narrow has the narrowBytes of each node's next stream, if that is not zero.
+	narrow map[string]int64
 }
 
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	return &writer{
-		client: c, signer: signer, transport: newStreamTransport(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, claims: map[*claim]bool{}, alarm: time.NewTimer(0),
+		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, claims: map[*claim]bool{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
 }
 
@@ -178,8 +176,14 @@ func (w *writer) wakeSoon() {
 // last field says.
 func (w *writer) settle(writes []*pending) {
 	var final, again []*pending
-	attempts := 0
+	attempts, suspect := 0, false
+	t, at := w.client.router.current.Load(), int64(now())
 	for _, p := range writes {
+		if !p.decided() && !w.abandoned(p) {
+			since := &p.routeIn(t).failingSince
+			since.CompareAndSwap(0, at)
+			suspect = suspect || at-since.Load() > int64(suspectMapAfter)
+		}
 		switch {
 		case !p.record(p.last, w.client.options.WritePatience):
 			final = append(final, p)
@@ -191,11 +195,14 @@ func (w *writer) settle(writes []*pending) {
 		}
 	}
 	w.finish(final)
+	if suspect {
+		w.client.doubtRoutes()
+	}
 	if len(again) == 0 {
 		return
 	}
 	if p := again[0]; p.last.reason == Unreachable || p.last.reason == reasonOf(wire.NotPrimary) {
-		w.client.refreshRoutes(attempts >= suspectMapAttempts, w.backups(p.Key)...)
+		w.client.refreshRoutes(w.backups(p.Key)...)
 	}
 	w.retryLater(again, attempts)
 }
@@ -253,7 +260,7 @@ func (w *writer) noteNewMap(n []*node, version uint64) {
 	w.newMap = max(w.newMap, version)
 	w.mu.Unlock()
 	if w.underWay.Load() > 0 {
-		w.client.refreshRoutes(false, n...)
+		w.client.refreshRoutes(n...)
 	}
 }
 
@@ -265,11 +272,11 @@ func (t *table) readerAt(writeURL string) []*node {
 	return nil
 }
 
-// watch keeps the epoch for request ids recent, and asks after the primary that has
-// been silent for longest. It need not while a stream to one of the shard's backups
-// is open, since that would tell of a failover.
+// watch asks after the primary that has been silent for longest. It need not while a
+// stream to one of the shard's backups is open, since that would tell of a failover.
 func (w *writer) watch() {
 	var oldest *route
+	stuck := false
 	t, since := w.client.router.current.Load(), now()
 	w.mu.Lock()
 	for _, l := range w.lanes {
@@ -282,18 +289,17 @@ func (w *writer) watch() {
 		}
 		if p != nil && at < since {
 			oldest, since = p.routeIn(t), at
+			stuck = now()-max(p.startedAt, l.decidedAt) > suspectMapAfter
 		}
 	}
 	listening := func(url string) bool { l := w.lanes[url]; return l != nil && l.stream != nil && l.stream.open() }
 	ask := oldest != nil && (w.newMap > t.version || now()-since > overdueAfter || !slices.ContainsFunc(oldest.backups, listening))
-	rootIsOld := w.rootIsOld
-	w.rootIsOld = false
 	w.mu.Unlock()
-	if ask {
-		w.client.refreshRoutes(false, w.backups(oldest.lo)...)
+	if stuck {
+		w.client.doubtRoutes()
 	}
-	if rootIsOld {
-		w.client.refreshRoot()
+	if ask {
+		w.client.refreshRoutes(w.backups(oldest.lo)...)
 	}
 }
 

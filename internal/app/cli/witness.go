@@ -43,7 +43,8 @@ func (a *app) connectUnwitnessed() (*client.Client, error) {
 		return nil, err
 	}
 	config.Witnesses = client.Witnesses{}
-	return client.New(config, client.Options{})
+	// While sealing stands, the last root is the one that readers of named epochs need cosigned.
+	return client.New(config, client.Options{MaxRootAge: -1})
 }
 
 // relayKey returns the key by which witnesses know the log.

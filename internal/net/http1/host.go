@@ -22,6 +22,8 @@ const (
 	maxInterimReplies = 4
 	// maxPreallocBytes is the most memory that a reply gets for claiming to need it.
 	maxPreallocBytes = 4 << 20
+	// smallBodyBytes is the most that a reply has which does not count as large.
+	smallBodyBytes = 4 << 10
 )
 
 // ErrTooLarge means that a reply's body is longer than Limits.ReplyBytes.
@@ -90,6 +92,8 @@ type Request struct {
 	ContentType string
 	Body        []byte
 	Deadline    time.Time // zero for none
+	// Arriving, unless nil, is called as each piece of a large reply comes.
+	Arriving func()
 }
 
 // Do returns the status and body of the reply to r. It follows no redirect. If ctx
@@ -140,7 +144,7 @@ func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
 		return 0, nil, err
 	}
 	defer reply.Body.Close()
-	body, err := readBody(reply, h.limits.ReplyBytes)
+	body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
 	return reply.StatusCode, body, err
 }
 
@@ -221,7 +225,7 @@ func (h *Host) roundTrip(c *hostConn, r *Request) (status int, body []byte, last
 		}
 		if reply.StatusCode >= http.StatusOK {
 			c.ExpectBody()
-			body, err := readBody(reply, h.limits.ReplyBytes)
+			body, err := readBody(reply, h.limits.ReplyBytes, r.Arriving)
 			return reply.StatusCode, body, reply.Close, err
 		}
 	}
@@ -242,7 +246,24 @@ func (h *Host) appendRequest(b []byte, r *Request) []byte {
 	return append(append(b, "\r\n\r\n"...), r.Body...)
 }
 
-func readBody(reply *http.Response, mostBytes int64) ([]byte, error) {
+// A watchedBody tells of each read that brings bytes.
+type watchedBody struct {
+	io.ReadCloser
+	arriving func()
+}
+
+func (b watchedBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if n > 0 {
+		b.arriving()
+	}
+	return n, err
+}
+
+func readBody(reply *http.Response, mostBytes int64, arriving func()) ([]byte, error) {
+	if arriving != nil && (reply.ContentLength < 0 || reply.ContentLength > smallBodyBytes) {
+		reply.Body = watchedBody{reply.Body, arriving}
+	}
 	switch size := reply.ContentLength; {
 	case size > mostBytes:
 		return nil, ErrTooLarge

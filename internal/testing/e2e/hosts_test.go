@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -73,7 +75,7 @@ func TestReadsAndWritesGoThroughAProxy(t *testing.T) {
 		sh.text(t, 0, "readdress", p.Name, host)
 	}
 	var reads, tunnels atomic.Int64
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	handler := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method != http.MethodConnect {
 			reads.Add(1)
 			status, body := forward(r, "http://127.0.0.1:"+r.URL.Port()+r.URL.RequestURI())
@@ -88,16 +90,27 @@ func TestReadsAndWritesGoThroughAProxy(t *testing.T) {
 			go func() { _, _ = io.Copy(conn, node) }()
 			_, _ = io.Copy(node, conn)
 		}
-	}))
-	defer proxy.Close()
-	Eventually(t, func() error { // The seed may not have the new addresses yet.
-		cmd := exec.CommandContext(t.Context(), Binary(t), "--config", sh.config, "put", "k", "v")
-		cmd.Env = []string{"HTTP_PROXY=" + proxy.URL, "HTTPS_PROXY=" + proxy.URL}
-		if out, err := cmd.CombinedOutput(); err != nil || reads.Load() == 0 || tunnels.Load() == 0 {
-			return errors.Join(err, fmt.Errorf("got %q after %d reads and %d tunnels through the proxy", out, reads.Load(), tunnels.Load()))
-		}
-		return nil
 	})
+	plain, secure := httptest.NewServer(handler), httptest.NewTLSServer(handler)
+	defer plain.Close()
+	defer secure.Close()
+	proxies, trusted := []string{plain.URL}, filepath.Join(t.TempDir(), "proxy.pem")
+	if runtime.GOOS == "linux" { // Elsewhere the environment cannot name the machine's authorities.
+		proxies = append(proxies, secure.URL)
+	}
+	Check(t, os.WriteFile(trusted, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: secure.Certificate().Raw}), 0o600))
+	for _, proxy := range proxies {
+		reads.Store(0)
+		tunnels.Store(0)
+		Eventually(t, func() error { // The seed may not have the new addresses yet.
+			cmd := exec.CommandContext(t.Context(), Binary(t), "--config", sh.config, "put", "k", "v")
+			cmd.Env = []string{"HTTP_PROXY=" + proxy, "HTTPS_PROXY=" + proxy, "SSL_CERT_FILE=" + trusted}
+			if out, err := cmd.CombinedOutput(); err != nil || reads.Load() == 0 || tunnels.Load() == 0 {
+				return errors.Join(err, fmt.Errorf("got %q after %d reads and %d tunnels through %s", out, reads.Load(), tunnels.Load(), proxy))
+			}
+			return nil
+		})
+	}
 }
 
 func testExpiredCredential(t *testing.T, c *Cluster, sh shell) {

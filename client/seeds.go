@@ -1,0 +1,71 @@
+package client
+
+import (
+	"slices"
+	"time"
+)
+
+// This file gives the seeds their turn when the shard map's nodes give no answer. The map is one
+// node's word, and so is each referral, so every seed leads its own search and no other can use that up.
+
+const (
+	// maxSeeds is how many seeds one read asks, and maxReferrals how many further nodes each may lead it to.
+	maxSeeds     = 2 * spareNodes
+	maxReferrals = 8
+	// The seeds' turn comes at the latest when one part in seedsShare of a read's time has passed.
+	seedsShare = 3
+	// A read that every node of the map has refused waits this long for a silent seed.
+	lastResortPatience = 3 * time.Second
+	// A node whose map ran ahead of a seed's is asked for one last, for this long.
+	misledShun = time.Minute
+)
+
+// someSeeds returns up to maxSeeds in random order.
+func (c *Client) someSeeds() []*node {
+	seeds := slices.Clone(c.seeds)
+	shuffle(seeds)
+	return seeds[:min(len(seeds), maxSeeds)]
+}
+
+// turnToSeeds begins the seeds' turn, and reports false if they have had it or get none.
+func (s *asking[T]) turnToSeeds() bool {
+	if s.seeds != nil || s.only != nil || s.ofRelay || len(s.client.seeds) == 0 || s.client.behindFront() {
+		return false
+	}
+	s.seeds = s.client.someSeeds()
+	putLast(s.seeds, (*node).shunned)
+	return true
+}
+
+// reach returns a seed and the nodes that it has led to so far, whoever had them asked.
+func (s *asking[T]) reach(seed *node) []*node {
+	nodes := []*node{seed}
+	for i := 0; i < len(nodes); i++ {
+		for _, n := range s.failures[nodes[i]].named {
+			if len(nodes) <= maxReferrals && !slices.Contains(nodes, n) {
+				nodes = append(nodes, n)
+			}
+		}
+	}
+	return nodes
+}
+
+// nextBySeeds returns a node that a seed leads to and that has not been asked, or nil. Each
+// step down a seed's list counts as one down the list of seeds, so neither waits long for the other.
+func (s *asking[T]) nextBySeeds() (next *node) {
+	least := len(s.seeds) + maxReferrals
+	for i, seed := range s.seeds {
+		for depth, n := range s.reach(seed) {
+			if i+depth < least && s.failures[n].err == nil && s.waitingFor(n) < 0 {
+				next, least = n, i+depth
+			}
+		}
+	}
+	return next
+}
+
+// onlySilentSeedsLeft reports whether the read's last resort has nobody left to ask, and has waited long enough.
+func (s *asking[T]) onlySilentSeedsLeft() bool {
+	return s.lastResort && s.nextBySeeds() == nil &&
+		!slices.ContainsFunc(s.waiting, func(a attempt) bool { return now()-a.sentAt < lastResortPatience || a.to.sending() })
+}

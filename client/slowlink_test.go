@@ -1,0 +1,109 @@
+package client_test
+
+import (
+	"fmt"
+	"maps"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/crypto/proof"
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// parts answers a request for many keys with one part for each.
+func (h *history) parts(t testing.TB, head httpwire.Head, body []byte) *httpwire.Parts {
+	var asked httpwire.Keys
+	if err := codec.Decode(body, &asked); err != nil {
+		t.Error(err)
+	}
+	reply, shape := &httpwire.Parts{Head: head}, h.setup.Params.Shape
+	for i, key := range asked.Keys {
+		run := must(proof.ParseKey(h.states[head.Epoch].prove(key), shape, key))
+		reply.Parts = append(reply.Parts, verify.Part{Indexes: []int{i}, Proof: proof.AppendMany(nil, shape, [][]byte{key}, []proof.Run{*run})})
+	}
+	return reply
+}
+
+// trickling sends replies of over mostBytes a byte at a time, so that they never end in time.
+func trickling(mostBytes int) faults {
+	return faults{pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+		w.Header().Set("Content-Length", strconv.Itoa(len(body)))
+		for slow := len(body) > mostBytes; slow && r.Context().Err() == nil; body = body[1:] {
+			_, _ = w.Write(body[:1])
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(50 * time.Millisecond)
+		}
+		_, _ = w.Write(body)
+	}}
+}
+
+func TestGetManyFitsItsRequestsToASlowLink(t *testing.T) {
+	t.Parallel()
+	records, value := map[string]string{}, strings.Repeat("v", 4000)
+	var keys [][]byte
+	for i := range 40 {
+		keys = append(keys, fmt.Append(nil, "a", i))
+		records[string(keys[i])] = value
+	}
+	f := newFake(t, records)
+	f.setAll(trickling(100_000))
+	many, err := f.client(client.Options{ReadTimeout: 3 * time.Second}).GetMany(t.Context(), keys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, a := range many.Answers {
+		if string(a.Value) != value {
+			t.Errorf("key %d has a value of %d bytes", i, len(a.Value))
+		}
+	}
+}
+
+func TestWritesFitTheirMessagesToASlowLink(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.nodes[0].set(faults{mostMessageWrites: 50})
+	writes := make([]client.Write, 200)
+	for i := range writes {
+		writes[i] = client.Write{Key: fmt.Append(nil, "a", i), Value: make([]byte, 1000)}
+	}
+	for i, got := range must(f.client(client.Options{}).Write(t.Context(), writes...)) {
+		if got.Outcome != client.Sealed {
+			t.Fatalf("write %d: got %+v, want sealed", i, got)
+		}
+	}
+}
+
+func TestAWatchCatchesUpBesideALiarAndAsksForValuesTogether(t *testing.T) {
+	f := newFake(t, alphabet())
+	c := f.client(client.Options{})
+	w := must(c.Watch(t.Context(), client.WatchOptions{}))
+	want := map[string]string{"a": "first", "z": "last"}
+	f.put(want)
+	var valueRanges atomic.Int64
+	count := func(w http.ResponseWriter, r *http.Request, body []byte) {
+		if r.URL.Path == httpwire.PathRange && !r.URL.Query().Has("keys_only") {
+			valueRanges.Add(1)
+		}
+		_, _ = w.Write(body)
+	}
+	f.setAll(faults{noChanges: true, pass: count})
+	f.nodes[0].set(faults{pass: count}) // Its proofs of changes are empty, and so false.
+	got := map[string]string{}
+	update, err := w.Next(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, change := range update.Changes {
+		got[string(change.Key)] = string(change.Value)
+	}
+	if !maps.Equal(got, want) || valueRanges.Load() > 0 {
+		t.Errorf("got %v, with %d ranges of values; want %v with none", got, valueRanges.Load(), want)
+	}
+}
