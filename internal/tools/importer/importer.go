@@ -22,20 +22,13 @@ const (
 	// maxReadAhead bounds the records parsed and not yet taken in.
 	maxReadAhead      = 4096
 	maxReadAheadBytes = 4 << 20
-
-	// maxStall is how long a record that is refused for overload is sent again
-	// while no record at all is sealed.
-	maxStall = time.Minute
-
-	// idLife is a little longer than any node takes a write under one request id. A
-	// refused record keeps its id for so long, so that at most one copy is applied.
-	idLife = 2*time.Minute + 15*time.Second
 )
 
 // A Writer is what Run needs of a client.Client.
 type Writer interface {
 	Submit(ctx context.Context, writes []client.Write, done func(i int, r client.Result)) error
 	StartGet(ctx context.Context, key []byte, done func(*client.Answer, error), options ...client.ReadOption)
+	WriteRate() int
 }
 
 // Events are called one at a time, on the goroutine that called Run.
@@ -66,10 +59,10 @@ type Summary struct {
 func Run(ctx context.Context, w Writer, source Source, events Events) (Summary, error) {
 	r := &run{
 		writer: w, events: events,
-		inbox:    newInbox(),
-		busy:     map[string]*Record{},
-		refused:  map[string]refusal{},
-		sealedAt: time.Now(),
+		inbox:   newInbox(),
+		busy:    map[string]*Record{},
+		refused: map[string]refusal{},
+		hopedAt: time.Now(),
 	}
 	go r.inbox.fill(source)
 	defer r.inbox.stop()
@@ -103,7 +96,9 @@ type run struct {
 	refused         map[string]refusal // for the keys whose record is being sent again
 	ready           []Record
 	unfinishedBytes int
-	sealedAt        time.Time
+	// hopedAt is when a record was last sealed, or when those that wait for their ids to run out can be sent anew.
+	hopedAt time.Time
+	lately  tally // of the sealed records
 
 	summary  Summary
 	lastLine int   // that was taken in
@@ -121,12 +116,6 @@ func (r *run) stop(cause error) {
 	if r.err = cause; !r.atEnd && r.lastLine > 0 {
 		r.err = fmt.Errorf("nothing after line %d was read: %w", r.lastLine, cause)
 	}
-}
-
-// A refusal is the first one under a request id.
-type refusal struct {
-	id client.RequestID
-	at time.Time
 }
 
 func (r *Record) weight() int { return len(r.Key) + len(r.Value) + recordOverheadBytes }
@@ -169,9 +158,11 @@ func (r *run) admit(record Record) {
 }
 
 func (r *run) send(ctx context.Context) {
-	for len(r.ready) > 0 {
-		records := r.ready
-		r.ready = nil
+	for n := r.sendable(); n > 0; n = r.sendable() {
+		records := r.ready[:n:n]
+		if r.ready = r.ready[n:]; len(r.ready) == 0 {
+			r.ready = nil
+		}
 		writes := make([]client.Write, len(records))
 		for i, record := range records {
 			writes[i] = client.Write{Key: record.Key, Value: record.Value, ResendOf: r.refused[string(record.Key)].id}
@@ -195,7 +186,8 @@ func (r *run) end(ctx context.Context, e ending) {
 	next := r.busy[string(e.Key)]
 	switch {
 	case e.Outcome == client.Sealed:
-		r.sealedAt = time.Now()
+		r.hopeAt(time.Now())
+		r.lately.add(1)
 		r.summary.Sealed++
 		r.summary.Epoch = max(r.summary.Epoch, e.Epoch)
 	case e.Outcome != client.Unknown && next != nil:
@@ -228,22 +220,6 @@ func (r *run) compare(ctx context.Context, e ending) {
 		}
 		r.inbox.addEnding(e)
 	}, client.AtEpoch(e.Epoch))
-}
-
-// resend queues a record again if its refusal may pass. It does so even if a later
-// line has the key, since a dishonest primary could apply the refused one after that.
-func (r *run) resend(e ending) bool {
-	passes := e.Reason == client.Overloaded || e.Reason == client.RateLimited || e.Reason == client.IDTooOld
-	if e.Outcome != client.Refused || !passes || time.Since(r.sealedAt) >= maxStall {
-		return false
-	}
-	if first, again := r.refused[string(e.Key)]; !again {
-		r.refused[string(e.Key)] = refusal{e.ID, time.Now()}
-	} else if time.Since(first.at) > idLife {
-		delete(r.refused, string(e.Key))
-	}
-	r.ready = append(r.ready, *e.Record)
-	return true
 }
 
 func (r *run) unsealed(e ending, count *int) {

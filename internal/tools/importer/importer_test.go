@@ -20,6 +20,7 @@ import (
 // A registry decides each write after a random delay, so writes overtake each other.
 type registry struct {
 	decide func(client.Write) client.Result
+	rate   int
 
 	mu                 sync.Mutex
 	records            map[string]string
@@ -45,6 +46,8 @@ func (r *registry) Submit(_ context.Context, writes []client.Write, done func(in
 	}
 	return nil
 }
+
+func (r *registry) WriteRate() int { return r.rate }
 
 func (r *registry) StartGet(_ context.Context, key []byte, done func(*client.Answer, error), _ ...client.ReadOption) {
 	time.AfterFunc(time.Second, func() { done(r.prove(string(key))) })

@@ -1,0 +1,70 @@
+package importer
+
+import (
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardroot/shardroot/client"
+)
+
+// The registry seals one record a second. Its first refusals reach the importer late, as they do
+// behind a backlog, so the ids run out well before the importer may replace them.
+func TestABacklogThatOutlastsItsIDsIsSealed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines, epochTime, idEpochs, lateEpochs = 300, 2 * time.Second, 60, 40
+		line, start := 0, time.Now()
+		source := sourceFunc(func() (Record, error) {
+			if line++; line > lines {
+				return Record{}, io.EOF
+			}
+			return Record{line, fmt.Append(nil, line), nil}, nil
+		})
+		var sealedAt time.Time
+		r := &registry{decide: func(w client.Write) client.Result {
+			epoch := 1 + lateEpochs + uint64(time.Since(start)/epochTime)
+			result := client.Result{Outcome: client.Refused, Reason: client.RateLimited, ID: w.ResendOf}
+			if result.ID.Epoch == 0 {
+				result.ID.Epoch = epoch - lateEpochs
+			}
+			if result.ID.Epoch+idEpochs < epoch {
+				result.Reason = client.IDTooOld
+			} else if time.Since(sealedAt) >= time.Second {
+				sealedAt, result.Outcome, result.Reason, result.Epoch = time.Now(), client.Sealed, "", epoch+1
+			}
+			return result
+		}}
+		if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != lines {
+			t.Errorf("got %+v, %v; want %d lines sealed", s, err, lines)
+		}
+	})
+}
+
+func TestARateLimitedImportSendsNoMoreThanItsIDsOutlast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const lines, rate = 5000, 10
+		line := 0
+		source := sourceFunc(func() (Record, error) {
+			if line++; line > lines {
+				return Record{}, io.EOF
+			}
+			return Record{line, fmt.Append(nil, line), []byte{0}}, nil
+		})
+		var second time.Time
+		left := 0
+		r := &registry{rate: rate, decide: func(client.Write) client.Result {
+			if time.Since(second) >= time.Second {
+				second, left = time.Now(), rate
+			}
+			if left--; left < 0 {
+				return client.Result{Outcome: client.Refused, Reason: client.RateLimited}
+			}
+			return sealed
+		}}
+		if s, _, err := r.load(t.Context(), source); err != nil || s.Sealed != lines || r.mostSeen > 30*rate {
+			t.Errorf("got %+v, %v, with up to %d under way; want %d lines sealed, and half a minute's worth under way", s, err, r.mostSeen, lines)
+		}
+	})
+}
