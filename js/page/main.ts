@@ -5,7 +5,7 @@ import { Cluster, getJSON, NODE_URL } from "./cluster.js";
 import { byId, pause, show } from "./dom.js";
 import { messageOf } from "./format.js";
 import { enableLookup } from "./lookup.js";
-import { followRoots, stuckRootAgeMs } from "./roots.js";
+import { followRoots, stuckRoot } from "./roots.js";
 import { ShardMap } from "./shardmap.js";
 import { showNoSummary, showSummary, showVerdict } from "./summary.js";
 
@@ -18,7 +18,7 @@ async function followCluster(fingerprint: string): Promise<void> {
   const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
   const outdate = (problem: string) => {
-    showNoSummary(problem, stuckRootAgeMs());
+    showNoSummary(problem, stuckRoot());
     main.classList.add("outdated");
   };
   // A report takes about 100 bytes a shard, so a millisecond for each holds a page to 100 kB a second.

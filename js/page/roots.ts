@@ -3,6 +3,7 @@
 import { type Client, ForkError, type Header, NoAnswerError, RefusedError, toHex } from "../src/index.js";
 import { byId, element, pause, show } from "./dom.js";
 import { ago, clockTime, count, messageOf } from "./format.js";
+import { type Opinion, secondOpinion } from "./others.js";
 
 const ROOTS_SHOWN = 7;
 const POLL_MS = 250;
@@ -18,11 +19,11 @@ function notSealedYet(error: unknown): boolean {
   return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError && f.error.code === "future_epoch");
 }
 
-/** When the newest root was sealed, while the node answers that it has no later one. */
-let stuckAtMs: number | undefined;
+/** While the node answers that it has no later root: when its newest was sealed, and what others say. */
+let stuck: { atMs: number; others: Opinion } | undefined;
 
-/** Returns the age of the newest root if the node is up and has no later one, and otherwise 0. */
-export const stuckRootAgeMs = () => (stuckAtMs === undefined ? 0 : Date.now() - stuckAtMs);
+/** Returns the age of the newest root and the others' opinion, if the node is up and has no later one. */
+export const stuckRoot = () => stuck && { ageMs: Date.now() - stuck.atMs, others: stuck.others };
 
 /** Shows each new root once it is checked. It returns only if the log forks. */
 export async function followRoots(client: Client): Promise<void> {
@@ -40,13 +41,14 @@ export async function followRoots(client: Client): Promise<void> {
       show("roots", ...headers.map(row));
       showAge();
       problem.hidden = true;
-      stuckAtMs = undefined;
+      stuck = undefined;
       await pause(POLL_MS);
     } catch (error) {
       problem.textContent = messageOf(error);
       problem.hidden = notSealedYet(error);
       const refused = error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError);
-      stuckAtMs = refused ? headers[0]?.timeMs : undefined;
+      const [newest] = headers;
+      stuck = refused && newest ? { atMs: newest.timeMs, others: await secondOpinion(client.verifier.registryKey, newest.epoch) } : undefined;
       if (error instanceof ForkError) return;
       await pause(RETRY_MS);
     }

@@ -3,6 +3,7 @@
 import type { Health, Process, Shard, Snapshot } from "./cluster.js";
 import { byId, show } from "./dom.js";
 import { count, plural, size } from "./format.js";
+import type { Opinion } from "./others.js";
 
 const MAX_NAMES_SHOWN = 5;
 /** Roots are late at this age. Epochs last 2 seconds unless the registry chose otherwise. */
@@ -17,8 +18,14 @@ export function showVerdict(health: Health, text: string): void {
 const sealingStopped = (rootAgeMs: number) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1000)} s`;
 
 /** Says that there is no snapshot. Only a leading sealer gives one, so the cause may be that sealing has stopped. */
-export function showNoSummary(problem: string, stuckRootAgeMs: number): void {
-  showVerdict("bad", stuckRootAgeMs > LATE_ROOT_MS ? sealingStopped(stuckRootAgeMs) : `No report of the cluster's health: ${problem}`);
+export function showNoSummary(problem: string, stuck: { ageMs: number; others: Opinion } | undefined): void {
+  if (!stuck || stuck.ageMs <= LATE_ROOT_MS) {
+    showVerdict("bad", `No report of the cluster's health: ${problem}`);
+    return;
+  }
+  const late = `This node has had no new root for ${Math.round(stuck.ageMs / 1000)} s`;
+  const verdicts = { later: `${late}, and others have: it is cut off`, same: sealingStopped(stuck.ageMs), silent: `${late}, and no other node answers` };
+  showVerdict("bad", verdicts[stuck.others]);
 }
 
 function verdictOf({ shards, nodes, sealers, root_age_ms }: Snapshot): [Health, string] {

@@ -208,6 +208,7 @@ export class Client {
     const source: WatchSource = {
       nodes: this.nodes,
       verifier: this.verifier,
+      held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.root(when),
       scan: async ({ lo, hi }, keysOnly, epoch, signal) => (await this.scan({ start: lo, end: hi, limit: 0, keysOnly }, { epoch, signal })).scan.pages,
     };

@@ -34,7 +34,8 @@ export class Follower {
     private readonly relays: Relays | undefined,
   ) {
     if (!signedRoot) return;
-    const { verifier: extended, ...root } = verifier.provenRoot(signedRoot);
+    // It only ties the client to its log and backs no answer, so it may be from before a witness was required.
+    const { verifier: extended, ...root } = verifier.sealedRoot(signedRoot);
     this.head = root;
     this.verifier = extended;
   }
@@ -56,12 +57,14 @@ export class Follower {
     if (ageMs > maxAgeMs) throw new StaleRootError(`the root of epoch ${epoch} is ${seconds(ageMs)} s old by this device's clock`);
   }
 
-  /** Has node show that the sealers have reached an epoch, which raises the floor. It waits for no witness. */
-  async confirm(node: Connection, epoch: number): Promise<void> {
-    const reply = await node.get("root", { min_epoch: epoch });
-    const reached = this.verifier.sealedRoot(reply.base64("signed_root")).checkpoint.size - 1;
+  /** Has node show that the sealers have reached an epoch, which raises the floor, and returns its newest header. It waits for no witness. */
+  async confirm(node: Connection, epoch: number): Promise<Header> {
+    const reply = await node.get("root", { min_epoch: epoch, local: 1 });
+    const { header, checkpoint } = this.verifier.sealedRoot(reply.base64("signed_root"));
+    const reached = checkpoint.size - 1;
     this.confirmed = Math.max(this.confirmed, reached);
     if (reached < epoch) throw new StaleRootError(`epoch ${reached} is older than ${epoch}`);
+    return header;
   }
 
   /** Returns an epoch's root, from node unless it is known. */
@@ -74,7 +77,7 @@ export class Follower {
   /** Fetches a root from node. The caller checks that it is the one it asked for. */
   async fetch(node: Connection, query: Query): Promise<TrustedRoot> {
     const have = this.head && this.head.checkpoint.size - 1;
-    const reply = await node.get("root", { ...query, have });
+    const reply = await node.get("root", { ...query, have, local: 1 });
     const [signedRoot, consistency] = [reply.base64("signed_root"), reply.hexList("consistency")];
     if (!this.relays) return this.adopt(node, { signedRoot, have, consistency });
     // The node's proof may lead to another size than the cosigned one.

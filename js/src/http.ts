@@ -138,9 +138,12 @@ export class Connection {
     const timer = setTimeout(abort, this.timeoutMs);
     this.signal?.addEventListener("abort", abort);
     try {
-      // A node may call a lie immutable, so nothing that it says is cached. A
-      // redirect would hide which node answered, and could lead to any path.
-      const response = await fetch(target, { ...init, signal: request.signal, cache: "no-store", redirect: "error", credentials: "omit" });
+      // A node may call a lie immutable, so the browser keeps nothing. But fetch then tells every cache on the way
+      // not to answer, so a front's first attempt is left alone; the next ones get past a lie that it kept.
+      const cache = this.front && this.front.attempt === undefined ? "default" : "no-store";
+      // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
+      // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
+      const response = await fetch(target, { ...init, signal: request.signal, cache, redirect: "manual", credentials: "omit" });
       const body = await readBody(response);
       if (response.status !== 200) throw refusal(response.status, textOf(body));
       return body;

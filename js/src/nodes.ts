@@ -8,6 +8,13 @@ const MAX_REFERRALS = 6;
 /** Failed nodes to remember. They are asked last, until they answer well again. */
 const MAX_SUSPECTS = 256;
 
+/** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
+const PASSING = ["recovering", "overloaded"];
+const MAX_ROUNDS = 6;
+const FIRST_PAUSE_MS = 100;
+/** How long a race waits for a seed before it asks the next too. */
+const HEDGE_MS = 500;
+
 const DEFAULT_TIMEOUT_MS = 10_000;
 /** A timer that is set for longer fires at once. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
@@ -67,23 +74,98 @@ export class Nodes {
 
   /** Runs attempt, which must verify what it fetches, on one node after another until it succeeds. */
   async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>): Promise<T> {
-    const failures: Failure[] = [];
-    const [timeoutMs, beganAt] = [Math.min(this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS), performance.now()];
-    const connect: Connect = (url, front) => new Connection(url, timeoutMs, signal, beganAt, front);
-    for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures)) {
-      try {
-        const result = await attempt(node);
-        this.suspects.delete(node.url);
-        return result;
-      } catch (error) {
-        signal?.throwIfAborted();
-        if (error instanceof ForkError) throw error;
-        const failure = { node: node.url, error: error as Error };
-        failures.push(failure);
-        if (!(error instanceof RefusedError)) this.suspect(failure);
+    const beganAt = performance.now();
+    const connect = this.connector(signal, beganAt);
+    for (let round = 0; ; round++) {
+      const [failures, spent]: [Failure[], string[]] = [[], []];
+      for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent)) {
+        try {
+          const result = await attempt(node);
+          // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
+          for (const seed of spent) this.demote(seed);
+          this.suspects.delete(node.url);
+          return result;
+        } catch (error) {
+          signal?.throwIfAborted();
+          failures.push(this.failed(node, error));
+        }
       }
+      // A round that waited for a timeout has been long enough.
+      const passing = failures.some(({ error }) => error instanceof RefusedError && PASSING.includes(error.code));
+      if (!passing || round + 1 === MAX_ROUNDS || performance.now() - beganAt > this.timeoutMs) throw new NoAnswerError(failures);
+      await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
     }
-    throw new NoAnswerError(failures);
+  }
+
+  /**
+   * It is `ask` for a question that any node answers, and that may be put to several at once. It goes on to the next
+   * seed as soon as one fails or is slow, and gives up after limitMs.
+   */
+  async race<T>(signal: AbortSignal, attempt: (node: Connection) => Promise<T>, limitMs = MAX_TIMEOUT_MS): Promise<T> {
+    const over = new AbortController();
+    const end = () => {
+      over.abort(signal.reason);
+    };
+    signal.throwIfAborted();
+    signal.addEventListener("abort", end);
+    const connect = this.connector(over.signal);
+    const queue = this.options.front ? this.throughFront(connect) : this.trustiestFirst(this.seeds).map((url) => connect(url));
+    const [failures, asked]: [Failure[], Promise<T>[]] = [[], []];
+    const timers = [setTimeout(end, limitMs)];
+    try {
+      return await new Promise<T>((resolve, reject) => {
+        const askNext = () => {
+          const node = queue[asked.length];
+          if (!node || over.signal.aborted) return;
+          const place = asked.push(attempt(node));
+          const moveOn = () => {
+            if (asked.length > place) return;
+            this.demote(node.url);
+            askNext();
+          };
+          timers.push(setTimeout(moveOn, HEDGE_MS));
+          (asked.at(-1) as Promise<T>)
+            .then(resolve, (error: unknown) => {
+              over.signal.throwIfAborted();
+              if (failures.push(this.failed(node, error)) === queue.length) throw new NoAnswerError(failures);
+              moveOn();
+            })
+            .catch(reject);
+        };
+        askNext();
+      });
+    } finally {
+      for (const timer of timers) clearTimeout(timer);
+      signal.removeEventListener("abort", end);
+      end();
+    }
+  }
+
+  /** Has a node asked after the others, until it answers well. */
+  demote(url: string): void {
+    this.suspects.delete(url);
+    this.suspects.add(url);
+    for (const oldest of this.suspects) {
+      if (this.suspects.size <= MAX_SUSPECTS) break;
+      this.suspects.delete(oldest);
+    }
+  }
+
+  private get timeoutMs(): number {
+    return Math.min(this.options.timeoutMs ?? DEFAULT_TIMEOUT_MS, MAX_TIMEOUT_MS);
+  }
+
+  private connector(signal: AbortSignal | undefined, beganAt = performance.now()): Connect {
+    return (url, front) => new Connection(url, this.timeoutMs, signal, beganAt, front);
+  }
+
+  /** Notes a node's failure. It throws one that no other node can make good: a fork, or the failure of all relays. */
+  private failed(node: Connection, error: unknown): Failure {
+    if (error instanceof ForkError || error instanceof NoAnswerError) throw error;
+    const failure = { node: node.url, error: error as Error };
+    if (!(error instanceof RefusedError)) this.demote(node.url);
+    if (error instanceof VerificationError || error instanceof StaleRootError) this.options.onBadAnswer?.(failure);
+    return failure;
   }
 
   private throughFront(connect: Connect): Connection[] {
@@ -93,18 +175,28 @@ export class Nodes {
     );
   }
 
-  /** Yields each seed, and then the nodes that it names. The caller adds to failures before it takes the next. */
-  private async *direct(connect: Connect, failures: Failure[]): AsyncGenerator<Connection> {
-    const untried = (url: string) => failures.every((failure) => failure.node !== url);
+  /**
+   * Yields each seed, and then the nodes that it names. The caller adds to failures before it takes
+   * the next. A seed whose whole turn has failed is added to spent.
+   */
+  private async *direct(connect: Connect, failures: Failure[], spent: string[]): AsyncGenerator<Connection> {
+    // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
+    const named = new Map<string, string[]>();
     for (const seed of this.trustiestFirst(this.seeds)) {
+      const visited = new Set<string>();
       let queue = [seed];
-      for (let asked = 0; asked <= MAX_REFERRALS; asked++) {
-        const node = queue.find(untried);
+      while (visited.size <= MAX_REFERRALS) {
+        const node = queue.find((url) => !visited.has(url));
         if (node === undefined) break;
-        yield connect(node);
-        const error = failures.at(-1)?.error;
-        if (error instanceof RefusedError) queue = this.trustiestFirst([...queue, ...(await this.referrals(error, failures))]);
+        visited.add(node);
+        if (!named.has(node)) {
+          yield connect(node);
+          const error = failures.at(-1)?.error;
+          named.set(node, error instanceof RefusedError ? await this.referrals(error, failures) : []);
+        }
+        queue = this.trustiestFirst([...queue, ...(named.get(node) ?? [])]);
       }
+      spent.push(seed);
     }
   }
 
@@ -127,17 +219,5 @@ export class Nodes {
   private trustiestFirst(nodes: readonly string[]): string[] {
     const order = [...this.suspects];
     return [...nodes].sort((a, b) => order.indexOf(a) - order.indexOf(b));
-  }
-
-  private suspect(failure: Failure): void {
-    this.suspects.delete(failure.node);
-    this.suspects.add(failure.node);
-    for (const oldest of this.suspects) {
-      if (this.suspects.size <= MAX_SUSPECTS) break;
-      this.suspects.delete(oldest);
-    }
-    if (failure.error instanceof VerificationError || failure.error instanceof StaleRootError) {
-      this.options.onBadAnswer?.(failure);
-    }
   }
 }

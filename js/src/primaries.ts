@@ -12,6 +12,8 @@ import type { Nodes } from "./nodes.js";
 
 /** It outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUT_MS = 12_000;
+/** A node that is paused accepts connections, and this leaves a write time for its successor. */
+const HANDSHAKE_TIMEOUT_MS = 4000;
 const MAX_REPLY_BYTES = 1 << 20;
 
 /** The API's errors that a node gives only before it has taken any of a request's writes. */
@@ -37,15 +39,21 @@ export interface Verdict {
 
 /** The shard map, which nobody vouches for. A wrong one only sends a write to a node that refuses it. */
 export class Routes {
-  private constructor(private readonly shards: { lo: Uint8Array; url: string | undefined }[]) {}
+  readonly fetchedAt = performance.now();
+
+  private constructor(
+    /** The URL of the node that it is from. */
+    readonly source: string,
+    private readonly shards: { lo: Uint8Array; url: string | undefined }[],
+  ) {}
 
   static fetch(nodes: Nodes, signal: AbortSignal): Promise<Routes> {
-    return nodes.ask(signal, async (node) => {
+    return nodes.race(signal, async (node) => {
       const map = await node.get("map", {});
       const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
       const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
       const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({ lo: fromHex(r.text("lo_hex")), url: urls.get(r.integer("primary")) }));
-      return new Routes(shards.sort((a, b) => compare(a.lo, b.lo)));
+      return new Routes(node.url, shards.sort((a, b) => compare(a.lo, b.lo)));
     });
   }
 
@@ -87,15 +95,20 @@ function readFrames(body: Uint8Array, verdicts: Map<number, Verdict>): void {
 }
 
 /** Makes one attempt at the writes in body. The result gives the verdict on each, by its index. */
-export async function post(agent: Agent, url: string, body: Uint8Array): Promise<(index: number) => Verdict> {
+export async function post(agent: Agent, url: string, body: Uint8Array, closed: AbortSignal): Promise<(index: number) => Verdict> {
   const verdicts = new Map<number, Verdict>();
   const chunks: Uint8Array[] = [];
   let socket: unknown;
+  let handshake: NodeJS.Timeout | undefined;
+  // A request leaves only after a handshake, which may have been an earlier request's.
+  const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
   let rest: Verdict;
   try {
+    closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }, resolve);
       sent.on("error", reject).on("socket", (given) => (socket = given));
+      handshake = setTimeout(() => mayHaveLeft() || sent.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
       sent.end(body);
     });
     try {
@@ -111,11 +124,11 @@ export async function post(agent: Agent, url: string, body: Uint8Array): Promise
     rest = { outcome: "unknown", reason: "timed_out" };
   } catch (error) {
     const detail = error instanceof Error ? error.message : String(error);
-    // A request leaves only after a handshake, which may have been an earlier request's.
-    rest = { outcome: socket instanceof TLSSocket && socket.authorized ? "unknown" : "refused", reason: "unreachable", detail };
+    rest = { outcome: mayHaveLeft() ? "unknown" : "refused", reason: "unreachable", detail };
     // A node sends a TLS alert about a certificate only in a handshake, and so has read no request.
     if (/^ERR_SSL_.*ALERT_.*(CERTIFICATE|UNKNOWN_CA)/.test((error as NodeJS.ErrnoException).code ?? "")) rest = { outcome: "refused", reason: "forbidden", detail };
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
+  clearTimeout(handshake);
   return (index) => verdicts.get(index) ?? rest;
 }

@@ -6,13 +6,16 @@
 
 /// <reference types="node" />
 import { randomBytes } from "node:crypto";
+import { setMaxListeners } from "node:events";
 import type { Agent } from "node:https";
 import { setTimeout as sleep } from "node:timers/promises";
 import { type BytesOrText, concat, fromHex, HASH_BYTES, isBytes, MAX_KEY_BYTES, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
+import { Epochs } from "./epochs.js";
 import { Client } from "./index.js";
+import { Lanes } from "./lanes.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { newAgent, post, Routes, type Verdict } from "./primaries.js";
+import { newAgent, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -23,6 +26,8 @@ const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [50, 1000];
 const GROUP_BYTES = 4 << 20;
 /** How many groups of one call are under way at once. */
 const GROUPS_AT_ONCE = 8;
+/** A map is kept for at least this long, however many writes fail. */
+const MIN_ROUTES_AGE_MS = 300;
 
 export type { PublisherConfig };
 
@@ -62,6 +67,8 @@ interface Pending {
   statement: Statement;
   /** An attempt may have been applied, so a refusal of a later one settles nothing. */
   inDoubt: boolean;
+  /** A node may hold a signed copy, so the id must stay: a dishonest primary could apply one copy under each. */
+  left: boolean;
   last: Verdict;
 }
 
@@ -79,11 +86,23 @@ function pendingOf(write: Write): Pending {
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
   const condition = ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
-  return { statement, inDoubt: retryOf !== undefined, last: { outcome: "refused" } };
+  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, last: { outcome: "refused" } };
 }
 
 /** Reports whether a verdict speaks for the request id, and so for every attempt. */
 const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
+
+/**
+ * Notes how an attempt ended. A decision counts only if its epoch is known to be signed, so that
+ * the client's latest reads include it. Any other resolves nothing.
+ */
+function record(p: Pending, v: Verdict, signedEpoch: number): void {
+  const { epoch = 0 } = v;
+  const unconfirmed = decides(v) && epoch > signedEpoch;
+  p.last = unconfirmed ? { outcome: "unknown", reason: "unconfirmed", detail: `the primary named epoch ${epoch}, and no node showed that it is signed` } : v;
+  p.left ||= v.outcome !== "refused" || v.reason !== "unreachable";
+  p.inDoubt ||= p.last.outcome === "unknown" && p.last.reason !== "id_too_old";
+}
 
 function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
   const outcome = decides(last) ? last.outcome : inDoubt ? "unknown" : "refused";
@@ -101,10 +120,10 @@ function* groupsOf(writes: Pending[]): Generator<Pending[]> {
 
 /** Writes with one publisher's credential. Its key never leaves this process. */
 export class Publisher {
-  private routes: Routes | undefined;
+  private routes: Promise<Routes | undefined> | undefined;
   private readonly closing = new AbortController();
-  /** The searches for a signed root that are under way, by epoch. */
-  private readonly confirming = new Map<number, Promise<void>>();
+  private readonly epochs: Epochs;
+  private readonly lanes: Lanes;
 
   private constructor(
     /** Reads the same registry. An acknowledgement is a node's word, and a read at its epoch proves it. */
@@ -112,7 +131,11 @@ export class Publisher {
     private readonly signer: Signer,
     private readonly agent: Agent,
     private readonly patienceMs: number,
-  ) {}
+  ) {
+    setMaxListeners(0, this.closing.signal);
+    this.epochs = new Epochs(client, this.closing.signal);
+    this.lanes = new Lanes(agent, signer, this.closing.signal);
+  }
 
   /** Takes the parsed client.json that `shardroot issue` wrote. It sends no request. */
   static async create(config: PublisherConfig, options: PublisherOptions = {}): Promise<Publisher> {
@@ -137,18 +160,10 @@ export class Publisher {
    */
   async write(writes: readonly Write[]): Promise<WriteResult[]> {
     const pending = parseList("the writes", writes).map(pendingOf);
-    const { signal } = this.closing;
-    let { epoch } = await this.client.root({ signal });
+    await this.epochs.refresh();
     const groups = groupsOf(pending);
     const work = async () => {
-      let fresh = true;
-      for (const group of groups) {
-        // A signed write expires two minutes after its epoch, so a later group gets a newer one.
-        if (!fresh) ({ epoch } = await this.client.root({ signal }).catch(() => ({ epoch })));
-        for (const p of group) if (!p.inDoubt) p.statement.epoch = epoch;
-        await this.persist(group);
-        fresh = false;
-      }
+      for (const group of groups) await this.persist(group);
     };
     await Promise.all(Array.from({ length: GROUPS_AT_ONCE }, work));
     return pending.map(resultOf);
@@ -170,14 +185,16 @@ export class Publisher {
         !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && waited < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1));
       if (this.closing.signal.aborted) for (const p of writes.splice(0)) p.last = { outcome: "refused", reason: "canceled" };
       if (writes.length === 0) return;
-      if (writes.some(({ last }) => last.reason === "not_primary" || last.reason === "unreachable")) this.routes = undefined;
       await sleep(pause * (0.5 + Math.random()));
     }
   }
 
   private async attempt(writes: Pending[]): Promise<void> {
-    const routes = (this.routes ??= await Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined));
-    if (this.closing.signal.aborted) return;
+    const fetching = (this.routes ??= Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined));
+    const routes = await fetching;
+    // A signed write expires two minutes after its id's epoch, so that is chosen as late as can be.
+    if (writes.some((p) => !p.left)) await this.epochs.refresh().catch(() => undefined);
+    for (const p of writes) if (!p.left) p.statement.epoch = this.epochs.signed;
     const signed = this.signer.sign(writes.map((p) => p.statement), randomBytes(SHORT_BYTES));
     const byPrimary = new Map<string, [Pending, Signed][]>();
     for (const [i, p] of writes.entries()) {
@@ -186,30 +203,15 @@ export class Publisher {
       else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push([p, signed[i] as Signed]);
     }
     await Promise.all(Array.from(byPrimary, async ([url, some]) => {
-      const verdictOn = await post(this.agent, url, this.signer.encode(some.map(([, s]) => s)));
-      for (const [i, [p]] of some.entries()) p.last = verdictOn(i);
-      await this.confirm(some.map(([p]) => p).filter((p) => decides(p.last)));
-      for (const [p] of some) p.inDoubt ||= p.last.outcome === "unknown" && p.last.reason !== "id_too_old";
+      const verdicts = await this.lanes.send(url, some.map(([, s]) => s));
+      await this.epochs.confirm(Math.max(0, ...verdicts.filter(decides).map((v) => v.epoch ?? 0)));
+      for (const [i, [p]] of some.entries()) record(p, verdicts[i] as Verdict, this.epochs.signed);
     }));
-  }
-
-  /**
-   * Has some node show that the epochs in which writes were decided are signed, so that the client's
-   * latest reads include them. The verdict on one whose epoch is not shown resolves nothing.
-   */
-  private async confirm(decided: Pending[]): Promise<void> {
-    const { nodes, log } = this.client;
-    const epoch = Math.max(0, ...decided.map((p) => p.last.epoch ?? 0));
-    // A search that was under way may have been for a false claim, made before the epoch had come.
-    await this.confirming.get(epoch);
-    if (log.floor < epoch && !this.confirming.has(epoch)) {
-      const search = nodes.ask(this.closing.signal, (node) => log.confirm(node, epoch));
-      this.confirming.set(epoch, search.catch(() => undefined).then(() => void this.confirming.delete(epoch)));
-    }
-    await this.confirming.get(epoch);
-    for (const p of decided) {
-      const { epoch: named = 0 } = p.last;
-      if (named > log.floor) p.last = { outcome: "unknown", reason: "unconfirmed", detail: `the primary named epoch ${named}, and no node showed that it is signed` };
+    // Whatever a node says, it may not be the primary: it may be cut off, or named by a false map. So another seed is asked.
+    const doubted = !routes || (performance.now() - routes.fetchedAt > MIN_ROUTES_AGE_MS && writes.some((p) => !decides(p.last)));
+    if (doubted && this.routes === fetching) {
+      this.routes = undefined;
+      if (routes) this.client.nodes.demote(routes.source);
     }
   }
 }

@@ -28,6 +28,14 @@ interface Cosignature {
   keyHash: string;
   timeS: bigint;
   signature: Uint8Array;
+  encoded: Uint8Array;
+}
+
+function readCosignatures(r: Reader): Cosignature[] {
+  return r.list("cosignatures", () => {
+    const start = r.offset;
+    return { keyHash: toHex(r.fixed(KEY_HASH_BYTES)), timeS: r.bigVarint(), signature: r.fixed(SIGNATURE_BYTES), encoded: r.since(start) };
+  });
 }
 
 const inner = (left: Uint8Array, right: Uint8Array) => hash(Uint8Array.of(1), left, right);
@@ -78,6 +86,7 @@ export class Witnesses {
   private readonly witnesses: { keyHash: string; publicKey: Uint8Array }[];
   /** It is 0 only if there are no witnesses. */
   readonly need: number;
+  readonly keys: readonly string[];
   readonly relays: readonly string[];
 
   constructor(policy: WitnessPolicy = { keys: [], need: 0 }) {
@@ -87,7 +96,7 @@ export class Witnesses {
     if (!Number.isInteger(this.need) || this.need < 0 || this.need > keys.length || keys.length > MAX_WITNESSES) {
       throw new RangeError(`${this.need} witnesses are needed and ${keys.length} are listed; a list has at most ${MAX_WITNESSES}`);
     }
-    this.relays = relays;
+    [this.keys, this.relays] = [[...keys], [...relays]];
     this.witnesses = keys.map((text) => {
       const [, name = "", keyHash, encoded = ""] = /^([^+\s]+)\+([0-9a-f]{8})\+(.+)$/.exec(text) ?? [];
       const key = base64.decode(encoded);
@@ -146,6 +155,14 @@ export function moveSignedRoot(signedRoot: Uint8Array, onto: Uint8Array, consist
   return concat([...start, varint(checkpoint.size), checkpoint.hash, list(path), onto.subarray(rest.since(0).length)]);
 }
 
+/** Returns a signed root's cosignatures, unchecked, and the means to put others in their place. */
+export function cosignaturesOf(signedRoot: Uint8Array) {
+  const { rest: r } = splitSignedRoot(signedRoot);
+  readSignatures(r);
+  const [before, cosignatures] = [r.since(0), readCosignatures(r)];
+  return { cosignatures, replace: (encoded: Uint8Array[]) => concat([before, list(encoded), signedRoot.subarray(r.offset)]) };
+}
+
 /**
  * Checks a signed root, and returns it with the lineage extended by its successions. No signature covers the
  * list of those, so the bytes that it returns have the lineage's own, and verify under the founding key too.
@@ -153,11 +170,7 @@ export function moveSignedRoot(signedRoot: Uint8Array, onto: Uint8Array, consist
 export function readSignedRoot(id: Uint8Array, known: Lineage, witnesses: Witnesses, signedRoot: Uint8Array) {
   const { header, checkpoint, inclusion, rest: r } = splitSignedRoot(signedRoot);
   const signatures = readSignatures(r);
-  const cosignatures = r.list("cosignatures", () => ({
-    keyHash: toHex(r.fixed(KEY_HASH_BYTES)),
-    timeS: r.bigVarint(),
-    signature: r.fixed(SIGNATURE_BYTES),
-  }));
+  const cosignatures = readCosignatures(r);
   const start = r.since(0);
   const successions = readSuccessions(r);
   r.end();

@@ -21,6 +21,8 @@ import type { Verifier } from "./verifier.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
 const REQUEST_PAGES = 128;
+/** For how long to ask for an epoch that is in the window and that no node holds. After a split or a move that passes sooner, and after repairs it lasts. */
+const LACKED_EPOCHS = 3;
 
 /** The new state of one key. It has no value if the watch is keys only. */
 export type Change = ({ deleted: false } & RangeRecord) | { deleted: true; key: Uint8Array; value?: undefined };
@@ -38,6 +40,8 @@ export interface Update {
 export interface WatchSource {
   nodes: Nodes;
   verifier: Verifier;
+  /** Returns the last epoch of the log that the client follows. */
+  held(): number;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
   /** Proves all of a span. */
   scan(span: Span, keysOnly: boolean, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
@@ -98,15 +102,23 @@ function differences(held: readonly Held[], records: readonly RangeRecord[]): Ch
   }
 }
 
-/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. */
-const orNothing = (error: unknown) => (error instanceof NoAnswerError ? undefined : Promise.reject(error as Error));
+/** Returns the codes with which nodes refused a call. A failure that is no refusal has none. */
+const codesOf = (error: unknown) =>
+  error instanceof NoAnswerError ? error.failures.map((f) => (f.error instanceof RefusedError ? f.error.code : undefined)) : [];
 
-const leftWindow = (error: unknown) =>
-  error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof RefusedError && f.error.code === "outside_window");
+/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. Nodes that are only overloaded are not asked for more. */
+function orNothing(error: unknown): undefined {
+  const codes = codesOf(error);
+  const overloaded = codes.includes("overloaded") && !codes.includes("outside_window") && !codes.includes("not_found");
+  if (overloaded || !(error instanceof NoAnswerError)) throw error;
+  return undefined;
+}
 
 /** Proves each epoch's changes under a prefix. After an error it is where it was. */
 export class Watcher {
   private moving = false;
+  /** The latest epoch when no node was first found to hold the next. */
+  private lackedSince: number | undefined;
 
   private constructor(
     private readonly source: WatchSource,
@@ -135,14 +147,24 @@ export class Watcher {
     this.moving = true;
     try {
       const epoch = this.at.epoch + 1;
-      const latest = await this.source.root({ minEpoch: epoch, signal });
-      return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch((error: unknown) => {
-        if (latest.epoch > epoch && leftWindow(error)) return this.moveTo(latest, signal);
+      // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
+      if (this.source.held() < epoch) await this.source.root({ minEpoch: epoch, signal });
+      return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch(async (error: unknown) => {
+        if (codesOf(error).every((code) => code === undefined)) throw error;
+        const latest = await this.source.root({ minEpoch: epoch, signal });
+        if (this.isLost(error, latest.epoch) && latest.epoch > epoch) return this.moveTo(latest, signal);
         throw error;
       });
     } finally {
       this.moving = false;
     }
+  }
+
+  /** Reports whether a move to the next epoch that ended in error is not worth trying again. */
+  private isLost(error: unknown, latest: number): boolean {
+    const codes = codesOf(error);
+    this.lackedSince = codes.includes("not_held") && codes.every((code) => code === "not_held" || !code) ? (this.lackedSince ?? latest) : undefined;
+    return codes.includes("outside_window") || latest >= (this.lackedSince ?? Infinity) + LACKED_EPOCHS;
   }
 
   private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
@@ -154,7 +176,7 @@ export class Watcher {
     });
     const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
     this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
-    this.at = header;
+    [this.at, this.lackedSince] = [header, undefined];
     return { since, header: this.header, changes: results.flatMap((r) => r.changes) };
   }
 

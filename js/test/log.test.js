@@ -124,7 +124,7 @@ test("broken nodes are passed over", async (t) => {
       () => ({ status: 307, headers: { Location: `${honest}/v1/root` }, body: "" }),
     ].map((answer) => serveFor(t, answer)),
   );
-  const names = [...Array(4).fill("VerificationError"), "RefusedError", "TypeError"];
+  const names = [...Array(4).fill("VerificationError"), "RefusedError", "RefusedError"];
   assert.deepEqual(await failuresOf((await clientOf(log, broken)).root()), names);
   assert.equal((await (await clientOf(log, [...broken, honest])).root()).epoch, 1);
 });

@@ -118,6 +118,13 @@ describe("the status page", { skip: noBrowser }, () => {
     [status, root] = [refuse("unavailable"), refuse("future_epoch")];
     await Promise.all(hanging.map(status));
     await page.clock.setFixedTime(Date.now() + 60_000);
+    await shows("#verdict", /no other node answers$/);
+    const reply = await (await fetch(`${cluster.urls[1]}/v1/root?epoch=1`)).json();
+    const own = (route) => route.request().url().startsWith(cluster.urls[0]);
+    const others = (answer) => (route) => (own(route) ? refuse("future_epoch")(route) : answer(route));
+    root = others((route) => route.continue());
+    await shows("#verdict", /it is cut off$/);
+    root = others((route) => route.fulfill({ json: reply, headers: { "Access-Control-Allow-Origin": "*" } }));
     await shows("#verdict", /^Sealing has stopped/);
 
     // The node itself judges the name, which is changed here as if the registry had been.

@@ -108,3 +108,24 @@ test("a forged value is no change, and the watcher stays where it was", async (t
   lying = false;
   assert.deepEqual([(await watcher.next()).changes.map((c) => text(c.value)), caught[0]], [["genuine"], "VerificationError"]);
 });
+
+test("a watcher that is behind asks for no newer root, and gets past an epoch that no node has", async (t) => {
+  let [lost, newest] = [undefined, 0];
+  const front = await serveFront(({ pathname, searchParams }) => {
+    if (pathname === "/v1/root") newest += Number(!searchParams.has("epoch"));
+    else if (["since", "epoch"].some((name) => searchParams.get(name) === `${lost}`)) return { status: 421, body: { error: "not_held", message: "" } };
+  });
+  t.after(front.close);
+  const epoch = await cluster.load([{ key: `${prefix}lost`, value: "v" }]);
+  const client = await connect({ nodes: undefined, front: front.url });
+  const watcher = await client.watch({ prefix: `${prefix}lost`, epoch: epoch - 3 });
+  await client.root({ minEpoch: epoch });
+  newest = 0;
+  while (watcher.header.epoch < epoch - 1) await watcher.next();
+  assert.equal(newest, 0);
+
+  lost = epoch;
+  let update;
+  while (!update && (await client.root()).epoch < epoch + 100) update = await watcher.next().catch(() => undefined);
+  assert.deepEqual(update?.changes.map((c) => text(c.value)), ["v"]);
+});

@@ -71,12 +71,12 @@ export class TestLog {
     return this.headers.slice(0, size).map((h, epoch) => hash([0], "shardroot header 1\n", u64(epoch), h.root, u64(h.timeMs)));
   }
 
-  signedRoot(epoch = this.headers.length - 1) {
+  signedRoot(epoch = this.headers.length - 1, cosign = () => []) {
     const [{ root, timeMs }, leaves] = [this.headers[epoch], this.leaves()];
     const text = `shardroot/${this.founding.toString("hex", 16, 48)}\n${leaves.length}\n${treeHash(leaves).toString("base64")}\n`;
     return bytes(
       [1], varint(epoch), root, varint(timeMs), varint(leaves.length), treeHash(leaves), list(auditPath(epoch, leaves)),
-      majority(this.sealers, text), [0], list(this.successions.map((s) => s.encoded)),
+      majority(this.sealers, text), list(cosign(text)), list(this.successions.map((s) => s.encoded)),
     );
   }
 

@@ -35,16 +35,26 @@ export function serveLiar(node, { ask = () => {}, reply = () => {} }) {
   });
 }
 
-/** Stands in for a witness that cosigns whatever it is offered. */
-export async function serveWitness(name, delayMs = 0) {
+/** Makes a witness's key. `cosign` returns its cosignature of a checkpoint's text, as a signed root encodes it. */
+export function newWitness(name) {
   const { publicKey, privateKey } = generateKeyPairSync("ed25519");
   const key = Buffer.concat([Buffer.of(4), Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url")]);
   const keyHash = createHash("sha256").update(`${name}\n`).update(key).digest().subarray(0, 4);
+  const signature = (checkpoint) => sign(null, Buffer.from(`cosignature/v1\ntime 0\n${checkpoint}`), privateKey);
+  return {
+    key: `${name}+${keyHash.toString("hex")}+${key.toString("base64")}`,
+    cosign: (checkpoint) => Buffer.concat([keyHash, Buffer.of(0), signature(checkpoint)]),
+    note: (checkpoint) => `— ${name} ${Buffer.concat([keyHash, Buffer.alloc(8), signature(checkpoint)]).toString("base64")}\n`,
+  };
+}
+
+/** Stands in for a witness that cosigns whatever it is offered. */
+export async function serveWitness(name, delayMs = 0) {
+  const { key, note } = newWitness(name);
   const server = await serve(async (_, request) => {
     const checkpoint = (await text(request)).split("\n\n")[1];
     await new Promise((resolve) => setTimeout(resolve, delayMs));
-    const signature = sign(null, Buffer.from(`cosignature/v1\ntime 0\n${checkpoint}\n`), privateKey);
-    return { body: `— ${name} ${Buffer.concat([keyHash, Buffer.alloc(8), signature]).toString("base64")}\n` };
+    return { body: note(`${checkpoint}\n`) };
   });
-  return { ...server, key: `${name}+${keyHash.toString("hex")}+${key.toString("base64")}` };
+  return { ...server, key };
 }

@@ -1,7 +1,7 @@
 // Code generated from js/page by `npm run page`. DO NOT EDIT.
 
 // page/main.ts
-import { Client, RefusedError as RefusedError3 } from "./shardroot.js";
+import { Client as Client2, RefusedError as RefusedError3 } from "./shardroot.js";
 
 // page/cluster.ts
 import { RefusedError } from "./shardroot.js";
@@ -157,6 +157,30 @@ function enableLookup(client2, onKey) {
 
 // page/roots.ts
 import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex2 } from "./shardroot.js";
+
+// page/others.ts
+import { Client } from "./shardroot.js";
+var NODES_ASKED = 5;
+var known;
+async function otherNodeURLs() {
+  const map2 = known ? void 0 : await getJSON("v1/map").catch(() => void 0);
+  known ??= map2?.nodes.map(({ url }) => url).filter((url) => `${url}/` !== NODE_URL);
+  return known ?? [];
+}
+async function secondOpinion(registryKey, epoch) {
+  const urls = (await otherNodeURLs()).map((url) => ({ url, order: Math.random() })).sort((a, b) => a.order - b.order);
+  const opinions = await Promise.all(urls.slice(0, NODES_ASKED).map(async ({ url }) => {
+    try {
+      const client2 = await Client.create({ registryKey, nodes: [url], maxRootAgeMs: Infinity, timeoutMs: 3e3 });
+      return (await client2.root()).epoch > epoch ? "later" : "same";
+    } catch {
+      return "silent";
+    }
+  }));
+  return ["later", "same"].find((opinion) => opinions.includes(opinion)) ?? "silent";
+}
+
+// page/roots.ts
 var ROOTS_SHOWN = 7;
 var POLL_MS = 250;
 var RETRY_MS = 2e3;
@@ -167,8 +191,8 @@ function row({ epoch, root, timeMs }) {
 function notSealedYet(error) {
   return error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError2 && f.error.code === "future_epoch");
 }
-var stuckAtMs;
-var stuckRootAgeMs = () => stuckAtMs === void 0 ? 0 : Date.now() - stuckAtMs;
+var stuck;
+var stuckRoot = () => stuck && { ageMs: Date.now() - stuck.atMs, others: stuck.others };
 async function followRoots(client2) {
   const problem = byId("roots-problem", HTMLElement);
   let headers = [];
@@ -184,13 +208,14 @@ async function followRoots(client2) {
       show("roots", ...headers.map(row));
       showAge();
       problem.hidden = true;
-      stuckAtMs = void 0;
+      stuck = void 0;
       await pause(POLL_MS);
     } catch (error) {
       problem.textContent = messageOf(error);
       problem.hidden = notSealedYet(error);
       const refused = error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError2);
-      stuckAtMs = refused ? headers[0]?.timeMs : void 0;
+      const [newest] = headers;
+      stuck = refused && newest ? { atMs: newest.timeMs, others: await secondOpinion(client2.verifier.registryKey, newest.epoch) } : void 0;
       if (error instanceof ForkError) return;
       await pause(RETRY_MS);
     }
@@ -366,8 +391,14 @@ function showVerdict(health, text) {
   show("verdict", text);
 }
 var sealingStopped = (rootAgeMs) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1e3)} s`;
-function showNoSummary(problem, stuckRootAgeMs2) {
-  showVerdict("bad", stuckRootAgeMs2 > LATE_ROOT_MS ? sealingStopped(stuckRootAgeMs2) : `No report of the cluster's health: ${problem}`);
+function showNoSummary(problem, stuck2) {
+  if (!stuck2 || stuck2.ageMs <= LATE_ROOT_MS) {
+    showVerdict("bad", `No report of the cluster's health: ${problem}`);
+    return;
+  }
+  const late = `This node has had no new root for ${Math.round(stuck2.ageMs / 1e3)} s`;
+  const verdicts = { later: `${late}, and others have: it is cut off`, same: sealingStopped(stuck2.ageMs), silent: `${late}, and no other node answers` };
+  showVerdict("bad", verdicts[stuck2.others]);
 }
 function verdictOf({ shards, nodes, sealers, root_age_ms }) {
   const inState = (health) => shards.filter((shard) => shard.health === health).length;
@@ -410,7 +441,7 @@ async function followCluster(fingerprint) {
   const cluster = new Cluster(fingerprint);
   const main = byId("main", HTMLElement);
   const outdate = (problem) => {
-    showNoSummary(problem, stuckRootAgeMs());
+    showNoSummary(problem, stuckRoot());
     main.classList.add("outdated");
   };
   for (let pollMs = POLL_MS2; ; ) {
@@ -438,7 +469,7 @@ async function connect() {
   for (; ; ) {
     try {
       const { registry_key: registryKey } = await getJSON("v1/registry-key");
-      return await Client.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
+      return await Client2.create({ registryKey, nodes: [NODE_URL], maxRootAgeMs: Infinity });
     } catch (error) {
       showVerdict("bad", `The registry key is not loaded: ${messageOf(error)}`);
       await pause(POLL_MS2);

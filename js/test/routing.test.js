@@ -1,0 +1,110 @@
+// No call fails while one honest seed can lead to an answer. The Go client has the same cases, in routing_test.go.
+
+import assert from "node:assert/strict";
+import { buffer } from "node:stream/consumers";
+import { test } from "node:test";
+import { Client } from "shardroot";
+import { TestLog } from "./support/log.js";
+import { configOf, publisherOf, scripted, seal, servePrimary, serveSeed } from "./support/primary.js";
+import { newWitness, serve } from "./support/server.js";
+
+const clientOf = (log, nodes, options) => Client.create({ registryKey: log.registryKey, nodes, ...options });
+const refusal = (error, urls = [], status = 421) => ({ status, body: { error, message: "", nodes: urls.map((url) => ({ url })) } });
+
+async function serveFor(t, answer) {
+  const server = await serve(answer);
+  t.after(server.close);
+  return server.url;
+}
+
+test("a liar does not use up an honest seed's turn", async (t) => {
+  const log = new TestLog().seal(2);
+  const referTo = (urls) => serveFor(t, () => refusal("not_held", urls));
+  const honest = await referTo([await log.serve(t)]);
+  const liar = await referTo([...(await Promise.all(Array.from({ length: 5 }, () => referTo([])))), honest]);
+  assert.equal((await (await clientOf(log, [liar, honest])).root()).epoch, 1);
+});
+
+test("a seed that only refuses goes to the back, and a refusal that may pass is tried again", async (t) => {
+  const log = new TestLog().seal(2);
+  let [asked, recovering] = [0, 2];
+  const cutOff = await serveFor(t, () => ++asked && refusal("future_epoch", [], 425));
+  const client = await clientOf(log, [cutOff, await log.serve(t)]);
+  for (let i = 0; i < 3; i++) await client.root();
+  assert.equal(asked, 1);
+  const starting = await serveFor(t, (url) => (recovering-- > 0 ? refusal("recovering", [], 503) : log.answer(url)));
+  assert.equal((await (await clientOf(log, [starting])).root()).epoch, 1);
+});
+
+test("a referral in reply to a POST is followed", async (t) => {
+  const log = new TestLog().seal(2);
+  let reached = 0;
+  const holder = await serveFor(t, () => ++reached && refusal("outside_window", [], 410));
+  const seed = await serveFor(t, async (url, request) => (url.pathname === "/v1/keys" ? (await buffer(request)) && refusal("not_held", [holder]) : log.answer(url)));
+  await assert.rejects((await clientOf(log, [seed])).getMany(["k"]), /outside_window/);
+  assert.ok(reached);
+});
+
+test("a front's caches may answer the first attempt, and no other", async (t) => {
+  const log = new TestLog().seal(2);
+  const headers = [];
+  const front = await serveFor(t, (url, request) => (headers.push(request.headers["cache-control"]) === 1 ? { body: "{}" } : log.answer(url)));
+  await (await clientOf(log, undefined, { front })).root();
+  assert.deepEqual(headers, [undefined, "no-cache"]);
+});
+
+test("relays that each have one witness serve together, and stored state needs none", async (t) => {
+  const log = new TestLog().seal(3);
+  const signedRoot = log.signedRoot();
+  const witnesses = [newWitness("x.example"), newWitness("y.example")];
+  // Each also has a false cosignature of the other witness.
+  const relays = await Promise.all([0, 1].map((i) =>
+    serveFor(t, () => ({ body: log.signedRoot(2, (text) => [witnesses[1 - i].cosign("other"), witnesses[i].cosign(text)]) }))));
+  const client = await clientOf(log, [await log.serve(t)], { signedRoot, witnesses: { keys: witnesses.map((w) => w.key), relays } });
+  assert.equal((await client.root()).epoch, 2);
+});
+
+test("a relay's failure is not met again for each node", async (t) => {
+  const log = new TestLog().seal(2);
+  let asked = 0;
+  const relays = [await serveFor(t, () => ++asked && refusal("unavailable", [], 503))];
+  const client = await clientOf(log, [await log.serve(t), await log.serve(t)], { witnesses: { keys: [newWitness("x.example").key], relays } });
+  const error = await client.root().catch((e) => e);
+  assert.deepEqual([asked, error.failures.map((f) => f.node)], [1, relays]);
+});
+
+test("a false or old map from the first seed keeps no write from its primary", async (t) => {
+  for (const reason of ["not_primary", "no_quorum", "overloaded"]) {
+    const log = new TestLog().seal(2);
+    const [wrong, right] = [await servePrimary(t, () => ({ outcome: "refused", reason })), await servePrimary(t, () => seal(log))];
+    const publisher = await publisherOf(t, configOf(log, [await serveSeed(t, () => log, wrong.url), await serveSeed(t, () => log, right.url)]));
+    assert.equal((await publisher.put("k", "v")).outcome, "sealed", reason);
+  }
+});
+
+test("a primary that finishes no handshake is left for its successor", async (t) => {
+  const log = new TestLog().seal(2);
+  const [paused, right] = [await servePrimary(t, assert.fail), await servePrimary(t, () => seal(log))];
+  paused.server.removeAllListeners("connection").on("connection", (socket) => t.after(() => socket.destroy()));
+  const publisher = await publisherOf(t, configOf(log, [await serveSeed(t, () => log, paused.url), await serveSeed(t, () => log, right.url)]));
+  assert.equal((await publisher.put("k", "v")).outcome, "sealed");
+});
+
+test("a write is not dated by a seed that is cut off, and keeps its id once it has left", async (t) => {
+  const log = new TestLog().seal(2, Date.now() - 150_000);
+  const cutOff = log.fork();
+  log.seal(75);
+  const epochs = [];
+  const { url } = await servePrimary(t, ({ epoch }) => (epochs.push(epoch) === 1 ? log.seal(5) && { outcome: "refused", reason: "id_too_old" } : seal(log)));
+  const publisher = await publisherOf(t, configOf(log, [await serveSeed(t, () => cutOff, url), await serveSeed(t, () => log, url)]));
+  assert.deepEqual([(await publisher.put("k", "v")).outcome, epochs], ["sealed", [76, 76]]);
+});
+
+test("thousands of calls share a few connections", async (t) => {
+  const { publisher, primary } = await scripted(t, seal);
+  let connections = 0;
+  primary.server.on("connection", () => connections++);
+  const results = await Promise.all(Array.from({ length: 1000 }, (_, i) => publisher.put(`k${i}`, "v")));
+  assert.deepEqual(results.filter((r) => r.outcome !== "sealed"), []);
+  assert.ok(connections <= 32, `${connections} connections`);
+});
