@@ -1,0 +1,11 @@
+# An import that a rate limit stretched past two minutes gave up on the rest of the file
+State: fixed
+Kind: broken promise
+Found by: an independent tester of the Go client
+
+The whole backlog was sent at once, so all its ids ran out together. The wait until they may be replaced then counted as a stall.
+
+That wait no longer counts (`resend.go`). This alone sealed the tester's 220,000 lines, but in 545 s. So under a credential with a rate, an import also keeps
+only 20 seconds' worth under way: the rate's, or what it has lately sealed if that is more (`backlog.go`). Imports that share one name's rate may still meet the wait.
+
+Tests: `internal/tools/importer/resend_test.go`. The tester's script and its control now pass. Cost: none without a rate.
