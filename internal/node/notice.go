@@ -125,7 +125,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 // reportHealth adds the once-an-epoch part to the next report.
 func (n *Node) reportHealth() {
 	r := &n.session.report
-	r.HasHealth, r.Stuck, r.Unready, r.Loads = true, n.stuck(), nil, nil
+	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.stuck(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
 	reads := n.heat.takeEpoch()
 	for _, s := range n.ordered {
@@ -134,7 +134,9 @@ func (n *Node) reportHealth() {
 		}
 		read := reads[s.Shard()]
 		if !s.ready() || !s.Linked() {
-			r.Unready = append(r.Unready, s.Shard())
+			if r.Unready = append(r.Unready, s.Shard()); n.copyStalled(s) {
+				r.Stalled = append(r.Stalled, s.Shard())
+			}
 			continue
 		}
 		// Backups give the size too, so that a shard is counted while it has no primary.

@@ -14,10 +14,14 @@ import (
 // hold it, and among them backups before the primary, which is busier.
 func (n *Node) sources(s *shard) (sources []source) {
 	state := s.State()
-	var best, primary, rest []wire.Peer
+	var best, primary, rest, stuck []wire.Peer
 	for _, id := range slices.Concat(state.Followers(), state.Leaving) {
 		switch p := n.peers.byID[id]; {
-		case id == n.config.Self || p != nil && n.silent(p):
+		case id == n.config.Self:
+		case p != nil && n.silent(p):
+			if p.pulse.Stuck && n.env.Now()-p.heardAt < peerSilence {
+				stuck = append(stuck, id)
+			}
 		// A new mirror has had no pulse yet, and takes the members to be well.
 		case !n.able(id, s.Shard()) && (p == nil || p.pulse.Boot != 0 || !slices.Contains(state.Members, id)):
 			rest = append(rest, id)
@@ -32,10 +36,21 @@ func (n *Node) sources(s *shard) (sources []source) {
 	for _, id := range slices.Concat(best[first:], best[:first], primary, rest) {
 		sources = append(sources, source{id, n.peers.byID[id]})
 	}
+	// A full disk can still be read. A hung one would hold the repair up, so they are the last hope.
+	if len(best)+len(primary) == 0 {
+		for _, id := range stuck {
+			sources = append(sources, source{id: id})
+		}
+	}
 	return sources
 }
 
-// A source is a node to repair from. It has no peer if it only keeps old epochs.
+// copyStalled reports whether this node is a learner of s that has nobody to copy from, or has just failed to.
+func (n *Node) copyStalled(s *shard) bool {
+	return slices.Contains(s.State().Learners, n.config.Self) && (s.chore == idle && n.env.Now() < s.retryAt || len(n.sources(s)) == 0)
+}
+
+// A source is a node to repair from. It has no peer if it only keeps old epochs, or is tried though it shows no progress.
 type source struct {
 	id   wire.Peer
 	peer *peer

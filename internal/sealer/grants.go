@@ -64,25 +64,35 @@ func (s *Sealer) hearComplaint(from *ledger.Node, c wire.Complaint) {
 	})
 }
 
+// unfitness is zero for a node that may lead, and higher the less it should. A
+// node that clients cannot reach takes no writes, and a faulty one may do harm.
+func (s *Sealer) unfitness(p wire.Peer) int {
+	switch {
+	case s.ledger.IsFaulty(p):
+		return 3
+	case s.health.Unreachable(p):
+		return 2
+	}
+	return 0
+}
+
 // successor returns the index of the complaint whose sender should lead, or -1.
-// The preferred member comes first, and faulty ones and the boot that has just failed to lead
-// last. The shard's number picks among the others, so that they share a dead node's shards.
+// The preferred member comes first. The boot that has just failed to lead comes after the others, and
+// the unfit last. The shard's number picks among equals, so that they share a dead node's shards.
 func (s *Sealer) successor(shard *ledger.Shard, complaints []complaint) int {
-	chosen := -1
+	chosen, least := -1, 0
 	members := slices.Clone(shard.Members)
 	if shard.Shard%2 == 1 {
 		slices.Reverse(members[1:])
 	}
 	for _, member := range members {
 		i := slices.IndexFunc(complaints, func(c complaint) bool { return c.by.Node == member && c.Able && c.Holds == shard.Cut })
-		if i < 0 {
-			continue
+		unfitness := s.unfitness(member)
+		if member == shard.Primary && s.ledger.Node(member).Boot == shard.PrimaryBoot {
+			unfitness = max(unfitness, 1)
 		}
-		faulty := s.ledger.IsFaulty(member)
-		if !faulty && (member != shard.Primary || s.ledger.Node(member).Boot != shard.PrimaryBoot) {
-			return i
-		} else if !faulty || chosen < 0 {
-			chosen = i
+		if i >= 0 && (chosen < 0 || unfitness < least) {
+			chosen, least = i, unfitness
 		}
 	}
 	return chosen

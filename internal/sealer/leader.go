@@ -217,8 +217,7 @@ func (s *Sealer) seal() {
 	if late > s.interval()/latePart {
 		late = 0
 	}
-	cuts := s.cuts()
-	if !s.propose(&ledger.Seal{Cuts: cuts, Changes: s.plan(cuts)}, late) {
+	if !s.propose(s.plan(s.cuts()), late) {
 		return
 	}
 	s.checkTime, s.lastCheckTime = 0, s.checkTime

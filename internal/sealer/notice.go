@@ -168,9 +168,9 @@ func (s *Sealer) owes(g *nodeSession) bool {
 	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch
 }
 
-// notify sends the shown epoch to the nodes that are due.
+// notify sends the shown epoch to the nodes that are due, unless another sealer would do that better.
 func (s *Sealer) notify() {
-	if s.notifying || len(s.due) == 0 {
+	if s.notifying || len(s.due) == 0 || s.trails() {
 		return
 	}
 	e := s.shown

@@ -41,9 +41,12 @@ const (
 	// reaches the sealers but not its backups.
 	minHandbackGap = 4
 	maxHandbackGap = 256
+	// A primary that must go gets maxOutrun seals before one leaves out its cut, so
+	// that a successor who is always the last to attest can take over.
+	maxOutrun = 2
 )
 
-type handback struct{ epoch, gap uint64 }
+type handback struct{ epoch, gap, outrun uint64 }
 
 // A draftPlan is the Planner's work for one seal.
 type draftPlan struct {
@@ -95,7 +98,9 @@ func (s *Sealer) relieve() {
 	})
 }
 
-func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
+// plan returns the seal of some cuts, with its changes.
+func (s *Sealer) plan(cuts []ledger.Cut) *ledger.Seal {
+	seal := &ledger.Seal{Cuts: cuts}
 	var planned, handbacks, releases []ledger.Change
 	if s.needsPlan() {
 		planned = s.Planner.Plan(s.ledger.Freeze(), s.health)
@@ -110,14 +115,31 @@ func (s *Sealer) plan(cuts []ledger.Cut) []ledger.Change {
 		case len(handbacks) >= maxChanges:
 		case s.ledger.IsFaulty(shard.Members[0]):
 			handbacks = s.preferAnother(handbacks, shard)
-		case shard.Primary != 0 && shard.Primary != shard.Members[0]:
-			handbacks = s.handBack(handbacks, shard, cuts)
+		case shard.Primary == 0 || shard.Primary == shard.Members[0]:
+		case s.mayTakeOver(shard.Members[0]):
+			handbacks = s.handBack(handbacks, shard, seal)
+		case s.unfitness(shard.Primary) > 0:
+			// The preferred member would relieve it, but is down or unfit itself.
+			if i := slices.IndexFunc(shard.Members, s.mayTakeOver); i >= 0 {
+				handbacks = append(handbacks, ledger.Change{Kind: ledger.Prefer, Shard: shard.Shard, Generation: shard.Generation, Node: shard.Members[i]})
+			}
 		}
 		if len(shard.Leaving) > 0 && len(releases) < maxChanges {
 			releases = s.release(releases, shard)
 		}
 	}
-	return slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases, s.health.Relistings(&s.ledger.State, maxChanges))
+	seal.Changes = slices.Concat(planned[:min(len(planned), maxChanges)], handbacks, releases, s.health.Relistings(&s.ledger.State, maxChanges))
+	return seal
+}
+
+// mayTakeOver reports whether p is steady and fit to lead.
+func (s *Sealer) mayTakeOver(p wire.Peer) bool {
+	return s.unfitness(p) == 0 && s.health.Steady(&s.ledger.State, p) >= steadyEpochs*s.interval()
+}
+
+// mustGo reports whether a shard's primary is unfit, or holds up a move.
+func (s *Sealer) mustGo(shard *ledger.Shard) bool {
+	return s.unfitness(shard.Primary) > 0 || s.ledger.Node(shard.Primary).Standing != ledger.Active || len(shard.Learners) > 0
 }
 
 // preferAnother appends the change that puts a member who is not faulty first, so that
@@ -132,17 +154,28 @@ func (s *Sealer) preferAnother(changes []ledger.Change, shard *ledger.Shard) []l
 }
 
 // handBack appends the change that makes the preferred member primary, if that
-// member is steady and holds the cut that this seal leaves the shard at.
-func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, cuts []ledger.Cut) []ledger.Change {
+// member holds the cut that seal leaves the shard at.
+func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *ledger.Seal) []ledger.Change {
 	state, preferred, last := &s.ledger.State, shard.Members[0], s.handbacks[shard.Shard]
-	if state.Epoch < last.epoch+last.gap || s.health.Steady(state, preferred) < steadyEpochs*s.interval() {
+	if state.Epoch < last.epoch+last.gap {
 		return changes
 	}
 	nodeBoot, holds := s.health.Holds(state, shard.Shard, preferred)
 	seq := shard.Cut.Seq
-	if i, sealing := slices.BinarySearchFunc(cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {
-		nodeBoot, holds = s.pool.attester(&cuts[i], preferred)
-		seq = cuts[i].Head.Seq
+	if i, sealing := slices.BinarySearchFunc(seal.Cuts, shard.Shard, func(c ledger.Cut, n uint32) int { return cmp.Compare(c.Shard, n) }); sealing {
+		switch attester, attested := s.pool.attester(&seal.Cuts[i], preferred); {
+		case attested:
+			nodeBoot, holds, seq = attester, true, seal.Cuts[i].Head.Seq
+		case !holds || !s.mustGo(shard):
+			return changes
+		case last.outrun < maxOutrun:
+			last.outrun++
+			s.handbacks[shard.Shard] = last
+			return changes
+		default:
+			// Its batches end with the generation, as any unsealed ones do, and are sent again.
+			seal.Cuts = slices.Delete(seal.Cuts, i, i+1)
+		}
 	}
 	if !holds {
 		return changes

@@ -15,6 +15,8 @@ import (
 const (
 	// maxLag is how long a sealer may lack an epoch that another has.
 	maxLag = 4 * time.Second
+	// A sealer trails if it lags by an epoch, and at least by minTrail.
+	minTrail = time.Second
 	// maxArchiveWait is how long one write of the archive may take.
 	maxArchiveWait = 10 * time.Second
 )
@@ -25,6 +27,7 @@ type progress struct{ goals map[wire.Peer]goal }
 type goal struct {
 	epoch uint64
 	since time.Duration
+	took  time.Duration // to reach the one before
 }
 
 // watchProgress gives each sealer that has reached its goal the newest epoch as its next.
@@ -37,8 +40,11 @@ func (s *Sealer) watchProgress() {
 		newest = max(newest, c.Epoch)
 	}
 	reached := func(p wire.Peer, epoch uint64) {
+		if _, begun := s.goals[p]; !begun {
+			s.goals[p] = goal{since: s.env.Now()}
+		}
 		if epoch >= min(s.goals[p].epoch, newest) {
-			s.goals[p] = goal{newest, s.env.Now()}
+			s.goals[p] = goal{newest, s.env.Now(), s.env.Now() - s.goals[p].since}
 		}
 	}
 	reached(s.Self, s.ledger.Epoch)
@@ -47,7 +53,24 @@ func (s *Sealer) watchProgress() {
 	}
 }
 
-func (s *Sealer) lags(p wire.Peer) bool { return s.env.Now()-s.goals[p].since > maxLag }
+// lag returns how long after the first sealer p gets each epoch. Word of later epochs may itself
+// be late, so this one also counts how long ago it asked for the leader's last answer.
+func (s *Sealer) lag(p wire.Peer) time.Duration {
+	lag := max(s.goals[p].took, s.env.Now()-s.goals[p].since)
+	if leader := s.group.Leader(); p == s.Self && leader != 0 && leader != s.Self {
+		lag = max(lag, s.env.Now()-s.checkIns[leader].Asked-checkInInterval)
+	}
+	return lag
+}
+
+func (s *Sealer) lags(p wire.Peer) bool { return s.lag(p) > maxLag }
+
+// trails reports whether this sealer is too late to be a home. It then gives no notices, and its nodes
+// go to another. They would not notice a delay that grows slowly, though their writes miss their seals.
+func (s *Sealer) trails() bool {
+	leader := s.group.Leader()
+	return leader != 0 && leader != s.Self && s.lag(s.Self) > max(s.interval(), minTrail)
+}
 
 // idleSealers returns those that a leader does not hear, or that do not keep up with it.
 func (s *Sealer) idleSealers() []wire.Peer {

@@ -83,6 +83,7 @@ type Sealer struct {
 	lookups
 	amending
 	progress
+	calling
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -180,6 +181,8 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 		s.takeSignature(from, m)
 	case *wire.CheckInRequest:
 		s.answerCheckIn(from, m)
+	case *wire.CannotCall:
+		s.hearCannotCall(from)
 	case *wire.CheckIn:
 		s.takeCheckIn(from, m)
 	case *wire.Relay:
@@ -211,6 +214,7 @@ func (s *Sealer) Tick() {
 	s.heedWitness()
 	s.consent()
 	s.lead()
+	s.callLeader()
 	s.backfill()
 	s.publish()
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -36,6 +37,16 @@ func readdressCommand(a *app) *cobra.Command {
 						return withCode(exitUsage, err)
 					}
 					moved = append(moved, p)
+				}
+			}
+			if _, err := wire.ParsePeer(args[0]); len(moved) == 0 && err != nil {
+				// A command that is repeated finds its processes at the new host.
+				moved = slices.DeleteFunc(slices.Clone(all), func(p wire.PeerInfo) bool {
+					there, err := registry.Moved(p, args[1])
+					return err != nil || there.Addr != p.Addr
+				})
+				if len(moved) > 0 {
+					a.warn("nothing was changed: no process is at %s, and these are already at %s", args[0], args[1])
 				}
 			}
 			if len(moved) == 0 {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -48,18 +50,58 @@ func readyCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// awaitReady waits until every process has been in service for settleEpochs on end.
+// awaitReady waits until every process has been in service for settleEpochs on end. It must get
+// new epochs meanwhile, since a node that is cut off, or has no sealers, goes on serving reads.
 func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.Time) error {
 	settle := settleEpochs * folders[0].Settings.EpochInterval
-	for since := time.Now(); time.Since(since) < settle; time.Sleep(readyPoll) {
+	since, first := time.Now(), map[string]uint64{}
+	for ; ; time.Sleep(readyPoll) {
+		var waiting error
 		for _, p := range folders {
-			if _, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathReady); err != nil {
-				if since = time.Now(); ctx.Err() != nil || since.After(deadline) {
-					return fmt.Errorf("%v is not ready: %w", p.Self.ID, err)
-				}
+			epoch, err := probeProcess(ctx, p.Dir)
+			if err != nil {
+				since, waiting = time.Now(), fmt.Errorf("%v is not ready: %w", p.Self.ID, err)
+				clear(first)
 				break
 			}
+			if _, seen := first[p.Dir]; !seen {
+				first[p.Dir] = epoch
+			}
+			if epoch < first[p.Dir]+settleEpochs/2 {
+				waiting = fmt.Errorf("%v is not ready: it gets no epochs after %d", p.Self.ID, epoch)
+			}
+		}
+		switch settled := time.Since(since) >= settle; {
+		case waiting == nil && settled:
+			return nil
+		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
+			return waiting
 		}
 	}
-	return nil
+}
+
+// probeProcess returns the epoch of a process that is in service. It reads the
+// folder each time, since a process records its new address only once it has started.
+func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
+	p, err := registry.ReadProcess(dir)
+	if err != nil {
+		return 0, err
+	}
+	if _, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathReady); err != nil {
+		return 0, err
+	}
+	var stats httpwire.Stats
+	body, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathStats)
+	if err == nil {
+		err = json.Unmarshal(body, &stats)
+	}
+	switch {
+	case err != nil:
+		return 0, err
+	case stats.Name != p.Self.ID.String():
+		return 0, fmt.Errorf("%s is answered by %q", p.Self.URL, stats.Name)
+	case stats.DiskStuck:
+		return 0, errors.New("its disk is full or hangs, so it takes no part in writes")
+	}
+	return stats.Epoch, nil
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -24,7 +25,8 @@ func revokeCommand(a *app) *cobra.Command {
 	cmd := withOperator(&cobra.Command{
 		Use:   "revoke ((publisher | operator) NAME | --file FILE)",
 		Short: "End a publisher's or an operator's rights, for good",
-		Long: "Revoke every credential with a name, future ones too, or with --file only the one in a PEM file.\n" +
+		Long: "Revoke every credential with a name, future ones too, or with --file every one that has the key of\n" +
+			"the one in a PEM file, which includes its renewals.\n" +
 			"Once this has returned, no node takes a write of it, also on connections that are open. An operator's\n" +
 			"unused invitations end too, and so does its leave for publishers to write unsigned.",
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -38,10 +40,10 @@ func revokeCommand(a *app) *cobra.Command {
 				}
 				fingerprint = id.Fingerprint()
 			case file != "" && len(args) == 0:
-				what = "this credential"
+				what = "this key, with every credential for it,"
 				var cert *x509.Certificate
 				if cert, id, err = a.credentialIn(file); err == nil {
-					fingerprint = pki.Fingerprint(cert)
+					fingerprint, err = pki.Fingerprint(cert), a.checkNewest(file, cert)
 				}
 			default:
 				err = usageErrorf("revoke takes a role and a name, or --file")
@@ -92,6 +94,31 @@ func (a *app) checkIssued(id pki.Identity) error {
 	}
 	return usageErrorf("nothing was revoked: no %s called %q was issued with this config, only %s; if it was issued elsewhere, add --unlisted",
 		id.Role, id.Name, strings.Join(names, ", "))
+}
+
+// checkNewest refuses a certificate whose key has been certified again. Whoever
+// names an old file may well mean to keep the renewal, and a revocation is final.
+func (a *app) checkNewest(file string, cert *x509.Certificate) error {
+	config, err := a.configPath()
+	if err != nil {
+		return err
+	}
+	all, err := registry.ListIssued(filepath.Dir(config))
+	if err != nil {
+		return err
+	}
+	var renewals []registry.Issued
+	for _, other := range all {
+		if pki.Fingerprint(other.Certificate) == pki.Fingerprint(cert) && !other.Equal(cert) && other.NotBefore.After(cert.NotBefore) && time.Now().Before(other.NotAfter) {
+			renewals = append(renewals, other)
+		}
+	}
+	if len(renewals) == 0 {
+		return nil
+	}
+	newest := slices.MaxFunc(renewals, func(x, y registry.Issued) int { return x.NotBefore.Compare(y.NotBefore) })
+	return usageErrorf("nothing was revoked: that would end the key of %s, and so its renewal too. If you mean that, name %s. "+
+		"To end only the old rights, first renew the publisher with a new key", file, newest.Path)
 }
 
 // credentialIn returns the certificate in file, which must be that of a publisher or

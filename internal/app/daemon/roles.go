@@ -57,6 +57,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
+		Stuck: func() bool { return n.Status().Stuck },
 		Metrics: func() []api.Metric {
 			return slices.Concat(p.metrics(), p.hostMetrics(disk), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()))
 		},

@@ -171,7 +171,8 @@ type ReplicaStats struct {
 type Stats struct {
 	Name        string         `json:"name"`
 	Epoch       uint64         `json:"epoch"`
-	CPUSeconds  float64        `json:"cpu_s"`        // user and system, since the process started
-	MemoryBytes uint64         `json:"memory_bytes"` // held by the Go runtime
+	CPUSeconds  float64        `json:"cpu_s"`                // user and system, since the process started
+	MemoryBytes uint64         `json:"memory_bytes"`         // held by the Go runtime
+	DiskStuck   bool           `json:"disk_stuck,omitempty"` // a node's is full or hangs
 	Replicas    []ReplicaStats `json:"replicas,omitempty"`
 }

@@ -8,7 +8,9 @@ import (
 
 // This file holds what sealers ask each other before a machine is given up.
 
-func init() { register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}) }
+func init() {
+	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{})
+}
 
 // A Lack is what keeps a sealer from being ready. It is zero if nothing does.
 type Lack struct {
@@ -78,3 +80,9 @@ func (e *Expendable) Walk(c *codec.C) {
 	codec.Uint(c, &e.Epoch)
 	codec.Each(c, &e.Short, codec.Uint[uint32])
 }
+
+// CannotCall tells a leader that the sender hears it, but cannot reach it at its recorded address.
+type CannotCall struct{}
+
+// Walk implements codec.Walker.
+func (*CannotCall) Walk(*codec.C) {}

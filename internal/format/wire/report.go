@@ -56,6 +56,7 @@ type Report struct {
 	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
+	Stalled   []uint32 // the unready ones that it is to copy, and finds no source for or has just failed to
 	Loads     []Load   // the shards that it is a member of, or that were read
 }
 
@@ -78,6 +79,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.Each(c, &r.Found, codec.Uint[uint32])
+	codec.Each(c, &r.Stalled, codec.Uint[uint32])
 	codec.List(c, &r.Loads)
 }
 

@@ -180,12 +180,13 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 
 func (s *Server) stats(x *exchange) error {
 	stats := processStats(s.cfg.Self, s.cfg.Reads.Newest().Epoch)
-	stats.Replicas = s.cfg.Reads.Replicas()
+	stats.Replicas, stats.DiskStuck = s.cfg.Reads.Replicas(), s.cfg.Stuck != nil && s.cfg.Stuck()
 	return x.sendJSON(http.StatusOK, stats)
 }
 
 func (s *Server) ready(x *exchange) error {
-	if err := s.cfg.Reads.Ready(); err != nil {
+	s.keepFresh()
+	if err := s.cfg.Reads.Serving(); err != nil {
 		return err
 	}
 	live(x.w, x.r)

@@ -48,6 +48,7 @@ type Config struct {
 	// The rest may be nil.
 	Metrics func() []Metric              // the node's own figures for /metrics
 	Revoked func(*x509.Certificate) bool // asked on every write request
+	Stuck   func() bool                  // its disk is full or hangs
 	// MustSign reports whether the certificate with this SHA-256 is refused unsigned writes.
 	MustSign func(certificate wire.Hash) bool
 }

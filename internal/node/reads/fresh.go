@@ -128,15 +128,23 @@ func (s *Service) waitFor(ctx context.Context, epoch uint64, wait time.Duration)
 	}
 }
 
-// Ready returns nil if this node serves the latest epoch of every shard of
-// which it is a member, and otherwise the reason.
+// Ready is Serving for a node that also gets each new epoch.
 func (s *Service) Ready() error {
+	if v := s.view.Load(); !v.empty() && s.overdue(v) {
+		return httpwire.Errorf(httpwire.Stale, "this node has had no epoch since %d", v.epoch)
+	}
+	return s.Serving()
+}
+
+// Serving returns nil if this node serves the latest epoch that it knows of, for every
+// shard of which it is a member, and otherwise the reason. That goes on without sealers.
+func (s *Service) Serving() error {
 	v := s.view.Load()
 	if v.empty() {
 		return httpwire.Errorf(httpwire.Recovering, "no sealer has sent this node an epoch yet")
 	}
-	if s.behind(v) || s.overdue(v) {
-		return httpwire.Errorf(httpwire.Stale, "this node has had no epoch since %d", v.epoch)
+	if s.behind(v) {
+		return httpwire.Errorf(httpwire.Stale, "this node is at epoch %d, and the registry at %d", v.epoch, s.heard.Load())
 	}
 	unready := 0
 	for _, h := range v.holdings {

@@ -48,6 +48,7 @@ type node struct {
 	cores   int
 	paces   paces
 	unready []uint32 // ascending
+	stalled []uint32
 	found   []uint32
 	// recoveringAt is the epoch of its last report in which it was recovering.
 	recoveringAt uint64
@@ -99,7 +100,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
-		n.cores, n.found = int(r.Cores), r.Found
+		n.cores, n.stalled, n.found = int(r.Cores), r.Stalled, r.Found
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 	}
 	if n.stuck || n.failed {
@@ -145,6 +146,20 @@ func (t *Tracker) Steady(s *ledger.State, p wire.Peer) time.Duration {
 		return t.now() - n.steadySince
 	}
 	return 0
+}
+
+// Answers reports whether p is up, if only to be copied from: its disk may be full.
+func (t *Tracker) Answers(s *ledger.State, p wire.Peer) bool {
+	_, ok := t.up(s, p)
+	return ok
+}
+
+// Unreachable reports whether p's ports for clients have been found not to answer.
+func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
+
+// Stalled reports whether p, a learner of the shard, last said that its copy makes no progress.
+func (t *Tracker) Stalled(p wire.Peer, shard uint32) bool {
+	return slices.Contains(t.last(p).stalled, shard)
 }
 
 // Unsettle has p, which has just failed as a primary, count as steady only from its next
@@ -304,11 +319,11 @@ func (t *Tracker) Unaware(s *ledger.State, epoch uint64) (count int) {
 	return count
 }
 
-// Down returns the silent nodes. It visits every node, so it is for an operator's
-// question and not for each epoch.
+// Down returns the silent nodes that have not been removed. It visits every node, so it is for an
+// operator's question and not for each epoch.
 func (t *Tracker) Down(s *ledger.State) (down []wire.Peer) {
 	for _, n := range s.Nodes {
-		if n == nil {
+		if n == nil || n.Standing == ledger.Gone {
 			continue
 		}
 		if _, ok := t.up(s, n.ID); !ok {

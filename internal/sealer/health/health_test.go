@@ -27,3 +27,11 @@ func TestANodeThatIsLeavingIsNeededWhileTheMembersLackTheCut(t *testing.T) {
 		tracker.Hear(state.Nodes[holders+1].CurrentBoot(), &wire.Report{HasHealth: true})
 	}
 }
+
+func TestARemovedNodeIsNotDown(t *testing.T) {
+	tracker, state := fourNodes()
+	state.Nodes[4].Standing = ledger.Gone
+	if down := tracker.Down(state); len(down) != 3 {
+		t.Errorf("%v are down, want nodes 1 to 3", down)
+	}
+}

@@ -87,7 +87,7 @@ func (t *Tracker) Nodes(s *ledger.State) (nodes []wire.NodeStatus, medianBusy ui
 		}
 		if n, up := t.up(s, record.ID); up && n.known {
 			pace := n.paces.usual()
-			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Unreachable: n.missedProbes >= unreachableProbes})
+			nodes = append(nodes, wire.NodeStatus{Node: record.ID, Pace: pace, Unreachable: t.Unreachable(record.ID)})
 			if pace.Behind {
 				behind++
 			}

@@ -27,7 +27,8 @@ const (
 	// A shard that changes fast gets fastShare, which lets a log's past keep up with its end.
 	fastShare = 4
 	// A learner is dismissed when it has been down for learnerSilence epochs, or
-	// has not caught up in learnerPatience.
+	// has not caught up in learnerPatience. So is one that is stalled for learnerSilence
+	// epochs, and the next for twice as many, since the fault may be the members'.
 	learnerSilence  = 8
 	learnerPatience = 15 * time.Minute
 )
@@ -36,7 +37,7 @@ const (
 func (r *round) finishMoves() {
 	for _, s := range r.shards {
 		if len(s.Learners) == 0 {
-			s.moveEpochs = 0
+			s.moveEpochs, s.stalledEpochs = 0, 0
 			continue
 		}
 		s.moveEpochs++
@@ -58,7 +59,7 @@ func (r *round) finishMove(s *shard, to *host) bool {
 		delete(s.successors, meant)
 	}
 	from := r.outgoing(s, to, meant)
-	if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || s.moveEpochs > r.epochsIn(learnerPatience) {
+	if from == nil || to.unwanted() || r.downFor[to.ID.Number()] > learnerSilence || r.givesUp(s, from, to) {
 		r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: to.ID})
 		return false
 	}
@@ -73,6 +74,24 @@ func (r *round) finishMove(s *shard, to *host) bool {
 		return false
 	}
 	r.propose(s, ledger.Change{Kind: ledger.Swap, Node: from.ID, Holders: []ledger.NodeBoot{nodeBoot}, HoldsSeq: s.Cut.Seq})
+	return true
+}
+
+// givesUp reports whether a learner is to be dismissed for not catching up, and if so has
+// the next search pass it over. One that is stalled stays while no other could take its place.
+func (r *round) givesUp(s *shard, from, to *host) bool {
+	if r.health.Stalled(to.ID, s.Shard.Shard) {
+		s.stalledEpochs++
+	}
+	stalled := s.stalledEpochs > learnerSilence<<min(len(s.shunned), 16) && r.searchesLeft > 0 &&
+		r.recipient(s, from, func(other *host) bool { return other != to && (from.lost() || r.keepsSites(s, from, other)) }) != nil
+	if !stalled && s.moveEpochs <= r.epochsIn(learnerPatience) {
+		return false
+	}
+	if s.shunned == nil {
+		s.shunned = map[wire.Peer]uint64{}
+	}
+	s.shunned[to.ID] = r.state.Epoch
 	return true
 }
 
@@ -233,8 +252,8 @@ func (r *round) rescue() {
 				l.from = h
 			}
 		}
-		// With no member up there may still be a leaving holder or a mirror to copy from.
-		if l.from != nil && (l.up > 0 || slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.host(p).up })) {
+		// With no member up there may still be a full one, a leaving holder or a mirror to copy from.
+		if l.from != nil && (l.up > 0 || slices.ContainsFunc(s.Holders(), func(p wire.Peer) bool { return r.health.Answers(r.state, p) })) {
 			losses = append(losses, l)
 		}
 	}
@@ -246,6 +265,9 @@ func (r *round) rescue() {
 		to := r.recipient(l.shard, l.from, func(to *host) bool { return r.fitsSite(l.shard, l.from, to) })
 		if to == nil {
 			to = r.recipient(l.shard, l.from, func(to *host) bool { return l.from.lost() || r.keepsSites(l.shard, l.from, to) })
+		}
+		if to == nil {
+			clear(l.shunned) // A node that failed before is better than none.
 		}
 		r.move(l.shard, l.from, to)
 	}

@@ -126,7 +126,7 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 	r.searchesLeft--
 	var bestCost float64
 	consider := func(to *host) bool {
-		if !to.usable || !r.fitsDomain(s, from, to) || !accept(to) {
+		if _, shunned := s.shunned[to.ID]; shunned || !to.usable || !r.fitsDomain(s, from, to) || !accept(to) {
 			return false
 		}
 		pairs, crowding := r.newPeers(s, from, to)

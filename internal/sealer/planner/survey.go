@@ -62,6 +62,10 @@ type trend struct {
 
 	moveEpochs uint64                  // for which it has had learners
 	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
+	// stalledEpochs are those in which a learner made no progress, and shunned has the epoch
+	// at which each node was dismissed for not catching up.
+	stalledEpochs uint64
+	shunned       map[wire.Peer]uint64
 }
 
 // seat returns who will have a member's seat once the moves under way have ended.
@@ -238,6 +242,7 @@ func (r *round) followChanges() {
 		maps.DeleteFunc(r.trends[number].successors, func(member, learner wire.Peer) bool {
 			return !slices.Contains(s.Members, member) || !slices.Contains(s.Learners, learner)
 		})
+		maps.DeleteFunc(r.trends[number].shunned, func(_ wire.Peer, since uint64) bool { return r.state.Epoch > since+r.epochsIn(learnerPatience) })
 	}
 }
 

@@ -2,8 +2,10 @@ package e2e
 
 import (
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
@@ -36,4 +38,22 @@ func TestRevokingAnOperatorEndsWhatItGranted(t *testing.T) {
 	want(http.StatusOK)
 	c.Run(t, "", "revoke", "publisher", "curl").want(t, 0, "revoked")
 	c.Run(t, "", "credential", "allow-unsigned", credential).want(t, exitRefused, "revoked or has expired")
+}
+
+func TestRevokingAnOldFileDoesNotEndItsRenewalUnasked(t *testing.T) {
+	t.Parallel()
+	c, own := Start(t), filepath.Join(t.TempDir(), "own")
+	Run(t, "", "credential", "request", own).want(t, 0, "request.pem")
+	grant := func(prefix string) string {
+		answer := c.issue(t, "publisher", "acme", "--prefix", prefix, "--request", filepath.Join(own, "request.pem"))
+		Run(t, "", "credential", "accept", own, answer.config).want(t, 0, prefix)
+		return answer.file(registry.PublisherFile)
+	}
+	old := grant("a")
+	time.Sleep(time.Second) // Certificates are dated to the second.
+	renewal, acme := grant("acme/"), shell{config: filepath.Join(own, registry.ClientFile)}
+	c.Run(t, "", "revoke", "--file", old).want(t, exitUsage, "its renewal too")
+	acme.text(t, 0, "put", "acme/1", "v")
+	c.Run(t, "", "revoke", "--file", renewal).want(t, 0, "this key")
+	acme.text(t, exitRefused, "put", "acme/2", "v")
 }

@@ -1,0 +1,71 @@
+package sealer
+
+import (
+	"errors"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file has a leader give way that the others cannot call, as when its recorded address
+// is not yet or no longer right. It dials them itself, and so could lead for ever, but
+// the cluster's health and the evidence for operators' changes must be asked of it.
+
+const (
+	// A follower calls its leader every callInterval, and complains from the second failure in a row.
+	callInterval = 4 * time.Second
+	// A complaint counts for cannotCallLife, which outlasts a call that times out.
+	cannotCallLife = 30 * time.Second
+	// A sealer gives way at most once in giveWayInterval, since the next may be no better.
+	giveWayInterval = time.Minute
+)
+
+type calling struct {
+	callAt      time.Duration
+	callRunning bool
+	uncalled    wire.Peer // the leader that the last call failed to reach
+
+	cannotCall map[wire.Peer]time.Duration // until when each follower's complaint counts
+	giveWayAt  time.Duration
+}
+
+// callLeader starts a call, if one is due.
+func (s *Sealer) callLeader() {
+	leader := s.group.Leader()
+	if s.callRunning || s.env.Now() < s.callAt || leader == 0 || leader == s.Self {
+		return
+	}
+	var err error
+	s.callRunning = true
+	s.background(machine.Urgent, func() { _, err = s.env.Call(leader, &wire.ReadinessRequest{}) }, func() {
+		s.callRunning, s.callAt = false, s.env.Now()+callInterval
+		if _, answered := errors.AsType[*wire.Failure](err); err == nil || answered {
+			s.uncalled = 0
+			return
+		}
+		if s.uncalled == leader {
+			s.env.Send(leader, &wire.CannotCall{})
+		}
+		s.uncalled = leader
+	})
+}
+
+// hearCannotCall gives way once every sealer that is heard has complained.
+func (s *Sealer) hearCannotCall(from wire.Peer) {
+	now := s.env.Now()
+	if s.group.Leading() == 0 || now < s.giveWayAt {
+		return
+	}
+	if s.cannotCall == nil {
+		s.cannotCall = map[wire.Peer]time.Duration{}
+	}
+	s.cannotCall[from] = now + cannotCallLife
+	for p := range s.heardAt {
+		if now > s.cannotCall[p] {
+			return
+		}
+	}
+	s.giveWayAt = now + giveWayInterval
+	s.group.Resign("the others cannot reach it at its recorded address")
+}

@@ -1,0 +1,105 @@
+package sealer_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file tests that those who reply, and cannot do their work, are passed over.
+
+func (w *world) unreachable(node wire.Peer) {
+	for range 2 {
+		w.leader().Probed(node, false)
+	}
+}
+
+func TestFailoverPassesOverANodeThatClientsCannotReach(t *testing.T) {
+	w := running(t, 3)
+	w.unreachable(2)
+	w.nodes[0].down = true
+	w.await("the grant", time.Second, func() bool { return w.shard(0).Primary != 1 })
+	if got := w.shard(0).Primary; got != 3 {
+		t.Errorf("%v leads, want node-3", got)
+	}
+}
+
+func TestUnreachablePrimaryIsRelievedWhileThePreferredMemberIsDown(t *testing.T) {
+	w := running(t, 3)
+	w.nodes[0].down = true
+	w.await("the grant", time.Second, func() bool { return w.shard(0).Primary == 2 })
+	w.unreachable(2)
+	w.await("node 3 to lead", 6*interval, func() bool { return w.shard(0).Primary == 3 })
+}
+
+func TestDrainedPrimaryHandsOverToAMemberThatIsAlwaysLate(t *testing.T) {
+	w := running(t, 3)
+	w.nodes[0].down = true
+	w.await("the grant", time.Second, func() bool { return w.shard(0).Primary == 2 })
+	w.nodes[0].tamper = func(r *wire.Report) { r.Attestations = nil }
+	w.nodes[0].start()
+	if w.seals(10); w.shard(0).Primary != 2 {
+		t.Fatal("a cut was given up for a primary that need not go")
+	}
+	w.leader().Amend(wire.Amendment{Drain: 2})
+	w.await("node 1 to lead", 5*interval, func() bool { return w.shard(0).Primary == 1 })
+}
+
+func TestNodesLeaveASealerThatFallsBehindSlowly(t *testing.T) {
+	w := running(t, 3)
+	slow := w.followers()[0]
+	var delay time.Duration
+	passing := false
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if _, isReply := m.(*wire.Readiness); passing || isReply || to != slow.ID || !from.IsSealer() {
+			return false
+		}
+		kept := wire.Append(nil, m)
+		w.After(delay, func() {
+			m, _ := wire.Decode(kept)
+			passing = true
+			w.Send(from, to, m)
+			passing = false
+		})
+		return true
+	}
+	for ; delay < 8*time.Second; delay += 30 * time.Millisecond {
+		w.run(300 * time.Millisecond)
+	}
+	for range 10 {
+		w.seals(1)
+		w.run(interval / 2)
+		for _, n := range w.nodes {
+			if n.epoch != w.newest {
+				t.Fatalf("%v is at epoch %d, and the registry at %d", n.id, n.epoch, w.newest)
+			}
+		}
+		if down := ask[*wire.Status](w.leader(), &wire.StatusRequest{}).Down; slow.Ready() || !slices.Equal(down, []wire.Peer{slow.ID}) {
+			t.Fatalf("%v is ready: %v; down are %v", slow.ID, slow.Ready(), down)
+		}
+	}
+}
+
+func TestLeaderThatCannotBeCalledGivesWay(t *testing.T) {
+	w := running(t, 3)
+	hidden, follower := w.leader(), w.followers()[0]
+	block := func(callers ...*process) {
+		w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+			switch m.(type) {
+			case *wire.ReadinessRequest, *wire.StatusRequest:
+				return to == hidden.ID && slices.ContainsFunc(callers, func(p *process) bool { return p.ID == from })
+			}
+			return false
+		}
+	}
+	block(follower)
+	if w.seals(15); w.leader() != hidden {
+		t.Fatal("one follower's word changed the leader")
+	}
+	block(w.followers()...)
+	w.seals(15)
+	askInAJob[*wire.Status](follower, &wire.StatusRequest{})
+	w.gapAtMost(2 * interval)
+}
