@@ -77,7 +77,7 @@ func (k *keeper) openFiles(files vfs.FS, dir string, log *slog.Logger) (newest k
 				continue
 			}
 		}
-		if durable.IsUnreadable(err) || durable.IsFull(err) {
+		if !errors.Is(err, errKeptSync) && (durable.IsUnreadable(err) || durable.IsFull(err)) {
 			log.Warn("the node starts without one copy of its newest root", "error", err.Error())
 		} else if err != nil {
 			return newest, fmt.Errorf("%s: %w", k.path(slot), err)
@@ -98,7 +98,12 @@ func (k *keeper) readSlot(slot int) (root keptRoot, err error) {
 	}
 	data, err := io.ReadAll(f)
 	// The process that wrote it may have been killed before its sync.
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
+	if syncErr := f.Sync(); syncErr != nil && !durable.IsFull(syncErr) {
+		err = fmt.Errorf("%w: %w", errKeptSync, syncErr)
+	} else {
+		err = errors.Join(err, syncErr)
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
 		return root, err
 	}
 	k.sizes[slot] = len(data)
