@@ -17,7 +17,8 @@ func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
 				w.seals(3)
 				longest := time.Duration(0)
 				for range 10 {
-					w.run(w.UpTo(interval))
+					// Leaders that follow each other within five seconds are given more time on purpose.
+					w.run(5*time.Second + w.UpTo(interval))
 					old, began := w.leader(), w.Now()
 					if w.Chance(50) {
 						old.Kill()
