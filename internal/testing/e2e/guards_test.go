@@ -41,7 +41,7 @@ func TestGuardsThatWereAskedForHold(t *testing.T) {
 		const trace = `{"phase":"preload","op":"put","key":"traced"}` + "\n" + `{"op":"delete","key":"traced"}`
 		sh.with(trace).text(t, 0, "bench", "--trace=-", "--duration=0")
 		sh.text(t, 0, "get", "traced")
-		sh.with(trace).text(t, 1, "bench", "--trace=-", "--witness", witness).want(t, 1, "keys and relays")
+		sh.with(trace).text(t, 1, "bench", "--trace=-", "--witness", witness).want(t, 1, "witnesses: ")
 	})
 
 	t.Run("an export's witnesses", func(t *testing.T) {
