@@ -11,4 +11,6 @@ fails the call, or in `GetMany` is cut into eighths. Proven pieces are kept. Ran
 
 Test: `TestGetManyFitsItsRequestsToASlowLink`. The tester's script and its control now pass.
 Cost: such calls may outlast `ReadTimeout`, and the first 10 s on a slow link are wasted. One reply of half a MiB must still fit in it.
-The TypeScript client has four requests under way and no hedges, and is unchanged.
+
+The TypeScript client had the same fault at lower speeds. Once a request has run out of time at every node while a reply was arriving, `getMany`, `range` and a watcher
+go on with pieces of an eighth, one at a time, and keep what is proven (`js/src/parallel.ts`). Test: "a slow link costs time, not the call" in `js/test/cluster.test.js`.

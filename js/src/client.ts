@@ -8,6 +8,7 @@ import type { Connection, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { type Kinds, parseOptions } from "./options.js";
+import { choked, CUTS } from "./parallel.js";
 import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
@@ -219,12 +220,13 @@ export class Client {
   private async scan(question: RangeQuestion, options: ReadOptions) {
     const scan = new RangeScan(this.verifier.scheme, question);
     const segments: Uint8Array[] = [];
-    const addSegment = (rest: RangeQuestion, when: When) =>
+    let most = SEGMENT_RECORDS;
+    const addSegment = (rest: RangeQuestion, when: When): Promise<TrustedRoot> =>
       this.nodes.ask(options.signal, async (node) => {
         const query = {
           start_hex: toHex(rest.start),
           end_hex: toHex(rest.end),
-          limit: Math.min(rest.limit || SEGMENT_RECORDS, SEGMENT_RECORDS),
+          limit: Math.min(rest.limit || most, most),
           descending: rest.descending ? 1 : undefined,
           keys_only: rest.keysOnly ? 1 : undefined,
         };
@@ -232,6 +234,11 @@ export class Client {
         scan.add(decodeG1(root.header.root), proof);
         segments.push(proof);
         return root;
+      }).catch((error: unknown) => {
+        const asked = Math.min(rest.limit || most, most);
+        if (!choked(error) || asked === 1) throw error;
+        most = Math.ceil(asked / CUTS);
+        return addSegment(rest, when);
       });
     const root = await addSegment(question, this.when(options));
     for (let rest = scan.rest; rest; rest = scan.rest) await addSegment(rest, { epoch: root.header.epoch });

@@ -8,6 +8,9 @@ export class StaleRootError extends Error {
   override readonly name = "StaleRootError";
 }
 
+/** @internal A reply was still arriving when its time ran out. */
+export class SlowReplyError extends Error {}
+
 /** A node declined to answer. Nothing about a refusal is proven. */
 export class RefusedError extends Error {
   override readonly name = "RefusedError";

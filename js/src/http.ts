@@ -3,7 +3,7 @@
 import { base64 } from "@scure/base";
 import { concat, fromHex, HASH_BYTES } from "./bytes.js";
 import { Reader } from "./encoding.js";
-import { must, RefusedError, VerificationError } from "./errors.js";
+import { must, RefusedError, SlowReplyError, VerificationError } from "./errors.js";
 
 /** Room for the largest proof, and for its records again as escaped JSON text. */
 const MAX_REPLY_BYTES = 64 << 20;
@@ -131,8 +131,9 @@ export class Connection {
       if (value !== undefined) target.searchParams.set(name, String(value));
     }
     const request = new AbortController();
+    let arriving = false;
     const abort = () => {
-      request.abort(new Error(`no reply within ${this.timeoutMs} ms`));
+      request.abort(arriving ? new SlowReplyError(`the reply did not end within ${this.timeoutMs} ms`) : new Error(`no reply within ${this.timeoutMs} ms`));
     };
     this.signal?.throwIfAborted();
     const timer = setTimeout(abort, this.timeoutMs);
@@ -144,6 +145,7 @@ export class Connection {
       // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
       // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
       const response = await fetch(target, { ...init, signal: request.signal, cache, redirect: "manual", credentials: "omit" });
+      arriving = true;
       const body = await readBody(response);
       if (response.status !== 200) throw refusal(response.status, textOf(body));
       return body;

@@ -8,7 +8,7 @@ import { NoAnswerError } from "./errors.js";
 import { afterHead, type Connection } from "./http.js";
 import { checkParts, readParts } from "./many.js";
 import type { Nodes } from "./nodes.js";
-import { inParallel, pieces } from "./parallel.js";
+import { choked, inPieces } from "./parallel.js";
 import type { Scheme } from "./scheme.js";
 
 /** Keys in one request. Larger sums are a little cheaper for each key, but checking one freezes a page. */
@@ -30,7 +30,7 @@ export class ManyRead {
   async run(): Promise<{ answers: KeyAnswer[]; parts: Part[] }> {
     // Neighbours share a shard, and so most of their openings.
     const order = [...this.keys.keys()].sort((i, j) => compare(this.keyAt(i), this.keyAt(j)));
-    await inParallel(pieces(order, REQUEST_KEYS), (indexes) => this.prove(indexes));
+    await inPieces([order], REQUEST_KEYS, (indexes) => this.prove(indexes));
     return { answers: this.answers, parts: this.parts };
   }
 
@@ -42,12 +42,14 @@ export class ManyRead {
    * Has a node gather the proofs from their holders. If that fails, one holder may be lying to
    * every node that asks, so the client follows referrals to the holders, and can tell them apart.
    */
-  private async prove(indexes: number[]): Promise<void> {
+  private async prove(piece: number[]): Promise<void> {
+    // An earlier try at a larger piece may have proven some.
+    let indexes = piece.filter((i) => !this.answers[i]);
     for (let local = false; indexes.length > 0; ) {
       try {
         indexes = await this.nodes.ask(this.signal, (node) => this.fetch(node, indexes, local));
       } catch (error) {
-        if (local || !(error instanceof NoAnswerError)) throw error;
+        if (local || choked(error) || !(error instanceof NoAnswerError)) throw error;
         local = true;
       }
     }

@@ -1,27 +1,47 @@
-// Runs the requests of one call side by side.
+// Runs the requests of one call side by side, unless the link is too slow for that.
+
+import { NoAnswerError, SlowReplyError } from "./errors.js";
 
 /** A browser opens six connections to an origin, and a request that waits for one is timed too. */
 const AT_ONCE = 4;
+/** A request that is too large for the link is cut into so many. */
+export const CUTS = 8;
 
 /** Cuts items into pieces of at most size. */
 export function pieces<T>(items: readonly T[], size: number): T[][] {
   return Array.from({ length: Math.ceil(items.length / size) }, (_, i) => items.slice(i * size, (i + 1) * size));
 }
 
-/** Maps items through work, a few at a time. After a failure it starts no more. */
-export async function inParallel<T, U>(items: readonly T[], work: (item: T) => Promise<U>): Promise<U[]> {
-  const results: U[] = [];
-  let next = 0;
-  const worker = async () => {
-    for (let i = next++; i < items.length; i = next++) {
+/** Reports whether a call failed while some node's reply was arriving, so that a smaller one may not. */
+export function choked(error: unknown): boolean {
+  return error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof SlowReplyError);
+}
+
+/**
+ * Does work on items in pieces of at most size, a few at a time, and returns the results in the order of the items. A piece
+ * that chokes costs only itself: from then on smaller pieces go one at a time. After any other failure it starts no more.
+ */
+export async function inPieces<T, U>(lists: readonly (readonly T[])[], size: number, work: (piece: T[], list: number) => Promise<U>): Promise<U[]> {
+  let queue = lists.flatMap((items, list) => pieces(items, size).map((piece, i) => ({ piece, list, start: i * size })));
+  const done: { list: number; start: number; result: U }[] = [];
+  let width = AT_ONCE;
+  const worker = async (_: unknown, number: number) => {
+    for (let job; number < width && (job = queue.shift()); ) {
+      const alone = width === 1;
       try {
-        results[i] = await work(items[i] as T);
+        done.push({ ...job, result: await work(job.piece, job.list) });
       } catch (error) {
-        next = items.length;
-        throw error;
+        if (!choked(error) || (alone && job.piece.length === 1)) {
+          [queue, width] = [[], 0];
+          throw error;
+        }
+        if (width === 0) return;
+        [width, size] = [1, Math.min(size, Math.ceil(job.piece.length / CUTS))];
+        queue = [job, ...queue].flatMap(({ piece, list, start }) => pieces(piece, size).map((part, i) => ({ piece: part, list, start: start + i * size })));
       }
     }
   };
-  await Promise.all(Array.from({ length: AT_ONCE }, worker));
-  return results;
+  // The one worker that goes on may have ended before another gave its piece back.
+  while (queue.length > 0) await Promise.all(Array.from({ length: width }, worker));
+  return done.sort((a, b) => a.list - b.list || a.start - b.start).map(({ result }) => result);
 }

@@ -15,7 +15,7 @@ import { NoAnswerError, RefusedError } from "./errors.js";
 import { afterHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
-import { inParallel, pieces } from "./parallel.js";
+import { choked, inPieces } from "./parallel.js";
 import { checkDiff, type Held, type ProvenPage, recordOf, type Shown, type Statement } from "./range.js";
 import type { Verifier } from "./verifier.js";
 
@@ -106,11 +106,11 @@ function differences(held: readonly Held[], records: readonly RangeRecord[]): Ch
 const codesOf = (error: unknown) =>
   error instanceof NoAnswerError ? error.failures.map((f) => (f.error instanceof RefusedError ? f.error.code : undefined)) : [];
 
-/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. Nodes that are only overloaded are not asked for more. */
+/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. Overloaded nodes and slow links are not asked for more. */
 function orNothing(error: unknown): undefined {
   const codes = codesOf(error);
   const overloaded = codes.includes("overloaded") && !codes.includes("outside_window") && !codes.includes("not_found");
-  if (overloaded || !(error instanceof NoAnswerError)) throw error;
+  if (overloaded || choked(error) || !(error instanceof NoAnswerError)) throw error;
   return undefined;
 }
 
@@ -169,8 +169,8 @@ export class Watcher {
 
   private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
     const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, signal);
-    const requests = changed.flatMap(({ pages, moves }) => pieces(pages, REQUEST_PAGES).map((some) => ({ pages: some, moves })));
-    const results = await inParallel(requests, async (older) => {
+    const results = await inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) => {
+      const older = { pages: some, moves: changed[shard]?.moves };
       const pages = await this.refresh(older, header, signal);
       return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
     });
@@ -187,7 +187,8 @@ export class Watcher {
       if (!shards.has(page.shard)) shards.set(page.shard, []);
       shards.get(page.shard)?.push(page);
     }
-    return inParallel([...shards], async ([shard, pages]) => {
+    return inPieces([[...shards]], 1, async (piece) => {
+      const [shard, pages] = piece[0] as [number, HeldPage[]];
       const moves = await this.source.nodes
         .ask(signal, async (node) => {
           const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });

@@ -1,7 +1,9 @@
 // The package against a real cluster: in Node.js, installed from its archive, and in Chromium.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
@@ -128,6 +130,22 @@ test("a gathered answer that is false is fetched from the holders themselves", a
   const caught = [];
   const client = await connect({ nodes: [gatherer.url], onBadAnswer: ({ node }) => caught.push(node) });
   assert.deepEqual([answered(await client.getMany(SOME_KEYS, { epoch: loaded })), caught], [SOME, [gatherer.url]]);
+});
+
+test("a slow link costs time, not the call", async (t) => {
+  // A reply of over 25,000 bytes begins, and never ends.
+  const front = createServer(async (request, response) => {
+    const body = request.method === "POST" ? await buffer(request) : undefined;
+    const reply = await fetch(cluster.urls[0] + request.url, { method: request.method, body });
+    const bytes = Buffer.from(await reply.arrayBuffer());
+    response.writeHead(reply.status).write(bytes.subarray(0, 25_000));
+    if (bytes.length <= 25_000) response.end();
+  });
+  await once(front.listen(0, "127.0.0.1"), "listening");
+  t.after(() => front.close().closeAllConnections());
+  const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
+  const [many, range] = await Promise.all([client.getMany(SOME_KEYS, { epoch: loaded }), client.range({ prefix: "pkg/", epoch: loaded })]);
+  assert.deepEqual([answered(client.verifier.checkReceipt(many.receipt())), pairs(client.verifier.checkReceipt(range.receipt()))], [SOME, RECORDS.slice(7, 1007)]);
 });
 
 test("an option that would be ignored is refused", async () => {
