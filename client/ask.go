@@ -404,7 +404,7 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 	}
 	if s.ofShard {
 		r.from.answered()
-		if s.seeds != nil && !slices.Contains(s.queue, r.from) {
+		if s.seeds != nil && !slices.Contains(s.queue[:s.next], r.from) {
 			s.client.doubtRoutes() // The map did not lead to it.
 		}
 	}
@@ -460,7 +460,7 @@ func (s *asking[T]) fail(n *node, err error) {
 		if err != nil {
 			continue
 		}
-		if f.named = append(f.named, hinted); s.seeds == nil && !slices.Contains(s.queue, hinted) {
+		if f.named = append(f.named, hinted); !slices.Contains(s.queue, hinted) {
 			s.queue = append(s.queue, hinted)
 		}
 	}
