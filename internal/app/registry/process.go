@@ -82,7 +82,7 @@ func (p *Process) Write(identity pki.KeyPair) error {
 
 // WriteIdentity replaces the certificate and key of a process that may be running.
 func (p *Process) WriteIdentity(identity pki.KeyPair) error {
-	return userfile.Write(p.Path(IdentityFile), identity.PEM(), 0o600)
+	return userfile.Replace(p.Path(IdentityFile), identity.PEM(), 0o600)
 }
 
 // Save replaces the process.json of a folder that exists.
@@ -91,7 +91,7 @@ func (p *Process) Save() error {
 	if err != nil {
 		return err
 	}
-	return userfile.Write(p.Path(processFile), data, 0o600)
+	return userfile.Replace(p.Path(processFile), data, 0o600)
 }
 
 // Upgrade gives a folder of an earlier release today's version, after which that release

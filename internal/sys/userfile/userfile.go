@@ -20,6 +20,19 @@ const maxLinks = 40
 // old or new, and that the new one is durable once it returns nil. The file keeps its
 // owner, its mode and the symbolic links to it. A device or a pipe is simply written to.
 func Write(path string, data []byte, perm fs.FileMode) error {
+	// A rename needs no right to the file, but one that was made read-only is meant to stay.
+	if old, err := os.Stat(path); err == nil && old.Mode().IsRegular() {
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		_ = f.Close() // Nothing was written.
+	}
+	return Replace(path, data, perm)
+}
+
+// Replace is Write that also replaces a read-only file, for those that a process must keep up to date.
+func Replace(path string, data []byte, perm fs.FileMode) error {
 	old, err := os.Stat(path)
 	if err == nil && !old.Mode().IsRegular() {
 		return os.WriteFile(path, data, perm)

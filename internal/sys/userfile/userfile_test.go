@@ -65,3 +65,21 @@ func TestAPipeIsWrittenTo(t *testing.T) {
 		t.Errorf("got %q, %v; want the text", got, err)
 	}
 }
+
+func TestAReadOnlyFileStays(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "receipt")
+	if err := errors.Join(os.Chmod(filepath.Dir(dir), 0o755), os.Chmod(dir, 0o777), os.WriteFile(path, []byte("old"), 0o444)); err != nil {
+		t.Fatal(err)
+	}
+	if os.Geteuid() == 0 {
+		const nobody = 65534
+		if err := syscall.Seteuid(nobody); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = syscall.Seteuid(0) })
+	}
+	if err := Write(path, []byte("new"), 0o666); !errors.Is(err, os.ErrPermission) {
+		t.Errorf("got %v, want it refused", err)
+	}
+}
