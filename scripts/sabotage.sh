@@ -111,6 +111,14 @@ sabotage "going back to a replica's own store" 'FAIL' \
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
 	internal/node/wal/wal.go ' && !slices.Contains(l.kept, segment)' ''
 
+judges=(./internal/testing/sim -run StaleCopy)
+
+sabotage "two other holders before a stale copy goes" 'FAIL.*one_other_holder' \
+	internal/node/reserve.go 'holders >= 2' 'holders >= 1'
+
+sabotage "keeping a stale copy for a pin" 'FAIL.*pinned' \
+	internal/node/reserve.go 'pin <= s.staleSince' 'false'
+
 judges=(./internal/crypto/commitment -run Packed)
 
 sabotage "the checksum of packed terms" 'seq 3, slot' \

@@ -34,10 +34,12 @@ type committer struct {
 	log    *writeAhead
 	failed func(error)
 
-	queue   []retired
-	bytes   int64 // queued or being committed
-	running bool
-	retryAt time.Duration
+	queue []retired
+	bytes int64 // queued or being committed
+	// halfBytes is the size of the upper halves that those have to copy.
+	halfBytes int64
+	running   bool
+	retryAt   time.Duration
 	// A queue of under lullBytes waits for lullAt. Just after a seal a core has its
 	// openings to check, its answers to send, and readers who find nothing cached.
 	lullAt time.Duration
@@ -63,6 +65,7 @@ func (n *Node) retire(s *shard) {
 		if r.Child != nil {
 			if q.child = n.adopt(r); q.child != nil {
 				q.child.focus = s.focus // Appends go on in the upper half.
+				n.commits.halfBytes += r.Child.Version.StoredBytes()
 			}
 		}
 		n.commits.queue = append(n.commits.queue, q)
@@ -125,7 +128,9 @@ func (c *committer) start() (drained bool) {
 		}
 		c.tidier.start()
 		for _, q := range queue {
-			c.bytes -= int64(q.Bytes)
+			if c.bytes -= int64(q.Bytes); q.child != nil {
+				c.halfBytes -= q.Child.Version.StoredBytes()
+			}
 			for _, s := range []*shard{q.shard, q.child} {
 				if s != nil {
 					s.commits--

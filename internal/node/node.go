@@ -125,6 +125,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		Params:      config.Keys.Manifest().Params,
 		PageRecords: config.Settings.PageRecords,
 		MemoryBytes: n.memory(storeMemoryPercent),
+		ScarceBytes: shortBytes + fullBytes,
 		Now:         env.Now,
 		Log:         env.Log(),
 		Damaged:     n.reportDamage,

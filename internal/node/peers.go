@@ -349,6 +349,7 @@ func (n *Node) tickPeers() {
 			}
 		}
 	}
+	n.tellOfRoom()
 	for _, p := range n.peers.ordered {
 		p.spacePulse(busy)
 	}
@@ -359,7 +360,8 @@ func (n *Node) tickPeers() {
 func (p *peer) spacePulse(busy bool) {
 	pulse, every := p.out.Pulse, uint64(sparsePulses)
 	switch {
-	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Silent) > 0 || p.pulse.Boot == 0 || p.pulse.Deaf:
+	case busy || pulse.Stuck || pulse.Deaf || pulse.SlowDisk || pulse.Lack != wire.NoReason || len(pulse.Unready)+len(pulse.Silent)+len(pulse.SplitRoom) > 0 ||
+		p.pulse.Boot == 0 || p.pulse.Deaf:
 		every = 1
 	case p.led:
 		every = calmPulses

@@ -28,8 +28,9 @@ const (
 // space is what a node knows of its room.
 type space struct {
 	short, full bool
-	clogged     bool // the store's folds wait for failed reads to pass, and its memory is used up
-	putsGoOn    bool // in some shard that it is a member of
+	clogged     bool  // the store's folds wait for failed reads to pass, and its memory is used up
+	putsGoOn    bool  // in some shard that it is a member of
+	spareBytes  int64 // free beyond the store's reserve, and what is accepted and not yet stored
 	measuring   bool
 	measureAt   time.Duration
 }
@@ -59,7 +60,7 @@ func (n *Node) measureSpace() {
 		if free-owedBytes > ampleBytes {
 			s.measureAt = now + ampleInterval
 		}
-		s.measuring, s.short, s.full, s.clogged = false, short, full, clogged
+		s.measuring, s.short, s.full, s.clogged, s.spareBytes = false, short, full, clogged, free-owedBytes
 	})
 }
 

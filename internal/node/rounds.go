@@ -119,7 +119,7 @@ func (n *Node) closeBatches(s *shard) {
 	}
 	n.nameCut(s)
 	// A split does not wait for the intake to empty, which under a flood it never does.
-	if s.split.due && s.split.at != nil && (!s.due || closed) {
+	if s.split.due && s.split.at != nil && (!s.due || closed) && n.hasRoomToSplit(s) {
 		n.feed(s, s.CloseSplit(s.split.at))
 	}
 }

@@ -67,6 +67,7 @@ type shard struct {
 	unchecked bool
 
 	behindSince time.Duration // when it lost its link to the sealed cut or last gained on it, or zero
+	staleSince  uint64        // the epoch since which it has lacked the sealed cut, or zero
 	behindEpoch uint64
 	behindSeq   uint64
 	askAt       time.Duration // when to ask the primary for missing batches, or zero

@@ -22,9 +22,12 @@ const (
 
 // A splitPlan is a primary's progress toward a split that the sealers have reserved.
 type splitPlan struct {
-	choosing bool   // a job is choosing at
-	at       []byte // nil until it is chosen
-	due      bool   // the epoch's last writes have had their turn
+	choosing  bool   // a job is choosing at
+	at        []byte // nil until it is chosen
+	due       bool   // the epoch's last writes have had their turn
+	halfBytes int64  // the room that the half from at on will take
+	// roomBytes is what this node, primary or not, sets aside for that.
+	roomBytes int64
 }
 
 // A focus says where a shard's writes go.
@@ -90,13 +93,15 @@ func (n *Node) chooseSplit(s *shard) {
 		}
 	}
 	var at []byte
+	var halfBytes int64
 	n.env.Go(machine.Urgent, func() {
 		if _, err := n.config.Keys.Slice(state.SplitTo); err == nil {
 			at = n.splitKey(version, focus)
+			halfBytes = n.store.HalfBytes(version, at)
 		}
 	}, func() {
 		if s.split.choosing = false; s.State().Generation == state.Generation {
-			s.split.at = at
+			s.split.at, s.split.halfBytes = at, halfBytes
 			n.touch(s)
 		}
 	})

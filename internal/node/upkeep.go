@@ -38,16 +38,19 @@ func (n *Node) ageShards() {
 	if len(n.commits.queue) == 0 || n.full() { // Otherwise the commit starts it.
 		n.commits.tidier.start()
 	}
-	if n.upkeep.pruning {
+	oldest := n.epoch - min(n.epoch, n.config.Settings.WindowEpochs)
+	if n.dropStale(oldest); n.upkeep.pruning {
 		return
 	}
-	oldest := n.epoch - min(n.epoch, n.config.Settings.WindowEpochs)
 	var due []uint32
 	for _, s := range n.ordered {
-		if (uint64(s.Shard())+n.epoch)%pruneEpochs != 0 || !s.ready() {
+		if (uint64(s.Shard())+n.epoch)%pruneEpochs != 0 {
 			continue
 		}
-		due = append(due, s.Shard())
+		// One that is not ready may be waiting for the room that this makes.
+		if due = append(due, s.Shard()); !s.ready() {
+			continue
+		}
 		s.ForgetIDs(n.oldestKeptID(n.epoch))
 		s.aging = append(s.aging, wire.Mark{Seq: s.Base().Seq, Epoch: n.epoch})
 		for len(s.aging) > 0 && s.aging[0].Epoch <= oldest {

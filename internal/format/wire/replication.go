@@ -95,6 +95,22 @@ type Pulse struct {
 	Deaf        bool          // it hears no healthy pulse from the receiver
 	Unready     []uint32      // the shared shards that it is recovering or repairing, ascending
 	Silent      []Peer        // the peers that it takes for dead, and had not known to be late
+	// SplitRoom has the room that it sets aside for the upper half of each shared shard that is to split.
+	SplitRoom []ShardBytes
+	// Holds, which goes only to a node that lacks room, has the sizes of the shared shards whose sealed cuts it has.
+	Holds []ShardBytes
+}
+
+// ShardBytes is an amount of disk for one shard.
+type ShardBytes struct {
+	Shard uint32
+	Bytes int64
+}
+
+// Walk implements codec.Walker.
+func (s *ShardBytes) Walk(c *codec.C) {
+	codec.Uint(c, &s.Shard)
+	codec.Int(c, &s.Bytes)
 }
 
 // Walk implements codec.Walker.
@@ -110,6 +126,8 @@ func (p *Pulse) Walk(c *codec.C) {
 	c.Bool(&p.Deaf)
 	codec.Each(c, &p.Unready, codec.Uint[uint32])
 	codec.Each(c, &p.Silent, codec.Uint[Peer])
+	codec.List(c, &p.SplitRoom)
+	codec.List(c, &p.Holds)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

@@ -61,6 +61,9 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 			h.spare = h.spare[:0].AddChanged(h.other, right[start:])
 			ok = h.matches(&s.params, v, i, h.spare)
 		}
+		for c := start; ok && c < len(right); c++ {
+			r.replaces(stored, right[c].Key)
+		}
 		if left := slices.DeleteFunc(stored, func(item rows.Item) bool { return !r.leftOver(item) }); ok && len(left) > 0 {
 			var sound []rows.Item
 			sound, failure = g.soundItems(left)

@@ -236,7 +236,11 @@ func (s *Store) copyRows(p *plan) error {
 
 // putRows stores changes outside a Commit's own batches.
 func (s *Store) putRows(h *history, changes []rows.Change) error {
-	if err := s.db.Put([]rows.Run{{Set: h.set, Changes: changes}}); err != nil {
+	return s.putRun(rows.Run{Set: h.set, Changes: changes})
+}
+
+func (s *Store) putRun(run rows.Run) error {
+	if err := s.db.Put([]rows.Run{run}); err != nil {
 		return err
 	}
 	s.catchUp()

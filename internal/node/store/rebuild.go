@@ -35,6 +35,8 @@ type Rebuild struct {
 	losses  uint64        // of the store, before it began
 	ingest  *rows.Ingest  // unless nil, it takes whole pages
 	changes []rows.Change // room to work in
+	// garbageBytes is the size of the stored records that the next rows replace.
+	garbageBytes int64
 }
 
 // Describe returns the version with the given pages, after checking that they
@@ -141,6 +143,7 @@ func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missi
 		for _, record := range wanted {
 			if i, ok := findItem(sound, record.Key); !ok || *sound[i].Row.Hash() != record.ValueHash {
 				missing = append(missing, record)
+				r.replaces(stored, record.Key)
 			}
 		}
 		for _, item := range stored {
@@ -150,10 +153,18 @@ func (r *Rebuild) compare(pages []uint32, want func(k int) []page.Record) (missi
 			}
 			if len(wanted) == 0 || !bytes.Equal(wanted[0].Key, key) {
 				deletions = append(deletions, rows.Change{Record: page.Record{Key: bytes.Clone(key)}, Seq: r.to.Seq(), Deleted: true})
+				r.replaces(stored, key)
 			}
 		}
 	})
 	return missing, deletions, err
+}
+
+// replaces notes that the record which stored has of a key, if any, is to become garbage.
+func (r *Rebuild) replaces(stored []rows.Item, key []byte) {
+	if i, ok := findItem(stored, key); ok {
+		r.garbageBytes += int64(rows.EntryBytes + len(key) + stored[i].Row.ValueBytes())
+	}
 }
 
 // leftOver reports whether no step vouches for a row. It is from a commit or a repair that was cut short.
@@ -253,7 +264,9 @@ func (r *Rebuild) put(changes []rows.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	return s.putRows(h, changes)
+	run := rows.Run{Set: h.set, Changes: changes, GarbageBytes: r.garbageBytes}
+	r.garbageBytes = 0
+	return s.putRun(run)
 }
 
 // check returns the version's totals once its rows are known to be right. It reads back

@@ -79,6 +79,8 @@ type Options struct {
 	// MemoryBytes bounds caches, indexes and buffers; garbage that awaits the
 	// collector comes on top. Zero means 256 MiB.
 	MemoryBytes int64
+	// ScarceBytes is the free room, beyond ReserveBytes, below which any garbage is worth a fold.
+	ScarceBytes int64
 	// Now is a clock that never goes back. Without one no failed read ever counts as a
 	// bad sector, and Open fails if any does.
 	Now func() time.Duration
@@ -179,7 +181,7 @@ func (s *Store) start(options Options) (err error) {
 		now = func() time.Duration { return 0 }
 	}
 	s.db, err = rows.Open(s.dir, rows.Options{
-		MemoryBytes: share(filesPercent), Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
+		MemoryBytes: share(filesPercent), ScarceBytes: options.ScarceBytes, Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Dropped: func(id rows.SetID) bool {
 			s.lastLife = max(s.lastLife, lifeOf(id))
 			l := lives[shardOf(id)]
@@ -272,10 +274,6 @@ func (s *Store) limitPending() {
 	roomBytes := max(s.cache.fullBytes-indexBytes-s.cache.indexes.Load()-s.cache.history.Load(), s.cache.fullBytes/4)
 	s.db.Limit(roomBytes*3/4, s.squeezedPendingBytes.Load())
 }
-
-// ReserveBytes returns the free room that the store needs to get rid of all its
-// garbage: each table may grow by its pending rows before the log can go.
-func (s *Store) ReserveBytes() int64 { return s.db.Stats().PendingBytes + 2*s.db.FoldRoomBytes() }
 
 // Stats describes a store's use of its machine.
 type Stats struct {

@@ -29,6 +29,8 @@ type Disk struct {
 	SlowTime time.Duration
 	// Full leaves no room for anything.
 	Full bool
+	// FreeBytes, unless nil, is the room that the disk reports. No write fails for it.
+	FreeBytes func() uint64
 	// FailSync makes the next fsync fail. As on Linux, its bytes stay readable
 	// until the power fails, and no later fsync writes them.
 	FailSync bool

@@ -229,6 +229,8 @@ func (m *mount) Stat(name string) (vfs.FileInfo, error) {
 func (m *mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if m.full() {
 		return vfs.DiskUsage{TotalBytes: diskBytes, UsedBytes: diskBytes}, nil
+	} else if m.live() && m.boot.Disk.FreeBytes != nil {
+		return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: m.boot.Disk.FreeBytes()}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: diskBytes, AvailBytes: diskBytes}, nil
 }

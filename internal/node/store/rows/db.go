@@ -34,6 +34,8 @@ import (
 type Options struct {
 	// MemoryBytes sets the sizes of files and buffers, and bounds the pending rows until Limit does.
 	MemoryBytes int64
+	// ScarceBytes is the free room, beyond ReserveBytes, below which any garbage is worth a fold.
+	ScarceBytes int64
 	// Dropped reports whether what Open finds of a Set is left over from a Drop.
 	Dropped func(SetID) bool
 	// Needs says what a fold must keep of a Set.

@@ -37,6 +37,8 @@ type part struct {
 	folding bool
 	// due says that the part is worth folding, however much room there is.
 	due bool
+	// yieldBytes is about what a fold would free, as of the last Review.
+	yieldBytes int64
 	// setback, unless nil, says that its last fold failed.
 	setback *setback
 }
@@ -55,6 +57,16 @@ func (s *Set) Floor() uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.floor
+}
+
+// BytesFrom returns about how much room the rows from a key on take, past ones included.
+func (s *Set) BytesFrom(key []byte) (sizeBytes int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i := s.find(PrefixOf(key), key); i < len(s.parts); i++ {
+		sizeBytes += s.parts[i].tableBytes() + s.parts[i].logBytes
+	}
+	return sizeBytes
 }
 
 // find returns the index of the part that holds a key.

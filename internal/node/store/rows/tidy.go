@@ -29,12 +29,16 @@ const (
 // FoldRoomBytes is the room that one fold needs, unless one key's history is larger.
 func (db *DB) FoldRoomBytes() int64 { return (dueTables + 2) * db.targetBytes() }
 
+// ReserveBytes returns the free room that it takes to get rid of all garbage: each table may
+// grow by its pending rows before the log can go.
+func (db *DB) ReserveBytes() int64 { return db.pendingLogBytes.Load() + 2*db.FoldRoomBytes() }
+
 func (db *DB) markDue(p *part) {
 	p.due = true
 	db.foldDue.Store(true)
 }
 
-// Review marks the parts that hold enough garbage, now that the Set's needs have shrunk.
+// Review finds the parts' garbage, and marks those that hold enough, now that the Set's needs have shrunk.
 func (s *Set) Review(needs Needs) {
 	newest, sum := needs.Ranges[len(needs.Ranges)-1], needs.sum()
 	s.mu.Lock()
@@ -48,6 +52,7 @@ func (s *Set) Review(needs Needs) {
 		if t := p.table; t != nil && max(t.maxSeq, newest.First) <= needs.Floor && (t.floor < t.maxSeq || t.needsSum != sum) {
 			garbageBytes += t.pastBytes + t.bytesOutside(newest.Lo, newest.Hi)
 		}
+		p.yieldBytes = garbageBytes
 		gone := !page.Below(p.key, newest.Hi) || !page.Below(newest.Lo, s.end(i))
 		if garbageBytes > 0 && garbageBytes*garbageShare >= p.tableBytes() || gone && !p.empty() && newest.First <= needs.Floor {
 			s.db.markDue(p)
@@ -71,6 +76,7 @@ func (t *table) bytesOutside(lo, hi []byte) (sizeBytes int64) {
 // pressure says how full each of the limits is, where 1 is full.
 type pressure struct {
 	memory, pending, log float64
+	scarce               bool // room is, so that all garbage is to go
 	oldestSegment        uint32
 	at                   time.Duration
 }
@@ -79,7 +85,8 @@ func (db *DB) pressure() pressure {
 	oldest, logBytes := db.log.Oldest()
 	tablesBytes := db.tablesBytes.Load()
 	pendingLimit := max(tablesBytes/pendingShare, db.options.MemoryBytes, db.tableBytes)
-	pendingLimit = max(min(pendingLimit, (db.dir.FreeBytes()+logBytes)/roomShare), 1)
+	freeBytes := db.dir.FreeBytes()
+	pendingLimit = max(min(pendingLimit, (freeBytes+logBytes)/roomShare), 1)
 	// Only the window's history may take the log past its share of the tables.
 	expiredBytes := db.log.BytesBefore(db.expired.Load())
 	expiredLimit := max(logFactor*tablesBytes/pendingShare, db.tableBytes)
@@ -87,6 +94,7 @@ func (db *DB) pressure() pressure {
 		memory:        float64(db.pendingMemoryBytes.Load()) / float64(max(db.memoryGoalBytes.Load(), 1)),
 		pending:       float64(db.pendingLogBytes.Load()) / float64(pendingLimit),
 		log:           max(float64(logBytes)/float64(logFactor*pendingLimit), float64(expiredBytes)/float64(expiredLimit)),
+		scarce:        freeBytes < db.ReserveBytes()+db.options.ScarceBytes,
 		oldestSegment: oldest.Number,
 		at:            db.options.Now(),
 	}
@@ -130,7 +138,7 @@ func (db *DB) Tidy() (folded bool, err error) {
 
 // choose claims the parts for the next fold, or returns nil.
 func (db *DB) choose(now pressure) *fold {
-	if due := db.foldDue.Swap(false); !due && now.memory <= 1 && now.pending <= 1 && now.log <= 1 {
+	if due := db.foldDue.Swap(false); !due && !now.scarce && now.memory <= 1 && now.pending <= 1 && now.log <= 1 {
 		return nil
 	}
 	for {
@@ -165,10 +173,14 @@ func (db *DB) worth(p *part, now pressure) float64 {
 	const first = 1 << 20
 	cost := float64(p.tableBytes() + p.logBytes + fileBytes)
 	switch {
-	case p.folding || p.empty() && !p.isDue() || p.setback != nil && now.at < p.setback.retryAt:
+	case p.folding || p.setback != nil && now.at < p.setback.retryAt:
 		return 0
 	case now.memory > 1 && !p.empty():
 		return first * float64(p.memoryBytes) / cost
+	case now.scarce && p.yieldBytes > 0:
+		return 3 + float64(p.yieldBytes)/cost
+	case p.empty() && !p.isDue():
+		return 0
 	case p.isDue():
 		return 2 + float64(p.logBytes)/cost
 	case now.log > 1 && p.oldest.Segment() <= now.oldestSegment:

@@ -1,0 +1,150 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+)
+
+// This file is for the two cases in which a shard takes its room twice. A split copies the upper half
+// once it is sealed, so it waits until every holder has set that room aside. A replica that is far behind
+// keeps its old records beside the new ones, so on a full disk it gives them up, and is copied anew.
+
+// A stale copy goes only if it is larger than its shard by one part in staleShare, and by staleBytes.
+// Otherwise a node that is too small for its shards would copy them again and again.
+const (
+	staleShare = 16
+	staleBytes = 1 << 20
+)
+
+// tellOfRoom completes the pulses that are about to go.
+func (n *Node) tellOfRoom() {
+	tell := func(s *shard, add func(p *peer)) {
+		for _, id := range s.State().Followers() {
+			if p := n.peers.byID[id]; p != nil {
+				add(p)
+			}
+		}
+	}
+	var closed, reserved []*shard
+	lacking := slices.ContainsFunc(n.peers.ordered, func(p *peer) bool { return p.pulse.Lack == wire.DiskFull })
+	for _, s := range n.ordered {
+		if s.split.roomBytes = 0; !s.listed || !s.ready() {
+			continue
+		}
+		if s.Splits() != nil {
+			closed = append(closed, s)
+		} else if s.State().SplitTo != 0 {
+			reserved = append(reserved, s)
+		}
+		if lacking && s.Member() && s.Holds() {
+			tell(s, func(p *peer) {
+				if p.pulse.Lack == wire.DiskFull {
+					p.out.Pulse.Holds = append(p.out.Pulse.Holds, wire.ShardBytes{Shard: s.Shard(), Bytes: s.Base().Version.StoredBytes()})
+				}
+			})
+		}
+	}
+	// Only the primary knows where a shard will split, so each in turn is offered all that is left.
+	leftBytes := n.upkeep.space.spareBytes - fullBytes - n.commits.halfBytes
+	for _, s := range append(closed, reserved...) {
+		s.split.roomBytes = max(leftBytes, 0)
+		leftBytes -= s.Base().Version.StoredBytes()
+		tell(s, func(p *peer) {
+			p.out.Pulse.SplitRoom = append(p.out.Pulse.SplitRoom, wire.ShardBytes{Shard: s.Shard(), Bytes: s.split.roomBytes})
+		})
+	}
+}
+
+func bytesOf(list []wire.ShardBytes, s *shard) (sizeBytes int64, ok bool) {
+	if i := slices.IndexFunc(list, func(e wire.ShardBytes) bool { return e.Shard == s.Shard() }); i >= 0 {
+		return list[i].Bytes, true
+	}
+	return 0, false
+}
+
+// hasRoomToSplit reports whether each member and learner that would take the split of s has room for it.
+func (n *Node) hasRoomToSplit(s *shard) bool {
+	state := s.State()
+	return s.split.roomBytes >= s.split.halfBytes && !slices.ContainsFunc(slices.Concat(state.Members, state.Learners), func(id wire.Peer) bool {
+		if !n.able(id, s.Shard()) || n.peers.byID[id].pulse.Stuck {
+			return false
+		}
+		roomBytes, _ := bytesOf(n.peers.byID[id].pulse.SplitRoom, s)
+		return roomBytes < s.split.halfBytes
+	})
+}
+
+// expendable returns the present size of s, if this node's copy of it proves no epoch of the window
+// and no pin, and two other members hold the sealed cut.
+func (n *Node) expendable(s *shard, oldestEpoch uint64) (sizeBytes int64, ok bool) {
+	if s.staleSince == 0 || s.staleSince >= oldestEpoch || slices.ContainsFunc(n.pins, func(pin uint64) bool { return pin <= s.staleSince }) ||
+		!s.atRest() || s.Advances() || s.Splits() != nil || s.life == stored {
+		return 0, false
+	}
+	holders := 0
+	for _, id := range s.State().Members {
+		if !n.able(id, s.Shard()) {
+			continue
+		}
+		if theirs, holds := bytesOf(n.peers.byID[id].pulse.Holds, s); holds {
+			holders, sizeBytes = holders+1, max(sizeBytes, theirs)
+		}
+	}
+	return sizeBytes, holders >= 2
+}
+
+// dropStale runs each epoch. A full node takes no deletes and makes no repair, so nothing else would
+// turn the records of a replica that is behind into garbage.
+func (n *Node) dropStale(oldestEpoch uint64) {
+	type copyOf struct {
+		*shard
+		number    uint32
+		sizeBytes int64
+	}
+	var stale []copyOf
+	for _, s := range n.ordered {
+		if !s.listed || !s.Follows() || s.Linked() {
+			s.staleSince = 0
+		} else if s.staleSince == 0 {
+			s.staleSince = n.epoch
+		}
+		if n.upkeep.space.full && !n.upkeep.dropping && n.upkeep.unread.err == nil {
+			if sizeBytes, ok := n.expendable(s, oldestEpoch); ok {
+				stale = append(stale, copyOf{s, s.Shard(), sizeBytes})
+			}
+		}
+	}
+	if len(stale) == 0 {
+		return
+	}
+	n.upkeep.dropping = true // No repair starts meanwhile.
+	n.env.Go(machine.Urgent, func() {
+		stale = slices.DeleteFunc(stale, func(c copyOf) bool {
+			return n.store.HeldBytes(c.number) < c.sizeBytes+c.sizeBytes/staleShare+staleBytes
+		})
+	}, func() {
+		var numbers []uint32
+		for _, c := range stale {
+			if _, ok := n.expendable(c.shard, oldestEpoch); ok {
+				n.env.Log().Warn("the disk is full, so a replica that is far behind is deleted and will be copied anew", "shard", c.Shard())
+				n.readers.close(c.shard)
+				c.Reset()
+				c.life, c.unchecked, c.storedSeq, c.aging = absent, false, 0, nil
+				numbers = append(numbers, c.Shard())
+			}
+		}
+		var err error
+		n.env.Go(machine.Urgent, func() {
+			for _, number := range numbers {
+				err = errors.Join(err, n.store.Drop(number))
+			}
+		}, func() {
+			if n.upkeep.dropping = false; err != nil {
+				n.env.Log().Warn("some files of those replicas stay for now", "error", err)
+			}
+		})
+	})
+}

@@ -1,0 +1,29 @@
+package store
+
+import "github.com/shardroot/shardroot/internal/node/store/rows"
+
+// This file says how much of the disk things take, so that work can wait until there is room for it.
+
+// ReserveBytes returns the free room that the store needs to get rid of all its garbage.
+func (s *Store) ReserveBytes() int64 { return s.db.ReserveBytes() }
+
+// StoredBytes returns about how much room v takes in a store that has no other version.
+func (v *Version) StoredBytes() int64 { return v.bytes + v.records*rows.EntryBytes }
+
+// HeldBytes returns about how much room a shard takes, with its history and what repairs have left.
+func (s *Store) HeldBytes(shard uint32) int64 { return s.bytesFrom(shard, nil) }
+
+// HalfBytes returns about how much room it takes to commit a split of v at a key. It may be more
+// than that, but leaves out the unsaved batches.
+func (s *Store) HalfBytes(v *Version, at []byte) int64 {
+	base, _ := v.unsaved()
+	return min(v.StoredBytes(), s.bytesFrom(base.shard, at))
+}
+
+func (s *Store) bytesFrom(shard uint32, key []byte) int64 {
+	var set *rows.Set
+	if s.viewHistory(shard, func(h *history) { set = h.set }); set == nil {
+		return 0
+	}
+	return set.BytesFrom(key)
+}

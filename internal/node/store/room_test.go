@@ -1,0 +1,60 @@
+package store
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestScatteredDeletesFreeTheirRoomOnceItIsScarce(t *testing.T) {
+	const records, valueBytes = 600, 4000
+	options := testOptions(16, 16, 16)
+	options.ScarceBytes = 4 << 20
+	disk := newSmallDisk(1 << 30)
+	s := openStore(t, disk, options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, records, make([]byte, valueBytes)))
+	s.Prune(0, v.Seq(), nil)
+	tidy(t, s)
+	for i := 0; i < records; i += 10 {
+		v = seal(t, s, v, puts(i, i+1, nil))
+	}
+	s.Prune(0, v.Seq(), nil)
+	tidy(t, s)
+	before := s.Stats().TableBytes
+	if before < records*valueBytes {
+		t.Fatalf("the tables take %d bytes, so a little garbage was folded though there is room", before)
+	}
+	disk.sizeBytes.Store(s.Stats().DiskBytes + s.ReserveBytes() + options.ScarceBytes/2)
+	if tidy(t, s); before-s.Stats().TableBytes < records/10*valueBytes {
+		t.Errorf("%d deleted values of %d bytes freed %d", records/10, valueBytes, before-s.Stats().TableBytes)
+	}
+}
+
+func TestDeletesThatARepairBringsFreeTheirRoom(t *testing.T) {
+	const records = 600
+	for _, byChanges := range []bool{true, false} {
+		options := testOptions(16, 16, 16)
+		s, source, writes := openStore(t, vfs.NewMem(), options), openStore(t, vfs.NewMem(), options), puts(0, records, make([]byte, 4000))
+		s.Prune(0, seal(t, s, s.Empty(0, nil, nil), writes).Seq(), nil)
+		tidy(t, s)
+		before := s.Stats().TableBytes
+		v := seal(t, source, seal(t, source, source.Empty(0, nil, nil), writes), puts(0, records, nil))
+		if byChanges {
+			var changes []Change
+			for i := range records {
+				changes = append(changes, Change{Key: numbered(i), Deleted: true})
+			}
+			to, err := s.Describe(0, v.Seq(), nil, nil, v.pageList())
+			check(t, err)
+			r, err := s.Rebuild(to)
+			check(t, err)
+			_, err = r.PutChanges(0, [][]Change{changes})
+			check(t, err)
+		}
+		repairTo(t, s, source, v)
+		s.Prune(0, v.Seq(), nil)
+		if tidy(t, s); s.Stats().TableBytes > before/10 || before == 0 {
+			t.Errorf("by changes (%v): the tables went from %d bytes to %d", byChanges, before, s.Stats().TableBytes)
+		}
+	}
+}

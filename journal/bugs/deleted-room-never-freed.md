@@ -1,0 +1,12 @@
+# Scattered deletes freed no room, so a full registry went on refusing puts
+State: fixed
+Kind: hang
+Found by: an independent tester of the store
+
+A table was folded for its garbage only once a quarter of it was deleted, however short the node was. Deletions are tiny in the log, and
+the puts that would have called for folds were refused.
+
+With under 128 MiB to spare, which is where a node stops being short, any garbage is now worth a fold, the best yield first.
+
+Test: `TestScatteredDeletesFreeTheirRoomOnceItIsScarce`. In the script, 68 MiB of deletes now free 60 to 82 MiB, and puts resume.
+Cost: a node that is short of room rewrites tables for little gain.
