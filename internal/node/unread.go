@@ -39,14 +39,17 @@ func (n *Node) tickUnread() {
 		n.env.Log().Warn("the node runs without what its disk cannot read, and keeps those files until every shard is whole", "error", u.err)
 	}
 	var whole []uint32
+	allWhole := n.session.informed
 	for _, s := range n.ordered {
 		if s.life == serving {
 			whole = append(whole, s.Shard())
+		} else if s.listed || s.life != absent {
+			allWhole = false
 		}
 	}
 	// A shard that serves may still lack past epochs, which no repair brings.
 	lasted := now-u.since >= store.Lasting
-	done := lasted && n.session.informed && len(whole) == len(n.ordered)
+	done := lasted && allWhole
 	turn, readable := u.turn, false
 	u.running, u.turn = true, turn+1
 	n.env.Go(machine.Urgent, func() {

@@ -75,6 +75,9 @@ func (n *Node) ageShards() {
 // committed, so nothing is recovering meanwhile.
 func (n *Node) dropShards() {
 	gone := func(s *shard) bool {
+		if n.upkeep.unread.err != nil && !s.listing.released {
+			return false // It may seem absent only because its steps could not be read.
+		}
 		return !s.listed && s.disposable() && s.atRest() && (s.Splits() == nil || !n.replays(s))
 	}
 	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {

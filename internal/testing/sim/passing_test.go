@@ -293,3 +293,24 @@ func TestCallsThatFailOnEverySealerLoseNothing(t *testing.T) {
 		}
 	}
 }
+
+// Without its steps the shard looks like what a first repair has left.
+func TestAReleasedNodeKeepsAShardWhoseStepsItCannotRead(t *testing.T) {
+	l := oneShard
+	l.nodes, l.window = 4, 4
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+	c := scenario(t, l)
+	c.seals(62) // The WAL lets go of the batches.
+	p := c.nodes[2]
+	p.stop()
+	c.mover = p.ID
+	c.await("the release", func() bool { return !slices.Contains(c.shard().Holders(), p.ID) })
+	c.mover = 0
+	for _, id := range c.shard().Members {
+		c.replaceDisk(c.process(id), sim.NewFiles())
+	}
+	c.failCalls([]*process{p}, lapses[0], ".steps", 100)
+	p.resume()
+	c.seals(10)
+	c.finish()
+}
