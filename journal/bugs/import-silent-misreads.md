@@ -19,4 +19,5 @@ Found by: an independent tester of the Go client and the command line
 
 **Test.** `TestALineIsReadAsItStandsOrNamed`. All five of the tester's files are now read rightly or reported.
 
-**Cost.** Some files that were misread are now refused. JSON Lines takes longer to parse.
+**Cost.** Some files that were misread are now refused. On a busy machine, records of 230 bytes were parsed at about 135,000 a second from JSON Lines,
+where it had been 250,000, and at 540,000 from CSV, where it had been 680,000 to 880,000.
