@@ -61,8 +61,9 @@ func (n *Node) recallIDs(s *shard) {
 	}
 	sources := n.sources(s)
 	var answered []wire.Peer
+	stored, newest := false, rc.Through.Epoch
 	n.env.Go(machine.Patient, func() {
-		if !recallStored(n.store, rc) {
+		if stored = recallStored(n.store, rc); !stored {
 			answered = recallFrom(n.env, sources, rc)
 		}
 	}, func() {
@@ -72,7 +73,9 @@ func (n *Node) recallIDs(s *shard) {
 		}
 		n.touch(s)
 		if s.Recalled(rc, &n.ids, everyone) {
-			s.idRest = 0
+			if s.idRest = 0; !stored {
+				n.borrowed.Store(new(append(n.borrowings(), borrowing{s, rc, newest})))
+			}
 			n.recallIDs(s)
 			return
 		}
@@ -119,17 +122,49 @@ func (b *builder) skippedIDs(a *attempt) []byte {
 	return note.Encode()
 }
 
-// answerIDs gives a peer the ids that the store has, however many gaps lie before or after them.
+// answerIDs gives a peer the ids that the node has, however many gaps lie before or after them.
 func (n *Node) answerIDs(want *wire.WantIDs) *wire.IDs {
 	rc := replica.NewRecall(want)
 	recallStored(n.store, rc)
+	for _, b := range n.borrowings() {
+		rc.Take(b.recall)
+	}
 	return rc.Share()
 }
 
+// A borrowing is ids that a table has from a peer, and the store lacks. A primary that goes by
+// them must be able to show them to its backups, even when that peer is gone.
+type borrowing struct {
+	shard  *shard
+	recall *replica.Recall // no longer changed
+	newest uint64          // the epoch of its last cut
+}
+
+// borrowings may be called from anywhere. Only the loop adds to the list, and it changes no entry.
+func (n *Node) borrowings() []borrowing {
+	if list := n.borrowed.Load(); list != nil {
+		return *list
+	}
+	return nil
+}
+
+// forgetIDs lets go of what no table has any longer.
+func (n *Node) forgetIDs() {
+	n.ids.Forget(n.oldestKeptID(n.epoch))
+	n.borrowed.Store(new(slices.DeleteFunc(slices.Clone(n.borrowings()), func(b borrowing) bool {
+		return n.shards[b.shard.Shard()] != b.shard || b.shard.IDsFrom() >= b.newest
+	})))
+}
+
 // oldestID returns the oldest epoch that a request id may name, in a batch that is
-// judged by the given one. An older write has expired.
+// judged by the given one. An older write has expired. Every node gets the same, or else zero: the
+// notice may not reach back far enough for a batch that is too old to be sealed, and a guess could blame an honest primary.
 func (n *Node) oldestID(judged uint64) uint64 {
-	return judged - min(judged, n.epochsIn(idMemory))
+	interims, settings := n.session.interims, &n.config.Settings
+	if oldest := interims.Back(judged, settings.IDSeals()); oldest >= interims.Back(n.epoch, settings.NoticedSeals()) {
+		return oldest
+	}
+	return 0
 }
 
 // oldestKeptID returns from which epoch on a table keeps ids in memory. That covers a

@@ -97,20 +97,19 @@ func (k *keeper) readSlot(slot int) (root keptRoot, err error) {
 		return root, err
 	}
 	data, err := io.ReadAll(f)
-	// The process that wrote it may have been killed before its sync.
-	if syncErr := f.Sync(); syncErr != nil && !durable.IsFull(syncErr) {
-		err = fmt.Errorf("%w: %w", errKeptSync, syncErr)
-	} else {
-		err = errors.Join(err, syncErr)
-	}
 	if err = errors.Join(err, f.Close()); err != nil {
 		return root, err
 	}
 	k.sizes[slot] = len(data)
-	if _, err = frame.Next(data, &root); errors.Is(err, frame.ErrBroken) {
+	rest, err := frame.Next(data, &root)
+	if errors.Is(err, frame.ErrBroken) {
 		return keptRoot{}, nil
+	} else if err != nil {
+		return keptRoot{}, err
 	}
-	return root, err
+	// The process that wrote it may have been killed before its sync, or by the failure of that,
+	// after which the bytes are readable and no later sync writes them.
+	return root, k.overwrite(slot, bytes.Clone(data[:len(data)-len(rest)]))
 }
 
 func (k *keeper) writeSlot(slot int, root keptRoot) (err error) {
@@ -120,7 +119,10 @@ func (k *keeper) writeSlot(slot int, root keptRoot) (err error) {
 	}
 	size := max(len(data), k.sizes[slot])
 	if k.epochs[slot] = 0; fresh {
-		err = durable.WriteFile(k.fs, k.path(slot), data)
+		// A device that fails a new file may have failed its sync.
+		if err = durable.WriteFile(k.fs, k.path(slot), data); err != nil && !durable.IsFull(err) && !durable.IsShortage(err) {
+			err = fmt.Errorf("%w: %w", errKeptSync, err)
+		}
 	} else {
 		err = k.overwrite(slot, data)
 	}

@@ -78,6 +78,7 @@ type Node struct {
 	short    atomic.Bool // the last Squeeze took more than the caches could give
 	outgrown *OutgrownError
 	ids      replica.IDPool
+	borrowed atomic.Pointer[[]borrowing]
 
 	epoch    uint64
 	pins     []uint64

@@ -20,6 +20,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 	now := n.env.Now()
 	s.informed, s.noticeAt, s.interim = true, now, m.Interim
 	s.judgedLag.Store(m.JudgedLag)
+	s.interims, s.windowStart = m.Interims, m.WindowStart(&n.config.Settings)
 	s.link.Notice(from, m, now)
 	s.witness, s.witnessEpoch = bytes.Clone(m.SignedRoot), m.Epoch
 	n.keepWitness()

@@ -24,8 +24,6 @@ const (
 	earlyTurn  = time.Second
 	// behindGrace is how long a sealed batch may still be on its way.
 	behindGrace = 500 * time.Millisecond
-	// idMemory is how long a shard remembers request ids (R7).
-	idMemory = 2 * time.Minute
 )
 
 // recovery gives replicas their bases: from this node's store, from nothing if

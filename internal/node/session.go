@@ -14,11 +14,13 @@ var ErrReplaced = home.ErrReplaced
 
 // session is a node's standing with the sealers.
 type session struct {
-	link      *home.Link
-	informed  bool // a notice has come since this boot
-	noticeAt  time.Duration
-	judgedLag atomic.Uint64 // as in that notice; jobs read it too
-	interim   bool          // that notice was of an interim seal
+	link        *home.Link
+	informed    bool // a notice has come since this boot
+	noticeAt    time.Duration
+	judgedLag   atomic.Uint64 // as in that notice; jobs read it too
+	interims    wire.Interims // as in that notice
+	windowStart uint64
+	interim     bool // that notice was of an interim seal
 
 	// witness is the newest signed root, which is on its way to the keeper and the WAL (R14).
 	witness      []byte

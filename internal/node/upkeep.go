@@ -33,12 +33,12 @@ func (n *Node) tickUpkeep() {
 func (n *Node) ageShards() {
 	n.dropShards()
 	n.relay.Age()
-	n.ids.Forget(n.oldestKeptID(n.epoch))
+	n.forgetIDs()
 	n.reviewFit()
 	if len(n.commits.queue) == 0 || n.full() { // Otherwise the commit starts it.
 		n.commits.tidier.start()
 	}
-	oldest := n.epoch - min(n.epoch, n.config.Settings.WindowEpochs)
+	oldest := n.session.windowStart
 	if n.dropStale(oldest); n.upkeep.pruning {
 		return
 	}
@@ -62,9 +62,10 @@ func (n *Node) ageShards() {
 		return
 	}
 	n.upkeep.pruning = true
-	pins := n.pins
+	pins, oldestID := n.pins, n.oldestID(n.oldestKeptID(n.epoch))
 	n.env.Go(machine.Bulk, func() {
 		for _, number := range due {
+			n.store.KeepNotes(number, oldestID)
 			n.store.Prune(number, oldest, pins)
 		}
 	}, func() { n.upkeep.pruning = false })

@@ -39,10 +39,7 @@ type failover struct {
 	hurryFrom, hurryUntil time.Duration
 	interimAt             time.Duration
 
-	regularUnixMilli int64 // the date of the last regular seal
-	interim          bool  // the newest seal was not one
-	// regulars are the epochs of the last few regular seals, oldest first.
-	regulars []uint64
+	interim bool // the newest seal was not a regular one
 }
 
 // watchSealers tells nodes of a sealer that has fallen silent. They tell their
@@ -137,28 +134,17 @@ func (s *Sealer) interimDue() bool {
 // sealInterim seals the cuts that are ready, if any are, and leaves the schedule as it is.
 func (s *Sealer) sealInterim() {
 	if cuts := s.cuts(); len(cuts) > 0 && s.interimDue() {
-		s.propose(&ledger.Seal{Cuts: cuts}, 0)
+		s.propose(&ledger.Seal{Cuts: cuts, Interim: true}, 0)
 	}
 	s.interimAt = s.env.Now() + checkAheadPause
 }
 
-// noteSeal tells an interim seal from a regular one by its date, which is the same
-// on every sealer. Regular ones are dated at least an epoch apart, give or take a clock.
-func (s *Sealer) noteSeal() {
-	since := time.Duration(s.ledger.UnixMilli-s.regularUnixMilli) * time.Millisecond
-	s.interim = s.interval() >= minHurriedEpoch && since > 0 && since < s.interval()-s.interval()/(2*interimPart)
-	if !s.interim {
-		s.regularUnixMilli = s.ledger.UnixMilli
-		s.regulars = append(s.regulars[max(0, len(s.regulars)-int(s.Settings.JudgedLag())):], s.ledger.Epoch)
-	}
-	s.interimAt = max(s.interimAt, s.env.Now()+s.interval()/interimPart)
+func (s *Sealer) noteSeal(seal *ledger.Seal) {
+	s.interim, s.interimAt = seal.Interim, max(s.interimAt, s.env.Now()+s.interval()/interimPart)
 }
 
 // judgedLag is Settings.JudgedLag, which stands for a time, with the interim seals of that time added.
 func (s *Sealer) judgedLag() uint64 {
 	lag := s.Settings.JudgedLag()
-	if len(s.regulars) > 0 {
-		lag = max(lag, s.ledger.Epoch-s.regulars[0])
-	}
-	return lag
+	return max(lag, s.ledger.Epoch-s.ledger.Interims.Back(s.ledger.Epoch, lag))
 }

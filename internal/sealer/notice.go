@@ -211,6 +211,8 @@ func (s *Sealer) notice(e *epoch, n *ledger.Node, openings []commitment.Opening)
 		Boot: n.Boot, Epoch: e.state.Epoch, SignedRoot: e.signedRoot, Interim: e.interim, Pins: e.state.Pins, MapVersion: e.state.MapVersion,
 		Shards: make([]wire.SealedShard, len(n.Holds)),
 	}
+	notice.Interims = e.state.Interims.From(e.state.Interims.Back(e.state.Epoch, s.Settings.NoticedSeals()))
+	notice.WindowInterims = e.state.Epoch - min(e.state.Epoch, e.state.WindowEpochs) - e.state.WindowStart()
 	peers := []wire.Peer{n.ID} // A node hears of its own address too, in case that has changed.
 	for i, shard := range n.Holds {
 		notice.Shards[i] = sealedShard(e.shards[shard], openings[shard])

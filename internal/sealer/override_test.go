@@ -46,6 +46,19 @@ func TestOldDisksWaitForTheOnlyNodeThatKnowsBetter(t *testing.T) {
 	}
 }
 
+// An empty node answers like any other, so only the one that stays off must be named.
+func TestAFullStopWithAnEmptyNodeAndALostOne(t *testing.T) {
+	w := running(t, 3)
+	w.run(interval / 2)
+	w.sealers[0].lost = []wire.Peer{w.nodes[3].id}
+	w.coldStart(w.copyDisks())
+	w.nodes[2].witness = nil
+	for _, n := range w.nodes[:3] {
+		n.start()
+	}
+	w.seals(2)
+}
+
 func TestAFirstStartNeedsMostNodesIfTheyAreNew(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, 1)

@@ -307,7 +307,7 @@ func (r *replicated) Apply(data []byte) error {
 		}
 		return nil
 	}
-	s.noteSeal()
+	s.noteSeal(entry.Seal)
 	s.rhythm(s.env.Now())
 	s.sealedEpoch()
 	s.build()

@@ -65,7 +65,13 @@ func (p *process) servesHistory(pins ...uint64) {
 			p.Errorf("epoch %d is not older than epoch %d", epoch, newest.Epoch)
 		}
 		request := &wire.EpochRequest{Epoch: epoch, Shards: []uint32{0, 11, 1 << 30}, Key: []byte("00002x")}
-		if epoch+window < newest.Epoch && !slices.Contains(pins, epoch) {
+		regular := newest.Epoch - epoch // Interim seals take no time.
+		for _, interim := range p.State().Interims {
+			if interim > epoch && interim <= newest.Epoch {
+				regular--
+			}
+		}
+		if regular > window && !slices.Contains(pins, epoch) {
 			p.refuses(request, wire.TooOld)
 			continue
 		}

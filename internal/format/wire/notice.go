@@ -54,6 +54,10 @@ type Notice struct {
 	// the seal came between two regular ones, whose times it does not change.
 	Age     time.Duration
 	Interim bool
+	// Interims has those of the last Settings.NoticedSeals. WindowInterims is by how many
+	// epochs the window is longer than Settings.WindowEpochs, for those that lie in it.
+	Interims       Interims
+	WindowInterims uint64
 	// Standby asks the node to keep a connection open to a second sealer.
 	Standby bool
 	// JudgedLag is that of the Settings, with the interim seals of that time added.
@@ -78,6 +82,8 @@ func (n *Notice) Walk(c *codec.C) {
 	c.Bytes(&n.SignedRoot)
 	codec.Int(c, &n.Age)
 	c.Bool(&n.Interim)
+	n.Interims.Walk(c)
+	codec.Uint(c, &n.WindowInterims)
 	c.Bool(&n.Standby)
 	codec.Uint(c, &n.JudgedLag)
 	codec.List(c, &n.Shards)
@@ -87,6 +93,11 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.RevokedFrom)
 	codec.List(c, &n.Revoked)
 	codec.List(c, &n.Unsigned)
+}
+
+// WindowStart returns the oldest epoch of the window (R16).
+func (n *Notice) WindowStart(s *Settings) uint64 {
+	return n.Epoch - min(n.Epoch, s.WindowEpochs+n.WindowInterims)
 }
 
 // An Assignment tells a node of primaries and mirrors granted between two seals. A node

@@ -29,7 +29,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 		return fmt.Errorf("reads: the notice of epoch %d: %w", n.Epoch, err)
 	}
 	v := &view{
-		epoch: n.Epoch, mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
+		epoch: n.Epoch, windowStart: n.WindowStart(&s.cfg.Settings), mapVersion: n.MapVersion, pins: n.Pins, replaced: make(chan struct{}),
 		peers: make(map[wire.Peer]wire.PeerInfo, len(n.Peers)),
 	}
 	for _, p := range n.Peers {

@@ -14,13 +14,14 @@ import (
 
 // A view is what readers see between two calls of Publish. It is immutable.
 type view struct {
-	epoch      uint64
-	published  time.Time
-	ageThen    time.Duration // of the newest root, by the sealers' clocks
-	replaced   chan struct{} // closed when the next epoch's view is in place
-	mapVersion uint64
-	pins       []uint64
-	peers      map[wire.Peer]wire.PeerInfo
+	epoch       uint64
+	windowStart uint64
+	published   time.Time
+	ageThen     time.Duration // of the newest root, by the sealers' clocks
+	replaced    chan struct{} // closed when the next epoch's view is in place
+	mapVersion  uint64
+	pins        []uint64
+	peers       map[wire.Peer]wire.PeerInfo
 
 	holdings []*holding     // one for each span of the latest layout
 	index    map[uint32]int // from a shard to its place in holdings

@@ -134,7 +134,7 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 			}
 			v.windowBytes += int64(size)
 		}
-		if v.epoch-state.root.Epoch > s.cfg.Settings.WindowEpochs {
+		if state.root.Epoch < v.windowStart {
 			break
 		}
 		v.epochs = append(v.epochs, state)
@@ -144,12 +144,11 @@ func (s *Service) remember(v *view, earlier []*epochState, newest *epochState) {
 
 // provable returns nil if epoch is the newest, one of the window's before it, or pinned.
 func (s *Service) provable(v *view, epoch uint64) error {
-	window := s.cfg.Settings.WindowEpochs
 	switch {
 	case v.empty() || epoch > v.epoch:
 		return futureEpoch(epoch)
-	case v.epoch-epoch > window && !slices.Contains(v.pins, epoch):
-		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has left the window, which starts at %d", epoch, v.epoch-window)
+	case epoch < v.windowStart && !slices.Contains(v.pins, epoch):
+		return httpwire.Errorf(httpwire.OutsideWindow, "epoch %d has left the window, which starts at %d", epoch, v.windowStart)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ import (
 // It is kept by cut, not as one map. An id names an epoch before its write, so
 // a first attempt is looked for in one or two small cuts.
 type IDs struct {
-	// It holds every write sealed in an epoch after from. The disk holds those
+	// It holds every write sealed in an epoch after from, in a form that a peer can check. The disk holds those
 	// after storedFrom, which is later if a parent or a peer gave it some.
 	from, storedFrom uint64
 	cuts             []*cutIDs // ascending by epoch
@@ -52,7 +52,9 @@ func LoadIDs(meta Meta, since uint64, notes [][]byte) (IDs, error) {
 			t.storedFrom = t.from
 			continue
 		}
-		t.cuts = append(t.cuts, cut)
+		if t.cuts = append(t.cuts, cut); cut.before == nil {
+			t.from = max(t.from, cut.epoch)
+		}
 	}
 	slices.SortStableFunc(t.cuts, func(a, b *cutIDs) int { return cmp.Compare(a.epoch, b.epoch) })
 	return t, nil
@@ -96,10 +98,13 @@ func (cut *cutIDs) bytes() int {
 
 func (cut *cutIDs) encode() []byte { return codec.Append(make([]byte, 0, cut.bytes()), cut) }
 
-// add takes the next sealed cut.
+// add takes the next sealed cut. One without its link still answers retries. But it cannot show a backup
+// that a write is new, and a batch that no backup can vet would hold up all after it.
 func (t *IDs) add(cut *cutIDs) {
 	if cut.before, t.cuts = t.chain, append(t.cuts, cut); t.chain != nil {
 		t.chain = new(t.chain.Next(cut.epoch, cut.sum))
+	} else {
+		t.from = max(t.from, cut.epoch)
 	}
 }
 

@@ -102,6 +102,13 @@ func (rc *Recall) Add(notes [][]byte) bool {
 	return rc.follow(cuts)
 }
 
+// Take goes on with the cuts of another Recall, if that has the next one.
+func (rc *Recall) Take(other *Recall) {
+	if i := slices.IndexFunc(other.cuts, func(cut *cutIDs) bool { return cut.epoch == rc.Through.Epoch }); i >= 0 {
+		rc.follow(other.cuts[i:])
+	}
+}
+
 // follow is Add for cuts that are sorted newest first.
 func (rc *Recall) follow(cuts []*cutIDs) bool {
 	had := len(rc.cuts)
@@ -172,9 +179,6 @@ func decodeNote(note []byte) Note {
 func (r *Replica) start(after uint64) (rc *Recall, newer []*cutIDs) {
 	link := r.ids.chain
 	newer = r.ids.vouchedCuts()
-	for len(newer) > 0 && newer[0].before == nil {
-		newer = newer[1:]
-	}
 	if len(newer) > 0 {
 		link = newer[0].before
 	}
@@ -212,7 +216,7 @@ func (r *Replica) Recalled(rc *Recall, pool *IDPool, askedAll bool) bool {
 		return false
 	}
 	// Cuts that the table has without their links stay until the recall has passed them.
-	cuts := slices.DeleteFunc(slices.Clone(t.vouchedCuts()), func(cut *cutIDs) bool { return cut.epoch > now.Through.Epoch })
+	cuts := slices.DeleteFunc(slices.Clone(t.cuts), func(cut *cutIDs) bool { return cut.epoch > now.Through.Epoch })
 	for _, cut := range slices.Backward(now.cuts) {
 		cuts = append(cuts, pool.share(cut))
 	}

@@ -25,6 +25,8 @@ type history struct {
 	// floor is the seq of the step in force when the window starts.
 	floor uint64
 	holds []hold
+	// notesFrom, unless zero, is the epoch from which steps stay for their notes, outside the window too.
+	notesFrom uint64
 	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
 	savedSeq uint64
 	// badValue says that a value has failed its hash since the last repair.
@@ -48,7 +50,7 @@ type stepRef struct {
 	// adjacent says that the step before it in the history is the one that it was applied to.
 	adjacent bool
 	whole    bool // it has the whole page list
-	// pruned says that it stays only because a later step's page list builds on it.
+	// pruned says that it stays only because a later step's page list builds on it, or for its note.
 	pruned bool
 }
 

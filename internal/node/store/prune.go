@@ -68,6 +68,11 @@ func (s *Store) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 	}
 }
 
+// KeepNotes has Prune leave a shard's notes from after an epoch. Their steps' rows go all the same.
+func (s *Store) KeepNotes(shard uint32, afterEpoch uint64) {
+	s.withHistory(shard, func(h *history) { h.notesFrom = afterEpoch + 1 })
+}
+
 // moveWindow notes where the window starts. The caller holds mu.
 func (s *Store) moveWindow(oldestEpoch uint64) {
 	if s.oldestEpoch == 0 {
@@ -87,7 +92,7 @@ func (h *history) stepAt(epoch uint64) int {
 }
 
 // pruneSteps forgets the steps before the index floor that are neither pinned nor held,
-// except those that a later page list builds on. The caller holds mu.
+// except those that a later page list builds on, or whose notes are kept. The caller holds mu.
 func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	wanted := make([]bool, floor)
 	for _, epoch := range pinnedEpochs {
@@ -100,7 +105,7 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	for i := floor - 1; i >= 0; i-- {
 		st := h.steps[i]
 		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
-		if st.pruned && h.steps[first].whole {
+		if st.pruned && h.steps[first].whole && (h.notesFrom == 0 || st.epoch < h.notesFrom) {
 			s.release(&st)
 			h.steps[first].adjacent = false
 			continue

@@ -222,7 +222,7 @@ func Wanted(s *ledger.State) []uint64 {
 	for _, pin := range s.Pins {
 		epochs = append(epochs, pin, fullBefore(pin))
 	}
-	oldest := s.Epoch - min(s.Epoch, s.WindowEpochs)
+	oldest := s.WindowStart()
 	epochs = append(epochs, fullBefore(oldest))
 	for e := oldest; e <= s.Epoch; e++ {
 		epochs = append(epochs, e)

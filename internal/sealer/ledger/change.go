@@ -137,7 +137,7 @@ func (l *Ledger) release(s *Shard, h *Change) bool {
 
 // Outlived reports whether no provable epoch precedes a holder's departure.
 func (s *State) Outlived(left wire.Mark) bool {
-	return s.Epoch > left.Epoch+s.WindowEpochs && (len(s.Pins) == 0 || s.Pins[0] > left.Epoch)
+	return s.WindowStart() > left.Epoch && (len(s.Pins) == 0 || s.Pins[0] > left.Epoch)
 }
 
 func (s *Shard) leave(p wire.Peer, epoch uint64) {

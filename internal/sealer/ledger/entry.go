@@ -56,6 +56,9 @@ func (e *Entry) Walk(c *codec.C) {
 	}
 	if version == entryVersion {
 		e.WalkLast(c)
+		if e.Seal != nil {
+			c.Bool(&e.Seal.Interim)
+		}
 	}
 }
 
@@ -124,8 +127,10 @@ type Seal struct {
 	// StepsBack says that the last root was misdated, so that UnixMilli counts even if
 	// it is earlier. Otherwise each root is dated after the last.
 	StepsBack bool
-	Cuts      []Cut
-	Changes   []Change
+	// Interim says that it comes between two regular seals, and so counts for no time.
+	Interim bool
+	Cuts    []Cut
+	Changes []Change
 }
 
 // Walk implements codec.Walker.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
@@ -14,6 +15,7 @@ import (
 func (l *Ledger) seal(e *Seal) {
 	before := *l.Freeze()
 	l.Epoch++
+	l.countSeal(e.Interim)
 	// The root moves by what each cut adds and removes, in one batched sum.
 	sum := curve.SmallSum{Points: make([]bn254.G1Affine, 0, 1+2*len(e.Cuts))}
 	add := func(p bn254.G1Affine, weight int64) {
@@ -51,6 +53,22 @@ func (l *Ledger) seal(e *Seal) {
 	for i := range e.Changes {
 		l.change(&e.Changes[i], &before)
 	}
+}
+
+// MinInterimSpan is at least Settings.NoticedSeals, for any interval that has interim seals.
+const MinInterimSpan = 256
+
+// countSeal keeps an interim seal from shortening the spans that stand for times.
+func (l *Ledger) countSeal(interim bool) {
+	if interim {
+		l.Interims, l.Pinned = with(l.Interims, l.Epoch), slices.Clone(l.Pinned)
+		for i := range l.Pinned {
+			if pin := &l.Pinned[i]; pin.Until != wire.NoEpoch {
+				pin.Until++
+			}
+		}
+	}
+	l.Interims = l.Interims.From(l.Interims.Back(l.Epoch, max(l.WindowEpochs, MinInterimSpan)))
 }
 
 // fits applies R2 to a cut.

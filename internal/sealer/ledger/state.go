@@ -90,7 +90,8 @@ func (n *Node) CurrentBoot() NodeBoot { return NodeBoot{n.ID, n.BootCount} }
 type State struct {
 	Head
 	Sum          bn254.G1Affine // the point that Root encodes
-	WindowEpochs uint64
+	WindowEpochs uint64         // in regular seals
+	Interims     wire.Interims  // those in the window, and at least in the last MinInterimSpan regular seals
 	MapVersion   uint64
 	Shards       []*Shard // by number; nil if unused
 	Nodes        []*Node  // by number; nil if unused
@@ -129,8 +130,11 @@ func (s *State) Node(p wire.Peer) *Node {
 // Provable reports whether a sealed epoch is in the window or pinned (R16).
 func (s *State) Provable(epoch uint64) bool {
 	_, pinned := slices.BinarySearch(s.Pins, epoch)
-	return epoch <= s.Epoch && (pinned || s.Epoch-epoch <= s.WindowEpochs)
+	return epoch <= s.Epoch && (pinned || epoch >= s.WindowStart())
 }
+
+// WindowStart returns the oldest epoch of the window.
+func (s *State) WindowStart() uint64 { return s.Interims.Back(s.Epoch, s.WindowEpochs) }
 
 // IsCurrent reports whether v is the current boot of its node.
 func (s *State) IsCurrent(v NodeBoot) bool {
@@ -194,4 +198,5 @@ func (s *State) Walk(c *codec.C) {
 	}
 	codec.List(c, &s.Revokers)
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
+	s.Interims.Walk(c)
 }
