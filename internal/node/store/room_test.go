@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,5 +57,49 @@ func TestDeletesThatARepairBringsFreeTheirRoom(t *testing.T) {
 		if tidy(t, s); s.Stats().TableBytes > before/10 || before == 0 {
 			t.Errorf("by changes (%v): the tables went from %d bytes to %d", byChanges, before, s.Stats().TableBytes)
 		}
+	}
+}
+
+func TestOneKeysHistoryIsWrittenOnceAndMakesNoLargeFile(t *testing.T) {
+	const versions, pin, valueBytes = 400, 100, 1000
+	options, disk := testOptions(16, 16), vfs.NewMem()
+	options.MemoryBytes = 1 << 20
+	s := openStore(t, disk, options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, 10, []byte("beside")))
+	valueAt := func(seq uint64) []byte {
+		if seq%7 == 0 {
+			return nil
+		}
+		return fmt.Appendf(make([]byte, valueBytes), "%d", seq)
+	}
+	for v.Seq() < versions {
+		v = seal(t, s, v, puts(5, 6, valueAt(v.Seq()+1)))
+		tidy(t, s)
+	}
+	for _, path := range filesOf(t, disk, "") {
+		if info, err := disk.Stat(path); err != nil || info.Size() > s.db.FoldRoomBytes()*5/4 {
+			t.Errorf("%s has %d bytes, and a fold has the room for %d (%v)", path, info.Size(), s.db.FoldRoomBytes(), err)
+		}
+	}
+	if written := s.Stats().WrittenBytes; written > 3*versions*valueBytes {
+		t.Errorf("%d values of %d bytes made the store write %d", versions, valueBytes, written)
+	}
+	holds := func(seq uint64) {
+		old, err := s.At(0, seq)
+		check(t, err)
+		got, err := contents(s, old)
+		if value, ok := got[string(numbered(5))]; err != nil || value != string(valueAt(seq)) || ok != (valueAt(seq) != nil) {
+			t.Fatalf("batch %d has the wrong value (%v)", seq, err)
+		}
+	}
+	s = openStore(t, disk, options)
+	for seq := uint64(2); seq <= versions; seq++ {
+		holds(seq)
+	}
+	s.Prune(0, versions, []uint64{pin})
+	tidy(t, s)
+	s = openStore(t, disk, options)
+	if holds(pin); s.Stats().TableBytes > versions*valueBytes/10 {
+		t.Errorf("after the window has passed, the tables take %d bytes", s.Stats().TableBytes)
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -129,7 +130,7 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 		}
 		return byID[id]
 	}
-	for _, f := range slices.Backward(dir.Found(TableSuffix)) {
+	for _, f := range slices.Backward(slices.Concat(dir.Found(AnnexSuffix), dir.Found(TableSuffix))) {
 		t, unread, err := db.readTable(f)
 		if err != nil {
 			return nil, err
@@ -144,7 +145,10 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 			continue
 		}
 		db.log.Pass(t.folded)
-		if s := setOf(t.set); s != nil {
+		if s := setOf(t.set); s != nil && strings.HasSuffix(f.Name(), AnnexSuffix) {
+			s.addAnnex(t)
+			continue
+		} else if s != nil {
 			s.cover(t)
 		}
 		if t.users == 0 {

@@ -71,8 +71,11 @@ type fold struct {
 
 	writer *disk.Writer
 	tables []*table // the last is being written, unless writer is nil
-	err    error
-	gaveUp bool // on something that it could not read
+	// oldAnnexes are those of its keys from before it, and annexes those that it has made.
+	oldAnnexes, annexes []*table
+	planning            []plannedAnnex
+	err                 error
+	gaveUp              bool // on something that it could not read
 
 	*foldScratch
 }
@@ -130,7 +133,7 @@ func (f *fold) run() error {
 	r.clear()
 	clear(f.items[:cap(f.items)]) // or they would keep the pending rows that have just been folded
 	if f.writer != nil {
-		f.publish()
+		f.publish(TableSuffix)
 	}
 	if f.install(); errors.Is(f.err, errDropped) {
 		return nil
@@ -178,6 +181,9 @@ func (f *fold) writeRound(r *Reader) {
 			return
 		}
 	}
+	if f.writeAnnexes(r); f.err != nil {
+		return
+	}
 	next, start := 0, 0
 	// begin writes the rows of every block that starts at or before an item.
 	begin := func(item int) {
@@ -189,7 +195,7 @@ func (f *fold) writeRound(r *Reader) {
 	}
 	err := r.EachValue(f.items, func(i int, value []byte) bool {
 		if begin(i); value == nil && f.err == nil {
-			value, f.err = make([]byte, f.items[i].valueBytes), f.excuseValue(r, i, i < f.planned[next-1].pastAt)
+			value, f.err = make([]byte, f.items[i].valueBytes), f.excuseValue(r, &f.items[i], i < f.planned[next-1].pastAt)
 		}
 		if f.err == nil {
 			f.writer.Write(value)
@@ -246,9 +252,17 @@ func (f *fold) plan(lo, hi []byte, items []Item) {
 			}
 			until = row.Seq()
 		}
-		// A deletion with nothing under it says nothing, unless an older row may still come.
-		for n := len(f.past); n > firstPast && f.past[n-1].Row.Deleted() && f.past[n-1].Row.Seq() <= f.needs.Floor; n-- {
+		// A deletion with nothing under it says nothing, unless an older row may still come, or lie in an annex.
+		for n := len(f.past); n > firstPast && f.past[n-1].Row.Deleted() && f.past[n-1].Row.Seq() <= f.needs.Floor && !f.hasAnnex(f.past[n-1].Row.Key()); n-- {
 			f.past = f.past[:n-1]
+		}
+		if len(f.past) > firstPast {
+			first, newest := firstPast+1, f.past[firstPast].Row
+			if len(f.items) > firstItem {
+				first, newest = firstPast, f.items[firstItem].Row
+			}
+			rows, values := f.planAnnexes(first, newest, mostValueBytes)
+			rowBytes, valueBytes = rowBytes-rows, valueBytes-values
 		}
 		i = end
 	}
@@ -268,7 +282,7 @@ func (f *fold) needed(row Row, until uint64) bool {
 // beginBlock writes a block's rows. Its values must follow.
 func (f *fold) beginBlock(lo, hi []byte, head, past []Item) {
 	if f.writer != nil && f.writer.Offset() >= f.targetBytes && len(head)+len(past) > 0 {
-		f.publish()
+		f.publish(TableSuffix)
 	}
 	if f.writer == nil && f.err == nil {
 		f.create(lo)
@@ -318,7 +332,7 @@ func (f *fold) create(lo []byte) {
 }
 
 // publish ends the table that is being written.
-func (f *fold) publish() {
+func (f *fold) publish(suffix string) {
 	w, t := f.writer, f.tables[len(f.tables)-1]
 	if f.writer = nil; f.err != nil {
 		f.err = errors.Join(f.err, w.Close())
@@ -326,7 +340,7 @@ func (f *fold) publish() {
 	}
 	t.prepare()
 	f.rows = codec.Append(f.rows[:0], t)
-	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows)) + TableSuffix
+	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows)) + suffix
 	w.Write(f.rows)
 	f.err = w.Publish(name)
 }
@@ -345,10 +359,15 @@ func (f *fold) install() {
 			p.folding = false
 		}
 		f.setBack()
-		for _, t := range f.tables {
+		for _, t := range slices.Concat(f.tables, f.annexes) {
 			f.db.dir.Retire(t.file)
 		}
 		return
+	}
+	// The new tables have the floor that tells a restart what has gone.
+	s.dropAnnexes(func(t *table) bool { return slices.Contains(f.oldAnnexes, t) && !f.needs.needsAnnex(t) })
+	for _, t := range f.annexes {
+		s.addAnnex(t)
 	}
 	fresh := make([]*part, len(f.tables))
 	for i, t := range f.tables {

@@ -34,7 +34,7 @@ func (s *Set) Ingest(sizeBytes int64) *Ingest {
 // their leaves, and value returns the value of each in turn. After an error it writes nothing more.
 func (g *Ingest) Add(lo, hi []byte, records Entries, value func(i int) []byte) error {
 	if g.writer != nil && !bytes.Equal(lo, g.hi) {
-		g.publish() // A table has no gaps.
+		g.publish(TableSuffix) // A table has no gaps.
 	}
 	g.page, g.items, g.planned, g.hi = g.page[:0], g.items[:0], g.planned[:0], hi
 	for e := records; len(e) > 0; e = e.Rest() {
@@ -59,7 +59,7 @@ func (g *Ingest) Add(lo, hi []byte, records Entries, value func(i int) []byte) e
 // Close makes the records durable and readable. A crash before it leaves some of the tables, each whole.
 func (g *Ingest) Close() error {
 	if g.writer != nil {
-		g.publish()
+		g.publish(TableSuffix)
 	}
 	s := g.set
 	s.mu.Lock()

@@ -139,8 +139,8 @@ func (f *fold) excuseBlocks(r *Reader) error {
 }
 
 // excuseValue returns an error unless the fold may go on without the value of an item.
-func (f *fold) excuseValue(r *Reader, i int, inHead bool) error {
-	item, newest := &f.items[i], &f.needs.Ranges[len(f.needs.Ranges)-1]
+func (f *fold) excuseValue(r *Reader, item *Item, inHead bool) error {
+	newest := &f.needs.Ranges[len(f.needs.Ranges)-1]
 	if inHead && page.Below(item.Row.Key(), newest.Hi) && !page.Below(item.last().Key(), newest.Lo) {
 		return lacking(r)
 	}

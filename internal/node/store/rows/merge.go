@@ -55,6 +55,9 @@ func (r *Reader) all(number int, stretches bool) []Item {
 	for k := before.blockEnd; k < w.blockEnd; k++ {
 		r.openBlock(k, w)
 	}
+	if w.annexed {
+		slices.SortStableFunc(r.pasts, func(a, b Item) int { return compareItems(&a, &b) })
+	}
 	others := r.pendingRows(r.rows[before.rowEnd:w.rowEnd], w)
 	if len(r.pasts) > 0 {
 		r.others = merge(r.others[:0], others, r.pasts, compareItems)

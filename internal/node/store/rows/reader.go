@@ -49,6 +49,7 @@ type want struct {
 	interval
 	since, seq       uint64
 	blockEnd, rowEnd int
+	annexed          bool // its last blocks are annexes
 }
 
 type wantedBlock struct {
@@ -116,6 +117,9 @@ func (r *Reader) want(s *Set, w want, depth Depth) (sizeBytes int64) {
 		s.mu.RLock()
 		for i := s.find(w.lo.prefix, lo); i < len(s.parts) && page.Below(s.parts[i].key, hi); i++ {
 			sizeBytes += r.wantPart(s.parts[i], intervalOf(maxKey(lo, s.parts[i].key), page.MinBound(hi, s.end(i))), w.since, w.seq, depth)
+		}
+		if w.seq < s.annexedUntil && depth != Pending {
+			sizeBytes += r.wantAnnexes(s, &w)
 		}
 		s.mu.RUnlock()
 	}

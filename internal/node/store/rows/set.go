@@ -21,6 +21,10 @@ type Set struct {
 	mu sync.RWMutex
 	// parts tile all keys, in order. There are none once the Set is dropped.
 	parts []*part
+	// annexes have the history that its tables have no room for.
+	annexes []*table
+	// annexedUntil is the first version that needs none of them.
+	annexedUntil uint64
 	// logged is past every row that the log has of the Set.
 	logged seglog.Position
 	floor  uint64
@@ -65,6 +69,11 @@ func (s *Set) BytesFrom(key []byte) (sizeBytes int64) {
 	defer s.mu.RUnlock()
 	for i := s.find(PrefixOf(key), key); i < len(s.parts); i++ {
 		sizeBytes += s.parts[i].tableBytes() + s.parts[i].logBytes
+	}
+	for _, t := range s.annexes {
+		if page.Within(t.annexKey(), key, nil) {
+			sizeBytes += t.file.Size()
+		}
 	}
 	return sizeBytes
 }
@@ -168,6 +177,7 @@ func (s *Set) Drop() {
 		s.discard(p)
 	}
 	s.parts = nil
+	s.dropAnnexes(func(*table) bool { return true })
 	s.mu.Unlock()
 	s.db.mu.Lock()
 	defer s.db.mu.Unlock()

@@ -26,7 +26,7 @@ const (
 	garbageShare = 8
 )
 
-// FoldRoomBytes is the room that one fold needs, unless one key's history is larger.
+// FoldRoomBytes is the room that one fold needs.
 func (db *DB) FoldRoomBytes() int64 { return (dueTables + 2) * db.targetBytes() }
 
 // ReserveBytes returns the free room that it takes to get rid of all garbage: each table may
@@ -43,10 +43,11 @@ func (s *Set) Review(needs Needs) {
 	newest, sum := needs.Ranges[len(needs.Ranges)-1], needs.sum()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	dead := s.deadAnnexBytes(&needs)
 	for i, p := range s.parts {
-		var garbageBytes int64
+		garbageBytes := dead[i]
 		if !p.empty() && p.minSeq <= needs.Floor {
-			garbageBytes = p.garbageBytes / 2 // Some may have been replaced inside the window.
+			garbageBytes += p.garbageBytes / 2 // Some may have been replaced inside the window.
 		}
 		// A table is reviewed once all its rows have left the window, and again when a pin or a range goes.
 		if t := p.table; t != nil && max(t.maxSeq, newest.First) <= needs.Floor && (t.floor < t.maxSeq || t.needsSum != sum) {
@@ -216,6 +217,7 @@ func (s *Set) claim(p *part) *fold {
 	}
 	f := &fold{db: s.db, set: s, parts: slices.Clone(s.parts[first:end]), lo: s.parts[first].key, hi: s.end(end - 1), folded: s.logged}
 	f.before = p.setback
+	f.oldAnnexes = slices.DeleteFunc(slices.Clone(s.annexes), func(t *table) bool { return !page.Within(t.annexKey(), f.lo, f.hi) })
 	// Leaves make rows a little larger in a table than in the log.
 	sizeBytes += sizeBytes / 16
 	f.targetBytes = sizeBytes / (sizeBytes/targetBytes + 1)

@@ -1,0 +1,129 @@
+package rows
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+)
+
+// A block ends only between keys, so the history of one key that is often replaced would make a table
+// of any size, which every fold wrote again. Folds move such history to annexes instead.
+//
+// An annex is a table with one block, whose past has some rows of one key. Its maxSeq is that of the
+// key's next row, so only the versions before that read it. It is never folded, but deleted whole.
+
+// AnnexSuffix ends the name of an annex.
+const AnnexSuffix = ".annex"
+
+// A plannedAnnex is rows of one key, newest first, and the seq of the row after them.
+type plannedAnnex struct {
+	rows  []Item
+	until uint64
+}
+
+func (t *table) annexKey() []byte { return t.fence(0) }
+
+// answers reports whether an annex has a row for some version from first to last.
+func (t *table) answers(first, last uint64) bool {
+	return first < t.maxSeq && t.blocks[0].minSeq <= last
+}
+
+func (n *Needs) needsAnnex(t *table) bool {
+	return slices.ContainsFunc(n.Ranges, func(r Need) bool { return t.answers(r.First, r.Last) && page.Within(t.annexKey(), r.Lo, r.Hi) })
+}
+
+// deadAnnexBytes returns the size of the annexes that are not needed, by the index of their part. The caller holds mu.
+func (s *Set) deadAnnexBytes(needs *Needs) map[int]int64 {
+	dead := map[int]int64{}
+	for _, t := range s.annexes {
+		if key := t.annexKey(); !needs.needsAnnex(t) {
+			dead[s.find(PrefixOf(key), key)] += t.file.Size()
+		}
+	}
+	return dead
+}
+
+// countAnnex counts an annex in, or with a sign of -1 out.
+func (db *DB) countAnnex(t *table, sign int64) {
+	db.tablesBytes.Add(sign * t.file.Size())
+	db.indexBytes.Add(sign * t.memoryBytes())
+}
+
+// addAnnex gives s an annex. The caller holds mu.
+func (s *Set) addAnnex(t *table) {
+	s.annexes, s.annexedUntil = append(s.annexes, t), max(s.annexedUntil, t.maxSeq)
+	s.db.countAnnex(t, 1)
+}
+
+// dropAnnexes deletes the annexes that are not wanted. The caller holds mu.
+func (s *Set) dropAnnexes(unwanted func(*table) bool) {
+	s.annexes = slices.DeleteFunc(s.annexes, func(t *table) bool {
+		if !unwanted(t) {
+			return false
+		}
+		s.db.countAnnex(t, -1)
+		s.db.dir.Retire(t.file)
+		return true
+	})
+}
+
+// wantAnnexes asks for the annexes that w needs. The caller holds the Set's lock.
+func (r *Reader) wantAnnexes(s *Set, w *want) (sizeBytes int64) {
+	for _, t := range s.annexes {
+		if b := &t.blocks[0]; t.answers(w.seq, w.seq) && b.maxSeq > w.since && page.Within(t.annexKey(), w.lo.key, w.hi.key) {
+			ticket := r.reads.Add(t.file, b.at, int(b.rowBytes()))
+			r.blocks = append(r.blocks, wantedBlock{table: t, clip: w.interval, ticket: ticket, length: b.rowBytes(), past: true})
+			w.annexed, sizeBytes = true, sizeBytes+b.rowBytes()
+		}
+	}
+	return sizeBytes
+}
+
+// hasAnnex reports whether a key had an annex when the fold began.
+func (f *fold) hasAnnex(key []byte) bool {
+	return slices.ContainsFunc(f.oldAnnexes, func(t *table) bool { return bytes.Equal(t.annexKey(), key) })
+}
+
+// planAnnexes takes the rows of one key from f.past[first:], for as long as they fill annexes of
+// limitBytes. newer is the row of that key before them, which stays. It returns the sizes that it took.
+func (f *fold) planAnnexes(first int, newer Row, limitBytes int64) (rowBytes, valueBytes int64) {
+	start, until := first, newer.Seq()
+	var rows, values int64
+	for k := first; k < len(f.past); k++ {
+		rows, values = rows+int64(f.past[k].rowBytes()), values+int64(f.past[k].valueBytes)
+		// The last may be smaller, so that no row which stays is older than one that goes.
+		if rows+values >= limitBytes || start > first && k+1 == len(f.past) {
+			f.planning = append(f.planning, plannedAnnex{slices.Clone(f.past[start : k+1]), until})
+			rowBytes, valueBytes = rowBytes+rows, valueBytes+values
+			start, until, rows, values = k+1, f.past[k].Row.Seq(), 0, 0
+		}
+	}
+	f.past = slices.Delete(f.past, first, start)
+	return rowBytes, valueBytes
+}
+
+// writeAnnexes makes the planned annexes durable, before any table that lacks their rows is.
+func (f *fold) writeAnnexes(r *Reader) {
+	for ; len(f.planning) > 0 && f.err == nil; f.planning = f.planning[1:] {
+		p := f.planning[0]
+		g := fold{db: f.db, set: f.set, folded: f.folded, needs: f.needs, targetBytes: math.MaxInt64, foldScratch: f.foldScratch}
+		key := p.rows[0].Row.Key()
+		g.beginBlock(key, append(slices.Clone(key), 0), nil, p.rows)
+		if f.err = g.err; g.err != nil {
+			return
+		}
+		err := r.EachValue(p.rows, func(i int, value []byte) bool {
+			if value == nil {
+				value, g.err = make([]byte, p.rows[i].valueBytes), f.excuseValue(r, &p.rows[i], false)
+			}
+			g.writer.Write(value)
+			return g.err == nil
+		})
+		g.err, g.tables[0].maxSeq = cmp.Or(g.err, err), p.until
+		g.publish(AnnexSuffix)
+		f.err, f.annexes = g.err, append(f.annexes, g.tables[0])
+	}
+}
