@@ -7,5 +7,6 @@ The whole backlog was sent at once, so all its ids ran out together. The wait un
 
 That wait no longer counts (`resend.go`). This alone sealed the tester's 220,000 lines, but in 545 s. So under a credential with a rate, an import also keeps
 only 20 seconds' worth under way: the rate's, or what it has lately sealed if that is more (`backlog.go`). Imports that share one name's rate may still meet the wait.
+The same lines then took about 330 s, where the rate allows 220.
 
 Tests: `internal/tools/importer/resend_test.go`. The tester's script and its control now pass. Cost: none without a rate.
