@@ -84,10 +84,10 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 
-	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, StrangerBytes: p.MemoryBytes / peerPortShare}
+	config := transport.Config{Credential: p.credential, Log: p.Log, Proxy: p.PeerProxy, Admit: p.gate.admit, Host: p.host, StrangerBytes: p.MemoryBytes / peerPortShare}
 	open := p.openNode
 	if p.Self.ID.IsSealer() {
-		open, config.Host = p.openSealer, p.gate.host
+		open = p.openSealer
 	} else {
 		config.QueueBytes = int(p.MemoryBytes / queueShare)
 	}

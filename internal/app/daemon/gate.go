@@ -98,7 +98,7 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 	return nil
 }
 
-// host is transport.Config.Host.
+// host passes a visitor on to a sealer's desk.
 func (g *gate) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
 	desk := g.desk.Load()
 	if desk == nil {

@@ -149,7 +149,10 @@ func (t *Transport) Serve(l net.Listener) {
 	config := t.config.Credential.ServerConfig(tls.RequireAndVerifyClientCert)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
 	if t.config.Host != nil {
-		config.NextProtos, config.ClientAuth = append(config.NextProtos, visitProtocol), tls.VerifyClientCertIfGiven
+		config.NextProtos = append(config.NextProtos, visitProtocol)
+		if t.config.Credential.Identity().Peer().IsSealer() {
+			config.ClientAuth = tls.VerifyClientCertIfGiven // A machine that joins has none.
+		}
 	}
 	gate := newGate(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = gate.enter

@@ -1,0 +1,89 @@
+package daemon
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/x509"
+	"slices"
+	"sync"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// This file lets a machine return from its first folder after the sealers that are named
+// there have gone. It can neither find their successors nor trust their certificates, so the
+// leader goes to it, and shows by the signed successions that it is one of them.
+
+func hasChanged(seats []wire.PeerInfo) bool {
+	return slices.ContainsFunc(seats, func(p wire.PeerInfo) bool { return p.Tenure > 0 })
+}
+
+// introduceSealers visits the processes that are down, whenever this sealer leads.
+func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
+	for wait.For(ctx, max(reachEpochs*p.Settings.EpochInterval, watchInterval)) {
+		state := s.State()
+		if state == nil || !s.Leading() || !hasChanged(state.Sealers) {
+			continue
+		}
+		status, err := wire.As[*wire.Status](s.Answer(0, &wire.StatusRequest{}))
+		if err != nil {
+			continue
+		}
+		introduction := &wire.Introduction{RegistryKey: state.RegistryKey, Sealers: state.Sealers}
+		introduction.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(signer, introduction.Text()))
+		var visiting sync.WaitGroup
+		for _, id := range status.Down {
+			if peer, ok := state.Peer(id); ok && wait.For(ctx, reachGap) {
+				// Most are simply down, and the next pass tries again.
+				visiting.Go(func() { _, _ = transport.Visit(ctx, peer.Addr, pki.KnownServer(p.credential, peer.Key), introduction) })
+			}
+		}
+		visiting.Wait()
+	}
+}
+
+// host is transport.Config.Host.
+func (p *process) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
+	introduction, ok := request.(*wire.Introduction)
+	switch {
+	case !ok && p.Self.ID.IsSealer():
+		return p.gate.host(ctx, visitor, request)
+	case !ok || visitor == nil:
+		return nil, wire.Failf(wire.Denied, "%v does not answer this visitor's %T", p.Self.ID, request)
+	}
+	if err := checkIntroduction(&p.gate.current().Settings, introduction); err != nil {
+		return nil, wire.Failf(wire.Denied, "%v", err)
+	}
+	p.env.Learn(introduction.Sealers)
+	return new(wire.Done), nil
+}
+
+// checkIntroduction returns nil if a process with the given settings may believe i. One that has
+// heard of any change may not: it cannot tell from the seats whether the signer has since retired.
+func checkIntroduction(known *wire.Settings, i *wire.Introduction) error {
+	if hasChanged(known.Sealers) {
+		return wire.Failf(wire.Denied, "this process knows later sealers than the first")
+	}
+	key, err := verify.ParseRegistryKey(known.RegistryKey)
+	if err != nil {
+		return err
+	}
+	shown, err := verify.ParseRegistryKey(i.RegistryKey)
+	if err == nil {
+		key, err = key.Follow(shown.Successions())
+	}
+	if err != nil {
+		return err
+	}
+	text := i.Text()
+	signed := func(k ed25519.PublicKey) bool { return ed25519.Verify(k, text, i.Signature[:]) }
+	if shown.ID() != key.ID() || !slices.ContainsFunc(key.Sealers(wire.NoEpoch), signed) {
+		return wire.Failf(wire.Denied, "no present sealer has signed this")
+	}
+	return nil
+}
