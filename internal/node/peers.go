@@ -30,6 +30,8 @@ const (
 	pulseGrace     = 550 * time.Millisecond
 	maxPulseGrace  = 3 * time.Second
 	latenessMemory = 256
+	// doubtMemory is for how long a peer is not believed after it took a living one for dead.
+	doubtMemory = 10 * time.Minute
 	// maxUnwell is how long a peer that is heard may be stuck, or epochs behind.
 	maxUnwell      = 4 * time.Second
 	slowDiskMemory = 30 * time.Second
@@ -46,29 +48,30 @@ const (
 
 // A peer is a node that shares a shard with this one.
 type peer struct {
-	id         wire.Peer
-	pulse      wire.Pulse    // the newest; zero before the first
-	heardAt    time.Duration // its last message of any kind
-	lateness   time.Duration // the most that one has lately been overdue
-	givenUp    bool          // another peer has taken it for dead since heardAt
-	slowUntil  time.Duration // as in peers
-	gone       atomic.Bool   // it was silent at the last review; repairs read this
-	suspected  bool          // it was failing at the last review
-	wellAt     time.Duration // its last healthy pulse, or when it became a peer
-	hearsAt    time.Duration // when its pulses turned Deaf, if they are
-	broken     bool          // its connection broke after that pulse
-	batchAt    time.Duration // when its batches were last being checked
-	batchEpoch uint64        // the epoch that it knew on sending the last one that has been
-	unchecked  int           // its batches that have yet to be
-	owedPulse  uint64        // the number of the pulse that it was last told to expect
-	led        bool          // it follows this node in some shard, as of the last pulse
-	out        wire.Replicate
-	outSize    int
-	terms      outgoingTerms
-	refunds    owedRefunds
-	debt       debt
-	wantsFeed  []uint32      // the shards whose batches it last asked for, as a mirror
-	wantsUntil time.Duration // when that request lapses
+	id           wire.Peer
+	pulse        wire.Pulse    // the newest; zero before the first
+	heardAt      time.Duration // its last message of any kind
+	lateness     time.Duration // the most that one has lately been overdue
+	givenUpBy    *peer         // another that has taken it for dead since heardAt
+	doubtedUntil time.Duration // it took a living peer for dead, and is not believed in that
+	slowUntil    time.Duration // as in peers
+	gone         atomic.Bool   // it was silent at the last review; repairs read this
+	suspected    bool          // it was failing at the last review
+	wellAt       time.Duration // its last healthy pulse, or when it became a peer
+	hearsAt      time.Duration // when its pulses turned Deaf, if they are
+	broken       bool          // its connection broke after that pulse
+	batchAt      time.Duration // when its batches were last being checked
+	batchEpoch   uint64        // the epoch that it knew on sending the last one that has been
+	unchecked    int           // its batches that have yet to be
+	owedPulse    uint64        // the number of the pulse that it was last told to expect
+	led          bool          // it follows this node in some shard, as of the last pulse
+	out          wire.Replicate
+	outSize      int
+	terms        outgoingTerms
+	refunds      owedRefunds
+	debt         debt
+	wantsFeed    []uint32      // the shards whose batches it last asked for, as a mirror
+	wantsUntil   time.Duration // when that request lapses
 }
 
 type peers struct {
@@ -79,6 +82,7 @@ type peers struct {
 	writes  uint64 // a fading sum of those taken
 	// reviewAt is when the first peer that stays silent will be taken for dead.
 	reviewAt time.Duration
+	debtsAt  time.Duration // the last review of their debts
 	// slowUntil is for how long it is remembered that this node's disk was slow.
 	slowUntil time.Duration
 }
@@ -88,7 +92,7 @@ func (ps *peers) due() time.Duration { return min(ps.pulseAt, ps.reviewAt) }
 // grace allows for a peer that has lately been late, unless another node, to which it was
 // punctual, has given it up. The lateness was then the link's, and a failover needs the word of both backups.
 func (p *peer) grace() time.Duration {
-	if p.givenUp {
+	if p.givenUpBy != nil {
 		return pulseGrace
 	}
 	return min(pulseGrace+2*p.lateness, maxPulseGrace)
@@ -111,9 +115,25 @@ func (p *peer) deadline() time.Duration {
 // hear notes a message from p. One that ends a silence shows how patient to be with it.
 func (p *peer) hear(now time.Duration) {
 	if late := now - p.heardAt - p.pulse.Next; p.pulse.Boot != 0 && !p.broken && late < maxPulseGrace {
-		p.lateness = max(p.lateness, late)
+		if p.lateness = max(p.lateness, late); p.givenUpBy != nil {
+			p.givenUpBy.doubtedUntil = now + doubtMemory
+		}
 	}
-	p.heardAt, p.givenUp = now, false
+	p.heardAt, p.givenUpBy = now, nil
+}
+
+// hearSilent takes p's word that a peer is dead, if p shares a shard with it and was not lately
+// wrong. A liar could otherwise have a primary replaced each time that it is a little late.
+func (n *Node) hearSilent(p *peer, id wire.Peer) {
+	other := n.peers.byID[id]
+	if other == nil || other.givenUpBy != nil || n.env.Now() < p.doubtedUntil {
+		return
+	}
+	if slices.ContainsFunc(n.ordered, func(s *shard) bool {
+		return s.listed && slices.Contains(s.State().Members, p.id) && slices.Contains(s.State().Members, id)
+	}) {
+		other.givenUpBy, n.peers.reviewAt = p, 0
+	}
 }
 
 // meetPeers brings the list of peers in line with the shards' holders.
@@ -235,9 +255,7 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 		}
 		p.pulse = *pulse
 		for _, id := range pulse.Silent {
-			if other := n.peers.byID[id]; other != nil && !other.givenUp {
-				other.givenUp, n.peers.reviewAt = true, 0
-			}
+			n.hearSilent(p, id)
 		}
 		if p.lateness -= p.lateness / latenessMemory; pulse.Stuck && !p.suspected {
 			n.peers.reviewAt = 0

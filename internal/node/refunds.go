@@ -20,6 +20,10 @@ const (
 	// hopelessLag is too slow to wait for, until it has caught up by itself.
 	maxLag      = 2 * time.Second
 	hopelessLag = 3 * maxLag
+	// Nor is a backup waited for that alone has held senders up for maxStrain, since it may be
+	// doing so on purpose. It must then keep up for strainRelief times as long.
+	maxStrain    = 30 * time.Second
+	strainRelief = 4
 )
 
 // A shardFlow is where a primary's writes to one shard are on their way.
@@ -32,6 +36,9 @@ type shardFlow struct {
 type debt struct {
 	batches  map[wire.Refund]sentBatch
 	hopeless bool
+	overdue  int64         // bytes, at the last review
+	strain   time.Duration // for which it alone has been overdue, less its relief
+	wearying bool          // its strain has reached maxStrain, and not yet gone
 	// The last refund came at paidAt, for a batch that was sent at paidUpTo.
 	paidAt, paidUpTo time.Duration
 }
@@ -130,7 +137,8 @@ func (n *Node) countFinished(s *shard) {
 // One that has failed is not, nor is one whose disk alone is slow.
 func (n *Node) reviewDebts() {
 	now := n.env.Now()
-	n.writes.overdueBytes = 0
+	elapsed, owing := min(now-n.peers.debtsAt, pauseThreshold), 0
+	n.writes.overdueBytes, n.peers.debtsAt = 0, now
 	for _, p := range n.peers.ordered {
 		var overdue int64
 		excused := p.suspected || p.pulse.SlowDisk && !n.slowDisk()
@@ -145,8 +153,19 @@ func (n *Node) reviewDebts() {
 			p.debt.hopeless = p.debt.hopeless || now-b.at >= hopelessLag
 			return now-b.at >= hopelessLag
 		})
-		if p.debt.hopeless = p.debt.hopeless && overdue > 0; !p.debt.hopeless {
-			n.writes.overdueBytes = max(n.writes.overdueBytes, overdue)
+		if p.debt.overdue, p.debt.hopeless = overdue, p.debt.hopeless && overdue > 0; overdue > 0 {
+			owing++
+		}
+	}
+	for _, p := range n.peers.ordered {
+		d := &p.debt
+		if d.overdue == 0 {
+			d.strain = max(0, d.strain-elapsed/strainRelief)
+		} else if owing == 1 { // If several are overdue, the load is too much for them.
+			d.strain = min(d.strain+elapsed, maxStrain)
+		}
+		if d.wearying = d.strain == maxStrain || d.wearying && d.strain > 0; !d.hopeless && !d.wearying {
+			n.writes.overdueBytes = max(n.writes.overdueBytes, d.overdue)
 		}
 	}
 }

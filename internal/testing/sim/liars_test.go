@@ -1,0 +1,106 @@
+package sim_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
+)
+
+// rewrite lets change alter each message that one node sends to other nodes.
+func (c *cluster) rewrite(liar wire.Peer, change func(to wire.Peer, m *wire.Replicate, send func(*wire.Replicate))) {
+	passing := false
+	c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		if _, ok := m.(*wire.Replicate); !ok || from != liar || passing {
+			return false
+		}
+		own, err := wire.Decode(wire.Append(nil, m))
+		c.must(err)
+		send := func(m *wire.Replicate) {
+			passing = true
+			c.Send(from, to, m)
+			passing = false
+		}
+		change(to, own.(*wire.Replicate), send)
+		send(own.(*wire.Replicate))
+		return true
+	}
+}
+
+func TestFalseWordThatAPrimaryIsDeadCostsItNoPatience(t *testing.T) {
+	for name, liar := range map[string]wire.Peer{"from its backup": 3, "from another peer of both backups": 4} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, fiveByFive)
+			generation := c.shard().Generation
+			c.rewrite(liar, func(_ wire.Peer, m *wire.Replicate, _ func(*wire.Replicate)) {
+				if m.Pulse != nil {
+					m.Pulse.Silent = []wire.Peer{1}
+				}
+			})
+			c.Sent = func(from, _ wire.Peer, m wire.Message) {
+				if r, ok := m.(*wire.Report); ok && from == 2 && len(r.Complaints) > 0 && r.Complaints[0].Shard == 0 {
+					c.Failf("the honest backup complains of its primary")
+				}
+			}
+			for stall := 400 * time.Millisecond; stall < 2*time.Second; stall += stall / 4 {
+				for range 4 {
+					c.nodes[0].Pause(stall)
+					c.Run(stall + c.interval/2 + c.UpTo(c.interval/2))
+				}
+			}
+			if c.seals(3); c.shard().Generation != generation {
+				t.Errorf("the shard failed over, and is in generation %d", c.shard().Generation)
+			}
+		})
+	}
+}
+
+func TestABackupThatIsAlwaysAlmostTooLateIsGivenUp(t *testing.T) {
+	l := oneShard
+	l.memoryBytes = 32 << 20
+	c := scenario(t, l)
+	// window floods the primary for five seconds, and returns the mean of the room that it gave.
+	window := func() (mean int64) {
+		const samples = 50
+		for i := range time.Duration(samples) {
+			c.After(i*100*time.Millisecond, func() { mean += c.nodes[0].node().Window() / samples })
+		}
+		c.flood(5 * time.Second)
+		return mean
+	}
+	c.flood(5 * time.Second)
+	usual := window()
+	c.rewrite(3, func(_ wire.Peer, m *wire.Replicate, send func(*wire.Replicate)) {
+		if late := (&wire.Replicate{Epoch: m.Epoch, Refunds: m.Refunds}); len(m.Refunds) > 0 {
+			// With the wait for a message to go with, that stays under six seconds.
+			c.After(3500*time.Millisecond, func() { send(late) })
+			m.Refunds = nil
+		}
+	})
+	c.flood(10 * time.Second)
+	slowed := window()
+	c.flood(35 * time.Second)
+	if got := window(); slowed > usual*2/3 || got < usual*9/10 {
+		t.Errorf("senders had %d bytes of room at first, %d after the delay began, and %d in the end", usual, slowed, got)
+	}
+}
+
+// A primary that drops every write, and says nothing else amiss, looks to all others like one that gets none.
+func TestAPrimaryThatCensorsIsReplaced(t *testing.T) {
+	c := scenario(t, oneShard)
+	generation, cut := c.shard().Generation, c.shard().Cut
+	for range 60 {
+		// What is sent to the primary never reaches its queue. So the publisher tries the backups.
+		for _, backup := range []wire.Peer{2, 3} {
+			c.attempt(backup, c.newWrite(keyName(0)))
+		}
+		c.seals(1)
+	}
+	var shown error
+	if c.shard().Generation == generation && c.shard().Cut == cut {
+		shown = errors.New("after 60 epochs the primary still leads, and no write that was brought to its backups is sealed")
+	}
+	known.Bug(t, "primary-censors-for-ever", shown)
+}
