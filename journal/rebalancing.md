@@ -80,8 +80,8 @@ costs 1,920 moves in place of about 1,760 to spread one shard's keys over 200 no
 The model's 232 bytes a record are the benchmark's, and are right. But the test does depend on them. The planner evens
 bytes, and counts 512 for each slot of opening key, while the test counts records. With 32 bytes a record in the
 model's small shards the fullest node has 2.08 times the mean records, and with none 19 times. So a registry of tiny
-records in mostly empty shards is evened by disk, and not by records. With 4,096 bytes the growth case fails too; we
-did not look into why.
+records in mostly empty shards is evened by disk, and not by records. With 4,096 bytes the growth case
+[only takes longer](bugs/planner-stops-at-limit-of-peers.md).
 
 ## Moving shards before they grow
 

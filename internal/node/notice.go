@@ -128,6 +128,7 @@ func (n *Node) reportHealth() {
 	r := &n.session.report
 	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.stuck(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
+	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()
 	for _, s := range n.ordered {
 		if !s.listed || !s.Follows() {

@@ -91,6 +91,18 @@ func (n *Node) lack() wire.Reason {
 	return wire.NoReason
 }
 
+// roomLeft is wire.Report.Room.
+func (n *Node) roomLeft() int64 {
+	switch spare := n.upkeep.space.spareBytes; {
+	case n.lack() != wire.NoReason:
+		return -1
+	case spare == 0:
+		return 0
+	default:
+		return max(1, spare-shortBytes)
+	}
+}
+
 // lackOfRoom returns what keeps s from having two members with room, if anything does.
 func (n *Node) lackOfRoom(s *shard) (reason wire.Reason) {
 	roomy := 0

@@ -53,6 +53,7 @@ type Report struct {
 	HasHealth bool
 	Stuck     bool // its disk is full or does not finish fsyncs
 	Cores     uint32
+	Room      int64    // the bytes it can store before it is short of disk; -1 if it is short of that or memory, 0 if not known
 	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
@@ -76,6 +77,7 @@ func (r *Report) Walk(c *codec.C) {
 	c.Bool(&r.HasHealth)
 	c.Bool(&r.Stuck)
 	codec.Uint(c, &r.Cores)
+	codec.Int(c, &r.Room)
 	codec.Optional(c, &r.Pace)
 	codec.Each(c, &r.Unready, codec.Uint[uint32])
 	codec.Each(c, &r.Found, codec.Uint[uint32])

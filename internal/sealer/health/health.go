@@ -4,6 +4,8 @@
 package health
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -49,6 +51,7 @@ type node struct {
 	paces   paces
 	unready []uint32 // ascending
 	stalled []uint32
+	room    int64
 	found   []uint32
 	// recoveringAt is the epoch of its last report in which it was recovering.
 	recoveringAt uint64
@@ -100,6 +103,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 			n.recoveringAt = r.Epoch
 		}
 		n.known, n.epoch, n.stuck, n.loads = true, r.Epoch, r.Stuck, r.Loads
+		n.room = r.Room
 		n.cores, n.stalled, n.found = int(r.Cores), r.Stalled, r.Found
 		n.unready = slices.Sorted(slices.Values(r.Unready))
 	}
@@ -174,6 +178,9 @@ func (t *Tracker) Unsettle(p wire.Peer) {
 
 // Cores returns how many cores p last said it has, or 0.
 func (t *Tracker) Cores(p wire.Peer) int { return t.last(p).cores }
+
+// Room returns how many more bytes p last said it can store. That is negative if it is short of disk or memory.
+func (t *Tracker) Room(p wire.Peer) int64 { return cmp.Or(t.last(p).room, math.MaxInt64) }
 
 // Holds reports whether p, a follower of the shard, has said that it holds the
 // cut of the newest epoch of s. The NodeBoot is the evidence for a ledger.Change.

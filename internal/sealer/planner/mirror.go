@@ -159,7 +159,11 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 		h.mirroring = true
 		needless := capacity >= need
 		surplus = surplus || needless
-		if needless && due || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
+		// A node's own shards come before another's readers.
+		if h.room < 0 {
+			r.shun(s, h)
+		}
+		if needless && due || h.room < 0 || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)
@@ -205,10 +209,13 @@ func (r *round) chooseMirrors(s *shard, reads float64) (chosen []wire.Peer) {
 				return chosen
 			}
 			m := h.machine()
+			if _, shunned := s.shunned[h.ID]; shunned || h.room < r.diskFor(s) {
+				continue
+			}
 			if taken[m] || busy[m] > busiest*r.capacity(h) || pass == 0 && h.mirroring || slices.Contains(s.Leaving, h.ID) {
 				continue
 			}
-			chosen = append(chosen, h.ID)
+			chosen, h.room = append(chosen, h.ID), h.room-r.diskFor(s)
 			taken[m], count, reads, s.servedEpochs = true, count+1, reads-max(r.capacity(h)-busy[m], r.capacity(h)/headroom), 0
 			h.hotReads += r.capacity(h) / surge
 		}

@@ -88,11 +88,16 @@ func (r *round) givesUp(s *shard, from, to *host) bool {
 	if !stalled && s.moveEpochs <= r.epochsIn(learnerPatience) {
 		return false
 	}
+	r.shun(s, to)
+	return true
+}
+
+// shun keeps h from being given a copy of s for a while.
+func (r *round) shun(s *shard, h *host) {
 	if s.shunned == nil {
 		s.shunned = map[wire.Peer]uint64{}
 	}
-	s.shunned[to.ID] = r.state.Epoch
-	return true
+	s.shunned[h.ID] = r.state.Epoch
 }
 
 // outgoing returns the member whose seat a learner should take, or nil if R12, the sites
@@ -151,7 +156,7 @@ func (r *round) accountCopy(s *shard, to *host) {
 		cost *= calmCount
 	}
 	cost = max(cost, r.size(s)/maxCopyBytes)
-	to.copying += cost
+	to.copying, to.room = to.copying+cost, to.room-r.diskFor(s)
 	for _, p := range s.Members {
 		if h := r.host(p); h.up {
 			h.copying += cost / float64(len(s.Members))

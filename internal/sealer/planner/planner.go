@@ -43,6 +43,9 @@ type Planner struct {
 	downFor       []uint64 // by node number, the epochs since it was last steady
 	paces         []pace   // by node number
 	latest        *round
+
+	peerSlack int // added to the limits on peers
+	stuckFor  int // the epochs in which those have prevented every move
 }
 
 // New returns the Planner of a registry.
@@ -78,6 +81,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 		r.spreadGrowth()
 		r.spreadSites()
 		r.spreadReplicas()
+		r.reviewPeerSlack()
 		r.spreadPrimaries()
 	}
 	return r.changes

@@ -21,10 +21,15 @@ const (
 	usualPeers = 24
 	// maxPeers is exceeded only to save a replica from a node that has to go.
 	maxPeers = usualPeers + 2
+	// When those limits have kept very uneven nodes from any move for stuckEpochs,
+	// both are raised by slackStep until the nodes are even, but at most doubled.
+	stuckEpochs, slackStep = 15, 4
 	// peerCost is the share of the mean weight that a new pair of peers must gain.
 	peerCost = 0.05
 	// crowdCost is the same for a pair that takes a node past usualPeers.
 	crowdCost = 1
+	// tightCost is the same for a node without room, and outweighs all else.
+	tightCost = 1e6
 )
 
 // fitsDomain reports whether R12 lets to take from's seat, whichever of the shard's
@@ -102,7 +107,7 @@ func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
 		if h.unwanted() || r.peersOf(h)[to.ID] {
 			continue
 		}
-		if pairs++; len(r.peersOf(to))+pairs > usualPeers || len(h.peers) >= usualPeers && h.weight <= r.meanWeight*(1+tolerance) {
+		if pairs++; len(r.peersOf(to))+pairs > usualPeers+r.peerSlack || len(h.peers) >= usualPeers+r.peerSlack && h.weight <= r.meanWeight*(1+tolerance) {
 			crowding++
 		}
 	}
@@ -113,11 +118,26 @@ func (r *round) newPeers(s *shard, from, to *host) (pairs, crowding int) {
 func (r *round) withinMaxPeers(s *shard, from, to *host) bool {
 	pairs, _ := r.newPeers(s, from, to)
 	for h := range r.partners(s, from) {
-		if peers := r.peersOf(h); pairs > 0 && !peers[to.ID] && len(peers) >= maxPeers {
+		if peers := r.peersOf(h); pairs > 0 && !peers[to.ID] && len(peers) >= maxPeers+r.peerSlack {
 			return false
 		}
 	}
-	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers
+	return pairs == 0 || len(r.peersOf(to))+pairs <= maxPeers+r.peerSlack
+}
+
+// reviewPeerSlack follows the evening out. Nodes that are all at their limit could
+// otherwise never give a shard to a new one, since that is a new peer for two of them.
+func (r *round) reviewPeerSlack() {
+	switch {
+	case len(r.lightest) == 0 || r.lightest[0].weight > r.meanWeight/2 && r.lightest[len(r.lightest)-1].weight < 2*r.meanWeight:
+		r.peerSlack, r.stuckFor = 0, 0
+	case !r.peerBound || slices.ContainsFunc(r.shards, func(s *shard) bool { return len(s.successors) > 0 }):
+		r.stuckFor = 0
+	default:
+		if r.stuckFor++; r.stuckFor >= stuckEpochs {
+			r.peerSlack, r.stuckFor = min(r.peerSlack+slackStep, maxPeers), 0
+		}
+	}
 }
 
 // recipient returns the best usable host to take from's seat, among those that
@@ -129,13 +149,21 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 		if _, shunned := s.shunned[to.ID]; shunned || !to.usable || !r.fitsDomain(s, from, to) || !accept(to) {
 			return false
 		}
+		// A node without room is taken only to save a replica, and only if there is no other.
+		tight := to.room < r.diskFor(s)
+		if tight && !from.unwanted() {
+			return false
+		}
 		pairs, crowding := r.newPeers(s, from, to)
 		cost := to.forecast() + r.meanForecast*(peerCost*float64(pairs)+crowdCost*float64(crowding))
+		if tight {
+			cost += tightCost * r.meanForecast
+		}
 		// Ties go by number, so the order of a map decides nothing.
 		if best == nil || cost < bestCost || cost == bestCost && to.ID < best.ID {
 			best, bestCost = to, cost
 		}
-		return true
+		return !tight
 	}
 	found := 0
 	for i := 0; i < len(r.lightest) && found < strangers; i++ {

@@ -88,7 +88,9 @@ func (r *round) suits(s *shard, from, to *host, pressing bool) bool {
 		return false
 	}
 	_, crowding := r.newPeers(s, from, to)
-	return (crowding == 0 || pressing) && r.withinMaxPeers(s, from, to)
+	few := (crowding == 0 || pressing) && r.withinMaxPeers(s, from, to)
+	r.peerBound = r.peerBound || !few
+	return few
 }
 
 // lightens reports whether a move is worth its copy, and takes neither node so

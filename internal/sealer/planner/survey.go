@@ -19,6 +19,8 @@ const (
 	// costs slotBytes of opening key for each slot, however empty it is.
 	recordBytes = 64
 	slotBytes   = 512
+	// A store takes up to diskFactor times its records.
+	diskFactor = 1.6
 	// trendEpochs is about how many epochs a shard's load is averaged over.
 	trendEpochs = 4
 	// growthEpochs is the same for its growth, which must be seen early.
@@ -63,7 +65,7 @@ type trend struct {
 	moveEpochs uint64                  // for which it has had learners
 	successors map[wire.Peer]wire.Peer // by member, the learner that is to replace it
 	// stalledEpochs are those in which a learner made no progress, and shunned has the epoch
-	// at which each node was dismissed for not catching up.
+	// at which each node was dismissed for not catching up, or for lack of room.
 	stalledEpochs uint64
 	shunned       map[wire.Peer]uint64
 }
@@ -103,6 +105,7 @@ type host struct {
 	usable bool // it may be given shards
 	dead   bool // it is to be replaced
 	cores  int
+	room   float64 // the bytes that it can take without running short; negative if it is short already
 
 	// weight and leads are of the shards that it is a member of, and that it is
 	// the preferred primary of, once the moves under way have ended.
@@ -141,6 +144,7 @@ type round struct {
 	meanForecast float64
 	searchesLeft int
 	prefers      int
+	peerBound    bool // a move was turned down only for the peers that it would make
 
 	changes []ledger.Change
 }
@@ -177,7 +181,7 @@ func (r *round) surveyHosts() (wanted int) {
 		}
 		steady := r.health.Steady(r.state, n.ID)
 		h := &r.hosts[i]
-		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID)}
+		*h = host{Node: n, up: steady > 0 && n.Standing != ledger.Gone, cores: r.health.Cores(n.ID), room: float64(r.health.Room(n.ID))}
 		// A node in a crash loop is never steady, and so counts as down throughout.
 		if r.downFor[i]++; h.up && steady >= min(settleEpochs, time.Duration(r.last-r.first))*r.interval {
 			r.downFor[i] = 0
@@ -272,6 +276,9 @@ func (r *round) observe(s *shard, load wire.Load) {
 func (r *round) size(s *shard) float64 {
 	return float64(s.bytes + recordBytes*s.records + slotBytes*r.slots)
 }
+
+// diskFor returns the room that a replica of s needs.
+func (r *round) diskFor(s *shard) float64 { return diskFactor * r.size(s) }
 
 // weigh gives the shards their weights and the hosts theirs. Load is measured
 // against the mean node's or against what makes a shard split, whichever is more,

@@ -42,6 +42,7 @@ type world struct {
 	pace     func(wire.Peer) wire.Pace   // may be nil
 	log      bool                        // a split leaves the records behind, and the writes go on above
 	down     map[wire.Peer]bool
+	room     map[wire.Peer]int64 // as reported
 	copying  map[wire.Peer][]uint32
 	counts   map[ledger.ChangeKind]int
 	copied   uint64          // records, by learners
@@ -126,7 +127,7 @@ func (w *world) report() {
 		if n == nil || w.down[n.ID] {
 			continue
 		}
-		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Unready: w.copying[n.ID]}
+		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Room: w.room[n.ID], Unready: w.copying[n.ID]}
 		if w.pace != nil {
 			r.Pace = new(w.pace(n.ID))
 		}
