@@ -36,7 +36,7 @@ func Of(sealer bool) Shares {
 func nodeShares(files int) Shares {
 	return Shares{
 		PublicPort: min(files/4, 32768), PublisherPort: min(files/4, 32768),
-		Handshakes: min(files/16, 4096), Nodes: files / 8, Visits: 1,
+		Handshakes: min(files/16, 4096), Nodes: files/8 - 1, Visits: 1,
 		Forwards: min(files/64*3, 4096), Probes: min(files/64, 1024),
 		StoreFiles: min(files/8, 16384),
 	}
