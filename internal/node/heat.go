@@ -60,7 +60,10 @@ func (h *heat) expectCopy(now time.Duration) { h.copyUntil = now + maxCopyPause 
 // paces their readers if those keep the node from its work.
 func (n *Node) reportHeat() {
 	h, now := &n.heat, n.env.Now()
-	elapsed := max(now-h.at, time.Millisecond)
+	elapsed := now - h.at
+	if elapsed < pulseInterval {
+		return // An early pulse may fall between two bursts of reads, and would take the flood to be over.
+	}
 	counts := n.reads.TakeReadCounts(elapsed)
 	if h.epoch == nil {
 		h.epoch = map[uint32]uint64{}
