@@ -52,6 +52,26 @@ type Status struct {
 	Faulty []FaultyNode `json:"faulty_nodes"`
 	// Unsigned has the credentials in force whose writes need no signature.
 	Unsigned []UnsignedPublisher `json:"unsigned"`
+	// Pins has the pinned epochs, oldest first.
+	Pins []PinStatus `json:"pins"`
+	// Awaited has an entry for each node for whose sake no other should be taken down.
+	Awaited []AwaitedEpoch `json:"awaited"`
+}
+
+// A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.
+type PinStatus struct {
+	Epoch                 uint64 `json:"epoch"`
+	ShardsUnderReplicated int    `json:"shards_under_replicated"` // includes those without a copy
+	ShardsWithoutCopy     int    `json:"shards_without_copy"`
+}
+
+// An AwaitedEpoch is one that the node Name lacks of Shard. The node copies a pinned one. Any
+// other has one copy left, until it leaves the proof window.
+type AwaitedEpoch struct {
+	Name   string `json:"name"`
+	Shard  uint32 `json:"shard"`
+	Epoch  uint64 `json:"epoch"`
+	Pinned bool   `json:"pinned"`
 }
 
 // A FaultyNode lost Shard after Epoch, when both of its backups accused it.

@@ -234,6 +234,27 @@ sabotage "the end of a revoked operator's invitations" 'FAIL: TestRevokingAnOper
 sabotage "the ledger's refusal of a removal that was overtaken" 'FAIL: TestRemovalIsRefused' \
 	internal/sealer/ledger/amend.go 'l.Shards[number].ChangedEpoch >= unchecked || ' ''
 
+judges=(./internal/node/store -run 'AgainstAMap|DatedLate' -rapid.checks 1000 -rapid.nofailfile -rapid.shrinktime 0s)
+
+sabotage "the deletions that hide a backfill's rows" 'does not match' \
+	internal/node/store/backfill.go 'case !present && !c.Deleted:' 'case false:'
+
+sabotage "the records that a backfill stores again" 'does not match' \
+	internal/node/store/backfill.go 'case present && next' 'case false && next'
+
+judges=(./internal/testing/sim -run 'Pin')
+
+sabotage "the copying of pins" 'still lack copies' \
+	internal/node/pins.go '&& s.Follows() && mayCopy:' '&& mayCopy && false:'
+
+sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
+	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
+	internal/node/upkeep.go 'n.unplaced(s)}' 'n.pins}' \
+	internal/node/store/prune.go 'wanted[k] = true' ''
+
+sabotage "the scrub of pins" 'node-3 to find the damage' \
+	internal/node/pins.go 'n.upkeep.pins.scrubber.tick(n.pinnedVersions)' ''
+
 judges=(./internal/net/signing)
 
 sabotage "the check that two signed paths have met" 'FAIL' \

@@ -31,6 +31,8 @@ type attempt struct {
 	chore   chore
 	empty   bool // the store has nothing of the shard
 	sources []source
+	// pin, unless nil, is a pinned cut to copy before the newest.
+	pin     *wire.ShardState
 	slice   *commitment.Slice
 	stages  *stages
 	beside  int  // other repairs
@@ -47,6 +49,8 @@ type attempt struct {
 	err  error
 	// early says that a repair failed, and that some peer has yet to store its cut.
 	early bool
+	// pinned says that the store has the pin now.
+	pinned bool
 }
 
 // build makes the attempts. What it builds is durable before anything can be attested
@@ -121,6 +125,9 @@ func (b *builder) found(a *attempt) error {
 // sealed commitment.
 func (b *builder) repair(a *attempt) error {
 	state := &a.state
+	if a.pin != nil && !a.stored && b.copyPinned(a, a.pin, false) == nil {
+		a.empty, a.pinned = false, true
+	}
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
@@ -129,18 +136,8 @@ func (b *builder) repair(a *attempt) error {
 	if !slices.Contains(state.Mirrors, b.config.Self) {
 		target.Note = func() []byte { return b.skippedIDs(a) }
 	}
-	check := func(values commitment.Vector) error {
-		if err := b.fetchKey(a); err != nil {
-			return err
-		}
-		data, err := dataOf(a.slice, values)
-		if err == nil && data != state.Data {
-			err = replica.ErrDiverged
-		}
-		return err
-	}
 	run := func(call repair.Call) error {
-		version, err := repair.Run(b.store, target, check, call)
+		version, err := repair.Run(b.store, target, b.checker(a, state), call)
 		if err == nil {
 			a.base = newBase(state.Cut, version, state.Data, a.slice)
 			a.ids = replica.IDsAt(state)
@@ -160,6 +157,39 @@ func (b *builder) repair(a *attempt) error {
 		return nil
 	}
 	a.early = early
+	return errs
+}
+
+// checker returns the test that slot values are those of a sealed cut.
+func (b *builder) checker(a *attempt, state *wire.ShardState) func(commitment.Vector) error {
+	return func(values commitment.Vector) error {
+		if err := b.fetchKey(a); err != nil {
+			return err
+		}
+		data, err := dataOf(a.slice, values)
+		if err == nil && data != state.Data {
+			err = replica.ErrDiverged
+		}
+		return err
+	}
+}
+
+// copyPinned stores a pinned cut from whichever peer has it. With past, the store has a later one.
+func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error {
+	target := repair.Target{
+		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
+		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
+		Beside: a.beside, Patient: a.patient,
+	}
+	errs := errors.New("no peer supplied the pinned cut")
+	for _, source := range a.sources {
+		target.Supply = b.supply(a, source.id)
+		_, err := repair.Run(b.store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) { return source.call(b.env, m) })
+		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrFolding) {
+			return err
+		}
+		errs = fmt.Errorf("%w; %v: %w", errs, source.id, err)
+	}
 	return errs
 }
 

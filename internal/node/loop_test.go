@@ -15,6 +15,9 @@ import (
 // across either.
 var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
 
+// inMemory matches those of the store that take only its lock on the lists of steps.
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps)$`)
+
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within this package.
 func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
@@ -60,7 +63,7 @@ func TestTheLoopCallsNothingThatCanWait(t *testing.T) {
 				ast.Inspect(node.Args[2], visit) // Only the job's end runs on the loop.
 				return false
 			}
-			if waits.MatchString(callee) {
+			if waits.MatchString(callee) && !inMemory.MatchString(callee) {
 				t.Errorf("%v: the loop can wait in %s", files.Position(node.Pos()), callee)
 			}
 			if name := callee[strings.LastIndex(callee, ".")+1:]; !ast.IsExported(name) {

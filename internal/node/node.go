@@ -140,11 +140,12 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		Self: config.Self, Settings: config.Settings, Store: n.store,
 		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
 		Ask: n.askForReader, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
+		PinFailed: func(shard uint32, seq uint64) { n.reportFailedRead(shard, seq, nil) },
 	})
 	if err == nil {
 		n.readers.env, n.readers.service, n.readers.published = env, n.reads, n.published
 		n.recovery.builder = builder{env: env, config: &n.config, store: n.store, relay: n.relay, oldestKeptID: n.oldestKeptID}
-		n.upkeep.scrubber = scrubber{env: env, store: n.store, damaged: n.reportDamage, counts: &n.counts}
+		n.connectScrubbers()
 		n.connectPipeline(checker)
 		n.readers.kept = &n.kept.anywhere
 		err = n.openLog()

@@ -130,7 +130,11 @@ func (n *Node) reportHealth() {
 	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
 	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()
+	r.Gaps = nil
 	for _, s := range n.ordered {
+		if n.keepsPins(s) {
+			r.Gaps = n.appendGaps(r.Gaps, s)
+		}
 		if !s.listed || !s.Follows() {
 			continue
 		}

@@ -121,7 +121,7 @@ func (n *Node) reviewRecovery(s *shard) {
 		return
 	case s.Base() != nil && !n.leftBehind(s):
 		return
-	case s.life == absent && (n.recovery.loading > 0 || n.awaitsSplit(s)):
+	case s.life == absent && (n.recovery.loading > 0 || n.awaitsSplit(s) || n.awaitsPins(s)):
 		return
 	}
 	n.recovery.enqueue(s, chore)
@@ -262,6 +262,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		a.state = *plan.target
 		return a
 	}
+	a.pin = n.firstPin(s)
 	// Batches after the cut gather meanwhile, so the repair converges however
 	// fast the shard is written.
 	s.Reset()
@@ -273,7 +274,9 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
 	n.touch(s)
 	s.storedSeq = a.storedSeq
-	n.noticeLoss(s)
+	if n.noticeLoss(s); a.pinned && s.life == absent {
+		s.life = recovering
+	}
 	fellBack := a.chore == repairing && err != nil && n.fallBack(a)
 	if a.early && !fellBack && n.keepTarget(a) {
 		return

@@ -95,8 +95,10 @@ func (n *Node) Answer(from wire.Peer, request wire.Message) (wire.Message, error
 	}
 	n.heat.copier.Store(uint32(from))
 	reply, err := repair.Serve(n.store, r)
-	if errors.Is(err, store.ErrDamaged) {
-		n.reportDamage(r.Shard, err)
+	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.NotHeld {
+		n.reportFailedRead(r.Shard, r.Seq, nil)
+	} else if errors.Is(err, store.ErrDamaged) {
+		n.reportFailedRead(r.Shard, r.Seq, func() { n.reportDamage(r.Shard, err) })
 	}
 	return reply, err
 }

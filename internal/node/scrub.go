@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -17,65 +18,108 @@ const (
 	maxScrubRest = 30 * time.Second
 )
 
-// A scrubber reads the store piece by piece, checking values against their hashes.
+// A scrubber reads versions piece by piece, checking values against their hashes. A node has one
+// for its newest cuts and one for its pinned ones, so that pins do not put the others off.
 type scrubber struct {
-	env     machine.Env
-	store   *store.Store
-	damaged func(shard uint32, err error) // called in a job
-	counts  *Counts
+	env   machine.Env
+	store *store.Store
+	// failed is called in a job, with store.ErrDamaged or store.ErrNotKept.
+	failed func(v scrubbed, err error)
+	counts *Counts
 
 	running bool
 	dueAt   time.Duration
-	shard   uint32 // where the next piece begins
-	key     []byte
+	next    scrubPlace
 }
 
-// tick reads the next piece of the given shards, which are in order, if it is time to.
-func (c *scrubber) tick(shards []*shard) {
+// A scrubbed is a version to scrub: the one given, or else the one that the store has of the batch seq.
+type scrubbed struct {
+	shard     uint32
+	seq       uint64
+	version   *store.Version
+	sizeBytes int64
+}
+
+// A scrubPlace is where the next piece begins.
+type scrubPlace struct {
+	shard uint32
+	seq   uint64
+	key   []byte
+}
+
+func (p *scrubPlace) compare(v scrubbed) int {
+	return cmp.Or(cmp.Compare(p.shard, v.shard), cmp.Compare(p.seq, v.seq))
+}
+
+func (n *Node) connectScrubbers() {
+	n.upkeep.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, failed: func(v scrubbed, err error) {
+		if errors.Is(err, store.ErrDamaged) {
+			n.reportDamage(v.shard, err)
+		}
+	}}
+	n.upkeep.pins.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, failed: func(v scrubbed, _ error) {
+		n.reportFailedRead(v.shard, v.seq, nil)
+	}}
+}
+
+// newestVersions lists for the scrub the bases of the shards.
+func (n *Node) newestVersions() (list []scrubbed) {
+	for _, s := range n.ordered {
+		if s.ready() {
+			list = append(list, scrubbed{shard: s.Shard(), version: s.Base().Version, sizeBytes: s.Base().Version.Bytes()})
+		}
+	}
+	return list
+}
+
+// tick reads the next piece of the versions that list gives in order, if it is time to.
+func (c *scrubber) tick(list func() []scrubbed) {
 	now := c.env.Now()
 	if c.running || now < c.dueAt {
 		return
 	}
-	var versions []*store.Version
+	var versions []scrubbed
 	var bytes, storedBytes int64
-	for _, s := range shards {
-		if !s.ready() {
-			continue
-		}
-		v := s.Base().Version
-		if storedBytes += v.Bytes(); s.Shard() >= c.shard && bytes < scrubBytes {
-			versions, bytes = append(versions, v), bytes+v.Bytes()
+	for _, v := range list() {
+		if storedBytes += v.sizeBytes; c.next.compare(v) <= 0 && bytes < scrubBytes {
+			versions, bytes = append(versions, v), bytes+v.sizeBytes
 		}
 	}
 	if len(versions) == 0 {
-		c.shard, c.key, c.dueAt = 0, nil, now+minScrubRest
+		c.next, c.dueAt = scrubPlace{}, now+minScrubRest
 		return
 	}
 	c.running, c.dueAt = true, now+min(max(scrubPeriod/time.Duration(1+storedBytes/scrubBytes), minScrubRest), maxScrubRest)
-	shard, key := c.shard, c.key
+	at := c.next
 	// A piece of small pages is thousands of reads. Writes must not wait for a core meanwhile.
-	c.env.Go(machine.Patient, func() { shard, key = c.scrub(versions, shard, key) }, func() {
-		c.running, c.shard, c.key = false, shard, key
+	c.env.Go(machine.Patient, func() { at = c.scrub(versions, at) }, func() {
+		c.running, c.next = false, at
 		c.counts.ScrubbedBytes += uint64(min(bytes, scrubBytes))
 	})
 }
 
-// scrub runs in a job. It reads from a shard's key on, and returns where to go on.
-func (c *scrubber) scrub(versions []*store.Version, shard uint32, key []byte) (uint32, []byte) {
+// scrub runs in a job. It reads from a place on, and returns where to go on.
+func (c *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
 	for _, v := range versions {
-		if v.Shard() != shard {
-			shard, key = v.Shard(), nil
+		if at.compare(v) != 0 {
+			at = scrubPlace{shard: v.shard, seq: v.seq}
 		}
-		next, err := c.store.Scrub(v, key, scrubBytes)
+		var err error
+		if v.version == nil {
+			v.version, err = c.store.At(v.shard, v.seq)
+		}
+		if err == nil {
+			at.key, err = c.store.Scrub(v.version, at.key, scrubBytes)
+		}
 		switch {
-		case errors.Is(err, store.ErrDamaged):
-			c.damaged(shard, err)
+		case errors.Is(err, store.ErrDamaged), errors.Is(err, store.ErrNotKept):
+			c.failed(v, err)
 		case err != nil:
-			c.env.Log().Warn("a shard could not be scrubbed", "shard", shard, "error", err)
-		case next != nil:
-			return shard, next
+			c.env.Log().Warn("a shard could not be scrubbed", "shard", v.shard, "error", err)
+		case at.key != nil:
+			return at
 		}
-		shard, key = shard+1, nil
+		at = scrubPlace{shard: v.shard, seq: v.seq + 1}
 	}
-	return shard, key
+	return at
 }

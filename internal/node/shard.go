@@ -59,6 +59,8 @@ type shard struct {
 	listing  listing
 	repair   repairPlan
 	fallback fallback
+	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
+	pins map[uint64]*pinnedCut
 	// storedSeq is the last batch that the store had of it at its last attempt, and checkpointSeq
 	// at the last checkpoint before the start.
 	storedSeq, checkpointSeq uint64
@@ -151,6 +153,7 @@ func (n *Node) damage(s *shard, err error) {
 	n.env.Log().Warn("a replica is damaged, and will be repaired", "shard", s.Shard(), "error", err)
 	n.counts.Damaged++
 	s.life = damaged
+	n.doubtPins(s)
 	n.readers.close(s)
 	n.touch(s)
 }

@@ -19,13 +19,15 @@ type upkeep struct {
 	space    space
 	unread   unread
 	noticed  noticed
+	pins     pinWork
 }
 
 func (n *Node) tickUpkeep() {
 	n.measureSpace()
 	n.tickUnread()
 	n.tickNoticed()
-	n.upkeep.scrubber.tick(n.ordered)
+	n.tickPins()
+	n.upkeep.scrubber.tick(n.newestVersions)
 }
 
 // ageShards lets go of what has left the proof window (R16), for a part of the
@@ -42,13 +44,18 @@ func (n *Node) ageShards() {
 	if n.dropStale(oldest); n.upkeep.pruning {
 		return
 	}
-	var due []uint32
+	type dueShard struct {
+		number         uint32
+		seqs, unplaced []uint64 // of its pins
+	}
+	var due []dueShard
 	for _, s := range n.ordered {
 		if (uint64(s.Shard())+n.epoch)%pruneEpochs != 0 {
 			continue
 		}
+		n.forgetPins(s)
 		// One that is not ready may be waiting for the room that this makes.
-		if due = append(due, s.Shard()); !s.ready() {
+		if due = append(due, dueShard{s.Shard(), n.pinnedSeqs(s), n.unplaced(s)}); !s.ready() {
 			continue
 		}
 		s.ForgetIDs(n.oldestKeptID(n.epoch))
@@ -62,11 +69,12 @@ func (n *Node) ageShards() {
 		return
 	}
 	n.upkeep.pruning = true
-	pins, oldestID := n.pins, n.oldestID(n.oldestKeptID(n.epoch))
+	oldestID := n.oldestID(n.oldestKeptID(n.epoch))
 	n.env.Go(machine.Bulk, func() {
-		for _, number := range due {
-			n.store.KeepNotes(number, oldestID)
-			n.store.Prune(number, oldest, pins)
+		for _, s := range due {
+			n.store.KeepNotes(s.number, oldestID)
+			n.store.Pin(s.number, s.seqs)
+			n.store.Prune(s.number, oldest, s.unplaced)
 		}
 	}, func() { n.upkeep.pruning = false })
 }

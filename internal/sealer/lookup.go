@@ -144,7 +144,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return &wire.Readiness{Applied: p.applied, Lack: s.allLacks(p)}, nil
 	case *wire.ExpendableRequest:
 		if p.leader == s.Self {
-			return &wire.Expendable{Epoch: p.state.Epoch, Short: s.health.Needing(p.state, r.Node)}, nil
+			return &wire.Expendable{Epoch: p.state.Epoch, Short: s.health.Needing(p.state, r.Node), Keeps: s.health.Keeping(p.state, r.Node)}, nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
@@ -263,12 +263,14 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	switch {
 	case p.informed:
 		nodes, _ := s.health.Nodes(p.state)
-		return &wire.Status{
+		status := &wire.Status{
 			Nodes: nodes,
 			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
-		}, nil
+		}
+		s.health.AddHistory(p.state, status)
+		return status, nil
 	case p.leader == 0 || p.leader == s.Self || from.IsSealer():
 		return nil, wire.Failf(wire.Unavailable, "the sealers are changing their leader")
 	}

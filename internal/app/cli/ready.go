@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,6 +20,8 @@ func init() { register(groupOperate, readyCommand) }
 const (
 	defaultReadyTimeout = 10 * time.Minute
 	readyPoll           = 100 * time.Millisecond
+	// historyPoll spares the leading sealer, which answers for the whole registry.
+	historyPoll = 500 * time.Millisecond
 	// settleEpochs lets a repaired replica's table of request ids cover every write
 	// under way (R7). If it had to lead sooner, their retries would end as unknown.
 	settleEpochs = 4
@@ -71,13 +74,49 @@ func awaitReady(ctx context.Context, folders []*registry.Process, deadline time.
 				waiting = fmt.Errorf("%v is not ready: it gets no epochs after %d", p.Self.ID, epoch)
 			}
 		}
-		switch settled := time.Since(since) >= settle; {
+		settled := time.Since(since) >= settle
+		if waiting == nil && settled {
+			if waiting = probeHistory(ctx, folders); waiting != nil {
+				time.Sleep(historyPoll)
+			}
+		}
+		switch {
 		case waiting == nil && settled:
 			return nil
 		case waiting != nil && (ctx.Err() != nil || time.Now().After(deadline) && (settled || len(first) == 0)):
 			return waiting
 		}
 	}
+}
+
+// probeHistory returns an error if one of the nodes lacks a past epoch that the next machine may have the last copy of.
+func probeHistory(ctx context.Context, folders []*registry.Process) error {
+	i := slices.IndexFunc(folders, func(p *registry.Process) bool { return !p.Self.ID.IsSealer() })
+	if i < 0 {
+		return nil
+	}
+	p, err := registry.ReadProcess(folders[i].Dir)
+	if err != nil {
+		return err
+	}
+	var status httpwire.Status
+	body, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathStatus)
+	if err == nil {
+		err = json.Unmarshal(body, &status)
+	}
+	if err != nil {
+		return fmt.Errorf("%v is not known to be ready: %w", p.Self.ID, err)
+	}
+	for _, e := range status.Awaited {
+		switch {
+		case !slices.ContainsFunc(folders, func(p *registry.Process) bool { return p.Self.ID.String() == e.Name }):
+		case e.Pinned:
+			return fmt.Errorf("%s is not ready: it has yet to copy shard %d as of the pinned epoch %d", e.Name, e.Shard, e.Epoch)
+		default:
+			return fmt.Errorf("%s is not ready: only one other node has shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
+		}
+	}
+	return nil
 }
 
 // probeProcess returns the epoch of a process that is in service. It reads the

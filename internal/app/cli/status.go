@@ -50,7 +50,7 @@ func statusCommand(a *app) *cobra.Command {
 			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
 			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
 				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
-				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down)+a.describeTrust(status))
+				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down)+describePins(status.Pins)+a.describeTrust(status))
 		},
 	}
 }
@@ -99,6 +99,20 @@ func (a *app) describeDown(down []client.DownShard) string {
 		}
 		fmt.Fprintf(&text, "\ndown     shard %d, from %s up to %s: %d healthy of %s",
 			s.Shard, from, a.showBound(hi), s.Healthy, inline([]byte(strings.Join(s.Members, ", "))))
+	}
+	return text.String()
+}
+
+// describePins gives a line for each pinned epoch that lacks a copy.
+func describePins(pins []client.PinStatus) string {
+	var text strings.Builder
+	for _, p := range pins {
+		if p.ShardsUnderReplicated > 0 {
+			fmt.Fprintf(&text, "\npin      epoch %d lacks a copy of %s", p.Epoch, count(p.ShardsUnderReplicated, "shard"))
+		}
+		if p.ShardsWithoutCopy > 0 {
+			fmt.Fprintf(&text, ", and no node that is up can prove %d of them", p.ShardsWithoutCopy)
+		}
 	}
 	return text.String()
 }

@@ -88,7 +88,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_shards", Help: "Shards in use.", Value: float64(sum.Shards)},
 		{Name: "cluster_shards_without_quorum", Help: "Shards with under two healthy members, which refuse writes.", Value: float64(sum.ShardsWithoutQuorum)},
 		{Name: "cluster_shards_without_primary", Help: "Shards with no healthy primary, which refuse writes.", Value: float64(sum.ShardsWithoutPrimary)},
-		{Name: "cluster_shards_under_replicated", Help: "Shards with under three healthy members.", Value: float64(sum.ShardsUnderReplicated)},
+		{Name: "cluster_shards_under_replicated", Help: "Shards with under three healthy members, or with one that has yet to copy a pin.", Value: float64(sum.ShardsUnderReplicated)},
 		{Name: "cluster_shards_uncounted", Help: "Shards whose size no replica has reported.", Value: float64(sum.ShardsUncounted)},
 		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
 		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},

@@ -79,5 +79,23 @@ type Status struct {
 	Down                  []DownShard         `json:"shards_down"` // the first, in key order
 	Faulty                []FaultyNode        `json:"faulty_nodes"`
 	Unsigned              []UnsignedPublisher `json:"unsigned"`
+	Pins                  []PinStatus         `json:"pins"`
+	Awaited               []AwaitedEpoch      `json:"awaited"`          // at most one for each node
 	Detail                []ShardStatus       `json:"detail,omitempty"` // with Query.Detail
+}
+
+// A PinStatus counts the shards of which a pinned epoch has too few copies on nodes that are up.
+type PinStatus struct {
+	Epoch                 uint64 `json:"epoch"`
+	ShardsUnderReplicated int    `json:"shards_under_replicated"` // includes those without a copy
+	ShardsWithoutCopy     int    `json:"shards_without_copy"`
+}
+
+// An AwaitedEpoch is one that a member of Shard lacks, so that no other node should be taken down. The
+// member copies a pinned one. Any other has one copy left, until it leaves the proof window.
+type AwaitedEpoch struct {
+	Name   string `json:"name"`
+	Shard  uint32 `json:"shard"`
+	Epoch  uint64 `json:"epoch"`
+	Pinned bool   `json:"pinned"`
 }

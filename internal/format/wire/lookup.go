@@ -156,6 +156,7 @@ type ShardStatus struct {
 	Healthy   uint8  // members that are up and hold the sealed cut
 	Led       bool   // its primary is one of them
 	Unhealthy []Peer // the other members
+	CopiesPin bool   // a member has yet to copy a pinned epoch from another holder
 }
 
 // Walk implements codec.Walker.
@@ -164,6 +165,7 @@ func (s *ShardStatus) Walk(c *codec.C) {
 	codec.Uint(c, &s.Healthy)
 	c.Bool(&s.Led)
 	codec.Each(c, &s.Unhealthy, codec.Uint[Peer])
+	c.Bool(&s.CopiesPin)
 }
 
 // A Fault says that both backups of Shard accused its primary, Node, of a bad batch,
@@ -236,6 +238,9 @@ type Status struct {
 	SpareShards uint32
 	Faulty      []Fault
 	Unsigned    [][]byte // as in Amendment, without those that are revoked
+	Pins        []PinStatus
+	// Awaited has an entry for each member that lacks a pin that it can copy, or an epoch of the window that has one copy.
+	Awaited []ScarceEpoch
 }
 
 // Walk implements codec.Walker.
@@ -248,6 +253,8 @@ func (s *Status) Walk(c *codec.C) {
 	codec.Uint(c, &s.SpareShards)
 	codec.List(c, &s.Faulty)
 	codec.Each(c, &s.Unsigned, (*codec.C).Bytes)
+	codec.List(c, &s.Pins)
+	codec.List(c, &s.Awaited)
 }
 
 // A SliceRequest asks any peer for a piece of a shard's slice of the opening key.

@@ -73,12 +73,15 @@ func (r *ExpendableRequest) Walk(c *codec.C) { codec.Uint(c, &r.Node) }
 type Expendable struct {
 	Epoch uint64
 	Short []uint32 // the shards that have not
+	// Keeps, unless nil, is an epoch that would have too few copies without the node.
+	Keeps *ScarceEpoch
 }
 
 // Walk implements codec.Walker.
 func (e *Expendable) Walk(c *codec.C) {
 	codec.Uint(c, &e.Epoch)
 	codec.Each(c, &e.Short, codec.Uint[uint32])
+	codec.Optional(c, &e.Keeps)
 }
 
 // CannotCall tells a leader that the sender hears it, but cannot reach it at its recorded address.

@@ -59,6 +59,7 @@ type Report struct {
 	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
 	Stalled   []uint32 // the unready ones that it is to copy, and finds no source for or has just failed to
 	Loads     []Load   // the shards that it is a member of, or that were read
+	Gaps      []Gap    // of the shards that it holds, except as a mirror
 }
 
 // NoEpoch stands in Report.Epoch for a boot that has had no Notice.
@@ -83,6 +84,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Each(c, &r.Found, codec.Uint[uint32])
 	codec.Each(c, &r.Stalled, codec.Uint[uint32])
 	codec.List(c, &r.Loads)
+	codec.List(c, &r.Gaps)
 }
 
 // A Commitment is what a replica computed for one state of a shard.

@@ -71,7 +71,7 @@ func CountShards(status *wire.Status) httpwire.Status {
 		if shard.Healthy < quorum {
 			sum.ShardsWithoutQuorum++
 		}
-		if shard.Healthy < replicas {
+		if shard.Healthy < replicas || shard.CopiesPin {
 			sum.ShardsUnderReplicated++
 		}
 		if !shard.Led {
@@ -157,6 +157,14 @@ func summarize(status *wire.Status, m *wire.Map, detail bool) httpwire.Status {
 	sum := CountShards(status)
 	sum.Epoch, sum.Leader, sum.Down = status.Epoch, status.Leader.String(), downShards(status, m)
 	sum.Faulty, sum.Unsigned = faultyNodes(status), unsignedPublishers(status)
+	sum.Pins = []httpwire.PinStatus{}
+	for _, pin := range status.Pins {
+		sum.Pins = append(sum.Pins, httpwire.PinStatus{Epoch: pin.Epoch, ShardsUnderReplicated: int(pin.Short), ShardsWithoutCopy: int(pin.Lost)})
+	}
+	sum.Awaited = []httpwire.AwaitedEpoch{}
+	for _, e := range status.Awaited {
+		sum.Awaited = append(sum.Awaited, httpwire.AwaitedEpoch{Name: e.Node.String(), Shard: e.Shard, Epoch: e.Epoch, Pinned: e.Pinned})
+	}
 	down, loads := slices.Sorted(slices.Values(status.Down)), nodeLoads(status, m)
 	for _, p := range m.Peers {
 		_, isDown := slices.BinarySearch(down, p.ID)

@@ -89,7 +89,7 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 	// The node was not told of the key at that epoch, or has forgotten. A sealer knows
 	// which shard had it: perhaps one on this disk, which has since split the key off.
 	h := v.holding(key)
-	if h == nil && (state == nil || i >= 0) {
+	if h == nil && (state == nil || i >= 0 || slices.Contains(v.pins, epoch)) {
 		h = v.holdingBelow(key)
 	}
 	if h != nil {
@@ -114,7 +114,7 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 	if err == nil {
 		size += slotBytes * int64(src.state.SlotsUsed())
 	}
-	if err == nil || c.former != nil { // Otherwise formerHolders may have kept a better one.
+	if err == nil || c.former != nil { // Otherwise holdersThen may have kept a better one.
 		s.oldCuts.put(name, c, size)
 	}
 	return src, err
@@ -149,9 +149,37 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	return c, nil
 }
 
-// formerHolders returns who held key at c's epoch. The shard's record of today may
-// name none of them, since the upper half of a split inherits no leaving holders.
+// Cuts asks a sealer for some shards as they were at a provable epoch. It leaves out those that were made later.
+func (s *Service) Cuts(epoch uint64, shards []uint32) ([]wire.SealedShard, error) {
+	reply, err := ask[*wire.EpochReply](s, &wire.EpochRequest{Epoch: epoch, Shards: shards})
+	if err != nil {
+		return nil, err
+	}
+	root, err := parseRoot(reply.SignedRoot, epoch)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Shards, s.checkTops(root, reply.Shards)
+}
+
+// formerHolders returns who may have key as of c's epoch, besides those who hold it now.
 func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
+	return s.withPinHolders(c, s.holdersThen(c, key))
+}
+
+// withPinHolders puts today's members of c's shard before its former holders, if its epoch is
+// pinned. They keep all of the cut, also the keys that have split off since.
+func (s *Service) withPinHolders(c *cut, former []wire.Peer) []wire.Peer {
+	if !slices.Contains(s.view.Load().pins, c.epoch) {
+		return former
+	}
+	route, _ := s.route(c.lo)
+	return slices.Concat(route.Members, slices.DeleteFunc(slices.Clone(former), func(p wire.Peer) bool { return slices.Contains(route.Members, p) }))
+}
+
+// holdersThen returns who held key at c's epoch. The shard's record of today may
+// name none of them, since the upper half of a split inherits no leaving holders.
+func (s *Service) holdersThen(c *cut, key []byte) []wire.Peer {
 	v, name := s.view.Load(), cutName{c.epoch, c.shard}
 	if c.former != nil || c.epoch == v.epoch {
 		return c.former
@@ -173,7 +201,7 @@ func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {
 		if c.holding == nil || !c.holding.holders.Load().follower {
 			return src, s.elsewhere(key, s.formerHolders(c, key), httpwire.NotHeld, "this node does not serve shard %d", c.shard)
 		}
-		return src, s.elsewhere(key, c.former, httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
+		return src, s.elsewhere(key, s.withPinHolders(c, c.former), httpwire.Recovering, "this replica of shard %d is recovering", c.shard)
 	}
 	var err error
 	if !glance {
@@ -247,8 +275,8 @@ func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.T
 }
 
 // failed returns the refusal for an error met in src. Only damage to the newest
-// cut is reported, because repair mends no other: otherwise anyone could keep a
-// replica in repair by asking for one old epoch.
+// cut takes the replica out of service: otherwise anyone could keep it in repair by
+// asking for one old epoch.
 func (s *Service) failed(src source, key []byte, err error) error {
 	v := s.view.Load()
 	if gone := s.provable(v, src.epoch); gone != nil {
@@ -257,9 +285,12 @@ func (s *Service) failed(src source, key []byte, err error) error {
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
 		return refusal // It is the caller's own.
 	} else if errors.Is(err, line.ErrBusy) {
-		return s.elsewhere(key, src.former, httpwire.Overloaded, "%v", err)
+		return s.elsewhere(key, s.withPinHolders(src.cut, src.former), httpwire.Overloaded, "%v", err)
 	}
 	src.version.CompareAndSwap(src.state, nil) // The store may have a repaired one next time.
+	if (errors.Is(err, store.ErrNotKept) || errors.Is(err, store.ErrDamaged)) && s.cfg.PinFailed != nil && slices.Contains(v.pins, src.epoch) {
+		s.cfg.PinFailed(src.shard, src.seq)
+	}
 	code := httpwire.Unavailable
 	switch {
 	case errors.Is(err, store.ErrNotKept), errors.Is(err, store.ErrNotFound):
@@ -271,5 +302,5 @@ func (s *Service) failed(src source, key []byte, err error) error {
 			s.cfg.Damaged(src.shard, fmt.Errorf("reading epoch %d: %w", src.epoch, err))
 		}
 	}
-	return s.elsewhere(key, src.former, code, "shard %d at epoch %d: %v", src.shard, src.epoch, err)
+	return s.elsewhere(key, s.withPinHolders(src.cut, src.former), code, "shard %d at epoch %d: %v", src.shard, src.epoch, err)
 }

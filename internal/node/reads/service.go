@@ -42,6 +42,8 @@ type Config struct {
 	Replica func(shard uint32) *commitment.Prover
 	// Damaged is told that the shard's newest sealed state failed a check.
 	Damaged func(shard uint32, err error)
+	// PinFailed, unless nil, is told that the store did not give a version of a pinned epoch.
+	PinFailed func(shard uint32, seq uint64)
 	// Now returns the time, of which only differences matter.
 	Now func() time.Time
 }

@@ -39,6 +39,8 @@ type Target struct {
 	Seq    uint64
 	Epoch  uint64 // an epoch in which it is the shard's cut, best the first
 	Meta   []byte // to store with it, as in store.Step
+	// Past says that the shard is at a later cut, and stays there. Such a target has no Note and no Supply.
+	Past bool
 	// Note, unless nil, is asked for the step's note once the pages have come.
 	Note func() []byte
 	// Supply, unless nil, is asked for whole pages first. That is quicker for a
@@ -56,7 +58,7 @@ type Target struct {
 // throttle the repair.
 type Call = func(wire.Message) (wire.Message, error)
 
-// Run commits the target as the shard's next step, and returns it, durably.
+// Run commits the target as the shard's next step, or as a past one, and returns it, durably.
 // check must accept only the slot values that give
 // the sealed commitment. After an error the shard is where it was, and another
 // Run, toward any later cut and with any peer, reuses what this one fetched.
@@ -102,7 +104,11 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 		return nil, err
 	}
 	t.Reached("check")
-	if r.rebuild, err = s.Rebuild(v); err != nil {
+	begin := s.Rebuild
+	if t.Past {
+		begin = s.Backfill
+	}
+	if r.rebuild, err = begin(v); err != nil {
 		return nil, err
 	}
 	var pages []uint32

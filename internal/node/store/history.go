@@ -35,6 +35,9 @@ type history struct {
 	unmendable uint32
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
+	filling    *filling
+	// pinned are the batches whose steps stay outside the window.
+	pinned []uint64
 }
 
 func setID(life, shard uint32) rows.SetID { return rows.SetID(life)<<32 | rows.SetID(shard) }
@@ -132,6 +135,10 @@ func (h *history) needs() (n rows.Needs) {
 		if e := &h.ranges[h.eraOf(st.seq)]; !st.pruned {
 			n.Ranges = append(n.Ranges, rows.Need{Lo: e.lo, Hi: e.hi, First: st.seq, Last: st.seq})
 		}
+	}
+	if f := h.filling; f != nil {
+		lo, hi := f.to.Range()
+		n.Ranges = append(n.Ranges, rows.Need{Lo: lo, Hi: hi, First: f.to.Seq(), Last: f.to.Seq()})
 	}
 	if v := h.rebuilding; v != nil {
 		lo, hi := v.Range()

@@ -133,6 +133,9 @@ type model struct {
 	// before is what the follower had before the present action.
 	before map[uint32]replica
 	disk   *crashingDisk
+	// wanted has the batches of the backfills that were begun, and filled the cuts of those that ended.
+	wanted map[uint32][]uint64
+	filled map[uint32][]*cut
 }
 
 func ok(t *rapid.T, err error) {
@@ -324,7 +327,9 @@ func (m *model) prune(t *rapid.T) {
 	if rapid.IntRange(0, 2).Draw(t, "pin") == 2 {
 		m.pins = append(m.pins, m.epoch)
 	}
-	m.follower.Prune(m.anyShard(t), m.oldest, m.pins)
+	shard := m.anyShard(t)
+	m.follower.Pin(shard, m.wanted[shard])
+	m.follower.Prune(shard, m.oldest, m.pins)
 }
 
 func (m *model) drop(t *rapid.T) {
@@ -334,6 +339,8 @@ func (m *model) drop(t *rapid.T) {
 	shard := m.anyShard(t)
 	ok(t, m.follower.Drop(shard))
 	delete(m.replicas, shard)
+	delete(m.wanted, shard)
+	delete(m.filled, shard)
 }
 
 func (m *model) tidy(t *rapid.T) {
@@ -397,6 +404,7 @@ func (m *model) verify(t *rapid.T) {
 		m.recover(t)
 	}
 	m.before = maps.Clone(m.replicas)
+	m.verifyFilled(t)
 	for shard, r := range m.replicas {
 		for i, c := range r.kept {
 			inForce := func(epoch uint64) bool { return i == len(r.kept)-1 || c.epoch <= epoch && epoch < r.kept[i+1].epoch }
@@ -405,7 +413,9 @@ func (m *model) verify(t *rapid.T) {
 				// A restart forgets what was pruned, so that may show only in the reading.
 				_, err = contents(m.follower, v)
 			}
-			if errors.Is(err, ErrNotKept) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
+			// The rows of a backfill may show in a later version that had been pruned.
+			overlaid := slices.ContainsFunc(m.wanted[shard], func(seq uint64) bool { return seq < c.version.Seq() })
+			if (errors.Is(err, ErrNotKept) || overlaid && errors.Is(err, ErrDamaged)) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
 				continue
 			}
 			ok(t, err)
@@ -420,7 +430,7 @@ func (m *model) verify(t *rapid.T) {
 
 func TestAgainstAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{replicas: map[uint32]replica{}}
+		m := &model{replicas: map[uint32]replica{}, wanted: map[uint32][]uint64{}, filled: map[uint32][]*cut{}}
 		m.options = testOptions(rapid.SampledFrom([]int{4, 1, 8}).Draw(t, "page records"), rapid.SampledFrom([]int{32, 4}).Draw(t, "slots"))
 		var err error
 		m.leader, err = Open(vfs.NewMem(), "store", m.options)
@@ -437,7 +447,7 @@ func TestAgainstAMap(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"write": m.write, "write again": m.write, "write more": m.write, "split": m.split,
 			"follow": func(t *rapid.T) { m.follow(t, m.anyShard(t)) },
-			"repair": m.repair, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
+			"repair": m.repair, "backfill": m.backfill, "prune": m.prune, "prune more": m.prune, "drop": m.drop,
 			"tidy": m.tidy, "crash": m.armCrash, "": m.verify,
 		})
 	})

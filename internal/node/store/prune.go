@@ -47,8 +47,8 @@ func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
 	return v, nil
 }
 
-// Prune lets go of a shard's versions from before oldestEpoch, except for those of
-// pinnedEpochs. It changes only memory, and leaves it to Tidy to free their room.
+// Prune lets go of a shard's versions from before oldestEpoch, except for those that Pin
+// named and any that may be of pinnedEpochs. It changes only memory, and leaves it to Tidy to free their room.
 func (s *Store) Prune(shard uint32, oldestEpoch uint64, pinnedEpochs []uint64) {
 	var set *rows.Set
 	var needs rows.Needs
@@ -96,9 +96,17 @@ func (h *history) stepAt(epoch uint64) int {
 func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	wanted := make([]bool, floor)
 	for _, epoch := range pinnedEpochs {
-		if i := h.stepAt(epoch); i >= 0 && i < floor {
+		i := h.stepAt(epoch)
+		if i >= 0 && i < floor {
 			wanted[i] = true
 		}
+		// A replica that missed notices dates several steps by the next cut that it heard of, which is the last of them.
+		for k := i + 1; k < floor && h.steps[k+1].epoch == h.steps[i+1].epoch; k++ {
+			wanted[k] = true
+		}
+	}
+	for i, st := range h.steps[:floor] {
+		wanted[i] = wanted[i] || slices.Contains(h.pinned, st.seq) || h.filling != nil && h.filling.nextSeq == st.seq
 	}
 	h.floor = max(h.floor, h.steps[floor].seq)
 	first := floor // of the steps that stay, which are moved up over the others

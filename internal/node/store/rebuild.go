@@ -37,6 +37,9 @@ type Rebuild struct {
 	changes []rows.Change // room to work in
 	// garbageBytes is the size of the stored records that the next rows replace.
 	garbageBytes int64
+	// These are set in a Backfill.
+	past    *history
+	filling *filling
 }
 
 // Describe returns the version with the given pages, after checking that they
@@ -58,7 +61,7 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	h := s.historyOf(to.shard)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h.rebuilding = to
+	h.rebuilding, h.filling = to, nil
 	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq}, nil
 }
 
@@ -109,7 +112,7 @@ func (r *Rebuild) know(i uint32, e entries) {
 	t.add(e.Totals())
 	r.known[i] = t
 	s, v, slot := r.store, r.to, r.to.dir.slots[i]
-	if s.cache.hasRoom(len(e)) {
+	if r.past == nil && s.cache.hasRoom(len(e)) {
 		s.cache.shard(v.shard).put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
 	}
 }
@@ -254,6 +257,9 @@ func (r *Rebuild) PutValues(records []page.Record, values [][]byte) error {
 }
 
 func (r *Rebuild) put(changes []rows.Change) error {
+	if r.past != nil {
+		return r.putPast(changes)
+	}
 	s := r.store
 	h := s.historyOf(r.to.shard)
 	current := false
@@ -301,6 +307,9 @@ func (r *Rebuild) check() (found totals, err error) {
 
 // Finish checks the version's rows, and durably commits it as one step.
 func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error) {
+	if r.past != nil {
+		return r.finishPast(epoch, meta)
+	}
 	s := r.store
 	v = new(*r.to)
 	if v.totals, err = r.check(); err != nil {

@@ -239,7 +239,7 @@ func (s *Store) Unfinished() []uint32 {
 	})
 }
 
-// StoredSeq returns a shard's last committed batch.
+// StoredSeq returns a shard's last committed batch. It never waits for the disk.
 func (s *Store) StoredSeq(shard uint32) (seq uint64, ok bool) {
 	head, ok := s.head(shard)
 	return head.seq, ok

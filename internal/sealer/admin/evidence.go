@@ -35,7 +35,7 @@ func holdsShards(state *ledger.State, p wire.Peer) bool {
 }
 
 // removeByForce commits a once two other members of each of the node's shards
-// have said that they hold the newest cut. The request came in the epoch asked.
+// have said that they hold the newest cut, and no past epoch needs the node. The request came in the epoch asked.
 func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64) (*ledger.State, error) {
 	patience := min(evidenceEpochs*d.Welcome.Settings.EpochInterval+evidenceSlack, maxEvidenceWait)
 	refusal := wire.Failf(wire.Unavailable, "no epoch is being sealed, so nothing is known of the other replicas")
@@ -44,6 +44,8 @@ func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64
 		found, err := wire.As[*wire.Expendable](d.Sealer.Ask(d.Sealer.Leader(), &wire.ExpendableRequest{Node: a.Remove}))
 		switch {
 		case err != nil || found.Epoch <= asked:
+		case len(found.Short) == 0 && found.Keeps != nil:
+			fewest, refusal = []uint32{}, needed(found.Keeps)
 		case len(found.Short) == 0:
 			a.Unchecked, asked = found.Epoch+1, found.Epoch
 			if state, err := d.commit(ctx, a); !errors.Is(err, ledger.ErrOvertaken) {
@@ -56,6 +58,15 @@ func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64
 		}
 	}
 	return nil, refusal
+}
+
+// needed returns the refusal to remove a node that a past epoch needs.
+func needed(e *wire.ScarceEpoch) error {
+	if e.Pinned {
+		return wire.Failf(wire.Invalid, "shard %d is not known to have two copies of the pinned epoch %d besides that of %v: "+
+			"wait until 'status' shows them, or unpin the epoch", e.Shard, e.Epoch, e.Node)
+	}
+	return wire.Failf(wire.Invalid, "%v may have the last copy of shard %d as of epoch %d: wait until that has left the proof window", e.Node, e.Shard, e.Epoch)
 }
 
 // replace commits a, which gives seat to a newcomer, if enough other sealers are ready to

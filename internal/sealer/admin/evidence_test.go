@@ -39,7 +39,7 @@ func (s *standIn) Applied() uint64   { return 50 }
 
 func (s *standIn) State() *ledger.State {
 	state := &ledger.State{Shards: []*ledger.Shard{{ShardState: wire.ShardState{Members: []wire.Peer{1, 2, 3}}}}, Nodes: []*ledger.Node{nil}}
-	state.Epoch = 10 + uint64(time.Since(s.began)/testInterval)
+	state.Epoch, state.Pins = 10+uint64(time.Since(s.began)/testInterval), []uint64{3}
 	for i := range 3 {
 		state.Nodes = append(state.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1)}, Boot: 1, Holds: []uint32{0}})
 		state.Sealers = append(state.Sealers, wire.PeerInfo{ID: wire.Sealer(i + 1)})
@@ -65,7 +65,7 @@ func (s *standIn) Ask(to wire.Peer, request wire.Message) (wire.Message, error) 
 				s.tracker.Hear(n.CurrentBoot(), report)
 			}
 		}
-		return &wire.Expendable{Epoch: state.Epoch, Short: s.tracker.Needing(state, r.Node)}, nil
+		return &wire.Expendable{Epoch: state.Epoch, Short: s.tracker.Needing(state, r.Node), Keeps: s.tracker.Keeping(state, r.Node)}, nil
 	}
 	if s.readiness[to] == nil {
 		return nil, errors.New("connection refused")
@@ -91,6 +91,7 @@ func TestForcedRemovalGoesByReportsThatFollowIt(t *testing.T) {
 		"the node itself is behind":     {node: 1, report: &wire.Report{Unready: []uint32{0}}},
 		"another has just died":         {node: 2, refusal: "shard 0"},
 		"another is behind":             {node: 2, report: &wire.Report{Unready: []uint32{0}}, refusal: "shard 0"},
+		"another lacks a pin":           {node: 2, report: &wire.Report{Gaps: []wire.Gap{{First: 3, Last: 3, Pinned: true}}}, refusal: "pinned epoch 3"},
 		"another's disk hangs":          {node: 3, report: &wire.Report{Stuck: true}, refusal: "shard 0"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -53,6 +53,7 @@ type node struct {
 	stalled []uint32
 	room    int64
 	found   []uint32
+	gaps    []wire.Gap // by ascending shard
 	// recoveringAt is the epoch of its last report in which it was recovering.
 	recoveringAt uint64
 	loads        []wire.Load
@@ -106,6 +107,7 @@ func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 		n.room = r.Room
 		n.cores, n.stalled, n.found = int(r.Cores), r.Stalled, r.Found
 		n.unready = slices.Sorted(slices.Values(r.Unready))
+		n.gaps = slices.SortedStableFunc(slices.Values(r.Gaps), func(a, b wire.Gap) int { return cmp.Compare(a.Shard, b.Shard) })
 	}
 	if n.stuck || n.failed {
 		n.steadySince, n.failed = now, false

@@ -63,6 +63,13 @@ func (s *Set) Floor() uint64 {
 	return s.floor
 }
 
+// Folding reports whether a fold of the Set is under way.
+func (s *Set) Folding() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.parts, func(p *part) bool { return p.folding })
+}
+
 // BytesFrom returns about how much room the rows from a key on take, past ones included.
 func (s *Set) BytesFrom(key []byte) (sizeBytes int64) {
 	s.mu.RLock()

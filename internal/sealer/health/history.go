@@ -1,0 +1,139 @@
+package health
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+)
+
+// This file counts the copies of pinned epochs and of the window's (R16). Members copy the pins that
+// they lack. Nobody copies the window, so an epoch of it that has one copy left is waited out.
+
+// A holder is what one node has said of a shard's past.
+type holder struct {
+	id     wire.Peer
+	member bool
+	heard  bool
+	gaps   []wire.Gap
+}
+
+// holders returns the nodes that may have a shard's past, of which those have been heard
+// that are up and have reported since an epoch.
+func (t *Tracker) holders(s *ledger.State, shard *ledger.Shard, since uint64) (all []holder) {
+	for rank, p := range slices.Concat(shard.Members, shard.Learners, shard.Leaving) {
+		n, up := t.up(s, p)
+		from := func(number uint32) int {
+			i, _ := slices.BinarySearchFunc(n.gaps, number, func(g wire.Gap, number uint32) int { return cmp.Compare(g.Shard, number) })
+			return i
+		}
+		all = append(all, holder{p, rank < len(shard.Members), up && n.known && n.epoch >= since, n.gaps[from(shard.Shard):from(shard.Shard+1)]})
+	}
+	return all
+}
+
+// An answer says whether a holder can prove an epoch.
+type answer uint8
+
+const (
+	silent answer = iota
+	unsure
+	lacks
+	has
+)
+
+func (h *holder) proves(e *wire.ScarceEpoch) answer {
+	i := slices.IndexFunc(h.gaps, func(g wire.Gap) bool { return g.Pinned == e.Pinned && g.First <= e.Epoch && e.Epoch <= g.Last })
+	switch {
+	case !h.heard:
+		return silent
+	case i < 0:
+		return has
+	case h.gaps[i].Unsure:
+		return unsure
+	}
+	return lacks
+}
+
+// eachEpoch lends yield the pins of a shard, and each epoch of the window at which the
+// holders' answers may change, with how many give each answer.
+func eachEpoch(s *ledger.State, shard uint32, holders []holder, yield func(e *wire.ScarceEpoch, count [has + 1]int)) {
+	visit := func(epoch uint64, pinned bool) {
+		e, count := wire.ScarceEpoch{Shard: shard, Epoch: epoch, Pinned: pinned}, [has + 1]int{}
+		for i := range holders {
+			count[holders[i].proves(&e)]++
+		}
+		yield(&e, count)
+	}
+	for _, pin := range s.Pins {
+		visit(pin, true)
+	}
+	start := s.WindowStart()
+	visit(start, false)
+	for _, h := range holders {
+		for _, g := range h.gaps {
+			for _, epoch := range []uint64{g.First, g.Last + 1} {
+				if !g.Pinned && start < epoch && epoch <= s.Epoch {
+					visit(epoch, false)
+				}
+			}
+		}
+	}
+}
+
+// AddHistory completes a Status, whose Shards are those of s, with the copies of past epochs.
+func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
+	status.Pins = make([]wire.PinStatus, len(s.Pins))
+	for i, pin := range s.Pins {
+		status.Pins[i].Epoch = pin
+	}
+	awaited := map[wire.Peer]bool{}
+	for i := range status.Shards {
+		sum := &status.Shards[i]
+		shard := s.Shard(sum.Shard)
+		holders := t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs))
+		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
+			if k, _ := slices.BinarySearch(s.Pins, e.Epoch); e.Pinned && count[has]+count[unsure] < len(shard.Members) {
+				if status.Pins[k].Short++; count[has]+count[unsure] == 0 {
+					status.Pins[k].Lost++
+				}
+			}
+			if count[has] == 0 || !e.Pinned && count[has] > 1 {
+				return // Waiting would bring nothing back, or the next machine cannot have the last copy.
+			}
+			for _, h := range holders {
+				if answer := h.proves(e); h.member && (answer == lacks || answer == unsure) {
+					sum.CopiesPin = sum.CopiesPin || e.Pinned && answer == lacks
+					if e.Node = h.id; !awaited[h.id] {
+						awaited[h.id], status.Awaited = true, append(status.Awaited, *e)
+					}
+				}
+			}
+		})
+	}
+}
+
+// Keeping returns an epoch that p may have, and that other nodes are not known to have as of the newest
+// epoch of s: two if it is pinned, and otherwise one. It returns nil if there is none.
+func (t *Tracker) Keeping(s *ledger.State, p wire.Peer) (found *wire.ScarceEpoch) {
+	if s.Node(p) == nil {
+		return nil
+	}
+	for _, number := range s.Node(p).Holds {
+		holders := t.holders(s, s.Shard(number), s.Epoch)
+		i := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
+		if i < 0 {
+			continue
+		}
+		own := holders[i]
+		eachEpoch(s, number, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
+			answer := own.proves(e)
+			count[answer]--
+			if answer != lacks && (count[has] == 0 || e.Pinned && count[has] == 1) && (found == nil || e.Pinned && !found.Pinned) {
+				e.Node, found = p, e
+			}
+		})
+	}
+	return found
+}
