@@ -65,15 +65,20 @@ func (g *gatherer) someValues(records []page.Record, yield func(value []byte) bo
 	guesses := cache.guessAll(records)
 	known, numbers := guesses[:0], make([]int, 0, len(records))
 	number, last := -1, -1
-	for sizeBytes := int64(0); len(known) < len(records) && sizeBytes < groupBytes && number < 2*groupPages; {
+	for sizeBytes := int64(0); len(known) < len(records); {
 		r := &records[len(known)]
+		// A page that is read serves all its records, however large it has grown.
+		pageWanted := last >= 0 && page.Within(r.Key, dir.fence(last), dir.fence(last+1))
+		if !pageWanted && (sizeBytes >= groupBytes || number >= 2*groupPages) {
+			break
+		}
 		value := confirmed(guesses[len(known)], &r.ValueHash)
 		if sizeBytes += int64(len(value)); value == nil {
 			if unsaved := g.unsavedValue(r.Key); holds(unsaved, &r.ValueHash) {
 				value = unsaved
 			}
 		}
-		if value == nil && (last < 0 || !page.Within(r.Key, dir.fence(last), dir.fence(last+1))) {
+		if value == nil && !pageWanted {
 			var pageBytes int64
 			last = dir.find(r.Key)
 			number, pageBytes = g.want(last, rows.Values)
