@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 )
 
 // maxLinks is how many symbolic links Linux follows.
@@ -18,7 +19,8 @@ const maxLinks = 40
 
 // Write is os.WriteFile, except that a reader, a failure or a crash finds the file whole,
 // old or new, and that the new one is durable once it returns nil. The file keeps its
-// owner, its mode and the symbolic links to it. A device or a pipe is simply written to.
+// owner, its mode and the symbolic links to it. What has no name of its own to replace
+// is simply written to: a device, a pipe, an open file that was unlinked, or a mounted one.
 func Write(path string, data []byte, perm fs.FileMode) error {
 	// A rename needs no right to the file, but one that was made read-only is meant to stay.
 	if old, err := os.Stat(path); err == nil && old.Mode().IsRegular() {
@@ -39,10 +41,25 @@ func Replace(path string, data []byte, perm fs.FileMode) error {
 	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if err := replace(Target(path), old, data, perm); err != nil {
+	target := Target(path)
+	if _, err := os.Lstat(target); old != nil && errors.Is(err, fs.ErrNotExist) {
+		return overwrite(path, data)
+	}
+	if err := replace(target, old, data, perm); errors.Is(err, syscall.EBUSY) {
+		return overwrite(path, data)
+	} else if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	return nil
+}
+
+func overwrite(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 // Target returns the path of the file that path leads to, which need not exist. Paths

@@ -124,3 +124,17 @@ func TestASupersededRecordIsSealedIfAProofShowsItsValue(t *testing.T) {
 		}
 	})
 }
+
+// What range --json prints has text in "key", whatever flags it was given.
+func TestHexKeysAreNotGuessedInJSON(t *testing.T) {
+	for _, c := range []struct{ column, input, want string }{
+		{"", `{"key":"2024","value":"1"}`, "bad line 1: its key is text"},
+		{"", `{"key_hex":"6869","value":"1"}`, `1:"hi"="1"`},
+		{"digest", `{"digest":"6869","value":"1"}`, `1:"hi"="1"`},
+		{"", "key,value\n6869,1\n", `2:"hi"="1"`},
+	} {
+		if got := readWith(c.input, Options{HexKeys: true, KeyColumn: c.column}); !strings.HasPrefix(got, c.want) {
+			t.Errorf("%s: got %s, want %s", c.input, got, c.want)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package importer
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"unicode/utf8"
 
@@ -75,6 +76,9 @@ func (s *jsonSource) parse(line []byte) (l jsonLine, err error) {
 func (s *jsonSource) fields(l *jsonLine) (key, value field, err error) {
 	if key, err = jsonField(s.KeyColumn, l.Key, l.KeyHex); err != nil {
 		return key, value, err
+	}
+	if s.HexKeys && !key.isHex && names(s.KeyColumn, "key") {
+		return key, value, errors.New("its key is text if range --json printed it, so leave out --hex, or call the member key_hex")
 	}
 	key.isHex = key.isHex || s.HexKeys
 	if c := l.Key; len(c) > 0 && (c[0] == '{' || c[0] == '[') {

@@ -30,7 +30,8 @@ type Options struct {
 	// KeyColumn and ValueColumn name a table's columns or a JSON object's members,
 	// in any case. They are "key" and "value" by default.
 	KeyColumn, ValueColumn string
-	// HexKeys says that keys are in hex, whatever their column is called.
+	// HexKeys says that keys are in hex, whatever their column is called. The member "key" of a
+	// JSON object is then refused, since the commands print text under that name.
 	HexKeys bool
 	// Piped says that the input also ends if its producer dies, as a pipe does. A key or
 	// value that nothing follows, not even a line end, may then be a fragment.
