@@ -1,0 +1,72 @@
+package known_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/testing/e2e"
+)
+
+var (
+	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
+	mark     = regexp.MustCompile(`known\.Bug(?:AtTimes)?\(t, "([a-z0-9-]+)"`)
+	journals = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
+)
+
+func read(t *testing.T, path string) string {
+	data, err := os.ReadFile(path)
+	e2e.Check(t, err)
+	return string(data)
+}
+
+func captured(pattern *regexp.Regexp, text string) (names []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		names = append(names, match[1])
+	}
+	return names
+}
+
+func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
+	var tested, open []string
+	for _, script := range scripts(t) {
+		tested = append(tested, nameOf(script))
+	}
+	e2e.Check(t, filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Name() == "node_modules" {
+			return fs.SkipDir
+		} else if err == nil && strings.HasSuffix(path, "_test.go") {
+			tested = append(tested, captured(mark, read(t, path))...)
+		}
+		return err
+	}))
+	files, err := filepath.Glob(filepath.Join(root, "journal", "bugs", "*.md"))
+	e2e.Check(t, err)
+	index := read(t, filepath.Join(root, "journal", "README.md"))
+	for _, path := range files {
+		state := captured(header, read(t, path))
+		if len(state) == 0 {
+			t.Errorf("%s does not start with a title, State, Kind and Found by", path)
+		} else if state[0] == "open" {
+			open = append(open, strings.TrimSuffix(filepath.Base(path), ".md"))
+		}
+		if !strings.Contains(index, "(bugs/"+filepath.Base(path)+")") {
+			t.Errorf("the journal's index lacks %s; run scripts/journal-index.sh", path)
+		}
+	}
+	_, section, _ := strings.Cut(read(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+
+	lists := map[string][]string{"a marked test": tested, "an open file in journal/bugs": open, "a link in the README's known issues": captured(journals, section)}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, captured(journals, section))))) {
+		for what, list := range lists {
+			if !slices.Contains(list, name) {
+				t.Errorf("the known bug %s lacks %s", name, what)
+			}
+		}
+	}
+}

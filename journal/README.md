@@ -1,0 +1,292 @@
+# Journal
+
+Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
+The testers named here were models. `scripts/journal-index.sh` writes this page.
+
+## Bugs: open (8)
+
+### Security
+
+- [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
+
+### Crash
+
+- [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
+
+### Broken promise
+
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
+- [With every sealer down, a node that has restarted cannot prove epochs from before its restart](bugs/no-reads-without-the-map.md)
+- [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
+- [With every sealer down, a client cannot read from nodes that have restarted since its last read](bugs/returning-client-needs-a-sealer.md)
+- [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
+- [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
+
+## Bugs: fixed (174)
+
+### Lost data
+
+- [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
+- [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
+- [`remove --force` took the last copy of a pinned epoch without a word](bugs/force-remove-loses-pinned-epoch.md)
+- [`remove --force` deleted one of the only two copies of a sealed write](bugs/force-remove-then-one-disk-loses-write.md)
+- [`remove --force` took a drained node that had the only copy of a shard's latest records](bugs/force-removes-last-copy.md)
+- [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
+- [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
+- [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
+- [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
+- [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
+- [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
+- [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
+- [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
+- [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
+- [A read error at a start made a node skip its log of steps, and then delete it](bugs/read-error-at-start-deletes-steps.md)
+- [A read error at a start made a node delete intact tables](bugs/read-error-at-start-deletes-tables.md)
+- [A read error at a start made a node skip its WAL, and delete it at the next checkpoint](bugs/read-error-at-start-deletes-wal.md)
+- [A read error that passed, while a sealer started, made it replace its intact log with an empty one](bugs/read-error-at-start-empties-the-log.md)
+- [A read error while the log of steps was cleaned deleted an idle shard's page list](bugs/read-error-in-cleaning-loses-idle-shard.md)
+- [A read error in a fold made it drop what it could not read, and delete the intact table](bugs/read-error-in-fold-destroys-records.md)
+- [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
+- [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
+- [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
+- [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
+- [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
+- [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
+- [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
+- [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
+
+### Wrong answer
+
+- [A Go answer changed when its caller reused the key's buffer](bugs/answer-keeps-callers-key.md)
+- [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
+- [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
+- [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
+- [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
+- [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
+- [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
+- [import --hex wrote what range --json had printed under other keys, and exited with 0](bugs/import-hex-misreads-range-output.md)
+- [After a read error in the middle of a TSV line, `import` wrote the fragment as the value](bugs/import-seals-half-a-line.md)
+- [`import` stored other values than the file had, with exit code 0](bugs/import-silent-misreads.md)
+- [A root that was dated in the future passed as the latest until long after sealing had stopped](bugs/k2-future-root-counts-as-latest.md)
+- [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
+- [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
+- [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
+- [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
+- [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
+- [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
+- [A minority of wrong clocks could misdate roots](bugs/slow-clocks-win-after-a-full-stop.md)
+- [The status page of a node that was cut off said that sealing had stopped](bugs/status-page-says-sealing-stopped.md)
+- [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
+- [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
+- [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
+
+### Security
+
+- [`allowReferral` let a referral through when it gave `undefined`, `null` or a promise](bugs/allow-referral-fails-open.md)
+- [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
+- [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
+- [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
+- [Any peer could have a primary replaced each time that it was a little late, by saying that it was dead](bugs/false-word-of-a-dead-primary.md)
+- [Flags and config fields were accepted and then ignored](bugs/flags-taken-and-ignored.md)
+- [After 262,144 revocations no credential could be revoked and no node removed, and one operator could bring that about to escape its own revocation](bugs/full-revocations-block-everything.md)
+- [Nodes took a write key of small order, for which one constant signature fits every write](bugs/k24-small-order-write-key.md)
+- [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
+- [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
+- [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
+- [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
+- [A revoked operator's invitations still worked, and could take most of the sealers' seats](bugs/revoked-operators-invitations-live-on.md)
+- [Three valid lookups made the shipped nginx front refuse every reader for ten seconds](bugs/three-lookups-take-the-front-down.md)
+- [`Publisher.create` ignored unknown fields of its config, and so a misspelt witness policy](bugs/ts-publisher-ignores-unknown-config.md)
+- [The TypeScript client read `need: 0` as no witnesses, where Go reads it as all](bugs/ts-witness-policy-fails-open.md)
+- [`revoke` returned while no node had heard of it, and a write that began afterwards was sealed](bugs/write-after-revoke-is-sealed.md)
+
+### Crash
+
+- [Once the reader of the log had gone, the next line killed the process and `serve` too](bugs/closed-log-pipe-kills-serve.md)
+- [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
+- [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
+
+### Hang
+
+- [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
+- [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
+- [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)
+- [After a full stop no root came with three of four nodes up, one of them empty, although the manual said that over half suffice](bugs/empty-node-stops-roots.md)
+- [A failover gave shards to a node that clients could not reach, and they stayed there](bugs/failover-to-unreachable-node.md)
+- [One node's false shard map kept a Go client from the honest nodes for as long as it lived](bugs/false-map-captures-go-client.md)
+- [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
+- [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
+- [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
+- [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
+- [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
+- [One retried write stopped a shard again and again, when a replica that had missed notices led beside a wiped one](bugs/old-id-stalls-shard.md)
+- [One node stopped a witness relay with false consistency proofs](bugs/one-node-stops-the-relay.md)
+- [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
+- [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
+- [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
+- [A restart while a dead sealer of three was being replaced stopped roots, and the documented way on did not work as written](bugs/restart-during-replacement-k16.md)
+- [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
+- [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
+- [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
+- [A split that lacked the room to copy its upper half left the shard refusing puts and deletes](bugs/split-wedges-disk.md)
+- [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
+- [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
+- [One node that stalled on a consistency proof blocked all of a TypeScript client's reads](bugs/ts-one-stalling-node-blocks-all-reads.md)
+- [A wrong map from its first seed stopped all of the Node.js publisher's writes](bugs/ts-publisher-keeps-first-seeds-map.md)
+- [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
+- [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
+- [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
+- [A watch stopped for good before a pinned epoch that no node had any more](bugs/watch-stops-at-a-lost-epoch.md)
+- [A watch on a slow link never got past an epoch whose changes took over 10 s to fetch](bugs/watch-stuck-on-slow-link.md)
+
+### Broken promise
+
+- [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
+- [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
+- [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
+- [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
+- [A sealer whose root log was damaged was ready, and mended it only if somebody read it there](bugs/damaged-root-log-is-ready-and-unmended.md)
+- [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
+- [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
+- [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
+- [Once a page had grown past 1 MiB, a node read the whole page again for each of its values, so export timed out](bugs/export-fails-on-grown-pages.md)
+- [With witnesses required, `export` went on with a folder whose root no witness had cosigned](bugs/export-resumes-unwitnessed-root.md)
+- [Each failed run of one export left another pin, so 64 retries kept anything else from being pinned](bugs/failed-exports-use-up-pins.md)
+- [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
+- [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
+- [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
+- [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
+- [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
+- [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
+- [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
+- [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
+- [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
+- [An idle node with the least memory budget always refused some JSON requests for many keys as overloaded](bugs/idle-node-refuses-many-keys.md)
+- [An export could not bring a lost shard back once that had split, though nothing was written since](bugs/idle-split-spoils-export.md)
+- [An import that a rate limit stretched past two minutes gave up on the rest of the file](bugs/import-rate-limit-gives-up.md)
+- [Over a slow uplink, an import ended hundreds of its lines as unknown](bugs/import-unknown-on-slow-uplink.md)
+- [init ignored failure domains when it placed sealers, so one rack got three of five](bugs/init-puts-sealers-in-one-domain.md)
+- [While nodes kept failing over, interim seals shortened a request id's two minutes and the window's five](bugs/interim-seals-shorten-window.md)
+- [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
+- [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
+- [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
+- [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
+- [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
+- [Close to --max-shards, a shard at three times --split-writes did not split, though a number was spare](bugs/no-split-near-max-shards.md)
+- [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
+- [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
+- [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
+- [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
+- [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
+- [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
+- [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
+- [`status` failed while a sealer led that had been readdressed and had not moved yet](bugs/readdressed-leader-hides-from-status.md)
+- [`ready` asked a machine's old address until it timed out, if the machine was readdressed while it was off](bugs/ready-asks-old-address.md)
+- [`serve` and `ready` passed over a node whose volume was not mounted, so a rolling restart took every node down](bugs/ready-skips-missing-process.md)
+- [`/readyz` turned 503 on every node once the sealers stopped, so a load balancer dropped nodes that still served reads](bugs/readyz-fails-without-sealers.md)
+- [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
+- [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
+- [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
+- [A relay that restarted when sealing had stood for five minutes served no cosignature](bugs/restarted-relay-serves-nothing-in-an-outage.md)
+- [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
+- [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
+- [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
+- [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
+- [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
+- [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
+- [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
+- [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
+- [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
+- [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
+- [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
+- [In Node.js 20, the TypeScript client never saw a `not_held` reply to a POST](bugs/ts-post-loses-referrals.md)
+- [Of 2,000 puts that one Node.js publisher started at once, half were refused by an idle cluster](bugs/ts-publisher-many-puts-refused.md)
+- [Two minutes after its first seed was cut off, the Node.js publisher's writes were refused](bugs/ts-publisher-refused-while-first-seed-cut-off.md)
+- [The TypeScript client told caches not to answer](bugs/ts-reads-bypass-caches.md)
+- [Once an application required a new witness, the TypeScript client refused its own stored state](bugs/ts-state-refused-after-new-witness.md)
+- [A TypeScript read waited for a silent relay once for each seed, and blamed the nodes](bugs/ts-waits-for-relay-once-per-node.md)
+- [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
+- [Under serve, two copies of one node threw each other out for ever](bugs/twins-take-turns-under-serve.md)
+- [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
+- [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
+- [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
+- [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
+- [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
+- [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
+- [`watch --keys-only` printed no hashes without `--json`](bugs/watch-keys-only-has-no-hashes.md)
+- [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)
+
+## Design
+
+- [The whole system against v0.1.0](against-v0.1.0.md)
+- [Backups](backups.md)
+- [The bake-off](bake-off.md)
+- [The baseline](baseline.md)
+- [When batches close](batch-schedule.md)
+- [Measuring the dense, crowd and small-node shapes](benchmark-shapes.md)
+- [The browser client and the status page](browser-client.md)
+- [Placement by measured capacity](capacity.md)
+- [Catching up after a restart or a wipe](catching-up.md)
+- [Proofs that are cheap at any epoch and on any replica](cheap-proofs.md)
+- [The client: retries, freshness and speed](client.md)
+- [Whose clock dates a root](clocks.md)
+- [What a read of the registry mix costs under writes](cold-reads.md)
+- [A write whose page is not in memory](cold-writes.md)
+- [Combs, and what else was tried on a write's curve work](combs.md)
+- [Implementing the commitment](commitment.md)
+- [Strangers' connections](connections.md)
+- [What the fixes since 4e21f80 cost](cost-of-the-fixes.md)
+- [The curve kernel](curve-kernel.md)
+- [Dense nodes on real machines](dense.md)
+- [Failed reads](failed-reads.md)
+- [Failover inside an epoch](failover.md)
+- [The final checks](final-check.md)
+- [What a nearly idle node pays](fixed-costs.md)
+- [Credit from the socket to the store](flow-control.md)
+- [Reading through one URL](front.md)
+- [Toward 3 billion records](full-size.md)
+- [The history checker and the fault runner](history-checker.md)
+- [The hot shard at 100,000 proofs a second: the rate, but not the latency](hot-shard.md)
+- [Requests that were half understood](http-preconditions.md)
+- [The cost of HTTP](http.md)
+- [Reading the code against its libraries](library-review.md)
+- [Many keys against one root, and the newest N](many-keys.md)
+- [Membership](membership.md)
+- [Holding a node to its memory budget](memory.md)
+- [Mirrors](mirrors.md)
+- [Monitors and witnesses](monitors.md)
+- [The node as a pipeline, with one window](node-pipeline.md)
+- [Seeing trouble](observability.md)
+- [Opening terms: when to make them, and which to keep](opening-terms.md)
+- [Overload](overload.md)
+- [A store built around pages](page-store.md)
+- [Pages: the digest and the proof layout](pages.md)
+- [Copies of the past](pins.md)
+- [Placement at 1,000 machines](placement.md)
+- [Publishers](publishers.md)
+- [One limit on reads](read-limits.md)
+- [The read path](read-path.md)
+- [Moving replicas](rebalancing.md)
+- [Repair](repair.md)
+- [Replication without shard elections](replication.md)
+- [Request ids that a backup can rely on](request-ids.md)
+- [The root log](root-log.md)
+- [Many small nodes](scale.md)
+- [A sealer that comes back](sealer-recovery.md)
+- [The sealers](sealers.md)
+- [Signed writes](signed-writes.md)
+- [Simulating the cluster](simulation.md)
+- [Speed: the bottlenecks, in the order they were met](speed.md)
+- [One cure for four losses at a split](split-recovery.md)
+- [Splitting shards](splits.md)
+- [Storage](storage.md)
+- [The page store's rival: heads as rows of Pebble](store-rivals.md)
+- [The store's second pass: sheets and places](store-speed.md)
+- [Workloads that are hard on a store, against v0.1.0](store-workloads.md)
+- [Ordinary hosts](surroundings.md)
+- [The transport, and giving a state machine its cores](transport.md)
+- [Upgrading from v0.1.0, and files from later releases](upgrade.md)
+- [A client that writes to thousands of nodes](wide-clients.md)
+- [Which key a witness trusts](witness-keys.md)
+- [The CPU of a write](write-cost.md)
+- [One stream to each node, and credit](write-stream.md)

@@ -1,0 +1,19 @@
+# What the fixes since 4e21f80 cost
+
+Each bug's own file has its cost in availability and formats. This one has the time.
+
+One machine of 32 cores (AMD EPYC) ran nothing else. The two commits took turns, three runs each, and `bench` checked every answer:
+
+    SEED=7 SHARDS=1024 RECORDS=2500000 RATES=50000 DURATION=40s scripts/bench.sh plain
+
+## The first fixes
+
+Commit 50250d3 has the 62-bit weights, a node's sync of each root, and the counting of replies' memory. They were not timed apart.
+
+| | 4e21f80 | 50250d3 |
+|---|---|---|
+| Sealed writes for each CPU-second | 4,180, 4,364, 4,504 | 4,068, 4,222, 4,272 |
+| Acknowledgement p99, ms | 2,448, 2,448, 2,423 | 2,448, 2,448, 2,448 |
+| Read p99, ms | 6.6, 6.2, 6.1 | 6.6, 6.3, 6.4 |
+
+That is 3% fewer writes in the median, which is inside the range of 4e21f80's own runs. Nothing was refused, and no answer was wrong.
