@@ -284,3 +284,50 @@ func TestOnlyTheWindowsLastCopyIsAwaited(t *testing.T) {
 	c.seals(c.window)
 	awaited("a window", 0)
 }
+
+// An operator pins epochs of the window amid the seeds' faults, splits and moves.
+func TestPinsAmidRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seeds/2); seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			l := randomLayout(seed)
+			planner := l.planner
+			l.planner = func(c *cluster) sealer.Planner {
+				own := planner(c)
+				return plannerFunc(func(s *ledger.State, h *health.Tracker) []ledger.Change {
+					if epoch := c.before(s.Epoch); c.writeGap > 0 && c.Chance(30) {
+						c.After(0, func() {
+							if s := pick(c, c.sealers).sealer(); s != nil {
+								s.Amend(wire.Amendment{Pin: []uint64{epoch}})
+							}
+						})
+					}
+					return own.Plan(s, h)
+				})
+			}
+			c := runLayout(t, seed, l)
+			c.finish()
+			c.seals(min(c.window, 8) + 17) // A shard is pruned once in 16 epochs.
+			harmed := slices.ContainsFunc(c.nodes, func(p *process) bool { return p.harmedAt != 0 })
+			for _, pin := range c.leadingSealer().sealer().State().Pins {
+				for _, then := range c.epochs[pin].shards {
+					// The faults do not wait for pins, so disks that were harmed may have had every copy.
+					if harmed && !slices.ContainsFunc(c.nodes, func(p *process) bool { return c.ask(p, c.recount(pin, then)) == nil }) {
+						continue
+					}
+					for seat := range 3 {
+						for deadline := c.Now() + patience; ; c.seals(1) {
+							p := c.process(shardOf(c.current, then.Lo).Members[seat])
+							if err := c.ask(p, c.recount(pin, then)); err == nil {
+								break
+							} else if c.Now() > deadline {
+								t.Fatalf("%v lacks shard %d at the pinned epoch %d: %v\n%s", p.ID, then.Shard, pin, err, c.describe())
+							}
+						}
+					}
+				}
+			}
+		})
+	}
+}
