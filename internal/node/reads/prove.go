@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/line"
@@ -179,7 +180,7 @@ func (s *Service) storeLookup(w *wantedSlot, key []byte) (store.Lookup, error) {
 	switch {
 	case err != nil:
 		return store.Lookup{}, err
-	case p == nil:
+	case p == nil || !page.Within(key, p.lo, p.hi): // The state only says where to look. It is the page that was checked.
 		s.pageMisses.Add(1)
 		return store.Lookup{Version: w.state, Key: key}, nil
 	}

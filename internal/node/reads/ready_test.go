@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/reads/readstest"
 )
 
@@ -71,5 +72,49 @@ func TestReadySlotsGoWhenTheirShardCools(t *testing.T) {
 	}
 	if n.Reads.TakeReadCounts(time.Second); n.Reads.Counts().CacheBytes != before {
 		t.Error("it outlasts the heat")
+	}
+}
+
+func TestAReadySlotIsNotServedWhileItsReplicaRecovers(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1})
+	n, epoch := c.Nodes[0], c.Seal(put("a", "one"))
+	heatUp(t, n, "a")
+	heatUp(t, n, "a")
+	n.Recovering.Store(true)
+	_, err := n.Reads.Key(nil, epoch, []byte("a"))
+	wantRefusal(t, err, httpwire.Recovering)
+}
+
+// The commitment covers a page list's digests. Its fences are checked only as the pages are read.
+func TestAReadySlotProvesNoKeyOutsideItsPage(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}, PageRecords: 4})
+	var writes []wire.Write
+	for key := 'a'; key <= 'p'; key++ {
+		writes = append(writes, put(string(key), "one"))
+	}
+	n, epoch := c.Nodes[0], c.Seal(writes...)
+	heatUp(t, n, "a")
+	wantRead(t, c, n, epoch, "a", "one")
+	n.Reads.TakeReadCounts(time.Second) // The slot goes, and the caches keep its page.
+
+	right := n.Heads[0]
+	var list []wire.PageInfo
+	for i := range right.SlotsUsed() {
+		list = append(list, right.PageInfo(i))
+	}
+	// The first key of the second page now seems to lie in the first.
+	key := string(list[1].Lo)
+	list[1].Lo = []byte(key + "!")
+	wrong, err := n.Store.Describe(0, right.Seq(), nil, nil, list)
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.Reads.Offer(wrong)
+	heatUp(t, n, "a")
+	wantRead(t, c, n, epoch, "a", "one")
+	if found, err := n.Reads.Key(nil, epoch, []byte(key)); err == nil {
+		if got, err := c.Verifier.CheckKey(c.Root(epoch), []byte(key), found.Proof); err != nil || !got.Present {
+			t.Errorf("the node served a proof of %q that gives %+v, %v", key, got, err)
+		}
 	}
 }
