@@ -41,3 +41,9 @@ state and have to take it back, which is the very thing that R9 spares it.
 
 So the rule would replace two patches of a line each by one of five, leave the two larger ones, and make a new half's writes
 wait for the store exactly when that is behind. **The patches stay.**
+
+## Tests
+
+With a prompt store, the four directed tests could lose the half only without patches 2 and 3. `lagging_test.go` holds the store back, and has a test
+for patch 1 and for each part of patch 4: the replay of a shard that is no longer listed, and its not being dropped before that. Since the sealers list
+a found shard again, the first part alone no longer decides a loss, so its test keeps the node from reporting what it found. `scripts/sabotage.sh` takes each out.
