@@ -245,7 +245,7 @@ sabotage "the records that a backfill stores again" 'does not match' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/pins.go '&& s.Follows() && mayCopy:' '&& mayCopy && false:'
+	internal/node/pins.go '&& w.mayCopy.Load():' '&& false:'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
@@ -254,6 +254,31 @@ sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 
 sabotage "the scrub of pins" 'node-3 to find the damage' \
 	internal/node/pins.go 'n.upkeep.pins.scrubber.tick(n.pinnedVersions)' ''
+
+judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
+
+sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
+	internal/node/recover.go 's.life == stored || s.life == absent && n.awaitsSplit(s)' 's.life == stored'
+
+sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
+	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
+
+sabotage "logging the mark of a half at once" 'FAIL: .*RetiredItLate' \
+	internal/node/commit.go 'n.logCuts()' ''
+
+sabotage "the replay of a half whose parent has left" 'FAIL: TestAParentThatLeft' \
+	internal/node/notice.go 'sh.Unlist()' ''
+
+sabotage "a parent's stay until it has made its half" 'FAIL: TestAParentIsNotDropped' \
+	internal/node/upkeep.go ' && (s.Splits() == nil || !n.replays(s))' ''
+
+judges=(./internal/node/reads -run ReadySlot)
+
+sabotage "a ready slot's check of its replica" 'want the refusal recovering' \
+	internal/node/reads/ready.go 's.cfg.Replica(t.shard) != t.prover || ' ''
+
+sabotage "a ready slot's check of its fences" 'served a proof' \
+	internal/node/reads/ready.go '!page.Within(key, r.lo, r.hi)' '!page.Within(key, nil, nil)'
 
 judges=(./internal/net/signing)
 

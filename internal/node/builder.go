@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
@@ -32,7 +33,9 @@ type attempt struct {
 	empty   bool // the store has nothing of the shard
 	sources []source
 	// pin, unless nil, is a pinned cut to copy before the newest.
-	pin     *wire.ShardState
+	pin *wire.ShardState
+	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
+	mayGoOn *atomic.Bool
 	slice   *commitment.Slice
 	stages  *stages
 	beside  int  // other repairs
@@ -184,7 +187,12 @@ func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	errs := errors.New("no peer supplied the pinned cut")
 	for _, source := range a.sources {
 		target.Supply = b.supply(a, source.id)
-		_, err := repair.Run(b.store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) { return source.call(b.env, m) })
+		_, err := repair.Run(b.store, target, b.checker(a, cut), func(m wire.Message) (wire.Message, error) {
+			if a.mayGoOn != nil && !a.mayGoOn.Load() {
+				return nil, errors.New("the node has no room for it now")
+			}
+			return source.call(b.env, m)
+		})
 		if err == nil || errors.Is(err, setup.ErrUnavailable) || errors.Is(err, store.ErrFolding) {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -53,6 +54,8 @@ type pinWork struct {
 	unanswered               bool
 	placeAt, tendAt, checkAt time.Duration
 	scrubber                 scrubber
+	// mayCopy is read by the job too, so that a copy stops before it makes the node short of room.
+	mayCopy atomic.Bool
 }
 
 // keepsPins reports whether the node counts as a holder of the pins of s. A mirror comes and goes.
@@ -84,6 +87,9 @@ func (n *Node) pinnedSeqs(s *shard) (seqs []uint64) {
 }
 
 func (n *Node) tickPins() {
+	// What a start could not read may bear on the rows that a copy adds.
+	n.upkeep.pins.mayCopy.Store(len(n.pins) > 0 && !n.stuck() && n.lack() == wire.NoReason &&
+		n.upkeep.space.spareBytes >= shortBytes+fullBytes && n.upkeep.unread.err == nil)
 	if len(n.pins) > 0 {
 		n.placePins()
 		n.tendPins()
@@ -185,8 +191,6 @@ func (n *Node) tendPins() {
 		return
 	}
 	w.tendAt = now + pinReview
-	// What a start could not read may bear on the rows that a copy adds.
-	mayCopy := !n.stuck() && n.lack() == wire.NoReason && n.upkeep.unread.err == nil
 	var later func()
 	for _, s := range n.ordered {
 		if !n.keepsPins(s) || !s.ready() || s.chore >= repairing {
@@ -200,7 +204,7 @@ func (n *Node) tendPins() {
 				n.checkPin(s, c)
 				return
 			case c.seq() == storedSeq: // It is looked after as the newest.
-			case (!has || c.standing == spoiled) && s.Follows() && mayCopy:
+			case (!has || c.standing == spoiled) && s.Follows() && w.mayCopy.Load():
 				n.copyPin(s, c)
 				return
 			case has && c.standing == presumed && later == nil && now >= w.checkAt:
@@ -253,7 +257,7 @@ func (n *Node) checkPin(s *shard, c *pinnedCut) {
 }
 
 func (n *Node) copyPin(s *shard, c *pinnedCut) {
-	a := &attempt{state: c.state, slice: s.slice, sources: n.sources(s), patient: true}
+	a := &attempt{state: c.state, slice: s.slice, sources: n.sources(s), patient: true, mayGoOn: &n.upkeep.pins.mayCopy}
 	seqs := n.pinnedSeqs(s)
 	n.upkeep.pins.tending = true
 	n.env.Go(machine.Patient, func() {

@@ -27,7 +27,8 @@ func pinCommand(a *app) *cobra.Command {
 		Use:   "pin [EPOCH]",
 		Short: "Keep an epoch provable past the proof window, or list the pins",
 		Long: "Keep an epoch that is still provable so, until 'shardroot unpin'. Nodes keep the records that\n" +
-			"it needs, and one that is drained meanwhile does not become empty. Without EPOCH, list the pins.",
+			"it needs, and one that is drained meanwhile does not become empty. 'shardroot status' says if a\n" +
+			"pin lacks a copy. Without EPOCH, list the pins.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(args) == 0 {

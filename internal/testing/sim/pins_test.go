@@ -331,3 +331,23 @@ func TestPinsAmidRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+func TestAPinIsNotCopiedIntoANodesLastRoom(t *testing.T) {
+	c := scenario(t, oneShard)
+	p := c.nodes[2]
+	p.stop()
+	for range 8 {
+		c.put(keyName(0))
+	}
+	skipped := c.epoch() - 2
+	p.Disk.FreeBytes = func() uint64 { return 120 << 20 }
+	p.resume()
+	c.everyReplicaServes()
+	c.pin(skipped)
+	c.seals(4)
+	if status := c.health(); status.Pins[0].Short != 1 {
+		t.Errorf("with no room to spare, the pins are %+v", status.Pins)
+	}
+	p.Disk.FreeBytes = nil
+	c.awaitPins()
+}
