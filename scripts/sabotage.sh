@@ -234,12 +234,12 @@ sabotage "the end of a revoked operator's invitations" 'FAIL: TestRevokingAnOper
 sabotage "the ledger's refusal of a removal that was overtaken" 'FAIL: TestRemovalIsRefused' \
 	internal/sealer/ledger/amend.go 'l.Shards[number].ChangedEpoch >= unchecked || ' ''
 
-judges=(./internal/node/store -run 'AgainstAMap|DatedLate' -rapid.checks 1000 -rapid.nofailfile -rapid.shrinktime 0s)
+judges=(./internal/node/store -run ABackfill)
 
-sabotage "the deletions that hide a backfill's rows" 'does not match' \
+sabotage "the deletions that hide a backfill's rows" 'has changed a version' \
 	internal/node/store/backfill.go 'case !present && !c.Deleted:' 'case false:'
 
-sabotage "the records that a backfill stores again" 'does not match' \
+sabotage "the records that a backfill stores again" 'has changed a version' \
 	internal/node/store/backfill.go 'case present && next' 'case false && next'
 
 judges=(./internal/testing/sim -run 'Pin')

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 // backfill has the follower store any earlier cut, with writes, prunes and folds in between.
@@ -77,6 +79,44 @@ func TestAPinKeepsAStepThatIsDatedLate(t *testing.T) {
 		got := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, func(seq uint64) bool { return s.Check(0, seq) != nil })
 		if !slices.Equal(got, want) {
 			t.Errorf("pinned %s, the store keeps the batches %v, want %v", name, got, want)
+		}
+	}
+}
+
+// The store skips batch 2, whose every change batch 3 undoes, so it has no row of either.
+func TestABackfillDoesNotShowInLaterVersions(t *testing.T) {
+	options := testOptions(4, 32)
+	peer, s := openStore(t, vfs.NewMem(), options), openStore(t, vfs.NewMem(), options)
+	del := func(i int) wire.Write { return wire.Write{Key: numbered(i), Delete: true} }
+	first := seal(t, peer, peer.Empty(0, nil, nil), puts(0, 8, []byte("usual")))
+	second := seal(t, peer, first, slices.Concat(puts(0, 2, []byte("changed")), []wire.Write{del(5)}, puts(8, 9, []byte("added"))))
+	third := seal(t, peer, second, append(puts(0, 8, []byte("usual")), del(8)))
+	for _, step := range []struct {
+		to    *Version
+		begin func(*Version) (*Rebuild, error)
+	}{{first, s.Rebuild}, {third, s.Rebuild}, {second, s.Backfill}} {
+		v, err := s.Describe(0, step.to.Seq(), nil, nil, step.to.pageList())
+		check(t, err)
+		r, err := step.begin(v)
+		check(t, err)
+		pages, err := r.Differing()
+		check(t, err)
+		for _, i := range pages {
+			p, err := peer.PageAt(step.to, int(i))
+			check(t, err)
+			missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
+			check(t, err)
+			for k, record := range missing {
+				value, err := peer.Value(step.to, record)
+				check(t, errors.Join(err, r.PutValues(missing[k:], [][]byte{value})))
+			}
+		}
+		_, err = r.Finish(v.Seq(), nil, nil)
+		check(t, err)
+	}
+	for seq := range uint64(3) {
+		if err := s.Check(0, seq+1); err != nil {
+			t.Errorf("a backfill has changed a version: %v", err)
 		}
 	}
 }
