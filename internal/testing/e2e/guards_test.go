@@ -32,7 +32,8 @@ func TestGuardsThatWereAskedForHold(t *testing.T) {
 
 	t.Run("keys in hex", func(t *testing.T) {
 		sh.with("key,value\n6869,table\n").text(t, 0, "import", "--hex", "-")
-		sh.with(`{"key":"686f","value":"lines"}`).text(t, 0, "import", "--hex", "-")
+		sh.with(`{"key":"686f","value":"lines"}`).text(t, 1, "import", "--hex", "-") // That member may be text.
+		sh.with(`{"id":"686f","value":"lines"}`).text(t, 0, "import", "--hex", "--key-column", "id", "-")
 		sh.last(t, 0, "get", "hi").want(t, "value", "table")
 		sh.last(t, 0, "get", "ho").want(t, "value", "lines")
 	})
