@@ -3,7 +3,7 @@
 // Every answer is checked against a root that the registry's sealers signed,
 // and every root against those that the client has already seen. If a node
 // refuses, stalls or lies, the client asks another. One client's reads of a
-// shard never go back in time, and see its own acknowledged writes.
+// key never go back in time, and see its own acknowledged writes.
 //
 // A write ends in one of four Outcomes, of which only Sealed is an
 // acknowledgement. The client retries with a request id, so a write is applied
