@@ -22,7 +22,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 
-## Bugs: fixed (176)
+## Bugs: fixed (179)
 
 ### Lost data
 
@@ -47,6 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A read error while the log of steps was cleaned deleted an idle shard's page list](bugs/read-error-in-cleaning-loses-idle-shard.md)
 - [A read error in a fold made it drop what it could not read, and delete the intact table](bugs/read-error-in-fold-destroys-records.md)
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
+- [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
@@ -115,6 +116,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a full stop no root came with three of four nodes up, one of them empty, although the manual said that over half suffice](bugs/empty-node-stops-roots.md)
 - [A failover gave shards to a node that clients could not reach, and they stayed there](bugs/failover-to-unreachable-node.md)
 - [One node's false shard map kept a Go client from the honest nodes for as long as it lived](bugs/false-map-captures-go-client.md)
+- [A sealer that returned from its first folder while no sealer led was never let in, and roots stopped](bugs/first-folder-sealer-stops-roots.md)
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
@@ -208,6 +210,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A TypeScript read waited for a silent relay once for each seed, and blamed the nodes](bugs/ts-waits-for-relay-once-per-node.md)
 - [While its first seed was cut off, a TypeScript watcher fell behind and skipped changes](bugs/ts-watch-skips-behind-cut-off-seed.md)
 - [Under serve, two copies of one node threw each other out for ever](bugs/twins-take-turns-under-serve.md)
+- [If one old root was lost, neither of two dead sealers of five could be replaced](bugs/two-dead-sealers-cannot-be-replaced.md)
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)

@@ -217,6 +217,9 @@ sabotage "the sync of old roots before a sealer is ready" 'FAIL: TestReadySealer
 sabotage "the rewriting of roots whose sync may have failed" 'FAIL: TestRootsWhoseSyncFailed' \
 	internal/sealer/archive/mend.go 'err := r.write(epoch, root); err != nil' 'err := error(nil); err != nil'
 
+sabotage "the check that the root log keeps its names" 'FAIL: TestRootLogThatLoses' \
+	internal/sealer/backfill.go 'err := r.roots.CheckNames()' 'err := error(nil)'
+
 sabotage "the wait for roots that another sealer cannot read" 'FAIL: TestFailedRead' \
 	internal/sealer/mendroots.go 'other == nil || other.Unread' 'other == nil'
 

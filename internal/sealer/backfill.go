@@ -109,8 +109,11 @@ func (s *Sealer) takeStock(found *stock) {
 	}
 }
 
-// run does the round's work. Its errors are those of writing to the disk.
+// run does the round's work. Its errors mean that the disk does not keep what is written.
 func (r *round) run(now time.Duration) error {
+	if err := r.roots.CheckNames(); err != nil {
+		return err
+	}
 	v := &r.survey
 	if v.gaps == nil {
 		v.gaps = map[uint64]gap{}

@@ -59,7 +59,7 @@ func (r *round) fillBlock(block uint64) (fetched bool, _ error) {
 		r.found.more = true
 		r.env.Log().Info("fetched roots that were damaged or missing", "count", mended, "from_epoch", missing[0])
 	}
-	if r.survey.gaps[block] = remains; remains == (gap{}) {
+	if r.survey.gaps[block] = remains; remains.lack.What == "" && remains.lost == 0 {
 		delete(r.survey.gaps, block)
 	}
 	return len(offers) > 0, nil

@@ -112,10 +112,10 @@ func (s *Sealer) Unready() error {
 	switch lack := s.allLacks(s.public.Load()); {
 	case lack.What == "":
 		return nil
-	case lack.Source == s.Self:
+	case slices.Equal(lack.Sources, []wire.Peer{s.Self}):
 		return fmt.Errorf("%s, which its own disk fails to read and no other sealer has", lack.What)
-	case lack.Source != 0:
-		return fmt.Errorf("%s, which only %v may have", lack.What, lack.Source)
+	case len(lack.Sources) > 0:
+		return fmt.Errorf("%s, which only %v may have", lack.What, wire.Names(lack.Sources))
 	default:
 		return errors.New(lack.What)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -116,6 +117,28 @@ func TestReadySealerHoldsTheRootLogDurably(t *testing.T) {
 		p.servesRoots()
 		w.Blocked = nil
 		p.awaitReady()
+	}
+}
+
+func TestRootLogThatLosesItsNameIsFetchedAgain(t *testing.T) {
+	const dir = dataDir + "/roots/"
+	for name, displace := range map[string]func(vfs.FS) error{
+		"deleted":  func(fs vfs.FS) error { return fs.Remove(dir + "headers") },
+		"replaced": func(fs vfs.FS) error { return durable.WriteFile(fs, dir+"signatures", nil) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := withHistory(t)
+			p := w.followers()[0]
+			p.awaitReady()
+			p.mayFail = true
+			if err := displace(p.fs()); err != nil {
+				t.Fatal(err)
+			}
+			w.await("the sealer to notice", 2*time.Second, func() bool { return p.failure != nil })
+			p.start()
+			p.awaitReady()
+			p.servesRoots()
+		})
 	}
 }
 

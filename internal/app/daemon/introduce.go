@@ -16,29 +16,45 @@ import (
 )
 
 // This file lets a machine return from its first folder after the sealers that are named
-// there have gone. It can neither find their successors nor trust their certificates, so the
-// leader goes to it, and shows by the signed successions that it is one of them.
+// there have gone. It can neither find their successors nor trust their certificates, so a
+// sealer goes to it, and shows by the signed successions that it is one of them.
 
 func hasChanged(seats []wire.PeerInfo) bool {
 	return slices.ContainsFunc(seats, func(p wire.PeerInfo) bool { return p.Tenure > 0 })
 }
 
-// introduceSealers visits the processes that are down, whenever this sealer leads.
+// strangers returns what this sealer has to say, and those that may need to hear it. A leader goes to
+// all that are down. While there is none, each sealer goes to the others, since an election may need them.
+func (p *process) strangers(s *sealer.Sealer) (_ *wire.Introduction, peers []wire.PeerInfo) {
+	state := s.State()
+	if state == nil || s.Leader() == 0 {
+		known := p.gate.current().Settings
+		peers = slices.DeleteFunc(slices.Clone(known.Sealers), func(peer wire.PeerInfo) bool { return peer.ID == p.Self.ID })
+		return &wire.Introduction{RegistryKey: known.RegistryKey, Sealers: known.Sealers}, peers
+	}
+	if s.Leading() && hasChanged(state.Sealers) {
+		if status, err := wire.As[*wire.Status](s.Answer(0, &wire.StatusRequest{})); err == nil {
+			for _, id := range status.Down {
+				if peer, ok := state.Peer(id); ok {
+					peers = append(peers, peer)
+				}
+			}
+		}
+	}
+	return &wire.Introduction{RegistryKey: state.RegistryKey, Sealers: state.Sealers}, peers
+}
+
+// introduceSealers visits the processes that may know only the first sealers.
 func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
 	for wait.For(ctx, max(reachEpochs*p.Settings.EpochInterval, watchInterval)) {
-		state := s.State()
-		if state == nil || !s.Leading() || !hasChanged(state.Sealers) {
+		introduction, peers := p.strangers(s)
+		if len(peers) == 0 || !hasChanged(introduction.Sealers) {
 			continue
 		}
-		status, err := wire.As[*wire.Status](s.Answer(0, &wire.StatusRequest{}))
-		if err != nil {
-			continue
-		}
-		introduction := &wire.Introduction{RegistryKey: state.RegistryKey, Sealers: state.Sealers}
 		introduction.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(signer, introduction.Text()))
 		var visiting sync.WaitGroup
-		for _, id := range status.Down {
-			if peer, ok := state.Peer(id); ok && wait.For(ctx, reachGap) {
+		for _, peer := range peers {
+			if wait.For(ctx, reachGap) {
 				// Most are simply down, and the next pass tries again.
 				visiting.Go(func() { _, _ = transport.Visit(ctx, peer.Addr, pki.KnownServer(p.credential, peer.Key), introduction) })
 			}

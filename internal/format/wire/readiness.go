@@ -15,32 +15,31 @@ func init() {
 // A Lack is what keeps a sealer from being ready. It is zero if nothing does.
 type Lack struct {
 	What string
-	// Source, unless zero, is the only sealer that may have all that is lacking. The
-	// others have said that they do not, and it has not answered.
-	Source Peer
+	// Sources, unless empty, are the only sealers that may have what is lacking, in order.
+	// The others have said that they do not, and these have not answered.
+	Sources []Peer
 }
 
 // And returns the Lack of a sealer that has both.
 func (l Lack) And(other Lack) Lack {
-	if l.What == "" || l.Source != 0 && other.What != "" && other.Source == 0 {
+	switch {
+	case l.What == "":
+		return other
+	case other.What == "" || len(l.Sources) == 0:
+		return l
+	case len(other.Sources) == 0:
 		return other
 	}
-	if other.What != "" && other.Source != l.Source {
-		l.Source = 0
-	}
-	return l
+	return Lacking(l.What, slices.Concat(l.Sources, other.Sources))
 }
 
 // Lacking returns the Lack of something that only the given sealers may have.
 // If there are none it is lost, and nothing is gained by waiting for it.
 func Lacking(what string, sources []Peer) Lack {
-	switch len(slices.Compact(slices.Clone(sources))) {
-	case 0:
+	if len(sources) == 0 {
 		return Lack{}
-	case 1:
-		return Lack{what, sources[0]}
 	}
-	return Lack{What: what}
+	return Lack{what, slices.Compact(slices.Sorted(slices.Values(sources)))}
 }
 
 // A ReadinessRequest asks a sealer whether another could be done without.
@@ -59,7 +58,7 @@ type Readiness struct {
 func (r *Readiness) Walk(c *codec.C) {
 	codec.Uint(c, &r.Applied)
 	c.String(&r.What)
-	codec.Uint(c, &r.Source)
+	codec.Each(c, &r.Sources, codec.Uint[Peer])
 }
 
 // An ExpendableRequest asks the leader whether each of a node's shards has two

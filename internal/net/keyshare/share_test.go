@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -82,7 +83,7 @@ func TestShareIsLackingUntilItIsDurable(t *testing.T) {
 		k.want(t, k.slices, 0, true)
 		k.refusals[wire.Sealer(1)] = errors.New("no route")
 		k.keep(t)
-		if k.want(t, k.slices, 0, true); k.newcomer.Lack().Source != wire.Sealer(1) {
+		if k.want(t, k.slices, 0, true); !slices.Equal(k.newcomer.Lack().Sources, []wire.Peer{wire.Sealer(1)}) {
 			t.Errorf("it lacks %+v, want it to wait for sealer-1 alone", k.newcomer.Lack())
 		}
 		clear(k.refusals)

@@ -101,15 +101,18 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 			}
 		})
 	}
+	alive := func(p wire.Peer) bool { return ctx.Err() == nil || said[p] != nil }
+	// What only dead sealers have is lost already, and must not keep their seats empty for ever.
+	inVain := func(l wire.Lack) bool {
+		return !alive(seat) && len(l.Sources) > 0 && !slices.ContainsFunc(l.Sources, alive)
+	}
 	for {
-		// What only a dead sealer has is lost already, and must not keep its seat empty for ever.
-		dead := ctx.Err() != nil && said[seat] == nil
 		var unready []string
 		for _, p := range slices.DeleteFunc(slices.Clone(state.Sealers), func(p wire.PeerInfo) bool { return p.ID == seat }) {
 			switch r := said[p.ID]; {
 			case r == nil:
 				unready = append(unready, fmt.Sprintf("%v is down", p.ID))
-			case r.What != "" && (r.Source != seat || !dead):
+			case r.What != "" && !inVain(r.Lack):
 				unready = append(unready, fmt.Sprintf("%v is not ready: %s", p.ID, r.What))
 			case r.Applied < applied:
 				unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))

@@ -22,6 +22,7 @@ type standIn struct {
 	tracker *health.Tracker
 	// report returns what a node says of an epoch, or nil.
 	report    func(p wire.Peer, epoch uint64) *wire.Report
+	moreSeats []wire.PeerInfo
 	readiness map[wire.Peer]*wire.Readiness
 	refusals  []error // of the next amendments
 	amended   []wire.Amendment
@@ -44,6 +45,7 @@ func (s *standIn) State() *ledger.State {
 		state.Nodes = append(state.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1)}, Boot: 1, Holds: []uint32{0}})
 		state.Sealers = append(state.Sealers, wire.PeerInfo{ID: wire.Sealer(i + 1)})
 	}
+	state.Sealers = append(state.Sealers, s.moreSeats...)
 	return state
 }
 
@@ -127,8 +129,8 @@ func TestForcedRemovalThatIsOvertakenIsCheckedAgain(t *testing.T) {
 
 func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 	seat, ready := wire.Sealer(3), &wire.Readiness{Applied: 50}
-	waitsFor := func(p wire.Peer) *wire.Readiness {
-		return &wire.Readiness{Applied: 50, Lack: wire.Lack{What: "it lacks a root", Source: p}}
+	waitsFor := func(sources ...wire.Peer) *wire.Readiness {
+		return &wire.Readiness{Applied: 50, Lack: wire.Lack{What: "it lacks a root", Sources: sources}}
 	}
 	for name, c := range map[string]struct {
 		other, old *wire.Readiness
@@ -138,7 +140,7 @@ func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 		"the old one is dead":                {ready, nil, ""},
 		"another is dead or has never run":   {nil, ready, "sealer-2 is down"},
 		"another's disk has just hung":       {&wire.Readiness{Applied: 49}, ready, "does not keep up"},
-		"another is still fetching":          {waitsFor(0), nil, "lacks a root"},
+		"another is still fetching":          {waitsFor(), nil, "lacks a root"},
 		"another needs the old one":          {waitsFor(seat), ready, "lacks a root"},
 		"another needs the old one, in vain": {waitsFor(seat), nil, ""},
 	} {
@@ -151,6 +153,34 @@ func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 				if wantRefusal(t, err, c.refusal); (last.Join != nil && last.Unchecked == 11) != (c.refusal == "") {
 					t.Errorf("committed %+v", last)
 				}
+			})
+		})
+	}
+}
+
+func TestWhatOnlyTwoDeadSealersMayHaveKeepsNeitherSeatEmpty(t *testing.T) {
+	seat, other := wire.Sealer(4), wire.Sealer(5)
+	lacking := func(p wire.Peer) wire.Lack { return wire.Lacking("it lacks a root", []wire.Peer{p}) }
+	for name, c := range map[string]struct {
+		lack    wire.Lack
+		up      wire.Peer
+		refusal string
+	}{
+		"either may have a root":  {lack: wire.Lacking("it lacks a root", []wire.Peer{other, seat})},
+		"each may have a root":    {lack: lacking(seat).And(lacking(other))},
+		"the old one is up":       {lacking(other), seat, "lacks a root"},
+		"the other is up":         {lacking(seat).And(lacking(other)), other, "lacks a root"},
+		"they are still fetching": {lack: lacking(seat).And(wire.Lack{What: "it fetches"}), refusal: "it fetches"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStandIn()
+				s.moreSeats, s.readiness = []wire.PeerInfo{{ID: seat}, {ID: other}}, map[wire.Peer]*wire.Readiness{c.up: {Applied: 50}}
+				for i := range 3 {
+					s.readiness[wire.Sealer(i+1)] = &wire.Readiness{Applied: 50, Lack: c.lack}
+				}
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				wantRefusal(t, err, c.refusal)
 			})
 		})
 	}

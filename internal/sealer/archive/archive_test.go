@@ -81,7 +81,7 @@ func TestAnotherVersionIsRefusedButDamageIsNot(t *testing.T) {
 			}
 			file, err := fs.Open("tables/slots")
 			if err == nil {
-				err = slots{file, size}.checkVersion()
+				err = slots{file: file, size: size}.checkVersion()
 			}
 			if !errors.Is(err, want) {
 				t.Errorf("slot %d, %x: got %v, want %v", number, record, err, want)
@@ -120,7 +120,7 @@ func FuzzSlot(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		err = slots{file, slotOverhead + 42}.get(0, walk)
+		err = slots{file: file, size: slotOverhead + 42}.get(0, walk)
 		if !errors.Is(err, ErrMissing) && !slices.Equal(codec.Append(nil, &slot{0, walk}), payload) {
 			t.Errorf("%x was read as %x at %d, %v", payload, root, unixMilli, err)
 		}

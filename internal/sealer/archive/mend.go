@@ -2,6 +2,8 @@ package archive
 
 import (
 	"errors"
+	"fmt"
+	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -108,6 +110,22 @@ func (r *Roots) Settle() {
 		r.marked = r.settled
 		_ = r.marker.put(0, walkMarker(&r.marked)) // Losing it costs only more writing after the next start.
 	}
+}
+
+// CheckNames returns an error if a file has been deleted or replaced since it was opened.
+// It would go on passing every other check, and be gone at the next start.
+func (r *Roots) CheckNames() error {
+	for _, s := range r.files()[:3] {
+		// Each file grows with every epoch, perhaps at this moment, and one that took its name does not.
+		before, errBefore := s.file.Stat()
+		named, err := r.fs.Stat(s.path)
+		after, errAfter := s.file.Stat()
+		if errors.Is(err, fs.ErrNotExist) ||
+			errors.Join(errBefore, err, errAfter) == nil && (named.Size() < before.Size() || named.Size() > after.Size()) {
+			return fmt.Errorf("%s was deleted or replaced while in use; the next start fetches what is missing", s.path)
+		}
+	}
+	return nil
 }
 
 // Uncache has the next reads come from the disk, where the system allows that.

@@ -47,6 +47,7 @@ func checkVersion(data []byte) error {
 // slots is a file of numbered records of one size, which may have holes.
 type slots struct {
 	file vfs.File
+	path string
 	size int
 }
 
@@ -118,6 +119,7 @@ func (s slots) checkVersion() error {
 // Roots is the root log. Headers and signatures are apart because they come at
 // different times, and a torn write of the later must not harm the earlier.
 type Roots struct {
+	fs                                  vfs.FS
 	key                                 func() *verify.RegistryKey
 	headers, hashes, signatures, marker slots
 	dirty                               atomic.Bool // something was written since the last Sync began
@@ -130,12 +132,13 @@ func OpenRoots(fs vfs.FS, dir string, key func() *verify.RegistryKey) (*Roots, e
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, err
 	}
-	r := &Roots{key: key}
+	r := &Roots{fs: fs, key: key}
 	r.headers.size, r.hashes.size, r.marker.size = slotOverhead+32+10, slotOverhead+32, slotOverhead+10
 	r.signatures.size = slotOverhead + 1 + r.Majority()*(1+64)
 	for i, name := range []string{"headers", "hashes", "signatures", "whole"} {
 		var err error
-		if r.files()[i].file, err = fs.OpenReadWrite(fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified); err == nil {
+		r.files()[i].path = fs.PathJoin(dir, name)
+		if r.files()[i].file, err = fs.OpenReadWrite(r.files()[i].path, vfs.WriteCategoryUnspecified); err == nil {
 			err = r.files()[i].checkVersion()
 		}
 		if err != nil {
