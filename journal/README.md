@@ -22,7 +22,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 
-## Bugs: fixed (179)
+## Bugs: fixed (180)
 
 ### Lost data
 
@@ -126,6 +126,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One node stopped a witness relay with false consistency proofs](bugs/one-node-stops-the-relay.md)
 - [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
+- [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A restart while a dead sealer of three was being replaced stopped roots, and the documented way on did not work as written](bugs/restart-during-replacement-k16.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)

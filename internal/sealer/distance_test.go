@@ -40,6 +40,24 @@ func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
 	}
 }
 
+// The transport reports a dead peer again each time that it fails to dial it.
+func TestRepeatedNewsOfALeadersDeathDoesNotPutOffTheElection(t *testing.T) {
+	const redial, oneWay = 200 * time.Millisecond, 300 * time.Millisecond
+	w := running(t, 3)
+	w.Distance = oneWay
+	w.seals(6)
+	old, survivors, began := w.leader(), w.followers(), w.Now()
+	old.Kill()
+	for !w.RunUntil(redial, func() bool { return survivors[0].Leading() || survivors[1].Leading() }) {
+		if w.Now()-began > time.Second+16*oneWay {
+			t.Fatalf("nobody leads after %v", w.Now()-began)
+		}
+		for _, p := range survivors {
+			p.Sealer.PeerDown(old.ID)
+		}
+	}
+}
+
 // A new reading of the clocks takes longer than they must hold to a step.
 func TestSealersThatAreVeryFarApartAgreeOnTheTime(t *testing.T) {
 	t.Parallel()

@@ -106,11 +106,14 @@ func (g *Group) TickDue() time.Duration {
 
 // PeerDown takes a hint that a sealer is gone. If it was the leader, this
 // sealer stops waiting for it; others that still hear it will not join in.
+// The hint is repeated with each failed dial, and never puts a campaign off.
 func (g *Group) PeerDown(p wire.Peer) {
-	if p != g.Self && p == g.Leader() {
+	delete(g.roundTrips, p) // No election waits for the dead.
+	if p != g.Self && p == g.Leader() && g.leaderHeard != never {
 		g.runClock()
-		g.leaderHeard = never
+		due := g.campaignAt
 		g.campaignIn(0, retrySpread)
+		g.leaderHeard, g.campaignAt = never, min(due, g.campaignAt)
 	}
 }
 
