@@ -53,7 +53,7 @@ func TestRepeatedNewsOfALeadersDeathDoesNotPutOffTheElection(t *testing.T) {
 			t.Fatalf("nobody leads after %v", w.Now()-began)
 		}
 		for _, p := range survivors {
-			p.Sealer.PeerDown(old.ID)
+			p.PeerDown(old.ID)
 		}
 	}
 }

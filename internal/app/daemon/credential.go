@@ -53,11 +53,15 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 			continue
 		}
 		if operator.Expelled(ctx, p.gate.current(), p.credential) {
-			p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
-			os.Exit(exitExpelled)
+			p.stopForGood()
 		}
 		pause = min(2*pause, maxStandingInterval)
 	}
+}
+
+func (p *process) stopForGood() {
+	p.Log.Error("stopping for good", "err", fmt.Errorf("%v was removed or replaced; delete its folder %s", p.Self.ID, p.Dir))
+	os.Exit(exitExpelled)
 }
 
 // watchCredential takes up a new identity file, and asks the sealers for one when

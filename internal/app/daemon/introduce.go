@@ -1,12 +1,15 @@
 package daemon
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"path/filepath"
 	"slices"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
@@ -61,6 +64,27 @@ func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer, signer
 		}
 		visiting.Wait()
 	}
+}
+
+// watchNeighbours ends a sealer that came back in a first folder after its seat had gone to another.
+// Nobody visits it, since it is no member, but the processes beside it are told the present seats.
+func (p *process) watchNeighbours(ctx context.Context) {
+	for wait.For(ctx, watchInterval) && !hasChanged(p.gate.current().Settings.Sealers) {
+		neighbours, _ := registry.ExpectedOn(filepath.Dir(p.Dir)) // It may have none.
+		if knownRetired(p.gate.current(), neighbours) {
+			p.stopForGood()
+		}
+	}
+}
+
+// knownRetired reports whether one of the registry's processes has recorded a successor in the sealer's seat.
+func knownRetired(sealer *registry.Process, others []*registry.Process) bool {
+	return slices.ContainsFunc(others, func(other *registry.Process) bool {
+		return bytes.Equal(other.Settings.RegistryKey, sealer.Settings.RegistryKey) &&
+			slices.ContainsFunc(other.Settings.Sealers, func(seat wire.PeerInfo) bool {
+				return seat.ID == sealer.Self.ID && seat.Tenure > sealer.Self.Tenure && seat.Key != sealer.Self.Key
+			})
+	})
 }
 
 // host is transport.Config.Host.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -56,6 +57,26 @@ func TestOnlyAPresentSealerIntroducesTheOthersAndOnlyToAFirstFolder(t *testing.T
 		}
 		if i.Sealers = nil; checkIntroduction(known, i) == nil {
 			t.Errorf("%s: other seats passed under the same signature", name)
+		}
+	}
+}
+
+func TestOnlyASuccessorInItsOwnRegistryRetiresASealer(t *testing.T) {
+	self := wire.PeerInfo{ID: wire.Sealer(1), Key: wire.Hash{1}}
+	sealer := &registry.Process{Self: self, Settings: wire.Settings{RegistryKey: []byte("ours")}}
+	for name, c := range map[string]struct {
+		key     string
+		seat    wire.PeerInfo
+		retired bool
+	}{
+		"a successor":                  {"ours", wire.PeerInfo{ID: self.ID, Key: wire.Hash{2}, Tenure: 1}, true},
+		"itself at another address":    {"ours", wire.PeerInfo{ID: self.ID, Key: self.Key, Tenure: 1}, false},
+		"another seat's successor":     {"ours", wire.PeerInfo{ID: wire.Sealer(2), Key: wire.Hash{2}, Tenure: 1}, false},
+		"another registry's successor": {"theirs", wire.PeerInfo{ID: self.ID, Key: wire.Hash{2}, Tenure: 1}, false},
+	} {
+		other := &registry.Process{Settings: wire.Settings{RegistryKey: []byte(c.key), Sealers: []wire.PeerInfo{c.seat}}}
+		if got := knownRetired(sealer, []*registry.Process{other}); got != c.retired {
+			t.Errorf("%s: retired = %v", name, got)
 		}
 	}
 }

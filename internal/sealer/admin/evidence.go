@@ -91,7 +91,7 @@ func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer) (*
 func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, sealersWait)
 	defer cancel()
-	said, needed := map[wire.Peer]*wire.Readiness{}, len(state.Sealers)/2+1
+	said := map[wire.Peer]*wire.Readiness{}
 	answers := make(chan func())
 	for _, p := range state.Sealers {
 		go d.pollReadiness(ctx, p.ID, func(r *wire.Readiness) {
@@ -117,6 +117,11 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 			case r.Applied < applied:
 				unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))
 			}
+		}
+		needed := len(state.Sealers)/2 + 1
+		if alive(seat) {
+			// A slice of the opening key may have only three keepers, and one of the other two must be ready.
+			needed = max(needed, len(state.Sealers)-2)
 		}
 		if ready := len(state.Sealers) - 1 - len(unready); ready >= needed {
 			return nil

@@ -185,3 +185,28 @@ func TestWhatOnlyTwoDeadSealersMayHaveKeepsNeitherSeatEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestTheLastRunningKeeperOfASliceIsNotReplaced(t *testing.T) {
+	seat := wire.Sealer(7)
+	for name, c := range map[string]struct {
+		up      []int
+		refusal string
+	}{
+		"one other is down":       {[]int{1, 2, 3, 4, 5, 7}, ""},
+		"two others are down":     {[]int{1, 2, 3, 4, 7}, "needs 5 other sealers"},
+		"it is one of three dead": {[]int{1, 2, 3, 4}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStandIn()
+				s.moreSeats = []wire.PeerInfo{{ID: wire.Sealer(4)}, {ID: wire.Sealer(5)}, {ID: wire.Sealer(6)}, {ID: seat}}
+				s.readiness = map[wire.Peer]*wire.Readiness{}
+				for _, n := range c.up {
+					s.readiness[wire.Sealer(n)] = &wire.Readiness{Applied: 50}
+				}
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				wantRefusal(t, err, c.refusal)
+			})
+		})
+	}
+}
