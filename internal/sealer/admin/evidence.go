@@ -101,12 +101,14 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 			}
 		})
 	}
-	alive := func(p wire.Peer) bool { return ctx.Err() == nil || said[p] != nil }
+	var late bool // read once for each verdict, so that all of it goes by one moment
+	alive := func(p wire.Peer) bool { return !late || said[p] != nil }
 	// What only dead sealers have is lost already, and must not keep their seats empty for ever.
 	inVain := func(l wire.Lack) bool {
 		return !alive(seat) && len(l.Sources) > 0 && !slices.ContainsFunc(l.Sources, alive)
 	}
 	for {
+		late = ctx.Err() != nil
 		var unready []string
 		for _, p := range slices.DeleteFunc(slices.Clone(state.Sealers), func(p wire.PeerInfo) bool { return p.ID == seat }) {
 			switch r := said[p.ID]; {
@@ -125,7 +127,7 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 		}
 		if ready := len(state.Sealers) - 1 - len(unready); ready >= needed {
 			return nil
-		} else if ctx.Err() != nil {
+		} else if late {
 			return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d: %s", seat, needed, ready, strings.Join(unready, "; "))
 		}
 		select {
