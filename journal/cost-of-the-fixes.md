@@ -17,3 +17,17 @@ Commit 50250d3 has the 62-bit weights, a node's sync of each root, and the count
 | Read p99, ms | 6.6, 6.2, 6.1 | 6.6, 6.3, 6.4 |
 
 That is 3% fewer writes in the median, which is inside the range of 4e21f80's own runs. Nothing was refused, and no answer was wrong.
+
+## With the fixes of the store, the sealers and the clients
+
+| | 4e21f80 | bf9a12d |
+|---|---|---|
+| Sealed writes for each CPU-second | 4,198, 4,364, 4,469 | 3,901, 4,177, 4,076 |
+| Acknowledgement p99, ms | 2,448, 2,448, 2,448 | 2,448, 2,472, 2,472 |
+| Read p99, ms | 6.3, 6.1, 6.2 | 7.0, 6.4, 7.0 |
+| Range p99, ms | 10.8, 10.2, 9.8 | 11.0, 10.3, 10.9 |
+
+That is 7% fewer writes for each CPU-second in the median, and below all of 4e21f80's runs. Both sealed 44,020 a second, with nothing refused or unknown and no wrong answer.
+The fixes were not timed apart. Overload, dense nodes and a hot shard were not timed at all.
+
+`import` also parses more strictly. On a busy machine JSON Lines fell from about 250,000 to 135,000 records a second, and CSV by about a quarter.
