@@ -168,7 +168,8 @@ func (n *Node) forgetPins(s *shard) {
 // firstPin returns the cut that a repair of s is to begin with, or nil. Rows serve only the versions from their
 // own on, so a replica that copied a pinned cut after the newest would store twice what the two share.
 func (n *Node) firstPin(s *shard) *wire.ShardState {
-	if s.life != absent || !n.keepsPins(s) || s.repair.vital {
+	// A shard that the start could not read looks absent, and only the newest cut may outrank it.
+	if s.life != absent || !n.keepsPins(s) || s.repair.vital || n.upkeep.unread.err != nil {
 		return nil
 	}
 	for _, c := range n.pinnedCuts(s) {

@@ -1,0 +1,34 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/sim"
+)
+
+// Node 1 has the only copy of the newest cut, and starts without reading it. Node 2 could give it an old pin.
+func TestAnOldPinDoesNotOutrankAStoreThatCannotBeRead(t *testing.T) {
+	c := scenario(t, oneShard)
+	last, behind, lost := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.pin(c.epoch())
+	c.seals(3)
+	behind.stop()
+	w := c.put(keys(0, keyCount)...)[0]
+	c.seals(62) // The WAL lets go of the batches.
+	last.stop()
+	c.replaceDisk(lost, sim.NewFiles())
+	c.failCalls([]*process{last}, lapses[0], "pages", 100)
+	behind.resume()
+	c.seals(3)
+	// Peers that have yet to be heard count as well for a moment.
+	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+		_, pulses := m.(*wire.Replicate)
+		return pulses && to == last.ID
+	}
+	last.resume()
+	c.seals(10)
+	c.heal()
+	c.serves(last, c.keyAt(c.epoch(), w.Key))
+	c.finish()
+}
