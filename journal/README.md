@@ -3,26 +3,33 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (8)
+## Bugs: open (12)
 
 ### Security
 
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
+- [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
 
 ### Crash
 
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 
+### Hang
+
+- [With one machine of five dead, a restart of two others stops roots until the operator names the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
+
 ### Broken promise
 
+- [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
+- [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [With every sealer down, a node that has restarted cannot prove epochs from before its restart](bugs/no-reads-without-the-map.md)
 - [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
 - [With every sealer down, a client cannot read from nodes that have restarted since its last read](bugs/returning-client-needs-a-sealer.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 
-## Bugs: fixed (183)
+## Bugs: fixed (185)
 
 ### Lost data
 
@@ -37,6 +44,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
+- [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
 - [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
@@ -136,6 +144,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
 - [A split that lacked the room to copy its upper half left the shard refusing puts and deletes](bugs/split-wedges-disk.md)
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
+- [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
 - [One node that stalled on a consistency proof blocked all of a TypeScript client's reads](bugs/ts-one-stalling-node-blocks-all-reads.md)
 - [A wrong map from its first seed stopped all of the Node.js publisher's writes](bugs/ts-publisher-keeps-first-seeds-map.md)
