@@ -6,7 +6,14 @@ import (
 	"time"
 )
 
-func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
+func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) { testElections(t, 5*time.Second, 0) }
+
+// From the third on, leaders that follow each other within five seconds are each given 600 ms more, up to four times.
+func TestSealersThatAreFarApartReplaceBriefLeadersToo(t *testing.T) {
+	testElections(t, 0, 600*time.Millisecond)
+}
+
+func testElections(t *testing.T, lasting, patienceEach time.Duration) {
 	t.Parallel()
 	for _, sealers := range []int{3, 5} {
 		for _, oneWay := range []time.Duration{40, 75, 100, 150, 300} {
@@ -16,9 +23,8 @@ func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
 				w.Distance = oneWay
 				w.seals(3)
 				longest := time.Duration(0)
-				for range 10 {
-					// Leaders that follow each other within five seconds are given more time on purpose.
-					w.run(5*time.Second + w.UpTo(interval))
+				for killed := range 10 {
+					w.run(lasting + w.UpTo(interval))
 					old, began := w.leader(), w.Now()
 					if w.Chance(50) {
 						old.Kill()
@@ -26,7 +32,7 @@ func TestSealersThatAreFarApartElectALeaderAtOnce(t *testing.T) {
 						old.CutPower()
 					}
 					w.leader()
-					longest = max(longest, w.Now()-began)
+					longest = max(longest, w.Now()-began-patienceEach*time.Duration(min(max(0, killed-1), 4)))
 					w.seals(1)
 					old.start()
 					w.await("it to be ready", 10*interval, old.Ready)
