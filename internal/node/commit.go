@@ -46,6 +46,9 @@ type committer struct {
 
 	checkpointAt  time.Duration
 	checkpointing bool
+	// outstanding counts the retirements that the store lacks, and awaited those among them
+	// that came before the checkpoint. Only the old segments have the batches of the latter.
+	outstanding, awaited int
 }
 
 // retire takes every sealed cut that a shard has computed.
@@ -69,6 +72,7 @@ func (n *Node) retire(s *shard) {
 			}
 		}
 		n.commits.queue = append(n.commits.queue, q)
+		n.commits.outstanding++
 		n.commits.bytes += int64(r.Bytes)
 		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
 		if r.Child != nil {
@@ -94,18 +98,10 @@ func (n *Node) adopt(r *replica.Retirement) *shard {
 	return child
 }
 
-// start commits what is queued, or else goes on with a checkpoint. It reports whether
-// nothing is outstanding, so that a checkpoint may begin.
-func (c *committer) start() (drained bool) {
-	if c.running || c.env.Now() < c.retryAt {
-		return false
-	}
-	if len(c.queue) == 0 {
-		c.trim()
-		return !c.checkpointing
-	}
-	if c.bytes < lullBytes && c.env.Now() < c.lullAt {
-		return false
+// start commits what is queued.
+func (c *committer) start() {
+	if c.running || len(c.queue) == 0 || c.env.Now() < c.retryAt || c.bytes < lullBytes && c.env.Now() < c.lullAt {
+		return
 	}
 	queue := c.queue
 	c.queue, c.running = nil, true
@@ -127,6 +123,7 @@ func (c *committer) start() (drained bool) {
 			return
 		}
 		c.tidier.start()
+		c.outstanding, c.awaited = c.outstanding-len(queue), max(0, c.awaited-len(queue))
 		for _, q := range queue {
 			if c.bytes -= int64(q.Bytes); q.child != nil {
 				c.halfBytes -= q.Child.Version.StoredBytes()
@@ -139,13 +136,12 @@ func (c *committer) start() (drained bool) {
 			}
 		}
 	})
-	return false
 }
 
-// trim ends a checkpoint whose records are durable.
+// trim ends a checkpoint, once its records are durable and the store has all that was retired before it (R9).
 func (c *committer) trim() {
 	remove := c.log.removeOld
-	if remove == nil {
+	if remove == nil || c.awaited > 0 {
 		return
 	}
 	c.log.removeOld = nil
@@ -165,11 +161,12 @@ func (n *Node) checkpointDue() bool {
 	return n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 
-// checkpoint begins a checkpoint. No commit is outstanding, so each logged batch is
-// either in the store or still held by its replica. The latter are logged again in
-// a new segment, so that a shard that lags holds no old segment back.
+// checkpoint begins a checkpoint. Each logged batch is in the store, on its way there, or
+// still held by its replica. The last kind is logged again in a new segment, so that a shard
+// that lags holds no old segment back. Neither does a store that is never idle.
 func (n *Node) checkpoint() {
 	n.commits.checkpointing, n.commits.checkpointAt, n.log.next.checkpoint = true, n.env.Now(), true
+	n.commits.awaited = n.commits.outstanding
 	for _, s := range n.ordered {
 		s.Steps(func(step *replica.Step) {
 			if step.Logged {

@@ -61,7 +61,7 @@ type appendJob struct {
 	records []wal.Record
 	steps   []loggedStep
 	// With a checkpoint, the records start a new segment and repeat every batch
-	// that the store will not have after its next flush.
+	// that is neither in the store nor queued for it.
 	checkpoint bool
 }
 
@@ -96,19 +96,29 @@ func (n *Node) openLog() (err error) {
 			n.env.Log().Warn("skipping a WAL record", "error", err)
 		}
 	})
-	if err == nil && foreign != nil {
+	if err != nil {
+		return err
+	}
+	if foreign != nil {
 		return errors.Join(foreign, n.log.wal.Close())
 	}
-	return err
+	if err := n.log.wal.Damage(); err != nil {
+		n.upkeep.noticed.add(err)
+	}
+	return nil
 }
 
 func (n *Node) replay(record []byte) error {
 	if body, ok := bytes.CutPrefix(record, []byte{batchRecord}); ok {
 		step, err := replica.Parse(body, 0)
-		if err == nil {
-			n.shard(step.Batch.Shard).Receive(step)
+		if err != nil {
+			return err
 		}
-		return err
+		// Neither a load nor a repair has any use for a batch that the store has.
+		if s := n.shard(step.Batch.Shard); step.Seq > s.storedSeq {
+			s.Receive(step)
+		}
+		return nil
 	}
 	if body, ok := bytes.CutPrefix(record, []byte{storedRecord}); ok {
 		var e storedEntry

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -43,6 +44,21 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 		if err := (&Node{fs: fs}).openLog(); err != nil {
 			t.Errorf("kind %d with a bad checksum: %v", test.kind, err)
 		}
+	}
+}
+
+func TestAReplayKeepsNoBatchThatTheStoreHas(t *testing.T) {
+	n := &Node{shardTable: shardTable{shards: map[uint32]*shard{}}}
+	n.shard(3).storedSeq = 2
+	for seq := uint64(1); seq <= 4; seq++ {
+		if err := n.replay(codec.Append([]byte{batchRecord}, &wire.Batch{Shard: 3, Seq: seq, SplitTo: 1, SplitAt: []byte("k")})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var got []uint64
+	n.shard(3).Steps(func(step *replica.Step) { got = append(got, step.Seq) })
+	if want := []uint64{3, 4}; !slices.Equal(got, want) {
+		t.Errorf("kept the batches %v, want %v", got, want)
 	}
 }
 

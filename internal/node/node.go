@@ -148,13 +148,15 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		n.connectScrubbers()
 		n.connectPipeline(checker)
 		n.readers.kept = &n.kept.anywhere
+		for _, number := range n.store.Shards() {
+			s := n.shard(number)
+			s.life = stored
+			s.storedSeq, _ = n.store.StoredSeq(number)
+		}
 		err = n.openLog()
 	}
 	if err != nil {
 		return nil, errors.Join(err, n.store.Close())
-	}
-	for _, number := range n.store.Shards() {
-		n.shard(number).life = stored
 	}
 	for _, number := range n.store.Unfinished() {
 		n.shard(number) // so that its rows are dropped if the shard has left

@@ -49,12 +49,12 @@ func (e *storedEntry) Walk(c *codec.C) {
 	})
 }
 
-// logStored is for a checkpoint, at which the store has every base.
+// logStored is for a checkpoint.
 func (n *Node) logStored() {
 	var e storedEntry
 	for _, s := range n.ordered {
-		if s.Base() != nil {
-			e = append(e, storedShard{s.Shard(), s.Base().Seq})
+		if seq, ok := n.store.StoredSeq(s.Shard()); ok && s.Base() != nil {
+			e = append(e, storedShard{s.Shard(), seq})
 		}
 	}
 	n.log.add(storedRecord, codec.Append(nil, &e))

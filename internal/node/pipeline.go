@@ -56,7 +56,8 @@ func (n *Node) startJobs() {
 	}
 	n.writes.speed.Running(n.computer.running, n.env.Now())
 	n.writes.sizeWindow(n.commits.bytes)
-	if n.commits.start() && n.session.informed && n.recovery.loading == 0 && n.checkpointDue() {
+	n.commits.trim()
+	if n.commits.start(); !n.commits.checkpointing && n.session.informed && n.recovery.loading == 0 && n.checkpointDue() {
 		n.checkpoint()
 	}
 }

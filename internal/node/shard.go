@@ -61,8 +61,8 @@ type shard struct {
 	fallback fallback
 	// pins has its cut at the pinned epochs for which that is known, or nil if it was made later.
 	pins map[uint64]*pinnedCut
-	// storedSeq is the last batch that the store had of it at its last attempt, and checkpointSeq
-	// at the last checkpoint before the start.
+	// storedSeq is the last batch that the store had of it at the start or its last attempt, and
+	// checkpointSeq at the last checkpoint before the start.
 	storedSeq, checkpointSeq uint64
 	warnAt                   time.Duration // when an error that may pass is next logged
 	// unchecked says that its pages have not been compared with the page list that it was loaded from.

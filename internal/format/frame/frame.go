@@ -32,14 +32,20 @@ func Append(dst []byte, w codec.Walker) []byte {
 	return dst
 }
 
+// Size returns how many bytes the frame that starts data takes, if its length can be trusted.
+// It looks at the first Overhead of them.
+func Size(data []byte) (sizeBytes int64, ok bool) {
+	if len(data) < Overhead || crc32.Checksum(data[:4], castagnoli) != binary.LittleEndian.Uint32(data[4:]) {
+		return 0, false
+	}
+	return Overhead + int64(binary.LittleEndian.Uint32(data)), true
+}
+
 // Cut returns the payload of the first frame of data, and what follows it. With
 // ErrBroken, rest is set only if the frame's length could be trusted.
 func Cut(data []byte) (payload, rest []byte, err error) {
-	if len(data) < Overhead || crc32.Checksum(data[:4], castagnoli) != binary.LittleEndian.Uint32(data[4:]) {
-		return nil, nil, ErrBroken
-	}
-	end := Overhead + uint64(binary.LittleEndian.Uint32(data))
-	if end > uint64(len(data)) {
+	end, ok := Size(data)
+	if !ok || end > int64(len(data)) {
 		return nil, nil, ErrBroken
 	}
 	payload = data[Overhead:end:end]

@@ -15,12 +15,9 @@
 package wal
 
 import (
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,6 +41,9 @@ const (
 	recordOverhead = frame.Overhead + 1
 )
 
+// appendStart is the empty frame that starts each Append.
+var appendStart = frame.Append(nil, codec.Func(func(*codec.C) {}))
+
 // ErrFull means that the disk had no room, or the process no descriptor. Nothing of that Append may be
 // relied on, and it may be repeated later. After any other error the process
 // must stop (R13).
@@ -64,6 +64,8 @@ type Log struct {
 	unread error
 	// kept has the segments with holes, which Detach leaves.
 	kept []uint64
+	// damage is the first that Open found, other than what a crash can leave.
+	damage error
 }
 
 // A hole is the rest of a segment, from where a read failed.
@@ -73,7 +75,8 @@ type hole struct {
 }
 
 // Open reads the log in dir, creating it if need be, and passes each intact
-// record to replay, which may keep it. Everything replayed is durable.
+// record to replay, which may keep it. Everything replayed is durable. Open itself
+// holds no more than one Append at a time.
 func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("wal: %w", err)
@@ -106,85 +109,6 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 
 func (l *Log) path(segment uint64) string {
 	return l.fs.PathJoin(l.dir, fmt.Sprintf(nameFormat, segment))
-}
-
-// read replays a segment, and makes it durable, since its records are about to
-// be attested. A process that was killed may have left its last Append in the
-// page cache only. If that Append's fsync failed, the cache takes its pages for
-// clean and no later fsync writes them, so they are written again.
-func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
-	info, err := l.fs.Stat(l.path(segment))
-	if err != nil {
-		return err
-	}
-	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return l.passOver(hole{segment, 0}, err)
-	}
-	defer func() { err = errors.Join(err, f.Close()) }()
-	data := make([]byte, info.Size())
-	if n, err := io.ReadFull(f, data); err != nil {
-		if err := l.passOver(hole{segment, int64(n)}, err); err != nil {
-			return err
-		}
-		data = data[:n]
-	}
-	if err := checkVersion(data); err != nil {
-		return err
-	}
-	last := scan(data, replay)
-	// A file system may scribble on what it is given to write. One that copies on
-	// writing may be too full, which must not keep the node from making room.
-	if _, err := f.WriteAt(bytes.Clone(data[last:]), int64(last)); err != nil && !durable.IsFull(err) {
-		return err
-	}
-	return f.Sync()
-}
-
-// passOver notes a read that the disk has failed, and returns any other error.
-func (l *Log) passOver(h hole, err error) error {
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	if !disk.IsFailedRead(err) {
-		return err
-	}
-	l.holes, l.kept = append(l.holes, h), append(l.kept, h.segment)
-	l.unread = cmp.Or(l.unread, fmt.Errorf("reading %s at byte %d: %w", l.path(h.segment), h.at, err))
-	return nil
-}
-
-// checkVersion refuses a segment whose start is sound but for its version.
-func checkVersion(segment []byte) error {
-	const at = len(magic) - 1
-	rest, ok := bytes.CutPrefix(segment, []byte(magic[:at]))
-	if !ok || len(rest) == 0 || rest[0] == magic[at] || bits.OnesCount8(rest[0])%2 == 0 {
-		return nil
-	}
-	if _, _, err := frame.Cut(rest[1:]); errors.Is(err, frame.ErrBroken) {
-		return nil
-	}
-	return fmt.Errorf("run the release that wrote it: %w %d, want %d", codec.ErrVersion, rest[0], magic[at])
-}
-
-// scan passes on the intact records of a segment, and returns the offset of the
-// last Append. It stops at a damaged length: searching for the next frame could
-// take a user's value for a record. Damage to the magic costs nothing.
-func scan(segment []byte, replay func([]byte)) (lastAppend int) {
-	for data := segment[min(len(magic), len(segment)):]; len(data) > 0; {
-		offset := len(segment) - len(data)
-		payload, rest, err := frame.Cut(data)
-		switch data = rest; {
-		case err != nil:
-		case len(payload) > 0:
-			if payload[0] != paddingKind {
-				replay(payload)
-			}
-		case offset > len(magic): // The first Append also wrote the magic.
-			lastAppend = offset
-		}
-	}
-	return lastAppend
 }
 
 // A Record is written as its kind byte followed by its body. Kinds start at 1.
@@ -236,7 +160,7 @@ func (l *Log) write(records []Record) error {
 			return errors.New("fsync " + l.dir + ": " + err.Error())
 		}
 	}
-	l.buf = frame.Append(l.buf, codec.Func(func(*codec.C) {}))
+	l.buf = append(l.buf, appendStart...)
 	for i := range records {
 		if l.add(&records[i]); len(l.buf) >= writeBytes {
 			if err := l.writeBlocks(); err != nil {
@@ -308,7 +232,7 @@ func (l *Log) Detach(before uint64) func() error {
 // Unread returns the error of the first read that failed in Open, or nil.
 func (l *Log) Unread() error { return l.unread }
 
-// ReadsAgain repeats one of those reads, each in its turn, and reports whether it now
+// ReadsAgain repeats one of the failed reads, each in its turn, and reports whether it now
 // succeeds. It may run beside any other call.
 func (l *Log) ReadsAgain(turn int) bool {
 	if len(l.holes) == 0 {
@@ -323,6 +247,10 @@ func (l *Log) ReadsAgain(turn int) bool {
 	_, err = io.CopyN(io.Discard, f, h.at+1)
 	return err == nil
 }
+
+// Damage returns an error if Open skipped a record that was once durable. It cannot
+// tell that of a segment's last Append, which a crash may have torn.
+func (l *Log) Damage() error { return l.damage }
 
 // GiveUpUnread lets Detach have the segments that could not be read.
 func (l *Log) GiveUpUnread() { l.kept = nil }

@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/bits"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -26,6 +28,15 @@ func open(t *testing.T, fs vfs.FS) (*Log, []string) {
 		t.Fatal(err)
 	}
 	return l, got
+}
+
+func scan(t *testing.T, segment []byte, replay func([]byte)) *scanner {
+	t.Helper()
+	s := newScanner(bytes.NewReader(segment), int64(len(segment)))
+	if err := s.scan(replay); err != nil && !errors.Is(err, codec.ErrVersion) {
+		t.Fatal(err)
+	}
+	return s
 }
 
 func add(t *testing.T, l *Log, bodies ...string) {
@@ -111,7 +122,7 @@ func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 		harmless := i < len(magic) || i >= len(magic)+frame.Overhead-4 && i < len(magic)+frame.Overhead
 		for k, damaged := range [][]byte{flipped, data[:i]} {
 			n := 0
-			scan(damaged, func(r []byte) {
+			scan(t, damaged, func(r []byte) {
 				if n++; !slices.Contains(want, string(r[1:])) {
 					t.Errorf("damage at byte %d gave the record %q", i, r)
 				}
@@ -120,6 +131,59 @@ func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 				t.Errorf("damage at byte %d left %d of %d records", i, n, len(want))
 			}
 		}
+	}
+}
+
+func TestDamageIsToldFromATornEnd(t *testing.T) {
+	fs := vfs.NewMem()
+	l, _ := open(t, fs)
+	add(t, l, "first", "second")
+	synced, err := durable.ReadFile(fs, l.path(1))
+	add(t, l, "third", "fourth")
+	data, err2 := durable.ReadFile(fs, l.path(1))
+	if err := errors.Join(err, err2); err != nil {
+		t.Fatal(err)
+	}
+	for i := len(magic); i < len(data); i++ {
+		flipped := slices.Clone(data)
+		flipped[i] ^= 4
+		for k, segment := range [][]byte{flipped, data[:i]} {
+			if err := durable.WriteFile(fs, l.path(1), segment); err != nil {
+				t.Fatal(err)
+			}
+			if l, _ := open(t, fs); (l.Damage() != nil) != (k == 0 && i < len(synced)) {
+				t.Errorf("harm %d at byte %d, with %d bytes before the last Append: got %v", k, i, len(synced), l.Damage())
+			}
+		}
+	}
+}
+
+func TestAReplayHoldsOnlyWhatIsKept(t *testing.T) {
+	const appends, recordBytes = 64, 1 << 20
+	t.Chdir(t.TempDir())
+	l, _ := open(t, vfs.Default)
+	defer l.Close()
+	for range appends {
+		add(t, l, strings.Repeat("x", recordBytes))
+	}
+	heapBytes := func() int64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return int64(m.HeapAlloc)
+	}
+	before, most, replayed := heapBytes(), int64(0), 0
+	again, err := Open(vfs.Default, "wal", func([]byte) {
+		if replayed++; replayed%16 == 0 {
+			most = max(most, heapBytes()-before)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer again.Close()
+	if replayed != appends || most > 4*recordBytes {
+		t.Errorf("the replay of %d records of %d bytes held %d bytes", replayed, recordBytes, most)
 	}
 }
 
@@ -226,7 +290,7 @@ func FuzzScan(f *testing.F) {
 	f.Add(frame.Append([]byte(magic), codec.Func((&Record{1, []byte("body")}).write)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		total := 0
-		scan(data, func(r []byte) { total += frame.Overhead + len(r) })
+		scan(t, data, func(r []byte) { total += frame.Overhead + len(r) })
 		if total > len(data) {
 			t.Errorf("%d bytes held %d bytes of records", len(data), total)
 		}

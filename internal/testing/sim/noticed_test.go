@@ -51,6 +51,18 @@ func TestDamageThatAStartFindsIsCounted(t *testing.T) {
 	}
 }
 
+func TestDamageToTheWALIsCounted(t *testing.T) {
+	c := scenario(t, oneShard)
+	p, w := c.nodes[2], c.put(keyName(1))[0]
+	c.put(keyName(2))
+	p.stop()
+	c.edit(p, ".wal", func(data []byte) []byte { return bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))) })
+	c.finish()
+	if c.seals(1); p.node().Status().Damaged == 0 {
+		t.Error("the node counts no damage")
+	}
+}
+
 func TestALoneReplicaMendsAFlippedBit(t *testing.T) {
 	c := scenario(t, oneShard)
 	p, w := c.nodes[0], c.put(keyName(1))[0]

@@ -1,0 +1,171 @@
+package wal
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// readBytes is how much one read call asks for.
+const readBytes = 256 << 10
+
+// read replays a segment, and makes it durable, since its records are about to
+// be attested. A process that was killed may have left its last Append in the
+// page cache only. If that Append's fsync failed, the cache takes its pages for
+// clean and no later fsync writes them, so they are written again.
+func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
+	info, err := l.fs.Stat(l.path(segment))
+	if err != nil {
+		return err
+	}
+	f, err := l.fs.OpenReadWrite(l.path(segment), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return l.passOver(hole{segment, 0}, err)
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	s := newScanner(f, info.Size())
+	if err := s.scan(replay); errors.Is(err, codec.ErrVersion) {
+		return err
+	} else if err != nil {
+		if err := l.passOver(hole{segment, s.at}, err); err != nil {
+			return err
+		}
+	}
+	if s.damagedAt > 0 {
+		l.damage = cmp.Or(l.damage, fmt.Errorf("%s at byte %d: %w", l.path(segment), s.damagedAt, frame.ErrBroken))
+	}
+	at := s.lastAt
+	for _, piece := range s.last {
+		// A file system may scribble on what it is given to write. One that copies on
+		// writing may be too full, which must not keep the node from making room.
+		if _, err := f.WriteAt(bytes.Clone(piece), at); err != nil && !durable.IsFull(err) {
+			return err
+		}
+		at += int64(len(piece))
+	}
+	return f.Sync()
+}
+
+// passOver notes a read that the disk has failed, and returns any other error.
+func (l *Log) passOver(h hole, err error) error {
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if !disk.IsFailedRead(err) {
+		return err
+	}
+	l.holes, l.kept = append(l.holes, h), append(l.kept, h.segment)
+	l.unread = cmp.Or(l.unread, fmt.Errorf("reading %s at byte %d: %w", l.path(h.segment), h.at, err))
+	return nil
+}
+
+// A scanner reads one segment, a frame at a time.
+type scanner struct {
+	r        *bufio.Reader
+	at, size int64
+	// last is what has been taken of the newest Append, which starts at lastAt.
+	last   [][]byte
+	lastAt int64
+	// brokenAt, unless zero, is the first frame that failed a checksum. It becomes
+	// damagedAt once a later Append shows that it had been synced.
+	brokenAt, damagedAt int64
+}
+
+func newScanner(r io.Reader, sizeBytes int64) *scanner {
+	return &scanner{r: bufio.NewReaderSize(r, int(min(sizeBytes, readBytes))), size: sizeBytes}
+}
+
+// take returns the next bytes in a buffer of their own, so that a record that is kept holds no other.
+func (s *scanner) take(sizeBytes int64) ([]byte, error) {
+	piece := make([]byte, sizeBytes)
+	n, err := io.ReadFull(s.r, piece)
+	s.at, s.last = s.at+int64(n), append(s.last, piece[:n])
+	return piece, err
+}
+
+// peek returns what would be the next frame's head. It must lie within the segment.
+func (s *scanner) peek() ([]byte, error) {
+	head, err := s.r.Peek(frame.Overhead)
+	if err != nil {
+		s.at += int64(len(head))
+	}
+	return head, err
+}
+
+// scan passes on the intact records. It stops at a damaged length: searching for the next frame
+// could take a user's value for a record. Damage to the magic costs nothing. After a failed
+// read, s.at is where that was.
+func (s *scanner) scan(replay func([]byte)) error {
+	start, err := s.take(min(int64(len(magic)), s.size))
+	if err != nil {
+		return err
+	}
+	foreign := checkVersion(start)
+	for s.size-s.at >= frame.Overhead {
+		head, err := s.peek()
+		if err != nil {
+			return err
+		}
+		at := s.at
+		sizeBytes, ok := frame.Size(head)
+		if !ok {
+			s.brokenAt = cmp.Or(s.brokenAt, at)
+			return s.findLaterAppend()
+		} else if sizeBytes > s.size-at {
+			return nil
+		}
+		if at > int64(len(magic)) && bytes.Equal(head, appendStart) { // The first Append also wrote the magic.
+			s.last, s.lastAt, s.damagedAt = nil, at, s.brokenAt
+		}
+		data, err := s.take(sizeBytes)
+		if err != nil {
+			return err
+		}
+		switch payload, _, err := frame.Cut(data); {
+		case err != nil:
+			s.brokenAt = cmp.Or(s.brokenAt, at)
+		case foreign != nil && at == int64(len(magic)):
+			return foreign
+		case len(payload) > 0 && payload[0] != paddingKind:
+			replay(payload)
+		}
+	}
+	return nil
+}
+
+// findLaterAppend looks past a damaged length, only to tell damage from a torn end.
+func (s *scanner) findLaterAppend() error {
+	for ; s.size-s.at >= frame.Overhead; s.at++ {
+		head, err := s.peek()
+		if err != nil {
+			return err
+		}
+		if bytes.Equal(head, appendStart) {
+			s.damagedAt = s.brokenAt
+			return nil
+		}
+		_, _ = s.r.Discard(1) // It is in the buffer.
+	}
+	return nil
+}
+
+// checkVersion returns an error if a segment's magic is sound but for its version.
+func checkVersion(start []byte) error {
+	const at = len(magic) - 1
+	rest, ok := bytes.CutPrefix(start, []byte(magic[:at]))
+	if !ok || len(rest) == 0 || rest[0] == magic[at] || bits.OnesCount8(rest[0])%2 == 0 {
+		return nil
+	}
+	return fmt.Errorf("run the release that wrote it: %w %d, want %d", codec.ErrVersion, rest[0], magic[at])
+}
