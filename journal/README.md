@@ -29,7 +29,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 
-## Bugs: fixed (185)
+## Bugs: fixed (186)
 
 ### Lost data
 
@@ -131,6 +131,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
+- [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
 - [One retried write stopped a shard again and again, when a replica that had missed notices led beside a wiped one](bugs/old-id-stalls-shard.md)
 - [One node stopped a witness relay with false consistency proofs](bugs/one-node-stops-the-relay.md)

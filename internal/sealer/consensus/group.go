@@ -187,7 +187,7 @@ func (g *Group) Receive(from wire.Peer, m *wire.Consensus) {
 // step gives raft a peer's message, unless R14 or a living leader forbids it.
 func (g *Group) step(from wire.Peer, data []byte) {
 	m := new(raftpb.Message)
-	if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(g.Self) || m.GetTerm() == 0 {
+	if proto.Unmarshal(data, m) != nil || m.GetFrom() != raftID(from) || m.GetTo() != raftID(g.Self) || !g.wellFormed(m) {
 		return
 	}
 	switch m.GetType() {
