@@ -212,7 +212,7 @@ func TestRetryAfterACrashIsAppliedOnce(t *testing.T) {
 			c.everyReplicaServes()
 			c.put(keyName(0))
 			// The model fails a second application, and an answer that is not the first's.
-			if got := c.attempt(c.shard().Primary, w); got.Outcome != wire.Sealed && got.Reason != wire.NotPrimary && got.Reason != wire.IDTooOld {
+			if got := c.attempt(c.shard().Primary, w); got.Outcome != wire.Sealed && got.Reason != wire.NotPrimary {
 				t.Errorf("after %v: the retry got %v/%v", wait, got.Outcome, got.Reason)
 			}
 		}

@@ -208,9 +208,21 @@ var faults = []fault{
 	func(_ *cluster, p *process) func() { p.Disk.FailSync = true; return nil },
 	func(c *cluster, p *process) func() { c.replaceDisk(c.harm(p), sim.NewFiles()); return nil },
 	restoreOldDisk, damageFile, damageFile, twin, disaster, flipInMemory, forgeStore, drain, crashAtASplit, crashAtASplit,
+	callsFail, callsFail,
 }
 
 func (c *cluster) crashOf(p *process) func() { return pick(c, []func(){p.Kill, p.CutPower}) }
+
+// callsFail harms no byte, so it may strike any number of disks at once.
+func callsFail(c *cluster, p *process) func() {
+	victims := pick(c, [][]*process{{p}, {p}, c.nodes, c.sealers, c.all()})
+	c.failCalls(victims, pick(c, lapses), "", pick(c, []int{100, 50, 10}))
+	return func() {
+		for _, p := range victims {
+			p.Disk.Fault = nil
+		}
+	}
+}
 
 func crashInsideAJob(c *cluster, p *process) func() {
 	p.Disk.CrashAfter(1+c.Rand.IntN(24), c.crashOf(p))

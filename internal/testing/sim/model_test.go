@@ -37,15 +37,17 @@ type model struct {
 }
 
 type sealedEpoch struct {
-	header  verify.Header
-	shards  []*ledger.Shard
-	records map[string][]byte
-	seenAt  time.Time // the true time at which it was first seen committed
+	header   verify.Header
+	shards   []*ledger.Shard
+	records  map[string][]byte
+	seenAt   time.Time     // the true time at which it was first seen committed
+	sealedAt time.Duration // the same, since the start
 }
 
 type batch struct {
 	wire.Batch
-	raw []byte
+	raw     []byte
+	heardAt time.Duration
 	// attested is the commitment that each member has attested for it.
 	attested map[wire.Peer]commitment.Point
 }
@@ -71,7 +73,7 @@ func (c *cluster) watch() {
 		current: shardsOf(&first.State), batches: map[wire.Hash]*batch{}, signatures: map[[2]uint64][64]byte{},
 		deeds: map[string]commitment.Point{}, miscomputes: map[wire.Peer]bool{},
 	}
-	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}, c.TrueTime()}}
+	c.epochs = []*sealedEpoch{{first.Header(), c.current, map[string][]byte{}, c.TrueTime(), 0}}
 	c.writes, c.twinned, c.checkedRoots = map[wire.Fingerprint]*write{}, map[wire.Peer]bool{}, map[string]bool{}
 	c.rotten = map[wire.Peer]bool{}
 	c.Sent = c.overhear
@@ -106,7 +108,7 @@ func (c *cluster) noteBatch(raw []byte) {
 	if c.batches[hash] != nil {
 		return
 	}
-	b := &batch{raw: bytes.Clone(raw), attested: map[wire.Peer]commitment.Point{}}
+	b := &batch{raw: bytes.Clone(raw), heardAt: c.Now(), attested: map[wire.Peer]commitment.Point{}}
 	if err := codec.Decode(b.raw, &b.Batch); err != nil {
 		c.Failf("a batch does not decode: %v", err)
 	}
@@ -150,7 +152,7 @@ func (c *cluster) follow(s *ledger.State) {
 // seal adds the next epoch.
 func (c *cluster) seal(s *ledger.State) {
 	last := c.epochs[c.epoch()]
-	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records), c.TrueTime()}
+	e := &sealedEpoch{s.Header(), shardsOf(s), maps.Clone(last.records), c.TrueTime(), c.Now()}
 	c.checkDate(last, e)
 	for _, old := range c.current {
 		if now := s.Shard(old.Shard); now.Cut != old.Cut {

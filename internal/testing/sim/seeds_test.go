@@ -182,12 +182,9 @@ func (c *cluster) everyReplicaServes() {
 }
 
 // windowIsProvable requires that, at a few epochs of the window, some node proves
-// a key (R16). History is not repaired, so that holds only if no disk lost any.
+// a key (R16).
 func (c *cluster) windowIsProvable() {
 	c.t.Helper()
-	if slices.ContainsFunc(c.nodes, func(p *process) bool { return p.harmedAt != 0 }) {
-		return
-	}
 	served := c.nodes[0].node().Reads().Newest().Epoch - 1
 	for range 8 {
 		epoch, key := served-c.Rand.Uint64N(min(c.window-1, served)), keyName(c.Rand.IntN(keyCount))
@@ -196,10 +193,25 @@ func (c *cluster) windowIsProvable() {
 			refusals = append(refusals, c.ask(p, c.keyAt(epoch, key)))
 			return refusals[len(refusals)-1] == nil
 		})
-		if !proved && epoch+c.window > c.epoch() {
+		if !proved && epoch+c.window > c.epoch() && !c.mayBeLost(epoch, key) {
 			c.t.Fatalf("at %v: R16: no node proves %s at epoch %d: %q\n%s", c.Now(), key, epoch, refusals, c.describe())
 		}
 	}
+}
+
+// mayBeLost reports whether harm to disks may have taken every copy of a key's shard as it was at an
+// epoch. Only pinned history is repaired, so that takes harm since then, and to each node that attested the cut.
+func (c *cluster) mayBeLost(epoch uint64, key []byte) bool {
+	harmedSince := func(p *process, t time.Duration) bool { return c.rots(p.ID) || p.harmedAt != 0 && p.harmedAt >= t }
+	e := c.epochs[epoch]
+	if b := c.batches[shardOf(e.shards, key).Cut.Hash]; b != nil {
+		for id := range b.attested {
+			if !harmedSince(c.process(id), b.heardAt) {
+				return false
+			}
+		}
+	}
+	return slices.ContainsFunc(c.nodes, func(p *process) bool { return harmedSince(p, e.sealedAt) })
 }
 
 func TestSeeds(t *testing.T) {

@@ -136,6 +136,8 @@ func (c *cluster) submit(to wire.Peer, w *write) {
 func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 	c.Record([]byte{byte(r.Outcome), byte(r.Reason), byte(r.Epoch)})
 	switch {
+	case r.Reason == wire.IDTooOld && !c.expired(w):
+		c.Failf("R7: %v calls the id of %v too old, which is of epoch %d, in epoch %d", from, w, w.ID.Epoch, c.epoch())
 	case r.Outcome == wire.Unknown:
 	case r.Outcome == wire.Refused && r.Reason != wire.ConditionFailed:
 		if w.refusals++; w.refusals == w.attempts && w.fate.Epoch != 0 {
@@ -150,6 +152,11 @@ func (c *cluster) checkAnswer(from wire.Peer, w *write, r wire.Result) {
 	if w.answers, w.last = w.answers+1, r; !w.decided() {
 		w.answer, w.answeredAt = r, c.Now()
 	}
+}
+
+// expired reports whether the two minutes of a write's id may be over.
+func (c *cluster) expired(w *write) bool {
+	return c.epoch() > w.ID.Epoch+c.genesis.IDSeals()
 }
 
 // checkDurable requires that an acknowledged write is on two disks at this moment
@@ -192,7 +199,7 @@ func (c *cluster) put(keys ...[]byte) []*write {
 			}
 			done = false
 			if primary := shardOf(c.current, keys[i]).Primary; retry && primary != 0 {
-				if w == nil || w.decided() || w.answer.Reason == wire.IDTooOld {
+				if w == nil || w.decided() || c.expired(w) {
 					writes[i] = c.newWrite(keys[i])
 				}
 				c.submit(primary, writes[i])
