@@ -147,6 +147,11 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 			return &wire.Expendable{Epoch: p.state.Epoch, Short: s.health.Needing(p.state, r.Node), Keeps: s.health.Keeping(p.state, r.Node)}, nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
+	case *wire.UncopiedRequest:
+		if p.leader == s.Self {
+			return &wire.Uncopied{Shards: s.health.Uncopied(p.state, r.Epoch)}, nil
+		}
+		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:
 		return s.storedRoots(r, p.archivedEnd), nil
 	case *wire.TableRequest:

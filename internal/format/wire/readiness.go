@@ -9,7 +9,7 @@ import (
 // This file holds what sealers ask each other before a machine is given up.
 
 func init() {
-	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{})
+	register(100, &ReadinessRequest{}, &Readiness{}, &ExpendableRequest{}, &Expendable{}, &CannotCall{}, &UncopiedRequest{}, &Uncopied{})
 }
 
 // A Lack is what keeps a sealer from being ready. It is zero if nothing does.
@@ -82,6 +82,18 @@ func (e *Expendable) Walk(c *codec.C) {
 	codec.Each(c, &e.Short, codec.Uint[uint32])
 	codec.Optional(c, &e.Keeps)
 }
+
+// An UncopiedRequest asks the leader for the shards whose holders have all said that they lack an epoch.
+type UncopiedRequest struct{ Epoch uint64 }
+
+// Walk implements codec.Walker.
+func (r *UncopiedRequest) Walk(c *codec.C) { codec.Uint(c, &r.Epoch) }
+
+// Uncopied answers an UncopiedRequest. It may name shards that were made after that epoch.
+type Uncopied struct{ Shards []uint32 }
+
+// Walk implements codec.Walker.
+func (u *Uncopied) Walk(c *codec.C) { codec.Each(c, &u.Shards, codec.Uint[uint32]) }
 
 // CannotCall tells a leader that the sender hears it, but cannot reach it at its recorded address.
 type CannotCall struct{}

@@ -153,6 +153,11 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
 	}
+	for _, epoch := range a.Pin {
+		if err := d.checkCopied(ctx, epoch); err != nil {
+			return nil, err
+		}
+	}
 	if a.Unchecked, a.By = 0, by; a.Force && holdsShards(state, a.Remove) {
 		state, err = d.removeByForce(ctx, *a, state.Epoch)
 	} else {

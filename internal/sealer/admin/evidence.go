@@ -29,6 +29,11 @@ const (
 	maxEvidenceWait = 12 * time.Second
 )
 
+// patience is how long the nodes' evidence is awaited.
+func (d *Desk) patience() time.Duration {
+	return min(evidenceEpochs*d.Welcome.Settings.EpochInterval+evidenceSlack, maxEvidenceWait)
+}
+
 func holdsShards(state *ledger.State, p wire.Peer) bool {
 	n, err := state.Member(p)
 	return err == nil && len(n.Holds) > 0
@@ -37,10 +42,9 @@ func holdsShards(state *ledger.State, p wire.Peer) bool {
 // removeByForce commits a once two other members of each of the node's shards
 // have said that they hold the newest cut, and no past epoch needs the node. The request came in the epoch asked.
 func (d *Desk) removeByForce(ctx context.Context, a wire.Amendment, asked uint64) (*ledger.State, error) {
-	patience := min(evidenceEpochs*d.Welcome.Settings.EpochInterval+evidenceSlack, maxEvidenceWait)
 	refusal := wire.Failf(wire.Unavailable, "no epoch is being sealed, so nothing is known of the other replicas")
 	var fewest []uint32
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline) && wait.For(ctx, evidencePoll); {
+	for deadline := time.Now().Add(d.patience()); time.Now().Before(deadline) && wait.For(ctx, evidencePoll); {
 		found, err := wire.As[*wire.Expendable](d.Sealer.Ask(d.Sealer.Leader(), &wire.ExpendableRequest{Node: a.Remove}))
 		switch {
 		case err != nil || found.Epoch <= asked:

@@ -26,6 +26,8 @@ type standIn struct {
 	readiness map[wire.Peer]*wire.Readiness
 	refusals  []error // of the next amendments
 	amended   []wire.Amendment
+	// shardsThen are those of any past epoch.
+	shardsThen []wire.SealedShard
 }
 
 func newStandIn() *standIn {
@@ -41,6 +43,7 @@ func (s *standIn) Applied() uint64   { return 50 }
 func (s *standIn) State() *ledger.State {
 	state := &ledger.State{Shards: []*ledger.Shard{{ShardState: wire.ShardState{Members: []wire.Peer{1, 2, 3}}}}, Nodes: []*ledger.Node{nil}}
 	state.Epoch, state.Pins = 10+uint64(time.Since(s.began)/testInterval), []uint64{3}
+	state.WindowEpochs = 8
 	for i := range 3 {
 		state.Nodes = append(state.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1)}, Boot: 1, Holds: []uint32{0}})
 		state.Sealers = append(state.Sealers, wire.PeerInfo{ID: wire.Sealer(i + 1)})
@@ -58,16 +61,27 @@ func (s *standIn) Amend(a wire.Amendment) {
 	s.desk.Amended(a.ID, s.State(), refusal)
 }
 
-func (s *standIn) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
-	if r, ok := request.(*wire.ExpendableRequest); ok {
-		state := s.State()
-		for _, n := range state.Nodes[1:] {
-			if report := s.report(n.ID, state.Epoch); report != nil {
-				report.Epoch, report.HasHealth = state.Epoch, true
-				s.tracker.Hear(n.CurrentBoot(), report)
-			}
+// hear takes the nodes' reports of the present state.
+func (s *standIn) hear() *ledger.State {
+	state := s.State()
+	for _, n := range state.Nodes[1:] {
+		if report := s.report(n.ID, state.Epoch); report != nil {
+			report.Epoch, report.HasHealth = state.Epoch, true
+			s.tracker.Hear(n.CurrentBoot(), report)
 		}
+	}
+	return state
+}
+
+func (s *standIn) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
+	switch r := request.(type) {
+	case *wire.ExpendableRequest:
+		state := s.hear()
 		return &wire.Expendable{Epoch: state.Epoch, Short: s.tracker.Needing(state, r.Node), Keeps: s.tracker.Keeping(state, r.Node)}, nil
+	case *wire.UncopiedRequest:
+		return &wire.Uncopied{Shards: s.tracker.Uncopied(s.hear(), r.Epoch)}, nil
+	case *wire.EpochRequest:
+		return &wire.EpochReply{Shards: s.shardsThen}, nil
 	}
 	if s.readiness[to] == nil {
 		return nil, errors.New("connection refused")

@@ -137,3 +137,15 @@ func (t *Tracker) Keeping(s *ledger.State, p wire.Peer) (found *wire.ScarceEpoch
 	}
 	return found
 }
+
+// Uncopied returns the shards whose holders have all said that they lack a provable epoch. One that is down may have it.
+func (t *Tracker) Uncopied(s *ledger.State, epoch uint64) (shards []uint32) {
+	e := wire.ScarceEpoch{Epoch: epoch, Pinned: slices.Contains(s.Pins, epoch)}
+	mayHave := func(h holder) bool { return h.proves(&e) != lacks }
+	for _, shard := range s.Shards {
+		if shard != nil && s.Provable(epoch) && !slices.ContainsFunc(t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs)), mayHave) {
+			shards = append(shards, shard.Shard)
+		}
+	}
+	return shards
+}
