@@ -19,7 +19,7 @@ The rule now: nothing that could not be read is deleted or outranked until its r
 The folder and the WAL remember each read that failed. The process makes its start again for 10 s, which covers late storage with no
 repair and no exit. After that the node runs without those bytes. It folds none of the shards that it found, and keeps every segment and
 unread table. Each second it repeats one of the reads, and exits if that succeeds, since only a start can take those bytes in. After
-4 minutes it folds the shards that have reproduced their sealed commitments, and once all have, the files go.
+4 minutes it folds the shards that are whole, with their pins and their window. Once all are, and [the registry is too](bugs/released-node-deletes-what-it-cannot-read.md), the files go.
 
 What is written meanwhile must outrank the unread files when they come back, and only once it is whole:
 
@@ -36,9 +36,8 @@ block. Otherwise a block that came back in between would vouch for its own repla
 fold failed waits 5 s, is folded alone, and keeps only its own segments of the log, so other shards go on. Any reader that loses a block
 marks its table for a fold, after which the range is checked again: a repair cannot delete stale records in a block that it cannot read.
 
-History is not repaired, so no check can say that it may go. Time decides: 4 minutes of failures, which is under the default wait before
-a node is replaced. So an error that lasts longer on every copy, and hits only bytes that the newest cuts do not need, still loses those
-past epochs. Bytes that were read and fail their checksum do not wait.
+History was at first given up after 4 minutes of failures, which [lost pins](bugs/long-read-error-loses-a-pin.md). Now every kept version is checked
+in the same way. Bytes that were read and fail their checksum do not wait for that.
 
 Cleaning the log of steps needs no such choice. A step that cannot be copied stays where it is, and keeps its one file.
 

@@ -14,9 +14,8 @@ changed back. Each old row therefore goes into one record of the log with a row 
 meanwhile, and the copy starts only when no fold is running that began without knowing that. The store's model test has backfills among its
 writes, splits, prunes, folds and power cuts.
 
-Rows serve only the versions from their own on, so a pin that is copied after the newest cut shares no row with it. An empty replica
-therefore still begins with its oldest pin, unless the shard needs it for a quorum. Letting folds merge equal rows was not built: a repair
-mends a value by storing an equal row.
+Rows serve only the versions from their own on, so a pin that is copied after the newest cut brings every record again, until
+[a fold merges the two](bugs/late-pin-takes-room-twice.md). To save that transfer an empty replica still begins with its oldest pin, unless the shard needs it for a quorum.
 
 ## Which cut
 
@@ -43,5 +42,5 @@ Each report lists the pins that a node lacks, and the epochs of the window that 
 ## Cost
 
 Each pinned cut is read once after a start, at a quarter of one job's time, and then scrubbed. A new replica copies the pins too. One that was needed for a
-quorum holds its oldest pin apart, in up to twice the room, until `unpin`. A node asks a sealer once for each pin and boot, and again for a new shard. Reports
+quorum fetches what its oldest pin shares with the newest cut twice. A node asks a sealer once for each pin and boot, and again for a new shard. Reports
 and the status have new fields. No stored format changed, and the paths of writes and proofs did not. Speed was not measured.

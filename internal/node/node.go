@@ -130,6 +130,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		Now:         env.Now,
 		Log:         env.Log(),
 		Damaged:     n.reportDamage,
+		PastFailed:  func(shard uint32, seq uint64) { n.reportFailedRead(shard, seq, nil) },
 		Noticed:     n.upkeep.noticed.add,
 		Failed:      env.Fail,
 	})

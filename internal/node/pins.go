@@ -86,10 +86,18 @@ func (n *Node) pinnedSeqs(s *shard) (seqs []uint64) {
 	return seqs
 }
 
+// hasCheckedPins reports whether this boot has read all of each pinned cut of s before its newest.
+func (n *Node) hasCheckedPins(s *shard) bool {
+	storedSeq, _ := n.store.StoredSeq(s.Shard())
+	return !n.keepsPins(s) || len(n.unplaced(s)) == 0 && !slices.ContainsFunc(n.pinnedCuts(s), func(c *pinnedCut) bool {
+		return c.seq() < storedSeq && (c.standing != sound || !n.store.Has(s.Shard(), c.seq()))
+	})
+}
+
 func (n *Node) tickPins() {
-	// What a start could not read may bear on the rows that a copy adds.
-	n.upkeep.pins.mayCopy.Store(len(n.pins) > 0 && !n.stuck() && n.lack() == wire.NoReason &&
-		n.upkeep.space.spareBytes >= shortBytes+fullBytes && n.upkeep.unread.err == nil)
+	// A store that is clogged may be waiting for just such a copy.
+	n.upkeep.pins.mayCopy.Store(len(n.pins) > 0 && n.lack() != wire.DiskFull && n.outgrown == nil && !n.log.stalled() &&
+		n.upkeep.space.spareBytes >= shortBytes+fullBytes)
 	if len(n.pins) > 0 {
 		n.placePins()
 		n.tendPins()
@@ -205,7 +213,7 @@ func (n *Node) tendPins() {
 				n.checkPin(s, c)
 				return
 			case c.seq() == storedSeq: // It is looked after as the newest.
-			case (!has || c.standing == spoiled) && s.Follows() && w.mayCopy.Load():
+			case (!has || c.standing == spoiled) && s.Follows() && w.mayCopy.Load() && !n.mayHideNext(s, c):
 				n.copyPin(s, c)
 				return
 			case has && c.standing == presumed && later == nil && now >= w.checkAt:

@@ -3,15 +3,18 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
 // This file looks after a node that has started without some bytes of its store or WAL, because the
 // disk failed to read them. If that passes, the node starts again, and has lost nothing. If it is a bad
-// sector, the shards that it hit are repaired. The files stay until every shard is whole without them.
+// sector, the shards that it hit are repaired. A shard is not folded until it is whole without them, with its
+// pins and its window, and the files stay until that is so of all.
 
 // probeInterval is how often one of the failed reads is repeated.
 const probeInterval = time.Second
@@ -22,6 +25,9 @@ type unread struct {
 	turn    int
 	running bool
 	dueAt   time.Duration
+	// firstEpoch is the first that this boot heard of, and servesSince the one from which each shard has served.
+	firstEpoch  uint64
+	servesSince map[*shard]uint64
 }
 
 // Unread returns the error of a read that the disk failed in New, or nil. The node
@@ -38,28 +44,27 @@ func (n *Node) tickUnread() {
 		n.counts.Damaged++
 		n.env.Log().Warn("the node runs without what its disk cannot read, and keeps those files until every shard is whole", "error", u.err)
 	}
-	var whole []uint32
-	allWhole := n.session.informed
-	for _, s := range n.ordered {
-		if s.life == serving {
-			whole = append(whole, s.Shard())
-		} else if s.listed || s.life != absent {
-			allWhole = false
-		}
+	if u.firstEpoch == 0 && n.session.informed {
+		u.firstEpoch = n.epoch
 	}
-	// A shard that serves may still lack past epochs, which no repair brings.
+	whole, pastLacks, allWhole := n.reviewUnread()
 	lasted := now-u.since >= store.Lasting
-	done := lasted && allWhole
-	turn, readable := u.turn, false
+	turn, readable, done := u.turn, false, false
 	u.running, u.turn = true, turn+1
 	n.env.Go(machine.Urgent, func() {
-		if readable = n.store.ReadsAgain(turn) || n.log.wal.ReadsAgain(turn); readable || !lasted {
+		if readable = n.store.ReadsAgain(turn) || n.log.wal.ReadsAgain(turn); readable {
+			return
+		}
+		if pastLacks {
+			n.store.AwaitPast()
+		}
+		if !lasted {
 			return
 		}
 		for _, number := range whole {
 			n.store.Trust(number)
 		}
-		if done {
+		if done = allWhole && n.registryIsWhole(); done {
 			n.store.GiveUpUnread()
 		}
 	}, func() {
@@ -69,7 +74,44 @@ func (n *Node) tickUnread() {
 		} else if done {
 			n.env.Log().Warn("every shard is whole without what the disk cannot read, so those files go", "error", u.err)
 			n.log.wal.GiveUpUnread()
-			u.err = nil
+			u.err, u.servesSince = nil, nil
 		}
 	})
+}
+
+// reviewUnread returns the shards that need nothing of what was not read, whether any other that serves may, and whether all are whole.
+func (n *Node) reviewUnread() (whole []uint32, pastLacks, allWhole bool) {
+	u, servesSince := &n.upkeep.unread, map[*shard]uint64{}
+	allWhole = n.session.informed
+	for _, s := range n.ordered {
+		switch {
+		case s.life == serving:
+			// No repair brings the window, so its epochs from before one are waited out.
+			if servesSince[s] = cmp.Or(u.servesSince[s], n.epoch); servesSince[s] < n.session.windowStart && n.hasCheckedPins(s) {
+				whole = append(whole, s.Shard())
+			} else {
+				pastLacks, allWhole = true, false
+			}
+		case s.listed || s.life != absent:
+			allWhole = false
+		}
+	}
+	u.servesSince = servesSince
+	return whole, pastLacks, allWhole
+}
+
+// registryIsWhole reports whether every shard and pin has copies that can be read. What was not read may be
+// of any shard that the node once had, and the last copy of it. It waits for the sealers.
+func (n *Node) registryIsWhole() bool {
+	status, err := n.reads.Status()
+	return err == nil && !slices.ContainsFunc(status.Shards, func(s wire.ShardStatus) bool { return s.Healthy < 2 }) &&
+		!slices.ContainsFunc(status.Pins, func(p wire.PinStatus) bool { return p.Lost > 0 })
+}
+
+// mayHideNext reports whether a version of s after c, which is still needed, may be among what was not read.
+// The rows of a copy of c could then show in it.
+func (n *Node) mayHideNext(s *shard, c *pinnedCut) bool {
+	u := &n.upkeep.unread
+	return u.err != nil && (u.firstEpoch == 0 || u.firstEpoch >= n.session.windowStart || len(n.unplaced(s)) > 0 ||
+		slices.ContainsFunc(n.pinnedSeqs(s), func(seq uint64) bool { return seq > c.seq() && !n.store.Has(s.Shard(), seq) }))
 }

@@ -12,4 +12,4 @@ that was behind could supply. That step began a new life of the shard, which out
 
 **Test.** `TestAnOldPinDoesNotOutrankAStoreThatCannotBeRead`. It shows the loss only if all of the store is unreadable, and not its steps alone. The original case and its control pass.
 
-**Cost.** Such a node copies its pins after the newest cut, which [can take twice the room](late-pin-takes-room-twice.md).
+**Cost.** Such a node copies its pins after the newest cut, and so [fetches twice what they share](late-pin-takes-room-twice.md).

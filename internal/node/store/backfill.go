@@ -61,59 +61,87 @@ func (s *Store) Backfill(to *Version) (*Rebuild, error) {
 	return r, nil
 }
 
-// nextRange returns the keys of the version after a Backfill's, or an error if that has been ended.
-func (r *Rebuild) nextRange() (lo, hi []byte, err error) {
-	err = r.to.errorf("the copy was overtaken: %w", ErrNotKept)
-	r.store.viewHistory(r.to.shard, func(h *history) {
-		if h.filling == r.filling {
-			e := h.ranges[h.eraOf(r.filling.nextSeq)]
-			lo, hi, err = e.lo, e.hi, nil
-		}
-	})
-	return lo, hi, err
+// overtaken returns an error if the Backfill has been ended.
+func (r *Rebuild) overtaken() error {
+	current := false
+	if r.store.viewHistory(r.to.shard, func(h *history) { current = h.filling == r.filling }); current {
+		return nil
+	}
+	return r.to.errorf("the copy was overtaken: %w", ErrNotKept)
 }
 
 // putPast stores a Backfill's changes, which ascend.
 func (r *Rebuild) putPast(changes []rows.Change) error {
-	lo, hi, err := r.nextRange()
-	if err != nil {
+	if err := r.overtaken(); err != nil {
 		return err
 	}
-	all, g := slices.Clone(changes), r.store.newGatherer(r.to)
+	run, err := r.shielded(changes)
+	if errors.Is(err, ErrDamaged) {
+		// Only a pin is mended. Any other next version must be free to leave the window before the next try.
+		r.store.withHistory(r.to.shard, func(h *history) {
+			if h.filling == r.filling {
+				h.filling = nil
+			}
+		})
+	}
+	if err != nil {
+		return r.to.errorf("reading batch %d: %w", r.filling.nextSeq, err)
+	}
+	if err := r.overtaken(); err != nil {
+		return err
+	}
+	return r.store.putRun(run)
+}
+
+// shielded returns changes with the rows that keep them from showing in the next version.
+func (r *Rebuild) shielded(changes []rows.Change) (run rows.Run, err error) {
+	if r.next == nil {
+		if r.next, err = r.store.At(r.to.shard, r.filling.nextSeq); err != nil {
+			return run, err
+		}
+	}
+	run = rows.Run{Set: r.past.set, Changes: slices.Clone(changes), Copied: true}
+	g := r.store.newGatherer(r.next)
 	defer g.Release()
+	lo, hi := r.next.Range()
 	for left := within(changes, lo, hi); len(left) > 0; g.Reset() {
-		pageHi := r.to.dir.fence(r.to.dir.find(left[0].Key) + 1)
-		some := within(left, left[0].Key, pageHi)
-		g.Want(r.past.set, left[0].Key, page.MinBound(hi, pageHi), r.filling.nextSeq, rows.Heads)
-		if all, err = r.appendShields(all, &g, some); err != nil {
-			return r.to.errorf("reading batch %d: %w", r.filling.nextSeq, err)
+		i := r.next.dir.find(left[0].Key)
+		some := within(left, nil, r.next.dir.fence(i+1))
+		if err := addShields(&run, &g, i, some); err != nil {
+			return run, err
 		}
 		left = left[len(some):]
 	}
-	if _, _, err := r.nextRange(); err != nil {
-		return err
-	}
-	slices.SortStableFunc(all, func(a, b rows.Change) int { return bytes.Compare(a.Key, b.Key) })
-	return r.store.putRows(r.past, all)
+	slices.SortStableFunc(run.Changes, func(a, b rows.Change) int { return bytes.Compare(a.Key, b.Key) })
+	return run, nil
 }
 
-// appendShields appends the rows that keep changes from showing in the next version, which g wants.
-func (r *Rebuild) appendShields(dst []rows.Change, g *gatherer, changes []rows.Change) ([]rows.Change, error) {
+// addShields adds those rows to run for page i of the next version, which g reads.
+func addShields(run *rows.Run, g *gatherer, i int, changes []rows.Change) error {
+	g.want(i, rows.Heads)
 	if err := g.Run(); err != nil {
-		return nil, err
+		return err
 	}
-	next, seq := g.Rows(0), r.filling.nextSeq
-	if g.Lost() {
-		return nil, ErrDamaged // A record that cannot be read must not be taken for a deleted one.
+	next, seq := g.Rows(0), g.version.Seq()
+	if g.Lost() || run.Set.Doubted() {
+		// A record that cannot be read must not be taken for a deleted one. But the page may be whole without those rows.
+		h := newHasher()
+		defer h.release()
+		h.spare = g.page(h.spare[:0], h, i, next)
+		if err := h.check(&g.store.params, g.version, i, h.spare); err != nil {
+			return err
+		}
 	}
 	var restored []rows.Item
 	for _, c := range changes {
 		switch i, present := findItem(next, c.Key); {
 		case !present && !c.Deleted:
 			// Any deletion that the disk has may be garbage to a fold under way.
-			dst = append(dst, rows.Change{Record: page.Record{Key: c.Key}, Seq: seq, Deleted: true})
+			run.Changes = append(run.Changes, rows.Change{Record: page.Record{Key: c.Key}, Seq: seq, Deleted: true})
 		case present && next[i].Row.Seq() <= c.Seq && (c.Deleted || *next[i].Row.Hash() != c.ValueHash):
 			restored = append(restored, next[i]) // It changed, and changed back.
+		case present && !c.Deleted && *next[i].Row.Hash() == c.ValueHash:
+			run.GarbageBytes += int64(rows.EntryBytes + len(c.Key) + len(c.Value)) // A fold makes the two rows one.
 		}
 	}
 	var failure error
@@ -122,10 +150,10 @@ func (r *Rebuild) appendShields(dst []rows.Change, g *gatherer, changes []rows.C
 		if !holds(value, row.Hash()) {
 			failure = errBadValue
 		}
-		dst = append(dst, rows.Change{Record: page.Record{Key: bytes.Clone(row.Key()), ValueHash: *row.Hash()}, Value: bytes.Clone(value), Seq: seq})
+		run.Changes = append(run.Changes, rows.Change{Record: page.Record{Key: bytes.Clone(row.Key()), ValueHash: *row.Hash()}, Value: bytes.Clone(value), Seq: seq})
 		return failure == nil
 	})
-	return dst, errors.Join(err, failure)
+	return errors.Join(err, failure)
 }
 
 // finishPast is Finish for a Backfill.
@@ -165,7 +193,7 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	}
 	s.steps.Lock() // No Drop comes between the test and the step.
 	defer s.steps.Unlock()
-	if _, _, err := r.nextRange(); err != nil {
+	if err := r.overtaken(); err != nil {
 		return nil, err
 	}
 	var written stepRef

@@ -1,15 +1,19 @@
 package store
 
 import (
-	"errors"
+	"bytes"
+	"cmp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"pgregory.net/rapid"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
 
 // backfill has the follower store any earlier cut, with writes, prunes and folds in between.
@@ -24,6 +28,13 @@ func (m *model) backfill(t *rapid.T) {
 		t.Skip() // It is no earlier cut, or one inside a step.
 	}
 	m.wanted[shard] = append(m.wanted[shard], v.Seq())
+	m.follower.Pin(shard, m.wanted[shard])
+	for _, later := range m.cuts[shard][slices.Index(m.cuts[shard], c)+1:] {
+		if m.follower.Has(shard, later.version.Seq()) {
+			break
+		}
+		m.overlaid[later] = cmp.Or(m.overlaid[later], m.starts)
+	}
 	pages, err := r.Differing()
 	ok(t, err)
 	for _, i := range pages {
@@ -45,7 +56,8 @@ func (m *model) backfill(t *rapid.T) {
 		ok(t, r.PutValues(missing, values))
 	}
 	_, err = r.Finish(c.epoch, metaOf(c), nil)
-	if ok(t, err); m.disk.crashed == nil {
+	ok(t, err)
+	if m.inserted[c] = true; m.disk.crashed == nil {
 		m.filled[shard] = append(m.filled[shard], c)
 	}
 }
@@ -56,6 +68,7 @@ func (m *model) verifyFilled(t *rapid.T) {
 			v, err := m.follower.At(shard, c.version.Seq())
 			ok(t, err)
 			agree(t, m.follower, v, c)
+			ok(t, m.follower.Check(shard, v.Seq())) // Cached pages must not hide what the disk lacks.
 		}
 	}
 }
@@ -91,32 +104,128 @@ func TestABackfillDoesNotShowInLaterVersions(t *testing.T) {
 	first := seal(t, peer, peer.Empty(0, nil, nil), puts(0, 8, []byte("usual")))
 	second := seal(t, peer, first, slices.Concat(puts(0, 2, []byte("changed")), []wire.Write{del(5)}, puts(8, 9, []byte("added"))))
 	third := seal(t, peer, second, append(puts(0, 8, []byte("usual")), del(8)))
-	for _, step := range []struct {
-		to    *Version
-		begin func(*Version) (*Rebuild, error)
-	}{{first, s.Rebuild}, {third, s.Rebuild}, {second, s.Backfill}} {
-		v, err := s.Describe(0, step.to.Seq(), nil, nil, step.to.pageList())
-		check(t, err)
-		r, err := step.begin(v)
-		check(t, err)
-		pages, err := r.Differing()
-		check(t, err)
-		for _, i := range pages {
-			p, err := peer.PageAt(step.to, int(i))
-			check(t, err)
-			missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
-			check(t, err)
-			for k, record := range missing {
-				value, err := peer.Value(step.to, record)
-				check(t, errors.Join(err, r.PutValues(missing[k:], [][]byte{value})))
-			}
-		}
-		_, err = r.Finish(v.Seq(), nil, nil)
-		check(t, err)
-	}
+	repairTo(t, s, peer, first)
+	repairTo(t, s, peer, third)
+	check(t, copyVersion(s, s.Backfill, peer, second))
 	for seq := range uint64(3) {
 		if err := s.Check(0, seq+1); err != nil {
 			t.Errorf("a backfill has changed a version: %v", err)
 		}
 	}
+}
+
+// Three pins need one large value, which the first of them wrote.
+func TestEveryPinIsMendedBesideADamagedAnnex(t *testing.T) {
+	for name, at := range map[string]int{"in its row": 0, "in its value": 4096} {
+		fs, options, large := vfs.NewMem(), smallFiles(), bytes.Repeat([]byte("large"), 2000)
+		peer, s, pins := openStore(t, vfs.NewMem(), options), openStore(t, fs, options), []uint64{1, 2, 3}
+		own, versions := s.Empty(0, nil, nil), []*Version{peer.Empty(0, nil, nil)}
+		for i, writes := range [][]wire.Write{puts(0, 1, large), puts(1, 2, []byte("a")), puts(2, 3, []byte("b")), puts(0, 1, large[1:])} {
+			own, versions = seal(t, s, own, writes), append(versions, seal(t, peer, versions[i], writes))
+		}
+		fold := func() {
+			own = seal(t, s, seal(t, s, own, puts(0, 1, large[2:])), puts(0, 1, large[3:]))
+			s.Pin(0, pins)
+			s.Prune(0, own.Seq(), nil)
+			tidy(t, s)
+		}
+		fold()
+		for _, path := range filesOf(t, fs, rows.AnnexSuffix) {
+			editFile(t, fs, path, func(data []byte) []byte { clear(data[at:][:512]); return data })
+		}
+		s = openStore(t, fs, options)
+		if fold(); s.Check(0, 1) == nil {
+			t.Fatalf("%s: the damage has missed the pins", name)
+		}
+		for _, seq := range slices.Backward(pins) {
+			check(t, copyVersion(s, s.Backfill, peer, versions[seq]))
+		}
+		fold()
+		for _, seq := range pins {
+			if err := s.Check(0, seq); err != nil {
+				t.Errorf("with damage %s: %v", name, err)
+			}
+		}
+	}
+}
+
+// latePins returns a store that has the newest of three versions, which share all but two records, and has pinned the others.
+func latePins(t *testing.T, fs vfs.FS) (s, peer *Store, versions []*Version) {
+	options := testOptions(16, 16, 16)
+	options.MemoryBytes = 256 << 10
+	s, peer = openStore(t, fs, options), openStore(t, vfs.NewMem(), options)
+	v := peer.Empty(0, nil, nil)
+	for _, writes := range [][]wire.Write{puts(0, 600, bytes.Repeat([]byte("shared"), 500)), puts(0, 1, nil), puts(1, 2, []byte("new"))} {
+		v = seal(t, peer, v, writes)
+		versions = append(versions, v)
+	}
+	repairTo(t, s, peer, v)
+	s.Pin(0, []uint64{1, 2})
+	s.Prune(0, 3, nil)
+	tidy(t, s)
+	return s, peer, versions
+}
+
+func TestAPinThatIsCopiedLateSharesItsRecords(t *testing.T) {
+	for _, order := range [][]int{{0, 1}, {1, 0}} {
+		disk := newSmallDisk(1 << 30)
+		s, peer, versions := latePins(t, disk)
+		before := s.Stats().TableBytes
+		disk.sizeBytes.Store(before * 3 / 2)
+		for _, i := range order {
+			check(t, copyVersion(s, s.Backfill, peer, versions[i]))
+		}
+		s.Prune(0, 3, nil)
+		if tidy(t, s); s.Stats().DiskBytes > before*5/4 {
+			t.Errorf("the pins took the store from %d bytes to %d", before, s.Stats().DiskBytes)
+		}
+		for _, v := range versions {
+			check(t, s.Check(0, v.Seq()))
+		}
+	}
+}
+
+func TestADamagedCopyOfAPinDoesNotReplaceTheNewestRecords(t *testing.T) {
+	fs := vfs.NewMem()
+	s, peer, versions := latePins(t, fs)
+	check(t, copyVersion(s, s.Backfill, peer, versions[0]))
+	for _, path := range filesOf(t, fs, rows.LogSuffix) {
+		editFile(t, fs, path, func(data []byte) []byte { return bytes.ReplaceAll(data, []byte("shared"), []byte("rotten")) })
+	}
+	s = openStore(t, fs, smallFiles())
+	s.Pin(0, []uint64{1})
+	if tidy(t, s); s.Check(0, 1) == nil || s.Stats().Folds == 0 {
+		t.Fatal("no damage was folded")
+	}
+	check(t, s.Check(0, 3))
+}
+
+// A value changed in batch 2 and changed back. The row of batch 2 comes when a fold has read the other two.
+func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
+	var meanwhile func()
+	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
+	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if f := meanwhile; f != nil && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, rows.TableSuffix) {
+			meanwhile = nil
+			f()
+		}
+		return nil
+	})), smallFiles())
+	first := seal(t, peer, peer.Empty(0, nil, nil), puts(0, 1, usual))
+	second := seal(t, peer, first, puts(0, 1, []byte("changed")))
+	repairTo(t, s, peer, seal(t, peer, second, puts(0, 1, usual)))
+	s.Pin(0, []uint64{1, 2})
+	check(t, copyVersion(s, s.Backfill, peer, first))
+	to, err := s.Describe(0, 2, nil, nil, second.pageList())
+	check(t, err)
+	r, err := s.Backfill(to)
+	check(t, err)
+	p, err := peer.PageAt(second, 0)
+	check(t, err)
+	meanwhile = func() { check(t, r.PutValues(p.Records, [][]byte{[]byte("changed")})) }
+	s.Prune(0, 3, nil)
+	if tidy(t, s); meanwhile != nil {
+		t.Fatal("nothing was folded")
+	}
+	check(t, s.Check(0, 3))
 }

@@ -10,7 +10,7 @@ import (
 // it keeps the files that it found, and folds no shard until Trust. If the reads come to succeed,
 // another Open finds everything, with what has been committed meanwhile.
 
-// Lasting is how long the disk must have failed a read before the past epochs that need it are given up.
+// Lasting is how long a read that the disk fails is taken to be one that will soon succeed.
 const Lasting = rows.Lasting
 
 // unreadLives is more lives than can lie unread beyond the newest one that was read.
@@ -27,7 +27,7 @@ func (s *Store) beginDoubt() {
 	s.lastLife += unreadLives
 }
 
-// Trust says that a shard has reproduced its sealed commitment without what Open could not read.
+// Trust says that a shard has all its kept versions without what Open could not read.
 func (s *Store) Trust(shard uint32) {
 	var set *rows.Set
 	if s.viewHistory(shard, func(h *history) { set = h.set }); set != nil {
@@ -48,8 +48,12 @@ func (s *Store) GiveUpUnread() {
 }
 
 // Clogged reports whether the store should be given no more rows for now, because it
-// waits for failed reads to succeed before it folds. That ends within Lasting.
-func (s *Store) Clogged() bool { return s.db.Clogged() }
+// waits for failed reads to succeed before it folds. That ends within Lasting. With forPast
+// it goes on for as long as only a pin or the window needs those reads.
+func (s *Store) Clogged(forPast bool) bool { return s.db.Clogged(forPast) }
+
+// AwaitPast says that a pin or the window keeps some shard from Trust. It holds for some seconds.
+func (s *Store) AwaitPast() { s.db.AwaitPast() }
 
 // checkNewest implements rows.Options.Check.
 func (s *Store) checkNewest(r *rows.Reader, id rows.SetID, lo, hi []byte) error {
@@ -62,10 +66,42 @@ func (s *Store) checkNewest(r *rows.Reader, id rows.SetID, lo, hi []byte) error 
 	if head.seq == 0 {
 		return nil // Nothing is committed, and a Rebuild reads its pages back after a loss.
 	}
-	v, err := s.At(shardOf(id), head.seq)
+	return s.checkRange(r, shardOf(id), head.seq, lo, hi)
+}
+
+// checkPast implements rows.Options.CheckPast. It reports the oldest version that fails.
+func (s *Store) checkPast(r *rows.Reader, id rows.SetID, lo, hi []byte) error {
+	var seqs []uint64
+	var filling *filling
+	s.viewHistory(shardOf(id), func(h *history) {
+		for _, st := range h.steps {
+			if h.set.ID == id && !st.pruned {
+				seqs, filling = append(seqs, st.seq), h.filling
+			}
+		}
+	})
+	for _, seq := range seqs {
+		if err := s.checkRange(r, shardOf(id), seq, lo, hi); err != nil {
+			s.pastFailed(shardOf(id), seq)
+			return err
+		}
+	}
+	if filling == nil {
+		return nil
+	}
+	return s.scrubRange(r, filling.to, lo, hi)
+}
+
+func (s *Store) checkRange(r *rows.Reader, shard uint32, seq uint64, lo, hi []byte) error {
+	v, err := s.At(shard, seq)
 	if err != nil {
 		return err
 	}
+	return s.scrubRange(r, v, lo, hi)
+}
+
+// scrubRange checks the pages of v that overlap [lo, hi), as r gives them.
+func (s *Store) scrubRange(r *rows.Reader, v *Version, lo, hi []byte) error {
 	first, end := 0, v.dir.len()
 	for first < end && !page.Below(lo, v.dir.fence(first+1)) {
 		first++

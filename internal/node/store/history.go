@@ -138,6 +138,7 @@ func (h *history) needs() (n rows.Needs) {
 	}
 	if f := h.filling; f != nil {
 		lo, hi := f.to.Range()
+		n.Filling = f.to.Seq()
 		n.Ranges = append(n.Ranges, rows.Need{Lo: lo, Hi: hi, First: f.to.Seq(), Last: f.to.Seq()})
 	}
 	if v := h.rebuilding; v != nil {
@@ -151,7 +152,7 @@ func (h *history) needs() (n rows.Needs) {
 		}
 		n.Ranges = append(n.Ranges, rows.Need{Lo: e.lo, Hi: e.hi, First: max(e.seq, h.floor), Last: last})
 	}
-	n.Floor = h.floor
+	n.Floor, n.Pinned, n.Newest = h.floor, h.pinned, h.steps[len(h.steps)-1].seq
 	return n
 }
 

@@ -136,6 +136,11 @@ type model struct {
 	// wanted has the batches of the backfills that were begun, and filled the cuts of those that ended.
 	wanted map[uint32][]uint64
 	filled map[uint32][]*cut
+	// inserted has the cuts that a backfill has given a step, even if the power was cut meanwhile.
+	inserted map[*cut]bool
+	// overlaid has the pruned cuts in which the rows of a backfill may show, with the number of starts before that.
+	overlaid map[*cut]int
+	starts   int
 }
 
 func ok(t *rapid.T, err error) {
@@ -245,6 +250,10 @@ func (m *model) split(t *rapid.T) {
 func agree(t *rapid.T, s *Store, v *Version, want *cut) {
 	got, err := contents(s, v)
 	ok(t, err)
+	same(t, v, got, want)
+}
+
+func same(t *rapid.T, v *Version, got map[string]string, want *cut) {
 	if !maps.Equal(got, want.records) || !v.Values().Equal(want.version.Values()) {
 		t.Fatalf("shard %d at batch %d: got %q in %v, want %q in %v", v.shard, v.Seq(), got, v.dir, want.records, want.version.dir)
 	}
@@ -341,6 +350,12 @@ func (m *model) drop(t *rapid.T) {
 	delete(m.replicas, shard)
 	delete(m.wanted, shard)
 	delete(m.filled, shard)
+	for _, c := range m.cuts[shard] {
+		if m.disk.crashed == nil { // Otherwise the shard may come back.
+			delete(m.inserted, c)
+			delete(m.overlaid, c)
+		}
+	}
 }
 
 func (m *model) tidy(t *rapid.T) {
@@ -357,7 +372,7 @@ func (m *model) armCrash(t *rapid.T) {
 
 func (m *model) open(t *rapid.T, fs *vfs.MemFS) {
 	var err error
-	m.disk = newCrashingDisk(fs)
+	m.disk, m.starts = newCrashingDisk(fs), m.starts+1
 	m.follower, err = Open(m.disk, "store", m.options)
 	ok(t, err)
 }
@@ -407,19 +422,22 @@ func (m *model) verify(t *rapid.T) {
 	m.verifyFilled(t)
 	for shard, r := range m.replicas {
 		for i, c := range r.kept {
-			inForce := func(epoch uint64) bool { return i == len(r.kept)-1 || c.epoch <= epoch && epoch < r.kept[i+1].epoch }
-			v, err := m.follower.At(shard, c.version.Seq())
-			if err == nil {
-				// A restart forgets what was pruned, so that may show only in the reading.
-				_, err = contents(m.follower, v)
+			inForce := func(epoch uint64) bool {
+				ends := func(later *cut) bool { return m.inserted[later] && c.epoch < later.epoch && later.epoch <= epoch }
+				return i == len(r.kept)-1 || c.epoch <= epoch && epoch < r.kept[i+1].epoch && !slices.ContainsFunc(m.cuts[shard], ends)
 			}
-			// The rows of a backfill may show in a later version that had been pruned.
-			overlaid := slices.ContainsFunc(m.wanted[shard], func(seq uint64) bool { return seq < c.version.Seq() })
-			if (errors.Is(err, ErrNotKept) || overlaid && errors.Is(err, ErrDamaged)) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
+			v, err := m.follower.At(shard, c.version.Seq())
+			var got map[string]string
+			if err == nil {
+				// A restart forgets what was pruned, so that may show only in the reading, and not even in every one.
+				got, err = contents(m.follower, v)
+			}
+			revived := m.overlaid[c] > 0 && m.overlaid[c] < m.starts
+			if (errors.Is(err, ErrNotKept) || revived && errors.Is(err, ErrDamaged)) && c.epoch < m.oldest && !inForce(m.oldest) && !slices.ContainsFunc(m.pins, inForce) {
 				continue
 			}
 			ok(t, err)
-			agree(t, m.follower, v, c)
+			same(t, v, got, c)
 		}
 		next, err := m.follower.Scrub(r.head, nil, 1<<20)
 		if next != nil || err != nil {
@@ -430,7 +448,7 @@ func (m *model) verify(t *rapid.T) {
 
 func TestAgainstAMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		m := &model{replicas: map[uint32]replica{}, wanted: map[uint32][]uint64{}, filled: map[uint32][]*cut{}}
+		m := &model{replicas: map[uint32]replica{}, wanted: map[uint32][]uint64{}, filled: map[uint32][]*cut{}, inserted: map[*cut]bool{}, overlaid: map[*cut]int{}}
 		m.options = testOptions(rapid.SampledFrom([]int{4, 1, 8}).Draw(t, "page records"), rapid.SampledFrom([]int{32, 4}).Draw(t, "slots"))
 		var err error
 		m.leader, err = Open(vfs.NewMem(), "store", m.options)

@@ -40,6 +40,7 @@ type Rebuild struct {
 	// These are set in a Backfill.
 	past    *history
 	filling *filling
+	next    *Version // the one of filling.nextSeq, once it has been read
 }
 
 // Describe returns the version with the given pages, after checking that they
@@ -270,7 +271,7 @@ func (r *Rebuild) put(changes []rows.Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	run := rows.Run{Set: h.set, Changes: changes, GarbageBytes: r.garbageBytes}
+	run := rows.Run{Set: h.set, Changes: changes, GarbageBytes: r.garbageBytes, Copied: true}
 	r.garbageBytes = 0
 	return s.putRun(run)
 }

@@ -1,10 +1,13 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestScatteredDeletesFreeTheirRoomOnceItIsScarce(t *testing.T) {
@@ -101,5 +104,30 @@ func TestOneKeysHistoryIsWrittenOnceAndMakesNoLargeFile(t *testing.T) {
 	s = openStore(t, disk, options)
 	if holds(pin); s.Stats().TableBytes > versions*valueBytes/10 {
 		t.Errorf("after the window has passed, the tables take %d bytes", s.Stats().TableBytes)
+	}
+}
+
+// The other shard's pending rows are scattered, so all its tables grow before the log can go.
+func TestARepairThatFillsTheDiskLeavesTheRoomToFreeGarbage(t *testing.T) {
+	const records = 3000
+	options := testOptions(16, 16, 16)
+	options.MemoryBytes, options.ScarceBytes = 1<<20, 1<<20
+	disk, value := newSmallDisk(1<<30), make([]byte, 1000)
+	s, source := openStore(t, disk, options), openStore(t, vfs.NewMem(), options)
+	v := seal(t, s, s.Empty(0, nil, nil), puts(0, records, value))
+	s.Prune(0, v.Seq(), nil)
+	tidy(t, s)
+	var writes []wire.Write
+	for i := 0; i < records; i += 20 {
+		writes = append(writes, wire.Write{Key: append(numbered(i), '+'), Value: value})
+	}
+	v = seal(t, s, v, writes)
+	disk.sizeBytes.Store(s.Stats().DiskBytes + s.ReserveBytes() + 1<<20)
+	if err := copyVersion(s, s.Rebuild, source, seal(t, source, source.Empty(1, nil, nil), puts(0, records, value))); !errors.Is(err, ErrDiskFull) {
+		t.Fatalf("got %v, want a full disk", err)
+	}
+	s.Prune(0, v.Seq(), nil)
+	if tidy(t, s); s.Stats().LogBytes > s.ReserveBytes() {
+		t.Errorf("the store is left with %+v", s.Stats().Stats)
 	}
 }

@@ -113,7 +113,9 @@ func (s *Store) adopt(lives map[uint32]*life) {
 	for _, shard := range slices.Sorted(maps.Keys(lives)) {
 		l := lives[shard]
 		if s.shards[shard] == nil && !l.dropped {
-			s.shards[shard] = &history{set: s.db.NewSet(l.id)}
+			if s.shards[shard] = (&history{set: s.db.NewSet(l.id)}); unread {
+				s.shards[shard].set.Doubt()
+			}
 		}
 		h := s.shards[shard]
 		if h == nil || h.set.ID != l.id {

@@ -81,13 +81,14 @@ type Options struct {
 	MemoryBytes int64
 	// ScarceBytes is the free room, beyond ReserveBytes, below which any garbage is worth a fold.
 	ScarceBytes int64
-	// Now is a clock that never goes back. Without one no failed read ever counts as a
-	// bad sector, and Open fails if any does.
+	// Now is a clock that never goes back. Without one, Open fails if any of its reads does.
 	Now func() time.Duration
 	// Log, if not nil, is told of folds that wait for the disk.
 	Log *slog.Logger
 	// Damaged, if not nil, is told of a shard in which Tidy has met damage.
 	Damaged func(shard uint32, err error)
+	// PastFailed, if not nil, is told of a past version for which a fold waits.
+	PastFailed func(shard uint32, seq uint64)
 	// Noticed, if not nil, is told of damage to a file that names no shard to repair. It may be called in Open.
 	Noticed func(error)
 	// Failed, if not nil, is called once, from any goroutine, when a write or
@@ -109,6 +110,7 @@ type Store struct {
 	// squeezedPendingBytes is what the last Squeeze left for pending rows.
 	squeezedPendingBytes atomic.Int64
 	damaged              func(shard uint32, err error)
+	pastFailed           func(shard uint32, seq uint64)
 
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
@@ -144,12 +146,15 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	if options.Damaged == nil {
 		options.Damaged = func(uint32, error) {}
 	}
+	if options.PastFailed == nil {
+		options.PastFailed = func(uint32, uint64) {}
+	}
 	if options.Noticed == nil {
 		options.Noticed = func(error) {}
 	}
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	s := &Store{
-		params: options.Params, pageRecords: options.PageRecords, damaged: options.Damaged,
+		params: options.Params, pageRecords: options.PageRecords, damaged: options.Damaged, pastFailed: options.PastFailed,
 		shards: map[uint32]*history{}, stepBytes: map[uint32]int64{},
 	}
 	var err error
@@ -187,7 +192,7 @@ func (s *Store) start(options Options) (err error) {
 			l := lives[shardOf(id)]
 			return l != nil && (id < l.id || id == l.id && l.dropped)
 		},
-		Check: s.checkNewest, Now: now, Noticed: options.Noticed,
+		Check: s.checkNewest, CheckPast: s.checkPast, Now: now, Noticed: options.Noticed,
 		GaveUp: func(id rows.SetID) {
 			s.damaged(shardOf(id), fmt.Errorf("store: %w: a fold has left out rows that past epochs may need", ErrDamaged))
 		},

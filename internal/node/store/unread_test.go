@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"maps"
@@ -83,26 +84,43 @@ func writeElsewhere(t *testing.T, s *Store) {
 
 // repairTo brings a shard of s to a version that source has.
 func repairTo(t *testing.T, s, source *Store, v *Version) {
+	t.Helper()
+	check(t, copyVersion(s, s.Rebuild, source, v))
+}
+
+// copyVersion stores a version of source in s, by a Rebuild or a Backfill.
+func copyVersion(s *Store, begin func(*Version) (*Rebuild, error), source *Store, v *Version) error {
 	lo, hi := v.Range()
 	to, err := s.Describe(v.shard, v.Seq(), lo, hi, v.pageList())
-	check(t, err)
-	r, err := s.Rebuild(to)
-	check(t, err)
+	if err != nil {
+		return err
+	}
+	r, err := begin(to)
+	if err != nil {
+		return err
+	}
 	pages, err := r.Differing()
-	check(t, err)
+	if err != nil {
+		return err
+	}
 	for _, i := range pages {
 		p, err := source.PageAt(v, int(i))
-		check(t, err)
+		if err != nil {
+			return err
+		}
 		missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
-		check(t, err)
+		if err != nil {
+			return err
+		}
 		for _, record := range missing {
 			value, err := source.Value(v, record)
-			check(t, err)
-			check(t, r.PutValues([]page.Record{record}, [][]byte{value}))
+			if err = cmp.Or(err, r.PutValues([]page.Record{record}, [][]byte{value})); err != nil {
+				return err
+			}
 		}
 	}
 	_, err = r.Finish(v.Seq(), nil, nil)
-	check(t, err)
+	return err
 }
 
 func TestAStartThatCannotReadAFileLosesNothing(t *testing.T) {
@@ -171,6 +189,42 @@ func TestARepairThatWasCutShortDoesNotOutrankUnreadFiles(t *testing.T) {
 	want.allHeld(t, d.open(t))
 }
 
+// The steps are read, and none of the shard's rows. A repair then gets half of the pages.
+func TestNoNewTableOutranksTheUnreadOnesOfAShardThatSeemsEmpty(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		d, source, value := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 100)
+		s := d.open(t)
+		s.Prune(0, seal(t, s, s.Empty(0, nil, nil), puts(0, 600, value)).Seq(), nil)
+		tidy(t, s)
+		v := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, value)), puts(0, 600, append(value, 1)))
+		d.fail(syscall.EIO, append(filesOf(t, d, rows.TableSuffix), filesOf(t, d, rows.LogSuffix)...)...)
+		s = d.open(t)
+		to, err := s.Describe(0, v.Seq(), nil, nil, v.pageList())
+		check(t, err)
+		r, err := s.Rebuild(to)
+		check(t, err)
+		if whole {
+			_, err = r.Differing()
+			check(t, err)
+		}
+		for i := range v.SlotsUsed() / 2 {
+			p, err := source.PageAt(v, i)
+			check(t, err)
+			var records []Change
+			for _, record := range p.Records {
+				records = append(records, Change{Key: record.Key, Value: append(value, 1)})
+			}
+			check(t, r.PutPages([]uint32{uint32(i)}, [][]Change{records}))
+		}
+		check(t, r.EndPages())
+		tidy(t, s)
+		d.bad = nil
+		if err := d.open(t).Check(0, 1); err != nil {
+			t.Errorf("straight to tables (%v): %v", whole, err)
+		}
+	}
+}
+
 func TestFoldsAndCleaningThatCannotReadLoseNothing(t *testing.T) {
 	for _, suffix := range []string{rows.TableSuffix, rows.LogSuffix, stepsSuffix} {
 		for _, cause := range []error{syscall.EIO, io.EOF} {
@@ -194,7 +248,7 @@ func TestFoldsAndCleaningThatCannotReadLoseNothing(t *testing.T) {
 	}
 }
 
-// badTable returns a store with a pinned version and a newer one, and a table of both that it cannot read.
+// badTable returns a store with two versions, and a table of both that it cannot read.
 func badTable(t *testing.T, newer int) (d *ailingDisk, s *Store, v *Version, path string) {
 	d = newAilingDisk(vfs.NewMem())
 	s = d.open(t)
@@ -204,33 +258,58 @@ func badTable(t *testing.T, newer int) (d *ailingDisk, s *Store, v *Version, pat
 	path = filesOf(t, d, rows.TableSuffix)[0]
 	d.fail(syscall.EIO, path)
 	check(t, s.Commit([]Step{{To: v, Epoch: 2}}))
-	s.Prune(0, 2, []uint64{1})
 	return d, s, v, path
 }
 
-func TestHistoryIsGivenUpOnlyOnceAFailureHasLasted(t *testing.T) {
-	for _, lasts := range []bool{false, true} {
-		d, s, v, path := badTable(t, 600)
-		if d.pass(t, s, Lasting/2); lasts {
-			d.pass(t, s, Lasting)
-		} else {
-			d.bad = nil
-			d.pass(t, s, time.Minute)
+func TestUnreadHistoryGoesOnlyOnceItIsReplacedOrNotNeeded(t *testing.T) {
+	source := openStore(t, vfs.NewMem(), smallFiles())
+	first := seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("pinned")))
+	for name, c := range map[string]struct {
+		pinned, kept bool
+		end          func(*testing.T, *ailingDisk, *Store)
+	}{
+		"the failure passes": {true, true, func(_ *testing.T, d *ailingDisk, _ *Store) { d.bad = nil }},
+		"the pin is copied":  {true, true, func(t *testing.T, _ *ailingDisk, s *Store) { check(t, copyVersion(s, s.Backfill, source, first)) }},
+		"the pin ends":       {true, false, func(_ *testing.T, _ *ailingDisk, s *Store) { s.Prune(0, 2, nil) }},
+		"the window passes":  {false, false, func(_ *testing.T, _ *ailingDisk, s *Store) { s.Prune(0, 2, nil) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, s, v, path := badTable(t, 600)
+			if c.pinned {
+				s.Prune(0, 2, []uint64{1})
+			}
+			if d.pass(t, s, 3*Lasting); !slices.Contains(filesOf(t, d, ""), path) {
+				t.Fatal("a table that a past epoch needs is gone")
+			}
+			c.end(t, d, s)
+			if d.pass(t, s, time.Minute); slices.Contains(filesOf(t, d, ""), path) || damagedPages(t, s, v) > 0 {
+				t.Error("the table was not folded in the end")
+			}
+			if err := s.Check(0, 1); c.kept && err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAFoldThatWaitsForThePastBoundsThePendingRows(t *testing.T) {
+	d, s, v, _ := badTable(t, 600)
+	s.Prune(0, 2, []uint64{1})
+	d.pass(t, s, 2*Lasting)
+	for i := 0; !s.Clogged(true); i++ {
+		if v = seal(t, s, v, puts(0, 10, []byte{byte(i)})); i == 200 {
+			t.Fatalf("the pending rows take %d bytes, and the store wants more", s.Stats().PendingMemoryBytes)
 		}
-		pinned, err := s.At(0, 1)
-		check(t, err)
-		_, err = contents(s, pinned)
-		if lost := err != nil; lost != lasts || lost != (d.damaged > 0) || damagedPages(t, s, v) > 0 {
-			t.Errorf("a failure that lasts (%v) lost history: %v, and told of it %d times", lasts, lost, d.damaged)
-		}
-		if slices.Contains(filesOf(t, d, ""), path) {
-			t.Errorf("a failure that lasts (%v): the table was not folded in the end", lasts)
-		}
+	}
+	s.Prune(0, v.Seq(), nil)
+	if d.pass(t, s, time.Minute); s.Clogged(true) {
+		t.Error("the store stays clogged without the pin")
 	}
 }
 
 func TestABadSectorGoesOnlyOnceItsRecordsAreStoredAgain(t *testing.T) {
 	d, s, v, _ := badTable(t, 1)
+	s.Prune(0, 2, nil)
 	source := openStore(t, vfs.NewMem(), smallFiles())
 	sealed := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("pinned"))), puts(0, 1, []byte("newer")))
 	other := s.Empty(1, nil, nil)
@@ -259,7 +338,7 @@ func TestABadSectorGoesOnlyOnceItsRecordsAreStoredAgain(t *testing.T) {
 		t.Fatalf("the table was outranked before its records were replaced: %v", err)
 	}
 	d, s, v, path := badTable(t, 1)
-	if damagedPages(t, s, v) == 0 {
+	if s.Prune(0, 2, nil); damagedPages(t, s, v) == 0 {
 		t.Fatal("no record needs the table")
 	}
 	d.pass(t, s, 2*Lasting)

@@ -54,7 +54,9 @@ func (db *DB) countAnnex(t *table, sign int64) {
 
 // addAnnex gives s an annex. The caller holds mu.
 func (s *Set) addAnnex(t *table) {
-	s.annexes, s.annexedUntil = append(s.annexes, t), max(s.annexedUntil, t.maxSeq)
+	// The newest comes first, since it may have mended a row of another.
+	i, _ := slices.BinarySearchFunc(s.annexes, t, func(a, b *table) int { return cmp.Compare(b.number, a.number) })
+	s.annexes, s.annexedUntil = slices.Insert(s.annexes, i, t), max(s.annexedUntil, t.maxSeq)
 	s.db.countAnnex(t, 1)
 }
 

@@ -43,9 +43,11 @@ type Options struct {
 	Needs func(SetID) Needs
 	// Check returns an error unless r gives the Set's newest version, values included, in [lo, hi).
 	Check func(r *Reader, id SetID, lo, hi []byte) error
+	// CheckPast is Check for every earlier version that is kept.
+	CheckPast func(r *Reader, id SetID, lo, hi []byte) error
 	// Lost is told what Check has said of a range in which the disk gave trouble.
 	Lost func(SetID, error)
-	// GaveUp is told when a fold has left out rows or values that the newest version does not need.
+	// GaveUp is told when a fold has left out damaged rows or values that the newest version does not need.
 	GaveUp func(SetID)
 	// Noticed is told of damage that asks for no repair, or that a check of the pages will find again.
 	Noticed func(error)
@@ -196,6 +198,8 @@ type Run struct {
 	Set          *Set
 	Changes      []Change
 	GarbageBytes int64
+	// Copied says that they come from a peer, and so can wait for room. They leave ReserveBytes free.
+	Copied bool
 }
 
 // Put stores changes durably. A row that repeats the key and seq of another takes its
@@ -204,7 +208,11 @@ func (db *DB) Put(runs []Run) error {
 	const changesAhead = 8
 	var rowBytes int
 	var sizeBytes int64
+	leftBytes := db.FoldRoomBytes()
 	for _, run := range runs {
+		if run.Copied {
+			leftBytes = db.ReserveBytes()
+		}
 		for i := range run.Changes {
 			rowBytes += KeyAt + len(run.Changes[i].Key)
 			sizeBytes += int64(len(run.Changes[i].Value))
@@ -214,7 +222,7 @@ func (db *DB) Put(runs []Run) error {
 		return nil
 	}
 	// An append that ran out of room would take with it the room that folds need to make more.
-	if db.dir.FreeBytes() < sizeBytes+db.FoldRoomBytes() {
+	if db.dir.FreeBytes() < sizeBytes+leftBytes {
 		return disk.ErrFull
 	}
 	db.log.Lock()

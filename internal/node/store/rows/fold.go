@@ -28,6 +28,10 @@ type Needs struct {
 	// Floor is the batch at which the proof window starts. A step at or after it is
 	// durable, so no restart can need an earlier version.
 	Floor uint64
+	// A row of one of the Pinned batches stands in for a next one that repeats it, up to the batch Newest. Rows
+	// of the batch Filling, unless that is zero, may yet come between the two.
+	Pinned          []uint64
+	Newest, Filling uint64
 	// FenceAfter, unless nil, returns the first page fence above key, or nil.
 	FenceAfter func(key []byte) []byte
 }
@@ -174,7 +178,11 @@ func (f *fold) writeRound(r *Reader) {
 	for i := range r.wants {
 		// A row that is the only one of its key is needed if the newest version has that key.
 		lo, hi, newest := r.wants[i].lo.key, r.wants[i].hi.key, &f.needs.Ranges[len(f.needs.Ranges)-1]
-		f.plan(lo, hi, r.all(i, within(lo, hi, newest.Lo, newest.Hi)))
+		items, err := f.dropRepeats(r, r.all(i, within(lo, hi, newest.Lo, newest.Hi)))
+		if f.err = err; err != nil {
+			return
+		}
+		f.plan(lo, hi, items)
 	}
 	if r.Lost() {
 		if f.err = f.excuseBlocks(r); f.err != nil {

@@ -17,11 +17,11 @@ type Ingest struct {
 }
 
 // Ingest begins an Ingest of about so many bytes. It returns nil if the Set
-// has rows, or if that is too little to be worth a file.
+// has or may have rows, or if that is too little to be worth a file.
 func (s *Set) Ingest(sizeBytes int64) *Ingest {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if len(s.parts) != 1 || s.parts[0].table != nil || s.logged > 0 || sizeBytes < s.db.tableBytes/8 {
+	if s.doubted || len(s.parts) != 1 || s.parts[0].table != nil || s.logged > 0 || sizeBytes < s.db.tableBytes/8 {
 		return nil
 	}
 	return &Ingest{fold: fold{
@@ -50,7 +50,7 @@ func (g *Ingest) Add(lo, hi []byte, records Entries, value func(i int) []byte) e
 		}
 	}
 	// A table that ran out of room would take with it the room that folds need to make more.
-	if g.err == nil && len(g.tables) > tables && g.db.dir.FreeBytes() < g.db.tableBytes+g.db.FoldRoomBytes() {
+	if g.err == nil && len(g.tables) > tables && g.db.dir.FreeBytes() < g.db.tableBytes+g.db.ReserveBytes() {
 		g.err = disk.ErrFull
 	}
 	return g.err

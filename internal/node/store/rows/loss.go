@@ -15,17 +15,21 @@ import (
 // This file decides when bytes that cannot be read may go. A fold's table outranks those that it
 // read, so whatever it leaves out is lost, even if the old file stays.
 //
-// Nothing goes that the newest version needs: a repair must have stored it again. History is not
-// repaired, so it goes too, but if the disk failed the read, only once that has lasted.
+// Nothing goes that the newest version needs: a repair must have stored it again. If the disk failed the
+// read, the bytes may be intact, and neither does anything that an earlier version needs: a pin must have
+// been copied again or have ended, and the window must have passed.
 
 const (
-	// Lasting is how long the disk must have failed a read for that to count as a bad sector.
+	// Lasting is how long a read that the disk fails is taken to be one that will soon succeed.
 	Lasting = 4 * time.Minute
 	// foldRetry is the wait before a part is folded again after a failure.
 	foldRetry = 5 * time.Second
 )
 
-var errLacking = errors.New("rows or values that may be needed are damaged or unreadable")
+var (
+	errLacking     = errors.New("rows or values that may be needed are damaged or unreadable")
+	errLackingPast = errors.New("a pin or the proof window needs them")
+)
 
 // lacking returns errLacking, with any failed read that caused it.
 func lacking(r *Reader) error { return errors.Join(errLacking, r.Failure()) }
@@ -76,9 +80,7 @@ func (r *Reader) omits(b *wantedBlock, e extent) bool {
 // A setback is what a part remembers of the folds that have failed.
 type setback struct {
 	retryAt time.Duration
-	// unread says that each of them since failingSince met a failed read.
-	unread       bool
-	failingSince time.Duration
+	unread  bool // the last met a failed read
 }
 
 // setBack has the parts of a fold that failed wait, so that other folds go on. The caller holds the Set's lock.
@@ -87,10 +89,8 @@ func (f *fold) setBack() {
 		return // Every fold would fail alike.
 	}
 	now := f.db.options.Now()
-	b := setback{retryAt: now + foldRetry, unread: disk.IsFailedRead(f.err), failingSince: now}
-	if f.before != nil && f.before.unread {
-		b.failingSince = f.before.failingSince
-	} else if b.unread {
+	b := setback{retryAt: now + foldRetry, unread: disk.IsFailedRead(f.err)}
+	if b.unread && (f.before == nil || !f.before.unread) {
 		f.db.patientUntil.Store(int64(now + Lasting))
 	}
 	for _, p := range f.parts {
@@ -106,24 +106,13 @@ func (s *Set) Repaired() {
 	defer s.mu.Unlock()
 	for _, p := range s.parts {
 		if b := p.setback; b != nil {
-			p.setback = &setback{unread: b.unread, failingSince: b.failingSince}
+			p.setback = &setback{unread: b.unread}
 		}
 	}
 }
 
-// mayPass returns an error if the disk has failed one of r's reads, unless that has lasted.
-func (f *fold) mayPass(r *Reader) error {
-	if b := f.before; b != nil && b.unread && f.db.options.Now()-b.failingSince >= Lasting || r.Failure() == nil {
-		return nil
-	}
-	return lacking(r)
-}
-
 // excuseBlocks returns an error unless the fold may go on without the rows that r has lost.
 func (f *fold) excuseBlocks(r *Reader) error {
-	if err := f.mayPass(r); err != nil {
-		return err
-	}
 	// The disk may give those rows the next time, and they must not vouch for their own replacement.
 	without := f.db.NewReader()
 	defer without.Release()
@@ -134,7 +123,13 @@ func (f *fold) excuseBlocks(r *Reader) error {
 			return errors.Join(lacking(r), err)
 		}
 	}
-	f.giveUp()
+	if r.Failure() == nil {
+		f.giveUp()
+	} else if err := f.db.options.CheckPast(without, f.set.ID, r.wants[0].lo.key, r.wants[len(r.wants)-1].hi.key); err != nil {
+		return errors.Join(lacking(r), errLackingPast, err)
+	} else {
+		f.db.losses.Add(1)
+	}
 	return nil
 }
 
@@ -144,8 +139,12 @@ func (f *fold) excuseValue(r *Reader, item *Item, inHead bool) error {
 	if inHead && page.Below(item.Row.Key(), newest.Hi) && !page.Below(item.last().Key(), newest.Lo) {
 		return lacking(r)
 	}
-	if err := f.mayPass(r); err != nil {
-		return err
+	if r.Failure() != nil {
+		// A row that had been replaced would not be an item. The check only says which version is to be copied again.
+		again := f.db.NewReader()
+		defer again.Release()
+		lo, hi := item.Row.Key(), append(slices.Clone(item.last().Key()), 0)
+		return errors.Join(lacking(r), errLackingPast, f.db.options.CheckPast(again, f.set.ID, lo, hi))
 	}
 	f.giveUp()
 	return nil
@@ -176,6 +175,8 @@ func (f *fold) review() {
 		defer r.Release()
 		if err := f.db.options.Check(r, f.set.ID, f.lo, f.hi); err != nil {
 			f.db.options.Lost(f.set.ID, err)
+		} else if errors.Is(f.err, errLackingPast) {
+			f.db.AwaitPast()
 		}
 	}
 }
@@ -183,8 +184,8 @@ func (f *fold) review() {
 // doubt is what a DB holds back while it has bytes that may yet be read.
 type doubt struct {
 	losses atomic.Uint64
-	// patientUntil is when the latest failure will have lasted.
-	patientUntil atomic.Int64
+	// patientUntil is when the latest failure will have lasted, and pastUntil when the latest AwaitPast lapses.
+	patientUntil, pastUntil atomic.Int64
 	// After a start that could not read everything, these tables and the segments through this one
 	// stay. The log's lock guards them.
 	unreadTables   []*disk.File
@@ -198,6 +199,23 @@ func (db *DB) beginDoubt() {
 	}
 	db.doubtedThrough = db.log.Last().Segment()
 	db.patientUntil.Store(int64(db.options.Now() + Lasting))
+}
+
+// AwaitPast says that folds wait for past versions, which may take any time. It holds until they have been tried again.
+func (db *DB) AwaitPast() { db.pastUntil.Store(int64(db.options.Now() + 3*foldRetry)) }
+
+// Doubt says that a Set of which Open found no rows may have some in what it could not read.
+func (s *Set) Doubt() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.doubted = true
+}
+
+// Doubted reports whether the Set may have rows in what Open could not read.
+func (s *Set) Doubted() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.doubted
 }
 
 // Trust says that the Set needs nothing that Open could not read.
@@ -222,7 +240,9 @@ func (db *DB) GiveUpUnread() {
 	db.trimDue.Store(true)
 }
 
-// Clogged reports whether the pending rows have passed their limit while folds wait for a failure to pass.
-func (db *DB) Clogged() bool {
-	return db.options.Now() < time.Duration(db.patientUntil.Load()) && db.pendingMemoryBytes.Load() > db.memoryLimitBytes.Load()/4*5
+// Clogged reports whether the pending rows have passed their limit while folds wait for a failure to pass,
+// or with forPast for past versions.
+func (db *DB) Clogged(forPast bool) bool {
+	now := int64(db.options.Now())
+	return (now < db.patientUntil.Load() || forPast && now < db.pastUntil.Load()) && db.pendingMemoryBytes.Load() > db.memoryLimitBytes.Load()/4*5
 }
