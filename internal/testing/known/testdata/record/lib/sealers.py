@@ -1,4 +1,4 @@
-"""Machines 1 to 3 have a node each, and 4 to 8 have sealer-1 to sealer-5."""
+"""Machines 1 to 3 have a node each, and those from 4 on have a sealer each, in the order of the seats."""
 
 import glob
 import os
@@ -8,14 +8,15 @@ import time
 from machines import DIR, PORT, finish, folder, get, must, names, need, run, serving, start, unpack, up, url, within
 
 
-def create():
+def create(sealers=5):
+    machines = range(1, 4 + sealers)
     with open(DIR + "/machines.csv", "w") as f:
-        f.write("host,nodes,sealers\n" + "".join(f"127.0.0.{n},{int(n < 4)},{int(n > 3)}\n" for n in range(1, 9)))
+        f.write("host,nodes,sealers\n" + "".join(f"127.0.0.{n},{int(n < 4)},{int(n > 3)}\n" for n in machines))
     must("init", "--dir", DIR + "/reg", "--port", PORT, "--shards", 8, "--slots", 64, "--machines", DIR + "/machines.csv")
-    for n in range(1, 9):
+    for n in machines:
         unpack(n)
         start(n)
-    need(60, lambda: all(map(up, range(1, 9))), "the machines")
+    need(60, lambda: all(map(up, machines)), "the machines")
 
 
 def processes(n):
