@@ -34,6 +34,8 @@ type attempt struct {
 	sources []source
 	// pin, unless nil, is a pinned cut to copy before the newest.
 	pin *wire.ShardState
+	// unread are pinned cuts that the store may have in what its start could not read.
+	unread []*wire.ShardState
 	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
 	mayGoOn *atomic.Bool
 	slice   *commitment.Slice
@@ -128,6 +130,9 @@ func (b *builder) found(a *attempt) error {
 // sealed commitment.
 func (b *builder) repair(a *attempt) error {
 	state := &a.state
+	if err := b.checkOutranked(a); err != nil {
+		return err
+	}
 	if a.pin != nil && !a.stored && b.copyPinned(a, a.pin, false) == nil {
 		a.empty, a.pinned = false, true
 	}
@@ -161,6 +166,22 @@ func (b *builder) repair(a *attempt) error {
 	}
 	a.early = early
 	return errs
+}
+
+// checkOutranked returns an error if a repair would outrank what may be the last copy of a pinned cut.
+func (b *builder) checkOutranked(a *attempt) error {
+	if len(a.unread) == 0 || b.store.Continues(a.state.Shard) {
+		return nil
+	}
+	for _, cut := range a.unread {
+		if !slices.ContainsFunc(a.sources, func(from source) bool {
+			_, err := from.call(b.env, &wire.RepairRequest{Shard: cut.Shard, Seq: cut.Cut.Seq, Part: wire.PagesPart})
+			return err == nil
+		}) {
+			return fmt.Errorf("no peer has the pinned batch %d, which may be in files that the disk does not give", cut.Cut.Seq)
+		}
+	}
+	return nil
 }
 
 // checker returns the test that slot values are those of a sealed cut.

@@ -188,9 +188,10 @@ func (n *Node) firstPin(s *shard) *wire.ShardState {
 	return nil
 }
 
-// awaitsPins reports whether the first copy of s should wait until firstPin is known.
+// awaitsPins reports whether the first copy of s should wait until firstPin and unreadPins are known.
 func (n *Node) awaitsPins(s *shard) bool {
-	return s.State().Cut.Seq > 0 && n.keepsPins(s) && !n.upkeep.pins.unanswered && !n.vital(s) && len(n.unplaced(s)) > 0
+	return s.State().Cut.Seq > 0 && n.keepsPins(s) && !n.upkeep.pins.unanswered && len(n.unplaced(s)) > 0 &&
+		(!n.vital(s) || n.upkeep.unread.err != nil)
 }
 
 // tendPins starts the next copy or check, and takes the checks that nothing has called for last.

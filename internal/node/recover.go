@@ -257,6 +257,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		return a
 	}
 	a.chore, a.sources, s.unchecked = repairing, n.sources(s), false
+	a.unread = n.unreadPins(s)
 	a.beside = min(n.recovery.running+len(n.recovery.waiting), n.recoveryTurns()) - 1
 	if plan := &s.repair; plan.target != nil {
 		a.state = *plan.target

@@ -115,3 +115,13 @@ func (n *Node) mayHideNext(s *shard, c *pinnedCut) bool {
 	return u.err != nil && (u.firstEpoch == 0 || u.firstEpoch >= n.session.windowStart || len(n.unplaced(s)) > 0 ||
 		slices.ContainsFunc(n.pinnedSeqs(s), func(seq uint64) bool { return seq > c.seq() && !n.store.Has(s.Shard(), seq) }))
 }
+
+// unreadPins returns the past cuts that are pinned of a shard which may only look absent.
+func (n *Node) unreadPins(s *shard) (cuts []*wire.ShardState) {
+	for _, c := range n.pinnedCuts(s) {
+		if n.upkeep.unread.err != nil && s.life == absent && c.seq() > 0 && c.seq() < s.State().Cut.Seq {
+			cuts = append(cuts, &c.state)
+		}
+	}
+	return cuts
+}

@@ -7,6 +7,24 @@ Found by: an independent tester of the commands' fixes
 
 **Cause.** The halves of a split shared their rows in v0.1.0. The conversion gives each shard its own copy of every range that it had at a kept epoch.
 
-**What is left.** [The first case](upgrade-needs-more-room.md) was cured by deleting dead tables first. This one needs shards that share rows in today's store, which is a change of format and has not been tried.
+**What is left.** [The first case](upgrade-needs-more-room.md) was cured by deleting dead tables first. In this one the result itself does not fit, so no order of converting and freeing helps.
+The steps of one run, with 742 MiB of old data, add up to 2,553 MiB:
+
+| Records | MiB |
+|---|--:|
+| Of the shards as they are now | 671 |
+| That the first shard had at the pin, and has given away since | 652 |
+| That later halves had within the window, and have given away since | 1,230 |
+
+These ways were worked out, and none was built:
+
+| Way | Why not |
+|---|---|
+| Leave out the ranges that a shard no longer has | All the replicas would, so the pin and those epochs of the window would be lost |
+| Leave out only the window's | The case would fit. But it breaks a promise silently, to spare the operator a wait of five minutes that has the same effect |
+| Read a range that has split off from the shard that has it now | That shard's folds, splits and departure would all have to respect another's pins, and a mistake loses them on every replica alike |
+| Give both shards hard links to the same tables | Each stays its own, and the result fits. But the next folds part them again, so the node would fill its disk after the upgrade, when v0.1.0 can no longer start on it |
+
+The last is the heart of it: today's store needs twice the room for a pin from before a split, upgraded or not. Until that changes, a refusal before anything is touched is the safe outcome.
 
 **Test.** The tester's script, among the known issues.

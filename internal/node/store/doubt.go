@@ -27,6 +27,14 @@ func (s *Store) beginDoubt() {
 	s.lastLife += unreadLives
 }
 
+// Continues reports whether Open found something of a shard that awaits Trust. What is stored of
+// any other begins a new life, which ends whatever the unread bytes have of it.
+func (s *Store) Continues(shard uint32) bool {
+	var set *rows.Set
+	s.viewHistory(shard, func(h *history) { set = h.set })
+	return set != nil && set.Doubted()
+}
+
 // Trust says that a shard has all its kept versions without what Open could not read.
 func (s *Store) Trust(shard uint32) {
 	var set *rows.Set

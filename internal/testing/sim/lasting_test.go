@@ -41,9 +41,10 @@ func TestAReleasedNodeKeepsWhatItCannotReadWhileAShardLacksCopies(t *testing.T) 
 }
 
 // failOldFiles has p fail to read the files of its store that it has now.
-func (f *fragile) failOldFiles(p *process, suffix string) {
+func (c *cluster) failOldFiles(p *process, part string) {
 	old := p.Disk.Files.Paths()
-	f.failCalls([]*process{f.harm(p)}, lapses[0], suffix, 100)
+	p.harmedAt = c.Now()
+	c.failCalls([]*process{p}, lapses[0], part, 100)
 	fault := p.Disk.Fault
 	p.Disk.Fault = func(call sim.Call, path string) error {
 		if !slices.ContainsFunc(old, func(name string) bool { return filepath.Base(name) == filepath.Base(path) }) {
@@ -98,6 +99,38 @@ func TestAPinIsCopiedAroundBadSectors(t *testing.T) {
 			}
 			f.awaitPins()
 			f.membersProve(f.pinned)
+		})
+	}
+}
+
+// The node cannot read any of its store, so the shard looks absent. Its peers have the newest cut, and not the pin.
+func TestARepairDoesNotOutrankTheLastCopyOfAPin(t *testing.T) {
+	t.Parallel()
+	for name, unpinned := range map[string]bool{"the reads come back": false, "the pin ends": true} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, shortWindow())
+			p, pin, then := c.nodes[0], c.pin(c.epoch()), c.shard()
+			c.put(keys(0, keyCount)...)
+			c.seals(62) // The WAL lets go of the batches.
+			c.blockRepairsTo(then.Cut.Seq)
+			for _, other := range c.nodes[1:] {
+				c.wipe(other)
+				c.everyReplicaServes()
+			}
+			p.stop()
+			c.Blocked = nil
+			c.failOldFiles(p, node.StoreDir)
+			p.resume()
+			c.put(keyName(1))
+			if c.seals(10); unpinned {
+				c.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
+				c.everyReplicaServes()
+				return
+			}
+			c.heal()
+			c.seals(5)
+			c.awaitPins()
+			c.membersProve(pin)
 		})
 	}
 }
