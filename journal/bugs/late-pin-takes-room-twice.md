@@ -13,6 +13,6 @@ copied, a block that it lacks or an annex, nor a row that is ahead of the shard'
 
 A repair that went through every pin first was not built. It cannot serve a pin that is made after the repair, nor a shard that has no quorum and must not wait.
 
-**Test.** `TestAPinThatIsCopiedLateSharesItsRecords`, `TestADamagedCopyOfAPinDoesNotReplaceTheNewestRecords`, `TestAFoldMergesNoRowsAroundABackfill` and the store's model. In the tester's script the node now stores 461 MiB beside its peer's 521, and is ready.
+**Test.** `TestAPinThatIsCopiedLateSharesItsRecords`, `TestADamagedCopyOfAPinDoesNotReplaceTheNewestRecords`, `TestAFoldMergesNoRowsAroundABackfill` and the store's model. In the tester's script the node is now ready, and stored 461 and 518 MiB in two runs, beside its peer's 521 and 469.
 
 **Cost.** Such a node still fetches the shared records twice. The folds of a shard with a pin make one more pass over their rows, and read and hash the older value of each pair.
