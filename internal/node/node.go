@@ -33,6 +33,9 @@ import (
 // StoreDir is the folder of the store, inside that of the node.
 const StoreDir = "pages"
 
+// pastDir is that of the read path.
+const pastDir = "past"
+
 // Config describes a node.
 type Config struct {
 	Self        wire.Peer
@@ -138,7 +141,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 		return nil, err
 	}
 	n.reads, err = reads.New(reads.Config{
-		Self: config.Self, Settings: config.Settings, Store: n.store,
+		Self: config.Self, Settings: config.Settings, Store: n.store, FS: fs, Dir: fs.PathJoin(dir, pastDir),
 		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
 		Ask: n.askForReader, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
 		PinFailed: func(shard uint32, seq uint64) { n.reportFailedRead(shard, seq, nil) },

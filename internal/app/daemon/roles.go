@@ -7,14 +7,17 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/app/webui"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/api"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
 	"github.com/shardroot/shardroot/internal/sealer/planner"
@@ -52,6 +55,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 			rest = n.Reads().KeepMap()
 		}
 	}()
+	go p.keepPast(ctx, n.Reads())
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
@@ -63,6 +67,18 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 		},
 	})
 	return n, nodeSite{webui.Wrap(site), site}, nil
+}
+
+func (p *process) keepPast(ctx context.Context, service *reads.Service) {
+	warnings := rate.Sometimes{Interval: time.Minute}
+	for rest := time.Duration(0); wait.For(ctx, rest); {
+		var err error
+		if rest, err = service.KeepPast(); err != nil {
+			warnings.Do(func() {
+				p.Log.Warn("past epochs cannot be stored, so reads of them need a sealer", "error", err.Error())
+			})
+		}
+	}
 }
 
 func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler, error) {

@@ -10,7 +10,7 @@ func init() { register(150, &TileRequest{}, &TileReply{}) }
 
 // The root log's tiles are those of c2sp.org/tlog-tiles. No log reaches maxTileLevel.
 const (
-	tileHeight   = 8
+	TileHeight   = 8
 	maxTileLevel = 6
 )
 
@@ -20,11 +20,11 @@ type TileRequest struct{ tlog.Tile }
 
 // Within reports whether the tile is well formed and lies in a log of a given size.
 func (r *TileRequest) Within(size uint64) bool {
-	if r.H != tileHeight || r.L < -1 || r.L > maxTileLevel || r.N < 0 || r.W < 1 || r.W > 1<<tileHeight {
+	if r.H != TileHeight || r.L < -1 || r.L > maxTileLevel || r.N < 0 || r.W < 1 || r.W > 1<<TileHeight {
 		return false
 	}
-	inLevel := size >> (tileHeight * max(r.L, 0))
-	return uint64(r.N) <= inLevel>>tileHeight && uint64(r.N)<<tileHeight+uint64(r.W) <= inLevel
+	inLevel := size >> (TileHeight * max(r.L, 0))
+	return uint64(r.N) <= inLevel>>TileHeight && uint64(r.N)<<TileHeight+uint64(r.W) <= inLevel
 }
 
 // Walk implements codec.Walker.

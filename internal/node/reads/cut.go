@@ -86,14 +86,14 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 		shard := state.layout[i].shard
 		return s.oldSource(cutName{epoch, shard}, key, oneKey, func() (*cut, error) { return s.unpack(state, i, v.holdingOf(shard)) })
 	}
-	// The node was not told of the key at that epoch, or has forgotten. A sealer knows
+	// The node was not told of the key at that epoch, or has forgotten. Its disk or a sealer knows
 	// which shard had it: perhaps one on this disk, which has since split the key off.
 	h := v.holding(key)
 	if h == nil && (state == nil || i >= 0 || slices.Contains(v.pins, epoch)) {
 		h = v.holdingBelow(key)
 	}
 	if h != nil {
-		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.fetchCut(v, epoch, key) })
+		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key) })
 	}
 	return source{}, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
 }
@@ -118,6 +118,18 @@ func (s *Service) oldSource(name cutName, key []byte, oneKey bool, makeCut func(
 		s.oldCuts.put(name, c, size)
 	}
 	return src, err
+}
+
+// recallCut returns the shard that held key at epoch, from the disk or else from a sealer.
+func (s *Service) recallCut(v *view, epoch uint64, key []byte) (*cut, error) {
+	root, shards, err := s.storedEpoch(epoch, func(shard *wire.SealedShard) bool { return shard.Covers(key) })
+	if err != nil || len(shards) == 0 {
+		return s.fetchCut(v, epoch, key)
+	}
+	s.keepRoot(root)
+	c := new(cut)
+	c.fill(rangeOf(&shards[0].ShardState), epoch, &shards[0], v.holdingOf(shards[0].Shard))
+	return c, nil
 }
 
 // fetchCut asks a sealer for the shard that held key at epoch.
@@ -150,8 +162,13 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 }
 
 // Cuts asks a sealer for some shards as they were at a provable epoch. It leaves out those that were made later.
+// KeepPast stores the answer.
 func (s *Service) Cuts(epoch uint64, shards []uint32) ([]wire.SealedShard, error) {
-	reply, err := ask[*wire.EpochReply](s, &wire.EpochRequest{Epoch: epoch, Shards: shards})
+	return s.cuts(ask, epoch, shards)
+}
+
+func (s *Service) cuts(ask func(*Service, wire.Message) (*wire.EpochReply, error), epoch uint64, shards []uint32) ([]wire.SealedShard, error) {
+	reply, err := ask(s, &wire.EpochRequest{Epoch: epoch, Shards: shards})
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +176,11 @@ func (s *Service) Cuts(epoch uint64, shards []uint32) ([]wire.SealedShard, error
 	if err != nil {
 		return nil, err
 	}
-	return reply.Shards, s.checkTops(root, reply.Shards)
+	if err := s.checkTops(root, reply.Shards); err != nil {
+		return nil, err
+	}
+	s.noteFetched(root, reply.Shards)
+	return reply.Shards, nil
 }
 
 // formerHolders returns who may have key as of c's epoch, besides those who hold it now.

@@ -15,6 +15,7 @@ import (
 type Root struct {
 	verify.Header
 	LogSize uint64 // of the checkpoint in Signed
+	logHash tlog.Hash
 	Signed  []byte
 }
 
@@ -33,7 +34,7 @@ func rootOf(parsed *verify.SignedRoot, signed []byte, epoch uint64) (*Root, erro
 		return nil, fmt.Errorf("got the root of epoch %d, want %d", parsed.Epoch, epoch)
 	}
 	// The copy lets the rest of the message go.
-	return &Root{Header: parsed.Header, LogSize: parsed.Checkpoint.Size, Signed: bytes.Clone(signed)}, nil
+	return &Root{Header: parsed.Header, LogSize: parsed.Checkpoint.Size, logHash: parsed.Checkpoint.Hash, Signed: bytes.Clone(signed)}, nil
 }
 
 // learnRoot checks a Notice's root, and extends the log and the registry key by it.
@@ -77,7 +78,10 @@ func (s *Service) Root(epoch uint64) (*Root, error) {
 	if root, ok := s.oldRoots.get(epoch); ok {
 		return root, nil
 	}
-	root, err := s.askRoot(epoch)
+	root, _, err := s.storedEpoch(epoch, func(*wire.SealedShard) bool { return false })
+	if err != nil {
+		root, err = s.askRoot(epoch)
+	}
 	if err == nil {
 		s.keepRoot(root)
 	}
@@ -99,7 +103,11 @@ func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 	if last := s.lastConsistency.Load(); last != nil && last.oldSize == oldSize && last.newSize == newSize {
 		return last.proof, nil
 	}
-	if proof, err := s.tail.Consistency(oldSize, newSize); err == nil {
+	proof, err := s.tail.Consistency(oldSize, newSize)
+	if err != nil {
+		proof, err = s.storedConsistency(oldSize, newSize)
+	}
+	if err == nil {
 		s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
 		return proof, nil
 	}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
@@ -29,6 +31,11 @@ type Config struct {
 	Self     wire.Peer
 	Settings wire.Settings
 	Store    *store.Store
+	// Dir is a folder of FS for what KeepPast stores.
+	FS  vfs.FS
+	Dir string
+	// LogEpochs, unless zero, is how far back the root log is kept there.
+	LogEpochs uint64
 	// MemoryBytes bounds the caches and the record of the window.
 	MemoryBytes int64
 	Cores       int // that the node computes on
@@ -48,7 +55,7 @@ type Config struct {
 	Now func() time.Time
 }
 
-// tailEpochs is how far back consistency proofs need no sealer.
+// tailEpochs is how far back consistency proofs come from memory.
 const tailEpochs = 2048
 
 // A Service answers reads.
@@ -67,6 +74,7 @@ type Service struct {
 	refreshed, silentUntil atomic.Pointer[time.Time]
 
 	tail      *rootlog.Tail
+	past      *past
 	directory directory
 	gate      gate
 	heat      heat
@@ -103,6 +111,7 @@ func New(cfg Config) (*Service, error) {
 		cfg: cfg, params: key.Params(), checker: commitment.NewChecker(key.Params(), *key.VerifyingKey()),
 		lagEpochs: lagEpochs(cfg.Settings.EpochInterval),
 		tail:      rootlog.NewTail(tailEpochs),
+		past:      newPast(),
 		gate:      newGate(cfg.Cores, cfg.MemoryBytes),
 		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
 		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),

@@ -14,7 +14,7 @@ import (
 
 // This file remembers the window (R16) in little memory. Only the last few
 // epochs hold Versions. An older one is packed into bytes, and one that no
-// longer fits the budget, or precedes this boot, is left to the sealers.
+// longer fits the budget, or precedes this boot, is read from the disk.
 
 // recentEpochs is how many epochs stay unpacked.
 const recentEpochs = 3

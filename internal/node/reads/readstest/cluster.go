@@ -33,6 +33,7 @@ type Options struct {
 	Nodes       int
 	PageRecords int
 	Window      uint64
+	LogEpochs   uint64
 	MemoryBytes int64 // of each read path and of each store
 }
 
@@ -73,6 +74,8 @@ type Node struct {
 	ID    wire.Peer
 	Reads *reads.Service
 	Store *store.Store
+	// Disk has the read path's folder, PastDir.
+	Disk vfs.FS
 	// Heads holds the newest version of each shard.
 	Heads map[uint32]*store.Version
 	// Deaf makes the node miss notices.
@@ -84,6 +87,9 @@ type Node struct {
 
 	provers []atomic.Pointer[commitment.Prover]
 }
+
+// PastDir is the folder of each node's read path.
+const PastDir = "past"
 
 // New returns a Cluster that has sealed epoch 0.
 func New(tb testing.TB, o Options) *Cluster {
@@ -104,7 +110,7 @@ func New(tb testing.TB, o Options) *Cluster {
 	c.Verifier = verify.NewVerifier(c.Key)
 	c.Settings = wire.Settings{RegistryKey: c.Key.Bytes(), PageRecords: o.PageRecords, EpochInterval: 2 * time.Second, WindowEpochs: o.Window}
 	for i := range o.Nodes {
-		n := &Node{ID: wire.Node(i + 1), Heads: map[uint32]*store.Version{}, provers: make([]atomic.Pointer[commitment.Prover], o.Shape.Shards())}
+		n := &Node{ID: wire.Node(i + 1), Disk: vfs.NewMem(), Heads: map[uint32]*store.Version{}, provers: make([]atomic.Pointer[commitment.Prover], o.Shape.Shards())}
 		n.Store, err = store.Open(vfs.NewMem(), "store", store.Options{Params: c.setup.Params, PageRecords: o.PageRecords, MemoryBytes: o.MemoryBytes})
 		c.must(err)
 		tb.Cleanup(func() { n.Store.Close() })
@@ -140,6 +146,7 @@ func (c *Cluster) Restart(n *Node) {
 	var err error
 	n.Reads, err = reads.New(reads.Config{
 		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.answer,
+		FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
 		Replica: func(shard uint32) *commitment.Prover {

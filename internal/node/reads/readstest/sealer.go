@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/mod/sumdb/tlog"
+
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -83,6 +85,9 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return reply, nil
 	case *wire.RootRequest:
 		return c.answerRoot(r, newest)
+	case *wire.TileRequest:
+		data, err := tlog.ReadTileData(r.Tile, c.log)
+		return &wire.TileReply{Data: data}, err
 	case *wire.MapRequest:
 		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
 		for _, s := range c.shards {

@@ -1,0 +1,198 @@
+package reads
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/sys/line"
+)
+
+// This file keeps on disk what reads of the past need from the sealers, so that they go on when
+// no sealer answers: the openings of the provable epochs, and the root log's hashes.
+//
+// The folder is only a cache. Nothing in it is synced, all is checked against a signed
+// root whenever it is read, and what is missing or wrong is fetched again.
+
+const (
+	// pastTurns is how many readers use the folder at once.
+	pastTurns = 4
+	// After pastTimeout a reader leaves the disk, which may hang, and asks a sealer.
+	pastTimeout = line.MaxWait + 500*time.Millisecond
+	// maxPastRest is the longest that a new epoch is in memory alone.
+	maxPastRest = time.Second
+	// pastStepFiles bounds the files of each kind that one call of KeepPast checks or writes.
+	pastStepFiles = 64
+	maxDoubts     = 1024
+	doubtedFile   = -1
+)
+
+var errPastSlow = errors.New("the disk is slow")
+
+// A pastName names a file: a tile of the root log, or with epochLevel an epoch.
+type pastName struct {
+	level  int
+	number uint64
+}
+
+const epochLevel = -1
+
+func (n pastName) String() string {
+	if n.level == epochLevel {
+		return fmt.Sprint("epoch.", n.number)
+	}
+	return fmt.Sprint("tile.", n.level, ".", n.number)
+}
+
+func parsePastName(text string) (n pastName, ok bool) {
+	if _, err := fmt.Sscanf(text, "tile.%d.%d", &n.level, &n.number); err != nil {
+		n.level = epochLevel
+		_, _ = fmt.Sscanf(text, "epoch.%d", &n.number) // Any other text fails the comparison.
+	}
+	return n, n.String() == text
+}
+
+type past struct {
+	line *line.Line
+
+	mu      sync.Mutex
+	doubted map[pastName]bool
+	fetched map[uint64]*epochRecord // by Cuts, and not yet written
+
+	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
+	// is known to be right: so many hashes of a tile, or 1 for an epoch. Or it has doubtedFile.
+	files  map[pastName]int
+	credit time.Duration // for requests to the sealers
+}
+
+func newPast() *past {
+	return &past{line: line.New(pastTurns), doubted: map[pastName]bool{}, fetched: map[uint64]*epochRecord{}}
+}
+
+// KeepPast writes the newest epochs to disk, deletes what is no longer needed, and fetches
+// some of what the node has missed. It returns when to call it again, and what the disk
+// refused. Calls must not overlap. No reader waits for it.
+func (s *Service) KeepPast() (rest time.Duration, err error) {
+	p, v := s.past, s.view.Load()
+	if rest = min(maxPastRest, s.cfg.Settings.EpochInterval); v.empty() {
+		return rest, nil
+	}
+	if p.files == nil {
+		if p.files, err = s.listPast(); err != nil {
+			return rest, err
+		}
+	}
+	p.credit = min(p.credit, 0) + rest
+	tiles := wantedTiles(v, cmp.Or(s.cfg.LogEpochs, defaultLogEpochs))
+	for name := range p.files {
+		if name.level == epochLevel && s.provable(v, name.number) != nil || name.level != epochLevel && !tiles.has(name) {
+			if e := s.cfg.FS.Remove(s.pastPath(name)); e == nil || errors.Is(e, fs.ErrNotExist) {
+				delete(p.files, name)
+			} else {
+				err = e
+			}
+		}
+	}
+	p.takeDoubts()
+	// What memory has goes first, since a request may wait long for a sealer.
+	missed, e := s.keepEpochs(v)
+	err = errors.Join(err, e, s.keepTiles(v, tiles))
+	if err == nil {
+		s.fetchEpochs(v, missed)
+	} else if errors.Is(err, fs.ErrNotExist) {
+		p.files = nil // The folder was deleted.
+	}
+	return rest, err
+}
+
+// mayAsk reports whether to make a request now. All nodes together make one in gap.
+func (s *Service) mayAsk(gap time.Duration) bool {
+	if s.past.credit <= 0 {
+		return false
+	}
+	s.past.credit -= gap * time.Duration(s.nodeCount())
+	return true
+}
+
+// nodeCount is about how many nodes there are.
+func (s *Service) nodeCount() int {
+	if m := s.directory.current.Load(); m != nil {
+		return len(m.peers)
+	}
+	return s.cfg.Self.Number()
+}
+
+func (s *Service) pastPath(name pastName) string { return s.cfg.FS.PathJoin(s.cfg.Dir, name.String()) }
+
+func (s *Service) listPast() (map[pastName]int, error) {
+	if err := s.cfg.FS.MkdirAll(s.cfg.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	texts, err := s.cfg.FS.List(s.cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	files := map[pastName]int{}
+	for _, text := range texts {
+		if name, ok := parsePastName(text); ok {
+			files[name] = 0
+		}
+	}
+	return files, nil
+}
+
+// writePast writes a file in place. A tile only grows, so its readers are not disturbed.
+func (s *Service) writePast(name pastName, data []byte, right int) error {
+	f, err := s.cfg.FS.OpenReadWrite(s.pastPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.past.files[name] = 0
+	_, err = f.WriteAt(bytes.Clone(data), 0)
+	if err = errors.Join(err, f.Close()); err == nil {
+		s.past.files[name] = right
+	}
+	return err
+}
+
+// doubt tells KeepPast that a reader has missed a file, or found it wrong.
+func (p *past) doubt(name pastName) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.doubted) < maxDoubts {
+		p.doubted[name] = true
+	}
+}
+
+func (p *past) takeDoubts() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for name := range p.doubted {
+		if _, ok := p.files[name]; ok {
+			p.files[name] = doubtedFile
+		}
+	}
+	clear(p.doubted)
+}
+
+// readPast runs read for a reader, in a turn and for a bounded time.
+func readPast[T any](s *Service, read func() (T, error)) (none T, _ error) {
+	var value T
+	var err error
+	if !s.cfg.Within(pastTimeout, func() {
+		var turn line.Turn
+		if err = turn.Enter(s.past.line); err == nil {
+			defer turn.Leave()
+			value, err = read()
+		}
+	}) {
+		return none, errPastSlow
+	}
+	return value, err
+}
