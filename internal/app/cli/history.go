@@ -107,6 +107,9 @@ func (a *app) showVerdict(object any, r *history.Report, circumstances string) e
 		r.Sealed, r.Superseded, r.ConditionsFailed, r.Refused, r.Unknown, r.Retries)
 	fmt.Fprintf(&text, "checked: %s of %s, %s, %s, %s recomputed; longest root gap %.1f s\n", count(r.Proofs, "proof"), count(r.Keys, "key"),
 		count(r.Epochs, "root"), count(r.Audits, "audit"), count(r.ShardsRecounted, "shard"), float64(r.MaxRootGapMs)/1000)
+	if r.ServiceMs > 0 {
+		fmt.Fprintf(&text, "service: demanded for %.0f s, except near %s of the machine\n", float64(r.ServiceMs)/1000, count(r.Stalls, "stall"))
+	}
 	if err := a.print(object, "%s%s%s", &text, count(r.Violations, "violation"), circumstances); err != nil || r.Violations == 0 {
 		return err
 	}

@@ -1,8 +1,8 @@
 // Package chaos runs a local cluster of real processes under load and injects
 // faults into it, while package history records what clients see.
 //
-// Faults stay within what the promises cover: the cluster is whole before each
-// one, and each destroys at most one disk. A seed fixes the faults, their order
+// Faults stay within what the promises cover: they come in rounds, in which they may overlap.
+// The cluster is whole before each round, and a round destroys at most one disk. A seed fixes the faults, their order
 // and their victims, but not the timing of the processes.
 package chaos
 
@@ -40,11 +40,11 @@ type Options struct {
 	Seed     uint64
 	// Faults names the faults to draw from. Empty means all.
 	Faults []string
-	// Done, unless nil, is told of each fault once the cluster is whole again.
+	// Done, unless nil, is told of each round once the cluster is whole again.
 	Done func(Injected)
 }
 
-// Injected describes one fault.
+// Injected describes one round. The names of faults that overlapped are joined by "+".
 type Injected struct {
 	Fault  string   `json:"fault"`
 	AtMs   int64    `json:"at_ms"`
@@ -77,7 +77,7 @@ func (o *Options) Validate() error {
 	return errors.Join(o.Cluster.Validate(), o.Load.Validate())
 }
 
-// A runner injects one fault at a time.
+// A runner injects one round of faults at a time.
 type runner struct {
 	Options
 	ctx      context.Context
@@ -90,6 +90,7 @@ type runner struct {
 	layout   *client.Layout // after the last fault
 	result   Result
 	joins    int
+	keptFrom uint64 // the first epoch since the last lossy fault
 
 	mu sync.Mutex
 	// mayEnd holds the processes whose end would be no surprise.
@@ -134,6 +135,7 @@ func (r *runner) run() (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	r.Load.Local = history.Local{Dir: r.cluster.Dir, EpochInterval: r.cluster.Spec.EpochInterval, WindowEpochs: r.cluster.Spec.WindowEpochs}
 	if r.recorder, err = history.Record(r.ctx, r.config, file, r.Load); err != nil {
 		return err
 	}
@@ -148,41 +150,6 @@ func (r *runner) run() (err error) {
 	}
 	r.reportCrashes()
 	return err
-}
-
-// injectAll deals faults from a shuffled deck, so that a long run has them all.
-func (r *runner) injectAll() error {
-	var deck []fault
-	dealer := rand.New(rand.NewPCG(r.Seed, 0))
-	if err := r.heal(); err != nil {
-		return err
-	}
-	for started := time.Now(); time.Since(started) < r.Duration && r.ctx.Err() == nil; deck = deck[1:] {
-		if len(deck) == 0 {
-			deck = slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
-				return len(r.Faults) > 0 && !slices.Contains(r.Faults, f.name)
-			})
-			dealer.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
-		}
-		r.result.Faults++
-		count := r.result.Faults
-		// Each fault has its own source, so that what one draws cannot shift the next.
-		r.rand, r.steps = rand.New(rand.NewPCG(r.Seed, uint64(count))), nil
-		done := Injected{Fault: deck[0].name, AtMs: time.Since(started).Milliseconds()}
-		r.recorder.Notef("fault %d: %s", count, done.Fault)
-		err := deck[0].inject(r)
-		ended := time.Now()
-		if err == nil {
-			err = r.heal()
-		}
-		if r.reportCrashes(); err != nil {
-			return fmt.Errorf("fault %d, %s %q: %w", count, done.Fault, r.steps, err)
-		}
-		if done.Steps, done.HealMs = r.steps, time.Since(ended).Milliseconds(); r.Done != nil {
-			r.Done(done)
-		}
-	}
-	return nil
 }
 
 var errStalled = errors.New("the cluster did not recover")

@@ -13,43 +13,59 @@ const (
 	keysProvenApart = 2000
 )
 
-// A fault is injected into a whole cluster. It may leave processes dead or
-// paused, and links cut.
+// A fault may leave processes dead or paused, and links cut.
 type fault struct {
 	name   string
 	inject func(*runner) error
+	traits trait
 }
 
+// A trait says what a fault needs, and what it leaves of the promises.
+type trait uint8
+
+const (
+	// A single fault strikes one process. If no other overlaps it, service goes on.
+	single trait = 1 << iota
+	// A lossy fault may destroy what one disk holds.
+	lossy
+	// A fussy fault must start in a whole cluster, because it asks something of it.
+	fussy
+	// A companion may overlap other faults.
+	companion
+)
+
+func (f fault) is(t trait) bool { return f.traits&t != 0 }
+
 var faults = slices.Concat(
-	forEachRole("kill", (*runner).killOne),
-	forEachRole("pause", (*runner).pauseOne),
-	forEachRole("isolate", (*runner).isolate),
-	forEachRole("crash-loop", (*runner).crashLoop),
-	forEachRole("wipe", (*runner).wipe),
-	forEachRole("restore", (*runner).restore),
-	forEachRole("corrupt", (*runner).corrupt),
-	forEachRole("twin", (*runner).twin),
+	forEachRole("kill", (*runner).killOne, single|companion),
+	forEachRole("pause", (*runner).pauseOne, single|companion),
+	forEachRole("isolate", (*runner).isolate, single|companion),
+	forEachRole("crash-loop", (*runner).crashLoop, single|companion),
+	forEachRole("wipe", (*runner).wipe, single|lossy),
+	forEachRole("restore", (*runner).restore, single|lossy),
+	forEachRole("corrupt", (*runner).corrupt, single|lossy),
+	forEachRole("twin", (*runner).twin, lossy),
 	[]fault{
-		{"partition", (*runner).partition},
-		{"flaky-links", (*runner).flakyLinks},
-		{"lose-quorum", (*runner).loseQuorum},
-		{"lose-sealers", (*runner).loseSealers},
-		{"old-majority", (*runner).oldMajority},
-		{"old-sealers", (*runner).oldSealers},
-		{"wrong-clock", (*runner).wrongClock},
-		{"overload", (*runner).overload},
-		{"restart-all", (*runner).restartAll},
-		{"restart-apart", (*runner).restartApart},
-		{"storm", (*runner).storm},
-		{"drain-node", (*runner).drain},
-		{"replace-node", (*runner).replace},
+		{"partition", (*runner).partition, companion},
+		{"flaky-links", (*runner).flakyLinks, companion},
+		{"lose-quorum", (*runner).loseQuorum, fussy},
+		{"lose-sealers", (*runner).loseSealers, companion},
+		{"old-majority", (*runner).oldMajority, lossy},
+		{"old-sealers", (*runner).oldSealers, fussy},
+		{"wrong-clock", (*runner).wrongClock, 0},
+		{"overload", (*runner).overload, companion},
+		{"restart-all", (*runner).restartAll, companion},
+		{"restart-apart", (*runner).restartApart, fussy},
+		{"storm", (*runner).storm, 0},
+		{"drain-node", (*runner).drain, fussy},
+		{"replace-node", (*runner).replace, fussy | lossy},
 	},
 )
 
-func forEachRole(name string, inject func(*runner, process) error) []fault {
+func forEachRole(name string, inject func(*runner, process) error, traits trait) []fault {
 	return []fault{
-		{name + "-node", func(r *runner) error { return inject(r, r.node()) }},
-		{name + "-sealer", func(r *runner) error { return inject(r, r.sealer()) }},
+		{name + "-node", func(r *runner) error { return inject(r, r.node()) }, traits},
+		{name + "-sealer", func(r *runner) error { return inject(r, r.sealer()) }, traits},
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/operator"
@@ -82,11 +83,15 @@ func (r *runner) replace() error {
 	}
 	r.hold()
 	r.kill(old)
-	if err := r.cluster.DropNode(old); err != nil {
-		return err
-	}
 	r.config.Seeds = append(r.config.Seeds, joined.URL)
-	if err := r.amend("remove", old, wire.Amendment{Remove: old.Folder.Self.ID, Force: true}); err != nil {
+	err = r.amend("remove", old, wire.Amendment{Remove: old.Folder.Self.ID, Force: true})
+	if err == nil {
+		err = r.cluster.DropNode(old)
+	} else if r.keptFrom > 0 && strings.Contains(err.Error(), "may have the last copy") {
+		r.step("keep, for an epoch that earlier faults took from the others,", old)
+		err = nil
+	}
+	if err != nil {
 		return err
 	}
 	return r.storm()

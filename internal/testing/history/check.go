@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/shardroot/shardroot/verify"
 )
@@ -41,6 +42,7 @@ type run struct {
 	audits      auditState
 	dates       dates
 	demands     []*demand
+	service     service
 	ended       bool
 }
 
@@ -59,6 +61,7 @@ func (c *checker) checkRun(history io.Reader) error {
 	r.checkKeys()
 	r.checkDemands()
 	r.checkDates()
+	r.checkService()
 	// A recording that was cut short has not fetched all its evidence.
 	if !r.ended {
 		r.violatef(NoProgress, "the recording did not reach its end, so only its safety was checked")
@@ -78,7 +81,7 @@ func (r *run) take(e *Event) error {
 	case e.Result != nil:
 		return r.takeResult(e.Result, e.Ms)
 	case e.Read != nil:
-		r.takeRead(e.Read)
+		r.takeRead(e.Read, e.Ms)
 	case e.Root != nil:
 		r.takeRoot(e.Root)
 		r.dates.seen(e.Root.Epoch, e.Ms)
@@ -87,9 +90,11 @@ func (r *run) take(e *Event) error {
 	case e.Pages != nil:
 		return r.takePages(e.Pages)
 	case e.Demand != nil:
-		r.demands = append(r.demands, &demand{Demand: e.Demand, from: r.line, floor: r.last})
+		r.demands = append(r.demands, &demand{Demand: e.Demand, span: span{fromMs: e.Ms}, from: r.line, floor: r.last})
 	case e.Release != nil:
-		r.release(e.Release)
+		r.release(e.Release, e.Ms)
+	case e.StallMs > 0:
+		r.service.stalls = append(r.service.stalls, span{e.Ms - e.StallMs, e.Ms + aftermath.Milliseconds()})
 	case e.Lie != "":
 		r.violatef(BadProof, "line %d: %s", r.line, e.Lie)
 	case e.Failure != "":
@@ -102,6 +107,7 @@ func (r *run) take(e *Event) error {
 
 func (r *run) start(s *Start) error {
 	r.dates = dates{s.Time, map[uint64]int64{}, map[uint64]int64{}}
+	r.service = service{interval: time.Duration(s.EpochMs) * time.Millisecond, window: s.WindowEpochs}
 	key, err := verify.ParseRegistryKey(s.RegistryKey)
 	switch {
 	case err != nil:

@@ -67,18 +67,26 @@ func (p tape) proof(t *testing.T, ofRange bool) *Read {
 	})].Read
 }
 
+// record starts to record a cluster.
+func record(t *testing.T, c *e2e.Cluster) (*Recorder, *bytes.Buffer) {
+	config, err := client.LoadConfig(c.ConfigPath())
+	e2e.Check(t, err)
+	options, out := DefaultOptions(), new(bytes.Buffer)
+	options.Rate, options.FullAudit = 30, true
+	options.Local = Local{Dir: t.TempDir(), EpochInterval: c.Spec.EpochInterval, WindowEpochs: c.Spec.WindowEpochs}
+	r, err := Record(t.Context(), config, out, options)
+	e2e.Check(t, err)
+	return r, out
+}
+
 // recordOutage records a real cluster that loses two nodes and gets them back.
 func recordOutage(t *testing.T) (*e2e.Cluster, []byte) {
 	c := e2e.Start(t, func(o *devcluster.Options) { o.Spec.WindowEpochs = 10_000 })
-	config, err := client.LoadConfig(c.ConfigPath())
-	e2e.Check(t, err)
-	options := DefaultOptions()
-	options.Rate, options.FullAudit = 30, true
-	var out bytes.Buffer
-	r, err := Record(t.Context(), config, &out, options)
-	e2e.Check(t, err)
+	r, out := record(t, c)
+	release := r.DemandService(0)
 	r.DemandWrites(t.Context(), maxShards)
 	r.readMany(t.Context(), nil, 0, []byte("k"))
+	release()
 	_, holders := c.Holders(t, []byte("k"))
 	holders[0].Kill()
 	holders[1].Kill()
@@ -255,6 +263,7 @@ func TestCheckerPassesTheTruthAndFailsEachForgery(t *testing.T) {
 		})
 	}
 
+	t.Run("service", func(t *testing.T) { testService(t, cluster, truth) })
 	t.Run("two recorders that saw different roots", func(t *testing.T) {
 		other := tape{original[0], twin(t, func(h *verify.Header) { h.Root = verify.Root{0x40} })}
 		report, err := Check(bytes.NewReader(truth), other.reader(t))

@@ -10,6 +10,7 @@ import (
 // A demand is a Demand with the lines between which it held.
 type demand struct {
 	*Demand
+	span
 	from, to int    // to is 0 until it is released
 	floor    uint64 // the newest epoch seen before it
 
@@ -20,10 +21,10 @@ type demand struct {
 	moved, excused []uint32
 }
 
-func (r *run) release(release *Release) {
+func (r *run) release(release *Release, ms int64) {
 	for _, d := range r.demands {
 		if d.ID == release.ID {
-			d.to, d.excused, d.frozen = r.line, release.Excused, nil
+			d.to, d.toMs, d.excused, d.frozen = r.line, ms, release.Excused, nil
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"unique"
 
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -58,10 +59,16 @@ func (read *Read) keys() (keys [][]byte) {
 	return keys
 }
 
-func (r *run) takeRead(read *Read) {
+func (r *run) takeRead(read *Read, ms int64) {
 	switch {
 	case read.Refusal != "":
 		r.ReadsRefused++
+		f := failure{span: span{ms - read.TookMs, ms}, line: r.line, read: read}
+		if read.At != nil && read.Refusal == string(httpwire.OutsideWindow) {
+			r.service.disowned = append(r.service.disowned, f)
+		} else if read.GaveUp {
+			r.service.failures = append(r.service.failures, f)
+		}
 		return
 	case read.At != nil && read.Epoch != *read.At:
 		r.violatef(BadProof, "line %d: %s answered for epoch %d when asked for %d", r.line, read.Node, read.Epoch, *read.At)

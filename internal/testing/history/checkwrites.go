@@ -92,6 +92,9 @@ func (r *run) takeResult(result *Result, ms int64) error {
 	if w == nil {
 		return fmt.Errorf("a result of write %d, which was not sent", result.Op)
 	}
+	if result.GaveUp {
+		r.service.failures = append(r.service.failures, failure{span: span{w.sentMs, ms}, line: r.line, result: result})
+	}
 	fate, err := fateOf(result)
 	if w.results++; w.results > 1 {
 		r.Retries++

@@ -56,6 +56,13 @@ func (r *Recorder) DemandWrites(ctx context.Context, shards int) {
 	writing.Wait()
 }
 
+// DemandService requires timely roots, outcomes and proofs until release is called. Call it when
+// the cluster is whole, and let at most one process be faulty. No disk may have lost an epoch from keptFrom on.
+func (r *Recorder) DemandService(keptFrom uint64) (release func()) {
+	end := r.demand(Demand{Kind: MustServe, KeptFrom: keptFrom}, nil)
+	return func() { end() }
+}
+
 // DemandCopies requires two nodes to prove each of the given number of keys from
 // their own replicas, and takes those that were acknowledged last. It shows what
 // the disks hold if the nodes have restarted and cannot reach each other.

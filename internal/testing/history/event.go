@@ -29,7 +29,7 @@ type Hex = httpwire.Hex
 //	{"ms":8,"sent":{"op":1,"key":"9f3c01","value":"MQ==","if_absent":true}}
 //	{"ms":1520,"result":{"op":1,"outcome":"sealed","epoch":7}}
 type Event struct {
-	Ms int64 `json:"ms"` // since the start; for figures, and to judge the roots' dates
+	Ms int64 `json:"ms"` // since the start; for figures, and to judge the roots' dates and the service
 
 	Start   *Start   `json:"start,omitempty"`
 	Sent    *Sent    `json:"sent,omitempty"`
@@ -40,9 +40,10 @@ type Event struct {
 	Pages   *Pages   `json:"pages,omitempty"`
 	Demand  *Demand  `json:"demand,omitempty"`
 	Release *Release `json:"release,omitempty"`
-	Lie     string   `json:"lie,omitempty"`     // an answer that could not be parsed, or that the client rejected
-	Failure string   `json:"failure,omitempty"` // a crash or a stall
-	Note    string   `json:"note,omitempty"`    // such as a fault; not checked
+	Lie     string   `json:"lie,omitempty"`      // an answer that could not be parsed, or that the client rejected
+	Failure string   `json:"failure,omitempty"`  // a crash or a stall
+	StallMs int64    `json:"stall_ms,omitempty"` // for how long the registry's machine has just been short of processor or disk time
+	Note    string   `json:"note,omitempty"`     // such as a fault; not checked
 	End     bool     `json:"end,omitempty"`
 }
 
@@ -51,6 +52,9 @@ type Start struct {
 	Version     int       `json:"version"`
 	Time        time.Time `json:"time"`
 	RegistryKey []byte    `json:"registry_key"`
+	// These are known only of a registry on the recorder's machine.
+	EpochMs      int64  `json:"epoch_ms,omitempty"`
+	WindowEpochs uint64 `json:"window_epochs,omitempty"`
 }
 
 // Sent is a write about to be sent for the first time. Its key had no record
@@ -71,6 +75,8 @@ type Result struct {
 	Outcome string        `json:"outcome"`
 	Reason  client.Reason `json:"reason,omitempty"`
 	Epoch   uint64        `json:"epoch,omitempty"`
+	// GaveUp says that a client with the default patience got no outcome, and that nothing cut it short.
+	GaveUp bool `json:"gave_up,omitempty"`
 }
 
 // Read is a question about a key, several keys or a range, with the proof or the refusal.
@@ -86,6 +92,9 @@ type Read struct {
 	Refusal string `json:"refusal,omitempty"` // or any other reason for having no proof
 	Epoch   uint64 `json:"epoch,omitempty"`
 	Proof   []byte `json:"proof,omitempty"`
+	// GaveUp is as in a Result, and TookMs goes with it.
+	GaveUp bool  `json:"gave_up,omitempty"`
+	TookMs int64 `json:"took_ms,omitempty"`
 }
 
 // Root is a signed root that a node gave for an epoch.
@@ -135,6 +144,8 @@ type Demand struct {
 	Kind   Duty     `json:"kind"`
 	Keys   []Hex    `json:"keys,omitempty"`
 	Shards []uint32 `json:"shards,omitempty"`
+	// KeptFrom is the first epoch of which no disk has lost a copy before a MustServe.
+	KeptFrom uint64 `json:"kept_from,omitempty"`
 }
 
 // A Release ends a Demand.
@@ -157,6 +168,9 @@ const (
 	// MustFreeze means that Shards have no quorum: roots keep coming, the shards'
 	// commitments stay as they are, and writes to Keys are refused. Keys[i] lies in Shards[i].
 	MustFreeze Duty = "freeze"
+	// MustServe means that at most one process is faulty: roots come on time, and a client
+	// with the default patience gets an outcome for each write, and a proof for each read inside the window.
+	MustServe Duty = "serve"
 )
 
 // A log appends events to a history. It is safe for concurrent use.

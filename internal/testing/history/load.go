@@ -127,7 +127,10 @@ func (o *op) send(ctx context.Context, c *client.Client) client.Outcome {
 		return client.Unknown
 	}
 	r.roots.need(o.last.Epoch)
-	r.log.add(Event{Result: &Result{Op: o.number, Outcome: o.last.Outcome.String(), Reason: o.last.Reason, Epoch: o.last.Epoch}})
+	r.log.add(Event{Result: &Result{
+		Op: o.number, Outcome: o.last.Outcome.String(), Reason: o.last.Reason, Epoch: o.last.Epoch,
+		GaveUp: o.last.Epoch == 0 && c == r.patient && ctx.Err() == nil,
+	}})
 	if o.settled || o.last.Outcome == client.Unknown {
 		return o.last.Outcome
 	}
@@ -205,8 +208,9 @@ func (r *Recorder) readByClient(ctx context.Context, read *Read) {
 	if read.At != nil {
 		read.MinEpoch, options = 0, append(options, client.AtEpoch(*read.At))
 	}
+	asked := time.Now()
 	if answer, err := r.patient.Get(ctx, read.Key, options...); err != nil {
-		read.Refusal = err.Error()
+		read.fail(ctx, asked, err)
 	} else {
 		read.Node, read.Epoch, read.Proof = answer.Node, answer.Epoch, answer.Proof
 	}
@@ -225,9 +229,12 @@ func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, fi
 	if at != nil {
 		minEpoch, options = 0, append(options, client.AtEpoch(*at))
 	}
+	asked := time.Now()
 	many, err := r.patient.GetMany(ctx, keys, options...)
 	if err != nil {
-		r.addRead(&Read{Key: first, At: at, Refusal: err.Error()})
+		read := &Read{Key: first, At: at}
+		read.fail(ctx, asked, err)
+		r.addRead(read)
 		return
 	}
 	for _, part := range many.Parts {
@@ -237,6 +244,13 @@ func (r *Recorder) readMany(ctx context.Context, at *uint64, minEpoch uint64, fi
 		}
 		r.addRead(read)
 	}
+}
+
+// fail notes the patient client's error.
+func (read *Read) fail(ctx context.Context, asked time.Time, err error) {
+	_, hurried := ctx.Deadline()
+	read.Refusal, read.TookMs = err.Error(), time.Since(asked).Milliseconds()
+	read.GaveUp = ctx.Err() == nil && !hurried
 }
 
 func (r *Recorder) addRead(read *Read) {

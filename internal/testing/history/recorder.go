@@ -34,6 +34,15 @@ type Options struct {
 	FullAudit bool
 	// Patience is how long a healthy registry gets to meet a Demand.
 	Patience time.Duration
+	// Local is needed for DemandService.
+	Local Local
+}
+
+// Local describes a registry that runs on the recorder's machine. The zero value is any other.
+type Local struct {
+	Dir           string // on the disk that it uses
+	EpochInterval time.Duration
+	WindowEpochs  uint64
 }
 
 // DefaultOptions returns a load that a small cluster hardly notices.
@@ -80,7 +89,10 @@ func Record(ctx context.Context, config client.Config, w io.Writer, options Opti
 		return nil, client.ErrReadOnly
 	}
 	r := &Recorder{options: options, log: &log{started: time.Now(), out: bufio.NewWriter(w)}, http: newHTTPClient()}
-	r.log.add(Event{Start: &Start{Version: Version, Time: r.log.started, RegistryKey: config.RegistryKey}})
+	r.log.add(Event{Start: &Start{
+		Version: Version, Time: r.log.started, RegistryKey: config.RegistryKey,
+		EpochMs: options.Local.EpochInterval.Milliseconds(), WindowEpochs: options.Local.WindowEpochs,
+	}})
 	onBadAnswer := func(node string, err error) { r.log.add(Event{Lie: fmt.Sprintf("%s: %v", node, err)}) }
 	if r.patient, err = client.New(config, client.Options{OnBadAnswer: onBadAnswer}); err != nil {
 		return nil, err
@@ -112,6 +124,9 @@ func Record(ctx context.Context, config client.Config, w io.Writer, options Opti
 			_ = r.log.flush() // Close reports the error.
 		})
 	})
+	if options.Local.Dir != "" {
+		r.watching.Go(func() { r.takePulse(options.Local.Dir) })
+	}
 	return r, nil
 }
 

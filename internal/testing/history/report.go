@@ -23,6 +23,9 @@ const (
 	Guessed         Kind = "guessed"          // a shard without a quorum moved, or did not refuse
 	BadProof        Kind = "bad_proof"        // an answer did not verify, or was for another epoch
 	NoProgress      Kind = "no_progress"      // a healthy registry did not do its work
+	LateRoot        Kind = "late_root"        // roots paused where service is promised
+	RefusedWrite    Kind = "refused_write"    // a write was refused or left in doubt there
+	RefusedRead     Kind = "refused_read"     // a read inside the window was refused there, or called outside it anywhere
 )
 
 // A Violation is one broken promise.
@@ -52,6 +55,8 @@ type Report struct {
 
 	MaxRootGapMs int64 `json:"max_root_gap_ms"` // by the sealers' clocks
 	MaxAckMs     int64 `json:"max_ack_ms"`      // from a write's first attempt
+	ServiceMs    int64 `json:"service_ms"`      // for how long service was demanded
+	Stalls       int   `json:"stalls"`          // of the machine, near each of which it was not judged
 
 	kinds map[Kind]int
 }
