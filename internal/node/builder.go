@@ -198,6 +198,22 @@ func (b *builder) checker(a *attempt, state *wire.ShardState) func(commitment.Ve
 	}
 }
 
+// checkPinned returns store.ErrDamaged unless the store has a pinned cut whole, and it is the sealed one (R10).
+func (b *builder) checkPinned(a *attempt) error {
+	number, seq := a.state.Shard, a.state.Cut.Seq
+	if err := b.store.Check(number, seq); err != nil {
+		return err
+	}
+	version, err := b.store.At(number, seq)
+	if err == nil {
+		err = b.checker(a, &a.state)(version.Values())
+	}
+	if errors.Is(err, replica.ErrDiverged) {
+		return fmt.Errorf("%w: %w", store.ErrDamaged, err)
+	}
+	return err
+}
+
 // copyPinned stores a pinned cut from whichever peer has it. With past, the store has a later one.
 func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error {
 	target := repair.Target{

@@ -246,9 +246,9 @@ func (n *Node) checkPin(s *shard, c *pinnedCut) {
 	w, began := &n.upkeep.pins, n.env.Now()
 	w.tending = true
 	var err error
-	newest := false
+	a, newest := &attempt{state: c.state, slice: s.slice}, false
 	n.env.Go(machine.Patient, func() {
-		err = n.store.Check(c.state.Shard, c.seq())
+		err = n.recovery.builder.checkPinned(a)
 		storedSeq, _ := n.store.StoredSeq(c.state.Shard)
 		newest = storedSeq == c.seq()
 	}, func() {
