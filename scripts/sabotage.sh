@@ -15,29 +15,35 @@ sabotage() {
 	local name=$1 rule=$2 overlay='' text copy
 	shift 2
 	[[ $name =~ $only ]] || return 0
-	rm -rf "$work/internal"
+	rm -rf "$work/copies"
 	while [ $# -gt 0 ]; do
-		copy=$work/$1
+		copy=$work/copies/$1
 		if [ ! -e "$copy" ]; then
 			mkdir -p "$(dirname "$copy")" && cp "$1" "$copy"
 			overlay+="${overlay:+,}\"$PWD/$1\":\"$copy\""
 		fi
 		text=$(<"$copy")
-		[[ $text == *"$2"* ]] || { echo "$1 no longer has: $2" && exit 1; }
+		[[ $text == *"$2"* ]] || { echo "== without $name: STALE, as $1 no longer has: $2" && status=1 && return; }
 		printf '%s\n' "${text//"$2"/"$3"}" >"$copy"
 		shift 3
 	done
 	echo "{\"Replace\":{$overlay}}" >"$work/overlay.json"
 	# GOFLAGS also reaches the program that a test of real processes builds.
 	GOFLAGS="${GOFLAGS:-} -overlay=$work/overlay.json" go test -vet=off -count=1 "${judges[@]}" >"$work/out" 2>&1 || true
-	if grep -Eq "$rule" "$work/out"; then
+	if grep -Eq "$rule" "$work/out" && ! grep -q '\[build failed\]' "$work/out"; then
 		echo "== without $name: caught $(grep -Ec "$rule" "$work/out") times"
-		grep -E -m1 -B1 "$rule" "$work/out"
+		grep -aE -m1 -B1 "$rule" "$work/out"
 	else
 		echo "== without $name: NOT CAUGHT"
 		tail "$work/out"
 		status=1
 	fi
+}
+
+# guard NAME PACKAGE TEST [FILE OLD NEW]... is for a safeguard that has a test of its own.
+guard() {
+	local judges=("./$2" -run "$3")
+	sabotage "$1" "FAIL: $3" "${@:4}"
 }
 
 judges=(./internal/testing/sim -skip Replays)
@@ -292,6 +298,101 @@ judges=(./internal/format/wire -run NoPath)
 
 sabotage "the bound on a proof's path" 'want malformed' \
 	internal/format/wire/signed.go 'len(p.Path) > MaxGroupDepth*GroupHashBytes' 'false'
+
+guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftMessage \
+	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
+
+guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALiveLog \
+	internal/sealer/consensus/reading.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := g.disk.Stat(g.firstPath); err == nil {'
+
+guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
+	internal/sealer/clock.go 'best, ok := s.jury.choose(now, walls, best)' 'ok := true'
+
+guard "the root log's part in a sealer's readiness" internal/sealer TestSealerIsNotReadyBefore \
+	internal/sealer/readiness.go '!s.stock.surveyed || s.stock.end < s.followedFrom' 'false' \
+	internal/sealer/readiness.go 'return s.stock.lack' 'return wire.Lack{}'
+
+guard "the other keepers of a sealer's slices" internal/sealer/admin TestTheLastRunningKeeper \
+	internal/sealer/admin/evidence.go 'needed = max(needed, len(state.Sealers)-2)' ''
+
+guard "a forced removal's regard for the past" internal/sealer/admin TestForcedRemovalGoes \
+	internal/sealer/admin/evidence.go 'found.Keeps != nil' 'false'
+
+guard "a forced removal's regard for a leaving node" internal/sealer/health TestANodeThatIsLeaving \
+	internal/sealer/health/health.go 'if others < 2 {' 'if others < 2 && slices.Contains(s.Shard(shard).Members, p) {'
+
+guard "undoing a refused amendment" internal/sealer/ledger TestARefusedAmendment \
+	internal/sealer/ledger/amend.go 'l.State = *before' '_ = before'
+
+guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
+	internal/sealer/ledger/amend.go 'slices.Contains(l.Recent, a.ID)' 'false'
+
+guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
+	internal/node/found.go 's.listing.released || s.life == absent' 'true'
+
+guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
+	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital'
+
+guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
+	internal/node/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
+
+guard "undoing a flipped bit in a block" internal/node/store TestAFlippedBitInAnyFile \
+	internal/node/store/rows/loss.go '!disk.Mend(rows, sum)' 'true'
+
+guard "undoing a flipped bit in an old table" internal/testing/fixtures TestAFlippedBitInAnOldTable \
+	internal/node/upgrade/tables.go '!mend(data)' 'true'
+
+guard "the label on a data folder" internal/app/registry TestALabelledDataFolder \
+	internal/app/registry/claim.go 'entry.Name() != c.label' 'false'
+
+guard "the width of a check's weights" internal/crypto/commitment TestTheWeightsOf \
+	internal/crypto/commitment/checker.go 'rand.Int64N(1<<62)' 'rand.Int64N(1<<8)'
+
+guard "leaving the tag off a reply that caches keep briefly" internal/node/api TestAReplyThatCaches \
+	internal/node/api/conditions.go 'return !slices.Equal(' 'return true || !slices.Equal('
+
+guard "the verifier's limits on a range that is asked" internal/node/api TestEachRefusalHasItsCode \
+	internal/node/api/proofs.go 'verify.Question(question).Validate(); err != nil' 'verify.Question(question).Validate(); false' \
+	internal/format/httpwire/query.go 'nil, name, value, wire.MaxKeyBytes)' 'nil, name, value, wire.MaxKeyBytes+1)'
+
+guard "the refusal of a root dated far ahead" client TestARootDatedFarAhead \
+	client/floor.go 'ahead > limit' 'false'
+
+guard "the floor that a shown root sets" client TestNoLatestReadIsOlder \
+	client/floor.go 'floor := l.shown.Load()' 'floor := uint64(0)'
+
+guard "the floor of reads without a map" client TestReadsFromNamedNodes \
+	client/floor.go 'return r.highest.Load()' 'return 0'
+
+guard "an answer's own copy of its key" client TestAnAnswerKeepsItsKey \
+	client/read.go 'Answer{Key: bytes.Clone(key)}' 'Answer{Key: key}'
+
+guard "dropping a line that an error cut short" internal/tools/importer TestInputThatIsCut \
+	internal/tools/importer/lines.go '!isEnd(l.err) || len(l.line) == 0' 'len(l.line) == 0'
+
+guard "refusing a pipe's unended line" internal/tools/importer TestInputThatIsCut \
+	internal/tools/importer/table.go 'r.unended && s.piped' 'false && s.piped'
+
+guard "telling an input's end from a failure" internal/tools/importer TestOnlyTheSourceEnds \
+	internal/tools/importer/lines.go 'return err == io.EOF' 'return errors.Is(err, io.EOF)'
+
+guard "the refusal of a key with two readings" internal/tools/importer TestHexKeysAreNotGuessed \
+	internal/tools/importer/jsonl.go 's.HexKeys && !key.isHex && names(' 'false && names('
+
+guard "saving a file whole or not at all" internal/sys/userfile TestAFailedWriteLeaves \
+	internal/sys/userfile/userfile.go 'return Replace(path, data, perm)' 'return os.WriteFile(path, data, perm)'
+
+guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUntil \
+	client/watch.go 'min(w.latest, last)' 'w.latest'
+
+guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
+	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
+
+# The simulation's seeds must notice these by themselves.
+judges=(./internal/testing/sim -run TestSeeds -seeds 100)
+
+sabotage "an id's two minutes" 'R7: .* too old' \
+	internal/format/wire/interims.go 'from := epoch - min(epoch, seals)' 'from := epoch - min(epoch, seals, 8)'
 
 # The dishonest node is built from the checkout, and the honest ones lack the safeguard.
 judges=(./internal/testing/e2e -run TestDishonestNodes/one)
