@@ -4,7 +4,7 @@ Kind: crash
 Found by: an independent tester of the core, with recorded histories
 
 **How it showed.** Two sealers of five were paused or cut off together, and one was replaced, as the manual allows. A second or two after they had returned, the
-successor exited with 4 and "another process is running as this sealer". Under load that ended 2 of 15 such replacements. If the successor leads, it is nearly certain.
+successor exited with 4 and "another process is running as this sealer". Under load that ended 2 of 15 such replacements. If the successor leads, it ends about half.
 
 **Cause.** A boot is known by its seat, and not by its tenure (`learnBoots` in `sealer/consensus/admission.go`). The sealer that missed the replacement still admits the retired one,
 and tells it the successor's boot. The retired one outranks that, and word goes back the same way. Each turn makes the leader stand down, which keeps the
