@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/sys/spare"
 )
 
 // This file divides a process's memory budget, and holds a node to it.
@@ -27,6 +28,7 @@ const (
 	garbageShare, minGarbageShare = 4, 8
 	minGarbageBytes               = 16 << 20
 	// A node computes on one core for each coreBytes at most, since each has its scratch memory.
+	// Its reads and repairs compute beside those, so the same limit holds for all long sums together.
 	coreBytes = 64 << 20
 	// What a node has queued for one peer takes at most one part in queueShare of its budget.
 	queueShare = 16
@@ -77,8 +79,12 @@ func (p *process) governMemory(ctx context.Context, n *node.Node) {
 		// At its limit the runtime collects without a pause, and a node that lags would never catch up
 		// and free what it holds. So the collector may always use the margin below the budget.
 		debug.SetMemoryLimit(max(limitBytes, held+limitBytes/overshootShare))
-		if n.Squeeze(held+bestBytes-limitBytes, bestBytes-leastBytes) {
+		short := n.Squeeze(held+bestBytes-limitBytes, bestBytes-leastBytes)
+		if short {
 			retry = time.After(shortRetry) // It takes few writes, so it may make little garbage.
+		}
+		if short || held > limitBytes {
+			spare.Shed()
 		}
 		select {
 		case <-ctx.Done():

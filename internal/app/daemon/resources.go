@@ -9,6 +9,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/sys/priority"
 )
 
@@ -79,6 +80,9 @@ func (r Resources) apply(sealer bool) {
 	// The runtime follows that limit as it changes, unless it is given a number.
 	if allowed := runtime.GOMAXPROCS(0); allowed == runtime.NumCPU() || r.Cores+spare < allowed {
 		runtime.GOMAXPROCS(r.Cores + spare)
+	}
+	if !sealer {
+		curve.LimitLongSums(int(r.MemoryBytes / coreBytes))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(r.runtimeBytes())

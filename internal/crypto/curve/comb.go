@@ -25,17 +25,13 @@ type CombSum struct {
 
 // FillCombs completes each comb from its first point.
 func FillCombs(combs []*Comb) {
-	w := workspaces.Get()
-	w.fillCombs(combs)
-	workspaces.Put(w)
+	withWorkspace(len(combs), func(w *workspace) { w.fillCombs(combs) })
 }
 
 // CombSums sets out[i] to the value of sums[i]. Neighbouring sums with the same scalars
 // share their digits.
 func CombSums(out []Point, sums []CombSum) {
-	w := workspaces.Get()
-	w.combSums(out, sums)
-	workspaces.Put(w)
+	withWorkspace(termsOf(sums, func(s *CombSum) int { return len(s.Scalars) }), func(w *workspace) { w.combSums(out, sums) })
 }
 
 func (w *workspace) fillCombs(combs []*Comb) {

@@ -47,16 +47,12 @@ type SmallSum struct {
 // scalars, or their negations, are short, and when a neighbour has the same scalars.
 // out must not overlap any Points.
 func Sums(out []Point, sums []Sum) {
-	w := workspaces.Get()
-	w.sums(out, sums)
-	workspaces.Put(w)
+	withWorkspace(termsOf(sums, func(s *Sum) int { return len(s.Points) }), func(w *workspace) { w.sums(out, sums) })
 }
 
 // SmallSums sets out[i] to the value of sums[i]. out must not overlap any Points.
 func SmallSums(out []Point, sums []SmallSum) {
-	w := workspaces.Get()
-	w.smallSums(out, sums)
-	workspaces.Put(w)
+	withWorkspace(termsOf(sums, func(s *SmallSum) int { return len(s.Points) }), func(w *workspace) { w.smallSums(out, sums) })
 }
 
 // Add returns p + q.
@@ -69,15 +65,11 @@ func Add(p, q *Point) Point {
 
 // ScaleAll sets out[i] to s·points[i]. The two slices may be the same.
 func ScaleAll(out, points []Point, s *Scalar) {
-	w := workspaces.Get()
-	w.scaleAll(out, points, s)
-	workspaces.Put(w)
+	withWorkspace(len(points), func(w *workspace) { w.scaleAll(out, points, s) })
 }
 
 // MapToG1 sets out[i] to the sum of the RFC 9380 images of u[i][0] and
 // u[i][1]. After hash_to_field, that is the rest of bn254.HashToG1.
 func MapToG1(out []Point, u [][2]fp.Element) {
-	w := workspaces.Get()
-	w.mapper.mapToG1(out, u)
-	workspaces.Put(w)
+	withWorkspace(len(u), func(w *workspace) { w.mapper.mapToG1(out, u) })
 }

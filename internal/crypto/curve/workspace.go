@@ -1,10 +1,6 @@
 package curve
 
-import (
-	"slices"
-
-	"github.com/shardroot/shardroot/internal/sys/spare"
-)
+import "slices"
 
 // A workspace holds the scratch memory of one call, and routes each sum to
 // the method that suits it.
@@ -22,8 +18,6 @@ type workspace struct {
 	mapper  mapper
 	divider divider
 }
-
-var workspaces = spare.List[workspace]{New: func() *workspace { return newWorkspace(fastestKernel()) }}
 
 func fastestKernel() kernel {
 	all := kernels()

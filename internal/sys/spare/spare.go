@@ -24,6 +24,23 @@ type List[T any] struct {
 	since time.Time
 }
 
+// lists has each List that has been given an item.
+var lists sync.Map
+
+// Shed lets go of all the items that are not in use. It is for a process that has run out of other memory to give up.
+func Shed() {
+	lists.Range(func(l, _ any) bool {
+		l.(interface{ shed() }).shed()
+		return true
+	})
+}
+
+func (l *List[T]) shed() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.items = nil
+}
+
 // Get returns an item that nobody else has.
 func (l *List[T]) Get() *T {
 	l.mu.Lock()
@@ -48,5 +65,6 @@ func (l *List[T]) Put(item *T) {
 		l.items = append(l.items, item)
 	} else {
 		l.items, l.since = nil, time.Now()
+		lists.Store(l, nil)
 	}
 }

@@ -25,3 +25,13 @@ func TestItemsOutlastCollectionsButNotTheirTime(t *testing.T) {
 		}
 	})
 }
+
+func TestShedLetsGoOfIdleItems(t *testing.T) {
+	var l List[int]
+	l.Put(l.Get()) // The first Put starts the list afresh.
+	item := l.Get()
+	l.Put(item)
+	if Shed(); l.Get() == item {
+		t.Error("the list has kept its item")
+	}
+}
