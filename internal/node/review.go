@@ -19,6 +19,7 @@ func (n *Node) review() {
 	n.reviewPeers()
 	n.reviewDebts()
 	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
+	n.reviewFit()
 	n.reviewRoom()
 	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
 	for _, s := range n.ordered {

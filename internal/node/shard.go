@@ -56,6 +56,7 @@ type shard struct {
 	listed  bool          // the newest notice names this node for it
 	touched bool          // it is on the agenda
 
+	extent   extent
 	listing  listing
 	repair   repairPlan
 	fallback fallback

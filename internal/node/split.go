@@ -86,12 +86,7 @@ func (n *Node) chooseSplit(s *shard) {
 		return
 	}
 	s.split.choosing = true
-	version, state, focus := s.Base().Version, *s.State(), s.focus
-	for _, step := range s.After(0) {
-		if step.Version != nil {
-			version = step.Version
-		}
-	}
+	version, state, focus := s.newestVersion(), *s.State(), s.focus
 	var at []byte
 	var halfBytes int64
 	n.env.Go(machine.Urgent, func() {

@@ -36,7 +36,6 @@ func (n *Node) ageShards() {
 	n.dropShards()
 	n.relay.Age()
 	n.forgetIDs()
-	n.reviewFit()
 	if len(n.commits.queue) == 0 || n.full() { // Otherwise the commit starts it.
 		n.commits.tidier.start()
 	}

@@ -89,7 +89,7 @@ func (a *anticipation) loadPages(sealed *store.Version) error {
 		if !read {
 			continue
 		}
-		if a.cachedPage(a.next, info.Slot) == nil && a.pages.hasRoom() {
+		if a.cachedPage(a.next, info.Slot) == nil && a.mayKeepPage() {
 			a.cfg.Store.WarmUnsaved(state, a.page)
 			if err := a.keepPage(a.next, a.page, before); err != nil {
 				return err

@@ -285,11 +285,15 @@ func (s *Service) keepsUp(v *view, h *holding) bool {
 // inTurn runs work on src in a turn of a line, and returns the refusal for its error.
 func (s *Service) inTurn(l *line.Line, src source, key []byte, work func(*line.Turn) error) error {
 	var t line.Turn
-	err := t.Enter(l)
+	takenBytes, err := s.large.take()
+	if err == nil {
+		err = t.Enter(l)
+	}
 	if err == nil {
 		err = work(&t)
 	}
-	if t.Leave(); err != nil {
+	t.Leave()
+	if s.large.give(takenBytes); err != nil {
 		return s.failed(src, key, err)
 	}
 	return nil

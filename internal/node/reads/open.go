@@ -218,10 +218,10 @@ func (s *Service) pageOf(w *wantedSlot, key []byte) (p *keptPage, err error) {
 	}
 	switch p = s.cachedPage(w.source, w.slot); {
 	case p != nil:
-	case w.holding.isHot() && !w.state.Partial() && s.pages.hasRoom():
+	case w.holding.isHot() && !w.state.Partial() && s.mayKeepPage():
 		err = s.keepPage(w.source, w.state.PageOf(key), s.heat.ready.page(w.epoch-1, key))
 		p = s.cachedPage(w.source, w.slot)
-	case w.reread && w.opening.rereads.Add(1) >= loadRereads && s.pages.hasRoom():
+	case w.reread && w.opening.rereads.Add(1) >= loadRereads && s.mayKeepPage():
 		_, err = s.loadPage(w.source, key, true)
 		p = s.cachedPage(w.source, w.slot)
 	}
@@ -242,7 +242,7 @@ func (s *Service) loadPage(src source, key []byte, keep bool) (*hashedPage, erro
 		return nil, err
 	}
 	loaded := &hashedPage{p, tree}
-	if keep && s.pages.hasRoom() {
+	if keep && s.mayKeepPage() {
 		kept := newKeptPage(loaded)
 		s.pages.put(src.state.Values().Get(slot), kept, kept.bytes())
 	}

@@ -57,7 +57,7 @@ func (s *Service) Keys(dst []byte, lookups []Lookup, admit func(bytes int) error
 	b := keyBatches.Get().(*keyBatch)
 	defer keyBatches.Put(b)
 	b.service, b.proofs, b.sizes, b.admit, b.refusal = s, dst, b.sizes[:0], admit, nil
-	for some := range slices.Chunk(lookups, keysPerTurn) {
+	for some := range slices.Chunk(lookups, s.large.keysPerTurn()) {
 		b.answer(some)
 	}
 	// Until now the lookups had only sizes, or they would keep every outgrown buffer alive.
@@ -110,6 +110,10 @@ func (b *keyBatch) answer(lookups []Lookup) {
 		return
 	}
 	t := line.Turn{Reads: len(lookups)}
+	var takenBytes int64
+	if b.refusal == nil {
+		takenBytes, b.refusal = s.large.take()
+	}
 	if b.refusal == nil {
 		b.refusal = t.Enter(queue)
 	}
@@ -134,6 +138,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 		}
 	}
 	t.Leave()
+	s.large.give(takenBytes)
 	for i := range lookups {
 		if l := &lookups[i]; l.Err == nil && wanted[i].err != nil {
 			l.Found, l.Err = Found{}, s.failed(wanted[i].source, l.Key, wanted[i].err)

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
@@ -77,6 +78,7 @@ type Service struct {
 	past      *past
 	directory directory
 	gate      gate
+	large     largePages
 	heat      heat
 	openings  *cache[slotName, *opening]
 	pages     *cache[scheme.Scalar, *keptPage] // by digest
@@ -113,6 +115,7 @@ func New(cfg Config) (*Service, error) {
 		tail:      rootlog.NewTail(tailEpochs),
 		past:      newPast(),
 		gate:      newGate(cfg.Cores, cfg.MemoryBytes),
+		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
 		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
 		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),
 		oldCuts:   newCache[cutName, *cut](cfg.MemoryBytes / 16 * oldCutsShare),

@@ -32,7 +32,7 @@ func (s *Store) Apply(v *Version, seq uint64, writes []wire.Write) (*Version, []
 	b.writes, b.applied, b.changes = writes, make([]bool, len(writes)), make([]rows.Change, 0, len(writes))
 	for len(order) > 0 {
 		var group pageGroup
-		order = group.take(v, writes, order)
+		order = group.take(v, writes, order, b.cache.sizes.together())
 		if err := b.editGroup(&group); err != nil {
 			return nil, nil, err
 		}
@@ -106,9 +106,9 @@ type pageGroup struct {
 	orders [groupPages][]int32
 }
 
-// take fills g with the pages of the first writes in order, and returns the rest.
-func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32) []int32 {
-	for i := 0; g.n < groupPages && len(order) > 0; g.n++ {
+// take fills g with at most so many pages of the first writes in order, and returns the rest.
+func (g *pageGroup) take(v *Version, writes []wire.Write, order []int32, pages int) []int32 {
+	for i := 0; g.n < pages && len(order) > 0; g.n++ {
 		n := 1
 		i = v.dir.findFrom(i, writes[order[0]].Key)
 		for hi := v.dir.fence(i + 1); n < len(order) && page.Below(writes[order[n]].Key, hi); {
@@ -146,6 +146,7 @@ func (b *application) editGroup(g *pageGroup) error {
 		}
 		b.nextPage.Step()
 		if d.hashed = int(d.count) <= b.store.pageRecords || v.dir.len() == b.store.params.Slots(); d.hashed {
+			b.cache.sizes.note(d.slot, len(d.entries))
 			b.hasher.Add(d.slot, v.dir.fence(d.from), v.dir.fence(d.to), d.entries)
 			if d.present && page.WorthACrown(int(d.count)) {
 				if d.crown == nil {
@@ -345,7 +346,7 @@ func (b *application) edit(d *draft, order []int32) bool {
 	d.count += int32(b.records - oldRecords)
 	d.shrunk, d.asOf = b.records < oldRecords, b.seq
 	if !d.present {
-		b.edited = append(b.edited[:0], d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
+		b.edited = append(b.cache.sizes.roomFor(b.edited[:0]), d.entries[:firstAt]...).AddChanged(d.entries[firstAt:], b.changes[first:])
 		d.entries = b.edited
 		return true
 	}

@@ -47,6 +47,7 @@ func (b *application) arrange() (*Version, error) {
 	for _, slot := range freed {
 		b.pages = append(b.pages, wire.PageInfo{Slot: slot})
 		b.cache.put(slot, cachedPage{})
+		b.cache.sizes.note(slot, 0)
 	}
 	free := freeSlots{dir: v.dir, freed: freed, left: slots - v.dir.len() + len(freed)}
 	for i := range dirty {
@@ -165,6 +166,7 @@ func (b *application) cut(d *draft, free *freeSlots) error {
 			records, _ := p.entries.Totals()
 			p.entries, p.count, p.past, p.crown = slices.Clone(p.entries), int32(records), d.past.within(lo, hi), nil
 		}
+		b.cache.sizes.note(slot, len(p.entries))
 		b.hasher.Add(slot, lo, hi, p.entries)
 		b.fresh, b.pages = append(b.fresh, p), append(b.pages, wire.PageInfo{Slot: slot, Lo: lo})
 		lo, slot = hi, p.next

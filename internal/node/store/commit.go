@@ -286,6 +286,9 @@ func (s *Store) record(p *plan, written stepRef) {
 	h.extendTrail(&s.cache.history, p)
 	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
 	s.mu.Unlock()
+	if p.record.link != Applied || before != nil && !sameRange(before, v) {
+		b.sizes.keep(func(slot uint32) bool { return !new(v.values.Get(slot)).IsZero() })
+	}
 	if before != nil && !sameRange(before, v) {
 		b.remove(func(slot uint32, sh *cachedPage) bool {
 			digest := v.values.Get(slot)

@@ -90,8 +90,8 @@ func (g *gatherer) want(i int, depth rows.Depth) (number int, sizeBytes int64) {
 
 // page appends page i to dst, given the Rows of its number. h.other is overwritten.
 func (g *gatherer) page(dst entries, h *hasher, i int, items []rows.Item) entries {
-	start := len(dst)
-	dst = rows.AppendEntries(dst, items)
+	start, sizes := len(dst), &g.store.cache.shard(g.version.shard).sizes
+	dst = rows.AppendEntries(sizes.roomFor(dst), items)
 	if slot := g.version.dir.slots[i]; len(g.deltas) > 0 && g.saved != nil && g.saved.values.Get(slot) == g.version.values.Get(slot) {
 		return dst // Most pages are as they were saved.
 	}

@@ -57,6 +57,7 @@ type shardCache struct {
 	earnedWrites atomic.Int64
 	// horizon is the batch at which the proof window starts.
 	horizon atomic.Uint64
+	sizes   sizeTable
 
 	mu    sync.Mutex
 	pages []*cachedPage // by slot

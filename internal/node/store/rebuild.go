@@ -113,8 +113,12 @@ func (r *Rebuild) know(i uint32, e entries) {
 	t.add(e.Totals())
 	r.known[i] = t
 	s, v, slot := r.store, r.to, r.to.dir.slots[i]
-	if r.past == nil && s.cache.hasRoom(len(e)) {
-		s.cache.shard(v.shard).put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
+	if r.past != nil {
+		return
+	}
+	b := s.cache.shard(v.shard)
+	if b.sizes.note(slot, len(e)); s.cache.hasRoom(len(e)) {
+		b.put(slot, newCachedPage(v.values.Get(slot), e, v.Seq()))
 	}
 }
 

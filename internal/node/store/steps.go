@@ -259,6 +259,7 @@ func (s *Store) verify(v *Version) (found totals, err error) {
 			b.mu.Unlock()
 		}
 		found.add(e.Totals())
+		b.sizes.note(v.dir.slots[i], len(e))
 		return nil
 	})
 	return found, err

@@ -53,6 +53,8 @@ type layout struct {
 	window                 uint64
 	// A small memoryBytes makes checkpoints frequent and caches short.
 	memoryBytes int64
+	// maxShardBytes is given to the nodes as they start.
+	maxShardBytes int64
 	// planner, if set, makes each boot of a sealer its Planner.
 	planner func(*cluster) sealer.Planner
 	scaling wire.Scaling
@@ -78,6 +80,8 @@ type cluster struct {
 	mover          wire.Peer   // see move
 	lost           []wire.Peer // what starting sealers are told
 	crowded        bool        // what the nodes are told of their cores
+	// outgrown is what a node last said of its shards.
+	outgrown *node.OutgrownError
 	model
 	writers
 	readers
@@ -198,7 +202,7 @@ func (c *cluster) nodeOpener(id wire.Peer) sim.Opener {
 		}
 		return node.New(env, fs, dataDir, node.Config{
 			Self: id, Settings: c.genesis.Settings, Keys: keys, Authority: signingtest.Authority(), MemoryBytes: c.memoryBytes,
-			Crowded: func() bool { return c.crowded },
+			Crowded: func() bool { return c.crowded }, MaxShardBytes: c.maxShardBytes, Outgrown: func(e *node.OutgrownError) { c.outgrown = e },
 		})
 	}
 }

@@ -1,0 +1,151 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/node/store"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file weighs the memory that grows with a node's shards and cannot be given up.
+
+// What a replica holds however small the caches are, once it has led and been read.
+const (
+	replicaBytes = 12 << 10
+	// pageBytes is for a page's digest, its place in the cache and its terms.
+	pageBytes  = 320
+	pointBytes = 64
+	// A fence is in its table's index, and in the directories of the newest few versions.
+	fenceCopies = 6
+	// A page is worked on whole. Each core holds applyCopies of the one that it applies a batch to. Reads
+	// and folds have a part of the memory of their own, which the largest page may pass.
+	applyCopies = 3
+)
+
+// limitFile has, in decimal, the Config.MaxShardBytes of the last start.
+const limitFile = "memory"
+
+// An OutgrownError says that a node's shards do not fit its memory.
+type OutgrownError struct {
+	Replicas, Pages int
+	// LargestPageBytes is zero unless some page is large.
+	LargestPageBytes int64
+	// ShardBytes is the least Config.MaxShardBytes that holds them.
+	ShardBytes int64
+}
+
+func (e *OutgrownError) Error() string {
+	size := ""
+	if e.LargestPageBytes > 0 {
+		size = fmt.Sprintf(" of up to %d KiB", e.LargestPageBytes>>10)
+	}
+	return fmt.Sprintf("%d replicas with %d pages%s do not fit the memory budget", e.Replicas, e.Pages, size)
+}
+
+// An extent is the size of a shard's newest known version. It outlasts the replica's
+// base, so that a shard weighs as much while it is loaded or repaired.
+type extent struct{ pages, fenceBytes int }
+
+func (s *shard) measure(v *store.Version) {
+	if v != nil {
+		s.extent = extent{v.SlotsUsed(), v.FenceBytes()}
+	}
+}
+
+// newestVersion returns the last that s has computed, sealed or not, or nil.
+func (s *shard) newestVersion() *store.Version {
+	if s.Base() == nil {
+		return nil
+	}
+	for _, step := range slices.Backward(s.After(0)) {
+		if step.Version != nil {
+			return step.Version
+		}
+	}
+	return s.Base().Version
+}
+
+// weigh returns what the node's shards need, with the writes under way that have been applied.
+func (n *Node) weigh() *OutgrownError {
+	params := n.config.Keys.Manifest().Params
+	need := &OutgrownError{Replicas: len(n.ordered)}
+	var largest []int64
+	for _, s := range n.ordered {
+		if s.measure(s.newestVersion()); s.life == absent {
+			s.extent = extent{}
+		} else if size := n.store.LargestPageBytes(s.Shard()); size > 0 {
+			largest = append(largest, size)
+		}
+		pages := max(1, s.extent.pages)
+		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
+		need.Pages += pages
+		need.ShardBytes += int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*(2+params.Levels())*pointBytes)
+	}
+	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
+	for _, size := range largest[:min(len(largest), n.env.Cores())] {
+		need.LargestPageBytes = max(need.LargestPageBytes, size)
+		need.ShardBytes += applyCopies * size
+	}
+	need.ShardBytes += need.LargestPageBytes
+	return need
+}
+
+// checkStoredFit refuses a store that was filled under a larger limit and does not fit this
+// one, before any of it is loaded. It allows an eighth more of both. A node always starts on what it
+// accepted under its own limit, however far that is passed, since only then can it take deletes.
+func (n *Node) checkStoredFit() error {
+	limitBytes, path := n.config.MaxShardBytes, n.fs.PathJoin(n.dir, limitFile)
+	if limitBytes == 0 {
+		return nil
+	}
+	for _, s := range n.ordered {
+		s.measure(n.store.Newest(s.Shard()))
+	}
+	// Without a readable file the limit counts as unchanged.
+	text, _ := durable.ReadFile(n.fs, path)
+	lastBytes, _ := strconv.ParseInt(string(text), 10, 64)
+	if need := n.weigh(); min(lastBytes, need.ShardBytes) > limitBytes/8*9 {
+		return need
+	}
+	if lastBytes == limitBytes {
+		return nil
+	}
+	// The old figure goes first, since a full disk may not take the new one.
+	err := n.fs.Remove(path)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		err = durable.WriteFile(n.fs, path, strconv.AppendInt(nil, limitBytes, 10))
+	}
+	if err != nil && !durable.IsFull(err) {
+		return fmt.Errorf("noting the memory budget: %w", err)
+	}
+	return nil
+}
+
+// reviewFit stops a node from growing past its memory. It is then short of room, as
+// with a disk that is nearly full, and goes on serving proofs.
+func (n *Node) reviewFit() {
+	need := n.weigh()
+	n.reads.SetLargestPage(need.LargestPageBytes)
+	if limitBytes := n.config.MaxShardBytes; limitBytes == 0 || need.ShardBytes <= limitBytes {
+		need = nil
+	}
+	if isNews(n.outgrown, need) {
+		n.outgrown = need
+		n.config.Outgrown(need)
+	}
+}
+
+// isNews reports whether now differs enough from what was last told. The writes that
+// were under way still land, so the first figure may be too low.
+func isNews(told, now *OutgrownError) bool {
+	if told == nil || now == nil {
+		return told != now
+	}
+	return now.ShardBytes > told.ShardBytes+told.ShardBytes/64
+}
