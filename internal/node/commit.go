@@ -73,7 +73,7 @@ func (n *Node) retire(s *shard) {
 		}
 		n.commits.queue = append(n.commits.queue, q)
 		n.commits.outstanding++
-		n.commits.bytes += int64(r.Bytes)
+		n.commits.bytes += r.Bytes
 		n.log.cuts = append(n.log.cuts, shardMark{s.Shard(), r.Mark, r.To})
 		if r.Child != nil {
 			// Only with this record can a restart that finds the parent behind
@@ -125,7 +125,7 @@ func (c *committer) start() {
 		c.tidier.start()
 		c.outstanding, c.awaited = c.outstanding-len(queue), max(0, c.awaited-len(queue))
 		for _, q := range queue {
-			if c.bytes -= int64(q.Bytes); q.child != nil {
+			if c.bytes -= q.Bytes; q.child != nil {
 				c.halfBytes -= q.Child.Version.StoredBytes()
 			}
 			for _, s := range []*shard{q.shard, q.child} {

@@ -370,6 +370,18 @@ func TestR9BatchesGoOnlyWhenTheyCannotBeSealed(t *testing.T) {
 	}
 }
 
+// A small write takes several times its encoding, and a restart decodes all that the store lacks.
+func TestASealedBatchCountsForItsMemory(t *testing.T) {
+	b := newBench(t, 1)
+	s := b.batch(0)
+	b.advance(s.Position)
+	b.SetState(&b.state, b.epoch)
+	b.compute()
+	if r, err := b.Retire(); err != nil || r.Bytes != int64(len(s.Raw))+DecodedWriteBytes {
+		t.Errorf("got %+v, %v; want the encoding and one decoded write", r, err)
+	}
+}
+
 func TestR10AnotherCommitmentIsNotServed(t *testing.T) {
 	b := newBench(t, 2)
 	_, _, b.state.Data, _ = bn254.Generators()

@@ -96,7 +96,8 @@ type Retirement struct {
 	To    wire.Position
 	Steps []store.Step // to commit together: the shard's, and after a split its child's
 	Raw   [][]byte     // its batches
-	Bytes int
+	// Bytes is the memory of those batches, as a replay would hold them.
+	Bytes int64
 	// After a split, the upper half starts from Child and ChildIDs.
 	Child    *Step
 	ChildIDs IDs
@@ -156,7 +157,7 @@ func (r *Replica) Retire() (*Retirement, error) {
 		r.ids, r.want = NoIDs(mark.Epoch), want{}
 	}
 	for _, s := range steps {
-		out.Raw, out.Bytes = append(out.Raw, s.Raw), out.Bytes+len(s.Raw)
+		out.Raw, out.Bytes = append(out.Raw, s.Raw), out.Bytes+s.MemoryBytes()
 	}
 	r.base = &Step{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
 	if r.known && r.base.Position == r.state.Cut {
