@@ -26,6 +26,8 @@ type allowance struct {
 	limitBytes int64
 	short      *atomic.Bool // the node is short of memory
 	speed      *pace.Speed
+	// fittingWrites, unless zero, is how many can be under way without taking the shards far past their memory.
+	fittingWrites int64
 
 	// ownBytes is the size of the unsealed writes that this node leads, and heldBytes the
 	// memory of all the batches that it holds. They are counted afresh at each review and each seal.
@@ -91,6 +93,9 @@ func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 func (a *allowance) sizeWindow(unstoredBytes int64) {
 	size := a.speed.WriteBytes()
 	room := min(int64(float64((a.heldLimit()-unstoredBytes)/4)*size/(size+float64(replica.DecodedWriteBytes))), a.ownLimit()/2)
+	if a.fittingWrites > 0 {
+		room = min(room, int64(float64(a.fittingWrites)*size))
+	}
 	if a.freedBytes = min(a.freedBytes, a.finishedBytes); !a.sealLate {
 		a.freedBytes = a.finishedBytes
 	}

@@ -38,6 +38,8 @@ type OutgrownError struct {
 	LargestPageBytes int64
 	// ShardBytes is the least Config.MaxShardBytes that holds them.
 	ShardBytes int64
+
+	bytesPerPage int64 // that one more adds
 }
 
 func (e *OutgrownError) Error() string {
@@ -76,6 +78,7 @@ func (n *Node) weigh() *OutgrownError {
 	params := n.config.Keys.Manifest().Params
 	need := &OutgrownError{Replicas: len(n.ordered)}
 	var largest []int64
+	keyBytes, fenceBytes := (2+params.Levels())*pointBytes, 0
 	for _, s := range n.ordered {
 		if s.measure(s.newestVersion()); s.life == absent {
 			s.extent = extent{}
@@ -84,9 +87,10 @@ func (n *Node) weigh() *OutgrownError {
 		}
 		pages := max(1, s.extent.pages)
 		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
-		need.Pages += pages
-		need.ShardBytes += int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*(2+params.Levels())*pointBytes)
+		need.Pages, fenceBytes = need.Pages+pages, fenceBytes+s.extent.fenceBytes
+		need.ShardBytes += int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*keyBytes)
 	}
+	need.bytesPerPage = int64(pageBytes + keyBytes + fenceBytes*fenceCopies/max(1, need.Pages))
 	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
 	for _, size := range largest[:min(len(largest), n.env.Cores())] {
 		need.LargestPageBytes = max(need.LargestPageBytes, size)
@@ -132,13 +136,26 @@ func (n *Node) checkStoredFit() error {
 func (n *Node) reviewFit() {
 	need := n.weigh()
 	n.reads.SetLargestPage(need.LargestPageBytes)
-	if limitBytes := n.config.MaxShardBytes; limitBytes == 0 || need.ShardBytes <= limitBytes {
+	limitBytes := n.config.MaxShardBytes
+	if limitBytes == 0 {
+		return
+	}
+	n.writes.fittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
+	if need.ShardBytes <= limitBytes {
 		need = nil
 	}
 	if isNews(n.outgrown, need) {
 		n.outgrown = need
 		n.config.Outgrown(need)
 	}
+}
+
+// fittingWrites returns how many writes a node may lead before it knows what they add. If all
+// are inserts, and its two peers lead as many, its shards end a sixteenth past their limit.
+func fittingWrites(need *OutgrownError, limitBytes int64, pageRecords int) int64 {
+	leftBytes := max(0, limitBytes-need.ShardBytes) + limitBytes/16
+	pages := leftBytes / max(1, need.bytesPerPage)
+	return max(1, pages*int64(max(1, pageRecords/2))/3)
 }
 
 // isNews reports whether now differs enough from what was last told. The writes that

@@ -15,8 +15,8 @@ import (
 // across either.
 var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
 
-// inMemory matches those of the store that take only its lock on the lists of steps.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps)$`)
+// inMemory matches those of the store that take only its locks on the lists of steps and of shards.
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps|LargestPageBytes)$`)
 
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within this package.
