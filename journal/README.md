@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (14)
 
 ### Lost data
 
@@ -16,7 +16,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Crash
 
-- [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
 
 ### Hang
@@ -29,16 +28,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
-- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
-- [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
 - [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
-- [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 
-## Bugs: fixed (197)
+## Bugs: fixed (202)
 
 ### Lost data
 
@@ -130,6 +126,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Once the reader of the log had gone, the next line killed the process and `serve` too](bugs/closed-log-pipe-kills-serve.md)
 - [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
+- [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 
 ### Hang
 
@@ -189,6 +186,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
+- [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
 - [With a proxy that is reached over TLS, every write failed](bugs/https-proxy-fails-writes.md)
 - [After two idle minutes, a Go client's concurrent writes were refused as `id_too_old`](bugs/idle-client-id-too-old.md)
@@ -221,6 +219,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
+- [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
 - [A relay that restarted when sealing had stood for five minutes served no cosignature](bugs/restarted-relay-serves-nothing-in-an-outage.md)
 - [A machine that returned from its first folder ran its retired sealer for ever, and was never ready](bugs/retired-sealer-returns-for-ever.md)
 - [With every sealer down, a client could not read from nodes that had restarted since its last read](bugs/returning-client-needs-a-sealer.md)
@@ -250,6 +249,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
 - [Eight small statements of the manual were untrue, and the documents disagreed with each other](bugs/untrue-statements.md)
 - [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
+- [Damage that a start finds in the WAL raises no alert](bugs/wal-damage-is-not-counted.md)
+- [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
 - [`watch --keys-only` printed no hashes without `--json`](bugs/watch-keys-only-has-no-hashes.md)
 - [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)

@@ -1,12 +1,18 @@
 # While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the store
 
 **How it showed.** With each commit taking over an epoch, the WAL of a node of 128 MiB grew without end. A start on 100 MiB of it took 228 MiB.
 
-**Cause.** A checkpoint waits until no commit is queued, which then never happens. A start reads each segment whole, and keeps also the batches that the store has.
+**Cause.** A checkpoint waited until no commit was queued, which then never happened. A start read each segment whole, and kept also the batches that the store had.
 
-**What is left.** A segment is now read into a buffer of its own size, and the same start took 145 MiB. The rest has not been tried: a checkpoint should wait only for earlier commits, and the replay should stream.
+**Fix.** A checkpoint begins whatever is queued, and the old segments go once the store has every cut that was retired before it. A start reads a frame at a time, and drops the batches that the store has.
+The script's node then had 9 MiB of WAL, and its start took 64 MiB.
 
-**Test.** The tester's script, among the known issues. It shows the bug only at times.
+The same mistake was in the limit on batches: those that waited for the store counted only their encoding. With records of 9 bytes and a stalled store, a node took 157 MiB and its start 190. They now count as decoded, and the figures are 112 and 116.
+
+**Cost.** A store that lags slows its publishers sooner, the more so the smaller the writes.
+
+**Test.** `TestAStoreThatIsNeverIdleHoldsNoSegmentBack`, `TestAReplayHoldsOnlyWhatIsKept`, `TestAReplayKeepsNoBatchThatTheStoreHas` and `TestASealedBatchCountsForItsMemory`.
+`TestASealedBatchStaysInTheWALUntilTheStoreHasIt` fails if the trim does not wait. The tester's script and its control pass.
