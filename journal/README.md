@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (15)
 
 ### Lost data
 
@@ -28,13 +28,14 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
+- [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
 - [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 
-## Bugs: fixed (202)
+## Bugs: fixed (204)
 
 ### Lost data
 
@@ -231,6 +232,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
+- [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
@@ -254,6 +256,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)
 - [`watch --keys-only` printed no hashes without `--json`](bugs/watch-keys-only-has-no-hashes.md)
 - [After `kill -9` and a long absence, a resumed watch never reported the delete of a key that it had printed](bugs/watch-resume-keeps-deleted-key.md)
+- [On a slow link the write window grew until writes were late, and then collapsed](bugs/window-overshoots-a-slow-link.md)
 - [A stored version that agreed with itself, but was not the sealed one, counted as a copy of a pinned epoch for ever](bugs/wrong-pinned-cut-counts-as-a-copy.md)
 
 ## Design

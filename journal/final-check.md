@@ -471,6 +471,9 @@ Every change since `88a25dd` that removed a line of a test was read, except in b
 | `TestWatchCatchesLies` | Its shards no longer split | It failed on two cores, with the right answer: across a split a watcher asks for all pages, so there was no lie to catch. Our first guess, a lagging holder, was wrong. It still fails without the check of the proof. No test has a node lie across a split |
 | `TestDishonestNodes` | A second wipe makes the liar the first to be asked for ids | It failed on two cores, where the honest node was always asked first |
 
+The weakened tests have since been put back: see [the stall](bugs/stall-narrows-the-window-for-long.md), [the slow link](bugs/window-overshoots-a-slow-link.md) and [overload](bugs/overload-delays-taken-writes.md).
+`TestBackupGetsADeadPrimarysLastBatchesFromTheOther` aims at its race again, and passes. `TestWatchCatchesLiesAcrossASplit` has nodes lie in the very epoch of a split, and fails without the check of the proof.
+
 ### The upgrade
 
 Three machines of v0.1.0 with 526,040 records were upgraded to `fbd5d57` by the changelog's steps, and one was killed while it converted. All were ready 14 s after the new start.

@@ -1,10 +1,12 @@
 package pace
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 const (
@@ -233,6 +235,18 @@ func TestUnderOverloadEveryEpochIsFull(t *testing.T) {
 	}
 }
 
+func TestAnOverloadedNodeTakesWhatItCanSealInTime(t *testing.T) {
+	m := newModel(100 * time.Millisecond)
+	m.run(15, 15000)
+	const epochs = 10
+	got := m.run(epochs, 15000)
+	var shown error
+	if perSecond := float64(got.taken) / epochs / interval.Seconds(); perSecond < 7000 || got.longest > 3*time.Second {
+		shown = fmt.Errorf("got %+v, want at least 7,000 writes a second, each in 3 s", got)
+	}
+	known.Bug(t, "overload-delays-taken-writes", shown)
+}
+
 func TestAFloodBuildsLittleBacklog(t *testing.T) {
 	m := newModel(100 * time.Millisecond)
 	m.run(10, 3000)
@@ -248,8 +262,37 @@ func TestAStallNarrowsTheWindowOnlyBriefly(t *testing.T) {
 	if s.Running(0, interval); s.Window() > usual/10 {
 		t.Errorf("the window has %d of %d bytes while nothing finishes", s.Window(), usual)
 	}
-	if s.Running(0, 5*interval); s.Window() != usual {
-		t.Errorf("the window has %d of %d bytes after some idle epochs", s.Window(), usual)
+	if s.Running(0, 2*interval); s.Window() != usual {
+		t.Errorf("the window has %d of %d bytes an epoch later", s.Window(), usual)
+	}
+}
+
+func TestTheWindowFindsTheLimitOfASlowLink(t *testing.T) {
+	const (
+		epochs     = 40
+		linkWrites = 100000 // an epoch; the cores could compute a hundred times that
+		stepWrites = int(linkWrites * step / interval)
+	)
+	s, carried := NewSpeed(interval, cores), 0
+	var queued []time.Duration // when each write on the link was taken
+	for now := time.Duration(0); now < epochs*interval; now += step {
+		for s.Running(0, now); int64(len(queued))*assumedWriteBytes < s.Window(); queued = append(queued, now) {
+			s.Computed(1, true)
+		}
+		if now%interval < interval/100 {
+			s.Running(cores, now)
+		}
+		if now%interval == 0 && len(queued) > linkWrites {
+			t.Fatalf("at the seal of %v the link has %d writes to carry, so some miss two seals", now, len(queued))
+		}
+		n := min(stepWrites, len(queued))
+		for _, takenAt := range queued[:n] {
+			s.Finished(assumedWriteBytes, now-takenAt < interval)
+		}
+		queued, carried = queued[n:], carried+n
+	}
+	if carried < epochs*linkWrites*9/10 {
+		t.Errorf("%d writes were carried, of the %d that the link could carry", carried, epochs*linkWrites)
 	}
 }
 

@@ -16,6 +16,9 @@ const (
 	// The window is aheadPercent of an epoch's work. That covers a write's wait for its
 	// batch, the batch's way through two replicas, and the refund's way back.
 	aheadPercent = 55
+	// The window grows by growthPercent of what is finished in good time. With all of it, a link would
+	// queue an epoch's writes, which is just where they count as late, and the window would collapse.
+	growthPercent = 75
 )
 
 // A Speed is how fast a node has got through writes in about the last epoch. Jobs are timed
@@ -24,8 +27,8 @@ type Speed struct {
 	interval time.Duration
 	cores    float64
 
-	jobs               int
-	changedAt, fadedAt time.Duration
+	jobs                       int
+	changedAt, busyAt, fadedAt time.Duration
 
 	// These are fading sums.
 	busySeconds       float64 // of one core
@@ -45,6 +48,11 @@ func (s *Speed) Took(bytes int) { s.taken, s.takenBytes = s.taken+1, s.takenByte
 // Running says how many jobs compute from now on.
 func (s *Speed) Running(jobs int, now time.Duration) {
 	s.busySeconds += float64(s.jobs) * (now - s.changedAt).Seconds()
+	if s.jobs > 0 {
+		s.busyAt = now
+	} else if now-s.busyAt >= s.interval { // A stall would otherwise narrow the window for several idle epochs.
+		s.busySeconds, s.led, s.copied = 0, 0, 0
+	}
 	s.jobs, s.changedAt = jobs, now
 	for step := s.interval / fadeSteps; now-s.fadedAt >= step; s.fadedAt += step {
 		fade(&s.busySeconds, &s.led, &s.copied, &s.finishedBytes)
@@ -70,7 +78,7 @@ func (s *Speed) Computed(writes int, leads bool) {
 // Finished counts the node's own writes that a backup has computed, in good time or not.
 func (s *Speed) Finished(bytes int, timely bool) {
 	if timely {
-		s.finishedBytes += float64(bytes)
+		s.finishedBytes += float64(bytes) * growthPercent / 100
 	} else {
 		s.finishedBytes = max(s.finishedBytes-float64(bytes), -s.firstWindow())
 	}
@@ -108,7 +116,7 @@ func (s *Speed) timeFor(bytes int64) time.Duration {
 // cores busy through the whole epoch, and an error here lengthens a queue but wastes nothing.
 //
 // The node cannot time its links or its backups. It finds their limit as TCP does: the window
-// starts small, grows by what has lately been finished in good time, and shrinks by the rest.
+// starts small, grows with what has lately been finished in good time, and shrinks by the rest.
 func (s *Speed) Window() int64 {
 	return min(s.bytesIn(s.interval*aheadPercent/100), int64(s.firstWindow()+s.finishedBytes))
 }

@@ -1,0 +1,20 @@
+# A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3
+State: open
+Kind: broken promise
+Found by: reading the history of the tests
+
+**How it shows.** `TestAnOverloadedNodeTakesWhatItCanSealInTime` had been eased to 4 s. As it was, it fails in the model of a node, with 3.66 s.
+
+**Cause.** The node once refused what it could not seal in time, and used 70% of its cores. Now senders wait, and the window holds 55% of an epoch's work to keep the cores busy. A light publisher's write waits behind that too.
+
+**What was tried.** A window of 30% passes the test, and 35% does not. But real writes take longer to reach a backup and be refunded than the model's, so it starves the cores.
+Four nodes shared 16 cores, on a host with other tenants. The two windows took turns, 20 s at each rate:
+
+| Window | Sealed a second, offered 50,000 | Offered 75,000 | Median acknowledgement at 75,000, s |
+|---|---|---|---|
+| 55% | 43,100, 43,800, 38,200 | 43,000, 45,500, 37,700 | 4.6, 4.4, 4.9 |
+| 30% | 31,300, 26,600, 35,100 | 32,800, 28,600, 32,000 | 5.0, never, 5.3 |
+
+That is a quarter fewer writes and slower answers, so it was undone. Narrowing the window only before each seal was not built: it would move the wait to the sender, where the test does not see it.
+
+**Test.** That test, which is expected to fail. `TestUnderOverloadEveryEpochIsFull` keeps the bound of 4 s.
