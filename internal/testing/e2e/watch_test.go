@@ -214,6 +214,57 @@ func (f *fork) lie(_ string, r *http.Request, body []byte) []byte {
 	return body
 }
 
+// showingOldPages answers a question for a diff as if nothing had changed.
+var showingOldPages = editing(httpwire.PathDiff, func(node string, r *http.Request, reply *httpwire.Answer) {
+	query, old := r.URL.Query(), httpwire.Answer{}
+	query.Set("epoch", query.Get("since"))
+	if _, body := forward(r, node+r.URL.Path+"?"+query.Encode()); codec.Decode(body, &old) == nil {
+		reply.Proof = old.Proof
+	}
+})
+
+func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords = 1, 16, 4 })
+	first, err := c.Client.Root(t.Context())
+	Check(t, err)
+	churn(t, c.Client, rand.New(rand.NewPCG(5, 6)), 400)
+
+	// Nodes cannot say which pages changed in the epoch of a split, so a watcher asks for them all.
+	older := first.Header
+	Eventually(t, func() error {
+		for {
+			newer, err := c.Client.Root(t.Context(), client.AtEpoch(older.Epoch+1))
+			if err != nil {
+				return err
+			}
+			_, err = c.Client.ChangedSlots(t.Context(), verify.Shard{}, older, newer.Header)
+			if err != nil && strings.Contains(err.Error(), "split") {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			older = newer.Header
+		}
+	})
+	honest, state := shell{config: c.ConfigPath()}, filepath.Join(t.TempDir(), "state")
+	before, until := fmt.Sprint(older.Epoch), fmt.Sprint("--until=", older.Epoch+1)
+	honest.text(t, 0, "watch", "--prefix", watched, "--state", state, "--since", before, "--until", before)
+
+	for name, change := range map[string]lie{
+		"the pages are shown as they were": showingOldPages,
+		"no page is shown": editing(httpwire.PathDiff, func(_ string, _ *http.Request, reply *httpwire.Answer) {
+			reply.Proof = proof.AppendDiff(nil, nil)
+		}),
+	} {
+		fooled, _ := behindProxies(t, c, change)
+		if out := fooled.text(t, 5, "watch", "--prefix", watched, "--state", state, until); strings.Count(out.Stdout, "\n") != 1 {
+			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
+		}
+	}
+	honest.text(t, 0, "watch", "--prefix", watched, "--state", state, until)
+}
+
 func TestWatchCatchesLies(t *testing.T) {
 	t.Parallel()
 	// Across a split no node can say which pages changed, and so none could lie about it.
@@ -262,14 +313,8 @@ func TestWatchCatchesLies(t *testing.T) {
 			}
 			reply.Proof = proof.AppendDiff(nil, runs)
 		}),
-		"the page is shown as it was": editing(httpwire.PathDiff, func(node string, r *http.Request, reply *httpwire.Answer) {
-			query, old := r.URL.Query(), httpwire.Answer{}
-			query.Set("epoch", before)
-			if _, body := forward(r, node+r.URL.Path+"?"+query.Encode()); codec.Decode(body, &old) == nil {
-				reply.Proof = old.Proof
-			}
-		}),
-		"the log is rewritten": newFork(t, c, result.Epoch).lie,
+		"the page is shown as it was": showingOldPages,
+		"the log is rewritten":        newFork(t, c, result.Epoch).lie,
 	} {
 		fooled, _ := behindProxies(t, c, change)
 		if out := watch(fooled, 5); strings.Count(out.Stdout, "\n") != 1 {

@@ -164,6 +164,27 @@ func TestBackupGetsADeadPrimarysLastBatchesFromTheOther(t *testing.T) {
 		r, ok := m.(*wire.Replicate)
 		return ok && from == 1 && to == 3 && len(r.Batches) > 0
 	}
+	// The primary loses power between its report and the seal, before it can send anything again.
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if r, ok := m.(*wire.Report); ok && from == 1 && len(r.Attestations) > 0 {
+			c.After(10*time.Millisecond, c.nodes[0].stop)
+		}
+	}
+	cut := c.shard().Cut
+	c.submit(1, c.newWrite(keyName(1)))
+	c.await("the write's seal", func() bool { return c.shard().Cut != cut })
+	c.put(keyName(2))
+	if status := c.nodes[2].node().Status(); status.Repairs > 0 || c.leadingSealer().sealer().State().IsFaulty(2) {
+		t.Errorf("the backup made %d repairs, or its helper was blamed", status.Repairs)
+	}
+}
+
+func TestBackupGetsTheLastBatchesOfAPrimaryKilledAfterTheirSeal(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		r, ok := m.(*wire.Replicate)
+		return ok && from == 1 && to == 3 && len(r.Batches) > 0
+	}
 	cut := c.shard().Cut
 	c.submit(1, c.newWrite(keyName(1)))
 	c.await("the write's seal", func() bool { return c.shard().Cut != cut })
