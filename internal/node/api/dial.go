@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -23,6 +24,19 @@ func newPeerClient(files int, timeout time.Duration) *http.Client {
 		},
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
+}
+
+// getStatus returns the status of a short page. It does not use HEAD, since net/http makes the connection
+// of a reply without a body idle before it hands the reply over, and loses that if there are too many idle ones.
+func getStatus(client *http.Client, url string) (int, error) {
+	const shortBytes = 1 << 10
+	reply, err := client.Get(url)
+	if err != nil {
+		return 0, err
+	}
+	defer reply.Body.Close()
+	_, err = io.Copy(io.Discard, io.LimitReader(reply.Body, shortBytes))
+	return reply.StatusCode, err
 }
 
 const maxConnsPerNode, maxIdleConns = 128, 256

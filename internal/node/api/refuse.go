@@ -102,12 +102,9 @@ func (l *liveness) up(url string) bool {
 }
 
 func (l *liveness) run(p *probe, url string) bool {
-	reply, err := l.client.Head(url + httpwire.PathLive)
-	if err == nil {
-		reply.Body.Close()
-	}
+	status, err := getStatus(l.client, url+httpwire.PathLive)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p.expires = time.Now().Add(probeLifetime)
-	return err == nil && reply.StatusCode == http.StatusOK
+	return err == nil && status == http.StatusOK
 }

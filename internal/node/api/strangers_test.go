@@ -91,10 +91,8 @@ func TestAPeerClientKeepsToItsFilesAndServesEveryRequest(t *testing.T) {
 		defer node.Close()
 		for range requestsEach {
 			requests.Go(func() {
-				if reply, err := client.Head(node.URL); err != nil {
+				if _, err := getStatus(client, node.URL); err != nil {
 					t.Error(err)
-				} else {
-					reply.Body.Close()
 				}
 			})
 		}
