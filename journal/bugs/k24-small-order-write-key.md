@@ -13,6 +13,7 @@ still needs its secret, and stays valid.
 
 The same review noted that `WantIDs.After` wraps at its largest value, so that a peer could have a node read all of a shard's notes for an empty
 answer. `recallStored` now returns at once when nothing is wanted. The answer was empty before too, so no test tells the two apart.
+Its third note, on the timing of the setup, has [a file of its own](setup-timing-tells-secrets.md).
 
 **Test.** `TestAWriteKeyOfSmallOrderNamesNoPublisher`, with all 14 encodings. On the real programs, 0 of 2 such writes are now sealed, and the control passes.
 

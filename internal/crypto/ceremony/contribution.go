@@ -11,6 +11,7 @@ import (
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fr"
 
+	"github.com/shardroot/shardroot/internal/crypto/curve"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/crypto/setup"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -61,10 +62,6 @@ func CheckName(name string) error {
 	return nil
 }
 
-func timesGenerator(x *scheme.Scalar) (q scheme.G2) {
-	return *q.ScalarMultiplicationBase(x.BigInt(new(big.Int)))
-}
-
 // prove returns the contribution of a party that has the given secrets.
 func prove(params scheme.Params, name string, secrets setup.Secrets) (Contribution, error) {
 	nonces, err := setup.NewSecrets(params.Shape)
@@ -74,11 +71,10 @@ func prove(params scheme.Params, name string, secrets setup.Secrets) (Contributi
 	defer nonces.Erase()
 	c := Contribution{Name: name, Shares: make([]Share, len(secrets))}
 	for i := range c.Shares {
-		c.Shares[i] = Share{Public: timesGenerator(&secrets[i]), Nonce: timesGenerator(&nonces[i])}
+		c.Shares[i] = Share{Public: curve.ScaleG2Generator(&secrets[i]), Nonce: curve.ScaleG2Generator(&nonces[i])}
 	}
 	for i, challenge := range c.challenges(params) {
-		response := &c.Shares[i].Response
-		response.Add(response.Mul(&challenge, &secrets[i]), &nonces[i])
+		c.Shares[i].Response = curve.MulAdd(&challenge, &secrets[i], &nonces[i])
 	}
 	return c, nil
 }
@@ -127,7 +123,7 @@ func (c *Contribution) check(params scheme.Params) error {
 		s := &c.Shares[i]
 		var want scheme.G2
 		want.Add(want.ScalarMultiplication(&s.Public, challenge.BigInt(new(big.Int))), &s.Nonce)
-		if timesGenerator(&s.Response) != want {
+		if curve.ScaleG2Generator(&s.Response) != want {
 			return errors.New("it does not prove that it knew its secrets")
 		}
 	}

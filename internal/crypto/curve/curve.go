@@ -13,7 +13,8 @@
 //
 // Every call runs on the caller's goroutine and is safe for concurrent use.
 // Points must be on the curve; the identity, equal points and opposite points
-// are handled exactly. Running time depends on the scalars.
+// are handled exactly. Running time depends on the scalars, except in
+// ScaleAll, ScaleG2Generator and MulAdd, which are for secrets.
 package curve
 
 //go:generate go run -C _asm . ..
@@ -61,11 +62,6 @@ func Add(p, q *Point) Point {
 	sum := w.plus(p, q)
 	workspaces.Put(w)
 	return sum
-}
-
-// ScaleAll sets out[i] to s·points[i]. The two slices may be the same.
-func ScaleAll(out, points []Point, s *Scalar) {
-	withWorkspace(len(points), func(w *workspace) { w.scaleAll(out, points, s) })
 }
 
 // MapToG1 sets out[i] to the sum of the RFC 9380 images of u[i][0] and

@@ -380,7 +380,6 @@ func TestWarmWorkspaceAllocatesNothing(t *testing.T) {
 		allocations := testing.AllocsPerRun(3, func() {
 			w.sums(out, sums)
 			w.smallSums(out, small)
-			w.scaleAll(out, points[:20], &scalars[0])
 			w.mapper.mapToG1(out, u)
 		})
 		if allocations != 0 {

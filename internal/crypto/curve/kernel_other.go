@@ -9,3 +9,5 @@ func kernels() []kernel { return []kernel{newPlainKernel()} }
 func fastestLoop(fixed []bn254.G2Affine) millerLoop { return blockLoop(fixed, fastestDot()) }
 
 func fastestDot() dot { return plainDot }
+
+func fastestScaler() scaler { return plainScaler }

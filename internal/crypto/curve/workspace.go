@@ -112,14 +112,6 @@ func (w *workspace) smallSums(out []Point, sums []SmallSum) {
 	w.flush(out)
 }
 
-func (w *workspace) scaleAll(out, points []Point, s *Scalar) {
-	w.weights = append(w.weights[:0], scalarWeight(s))
-	for i := range points {
-		w.add(out, i, Sum{Points: points[i : i+1]})
-	}
-	w.flush(out)
-}
-
 func (w *workspace) plus(p, q *Point) (sum Point) {
 	var j [1]Jacobian
 	j[0].FromAffine(p).AddMixed(q)

@@ -2,7 +2,6 @@ package setup
 
 import (
 	"fmt"
-	"math/big"
 
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 
@@ -12,7 +11,8 @@ import (
 )
 
 // Secrets are b, then a_0 to a_k. Whoever learns them can forge any proof, so
-// they are never written anywhere (condition 11).
+// they are never written anywhere (condition 11). Only package curve's functions
+// for secrets may compute with them.
 type Secrets []commitment.Scalar
 
 // NewSecrets draws independent, nonzero secrets from the operating system.
@@ -36,15 +36,14 @@ func (s Secrets) Erase() { clear(s) }
 func (s Secrets) VerifyingKey() scheme.VerifyingKey {
 	points := make([]scheme.G2, len(s))
 	for i := range s {
-		points[i].ScalarMultiplicationBase(s[i].BigInt(new(big.Int)))
+		points[i] = curve.ScaleG2Generator(&s[i])
 	}
 	return scheme.VerifyingKey{B: points[0], A: points[1:]}
 }
 
 // factor returns a_i - digit*b. For i = 0 and digit 0 that makes a tag.
 func (s Secrets) factor(i, digit int) *commitment.Scalar {
-	f := new(commitment.Scalar).SetInt64(int64(digit))
-	return f.Sub(&s[1+i], f.Mul(f, &s[0]))
+	return new(curve.MulAdd(new(commitment.Scalar).SetInt64(-int64(digit)), &s[0], &s[1+i]))
 }
 
 // Bases returns h for each of a shard's slots, and then its g_s.

@@ -1,0 +1,41 @@
+//go:build !purego
+
+package curve
+
+import "github.com/consensys/gnark-crypto/ecc/bn254/fp"
+
+func fastestScaler() scaler {
+	if haveVectors {
+		return vectorScaler
+	}
+	return plainScaler
+}
+
+// vectorFormulas are completeFormulas for eight points. Their assembly has no branch.
+type vectorFormulas struct{}
+
+func (vectorFormulas) Double(p *projective) { doubleProjective(p) }
+func (vectorFormulas) Add(p, q *projective) { addProjective(p, q) }
+func (vectorFormulas) Negate(p *projective) { negateProjective(p) }
+
+func vectorScaler(out []homogeneous[limbs], points, rotated []Point, a, b []int8) {
+	l := new(secretLadder[projective])
+	var pool [1 + lanes]Point
+	var none, each [lanes]ref
+	for i := range each {
+		each[i] = refTo(1 + i)
+	}
+	for at := 0; at < len(out); at += lanes {
+		for t, from := range [2][]Point{points, rotated} {
+			copy(pool[1:], from[at:])
+			loadProjective(&l.tables[t][0], &pool[0], &none)
+			loadProjective(&l.tables[t][1], &pool[0], &each)
+		}
+		l.run(vectorFormulas{}, a, b)
+		var xyz [3][lanes]fp.Element
+		storeProjective(&xyz, &l.sum)
+		for i := range min(lanes, len(out)-at) {
+			out[at+i] = homogeneous[limbs]{limbsOf(xyz[0][i]), limbsOf(xyz[1][i]), limbsOf(xyz[2][i])}
+		}
+	}
+}
