@@ -1,4 +1,4 @@
-# After 262,144 revocations no credential could be revoked and no node removed, and one operator could bring that about to escape its own revocation
+# One operator could use up all 262,144 revocations, and so escape its own
 State: fixed
 Kind: security
 Found by: reading the code
@@ -9,8 +9,7 @@ Found by: reading the code
 
 **Fix.** Past that number each operator's name has 1,024 more, and only the authority can make a name. Removals do not count against anyone.
 
-Revocations are still never pruned, and a registry has at most 1,048,576, which keeps its snapshot within one message. Pruning cannot be made safe. A name is revoked for ever. A key
-could be dropped once its certificates have expired, but the authority signs offline, so the sealers never know the last of them: a renewal of a leaked key would work again.
+That ends the escape, and moves the limit. It does not remove it: revocations are [still never pruned](revocations-never-end.md).
 
 **Test.** `TestNoOperatorUsesUpTheOthersRevocations`.
 

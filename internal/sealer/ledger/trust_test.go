@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 var alice, bob = wire.Grantor{Key: wire.Hash{1, 1}, Name: wire.Hash{1, 2}}, wire.Grantor{Key: wire.Hash{2, 1}, Name: wire.Hash{2, 2}}
@@ -168,4 +169,13 @@ func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
 	if apply(t, l, &e).Refusal == nil || len(l.Pins) != 1 {
 		t.Errorf("%v are pinned, want the part before the refusal applied", l.Pins)
 	}
+}
+
+func TestARegistryThatHasRevokedVeryManyCanRevokeMore(t *testing.T) {
+	l := started(t)
+	l.Revoked = make([]wire.Revocation, MaxRevocations)
+	for i := range l.Revoked {
+		binary.BigEndian.PutUint64(l.Revoked[i].Fingerprint[8:], uint64(i+1))
+	}
+	known.Bug(t, "revocations-never-end", l.revokeAll([]wire.Hash{bob.Key}, alice))
 }
