@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (16)
 
 ### Lost data
 
@@ -13,6 +13,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
+- [After 1,048,576 revocations no credential can be revoked, and no node removed](bugs/revocations-never-end.md)
 
 ### Crash
 
@@ -35,7 +36,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 
-## Bugs: fixed (204)
+## Bugs: fixed (206)
 
 ### Lost data
 
@@ -110,13 +111,15 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
 - [Any peer could have a primary replaced each time that it was a little late, by saying that it was dead](bugs/false-word-of-a-dead-primary.md)
 - [Flags and config fields were accepted and then ignored](bugs/flags-taken-and-ignored.md)
-- [After 262,144 revocations no credential could be revoked and no node removed, and one operator could bring that about to escape its own revocation](bugs/full-revocations-block-everything.md)
+- [One operator could use up all 262,144 revocations, and so escape its own](bugs/full-revocations-block-everything.md)
 - [Nodes took a write key of small order, for which one constant signature fits every write](bugs/k24-small-order-write-key.md)
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
 - [A revoked operator's invitations still worked, and could take most of the sealers' seats](bugs/revoked-operators-invitations-live-on.md)
+- [The time and the memory accesses of `init` and `ceremony contribute` depended on the secrets of the opening key](bugs/setup-timing-tells-secrets.md)
+- [Strangers on a node's write port, or on any peer port, could stop writes and seals](bugs/strangers-stop-writes-and-seals.md)
 - [Three valid lookups made the shipped nginx front refuse every reader for ten seconds](bugs/three-lookups-take-the-front-down.md)
 - [`Publisher.create` ignored unknown fields of its config, and so a misspelt witness policy](bugs/ts-publisher-ignores-unknown-config.md)
 - [The TypeScript client read `need: 0` as no witnesses, where Go reads it as all](bugs/ts-witness-policy-fails-open.md)

@@ -70,8 +70,8 @@ write if it was real, and its epoch becomes the floor. The price is five minutes
 ## Left as it is
 
 - Strangers can use up a node's allowances for reads, or a port's connections. Writes and seals go on, since
-  their allowances are apart, unless it is the write port or the peer port that is flooded.
-- Setup multiplies by its secrets in variable time.
+  their allowances are apart, unless it is the write port or the peer port that is flooded. Those two were [fixed later](bugs/strangers-stop-writes-and-seals.md).
+- Setup multiplies by its secrets in variable time. That was [fixed later](bugs/setup-timing-tells-secrets.md).
 
 ## The design
 

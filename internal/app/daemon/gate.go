@@ -98,6 +98,11 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 	return nil
 }
 
+func (g *gate) isRevoked(cert *x509.Certificate) bool {
+	revoked := g.revoked.Load()
+	return revoked != nil && revoked.Covers(cert)
+}
+
 // host passes a visitor on to a sealer's desk.
 func (g *gate) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
 	desk := g.desk.Load()

@@ -58,9 +58,9 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 	limits := conns.Limits{Connections: files.PublicPort, MemoryBytes: p.MemoryBytes / httpPortShare}
 	go func() { p.env.Fail(api.Serve(l.public, site, p.Log, limits)) }()
 	if l.publishers != nil {
-		config := p.credential.ServerConfig(tls.VerifyClientCertIfGiven)
+		config := p.credential.ServerConfig(tls.RequestClientCert)
 		limits := conns.Limits{Connections: files.PublisherPort, MemoryBytes: limits.MemoryBytes}
-		go func() { p.env.Fail(api.ServeTLS(l.publishers, config, site, p.Log, limits)) }()
+		go func() { p.env.Fail(api.ServeTLS(l.publishers, config, p.gate.isRevoked, site, p.Log, limits)) }()
 	}
 	if l.profile != nil {
 		mux := http.NewServeMux()

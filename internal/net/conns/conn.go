@@ -13,7 +13,14 @@ import (
 type Conn struct {
 	net.Conn
 	port   *Port
+	source source // on a port with a Grace
 	usedAt atomic.Int64
+	// present ends when the connection leaves the port.
+	present context.Context
+	leave   context.CancelFunc
+	// A settled connection has finished its handshake, and a trusted one showed a credential in it.
+	settled bool // port.mu guards it
+	trusted atomic.Bool
 
 	mu        sync.Mutex
 	heldBytes int64
@@ -37,28 +44,34 @@ func (c *Conn) Charge(bytes int64) {
 	if p := c.port; p.heldBytes.Load() > p.limits.MemoryBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if !p.makeRoom(c, 0, 0, p.limits.Grace) && p.heldBytes.Load() > 2*p.limits.MemoryBytes {
-			p.makeRoom(c, 0, 0, 0)
+		if !p.makeRoom(c, 0, 0, 0, p.limits.Grace) && p.heldBytes.Load() > 2*p.limits.MemoryBytes {
+			p.makeRoom(c, 0, 0, 0, 0)
 		}
 	}
 }
 
 // Reserve counts memory for a body, if there is room, and returns how much it counted.
 // Only stalled connections are closed for it, so large replies do not cut each other
-// short, and it leaves a quarter of the port to what is charged.
+// short, and it leaves a quarter of the port to what is charged. For a trusted connection, what
+// strangers hold is room too.
 func (c *Conn) Reserve(bytes int64) (counted int64, ok bool) {
 	if c == nil {
 		return 0, true
 	}
 	p := c.port
 	counted = min(bytes, p.limits.MemoryBytes/2) // No body is too large for an idle port.
-	if need := counted + p.limits.MemoryBytes/4; p.heldBytes.Load()+need > p.limits.MemoryBytes {
+	need := counted + p.limits.MemoryBytes/4
+	if c.trusted.Load() && p.trustedBytes.Load()+need <= p.limits.MemoryBytes {
+		c.Charge(counted)
+		return counted, true
+	}
+	if p.heldBytes.Load()+need > p.limits.MemoryBytes {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		if now()-p.searchedAt < retryPause {
 			return 0, false
 		}
-		if !p.makeRoom(c, 0, need, stalledAfter) {
+		if !p.makeRoom(c, 0, need, stalledAfter, 0) {
 			p.searchedAt = now()
 			return 0, false
 		}
@@ -77,10 +90,35 @@ func (c *Conn) add(bytes int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.removed {
-		c.heldBytes += bytes
-		c.port.heldBytes.Add(bytes)
+		c.count(bytes)
 	}
 	return !c.removed
+}
+
+// count is called with mu held.
+func (c *Conn) count(bytes int64) {
+	c.heldBytes += bytes
+	if c.port.heldBytes.Add(bytes); c.trusted.Load() {
+		c.port.trustedBytes.Add(bytes)
+	}
+}
+
+func (c *Conn) settle(trusted bool) {
+	p := c.port
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if trusted && !c.removed {
+		if len(p.known) >= maxKnown {
+			clear(p.known)
+		}
+		p.known[c.source.Prefix] = true
+		p.countStranger(c, -1)
+		p.trustedBytes.Add(c.heldBytes)
+	}
+	c.settled = true
+	c.trusted.Store(trusted)
 }
 
 // Leave takes the connection out of its port without closing it.
@@ -108,36 +146,3 @@ func FromContext(ctx context.Context) *Conn {
 	c, _ := ctx.Value(contextKey{}).(*Conn)
 	return c
 }
-
-const (
-	// tlsBytes is what TLS holds beside its input: keys, certificates and a record of output.
-	tlsBytes = 24 << 10
-	// Its input lies in buffers that grow by doubling, and never shrink.
-	tlsGrowth = 3
-)
-
-// UnderTLS is a Conn that is charged for what TLS holds. A stranger can make that
-// hundreds of kilobytes, by announcing a long message and never finishing it.
-type UnderTLS struct {
-	*Conn
-	undelivered, most int64 // bytes that were read since the last Delivered
-}
-
-// NewUnderTLS wraps c.
-func NewUnderTLS(c *Conn) *UnderTLS {
-	c.Charge(tlsBytes)
-	return &UnderTLS{Conn: c}
-}
-
-func (c *UnderTLS) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
-	if c.undelivered += int64(n); c.undelivered > c.most {
-		c.Charge(tlsGrowth * (c.undelivered - c.most))
-		c.most = c.undelivered
-	}
-	return n, err
-}
-
-// Delivered says that TLS has passed data on, so it will use its buffers again.
-// It must not be called during a Read.
-func (c *UnderTLS) Delivered() { c.undelivered = 0 }

@@ -3,14 +3,17 @@
 //
 // A full port makes room by closing the connections that have gone unused for
 // longest. So clients that connect and then send or read nothing lock nobody
-// out, however many they are.
+// out, however many they are. On a port with TLS, strangers also get only a part
+// of the cores, which their addresses share equally.
 package conns
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"log/slog"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,6 +27,10 @@ const (
 	evictShare = 32
 	// stalledAfter is how long a connection is unused before it must yield to another's Reserve.
 	stalledAfter = time.Second
+	// crowdSize is more handshakes than one machine's processes usually have under way.
+	crowdSize = 32
+	// maxKnown sources take about 2 MiB. A port that has met more starts afresh.
+	maxKnown = 1 << 15
 	// retryPause is the wait after a failure to accept, or to find a connection to close.
 	retryPause = 20 * time.Millisecond
 )
@@ -32,8 +39,8 @@ const (
 type Limits struct {
 	Connections int
 	MemoryBytes int64
-	// Grace, unless zero, is how long a connection is unused before it may be closed.
-	// New connections wait for that in the kernel's queue.
+	// Grace, unless zero, is how long a connection that is in its handshake is unused before it may
+	// be closed. New connections wait for that. ServeTLS sets it.
 	Grace time.Duration
 }
 
@@ -41,16 +48,22 @@ type Limits struct {
 type Port struct {
 	limits    Limits
 	heldBytes atomic.Int64
+	// trustedBytes is a part of heldBytes, and count is the size of open.
+	trustedBytes, count atomic.Int64
 
 	mu   sync.Mutex
 	open map[*Conn]struct{}
+	// strangers counts those that are not trusted, on a port with a Grace.
+	strangers map[source]int
+	known     map[netip.Prefix]bool // the sources of trusted connections, past ones too
 	// searchedAt is when Reserve last found too few stalled connections.
 	searchedAt time.Duration
+	lobbyUntil time.Duration // see lobbyTime
 }
 
 // NewPort returns a Port without connections.
 func NewPort(limits Limits) *Port {
-	return &Port{limits: limits, open: map[*Conn]struct{}{}, searchedAt: -retryPause}
+	return &Port{limits: limits, open: map[*Conn]struct{}{}, strangers: map[source]int{}, known: map[netip.Prefix]bool{}, searchedAt: -retryPause}
 }
 
 var processStart = time.Now()
@@ -60,6 +73,10 @@ func now() time.Duration { return time.Since(processStart) }
 // Serve calls serve on a new goroutine for each connection, until l is closed.
 // It is for serve to close the connection.
 func (p *Port) Serve(l net.Listener, log *slog.Logger, serve func(*Conn)) error {
+	return accept(l, log, func(socket net.Conn) { go serve(p.Admit(Tune(socket))) })
+}
+
+func accept(l net.Listener, log *slog.Logger, take func(net.Conn)) error {
 	for {
 		socket, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -69,35 +86,78 @@ func (p *Port) Serve(l net.Listener, log *slog.Logger, serve func(*Conn)) error 
 			time.Sleep(5 * retryPause)
 			continue
 		}
-		go serve(p.Admit(Tune(socket)))
+		take(socket)
 	}
 }
 
 // Admit returns socket as one of the port's connections, once there is room for it.
 func (p *Port) Admit(socket net.Conn) *Conn {
 	c := &Conn{Conn: socket, port: p}
+	if p.limits.Grace != 0 {
+		c.source = p.sourceOf(socket)
+	}
+	c.present, c.leave = context.WithCancel(context.Background())
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for !p.makeRoom(c, 1, openBytes, p.limits.Grace) {
+	for !p.makeRoom(c, 1, openBytes, 0, p.limits.Grace) {
+		p.lobbyUntil = now() + lobbyTime
 		p.mu.Unlock()
 		time.Sleep(retryPause)
 		p.mu.Lock()
 	}
 	p.open[c] = struct{}{}
+	p.count.Add(1)
+	p.countStranger(c, 1)
 	c.Use(0)
 	c.add(openBytes)
 	return c
 }
 
-// makeRoom closes others, the longest unused first, until so many more connections
-// and bytes fit for c, and reports whether they do. It spares those that were used
-// within grace, unless that is zero. The caller holds mu.
-func (p *Port) makeRoom(c *Conn, connections int, bytes int64, grace time.Duration) bool {
+func (p *Port) sourceOf(socket net.Conn) source {
+	from := sourceOf(socket)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	from.known = p.known[from.Prefix]
+	return from
+}
+
+// countStranger is called with mu held.
+func (p *Port) countStranger(c *Conn, change int) {
+	if p.limits.Grace == 0 || c.trusted.Load() {
+		return
+	}
+	if p.strangers[c.source] += change; p.strangers[c.source] == 0 {
+		delete(p.strangers, c.source)
+	}
+}
+
+// rank is lowest for the connections that are closed first. The caller holds mu.
+func (p *Port) rank(c *Conn) int {
+	switch {
+	case c.trusted.Load():
+	case p.strangers[c.source] > crowdSize:
+		return 0
+	case !c.source.known:
+		return 1
+	}
+	return 2
+}
+
+// makeRoom closes others until so many more connections and bytes fit for c, and reports whether
+// they do. Strangers go first if they come in a crowd, then if their source is not known, and
+// otherwise the longest unused. It spares those
+// that were used within spared, and goes no further than a handshake that was used within grace,
+// unless these are zero. The caller holds mu.
+func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace time.Duration) bool {
 	_, counted := p.open[c]
+	places := p.limits.Connections
+	if connections > 0 && now() < p.lobbyUntil {
+		places -= places / lobbyShare
+	}
 	fits := func(spare int) bool {
 		// Anything fits in a port that is otherwise empty.
 		return len(p.open) == 0 || len(p.open) == 1 && counted ||
-			len(p.open)+connections*(1+spare*p.limits.Connections/evictShare) <= p.limits.Connections &&
+			len(p.open)+connections*(1+spare*p.limits.Connections/evictShare) <= places &&
 				p.heldBytes.Load()+bytes+int64(spare)*p.limits.MemoryBytes/evictShare <= p.limits.MemoryBytes
 	}
 	if fits(0) {
@@ -105,17 +165,18 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, grace time.Durati
 	}
 	type candidate struct {
 		*Conn
-		at time.Duration
+		rank int
+		at   time.Duration
 	}
-	candidates, usedBy := make([]candidate, 0, len(p.open)), now()-grace
+	candidates, began := make([]candidate, 0, len(p.open)), now()
 	for other := range p.open {
-		if at := time.Duration(other.usedAt.Load()); other != c && (grace == 0 || at <= usedBy) {
-			candidates = append(candidates, candidate{other, at})
+		if at := time.Duration(other.usedAt.Load()); other != c && (spared == 0 || at <= began-spared) {
+			candidates = append(candidates, candidate{other, p.rank(other), at})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.at, b.at) })
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.at, b.at)) })
 	for _, victim := range candidates {
-		if fits(1) {
+		if fits(1) || grace != 0 && !victim.settled && victim.at > began-grace {
 			break
 		}
 		p.remove(victim.Conn)
@@ -126,9 +187,15 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, grace time.Durati
 
 // remove ends all of c's charges. The caller holds mu.
 func (p *Port) remove(c *Conn) {
-	delete(p.open, c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	p.heldBytes.Add(-c.heldBytes)
-	c.heldBytes, c.removed = 0, true
+	if c.removed {
+		return
+	}
+	delete(p.open, c)
+	p.count.Add(-1)
+	p.countStranger(c, -1)
+	c.count(-c.heldBytes)
+	c.removed = true
+	c.leave()
 }

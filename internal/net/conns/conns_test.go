@@ -9,9 +9,11 @@ import (
 
 type socket struct {
 	net.Conn
+	from   net.IP
 	closed bool
 }
 
+func (s *socket) RemoteAddr() net.Addr       { return &net.TCPAddr{IP: s.from} }
 func (s *socket) Close() error               { s.closed = true; return nil }
 func (s *socket) Read(p []byte) (int, error) { return len(p), nil }
 
@@ -96,7 +98,7 @@ func TestChargesCloseOthersAndReservationsOnlyTheStalled(t *testing.T) {
 }
 
 func TestTLSIsChargedForTheMostThatItHasHeld(t *testing.T) {
-	c := NewUnderTLS(NewPort(Limits{Connections: 1}).Admit(new(socket)))
+	c := NewUnderTLS(NewPort(Limits{Connections: 1}).Admit(new(socket)), NewLine())
 	for _, reads := range []int{1, 3, 2} {
 		for range reads {
 			_, _ = c.Read(make([]byte, 1000))

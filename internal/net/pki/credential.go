@@ -11,6 +11,9 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
+// maxChain is a certificate, its deputy and the authority.
+const maxChain = 3
+
 // A Credential is one party's certificate and key, with the authority that it
 // trusts. It is safe for concurrent use.
 type Credential struct {
@@ -74,9 +77,16 @@ func (c *Credential) parse(keyPair []byte) (*tls.Certificate, Identity, error) {
 }
 
 func (c *Credential) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	if len(chain) > maxChain {
+		return Identity{}, fmt.Errorf("pki: a chain has at most %d certificates", maxChain)
+	}
+	// Verify tries every certificate that might be an issuer, so it gets only the authority's.
+	// A stranger's own keys could take it most of a second.
 	cert, deputies := chain[0], x509.NewCertPool()
 	for _, deputy := range chain[1:] {
-		deputies.AddCert(deputy)
+		if _, err := deputy.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err == nil {
+			deputies.AddCert(deputy)
+		}
 	}
 	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: deputies, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 		return Identity{}, fmt.Errorf("pki: %w", err)
@@ -85,11 +95,20 @@ func (c *Credential) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (
 }
 
 // ServerConfig returns the TLS configuration of a port. A client's certificate
-// must be the authority's. With tls.VerifyClientCertIfGiven a client may show
+// must be the authority's. With tls.RequestClientCert a client may show
 // none. The server learns from Remote who connected, and decides what they may do.
 func (c *Credential) ServerConfig(clients tls.ClientAuthType) *tls.Config {
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
+		MinVersion: tls.VersionTLS13,
+		// A stranger would choose the larger curves, which cost ten times as much.
+		CurvePreferences: []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256},
+		// This takes the place of package tls's own check of the chain, and runs before the client's key is used.
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			if len(state.PeerCertificates) > 0 {
+				_, err = c.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+			}
+			return err
+		},
 		GetCertificate:         func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.current.Load(), nil },
 		ClientAuth:             clients,
 		ClientCAs:              c.roots,

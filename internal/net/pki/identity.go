@@ -164,7 +164,7 @@ var ErrAnonymous = errors.New("pki: no certificate was shown")
 // Remote returns who is at the other end of a connection that was made with
 // one of this package's configurations. A nil state, as plain HTTP has, is anonymous.
 func Remote(state *tls.ConnectionState) (Identity, error) {
-	if state == nil || len(state.PeerCertificates) == 0 {
+	if state == nil || !state.HandshakeComplete || len(state.PeerCertificates) == 0 {
 		return Identity{}, ErrAnonymous
 	}
 	return IdentityOf(state.PeerCertificates[0])

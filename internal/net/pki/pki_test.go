@@ -4,9 +4,11 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net"
 	"net/url"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,7 +31,7 @@ func handshake(server, client *pki.Credential) (pki.Identity, error) {
 		near.Close()
 		failed <- err
 	}()
-	conn := tls.Server(far, server.ServerConfig(tls.VerifyClientCertIfGiven))
+	conn := tls.Server(far, server.ServerConfig(tls.RequestClientCert))
 	_ = conn.Handshake()
 	far.Close()
 	state := conn.ConnectionState()
@@ -43,6 +45,54 @@ func TestServerLearnsAPublishersLimits(t *testing.T) {
 	if err != nil || !reflect.DeepEqual(got, acme) {
 		t.Errorf("got %+v, %v, want %+v", got, err, acme)
 	}
+}
+
+// Each of these would cost a server far more than an honest handshake does, or prove nothing.
+func TestWhatAServerRefusesOfAClient(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	server := authority.Credential(t, node).ServerConfig(tls.RequestClientCert)
+	certificateOf := func(pem []byte) tls.Certificate {
+		cert, err := tls.X509KeyPair(pem, pem)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return cert
+	}
+	good, foreign := certificateOf(authority.KeyPair(t, acme).PEM()), certificateOf(pkitest.NewAuthority(t).KeyPair(t, acme).PEM())
+	long, stolen := good, good
+	long.Certificate, stolen.PrivateKey = slices.Concat(good.Certificate, slices.Repeat(foreign.Certificate, 3)), foreign.PrivateKey
+	for name, c := range map[string]struct {
+		cert  tls.Certificate
+		curve tls.CurveID
+	}{
+		"nothing": {good, tls.CurveP256}, "another authority": {foreign, tls.X25519}, "another key": {stolen, tls.X25519},
+		"a long chain": {long, tls.X25519}, "a large curve": {good, tls.CurveP521},
+	} {
+		near, far := net.Pipe()
+		go func() {
+			_, _ = io.Copy(io.Discard, tls.Client(near, &tls.Config{
+				InsecureSkipVerify: true, CurvePreferences: []tls.CurveID{c.curve},
+				GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &c.cert, nil },
+			}))
+		}()
+		conn := tls.Server(dropsAlerts{far}, server)
+		err := conn.Handshake()
+		far.Close()
+		_, errRemote := pki.Remote(new(conn.ConnectionState()))
+		if want := name == "nothing"; (err == nil) != want || (errRemote == nil) != want {
+			t.Errorf("with %s amiss: the handshake gave %v, and Remote %v", name, err, errRemote)
+		}
+	}
+}
+
+// dropsAlerts keeps a refusal from waiting for a client that is still writing to its pipe.
+type dropsAlerts struct{ net.Conn }
+
+func (c dropsAlerts) Write(p []byte) (int, error) {
+	if len(p) < 32 {
+		return len(p), nil
+	}
+	return c.Conn.Write(p)
 }
 
 func TestMayWrite(t *testing.T) {

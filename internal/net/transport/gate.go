@@ -1,45 +1,40 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
-	"errors"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
 const (
-	// maxGateWait is far below handshakeTimeout, so that no work is spent on a
-	// peer that has given up.
-	maxGateWait = 2 * time.Second
 	// nodeTurns is for a node, whose largest crowd is a hot shard's new mirrors.
 	// Each handshake then waits behind the readers, and one at a time would take seconds.
 	nodeTurns = 64
 	// sealerHint is the server name that sealers ask for. It proves nothing and
-	// only skips the gate, so that they find each other amid a crowd of nodes.
+	// only chooses a line of its own, so that they find each other amid a crowd of nodes.
 	sealerHint = "from-sealer"
 )
-
-var errCrowded = errors.New("too many peers are connecting at once")
 
 // A gate lets a few inbound handshakes compute at a time, and turns away those
 // that would wait long. Thousands that shared the cores would all time out
 // together, and keep the process's loop from running meanwhile.
 type gate struct {
-	turns   chan struct{}
-	maxWait time.Duration
+	turns           chan struct{}
+	sealers, others *conns.Line
 }
 
 func halfTheCores() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
 func newGate(self wire.Peer) *gate {
+	g := &gate{turns: make(chan struct{}, nodeTurns), sealers: conns.NewLine(), others: conns.NewLine()}
 	if self.IsSealer() {
-		return &gate{turns: halfTheCores(), maxWait: maxGateWait}
+		g.turns = halfTheCores()
 	}
-	return &gate{turns: make(chan struct{}, nodeTurns), maxWait: maxGateWait}
+	return g
 }
 
 // A gated connection holds a turn from the peer's first flight to our answer.
@@ -52,25 +47,19 @@ type gated struct {
 
 // enter is a tls.Config's GetConfigForClient, for connections that are *gated.
 func (g *gate) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, ok := hello.Conn.(*gated)
-	if !ok {
-		return nil, nil
+	c := hello.Conn.(*gated)
+	if hello.ServerName == sealerHint {
+		return nil, c.Await(g.sealers, nil)
 	}
-	if c.Use(0); hello.ServerName == sealerHint {
-		return nil, nil
-	}
-	if len(g.turns) == cap(g.turns) {
-		c.Use(g.maxWait) // The wait is not the peer's doing.
-	}
-	limit := time.NewTimer(g.maxWait)
-	defer limit.Stop()
-	select {
-	case g.turns <- struct{}{}:
-		c.holding.Store(true)
-		return nil, nil
-	case <-limit.C:
-		return nil, errCrowded
-	}
+	return nil, c.Await(g.others, func(ctx context.Context) error {
+		select {
+		case g.turns <- struct{}{}:
+			c.holding.Store(true)
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	})
 }
 
 func (c *gated) leave() {

@@ -4,7 +4,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,27 +15,49 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
-func TestGateTurnsAwayNodesButNotSealers(t *testing.T) {
-	g := &gate{turns: make(chan struct{}, 1), maxWait: time.Minute}
-	enter := func(name string) (net.Conn, error) {
-		near, far := net.Pipe()
-		far.Close()
-		c := &gated{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near)), gate: g}
-		_, err := g.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
-		return c, err
-	}
+func (g *gate) greet(name string) (net.Conn, error) {
+	near, far := net.Pipe()
+	far.Close()
+	c := &gated{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near), conns.NewLine()), gate: g}
+	_, err := g.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
+	return c, err
+}
+
+// Anyone can say that it is a sealer.
+func TestHandshakesArePacedUnderEitherName(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate(wire.Sealer(1))
+		for _, name := range []string{"", sealerHint} {
+			began := time.Now()
+			for range 1000 * runtime.GOMAXPROCS(0) {
+				c, err := g.greet(name)
+				if c.Close(); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := time.Since(began); got < time.Second {
+				t.Errorf("1,000 handshakes for each core as %q began in %v", name, got)
+			}
+		}
+	})
+}
+
+func TestGateTurnsAwayNodesButNotSealers(t *testing.T) { synctest.Test(t, testGateTurnsAway) }
+
+func testGateTurnsAway(t *testing.T) {
+	g := newGate(wire.Sealer(1))
+	g.turns = make(chan struct{}, 1)
+	enter := g.greet
 	for how, leave := range map[string]func(net.Conn){
 		"writing": func(c net.Conn) { _, _ = c.Write([]byte{0}) },
 		"closing": func(c net.Conn) { c.Close() },
 	} {
-		g.maxWait = time.Minute
 		first, err := enter("")
 		if err != nil {
 			t.Fatal(err)
 		}
-		g.maxWait = time.Millisecond
-		if _, err := enter(""); !errors.Is(err, errCrowded) {
-			t.Errorf("a second node: %v, want %v", err, errCrowded)
+		if _, err := enter(""); !errors.Is(err, conns.ErrCrowded) {
+			t.Errorf("a second node: %v, want %v", err, conns.ErrCrowded)
 		}
 		if _, err := enter(sealerHint); err != nil {
 			t.Errorf("a sealer: %v, want it let through", err)

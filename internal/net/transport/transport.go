@@ -35,9 +35,7 @@ const (
 
 const (
 	// handshakeTimeout leaves a sealer time for thousands of nodes that connect at once.
-	handshakeTimeout = 8 * time.Second
-	// strangerGrace is how long a connection may be silent before it must yield its place to a new one.
-	strangerGrace        = 250 * time.Millisecond
+	handshakeTimeout     = 8 * time.Second
 	defaultStrangerBytes = 64 << 20
 	warningInterval      = time.Second
 )
@@ -88,7 +86,7 @@ type Transport struct {
 	warnings rate.Sometimes
 	// An inbound connection holds a place in one of these, unless it is a sealer's,
 	// so that a process with more callers than files can still write its log.
-	strangers     *conns.Port
+	strangers     conns.Limits
 	nodes, visits *semaphore.Weighted
 	// encoding has a turn for each reply being encoded, so that hundreds of large
 	// ones leave cores for the process's loop.
@@ -115,12 +113,10 @@ func New(ctx context.Context, config Config) *Transport {
 	files := openfiles.Of(config.Credential.Identity().Peer().IsSealer())
 	return &Transport{
 		config: config, ctx: ctx, warnings: rate.Sometimes{Interval: warningInterval},
-		strangers: conns.NewPort(conns.Limits{
-			Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes), Grace: strangerGrace,
-		}),
-		nodes:    semaphore.NewWeighted(int64(files.Nodes)),
-		visits:   semaphore.NewWeighted(int64(files.Visits)),
-		encoding: halfTheCores(), peers: map[wire.Peer]*peer{},
+		strangers: conns.Limits{Connections: files.Handshakes, MemoryBytes: cmp.Or(config.StrangerBytes, defaultStrangerBytes)},
+		nodes:     semaphore.NewWeighted(int64(files.Nodes)),
+		visits:    semaphore.NewWeighted(int64(files.Visits)),
+		encoding:  halfTheCores(), peers: map[wire.Peer]*peer{},
 	}
 }
 
@@ -146,28 +142,31 @@ func (t *Transport) Learn(peers []wire.PeerInfo) {
 // Serve accepts peers' connections until the Transport's context ends, and closes l.
 func (t *Transport) Serve(l net.Listener) {
 	context.AfterFunc(t.ctx, func() { l.Close() })
-	config := t.config.Credential.ServerConfig(tls.RequireAndVerifyClientCert)
+	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
 	if t.config.Host != nil {
 		config.NextProtos = append(config.NextProtos, visitProtocol)
 		if t.config.Credential.Identity().Peer().IsSealer() {
-			config.ClientAuth = tls.VerifyClientCertIfGiven // A machine that joins has none.
+			config.ClientAuth = tls.RequestClientCert // A machine that joins has none.
 		}
 	}
 	gate := newGate(t.config.Credential.Identity().Peer())
 	config.GetConfigForClient = gate.enter
-	_ = t.strangers.Serve(l, t.config.Log, func(c *conns.Conn) { // It ends only when l is closed.
-		t.serveInbound(c, tls.Server(&gated{UnderTLS: conns.NewUnderTLS(c), gate: gate}, config))
+	_ = conns.ServeTLS(l, t.config.Log, t.strangers, func(c *conns.UnderTLS) { // It ends only when l is closed.
+		t.serveInbound(c, tls.Server(&gated{UnderTLS: c, gate: gate}, config))
 	})
 }
 
 // serveInbound serves a connection that is among the strangers. It stays there
 // until it has another place or is closed.
-func (t *Transport) serveInbound(stranger *conns.Conn, socket *tls.Conn) {
+func (t *Transport) serveInbound(stranger *conns.UnderTLS, socket *tls.Conn) {
 	from, protocol, err := t.admit(socket)
+	if err == nil {
+		err = stranger.Settle(len(socket.ConnectionState().PeerCertificates) > 0)
+	}
 	var request wire.Message
 	if err == nil && protocol == visitProtocol {
-		request, err = readVisit(stranger, socket)
+		request, err = readVisit(stranger.Conn, socket)
 	}
 	if err == nil && !from.IsSealer() {
 		places := t.nodes

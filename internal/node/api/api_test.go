@@ -84,10 +84,12 @@ func newSite(t *testing.T) *site {
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
 		public.URL, write.URL = "http://"+public.Listener.Addr().String(), "https://"+write.Listener.Addr().String()
-		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.VerifyClientCertIfGiven)
+		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.RequestClientCert)
 		limits := conns.Limits{Connections: 4096, MemoryBytes: 32 << 20}
 		go func() { _ = api.Serve(public.Listener, handler, slog.Default(), limits) }()
-		go func() { _ = api.ServeTLS(write.Listener, config, handler, slog.Default(), limits) }()
+		go func() {
+			_ = api.ServeTLS(write.Listener, config, new(pki.Revocations).Covers, handler, slog.Default(), limits)
+		}()
 		t.Cleanup(public.Close)
 		t.Cleanup(write.Close)
 		s.public, s.write = append(s.public, public), append(s.write, write)

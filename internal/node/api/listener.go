@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"log/slog"
 	"net"
 	"net/http"
@@ -38,13 +39,19 @@ func Serve(l net.Listener, h http.Handler, log *slog.Logger, limits conns.Limits
 
 // ServeTLS serves a node's port for publishers until l is closed. Beside HTTP/1 it has
 // HTTP/2, since a write waits seconds for its seal and would hold a whole connection.
-func ServeTLS(l net.Listener, config *tls.Config, h http.Handler, log *slog.Logger, limits conns.Limits) error {
+// Whoever connects with a certificate that is revoked is a stranger.
+func ServeTLS(l net.Listener, config *tls.Config, revoked func(*x509.Certificate) bool, h http.Handler, log *slog.Logger, limits conns.Limits) error {
 	config = config.Clone()
 	config.NextProtos = []string{"h2", "http/1.1"}
 	http1, http2 := newHTTP1(h, log), newHTTP2(l.Addr(), h, log)
 	defer http2.Close()
-	return conns.NewPort(limits).Serve(l, log, func(account *conns.Conn) {
-		c, state, err := handshake(account, config)
+	handshakes := conns.NewLine()
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, hello.Conn.(*conns.UnderTLS).Await(handshakes, nil)
+	}
+	return conns.ServeTLS(l, log, limits, func(under *conns.UnderTLS) {
+		account := under.Conn
+		c, state, err := handshake(under, config, revoked)
 		switch {
 		case err != nil:
 			log.Debug("a handshake failed", "remote", account.RemoteAddr().String(), "err", err)
@@ -65,8 +72,7 @@ type secureConn struct {
 	publisher bool
 }
 
-func handshake(account *conns.Conn, config *tls.Config) (*secureConn, *tls.ConnectionState, error) {
-	under := conns.NewUnderTLS(account)
+func handshake(under *conns.UnderTLS, config *tls.Config, revoked func(*x509.Certificate) bool) (*secureConn, *tls.ConnectionState, error) {
 	socket := tls.Server(under, config)
 	_ = socket.SetDeadline(time.Now().Add(headerTimeout)) // It fails only if the handshake will.
 	if err := socket.Handshake(); err != nil {
@@ -75,9 +81,9 @@ func handshake(account *conns.Conn, config *tls.Config) (*secureConn, *tls.Conne
 	_ = socket.SetDeadline(time.Time{})
 	state := socket.ConnectionState()
 	id, err := pki.Remote(&state)
-	c := &secureConn{Conn: socket, under: under, publisher: err == nil && id.Role == pki.Publisher}
+	c := &secureConn{Conn: socket, under: under, publisher: err == nil && id.Role == pki.Publisher && !revoked(state.PeerCertificates[0])}
 	c.delivered()
-	return c, &state, nil
+	return c, &state, under.Settle(c.publisher)
 }
 
 func (c *secureConn) Read(p []byte) (int, error) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
@@ -31,7 +32,7 @@ func TestAPanicIsLoggedAsAnError(t *testing.T) {
 	credential := authority.Credential(t, pki.PeerIdentity(1))
 	limits := conns.Limits{Connections: 2, MemoryBytes: 1 << 20}
 	go func() {
-		_ = ServeTLS(l, credential.ServerConfig(tls.VerifyClientCertIfGiven), broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
+		_ = ServeTLS(l, credential.ServerConfig(tls.RequestClientCert), new(pki.Revocations).Covers, broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
 	}()
 	for _, http2 := range []bool{false, true} {
 		transport := &http.Transport{TLSClientConfig: credential.ClientConfig(func(pki.Identity) bool { return true }), ForceAttemptHTTP2: http2}
@@ -41,6 +42,26 @@ func TestAPanicIsLoggedAsAnError(t *testing.T) {
 		}
 		if line := <-logged; !strings.Contains(line, "level=ERROR") || !strings.Contains(line, "a broken invariant") {
 			t.Errorf("logged %q", line)
+		}
+	}
+}
+
+func TestOnlyAPublisherInGoodStandingIsNoStranger(t *testing.T) {
+	authority, revoked := pkitest.NewAuthority(t), new(pki.Revocations)
+	good, ended := pki.Identity{Role: pki.Publisher, Name: "good"}, pki.Identity{Role: pki.Publisher, Name: "ended"}
+	revoked.Extend(0, []wire.Revocation{{Fingerprint: ended.Fingerprint()}})
+	config := authority.Credential(t, pki.PeerIdentity(1)).ServerConfig(tls.RequestClientCert)
+	for _, id := range []pki.Identity{good, ended, {Role: pki.Operator, Name: "good"}} {
+		near, far := net.Pipe()
+		client := tls.Client(near, authority.Credential(t, id).ClientConfig(func(pki.Identity) bool { return true }))
+		go func() { _ = client.Handshake() }()
+		under := conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(far), conns.NewLine())
+		c, _, err := handshake(under, config, revoked.Covers)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if want := id.String() == good.String(); c.publisher != want {
+			t.Errorf("%v is trusted: got %v, want %v", id, c.publisher, want)
 		}
 	}
 }
