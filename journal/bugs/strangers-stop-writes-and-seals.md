@@ -15,14 +15,15 @@ processes ran one `put` each, with 15 s to finish. Each row is one run. With *re
 | Node's peer | 100 such chains | All failed, and the node was not ready 90 s later | 1.9 s |
 | Sealer's peer | 100 such chains | All failed, and 1 epoch was sealed in 22 s | 1.5 s |
 | Write | 3,000 silent; 200 hellos | 1.9 s; 3.8 s | 2.9 s; 2.5 s |
-| Write | 500 writes without a certificate | 1.8 s | Not run |
+| Write | 500 writes without a certificate | 1.8 s | 1.5 s |
 | Sealer's peer | 300 hellos that claim to be a sealer's | 4.1 s | 1.6 s |
 | Node's peer | 3,000 silent, restart | Not run | 3.0 s |
 | Sealer's peer | 3,000 silent; 1,000 stalled hellos; 1,000 unfinished visits; restart | Not run | 3.8 s; 4.2 s; 5.6 s |
 | Write; node's peer | 4,000 bodies; 4,000 stalled hellos, restart; from another address | Not run | 1.9 s; 3.8 s |
 | Write; sealer's peer | 2,000 hellos; 2,000 stalled, restart; from 2,000 addresses | Not run | 1.9 s; 5.7 s |
 
-All but the last two rows came from the honest clients' own address, and only the last was run again after known addresses were put first. Bad signatures on writes need a credential, since none is
+All but the last two rows came from the honest clients' own address. Most were measured before known addresses were put first. The finished fix met the last row, the chains, the 2,000 bodies,
+the empty frames, the nodes' silent crowd and the visits again, and no `put` failed or took longer than 3.4 s, apart from the last row's. Bad signatures on writes need a credential, since none is
 checked before the certificate, and were not tried. A request to join is checked only if its key is P-256.
 
 **Cause.** A stranger's connection was charged for memory and files, and not for cores. `x509.Verify` tries each offered issuer, up to 100, with keys that the stranger chose. Nothing paced handshakes on the write port, nor those
