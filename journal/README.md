@@ -22,8 +22,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
+- [A restart while a dead sealer of three is being replaced stops roots until the operator names the dead one](bugs/restart-during-replacement-k16.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
-- [With one machine of five dead, a restart of two others stops roots until the operator names the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 
 ### Broken promise
 
@@ -154,7 +154,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
-- [A restart while a dead sealer of three was being replaced stopped roots, and the documented way on did not work as written](bugs/restart-during-replacement-k16.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
@@ -167,6 +166,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
 - [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
+- [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)
 - [A watch stopped for good before a pinned epoch that no node had any more](bugs/watch-stops-at-a-lost-epoch.md)
 - [A watch on a slow link never got past an epoch whose changes took over 10 s to fetch](bugs/watch-stuck-on-slow-link.md)
 

@@ -197,7 +197,7 @@ func (n *Node) keepWitness() {
 		// After an error the next notice tries again.
 		if n.kept.running = false; err == nil {
 			n.keepWitness()
-			n.readers.startPublishing()
+			n.keptMore()
 		}
 	})
 }
@@ -212,10 +212,18 @@ func (n *Node) keep(root keptRoot) error {
 	return err
 }
 
+// keptMore starts what waited for a later root to be kept.
+func (n *Node) keptMore() {
+	n.readers.startPublishing()
+	if n.session.tellKept {
+		n.soon()
+	}
+}
+
 // hearKept takes a peer's word that it has kept an epoch.
 func (n *Node) hearKept(epoch uint64) {
 	if n.kept.learn(min(epoch, n.epoch+1)) {
-		n.readers.startPublishing()
+		n.keptMore()
 	}
 }
 
@@ -245,7 +253,7 @@ func (n *Node) askForReader(request wire.Message) (wire.Message, error) {
 	}
 	n.env.Post(func() {
 		n.session.witnessed(root)
-		n.readers.startPublishing()
+		n.keptMore()
 	})
 	return reply, nil
 }

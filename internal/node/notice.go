@@ -18,7 +18,7 @@ func (n *Node) onNotice(from wire.Peer, m *wire.Notice) {
 		return
 	}
 	now := n.env.Now()
-	s.informed, s.noticeAt, s.interim = true, now, m.Interim
+	s.informed, s.noticeAt, s.interim, s.tellKept = true, now, m.Interim, m.TellKept
 	s.judgedLag.Store(m.JudgedLag)
 	s.interims, s.windowStart = m.Interims, m.WindowStart(&n.config.Settings)
 	s.link.Notice(from, m, now)

@@ -20,6 +20,7 @@ type session struct {
 	judgedLag   atomic.Uint64 // as in that notice; jobs read it too
 	interims    wire.Interims // as in that notice
 	windowStart uint64
+	tellKept    bool // as in that notice, until it is done
 	interim     bool // that notice was of an interim seal
 
 	// witness is the newest signed root, which is on its way to the keeper and the WAL (R14).
@@ -63,10 +64,14 @@ func (n *Node) onBootIs(m *wire.BootIs) {
 // sendReport sends what has gathered for the sealers, or a sign of life.
 func (n *Node) sendReport() {
 	s := &n.session
+	if s.tellKept && n.kept.anywhere.Load() >= n.epoch {
+		s.tellKept = false
+		s.link.Hurry()
+	}
 	to, m := s.link.Next(&s.report, s.witness, n.env.Now())
 	if r, ok := m.(*wire.Report); ok {
 		r.Epoch, r.Revocations, r.SlowDisk = wire.NoEpoch, n.revoked.Len(), n.slowDisk()
-		if s.informed {
+		if r.Kept = n.kept.anywhere.Load(); s.informed {
 			r.Epoch = n.epoch
 		}
 		if s.witnessEpoch > n.epoch {

@@ -106,7 +106,7 @@ func (s *Sealer) clockOffsets() (offsets []string) {
 }
 
 func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
-	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Whole: s.whole}
+	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Whole: s.whole, Kept: s.kept}
 	if s.whole {
 		answer.Epoch = s.ledger.Epoch
 	}
@@ -119,6 +119,7 @@ func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
 func (s *Sealer) takeCheckIn(from wire.Peer, m *wire.CheckIn) {
 	if now := s.env.Now(); m.Asked <= now && m.Asked >= s.checkIns[from].Asked {
 		s.checkIns[from] = checkIn{*m, now}
+		s.learnKept(m.Kept)
 		s.group.TimedRoundTrip(from, now-m.Asked)
 	}
 }

@@ -147,6 +147,7 @@ func (s *Sealer) takeReport(g *nodeSession, r *wire.Report) {
 		g.boot, g.next = r.Boot, next
 	}
 	g.revocations = r.Revocations
+	s.learnKept(r.Kept)
 	s.markDue(g)
 
 	// A complaint of a past generation means that an Assignment was lost.

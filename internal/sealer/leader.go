@@ -77,6 +77,7 @@ func (s *Sealer) gather(r *wire.Relay) {
 				s.pending.Registrations = append(s.pending.Registrations, ledger.Registration{Node: m.Node, Hello: *m.Hello})
 			}
 		case m.Report != nil && m.Report.Boot == node.Boot:
+			s.learnKept(m.Report.Kept)
 			s.health.Hear(node.CurrentBoot(), m.Report)
 			for i := range m.Report.Attestations {
 				s.pool.add(state, node.CurrentBoot(), &m.Report.Attestations[i], s.judgedLag())
@@ -234,6 +235,7 @@ func (s *Sealer) propose(seal *ledger.Seal, ago time.Duration) bool {
 		return false
 	}
 	seal.Epoch, seal.UnixMilli = s.ledger.Epoch+1, now.Add(-ago).UnixMilli()
+	seal.Roll = s.rollChange()
 	seal.StepsBack = s.ledger.UnixMilli-seal.UnixMilli > maxRootLead.Milliseconds()
 	if !s.group.Propose(codec.Append(make([]byte, 0, len(seal.Cuts)*usualCutBytes), &ledger.Entry{Seal: seal})) {
 		return false

@@ -25,6 +25,7 @@ type public struct {
 	applied, archivedEnd uint64
 	lack                 wire.Lack
 	lost                 int
+	kept                 uint64 // as in absences
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
@@ -44,7 +45,7 @@ type lookups struct {
 const maxMaps = 64
 
 func (s *Sealer) publish() {
-	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), clockError: s.clockError}
+	p := &public{state: s.ledger.Freeze(), shown: s.shown, leader: s.group.Leader(), clockError: s.clockError, kept: s.kept}
 	s.watchProgress()
 	p.applied, p.lack, p.lost = s.group.Applied(), s.lack(), s.stock.lost
 	if s.archived != nil {
@@ -121,8 +122,14 @@ func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, err
 func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.Message, error) {
 	switch r := request.(type) {
 	case *wire.EpochRequest:
+		if err := p.withheld(from, r.Epoch); err != nil {
+			return nil, err
+		}
 		return s.answerEpoch(p, r)
 	case *wire.RootRequest:
+		if err := p.withheld(from, r.Epoch); err != nil {
+			return nil, err
+		}
 		return s.answerRoot(p, r)
 	case *wire.TileRequest:
 		return s.answerTile(p, r)

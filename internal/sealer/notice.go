@@ -165,7 +165,7 @@ func (s *Sealer) owes(g *nodeSession) bool {
 		return false
 	}
 	n := s.shown.state.Node(g.node)
-	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch
+	return n != nil && n.Boot == g.boot && n.BootEpoch < s.shown.state.Epoch && s.mayNotify(g.node)
 }
 
 // notify sends the shown epoch to the nodes that are due, unless another sealer would do that better.
@@ -198,7 +198,12 @@ func (s *Sealer) notify() {
 	}, func() {
 		s.notifying = false
 		age := s.env.Wall().Sub(time.UnixMilli(e.state.UnixMilli)) - s.clockError
+		tellers := 0
 		for i, n := range nodes {
+			if len(e.state.Absences) > 0 && tellers < keptTellers && e.state.Absence(n.ID) == nil {
+				out[i].TellKept = true
+				tellers++
+			}
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
 			s.env.Send(n.ID, out[i])
 			s.assignSince(e.state, n)

@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // This file tests whom starting sealers wait for, and the operator's word on those.
@@ -121,6 +123,7 @@ func TestAQuickRollingRestartWaitsForNoNode(t *testing.T) {
 		w.seals(2)
 
 		killAll(w.sealers...)
+		w.nodes[1].down = true
 		startAll(w.sealers...)
 		if w.stalls(); slices.ContainsFunc(w.sealers, (*process).Ready) {
 			w.Error("a sealer is ready while all wait for a node")
@@ -164,4 +167,18 @@ func TestARestartWhileADeadSealerIsReplaced(t *testing.T) {
 	other.start()
 	w.seals(2)
 	other.servesHistory()
+}
+
+func TestARestartBesideADeadSealerOfThreeNeedsNoOperator(t *testing.T) {
+	w := running(t, 3)
+	dead, other := w.followers()[0], w.followers()[1]
+	dead.kill()
+	w.seals(4)
+	other.kill()
+	other.start()
+	var shown error
+	if want := w.newest + 2; !w.RunUntil(time.Minute, func() bool { return w.newest >= want }) {
+		shown = errors.New("two sealers of three run, and nothing is sealed")
+	}
+	known.Bug(t, "restart-during-replacement-k16", shown)
 }

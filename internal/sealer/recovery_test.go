@@ -16,7 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
-var seeds = flag.Uint64("seeds", 6, "how many seeds TestRandomFaults runs")
+var seeds = flag.Uint64("seeds", 6, "how many seeds each random test runs")
 
 func eachSize(t *testing.T, test func(*testing.T, *world)) {
 	t.Parallel()

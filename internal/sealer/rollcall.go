@@ -13,8 +13,8 @@ import (
 // This file is the roll call of R14. Any sealer that starts may have an old disk,
 // and if most have, their log lacks epochs that were signed. So after each start
 // the leader proposes nothing until those who would know have been heard: a majority
-// of the sealers that kept running, or else every node, since a root is shown as soon
-// as one node has kept it. See journal/bugs/one-epoch-signed-twice-k1.md.
+// of the sealers that kept running, or else every node that is not absent, since a root is shown as soon
+// as one of those has kept it. See journal/bugs/one-epoch-signed-twice-k1.md.
 
 // rollCallLogInterval is how often a leader says that it is waiting for nodes.
 const rollCallLogInterval = 5 * time.Second
@@ -128,6 +128,12 @@ func (s *Sealer) nodesVouch() bool {
 	}
 	// A log that has sealed nothing cannot tell which nodes have ever run.
 	founding := s.ledger.Epoch == 0
+	var shown uint64
+	for _, v := range s.heard {
+		if v.kept <= s.ledger.Epoch {
+			shown = max(shown, v.kept)
+		}
+	}
 	var awaited []wire.Peer
 	roll, unused := 0, 0
 	for _, n := range s.ledger.Nodes {
@@ -139,7 +145,7 @@ func (s *Sealer) nodesVouch() bool {
 			if v.first {
 				unused++
 			}
-		} else if !lost[n.ID] {
+		} else if !lost[n.ID] && !s.excused(n.ID, shown) {
 			awaited = append(awaited, n.ID)
 		}
 	}

@@ -76,6 +76,7 @@ type Sealer struct {
 	notices
 	witnesses
 	rollCall
+	absences
 	clocks
 	failover
 	archiving

@@ -30,9 +30,14 @@ func askInAJob[T wire.Message](p *process, request wire.Message) (reply T) {
 	return reply
 }
 
+// asker returns the first node that is up, if any is.
+func (w *world) asker() wire.Peer {
+	return w.nodes[max(0, slices.IndexFunc(w.nodes, func(n *standIn) bool { return !n.down }))].id
+}
+
 func ask[T wire.Message](p *process, request wire.Message) T {
 	p.Helper()
-	reply, err := wire.As[T](p.Answer(wire.Node(1), request))
+	reply, err := wire.As[T](p.Answer(p.asker(), request))
 	if err != nil {
 		p.Fatalf("%v: %+v: %v", p.ID, request, err)
 	}

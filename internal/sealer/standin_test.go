@@ -135,6 +135,7 @@ type standIn struct {
 	// tamper, if set, may change each report before it is sent.
 	tamper func(*wire.Report)
 
+	runs       int
 	boot       wire.Boot
 	known      wire.BootIs
 	home       int
@@ -153,9 +154,16 @@ func (n *standIn) start() {
 	n.down, n.boot, n.known, n.epoch, n.shards, n.greeted = false, boot, wire.BootIs{}, wire.NoEpoch, nil, false
 	n.first = !n.spoke
 	n.home, n.switchAt, n.registered = n.id.Number(), n.Now()+time.Second, n.newest
+	n.resume()
+}
+
+// resume has the present boot speak again, as after a pause.
+func (n *standIn) resume() {
+	n.runs++
+	run := n.runs
 	var tick func()
 	tick = func() {
-		if n.boot != boot || n.down {
+		if n.runs != run || n.down {
 			return
 		}
 		late := n.Now() >= n.switchAt
@@ -176,6 +184,9 @@ func (n *standIn) report(full bool) {
 		return
 	}
 	r := &wire.Report{Boot: n.boot, Epoch: n.epoch, HasHealth: full}
+	if root, err := verify.ParseSignedRoot(n.witness); err == nil {
+		r.Kept = root.Epoch
+	}
 	if !n.greeted {
 		r.Witness = n.witness
 	}

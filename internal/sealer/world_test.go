@@ -46,8 +46,12 @@ type world struct {
 }
 
 func newWorld(t *testing.T, sealers int, seed uint64) *world {
+	return newWorldOf(t, smallRegistry(t, sealers), seed)
+}
+
+func newWorldOf(t *testing.T, r *registry, seed uint64) *world {
 	w := &world{
-		T: t, World: sim.New(t, seed), registry: smallRegistry(t, sealers),
+		T: t, World: sim.New(t, seed), registry: r,
 		writing: true, roots: map[uint64][]byte{}, signatures: map[[2]uint64][64]byte{},
 	}
 	w.Sent = w.overhear
@@ -56,7 +60,7 @@ func newWorld(t *testing.T, sealers int, seed uint64) *world {
 			w.nodes[to.Number()-1].receive(from, m)
 		}
 	}
-	for i := range sealers {
+	for i := range r.signers {
 		p := w.addSealer(wire.Sealer(i + 1))
 		if err := sealer.Create(p.fs(), dataDir, w.genesis); err != nil {
 			t.Fatal(err)

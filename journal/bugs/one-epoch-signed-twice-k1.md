@@ -13,7 +13,7 @@ answered before its WAL had the root, and a stuck one skipped the record.
 - **w is 1** (`node/kept.go`). A node makes an epoch readable, and answers its writes, only once the root is synced to one of two small files, which it overwrites
   in turn and so needs no room. A peer's word that it has done so counts too, so a node with a slow or hung disk goes on serving. A root that a reader asks
   for ahead of the notices is kept first as well.
-- **The roll call hears every node** (`sealer/rollcall.go`), and logs the names of the missing. [The override](override-steps-stop-the-nodes.md) names those that are gone, and has no timeout.
+- **The roll call hears every node** (`sealer/rollcall.go`) that is not [recorded as away](two-sealers-of-five-restart-and-roots-stop.md), and logs the names of the missing. [The override](override-steps-stop-the-nodes.md) names those that are gone, and has no timeout.
 - **An old disk may end with a seal that was never committed.** Its election commits that, before any roll call. So until the call has ended a sealer shows only a root that some
   node has shown to it, and a node with another root for that epoch does not count as an answer.
 
@@ -32,5 +32,5 @@ greeting and its answer and never restarted.
 **Tests.** `TestOldDisksWaitForTheOnlyNodeThatKnowsBetter`, `TestASealThatWasNeverCommittedIsNotShown`, `TestAFirstStartNeedsMostNodesIfTheyAreNew`, `TestAQuickRollingRestartWaitsForNoNode`,
 and in the simulation `TestARootThatNoNodeHasKeptIsNotShown`, `TestANodeWithoutRoomKeepsItsNewestRoot` and `TestANodeWhoseDiskHangsServesWhatItsPeersHaveKept`. In the rerun the sealers signed nothing more.
 
-**Cost.** Availability: after a full stop, or any restart of an only sealer, one dead node stops roots until the operator names it. If a node and all its peers cannot write, as on
+**Cost.** Availability: after a full stop, or any restart of an only sealer, a node that died with the stop, or in a registry of three nodes any dead one, stops roots until the operator names it. If a node and all its peers cannot write, as on
 full copy-on-write disks, they show no new epoch. Speed: one sync of a node's disk before each epoch is readable. Protocol: new fields in `Hello`, `Replicate` and `CheckIn`.

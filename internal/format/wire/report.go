@@ -41,6 +41,8 @@ type Report struct {
 	// Witness is the newest signed root on the node's disk. It comes with the
 	// reports to a new home, until that home has sent a Notice (R14).
 	Witness []byte
+	// Kept is the newest epoch that the node knows to be on its own disk or a peer's (R14).
+	Kept uint64
 	// Revocations is how many of them this boot knows.
 	Revocations uint64
 	SlowDisk    bool // as in Pulse
@@ -70,6 +72,7 @@ func (r *Report) Walk(c *codec.C) {
 	codec.Uint(c, &r.Boot)
 	codec.Uint(c, &r.Epoch)
 	c.Bytes(&r.Witness)
+	codec.Uint(c, &r.Kept)
 	codec.Uint(c, &r.Revocations)
 	c.Bool(&r.SlowDisk)
 	codec.List(c, &r.Attestations)

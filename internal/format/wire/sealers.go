@@ -208,6 +208,7 @@ type CheckIn struct {
 	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
 	Whole bool
 	Epoch uint64
+	Kept  uint64 // the newest epoch that it knows to be on some node's disk
 	// Lost has those that the sender's operator has called gone for good, while a roll call lasts.
 	Lost []Peer
 }
@@ -222,6 +223,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.TimerMilli)
 	c.Bool(&m.Whole)
 	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Kept)
 	codec.Each(c, &m.Lost, codec.Uint[Peer])
 }
 

@@ -221,6 +221,9 @@ func (l *Link) Current(from wire.Peer) {
 	}
 }
 
+// Hurry has Next speak at once.
+func (l *Link) Hurry() { l.urgent = true }
+
 // Due returns when Tick or Next will have something to do, given the report
 // that has gathered.
 func (l *Link) Due(gathered *wire.Report) time.Duration { return min(l.moveAt, l.speakAt(gathered)) }

@@ -73,14 +73,19 @@ func NewTracker(now func() time.Duration, epochInterval time.Duration) *Tracker 
 	return &Tracker{now: now, silence: Silence(epochInterval)}
 }
 
+// record returns the place of what p has said. The caller holds mu.
+func (t *Tracker) record(p wire.Peer) *node {
+	if missing := p.Number() + 1 - len(t.nodes); missing > 0 {
+		t.nodes = append(t.nodes, make([]node, missing)...)
+	}
+	return &t.nodes[p.Number()]
+}
+
 // Hear takes a report from a node's current boot.
 func (t *Tracker) Hear(from ledger.NodeBoot, r *wire.Report) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if missing := from.Node.Number() + 1 - len(t.nodes); missing > 0 {
-		t.nodes = append(t.nodes, make([]node, missing)...)
-	}
-	n, now := t.nodes[from.Node.Number()], t.now()
+	n, now := *t.record(from.Node), t.now()
 	if n.nodeBoot != from || now-n.heard > t.silence {
 		n = node{nodeBoot: from, steadySince: now}
 	}
@@ -173,9 +178,13 @@ func (t *Tracker) Stalled(p wire.Peer, shard uint32) bool {
 func (t *Tracker) Unsettle(p wire.Peer) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if p.Number() < len(t.nodes) {
-		t.nodes[p.Number()].failed = true
-	}
+	t.record(p).failed = true
+}
+
+// Heard returns when p last reported, or zero, and whether it has since failed as a primary.
+func (t *Tracker) Heard(p wire.Peer) (at time.Duration, failed bool) {
+	n := t.last(p)
+	return n.heard, n.failed
 }
 
 // Cores returns how many cores p last said it has, or 0.

@@ -58,6 +58,7 @@ func (e *Entry) Walk(c *codec.C) {
 		e.WalkLast(c)
 		if e.Seal != nil {
 			c.Bool(&e.Seal.Interim)
+			e.Seal.Roll.Walk(c)
 		}
 	}
 }
@@ -131,6 +132,7 @@ type Seal struct {
 	Interim bool
 	Cuts    []Cut
 	Changes []Change
+	Roll    RollChange
 }
 
 // Walk implements codec.Walker.

@@ -93,6 +93,9 @@ func (l *Ledger) index() error {
 	if len(l.Shards) != l.params.Shards() {
 		return errors.New("ledger: the snapshot belongs to a registry of another shape")
 	}
+	if slices.ContainsFunc(l.Absences, func(a Absence) bool { return l.Node(a.Node) == nil }) {
+		return errors.New("ledger: an unknown node is absent")
+	}
 	for i, s := range l.Shards {
 		if s == nil {
 			continue
@@ -154,6 +157,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			next := *n
 			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
 			l.setNode(&next)
+			l.welcomeBack(l.Epoch+1, r.Node)
 		}
 	}
 	for i := range e.Grants {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -66,6 +67,50 @@ func TestANodeWhoseDiskHangsServesWhatItsPeersHaveKept(t *testing.T) {
 	epoch := c.epoch()
 	if c.Run(c.interval); p.node().Reads().Newest().Epoch < epoch {
 		t.Errorf("it shows epoch %d, want %d", p.node().Reads().Newest().Epoch, epoch)
+	}
+	c.finish()
+}
+
+func fiveNodes() layout {
+	l := oneShard
+	l.nodes = 5
+	return l
+}
+
+func TestAFullStopEndsWithoutTheNodesThatWereDownBefore(t *testing.T) {
+	c := scenario(t, fiveNodes())
+	c.nodes[0].stop()
+	c.nodes[4].stop()
+	c.seals(6)
+	for _, p := range c.all() {
+		p.stop()
+	}
+	for _, p := range slices.Concat(c.sealers, c.nodes[1:4]) {
+		p.resume()
+	}
+	c.put(keyName(1))
+	c.finish()
+}
+
+// In an idle registry nothing else would tell the sealers before the next seal that a root was kept.
+func TestANodeThatWasAwayGetsItsFirstEpochWithTheOthers(t *testing.T) {
+	c := scenario(t, fiveNodes())
+	p := c.nodes[4]
+	p.stop()
+	for _, other := range c.nodes {
+		other.Disk.SlowPart, other.Disk.SlowTime = "root.", c.interval/20
+	}
+	c.seals(6)
+	var first *wire.Notice
+	c.onSend = func(_, to wire.Peer, m wire.Message) {
+		if notice, ok := m.(*wire.Notice); ok && to == p.ID && first == nil {
+			first = notice
+		}
+	}
+	p.resume()
+	c.await("its notice", func() bool { return first != nil })
+	if first.Age > c.interval/2 {
+		t.Errorf("its first notice is %v old", first.Age)
 	}
 	c.finish()
 }
