@@ -102,15 +102,19 @@ func TestANodeThatWasAwayGetsItsFirstEpochWithTheOthers(t *testing.T) {
 	}
 	c.seals(6)
 	var first *wire.Notice
-	c.onSend = func(_, to wire.Peer, m wire.Message) {
+	var registered uint64
+	c.onSend = func(from, to wire.Peer, m wire.Message) {
+		if _, ok := m.(*wire.Report); ok && from == p.ID && registered == 0 {
+			registered = c.epoch()
+		}
 		if notice, ok := m.(*wire.Notice); ok && to == p.ID && first == nil {
 			first = notice
 		}
 	}
 	p.resume()
 	c.await("its notice", func() bool { return first != nil })
-	if first.Age > c.interval/2 {
-		t.Errorf("its first notice is %v old", first.Age)
+	if first.Epoch > registered+1 {
+		t.Errorf("it was registered by epoch %d, and its first notice is of epoch %d", registered, first.Epoch)
 	}
 	c.finish()
 }
