@@ -130,7 +130,7 @@ func TestAnAbsenceCountsOnlyIfANodeShowsALaterEpoch(t *testing.T) {
 // Nodes come and go, and then every sealer returns from an earlier copy of its disk, with some of the nodes.
 // Whatever was shown to any node must keep its root, which the world checks.
 func TestRandomAbsencesGiveNoEpochTwoRoots(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorldOf(t, newRegistry(t, committest.Small(), 3, 5, 4), seed)
