@@ -19,8 +19,8 @@ import (
 const (
 	// watchInterval is how often the identity file is read for a new certificate.
 	watchInterval = 5 * time.Second
-	// A process that is out of service asks why after watchInterval, and then ever
-	// less often, up to maxStandingInterval.
+	// A process that is out of service asks why after watchInterval, and once most sealers
+	// have answered ever less often, up to maxStandingInterval.
 	maxStandingInterval = 5 * time.Minute
 )
 
@@ -52,10 +52,11 @@ func (p *process) watchStanding(ctx context.Context, inService func() bool) {
 			pause = watchInterval
 			continue
 		}
-		if operator.Expelled(ctx, p.gate.current(), p.credential) {
+		if expelled, sure := operator.Expelled(ctx, p.gate.current(), p.credential); expelled {
 			p.stopForGood()
+		} else if sure {
+			pause = min(2*pause, maxStandingInterval)
 		}
-		pause = min(2*pause, maxStandingInterval)
 	}
 }
 

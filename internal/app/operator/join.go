@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/transport"
 )
 
 // This file is what a machine asks of the sealers for itself.
@@ -19,12 +21,29 @@ func byKey(credential *pki.Credential) func(wire.PeerInfo) *tls.Config {
 	return func(p wire.PeerInfo) *tls.Config { return pki.KnownServer(credential, p.Key) }
 }
 
-// Expelled reports whether a sealer says that p was removed or replaced. The
-// peer ports would only hang up on it.
-func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credential) bool {
-	_, err := visit[*wire.Done](ctx, p.Settings.Sealers, byKey(credential), &wire.StandingRequest{})
-	failure, answered := errors.AsType[*wire.Failure](err)
-	return answered && failure.Code == wire.Denied
+// Expelled reports whether another sealer says that p was removed or replaced. The peer ports
+// would only hang up on it. Any sealer may be behind, so all are asked, and a no is sure only from most.
+func Expelled(ctx context.Context, p *registry.Process, credential *pki.Credential) (expelled, sure bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(p.Settings.Sealers), func(s wire.PeerInfo) bool { return s.ID == p.Self.ID })
+	answers := make(chan error, len(others))
+	for _, sealer := range others {
+		go func() {
+			_, err := wire.As[*wire.Done](transport.Visit(ctx, sealer.Addr, byKey(credential)(sealer), &wire.StandingRequest{}))
+			answers <- err
+		}()
+	}
+	content := 0
+	for range others {
+		err := <-answers
+		if failure, answered := errors.AsType[*wire.Failure](err); answered && failure.Code == wire.Denied {
+			return true, true
+		} else if err == nil {
+			content++
+		}
+	}
+	return false, content > len(p.Settings.Sealers)/2
 }
 
 // Join uses an invitation, and writes the new process's folder within a

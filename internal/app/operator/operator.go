@@ -75,27 +75,27 @@ func Open(ctx context.Context, config client.Config, credential []byte) (*Operat
 	return o, nil
 }
 
-// visit asks each sealer in turn, round after round, until one decides.
+// visit asks each sealer in turn, round after round, until one decides or most know nothing of the matter.
 func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config func(wire.PeerInfo) *tls.Config, request wire.Message) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	last := errors.New("none is known")
 	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
-		var unknown error // what a sealer said that may only be behind
+		var unknown []error // what sealers said that may only be behind
 		for _, sealer := range sealers {
 			reply, err = wire.As[T](transport.Visit(ctx, sealer.Addr, config(sealer), request))
 			failure, answered := errors.AsType[*wire.Failure](err)
 			switch {
 			case answered && failure.Code == wire.NotHeld:
-				unknown = err
+				unknown = append(unknown, err)
 			case err == nil || answered && failure.Code != wire.Unavailable:
 				return reply, err
 			case ctx.Err() == nil:
 				last = fmt.Errorf("%s: %s", sealer.Addr, err.Error()) // Not wrapped: it is no refusal.
 			}
 		}
-		if unknown != nil {
-			return reply, unknown
+		if len(unknown) > len(sealers)/2 {
+			return reply, unknown[0]
 		}
 		wait.For(ctx, pause)
 	}

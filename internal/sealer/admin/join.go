@@ -80,6 +80,9 @@ func (d *Desk) renew(state *ledger.State, id pki.Identity, old *x509.Certificate
 	if id.Peer() == 0 {
 		return nil, wire.Failf(wire.Denied, "only the authority can renew the certificate of %v", id)
 	}
+	if known, _ := state.Peer(id.Peer()); known.Key != pki.Fingerprint(old) {
+		return nil, wire.Failf(wire.NotHeld, "%v is not known by that key", id.Peer()) // This sealer may be behind.
+	}
 	_, certificate, err := d.certify(state, id.Peer(), old.PublicKey, pki.Fingerprint(old))
 	return &wire.Renewal{Certificate: certificate}, err
 }

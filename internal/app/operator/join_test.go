@@ -1,0 +1,75 @@
+package operator
+
+import (
+	"context"
+	"crypto/x509"
+	"errors"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
+	"github.com/shardroot/shardroot/internal/net/transport"
+)
+
+var (
+	revoked  = wire.Failf(wire.Denied, "revoked")
+	starting = wire.Failf(wire.Unavailable, "starting")
+	notHeld  = wire.Failf(wire.NotHeld, "unknown")
+)
+
+// desks starts a sealer for each list of answers, which it gives in turn until it repeats the last. Nil stands for Done.
+func desks(t *testing.T, authority *pkitest.Authority, answers ...[]error) (seats []wire.PeerInfo) {
+	for i, own := range answers {
+		credential := authority.Credential(t, pki.PeerIdentity(wire.Sealer(i+1)))
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		var asked atomic.Int64
+		host := func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
+			return new(wire.Done), own[min(int(asked.Add(1)), len(own))-1]
+		}
+		go transport.New(t.Context(), transport.Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
+		seats = append(seats, wire.PeerInfo{ID: wire.Sealer(i + 1), Addr: l.Addr().String(), Key: pki.Fingerprint(credential.Certificate())})
+	}
+	return seats
+}
+
+func TestASealerThatIsBehindHidesNoExpulsion(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	for name, c := range map[string]struct {
+		self           wire.Peer
+		answers        [][]error
+		expelled, sure bool
+	}{
+		"the first sealer, which is behind":   {wire.Sealer(1), [][]error{{nil}, {revoked}, {revoked}}, true, true},
+		"a node, while the first is behind":   {wire.Node(1), [][]error{{nil}, {starting}, {revoked}}, true, true},
+		"a sealer that alone knows of it":     {wire.Sealer(1), [][]error{{revoked}, {nil}, {nil}}, false, true},
+		"a node that only a minority answers": {wire.Node(1), [][]error{{nil}, {starting}, {starting}}, false, false},
+	} {
+		p := &registry.Process{Self: wire.PeerInfo{ID: c.self}, Settings: wire.Settings{Sealers: desks(t, authority, c.answers...)}}
+		if expelled, sure := Expelled(t.Context(), p, authority.Credential(t, pki.PeerIdentity(c.self))); expelled != c.expelled || sure != c.sure {
+			t.Errorf("%s: expelled = %v, sure = %v", name, expelled, sure)
+		}
+	}
+}
+
+func TestOnlyMostSealersRefuseWhatTheyHaveNotHeardOf(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	ask := func(answers ...[]error) error {
+		_, err := visit[*wire.Done](t.Context(), desks(t, authority, answers...), byKey(nil), &wire.JoinRequest{})
+		return err
+	}
+	if err := ask([]error{notHeld}, []error{starting, nil}, []error{starting}); err != nil {
+		t.Errorf("with one sealer behind and the others away for a moment: %v", err)
+	}
+	err := ask([]error{notHeld}, []error{starting}, []error{notHeld})
+	if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.NotHeld {
+		t.Errorf("got %v, want the refusal of the two", err)
+	}
+}
