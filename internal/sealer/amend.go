@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -64,6 +65,9 @@ func (s *Sealer) followLedger() error {
 
 func (s *Sealer) key() *verify.RegistryKey { return s.newestKey.Load() }
 
+// RegistryKey returns the key with every succession that this sealer knows. It may be called from anywhere.
+func (s *Sealer) RegistryKey() *verify.RegistryKey { return s.key() }
+
 // succeeds reports whether p is another machine in this sealer's seat, and not
 // this one at another address.
 func (s *Sealer) succeeds(p wire.PeerInfo) bool {
@@ -84,11 +88,54 @@ func (s *Sealer) learnSeats(heard []wire.PeerInfo) {
 	s.env.Learn(seats)
 }
 
-// tellSeats answers a starting sealer's poll. If that one missed a handover, it
-// needs the newcomer's answer too before it may read the log (R14).
-func (s *Sealer) tellSeats(to wire.Peer) {
-	if slices.ContainsFunc(s.seats, func(p wire.PeerInfo) bool { return p.Tenure > 0 }) {
-		s.env.Send(to, &wire.Relay{Seats: s.seats})
+// A seatedEnv is the log's. It marks each message with the seats' tenures.
+type seatedEnv struct {
+	machine.Env
+	*amending
+}
+
+func (e seatedEnv) Send(to wire.Peer, m wire.Message) {
+	if m, ok := m.(*wire.Consensus); ok {
+		m.Tenures = wire.Tenures(e.seats)
+	}
+	e.Env.Send(to, m)
+}
+
+// hearLog gives the log a message, unless only one of the two sealers knows of a successor that has started.
+// The other is told the seats first. So none hears of a successor's boot while it still admits the retired
+// sealer, which would outrank that boot.
+//
+// Before the successor has started, only a sealer that polls is told, since it needs the newcomer's answer (R14).
+// Any other may yet need the retired one to learn that the handover is committed, and to welcome the newcomer.
+func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
+	boots := s.group.Boots()
+	if len(m.Boots) != len(boots) {
+		return
+	}
+	var tell, ask, drop bool
+	for i, seat := range s.seats {
+		var tenure uint32
+		if i < len(m.Tenures) {
+			tenure = m.Tenures[i]
+		}
+		switch {
+		case tenure < seat.Tenure && boots[i].After(m.Boots[i]):
+			tell, drop = true, true
+		case tenure < seat.Tenure && m.Kind == wire.Poll:
+			tell = true
+		case tenure > seat.Tenure && m.Boots[i].After(boots[i]):
+			ask, drop = true, true
+		case tenure > seat.Tenure && s.group.Leading() != 0 && seat.ID != s.Self:
+			drop = true // The sender was misled. Once it is missed, it is visited and corrected.
+		}
+	}
+	if tell {
+		s.env.Send(from, &wire.Relay{Seats: s.seats})
+	} else if ask {
+		s.env.Send(from, &wire.Consensus{Kind: wire.BootsOnly, Boots: boots, Tenures: wire.Tenures(s.seats)})
+	}
+	if !drop {
+		s.group.Receive(from, m)
 	}
 }
 

@@ -17,14 +17,19 @@ func successorKey(seat wire.Peer) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{100 + byte(seat.Number())}, ed25519.SeedSize))
 }
 
+// replacement returns the key of a seat's successor, and the change that seats it.
+func replacement(seat wire.Peer) (wire.Hash, wire.Amendment) {
+	name := wire.Hash{1, byte(seat.Number())}
+	return name, wire.Amendment{
+		Invite: &wire.Invite{Digest: name, Place: wire.PeerInfo{ID: seat}, ValidFor: 10_000 * time.Hour}, UnixMilli: 1_800_000_000_000,
+		Join: &wire.Join{Digest: name, Key: name, Signer: [32]byte(successorKey(seat).Public().(ed25519.PublicKey))},
+	}
+}
+
 // handOver gives p's seat to a new machine. While the handover is under way, it
 // cuts the power of one sealer, at a moment that the seed chooses.
 func (w *world) handOver(p *process) {
-	name := wire.Hash{1, byte(p.ID.Number())}
-	amendment := wire.Amendment{
-		Invite: &wire.Invite{Digest: name, Place: wire.PeerInfo{ID: p.ID}, ValidFor: 10_000 * time.Hour}, UnixMilli: 1_800_000_000_000,
-		Join: &wire.Join{Digest: name, Key: name, Signer: [32]byte(successorKey(p.ID).Public().(ed25519.PublicKey))},
-	}
+	name, amendment := replacement(p.ID)
 	// Some handovers meet a seal on its way through the log.
 	w.run(max(0, w.newestAt+interval-w.UpTo(80*time.Millisecond)-w.Now()))
 	victim, restarted := w.sealers[w.Rand.IntN(len(w.sealers))], false
@@ -67,8 +72,9 @@ func (w *world) handOver(p *process) {
 // not verify from the founding key, and on two successions for one position.
 func TestHandoversSurvivePowerCuts(t *testing.T) {
 	t.Parallel()
-	// In the last three seeds, a retired leader is at first alone in knowing that it has retired.
-	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 50, 60, 184} {
+	// In seeds 50 to 184, a retired leader is at first alone in knowing that it has retired. In the
+	// later ones the leader loses power when it alone knows, and the third sealer needs the retired one.
+	for _, seed := range []uint64{0, 1, 2, 3, 4, 5, 50, 60, 184, 256, 270, 292} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, 3+2*int(seed%2), seed)

@@ -67,6 +67,17 @@ func (s *Sealer) Probed(node wire.Peer, reached bool) { s.health.Probed(node, re
 // Leading reports whether this sealer leads. It may be called from anywhere.
 func (s *Sealer) Leading() bool { return s.public.Load().leader == s.Self }
 
+// Missing returns the nodes and sealers that this one misses, if it leads. Unlike a
+// status, that needs no root. It may be called from anywhere.
+func (s *Sealer) Missing() []wire.Peer { return s.missing(s.public.Load()) }
+
+func (s *Sealer) missing(p *public) []wire.Peer {
+	if !p.informed {
+		return nil
+	}
+	return append(s.health.Down(p.state), p.silent...)
+}
+
 // Unaware returns how many nodes may still take writes without having heard of an
 // epoch. It blocks, and must not be called on the loop.
 func (s *Sealer) Unaware(epoch uint64) (int, error) {
@@ -277,7 +288,7 @@ func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 		nodes, _ := s.health.Nodes(p.state)
 		status := &wire.Status{
 			Nodes: nodes,
-			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: append(s.health.Down(p.state), p.silent...),
+			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: s.missing(p),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
 		}

@@ -134,7 +134,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key); err != nil {
 		return nil, err
 	}
-	if s.group, err = consensus.Open(env, fs, dir, group, (*replicated)(s)); err != nil {
+	if s.group, err = consensus.Open(seatedEnv{env, &s.amending}, fs, dir, group, (*replicated)(s)); err != nil {
 		return nil, errors.Join(err, s.roots.Close())
 	}
 	return s, nil
@@ -173,10 +173,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	s.heardAt[from] = s.env.Now()
 	switch m := m.(type) {
 	case *wire.Consensus:
-		if m.Kind == wire.Poll {
-			s.tellSeats(from)
-		}
-		s.group.Receive(from, m)
+		s.hearLog(from, m)
 	case *wire.RootSignature:
 		s.stirred = true
 		s.takeSignature(from, m)
@@ -189,7 +186,9 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	case *wire.Relay:
 		s.stirred = true
 		s.takeWitness(m.Witness)
-		s.learnSeats(m.Seats)
+		if !s.group.Loyal(from) { // One that is back from its first folder may have been misled.
+			s.learnSeats(m.Seats)
+		}
 		s.gather(m)
 	}
 }

@@ -178,8 +178,9 @@ type process struct {
 	mayFail        bool
 	failure        error
 	// successor, if set, is the state in which this machine was given the seat.
-	successor *ledger.State
-	faults    errorfs.Injector // if set, sees each call to the disk
+	successor      *ledger.State
+	knowsSuccessor bool             // some boot has told its transport of a change of seats
+	faults         errorfs.Injector // if set, sees each call to the disk
 }
 
 func (w *world) addSealer(id wire.Peer) *process {
@@ -197,7 +198,7 @@ func (w *world) addSealer(id wire.Peer) *process {
 		if p.mount != nil {
 			fs = p.mount(fs)
 		}
-		p.Sealer, err = sealer.New(env, fs, dataDir, config)
+		p.Sealer, err = sealer.New(seatWatcher{env, p}, fs, dataDir, config)
 		return p.Sealer, err
 	})
 	p.Skew = -time.Duration(id.Number()) * time.Hour

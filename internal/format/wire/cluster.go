@@ -103,6 +103,16 @@ func (p *PeerInfo) Addresses() []string {
 	return slices.DeleteFunc(all, func(addr string) bool { return addr == "" })
 }
 
+// Tenures returns the Tenure of each seat, or nil if none has changed.
+func Tenures(seats []PeerInfo) (tenures []uint32) {
+	if slices.ContainsFunc(seats, func(p PeerInfo) bool { return p.Tenure > 0 }) {
+		for _, p := range seats {
+			tenures = append(tenures, p.Tenure)
+		}
+	}
+	return tenures
+}
+
 // NewerSeats returns the sealers in seats, each replaced by any of a later
 // Tenure in heard, and whether there was one. It does not write to seats.
 func NewerSeats(seats, heard []PeerInfo) (newest []PeerInfo, changed bool) {

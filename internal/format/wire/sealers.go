@@ -69,6 +69,8 @@ type Consensus struct {
 	Raft  []byte
 	Term  uint64
 	Last  LogPosition
+	// Tenures are those of the seats as the sender knows them, or none while all are zero.
+	Tenures []uint32
 }
 
 // IsHeartbeat reports whether m may overtake the bulk that waits before it.
@@ -81,6 +83,7 @@ func (m *Consensus) Walk(c *codec.C) {
 	c.Bytes(&m.Raft)
 	codec.Uint(c, &m.Term)
 	m.Last.Walk(c)
+	codec.Each(c, &m.Tenures, codec.Uint[uint32])
 }
 
 // Relayed is one message that a node sent to its home sealer.
@@ -108,7 +111,7 @@ type Relay struct {
 	// Relay with one goes to every sealer.
 	Witness   []byte
 	Amendment *Amendment
-	// Seats are the sealers as the sender knows them, for one that is starting.
+	// Seats are the sealers as the sender knows them, for one that is behind.
 	Seats []PeerInfo
 }
 

@@ -193,7 +193,7 @@ func (g *Group) step(from wire.Peer, data []byte) {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if !g.mayVoteFor(wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) ||
-			m.GetType() == raftpb.MsgPreVote && g.loyal(from) {
+			m.GetType() == raftpb.MsgPreVote && g.Loyal(from) {
 			return
 		}
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:

@@ -180,8 +180,8 @@ func (g *Group) patience() time.Duration {
 	return min(time.Duration(max(0, g.briefLeaders-1))*electionTimeout, maxPatience)
 }
 
-// loyal reports whether a living leader should outrank the candidate.
-func (g *Group) loyal(candidate wire.Peer) bool {
+// Loyal reports whether a living leader should outrank the candidate.
+func (g *Group) Loyal(candidate wire.Peer) bool {
 	leader := g.Leader()
 	return leader == g.Self || leader != 0 && leader != candidate && g.clock-g.leaderHeard < loyaltyTimeout+g.patience()
 }

@@ -1,0 +1,195 @@
+package sealer_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sys/machine"
+	"github.com/shardroot/shardroot/internal/testing/known"
+)
+
+var seatSeeds = flag.Uint64("seat-seeds", 6, "how many seeds the tests of missed handovers run")
+
+func eachSeatSeed(t *testing.T, test func(w *world)) {
+	t.Parallel()
+	for seed := range *seatSeeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 5, seed)
+			startAll(w.sealers...)
+			w.seals(3)
+			test(w)
+		})
+	}
+}
+
+// seatSuccessor gives old's seat to a new machine, which it starts. The old one is left as it is.
+func (w *world) seatSuccessor(old, through *process) *process {
+	name, amendment := replacement(old.ID)
+	for deadline := w.Now() + time.Minute; through.State().Sealers[through.State().Seat(old.ID)].Key != name; w.run(200 * time.Millisecond) {
+		if w.Now() > deadline {
+			w.Fatalf("the seat of %v was not handed over", old.ID)
+		}
+		through.Amend(amendment)
+	}
+	successor := w.addSealer(old.ID)
+	successor.successor = through.State()
+	return successor
+}
+
+type seatWatcher struct {
+	machine.Env
+	p *process
+}
+
+func (e seatWatcher) Learn(peers []wire.PeerInfo) {
+	e.p.knowsSuccessor = e.p.knowsSuccessor || slices.ContainsFunc(peers, func(p wire.PeerInfo) bool { return p.Tenure > 0 })
+}
+
+// hand gives p a message about the log or the seats, unless admitted has turned false on the way.
+func (w *world) hand(p *process, from wire.Peer, m wire.Message, admitted func() bool) {
+	switch m.(type) {
+	case *wire.Consensus, *wire.Relay:
+		copied, err := wire.Decode(wire.Append(nil, m))
+		if err != nil {
+			w.Fatal(err)
+		}
+		w.After(time.Millisecond, func() {
+			if p.up() && admitted() {
+				p.Receive(from, copied)
+			}
+		})
+	}
+}
+
+// elect pauses each other leader until p leads.
+func (w *world) elect(p *process, others ...*process) {
+	for deadline := w.Now() + 10*time.Minute; !p.Leading(); w.run(3 * time.Second) {
+		if w.Now() > deadline {
+			w.Fatalf("%v was never elected", p.ID)
+		}
+		for _, other := range others {
+			if other.Leading() {
+				other.Pause(2 * time.Second)
+			}
+		}
+	}
+}
+
+// missHandover cuts two sealers off, gives the seat of one to a successor that comes to lead, and lets the
+// other return. As in the transport, that one takes the retired sealer for the seat's holder until it learns better.
+func (w *world) missHandover(meanwhile func(retired *process)) {
+	order := w.Rand.Perm(5)
+	old, mate := w.sealers[order[0]], w.sealers[order[1]]
+	rest := []*process{w.sealers[order[2]], w.sealers[order[3]], w.sealers[order[4]]}
+	w.isolate(old.ID, mate.ID)
+	w.run(4 * time.Second)
+	successor := w.seatSuccessor(old, rest[0])
+
+	seat, away := old.ID, true
+	old.Process.ID, old.mayFail = wire.Sealer(9), true // The network has one process for each name.
+	unaware := func() bool { return !mate.knowsSuccessor }
+	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+		switch {
+		case from == mate.ID && to == seat && unaware():
+			w.hand(old, from, m, func() bool { return true })
+		case from == old.ID && to == mate.ID:
+			w.hand(mate, seat, m, unaware)
+		case from == old.ID, from == seat && to == mate.ID && unaware():
+		default:
+			return away && (from == mate.ID || to == mate.ID)
+		}
+		return true
+	}
+	successor.start()
+	w.elect(successor, rest...)
+	meanwhile(old)
+
+	away, w.LossPercent = false, 2
+	w.await("the sealer that was away", 20*interval, mate.Ready)
+	w.seals(5)
+	if old.failure != nil && !errors.Is(old.failure, sealer.ErrRetired) {
+		w.Errorf("the retired sealer ended with %v", old.failure)
+	}
+}
+
+func TestASealerThatMissedAHandoverFollowsTheSuccessor(t *testing.T) {
+	eachSeatSeed(t, func(w *world) { w.missHandover((*process).kill) })
+}
+
+func TestARetiredSealerDoesNotEndItsSuccessor(t *testing.T) {
+	eachSeatSeed(t, func(w *world) {
+		w.missHandover(func(retired *process) {
+			for range w.Rand.IntN(6) { // Its boots may outrank the successor's.
+				retired.kill()
+				retired.start()
+				w.run(time.Second)
+			}
+		})
+	})
+}
+
+// mislead has a sealer start without a leader, and be told that a stranger has the victim's seat.
+func (w *world) mislead(misled, victim *process) {
+	victim.mayFail = true
+	w.isolate(misled.ID)
+	misled.kill()
+	misled.start()
+	lies := slices.Clone(w.genesis.Sealers)
+	lies[victim.ID.Number()-1] = wire.PeerInfo{ID: victim.ID, Key: wire.Hash{9}, Tenure: 1000}
+	misled.Receive(victim.ID, &wire.Relay{Seats: lies})
+	w.Blocked = nil
+}
+
+func TestALeaderMissesAMisledSealerAndDoesNotBelieveIt(t *testing.T) {
+	w := running(t, 5)
+	misled, victim := w.followers()[0], w.followers()[1]
+	w.mislead(misled, victim)
+	w.run(10 * time.Second)
+	if missing := w.leader().Missing(); !slices.Equal(missing, []wire.Peer{misled.ID}) {
+		t.Errorf("missing = %v, want %v", missing, misled.ID)
+	}
+	for _, p := range w.sealers {
+		if p != misled {
+			lies := slices.Clone(w.genesis.Sealers)
+			lies[victim.ID.Number()-1].Tenure = 1000
+			if p.Receive(misled.ID, &wire.Relay{Seats: lies}); p.knowsSuccessor {
+				t.Errorf("%v believed it", p.ID)
+			}
+		}
+	}
+	w.seals(3)
+}
+
+func TestAMisledSealerDoesNotMisleadOneThatStarts(t *testing.T) {
+	w := running(t, 5)
+	misled, victim := w.followers()[0], w.followers()[1]
+	w.mislead(misled, victim)
+	victim.kill()
+	victim.start()
+	w.run(10 * time.Second)
+	known.Bug(t, "misled-sealer-misleads-the-leaderless", victim.failure)
+}
+
+func TestALeaderNamesTheNodesThatItsRollCallMisses(t *testing.T) {
+	w := running(t, 3)
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() != to.IsSealer() }
+	w.run(3 * interval) // The sealers make roots that no node gets.
+	killAll(w.sealers...)
+	missing := w.nodes[0].id
+	w.isolate(missing)
+	startAll(w.sealers...)
+	w.stalls()
+	if _, err := w.leader().Answer(0, &wire.StatusRequest{}); err == nil {
+		t.Fatal("the leader shows a root")
+	}
+	if down := w.leader().Missing(); !slices.Contains(down, missing) {
+		t.Errorf("down = %v, want %v among them", down, missing)
+	}
+}
