@@ -75,7 +75,10 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	} else if err != nil {
 		return err
 	}
-	p.gate = newGate(folder, p.Log)
+	if p.gate, err = newGate(folder, p.Log); err != nil {
+		return err
+	}
+	go p.gate.keep(ctx, watchInterval)
 	if err := p.loadCredential(ctx); err != nil {
 		return err
 	}

@@ -7,12 +7,15 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // A gate decides who may speak on the peer port. A certificate is not enough:
@@ -23,14 +26,23 @@ type gate struct {
 	// These are set once the process has opened its disk.
 	revoked atomic.Pointer[pki.Revocations]
 	desk    atomic.Pointer[admin.Desk] // only a sealer's
+	// machineKey returns the registry key with the successions of the log or of the signed roots.
+	machineKey atomic.Pointer[func() *verify.RegistryKey]
 
-	mu     sync.RWMutex
-	folder registry.Process // with the newest sealers
-	keys   map[wire.Peer]wire.Hash
+	mu      sync.RWMutex
+	folder  registry.Process    // with the newest sealers
+	unsaved bool                // the disk lacks some of folder
+	key     *verify.RegistryKey // with the newest successions
+	keys    map[wire.Peer]wire.Hash
 }
 
-func newGate(folder *registry.Process, log *slog.Logger) *gate {
-	return &gate{log: log, folder: *folder, keys: map[wire.Peer]wire.Hash{}}
+func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
+	newest := folder.NewestKey
+	if len(newest) == 0 {
+		newest = folder.Settings.RegistryKey
+	}
+	key, err := verify.ParseRegistryKey(newest)
+	return &gate{log: log, folder: *folder, key: key, keys: map[wire.Peer]wire.Hash{}}, err
 }
 
 // learn records the keys of peers, and returns them with the newest of each
@@ -49,9 +61,8 @@ func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 		}
 	}
 	if g.folder.Settings.Sealers = seats; changed {
-		if err := g.folder.Save(); err != nil {
-			g.log.Error("cannot record a new sealer or address", "err", err)
-		}
+		g.unsaved = true
+		g.save()
 	}
 	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
 	for _, p := range peers {
@@ -63,6 +74,42 @@ func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 		g.keys[p.ID] = p.Key
 	}
 	return newest
+}
+
+// follow takes up a key that has more successions. It is called with mu held.
+func (g *gate) follow(key *verify.RegistryKey) {
+	if len(key.Successions()) > len(g.key.Successions()) {
+		g.key, g.folder.NewestKey, g.unsaved = key, key.Bytes(), true
+	}
+}
+
+// save writes the folder if the disk lacks some of it. It is called with mu held.
+func (g *gate) save() {
+	if !g.unsaved {
+		return
+	}
+	err := g.folder.Save()
+	if g.unsaved = err != nil; g.unsaved {
+		g.log.Error("cannot record a new sealer or address, and will try again", "err", err)
+	}
+}
+
+// newestKey returns the registry key with every succession that this process knows, and brings the folder up to date.
+func (g *gate) newestKey() *verify.RegistryKey {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if key := g.machineKey.Load(); key != nil {
+		g.follow((*key)())
+	}
+	g.save()
+	return g.key
+}
+
+// keep records the successions that the machine hears of, and repeats a save that has failed.
+func (g *gate) keep(ctx context.Context, interval time.Duration) {
+	for wait.For(ctx, interval) {
+		g.newestKey()
+	}
 }
 
 // current returns the process's folder as it is now.

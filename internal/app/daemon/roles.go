@@ -58,6 +58,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.keepPast(ctx, n.Reads())
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
+	p.gate.machineKey.Store(new(n.Reads().RegistryKey))
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
@@ -107,6 +108,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk.Sealer = s
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
+	p.gate.machineKey.Store(new(s.RegistryKey))
 	go p.watchStanding(ctx, s.Ready)
 	go p.watchReach(ctx, s)
 	go p.introduceSealers(ctx, s, signer)

@@ -45,6 +45,8 @@ type Process struct {
 	ManifestHash []byte        `json:"manifest_hash"` // names the opening key
 	// Invitation is the digest of the one with which it joined, if it did.
 	Invitation wire.Hash `json:"invitation,omitzero"`
+	// NewestKey is the registry key with the successions that it has heard of since, if there are any.
+	NewestKey []byte `json:"newest_key,omitempty"`
 
 	// Dir is the folder that it was read from.
 	Dir string `json:"-"`

@@ -4,12 +4,14 @@ import "github.com/shardroot/shardroot/internal/format/codec"
 
 func init() { register(110, &Introduction{}) }
 
-// An Introduction names the present sealers to a process that knows only the first.
+// An Introduction names the present sealers to a process that may know only earlier ones.
 // A sealer brings it on a visit, and the reply is Done.
 type Introduction struct {
 	RegistryKey []byte // with every succession
 	Sealers     []PeerInfo
-	Signature   [64]byte // of Text, by one of that key's last sealers
+	// Leading says that the two are exactly what the log of a leading sealer has committed.
+	Leading   bool
+	Signature [64]byte // of Text, by one of that key's last sealers
 }
 
 // Text returns what is signed. No checkpoint or succession starts as it does.
@@ -20,6 +22,7 @@ func (i *Introduction) Text() []byte {
 func (i *Introduction) walkSigned(c *codec.C) {
 	c.Bytes(&i.RegistryKey)
 	codec.List(c, &i.Sealers)
+	c.Bool(&i.Leading)
 }
 
 // Walk implements codec.Walker.
