@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (16)
+## Bugs: open (12)
 
 ### Lost data
 
@@ -11,24 +11,17 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Security
 
+- [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
-- [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
 - [After 1,048,576 revocations no credential can be revoked, and no node removed](bugs/revocations-never-end.md)
-
-### Crash
-
-- [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
 
 ### Hang
 
-- [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
 - [A restart while a dead sealer of three is being replaced stops roots until the operator names the dead one](bugs/restart-during-replacement-k16.md)
-- [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 
 ### Broken promise
 
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
-- [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
 - [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
@@ -36,7 +29,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 
-## Bugs: fixed (206)
+## Bugs: fixed (211)
 
 ### Lost data
 
@@ -116,6 +109,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
+- [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)
 - [Retired sealers' keys could forge the latest root for a client that knew of their retirement](bugs/retired-sealers-pass-as-latest.md)
 - [A revoked operator's invitations still worked, and could take most of the sealers' seats](bugs/revoked-operators-invitations-live-on.md)
 - [The time and the memory accesses of `init` and `ceremony contribute` depended on the secrets of the opening key](bugs/setup-timing-tells-secrets.md)
@@ -131,6 +125,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
+- [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
 
 ### Hang
 
@@ -141,6 +136,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A failover gave shards to a node that clients could not reach, and they stayed there](bugs/failover-to-unreachable-node.md)
 - [One node's false shard map kept a Go client from the honest nodes for as long as it lived](bugs/false-map-captures-go-client.md)
 - [A sealer that returned from its first folder while no sealer led was never let in, and roots stopped](bugs/first-folder-sealer-stops-roots.md)
+- [After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced](bugs/first-folder-waits-on-roll-call.md)
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
@@ -155,6 +151,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
+- [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
 - [A split that lacked the room to copy its upper half left the shard refusing puts and deletes](bugs/split-wedges-disk.md)
@@ -186,6 +183,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Each failed run of one export left another pin, so 64 retries kept anything else from being pinned](bugs/failed-exports-use-up-pins.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
+- [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
 - [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)

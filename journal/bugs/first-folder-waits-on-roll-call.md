@@ -1,5 +1,5 @@
 # After a full stop no root comes, if a node returns from its first folder and the first sealers have all been replaced
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the core, with recorded histories
 
@@ -9,4 +9,8 @@ waited for that node, and the node dialled the sealers that were gone. Nothing w
 **Cause.** Each waits for the other. The roll call needs every node, and this one needs an [introduction](first-folder-after-sealers-replaced.md). `strangers` (`daemon/introduce.go`) takes whom to visit from a
 `StatusRequest`, which `Sealer.Answer` refuses until a root is shown. During a roll call `mayShow` allows that only if some node has the newest root, and none has if the sealers stopped last.
 
-**Test.** The tester's script, among the known issues.
+**Fix.** `strangers` asks `Sealer.Missing`, which needs a leader and no root. The roll call and what it withholds are unchanged.
+
+**Test.** `TestALeaderNamesTheNodesThatItsRollCallMisses`. On the real programs writes are sealed again.
+
+**Cost.** None.

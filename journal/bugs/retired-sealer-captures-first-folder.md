@@ -1,5 +1,5 @@
 # One retired sealer can make itself every sealer of a process that returns from its first folder
-State: open
+State: fixed
 Kind: security
 Found by: an independent tester of membership
 
@@ -8,7 +8,17 @@ Found by: an independent tester of membership
 **Cause.** It came with [introductions](first-folder-after-sealers-replaced.md). `checkIntroduction` believes one signature from the end of any part of the chain, and the first introduction shuts out all later ones.
 By reading, a retired sealer that is started again can do the same to a sealer's first folder by mistake, since sealers introduce themselves while none leads.
 
-**What is left.** No fix has been tried. The process should keep the chain that it was shown, and follow a longer one. Introductions stay: without them no first folder could return once its sealers had been replaced,
-and a founding sealer's disk could mislead one before too. Clients still check every proof and root.
+**Fix.** A first folder cannot tell such a visitor from a present sealer, so the mistake is made to heal (`gate.meet`).
+- Each process keeps the longest chain that it has seen, in an introduction, a root or the log, as `newest_key` in `process.json`. A visitor must be one of that chain's last sealers.
+- A leader whose chain is that long overrules any seat, whatever tenure it claims. That also undoes what a retired founder has said as a peer. The process records the seats and exits, since it may have been told other lies, and `serve` starts it again.
+- Any other sealer adds only later tenures, and to a process that has heard of a change only with a longer chain. It may be behind, or misled itself.
+- A folder that cannot be saved is tried again every five seconds. It used to wait for the next change of seats.
 
-**Test.** The tester's script, among the known issues.
+The first idea was that any longer chain replaces the seats. But a retired sealer can show a node the newest root, and so the whole chain.
+
+**What is left.** A process stays misled until a leader misses it and visits. A [sealer can pass the lie on](misled-sealer-misleads-the-leaderless.md) meanwhile. Whoever has most of the keys of one past set of sealers can
+fork the chain for a first folder, as for a client with the founding key.
+
+**Test.** `TestALeaderUndoesWhatARetiredSealerToldAFirstFolder`, `TestASealerThatIsBehindOrMisledChangesNoSeat`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+
+**Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement.

@@ -1,5 +1,5 @@
 # When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down
-State: open
+State: fixed
 Kind: crash
 Found by: an independent tester of the core, with recorded histories
 
@@ -11,4 +11,16 @@ and tells it the successor's boot. The retired one outranks that, and word goes 
 log from the sealer that is behind. Only a process that was admitted counts its takeovers, so it is the successor that reaches `maxTakeovers`.
 The retired one runs on meanwhile, since `operator.Expelled` believes the first sealer that answers, even one that is behind.
 
-**Test.** The tester's script, among the known issues.
+**Fix.** Each message of the log carries the seats' tenures (`hearLog` in `sealer/amend.go`). If one side has both a later tenure and a later boot for a seat, the message is dropped, and the other side is told the seats.
+So a sealer hears of a successor's boot only once it refuses the retired one, which never has that boot to outrank. If the retired one restarted meanwhile, its last boot costs the successor one takeover.
+
+The change only drops messages, which raft and R14 must bear anyway. No rule of votes, boots or signatures is touched, so it cannot give an epoch a second root.
+
+The first version did so whenever the tenures differed, and 3 of 300 seeded handovers with a power cut stalled. The leader lost power when it alone knew of the commit. The retired
+sealer had been told and had gone, so the third could commit nothing, and nobody welcomed the newcomer. Hence the seats now spread only once the successor has a boot.
+
+Ordering boots by tenure was the other way. A tenure also rises with a new address, so a sealer on an old folder could then not outrank its own earlier boot. Sending the whole seats with each heartbeat would cost about a hundred bytes for each.
+
+**Test.** `TestARetiredSealerDoesNotEndItsSuccessor`, which failed in five of six seeds without the fix.
+
+**Cost.** Protocol: a new field in `Consensus`, empty until a seat changes.
