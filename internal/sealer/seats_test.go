@@ -93,7 +93,7 @@ func (w *world) missHandover(meanwhile func(retired *process)) {
 	successor := w.seatSuccessor(old, rest[0])
 
 	seat, away := old.ID, true
-	old.Process.ID, old.mayFail = wire.Sealer(9), true // The network has one process for each name.
+	old.ID, old.mayFail = wire.Sealer(9), true // The network has one process for each name.
 	unaware := func() bool { return !mate.knowsSuccessor }
 	w.Blocked = func(from, to wire.Peer, m wire.Message) bool {
 		switch {
