@@ -1,0 +1,10 @@
+# If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`
+State: open
+Kind: broken promise
+Found by: an independent tester of the clients
+
+**How it showed.** A body may take 30 s. After one that took 8 s, a node of a sound cluster answered only the keys of its own shards, and said of the rest that no holder could answer.
+
+**Cause.** `Server.askHolder` (`internal/node/api/forward.go`) asks no holder once the request is 7 s old, and `exchange.began` is from before the body was read.
+
+**Test.** The tester's script, among the known issues. The control's body takes 4 s.
