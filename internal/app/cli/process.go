@@ -97,7 +97,7 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 	if err != nil {
 		return err
 	}
-	folders, err := registry.ExpectedOn(dir)
+	folders, copies, err := registry.ExpectedOn(dir)
 	if err != nil {
 		return err
 	}
@@ -117,7 +117,11 @@ func (a *app) serve(ctx context.Context, dir string, f serveFlags) error {
 		}
 	}
 	output := a.stderr // Each process has a queue of its own in front of it.
-	daemon.Supervise(ctx, commandLines, output, a.logger(slog.LevelInfo))
+	log := a.logger(slog.LevelInfo)
+	for _, p := range copies {
+		log.Warn("not running a copy, since another folder has its process's name or ports", "folder", p.Dir, "process", p.Self.ID.String())
+	}
+	daemon.Supervise(ctx, commandLines, output, log)
 	return nil
 }
 

@@ -74,7 +74,7 @@ func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer, signer
 // Nobody visits it, since it is no member, but the processes beside it are told the present seats.
 func (p *process) watchNeighbours(ctx context.Context) {
 	for wait.For(ctx, watchInterval) && !hasChanged(p.gate.current().Settings.Sealers) {
-		neighbours, _ := registry.ExpectedOn(filepath.Dir(p.Dir)) // It may have none.
+		neighbours, _, _ := registry.ExpectedOn(filepath.Dir(p.Dir)) // It may have none.
 		if knownRetired(p.gate.current(), neighbours) {
 			p.stopForGood()
 		}

@@ -34,7 +34,7 @@ func Apply(machineDir string, digest wire.Hash) (*Applicant, error) {
 	if err := os.MkdirAll(machineDir, 0o700); err != nil {
 		return nil, err
 	}
-	others, _, err := readProcesses(machineDir)
+	others, err := readProcesses(machineDir)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package registry
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -19,9 +20,9 @@ import (
 // ReadMachine reads the folders of all the processes of one machine, nodes first.
 // It fails if one has a process's name and no content, as when its volume is not mounted.
 func ReadMachine(dir string) ([]*Process, error) {
-	processes, absent, err := readMachine(dir)
-	if err == nil && len(absent) > 0 {
-		p := absent[0]
+	processes, _, err := ExpectedOn(dir)
+	if i := slices.IndexFunc(processes, (*Process).isAbsent); i >= 0 {
+		p := processes[i]
 		return nil, fmt.Errorf("%v cannot run, since %s has no readable %s: mount its volume, or delete the folder if %v was removed or replaced", p.Self.ID, p.Dir, processFile, p.Self.ID)
 	}
 	return processes, err
@@ -29,24 +30,60 @@ func ReadMachine(dir string) ([]*Process, error) {
 
 // ExpectedOn is ReadMachine for a supervisor, which runs the rest while one folder is
 // without its content. That process has only its Dir and its ID.
-func ExpectedOn(dir string) ([]*Process, error) {
-	processes, absent, err := readMachine(dir)
-	return nodesFirst(append(processes, absent...)), err
+//
+// Of rival folders, the one that is named after its process runs. The others, such as
+// node-1.bak, are copies. Where the names do not decide, it fails.
+func ExpectedOn(dir string) (processes, copies []*Process, _ error) {
+	all, err := readProcesses(dir)
+	if err != nil {
+		return nil, nil, err
+	} else if len(all) == 0 {
+		return nil, nil, fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
+	}
+	for _, p := range all {
+		_, unnamed := wire.ParsePeer(filepath.Base(p.Dir))
+		if unnamed != nil && slices.ContainsFunc(all, func(q *Process) bool { return q.hasOwnName() && rivals(p, q) }) {
+			copies = append(copies, p)
+		} else {
+			processes = append(processes, p)
+		}
+	}
+	for _, p := range processes {
+		if i := slices.IndexFunc(processes, func(q *Process) bool { return !p.hasOwnName() && q != p && rivals(p, q) }); i >= 0 {
+			return nil, nil, fmt.Errorf("%s holds %v and %s holds %v, and only one can run: move the copy out of %s",
+				p.Dir, p.Self.ID, processes[i].Dir, processes[i].Self.ID, dir)
+		}
+	}
+	return processes, copies, nil
 }
 
-func readMachine(dir string) (processes, absent []*Process, err error) {
-	if processes, absent, err = readProcesses(dir); err == nil && len(processes)+len(absent) == 0 {
-		err = fmt.Errorf("%s holds no node or sealer; init writes a folder for each machine under %s/", dir, machinesDir)
+func (p *Process) isAbsent() bool { return p.Version == 0 }
+
+func (p *Process) hasOwnName() bool { return filepath.Base(p.Dir) == p.Self.ID.String() }
+
+// rivals reports whether two folders are of one process, or would race for a port.
+func rivals(p, q *Process) bool {
+	if p.Self.ID == q.Self.ID && (p.isAbsent() || q.isAbsent() || bytes.Equal(p.Settings.RegistryKey, q.Settings.RegistryKey)) {
+		return true
 	}
-	return processes, absent, err
+	return slices.ContainsFunc(p.ports(), func(port string) bool { return slices.Contains(q.ports(), port) })
+}
+
+func (p *Process) ports() (ports []string) {
+	for _, address := range []string{p.Self.Addr, p.Self.URL, p.Self.WriteURL} {
+		if i := strings.LastIndexByte(address, ':'); i >= 0 {
+			ports = append(ports, address[i+1:])
+		}
+	}
+	return ports
 }
 
 // readProcesses passes over hidden folders, which are those of unfinished joins, and
 // over whatever has neither a process's name nor its file, such as lost+found.
-func readProcesses(dir string) (processes, absent []*Process, _ error) {
+func readProcesses(dir string) (processes []*Process, _ error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), ".") {
@@ -55,21 +92,17 @@ func readProcesses(dir string) (processes, absent []*Process, _ error) {
 		folder := filepath.Join(dir, entry.Name())
 		_, err := os.Stat(filepath.Join(folder, processFile))
 		if id, unnamed := wire.ParsePeer(entry.Name()); err != nil && unnamed == nil {
-			absent = append(absent, &Process{Dir: folder, Self: wire.PeerInfo{ID: id}})
+			processes = append(processes, &Process{Dir: folder, Self: wire.PeerInfo{ID: id}})
 			continue
 		} else if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENOTDIR) {
 			continue
 		}
 		p, err := ReadProcess(folder)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		processes = append(processes, p)
 	}
-	return nodesFirst(processes), absent, nil
-}
-
-func nodesFirst(processes []*Process) []*Process {
-	slices.SortFunc(processes, func(a, b *Process) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
-	return processes
+	slices.SortStableFunc(processes, func(a, b *Process) int { return cmp.Compare(a.Self.ID, b.Self.ID) })
+	return processes, nil
 }
