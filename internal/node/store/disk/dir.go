@@ -31,7 +31,7 @@ type Options struct {
 	// Label starts every file, in a frame. It names the format and the registry, and
 	// later formats must keep that frame, so that this program refuses their files.
 	Label []byte
-	// Suffixes end the names of the files that are the store's.
+	// Suffixes follow numbers in hex, joined by "-", in the names of the files that are the store's.
 	Suffixes []string
 	// MaxOpen bounds the files that stay open between reads.
 	MaxOpen int
@@ -123,7 +123,9 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		if err := f.inspect(); err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", f.path(), err), d.Close())
 		}
-		if bare == name {
+		if !slices.ContainsFunc(options.Suffixes, func(suffix string) bool { return isNumbered(bare, suffix) }) {
+			continue // Its label has been checked, since a later release may name its files otherwise.
+		} else if bare == name {
 			d.found = append(d.found, f)
 		} else {
 			d.Retire(f)
@@ -134,6 +136,12 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		return nil, errors.Join(fmt.Errorf("fsync %s: %w", path, err), d.Close())
 	}
 	return d, nil
+}
+
+// isNumbered tells the store's own names from those of copies, and of the "._" files that macOS leaves.
+func isNumbered(name, suffix string) bool {
+	numbers, found := strings.CutSuffix(name, suffix)
+	return found && strings.Trim(numbers, "0123456789abcdef-") == ""
 }
 
 func (f *File) inspect() error {
