@@ -66,7 +66,10 @@ func LoadConfig(path string) (Config, error) {
 
 // ParseConfig decodes the content of a client.json file.
 func ParseConfig(data []byte) (Config, error) {
-	data = bytes.TrimPrefix(data, []byte("\ufeff")) // Some editors add it.
+	data, err := userfile.Text(data)
+	if err != nil {
+		return Config{}, fmt.Errorf("not a client config: %w", err)
+	}
 	var c Config
 	if err := json.Unmarshal(data, &c); err != nil {
 		return Config{}, fmt.Errorf("not a client config: %w", err)

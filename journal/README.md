@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
-
-### Lost data
-
-- [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
+## Bugs: open (13)
 
 ### Security
 
@@ -25,19 +21,17 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
-- [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
-- [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)
 - [One write to a paused node keeps the Node.js publisher from retrying the rest of the call](bugs/ts-publisher-skips-retries.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
-- [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 
-## Bugs: fixed (211)
+## Bugs: fixed (217)
 
 ### Lost data
 
+- [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)
 - [One flipped bit cost a page if no peer had it, where v0.1.0 lost nothing](bugs/flipped-bit-costs-a-page.md)
@@ -204,6 +198,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [init ignored failure domains when it placed sealers, so one rack got three of five](bugs/init-puts-sealers-in-one-domain.md)
 - [While nodes kept failing over, interim seals shortened a request id's two minutes and the window's five](bugs/interim-seals-shorten-window.md)
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
+- [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
@@ -228,8 +223,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
 - [After a restart of all under load, nodes pass --memory by up to 71%](bugs/restart-passes-memory.md)
 - [A relay that restarted when sealing had stood for five minutes served no cosignature](bugs/restarted-relay-serves-nothing-in-an-outage.md)
+- [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
 - [A machine that returned from its first folder ran its retired sealer for ever, and was never ready](bugs/retired-sealer-returns-for-ever.md)
 - [With every sealer down, a client could not read from nodes that had restarted since its last read](bugs/returning-client-needs-a-sealer.md)
+- [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
 - [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
@@ -239,6 +236,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
+- [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
@@ -257,6 +255,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
 - [Eight small statements of the manual were untrue, and the documents disagreed with each other](bugs/untrue-statements.md)
 - [After splits the upgrade needed far more room than a fifth of the store and 1 GiB](bugs/upgrade-needs-more-room.md)
+- [`init --sample` reads a file in UTF-16 as other keys, so all the real ones fall in one shard](bugs/utf16-sample-is-misread.md)
 - [Damage that a start finds in the WAL raises no alert](bugs/wal-damage-is-not-counted.md)
 - [While a node's store is slow its WAL is never trimmed, and its next start reads it all into memory](bugs/wal-outgrows-memory.md)
 - [`watch` exited with 1 if the nodes were away when it started without a saved state](bugs/watch-exits-at-start.md)

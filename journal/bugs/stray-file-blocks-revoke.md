@@ -1,5 +1,5 @@
 # A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -7,4 +7,10 @@ Found by: an independent tester of the operator's tools
 
 **Cause.** [The earlier fix](failed-issue-breaks-revoke.md) passes over empty files only. `ListIssued` (`app/registry/issued.go`) fails on any other `*.pem` that is no certificate, hidden ones too.
 
-**Test.** The tester's script, among the known issues. The control has no such file.
+**Fix.** A file that is no certificate counts only if it has the name of a record. Such a damaged record is named, and stops only what it may bear on: `revoke --file`, since it may be a renewal, and a name that no other record has.
+Of the other listings, the store took `._*.table` for damage and a renamed copy for a table, and now takes only its own names. `init`, `issue` and `export` called a folder with only `.DS_Store` or the like not empty.
+A first version allowed only one number in a store's name, and so hid every table. The store's tests caught that.
+
+**Test.** `TestOtherFilesInIssuedDoNotStopARevocation`, `TestStrayFilesAreNotTheStores` and `TestAFolderThatWasOnlyLookedAtIsEmpty`. The original case and its control pass.
+
+**Cost.** None.

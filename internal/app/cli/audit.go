@@ -2,8 +2,10 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +21,8 @@ func auditCommand(a *app) *cobra.Command {
 		Short: "Add up all shard commitments and compare with the root",
 		Long: "Check that the shards' ranges cover every key once, and that their commitments add up to\n" +
 			"the root. With --full, also fetch every record, check that each shard's pages tile its\n" +
-			"range, and recompute its commitment. A mismatch exits with 5.",
+			"range, and recompute its commitment. With an operator's credential that pins the epoch, and\n" +
+			"may then outlast the proof window. A mismatch exits with 5.",
 		Args: cobra.NoArgs,
 	}
 	when := addWhenFlags(cmd, true)
@@ -29,6 +32,9 @@ func auditCommand(a *app) *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if options.KeysOnly && !options.Full {
 			return usageErrorf("--keys-only needs --full")
+		}
+		if cmd.Flags().Changed(operatorFlag) && !options.Full {
+			return usageErrorf("--%s needs --full", operatorFlag)
 		}
 		at, err := when.options()
 		if err != nil {
@@ -41,14 +47,37 @@ func auditCommand(a *app) *cobra.Command {
 		defer c.Close()
 		progress := a.progress("Shards recomputed")
 		options.Progress = progress.set
+		var unpinned error
+		options.Hold = func(epoch uint64) (release func()) {
+			release, unpinned = a.pinForAudit(cmd, epoch)
+			return release
+		}
 		report, err := audit.Run(cmd.Context(), c, options, at...)
 		progress.clear()
+		if errors.Is(err, client.ErrOutsideWindow) && unpinned != nil {
+			a.warn("the audit outlasted the proof window, and could not pin its epoch: %v", unpinned)
+		}
 		if err != nil && !errors.Is(err, client.ErrBadProof) {
 			return clientError(err)
 		}
 		return cmp.Or(a.showAudit(report, options.Full, err == nil), clientError(err))
 	}
-	return cmd
+	return withOperator(cmd)
+}
+
+// pinForAudit keeps the epoch provable if it can. Anyone may audit without a pin.
+func (a *app) pinForAudit(cmd *cobra.Command, epoch uint64) (release func(), _ error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
+	defer time.AfterFunc(optionalAskTimeout, cancel).Stop()
+	op, err := a.operatorWithin(ctx, cmd)
+	if err != nil {
+		return cancel, err
+	}
+	unpin, err := op.Hold(ctx, epoch)
+	if err != nil {
+		return cancel, err
+	}
+	return func() { unpin(); cancel() }, nil
 }
 
 func (a *app) showAudit(report audit.Report, full, ok bool) error {

@@ -191,15 +191,11 @@ func (b *benchFlags) refuseIdleFlags(cmd *cobra.Command) error {
 }
 
 func (b *benchFlags) readTrace(a *app, cutShort bool) (bench.Load, error) {
-	in := a.stdin
-	if b.trace != "-" {
-		f, err := os.Open(b.trace)
-		if err != nil {
-			return bench.Load{}, err
-		}
-		defer func() { _ = f.Close() }()
-		in = f
+	in, err := a.openInput(b.trace)
+	if err != nil {
+		return bench.Load{}, err
 	}
+	defer in.Close()
 	load, err := bench.ReadTrace(in, b.spec.Part, b.spec.Parts, b.spec.Lanes)
 	if cutShort {
 		load.EndAt(b.spec.Duration)
@@ -226,11 +222,11 @@ func (b *benchFlags) chooseKeys(a *app) error {
 	case "ascending":
 		b.spec.Keys, b.spec.Prefix = bench.AscendingKeys(prefix), prefix
 	default:
-		data, err := os.ReadFile(b.keys)
+		lines, err := a.readLines(b.keys)
 		if err != nil {
 			return fmt.Errorf("--keys: %w", err)
 		}
-		names := strings.Fields(string(data))
+		names := strings.Fields(strings.Join(lines, " "))
 		if len(names) == 0 {
 			return fmt.Errorf("--keys: %s has no names", b.keys)
 		}

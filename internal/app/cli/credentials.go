@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"context"
+	"crypto"
 	"crypto/x509"
 	"errors"
 	"fmt"
@@ -67,8 +69,9 @@ func issueCommand(a *app) *cobra.Command {
 		Use:   "issue (publisher | operator) NAME --out FOLDER",
 		Short: "Make a credential for a publisher or an operator",
 		Long: "Make a credential, and write it to a new folder with a client.json that uses it. It works at once.\n" +
-			"This needs the authority's key, and no connection to the registry unless it is --unsigned. With --request\n" +
-			"the publisher keeps its own key, and the folder holds no secret.",
+			"This needs the authority's key, and no connection to the registry unless it is --unsigned. With one, it\n" +
+			"refuses a name or key that was revoked. With --request the publisher keeps its own key, and the folder\n" +
+			"holds no secret.",
 		Example: "  shardroot issue publisher acme --prefix acme/ --rate 1000 --out acme",
 		Args:    cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -128,11 +131,14 @@ func (f *issueFlags) certify(authority *pki.Authority, id pki.Identity) (pair pk
 	if f.request == "" {
 		return authority.Issue(id, lifetime)
 	}
-	data, err := os.ReadFile(f.request)
+	data, err := userfile.ReadText(f.request)
 	if err != nil {
 		return pair, err
 	}
-	key, _, err := pki.CheckRequest(pki.RequestIn(data))
+	var key crypto.PublicKey
+	if data, err = pki.RequestIn(data); err == nil {
+		key, _, err = pki.CheckRequest(data)
+	}
 	if err != nil {
 		return pair, fmt.Errorf("%s is not a request for a certificate: %w", f.request, err)
 	}
@@ -172,6 +178,9 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, f *issueFlags) error {
 	if !issuedBy(config, cert) {
 		return errors.New("that is not this registry's authority")
 	}
+	if err := a.checkNotRevoked(cmd, registry.Issued{Certificate: cert, Holder: id}); err != nil {
+		return err
+	}
 	if err := durable.MakeEmpty(f.out); err != nil {
 		return err
 	}
@@ -194,6 +203,27 @@ func (a *app) issue(cmd *cobra.Command, id pki.Identity, f *issueFlags) error {
 	}
 	return a.print(map[string]any{"role": id.Role, "name": id.Name, "config": path, "fingerprint": pki.Fingerprint(cert), "expires": cert.NotAfter},
 		"issued %s %s until %s\nfingerprint %x\n%s", id.Role, id.Name, cert.NotAfter.Format(time.DateOnly), pki.Fingerprint(cert), next)
+}
+
+// checkNotRevoked refuses a credential that would never work. The authority may be kept offline, so it does not insist on an answer.
+func (a *app) checkNotRevoked(cmd *cobra.Command, c registry.Issued) error {
+	ctx, cancel := context.WithTimeout(cmd.Context(), optionalAskTimeout)
+	defer cancel()
+	var roster *wire.Roster
+	op, err := a.operatorWithin(ctx, cmd)
+	if err == nil {
+		roster, err = op.Roster(ctx, 0)
+	}
+	if err != nil {
+		a.warn("not checking whether %v is revoked, since the sealers cannot be asked: %v", c.Holder, err)
+		return cmd.Context().Err()
+	}
+	if r := revocationOf(c, roster); r == nil {
+		return nil
+	} else if r.Fingerprint == c.Holder.Fingerprint() {
+		return withCode(exitRefused, fmt.Errorf("nothing was issued: %v was revoked for good in epoch %d; choose another name", c.Holder, r.Epoch))
+	}
+	return withCode(exitRefused, errors.New("nothing was issued: the request's key was revoked for good; make a new request"))
 }
 
 // issuedBy reports whether the authority that config names has signed cert.

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"bufio"
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/shardroot/shardroot/client"
@@ -32,41 +30,26 @@ func (a *app) getMany(ctx context.Context, path string, options []client.ReadOpt
 	return a.showAnswers(keys, many.Answers, basisOfRead(many.Basis), many.Parts)
 }
 
-// readKeys reads one key from each line, as editors save them: a byte order mark
-// and the line ends are no part of any key. An empty line is an error, because
+// readKeys reads one key from each line. An empty line is an error, because
 // the answers are matched with the lines by their order.
 func (a *app) readKeys(path string) (keys [][]byte, err error) {
-	file, err := a.openInput(path)
+	lines, err := a.readLines(path)
 	if err != nil {
 		return nil, err
+	} else if len(lines) == 0 {
+		return nil, usageErrorf("%s has no keys", path)
 	}
-	defer file.Close()
-	lines := bufio.NewScanner(file)
-	for lines.Scan() {
-		line := lines.Bytes()
-		if len(keys) == 0 {
-			if bytes.HasPrefix(line, []byte("\xff\xfe")) || bytes.HasPrefix(line, []byte("\xfe\xff")) {
-				return nil, usageErrorf("%s is UTF-16; save it as UTF-8, or use --hex", path)
-			}
-			line = bytes.TrimPrefix(line, []byte("\ufeff"))
-		}
-		key, err := a.key(string(line))
+	for i, line := range lines {
+		key, err := a.key(line)
 		if err == nil {
 			err = verify.ValidateKey(key)
 		}
 		if err != nil {
-			return nil, usageErrorf("%s, line %d: %w", path, len(keys)+1, err)
+			return nil, usageErrorf("%s, line %d: %w", path, i+1, err)
 		}
 		keys = append(keys, key)
 	}
-	switch err := lines.Err(); {
-	case errors.Is(err, bufio.ErrTooLong):
-		return nil, usageErrorf("%s, line %d: keys have at most %d bytes", path, len(keys)+1, client.MaxKeyBytes)
-	case err == nil && len(keys) == 0:
-		return nil, usageErrorf("%s has no keys", path)
-	default:
-		return keys, err
-	}
+	return keys, nil
 }
 
 // showAnswers prints a line for each key. Keys share their proofs, so each is

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/testing/history"
 )
@@ -86,7 +87,11 @@ func checkCommand(a *app) *cobra.Command {
 					return err
 				}
 				defer file.Close()
-				files = append(files, file)
+				text, err := userfile.Unmarked(file)
+				if err != nil {
+					return err
+				}
+				files = append(files, text)
 			}
 			report, err := history.Check(files...)
 			if err != nil {

@@ -36,13 +36,16 @@ func allowUnsignedCommand(a *app) *cobra.Command {
 			var certificates [][]byte
 			var holders []pki.Identity
 			for _, file := range files {
-				cert, id, err := a.credentialIn(file)
+				all, err := a.credentialsIn(file)
 				if err != nil {
 					return err
-				} else if id.Role != pki.Publisher {
-					return usageErrorf("nothing was changed: %s is the certificate of %v, who writes no records", file, id)
 				}
-				certificates, holders = append(certificates, cert.Raw), append(holders, id)
+				for _, c := range all {
+					if c.Holder.Role != pki.Publisher {
+						return usageErrorf("nothing was changed: %s has the certificate of %v, who writes no records", file, c.Holder)
+					}
+					certificates, holders = append(certificates, c.Raw), append(holders, c.Holder)
+				}
 			}
 			op, err := a.operator(cmd)
 			if err == nil {
@@ -85,10 +88,7 @@ func listCredentialsCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			issued, err := a.knownCredentials(roster)
-			if err != nil {
-				return err
-			}
+			issued, unread := a.knownCredentials(roster)
 			matched := map[wire.Hash]bool{}
 			for _, c := range issued {
 				matched[pki.Fingerprint(c.Certificate)], matched[c.Holder.Fingerprint()] = true, true
@@ -106,13 +106,13 @@ func listCredentialsCommand(a *app) *cobra.Command {
 					return err
 				}
 			}
-			return nil
+			return unread
 		},
 	})
 }
 
 // knownCredentials returns each certificate once that is kept beside the config, is in
-// the config, or is listed by the sealers.
+// the config, or is listed by the sealers. An error may come with those that could be read.
 func (a *app) knownCredentials(roster *wire.Roster) ([]registry.Issued, error) {
 	config, err := a.clientConfig()
 	if err != nil {
@@ -139,14 +139,22 @@ func (a *app) knownCredentials(roster *wire.Roster) ([]registry.Issued, error) {
 	return slices.CompactFunc(all, func(x, y registry.Issued) bool { return x.Equal(y.Certificate) }), err
 }
 
+// revocationOf returns that of c's key or name, or nil.
+func revocationOf(c registry.Issued, roster *wire.Roster) *wire.Revocation {
+	key, name := pki.Fingerprint(c.Certificate), c.Holder.Fingerprint()
+	if i := slices.IndexFunc(roster.Revoked, func(r wire.Revocation) bool { return r.Fingerprint == key || r.Fingerprint == name }); i >= 0 {
+		return &roster.Revoked[i]
+	}
+	return nil
+}
+
 func (a *app) printCredential(c registry.Issued, roster *wire.Roster) error {
 	id, key := c.Holder, pki.Fingerprint(c.Certificate)
 	object := map[string]any{"role": id.Role, "name": id.Name, "fingerprint": key, "expires": c.NotAfter, "state": "active", "file": c.Path}
 	state := "until " + c.NotAfter.Format(time.DateOnly)
-	name := id.Fingerprint()
-	if i := slices.IndexFunc(roster.Revoked, func(r wire.Revocation) bool { return r.Fingerprint == key || r.Fingerprint == name }); i >= 0 {
-		object["state"], object["revoked_epoch"] = "revoked", roster.Revoked[i].Epoch
-		state = fmt.Sprint("revoked in epoch ", roster.Revoked[i].Epoch)
+	if r := revocationOf(c, roster); r != nil {
+		object["state"], object["revoked_epoch"] = "revoked", r.Epoch
+		state = fmt.Sprint("revoked in epoch ", r.Epoch)
 	} else if time.Now().After(c.NotAfter) {
 		object["state"], state = "expired", "expired on "+c.NotAfter.Format(time.DateOnly)
 	}

@@ -1,22 +1,28 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // This file holds what the commands that need an operator's credential share.
 
-const operatorFlag = "operator"
+const (
+	operatorFlag = "operator"
+	// optionalAskTimeout bounds the wait of a command that must also work without the sealers.
+	optionalAskTimeout = 3 * time.Second
+)
 
 // withOperator gives cmd the flag that app.operator reads.
 func withOperator(cmd *cobra.Command) *cobra.Command {
@@ -27,13 +33,13 @@ func withOperator(cmd *cobra.Command) *cobra.Command {
 // readSecret reads the file that a flag names, or else the one called name beside the config.
 func (a *app) readSecret(cmd *cobra.Command, flag, name string) ([]byte, error) {
 	if path := cmd.Flag(flag).Value.String(); path != "" {
-		return os.ReadFile(path)
+		return userfile.ReadText(path)
 	}
 	config, err := a.configPath()
 	if err != nil {
 		return nil, err
 	}
-	data, err := os.ReadFile(filepath.Join(filepath.Dir(config), name))
+	data, err := userfile.ReadText(filepath.Join(filepath.Dir(config), name))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("there is no %s beside %s: name it with --%s", name, config, flag)
 	}
@@ -42,6 +48,10 @@ func (a *app) readSecret(cmd *cobra.Command, flag, name string) ([]byte, error) 
 
 // operator connects to the sealers for a command that withOperator prepared.
 func (a *app) operator(cmd *cobra.Command) (*operator.Operator, error) {
+	return a.operatorWithin(cmd.Context(), cmd)
+}
+
+func (a *app) operatorWithin(ctx context.Context, cmd *cobra.Command) (*operator.Operator, error) {
 	config, err := a.clientConfig()
 	if err != nil {
 		return nil, err
@@ -50,7 +60,7 @@ func (a *app) operator(cmd *cobra.Command) (*operator.Operator, error) {
 	if err != nil {
 		return nil, err
 	}
-	return operator.Open(cmd.Context(), config, credential)
+	return operator.Open(ctx, config, credential)
 }
 
 // amend commits one change, and returns the newest epoch at that moment.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -65,7 +64,7 @@ func acceptCommand(a *app) *cobra.Command {
 			"and changes only the credential in the folder's client.json.",
 		Args: cobra.ExactArgs(2),
 		RunE: func(_ *cobra.Command, args []string) error {
-			key, err := os.ReadFile(filepath.Join(args[0], ownKeyFile))
+			key, err := userfile.ReadText(filepath.Join(args[0], ownKeyFile))
 			if err != nil {
 				return err
 			}

@@ -75,7 +75,7 @@ func (a *app) listPins(cmd *cobra.Command) error {
 	for _, pin := range roster.Pins {
 		object, by := map[string]any{"epoch": pin.Epoch, "pinned": true}, "an operator"
 		if pin.Holder != 0 {
-			object["until_epoch"], by = pin.Until, fmt.Sprintf("an export, until epoch %d unless it is still running", pin.Until)
+			object["until_epoch"], by = pin.Until, fmt.Sprintf("an export or audit, until epoch %d unless it is still running", pin.Until)
 		}
 		if err := a.print(object, "epoch %d is pinned by %s", pin.Epoch, by); err != nil {
 			return err

@@ -111,17 +111,6 @@ func (f writeFlags) write(a *app, key string) (w client.Write, err error) {
 	return w, err
 }
 
-// openInput opens a file, or standard input for "-".
-func (a *app) openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		if file, ok := a.stdin.(*os.File); ok {
-			return file, nil
-		}
-		return io.NopCloser(a.stdin), nil
-	}
-	return os.Open(path)
-}
-
 // isRegularFile reports whether the end of r is that of a file, and not of a pipe, socket or terminal.
 func isRegularFile(r io.Reader) bool {
 	file, ok := r.(*os.File)

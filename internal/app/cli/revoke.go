@@ -2,6 +2,7 @@ package cli
 
 import (
 	"crypto/x509"
+	"fmt"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,46 +27,63 @@ func revokeCommand(a *app) *cobra.Command {
 		Use:   "revoke ((publisher | operator) NAME | --file FILE)",
 		Short: "End a publisher's or an operator's rights, for good",
 		Long: "Revoke every credential with a name, future ones too, or with --file every one that has the key of\n" +
-			"the one in a PEM file, which includes its renewals.\n" +
+			"any in a PEM file, which includes their renewals.\n" +
 			"Once this has returned, no node takes a write of it, also on connections that are open. An operator's\n" +
 			"unused invitations end too, and so does its leave for publishers to write unsigned.",
-		RunE: func(cmd *cobra.Command, args []string) (err error) {
-			var id pki.Identity
-			var fingerprint wire.Hash
-			what := "every credential"
+		RunE: func(cmd *cobra.Command, args []string) error {
 			switch {
 			case file == "" && len(args) == 2:
-				if id, err = parseHolder(args); err == nil && !unlisted {
+				id, err := parseHolder(args)
+				if err == nil && !unlisted {
 					err = a.checkIssued(id)
 				}
-				fingerprint = id.Fingerprint()
-			case file != "" && len(args) == 0:
-				what = "this key, with every credential for it,"
-				var cert *x509.Certificate
-				if cert, id, err = a.credentialIn(file); err == nil {
-					fingerprint, err = pki.Fingerprint(cert), a.checkNewest(file, cert)
+				if err != nil {
+					return err
 				}
-			default:
-				err = usageErrorf("revoke takes a role and a name, or --file")
+				return a.revoke(cmd, "every credential", []wire.Hash{id.Fingerprint()}, []pki.Identity{id})
+			case file != "" && len(args) == 0:
+				return a.revokeFile(cmd, file)
 			}
-			if err != nil {
-				return err
-			}
-			epoch, err := a.amend(cmd, wire.Amendment{Revoke: []wire.Hash{fingerprint}})
-			if err != nil {
-				return err
-			}
-			if id.Role == pki.Operator {
-				a.warn("its unused invitations are void, and publishers that it let write unsigned must sign until you allow that again; " +
-					"check 'shardroot members' for machines that it has already added")
-			}
-			return a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
-				"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch+1)
+			return usageErrorf("revoke takes a role and a name, or --file")
 		},
 	})
-	cmd.Flags().StringVar(&file, "file", "", "a PEM `file` with the certificate to revoke")
+	cmd.Flags().StringVar(&file, "file", "", "a PEM `file` with the certificates to revoke")
 	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "revoke a name that is not in "+registry.IssuedDir+"/ beside the config, as when it was issued elsewhere")
 	return cmd
+}
+
+// revokeFile revokes the keys of all the certificates in a file, or none.
+func (a *app) revokeFile(cmd *cobra.Command, file string) error {
+	all, err := a.credentialsIn(file)
+	if err != nil {
+		return err
+	}
+	slices.SortStableFunc(all, func(x, y registry.Issued) int { return y.NotBefore.Compare(x.NotBefore) })
+	var keys []wire.Hash
+	var holders []pki.Identity
+	for _, c := range all {
+		if key := pki.Fingerprint(c.Certificate); !slices.Contains(keys, key) {
+			if err := a.checkNewest(file, c.Certificate); err != nil {
+				return err
+			}
+			keys, holders = append(keys, key), append(holders, c.Holder)
+		}
+	}
+	return a.revoke(cmd, "this key, with every credential for it,", keys, holders)
+}
+
+func (a *app) revoke(cmd *cobra.Command, what string, fingerprints []wire.Hash, holders []pki.Identity) error {
+	epoch, err := a.amend(cmd, wire.Amendment{Revoke: fingerprints})
+	for i := 0; i < len(holders) && err == nil; i++ {
+		id := holders[i]
+		if id.Role == pki.Operator {
+			a.warn("its unused invitations are void, and publishers that it let write unsigned must sign until you allow that again; " +
+				"check 'shardroot members' for machines that it has already added")
+		}
+		err = a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
+			"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch+1)
+	}
+	return err
 }
 
 // checkIssued refuses a name that may be mistyped, since revoking that would leave
@@ -75,10 +93,7 @@ func (a *app) checkIssued(id pki.Identity) error {
 	if err != nil {
 		return err
 	}
-	holders, err := registry.Holders(filepath.Dir(config))
-	if err != nil {
-		return err
-	}
+	holders, unread := registry.Holders(filepath.Dir(config))
 	var names []string
 	for _, holder := range holders {
 		if holder.Role == id.Role {
@@ -87,6 +102,8 @@ func (a *app) checkIssued(id pki.Identity) error {
 	}
 	if slices.Contains(names, id.Name) {
 		return nil
+	} else if unread != nil {
+		return fmt.Errorf("nothing was revoked: no readable record has that name, so add --unlisted if it is right: %w", unread)
 	}
 	slices.Sort(names)
 	if names = slices.Compact(names); len(names) > maxNamesListed {
@@ -105,7 +122,7 @@ func (a *app) checkNewest(file string, cert *x509.Certificate) error {
 	}
 	all, err := registry.ListIssued(filepath.Dir(config))
 	if err != nil {
-		return err
+		return fmt.Errorf("nothing was revoked: a record that may be of a renewal cannot be read, so mend it or move it away: %w", err)
 	}
 	var renewals []registry.Issued
 	for _, other := range all {
@@ -121,18 +138,23 @@ func (a *app) checkNewest(file string, cert *x509.Certificate) error {
 		"To end only the old rights, first renew the publisher with a new key", file, newest.Path)
 }
 
-// credentialIn returns the certificate in file, which must be that of a publisher or
-// an operator of this registry.
-func (a *app) credentialIn(file string) (*x509.Certificate, pki.Identity, error) {
-	cert, id, err := registry.ReadHolder(file)
+// credentialsIn returns the certificates in file, which must be those of publishers or
+// operators of this registry.
+func (a *app) credentialsIn(file string) ([]registry.Issued, error) {
+	all, err := registry.ReadIssued(file)
 	if err != nil {
-		return nil, id, err
-	} else if id.Peer() != 0 {
-		return nil, id, usageErrorf("%s is the certificate of %v; a node is removed, and a sealer replaced", file, id)
+		return nil, err
 	}
 	config, err := a.clientConfig()
-	if err == nil && !issuedBy(config, cert) {
-		err = usageErrorf("nothing was changed: %s is a certificate of another registry", file)
+	if err != nil {
+		return nil, err
 	}
-	return cert, id, err
+	for _, c := range all {
+		if c.Holder.Peer() != 0 {
+			return nil, usageErrorf("%s has the certificate of %v; a node is removed, and a sealer replaced", file, c.Holder)
+		} else if !issuedBy(config, c.Certificate) {
+			return nil, usageErrorf("nothing was changed: %s has a certificate of another registry", file)
+		}
+	}
+	return all, nil
 }

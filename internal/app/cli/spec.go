@@ -1,15 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"fmt"
-	"os"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
-	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shardroot/shardroot/internal/app/daemon"
 	"github.com/shardroot/shardroot/internal/app/registry"
@@ -55,27 +52,22 @@ func (s *specFlags) read(a *app, flags *pflag.FlagSet) (err error) {
 }
 
 func (s *specFlags) readSample(a *app) error {
-	f, err := os.Open(s.samplePath)
+	lines, err := a.readLines(s.samplePath)
 	if err != nil {
 		return err
 	}
-	defer f.Close()
 	s.Sample = [][]byte{}
-	lines := bufio.NewScanner(unicode.UTF8BOM.NewDecoder().Reader(f))
-	for n := 1; lines.Scan(); n++ {
-		key, err := a.key(lines.Text())
+	for i, line := range lines {
+		key, err := a.key(line)
 		if err == nil && len(key) > wire.MaxKeyBytes {
 			err = fmt.Errorf("a key has at most %d bytes", wire.MaxKeyBytes)
 		}
 		if err != nil {
-			return fmt.Errorf("%s, line %d: %w", s.samplePath, n, err)
+			return fmt.Errorf("%s, line %d: %w", s.samplePath, i+1, err)
 		}
 		if len(key) > 0 {
 			s.Sample = append(s.Sample, key)
 		}
-	}
-	if err := lines.Err(); err != nil {
-		return fmt.Errorf("%s: %w", s.samplePath, err)
 	}
 	return nil
 }

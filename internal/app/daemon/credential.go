@@ -13,6 +13,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -27,7 +28,7 @@ const (
 // loadCredential reads the identity file, and goes on watching it.
 func (p *process) loadCredential(ctx context.Context) error {
 	path := p.Path(registry.IdentityFile)
-	loaded, err := os.ReadFile(path)
+	loaded, err := userfile.ReadText(path)
 	if err != nil {
 		return err
 	}
@@ -77,7 +78,7 @@ func (p *process) watchCredential(ctx context.Context, path string, loaded []byt
 				p.Log.Error("cannot renew the certificate", "expires", p.credential.Certificate().NotAfter, "err", err)
 			}
 		}
-		found, err := os.ReadFile(path)
+		found, err := userfile.ReadText(path)
 		if err != nil || bytes.Equal(found, loaded) {
 			continue
 		}

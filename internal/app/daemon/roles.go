@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -23,6 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/planner"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/sys/openfiles"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 	"github.com/shardroot/shardroot/internal/tools/backup"
 )
@@ -91,7 +91,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	if err != nil {
 		return nil, nil, err
 	}
-	deputy, err := os.ReadFile(p.Path(registry.DeputyFile))
+	deputy, err := userfile.ReadText(p.Path(registry.DeputyFile))
 	if err != nil {
 		return nil, nil, err
 	}

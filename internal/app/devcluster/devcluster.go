@@ -29,6 +29,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 	"github.com/shardroot/shardroot/internal/testing/netfault"
 )
 
@@ -147,7 +148,7 @@ func (c *Cluster) allowCurl(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	credential, err := os.ReadFile(filepath.Join(c.RegistryDir(), registry.OperatorFile))
+	credential, err := userfile.ReadText(filepath.Join(c.RegistryDir(), registry.OperatorFile))
 	if err != nil {
 		return err
 	}

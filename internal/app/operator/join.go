@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // This file is what a machine asks of the sealers for itself.
@@ -70,7 +70,7 @@ func Join(ctx context.Context, invitation *Invitation, machineDir string) (*regi
 // Renew gives a node or sealer a new certificate for its key, which a running
 // process picks up by itself. The sealers sign it, unless an authority is given.
 func Renew(ctx context.Context, p *registry.Process, authority *pki.Authority) error {
-	old, err := os.ReadFile(p.Path(registry.IdentityFile))
+	old, err := userfile.ReadText(p.Path(registry.IdentityFile))
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -135,7 +134,7 @@ func NewSigningKey(path string) (ed25519.PublicKey, error) {
 
 // ReadSigningKey reads what NewSigningKey wrote.
 func ReadSigningKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path)
 	if err != nil {
 		return nil, err
 	}

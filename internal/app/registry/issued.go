@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -37,33 +39,37 @@ type Issued struct {
 	Path   string
 }
 
-// ListIssued returns the certificates in the IssuedDir in dir, and the founders' if
-// they lie in dir.
-func ListIssued(dir string) (all []Issued, _ error) {
-	files, err := os.ReadDir(filepath.Join(dir, IssuedDir))
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return nil, err
+// recordName matches the names that RecordIssued gives.
+var recordName = regexp.MustCompile(`^[0-9a-f]{64}\.pem$`)
+
+// ListIssued returns the certificates in the IssuedDir in dir, and the founders' if they lie in dir.
+// An error names the records that it could not read, and comes with all the others. A stray file is no record.
+func ListIssued(dir string) (all []Issued, unread error) {
+	files, unread := os.ReadDir(filepath.Join(dir, IssuedDir))
+	if errors.Is(unread, os.ErrNotExist) {
+		unread = nil
 	}
-	paths := []string{filepath.Join(dir, PublisherFile), filepath.Join(dir, OperatorFile)}
-	for _, file := range files {
+	add := func(path string, isRecord bool) {
 		// An earlier release left an empty file when it ran out of room, and then issued nothing.
-		if info, err := file.Info(); filepath.Ext(file.Name()) == ".pem" && (err != nil || info.Size() > 0) {
-			paths = append(paths, filepath.Join(dir, IssuedDir, file.Name()))
+		if info, err := os.Stat(path); errors.Is(err, os.ErrNotExist) || err == nil && (!info.Mode().IsRegular() || info.Size() == 0) {
+			return
+		}
+		found, err := ReadIssued(path)
+		if all = append(all, found...); isRecord {
+			unread = errors.Join(unread, err)
 		}
 	}
-	for _, path := range paths {
-		cert, id, err := ReadHolder(path)
-		if errors.Is(err, os.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return nil, err
+	add(filepath.Join(dir, PublisherFile), true)
+	add(filepath.Join(dir, OperatorFile), true)
+	for _, file := range files {
+		if filepath.Ext(file.Name()) == ".pem" {
+			add(filepath.Join(dir, IssuedDir, file.Name()), recordName.MatchString(file.Name()))
 		}
-		all = append(all, Issued{cert, id, path})
 	}
-	return all, nil
+	return all, unread
 }
 
-// Holders returns the founders, and those whose certificates are in the IssuedDir in dir.
+// Holders returns the founders, and those whose certificates ListIssued finds, with its error.
 func Holders(dir string) ([]pki.Identity, error) {
 	holders := []pki.Identity{{Role: pki.Publisher, Name: founderName}, {Role: pki.Operator, Name: founderName}}
 	all, err := ListIssued(dir)
@@ -73,17 +79,25 @@ func Holders(dir string) ([]pki.Identity, error) {
 	return holders, err
 }
 
-// ReadHolder returns the first certificate in a PEM file, and whose it is.
-func ReadHolder(path string) (cert *x509.Certificate, id pki.Identity, err error) {
-	data, err := os.ReadFile(path)
+// ReadIssued returns every certificate in a PEM file but those of authorities. There is at least one.
+func ReadIssued(path string) (all []Issued, _ error) {
+	data, err := userfile.ReadText(path)
 	if err != nil {
-		return nil, id, err
+		return nil, err
 	}
-	if cert, err = pki.ParseCertificate(data); err == nil {
-		id, err = pki.IdentityOf(cert)
-	}
+	certs, err := pki.ParseCertificates(data)
 	if err != nil {
-		return nil, id, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return cert, id, nil
+	for _, cert := range slices.DeleteFunc(certs, func(cert *x509.Certificate) bool { return cert.IsCA }) {
+		id, err := pki.IdentityOf(cert)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, Issued{cert, id, path})
+	}
+	if len(all) == 0 {
+		return nil, fmt.Errorf("%s has only the certificate of an authority", path)
+	}
+	return all, nil
 }

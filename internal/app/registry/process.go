@@ -108,7 +108,7 @@ func (p *Process) Upgrade() error {
 
 // readJSON fills v from a file, and checks the version that is one of v's fields.
 func readJSON(path string, v any, version *int, newest int) error {
-	data, err := os.ReadFile(path)
+	data, err := userfile.ReadText(path)
 	if err != nil {
 		return err
 	}

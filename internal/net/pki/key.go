@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"bytes"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -57,6 +58,32 @@ func ParseCertificate(data []byte) (*x509.Certificate, error) {
 	return cert, nil
 }
 
+// ParseCertificates reads every certificate in PEM data, which must have one. It checks no signature.
+func ParseCertificates(data []byte) (all []*x509.Certificate, _ error) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != certificateBlock {
+			continue
+		}
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("pki: certificate %d is damaged: %w", len(all)+1, err)
+		}
+		all = append(all, cert)
+	}
+	// pem.Decode passes over a block that it cannot read.
+	switch want := max(countLines(data, "BEGIN", certificateBlock), countLines(data, "END", certificateBlock)); {
+	case want == 0:
+		return nil, errors.New("pki: there is no certificate in PEM")
+	case len(all) < want:
+		return nil, fmt.Errorf("pki: only %d of %d certificates are whole PEM, with BEGIN and END on lines of their own", len(all), want)
+	}
+	return all, nil
+}
+
+func countLines(data []byte, edge, kind string) int {
+	return bytes.Count(data, []byte(edge+" "+kind+"-----"))
+}
+
 func firstBlock(data []byte, kind string) []byte {
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
 		if block.Type == kind {
@@ -97,8 +124,13 @@ func RequestPEM(der []byte) []byte {
 	return pem.EncodeToMemory(&pem.Block{Type: requestBlock, Bytes: der})
 }
 
-// RequestIn returns the Request in PEM data, or nil.
-func RequestIn(data []byte) []byte { return firstBlock(data, requestBlock) }
+// RequestIn returns the Request in PEM data, which must have just one.
+func RequestIn(data []byte) ([]byte, error) {
+	if n := countLines(data, "BEGIN", requestBlock); n != 1 {
+		return nil, fmt.Errorf("pki: there are %d requests in PEM, want one", n)
+	}
+	return firstBlock(data, requestBlock), nil
+}
 
 // CheckRequest returns the key that signed a Request, and its Fingerprint.
 func CheckRequest(der []byte) (crypto.PublicKey, wire.Hash, error) {

@@ -1,5 +1,5 @@
-// Package userfile saves the files that people name and keep: receipts, configs,
-// keys and states. It needs only the standard library, so the client can use it.
+// Package userfile reads and saves the files that people name and keep: receipts,
+// configs, keys and states. It needs nothing of a server, so the client can use it.
 package userfile
 
 import (

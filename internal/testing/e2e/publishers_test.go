@@ -145,7 +145,9 @@ func TestRevocationReachesOpenConnectionsAndOutlastsDisks(t *testing.T) {
 	}
 	Check(t, errors.Join(os.RemoveAll(c.Nodes[0].DataDir), os.RemoveAll(c.Sealers[0].DataDir)))
 	c.Restart(t, c.Processes()...)
-	for _, s := range []shell{leaked, renewed, c.issue(t, "publisher", "acme", "--all-keys")} {
+	// Without an operator's credential, issue cannot learn of the revocation.
+	later := c.issue(t, "publisher", "acme", "--all-keys", "--operator", filepath.Join(t.TempDir(), "none"))
+	for _, s := range []shell{leaked, renewed, later} {
 		for _, node := range c.Nodes {
 			if !dialLine(t, s, node).revoked(t) {
 				t.Errorf("after a restart, %s takes a revoked credential", node.Name)

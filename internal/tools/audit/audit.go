@@ -27,6 +27,8 @@ const shardsPerCore = 3
 type Options struct {
 	Full     bool // recompute each commitment from the records
 	KeysOnly bool // with Full: take value hashes in place of values
+	// Hold, unless nil, keeps the epoch of a full audit provable until release is called.
+	Hold func(epoch uint64) (release func())
 	// Progress, unless nil, is told of each shard that a full audit finishes.
 	Progress func(done, total int)
 }
@@ -50,6 +52,9 @@ func Run(ctx context.Context, c *client.Client, options Options, when ...client.
 	}, when...)
 	if err != nil || !options.Full {
 		return report, err
+	}
+	if options.Hold != nil {
+		defer options.Hold(report.Epoch)()
 	}
 	var mu sync.Mutex
 	done := 0

@@ -169,7 +169,7 @@ func (f *feed) Next() (importer.Record, error) {
 // compare visits each of a span's records, and says whether the target holds
 // it. It fails if the target holds any other record in the span.
 func (r restoring) compare(ctx context.Context, s Source, visit func(record *verify.Record, held bool)) error {
-	next, stop := iter.Pull2(r.target.Range(ctx, verify.Question{Start: s.Lo, End: s.Hi, KeysOnly: true}, client.MinEpoch(r.epoch)))
+	next, stop := iter.Pull2(r.held(ctx, s))
 	defer stop()
 	held := cursor{next: next}
 	err := s.From.withPart(s.part, func(p *part) error {
@@ -204,6 +204,27 @@ func (r restoring) compare(ctx context.Context, s Source, visit func(record *ver
 		return fmt.Errorf("the new registry has a record under the key %.80q that the export has not; restore needs an empty registry", h.Key)
 	}
 	return held.err
+}
+
+// held yields the target's keys in a span. They are taken at the pace of a file or of the writes,
+// which no proof window bounds, so a read that fails part of the way goes on at the latest epoch.
+func (r restoring) held(ctx context.Context, s Source) iter.Seq2[*client.Segment, error] {
+	return func(yield func(*client.Segment, error) bool) {
+		q := verify.Question{Start: s.Lo, End: s.Hi, KeysOnly: true}
+		for more := true; more; {
+			advanced := false
+			for segment, err := range r.target.Range(ctx, q, client.MinEpoch(r.epoch)) {
+				if err != nil && advanced && !errors.Is(err, client.ErrBadProof) {
+					break
+				}
+				if !yield(segment, err) || err != nil {
+					return
+				}
+				q, more = q.After(&segment.Range)
+				advanced = true
+			}
+		}
+	}
 }
 
 // A cursor walks the records of a range.

@@ -14,10 +14,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 // maxTraceLineBytes bounds a line, which holds two keys at most.
@@ -47,15 +45,20 @@ var traceKinds = map[string]Kind{"put": Put, "delete": Delete, "get": Get, "rang
 func ReadTrace(r io.Reader, part, parts, lanes int) (Load, error) {
 	var load Load
 	preload, run := make([][]Op, lanes), make([][]Op, lanes)
-	lines := bufio.NewScanner(transform.NewReader(r, unicode.BOMOverride(transform.Nop)))
+	text, err := userfile.Decode(r)
+	if err != nil {
+		return Load{}, err
+	}
+	lines := bufio.NewScanner(text)
 	lines.Buffer(nil, maxTraceLineBytes)
 	preloadedAt := map[string]int{} // where in its lane each key is
 	number := uint64(1)
 	for ; lines.Scan(); number++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
+		line := bytes.TrimPrefix(lines.Bytes(), []byte(userfile.ByteOrderMark))
+		if len(bytes.TrimSpace(line)) == 0 {
 			continue
 		}
-		op, preloads, err := parseTraceLine(lines.Bytes())
+		op, preloads, err := parseTraceLine(line)
 		if err != nil {
 			return Load{}, fmt.Errorf("trace line %d: %w", number, err)
 		}

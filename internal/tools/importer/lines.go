@@ -3,23 +3,19 @@ package importer
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"unicode/utf16"
-	"unicode/utf8"
-
-	"golang.org/x/text/transform"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sys/userfile"
 )
 
 const (
 	// maxLineBytes leaves room for the largest record with every byte escaped.
 	maxLineBytes    = 8 * wire.MaxValueBytes
 	readBufferBytes = 1 << 16
-	byteOrderMark   = "\ufeff"
+	byteOrderMark   = userfile.ByteOrderMark
 )
 
 // isEnd reports whether err is the end of the input. One that only wraps io.EOF is a
@@ -28,14 +24,11 @@ func isEnd(err error) bool { return err == io.EOF } //nolint:errorlint // See ab
 
 // firstLine starts to read text, and returns its first line that is not blank.
 func firstLine(r io.Reader) (in *lines, first []byte, err error) {
-	in = &lines{r: bufio.NewReaderSize(r, readBufferBytes)}
-	start, err := in.r.Peek(2)
-	if err != nil && !isEnd(err) {
+	text, err := userfile.Decode(r)
+	if err != nil {
 		return nil, nil, err
 	}
-	if order := utf16Order(start); order != nil {
-		in.r = bufio.NewReaderSize(transform.NewReader(in.r, fromUTF16{order: order}), readBufferBytes)
-	}
+	in = &lines{r: bufio.NewReaderSize(text, readBufferBytes)}
 	switch first, err = in.next(); {
 	case err != nil:
 	case bytes.HasPrefix(first, []byte("PK\x03\x04")):
@@ -98,56 +91,10 @@ func (l *lines) read() error {
 	}
 	if l.number == 1 {
 		l.line = bytes.TrimPrefix(l.line, []byte(byteOrderMark))
-	} else if utf16Order(l.line) != nil && bytes.IndexByte(l.line, 0) >= 0 {
+	} else if userfile.StartsUTF16(l.line) {
 		// The rest would pass for UTF-8 with a NUL beside each letter.
 		l.err = fmt.Errorf("a file in UTF-16 starts on line %d; import it by itself", l.number)
 		return l.err
 	}
 	return nil
-}
-
-// utf16Order returns the byte order that text's first two bytes mark, or nil.
-func utf16Order(text []byte) binary.ByteOrder {
-	switch string(text[:min(2, len(text))]) {
-	case "\xff\xfe":
-		return binary.LittleEndian
-	case "\xfe\xff":
-		return binary.BigEndian
-	}
-	return nil
-}
-
-// fromUTF16 turns UTF-16 into UTF-8, and half of a character into a byte that UTF-8 never
-// has. The decoder of x/text would make it U+FFFD, which a record may rightly hold.
-type fromUTF16 struct {
-	transform.NopResetter
-	order binary.ByteOrder
-}
-
-// Transform implements transform.Transformer.
-func (d fromUTF16) Transform(dst, src []byte, atEOF bool) (written, read int, _ error) {
-	for read < len(src) {
-		rest, r, size := src[read:], rune(-1), 1
-		if len(rest) >= 2 {
-			r, size = rune(d.order.Uint16(rest)), 2
-		}
-		if utf16.IsSurrogate(r) && len(rest) >= 4 {
-			if pair := utf16.DecodeRune(r, rune(d.order.Uint16(rest[2:]))); pair != utf8.RuneError {
-				r, size = pair, 4
-			}
-		}
-		switch {
-		case len(dst)-written < utf8.UTFMax:
-			return written, read, transform.ErrShortDst
-		case utf8.ValidRune(r):
-			written += utf8.EncodeRune(dst[written:], r)
-		case len(rest) < 4 && !atEOF:
-			return written, read, transform.ErrShortSrc
-		default:
-			dst[written] = 0xff
-			written++
-		}
-		read += size
-	}
-	return written, read, nil
 }
