@@ -27,7 +27,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One write to a paused node keeps the Node.js publisher from retrying the rest of the call](bugs/ts-publisher-skips-retries.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
-## Bugs: fixed (217)
+## Bugs: fixed (218)
 
 ### Lost data
 
@@ -45,6 +45,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
 - [Once no sealer had one old root, a new disk fetched no later one, so changing disks in turn lost the whole history](bugs/one-lost-root-loses-all-later-ones.md)
 - [An open that failed while the nodes started made them throw away sealed batches from intact WALs](bugs/open-error-at-start-drops-the-wal.md)
+- [A paused sealer could be replaced while it had the last copy of a slice of the opening key](bugs/paused-sealer-is-replaced.md)
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
 - [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)

@@ -9,7 +9,7 @@ Found by: an independent tester of the sealers
 
 **Fix.** The sealer commits an empty entry, and asks each of the others whether it has applied that and is [ready](ready-before-the-root-log-is-back.md). The ledger
 refuses the handover if another has come since, so two requests at once cannot both pass. One exception keeps a seat from staying empty for ever: a sealer
-may still lack something that only the one to be replaced could have, if that one does not answer.
+may still lack something that only the one to be replaced could have, if that one does not answer and [the operator calls it lost](paused-sealer-is-replaced.md).
 
 **Test.** `TestReplacementNeedsTheOthersToSayThatTheyAreReady`, `TestNothingIsSealedUntilAHandoverIsSigned`. On the real programs the second `join` now exits with 4, and roots go on.
 

@@ -11,4 +11,4 @@ Found by: an independent tester of membership
 
 **Test.** `TestTheLastRunningKeeperOfASliceIsNotReplaced`. On the real programs the third `join` is refused.
 
-**Cost.** With seven or more sealers, dead ones must be replaced before running ones. A sealer that is only stopped counts as dead, so keep its folder until its successor is `ready`.
+**Cost.** With seven or more sealers, dead ones must be replaced before running ones. A silent one has since come to need [the operator's word](paused-sealer-is-replaced.md).

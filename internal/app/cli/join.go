@@ -82,6 +82,7 @@ func joinCommand(a *app) *cobra.Command {
 	var (
 		serve   serveFlags
 		noServe bool
+		lost    bool
 	)
 	cmd := &cobra.Command{
 		Use:   "join FOLDER INVITATION",
@@ -94,7 +95,7 @@ func joinCommand(a *app) *cobra.Command {
 			if err != nil {
 				return withCode(exitUsage, err)
 			}
-			p, err := operator.Join(cmd.Context(), invitation, args[0])
+			p, err := operator.Join(cmd.Context(), invitation, args[0], lost)
 			if err != nil {
 				return operatorError(err)
 			}
@@ -111,5 +112,6 @@ func joinCommand(a *app) *cobra.Command {
 	}
 	serve.add(cmd.Flags())
 	cmd.Flags().BoolVar(&noServe, "no-serve", false, "stop once the folder is written")
+	cmd.Flags().BoolVar(&lost, "lost", false, "the sealer to be replaced is gone for good; what only it holds is lost")
 	return cmd
 }

@@ -85,6 +85,7 @@ type JoinRequest struct {
 	Secret  [32]byte // of an Invite
 	Request []byte   // a PKCS #10 request, which shows that the sender holds its key
 	Signer  [32]byte // as in Join
+	Lost    bool     // the operator has called the sealer to be replaced gone for good
 }
 
 // Walk implements codec.Walker.
@@ -92,6 +93,7 @@ func (r *JoinRequest) Walk(c *codec.C) {
 	c.Fixed(r.Secret[:])
 	c.Bytes(&r.Request)
 	c.Fixed(r.Signer[:])
+	c.Bool(&r.Lost)
 }
 
 // A Welcome answers a JoinRequest with all that a process's folder needs.

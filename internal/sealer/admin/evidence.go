@@ -75,13 +75,13 @@ func needed(e *wire.ScarceEpoch) error {
 
 // replace commits a, which gives seat to a newcomer, if enough other sealers are ready to
 // admit that (R14) and to hand it all that they keep.
-func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer) (*ledger.State, error) {
+func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer, lost bool) (*ledger.State, error) {
 	// A sealer that has applied this entry has a disk that works now.
 	state, err := d.commit(ctx, wire.Amendment{})
 	if err != nil {
 		return nil, err
 	}
-	if err := d.checkReplaceable(ctx, state, seat, d.Sealer.Applied()); err != nil {
+	if err := d.checkReplaceable(ctx, state, seat, d.Sealer.Applied(), lost); err != nil {
 		return nil, err
 	}
 	a.Unchecked = state.Epoch + 1
@@ -92,7 +92,8 @@ func (d *Desk) replace(ctx context.Context, a wire.Amendment, seat wire.Peer) (*
 }
 
 // checkReplaceable returns nil if enough sealers other than seat are ready, and have applied an entry of the log.
-func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64) error {
+// A silent sealer may only be paused, so what it alone may have is given up only if the operator has called it lost.
+func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat wire.Peer, applied uint64, lost bool) error {
 	ctx, cancel := context.WithTimeout(ctx, sealersWait)
 	defer cancel()
 	said := map[wire.Peer]*wire.Readiness{}
@@ -105,34 +106,15 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 			}
 		})
 	}
-	var late bool // read once for each verdict, so that all of it goes by one moment
-	alive := func(p wire.Peer) bool { return !late || said[p] != nil }
-	// What only dead sealers have is lost already, and must not keep their seats empty for ever.
-	inVain := func(l wire.Lack) bool {
-		return !alive(seat) && len(l.Sources) > 0 && !slices.ContainsFunc(l.Sources, alive)
-	}
 	for {
-		late = ctx.Err() != nil
-		var unready []string
-		for _, p := range slices.DeleteFunc(slices.Clone(state.Sealers), func(p wire.PeerInfo) bool { return p.ID == seat }) {
-			switch r := said[p.ID]; {
-			case r == nil:
-				unready = append(unready, fmt.Sprintf("%v is down", p.ID))
-			case r.What != "" && !inVain(r.Lack):
-				unready = append(unready, fmt.Sprintf("%v is not ready: %s", p.ID, r.What))
-			case r.Applied < applied:
-				unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))
-			}
-		}
-		needed := len(state.Sealers)/2 + 1
-		if alive(seat) {
-			// A slice of the opening key may have only three keepers, and one of the other two must be ready.
-			needed = max(needed, len(state.Sealers)-2)
-		}
-		if ready := len(state.Sealers) - 1 - len(unready); ready >= needed {
-			return nil
-		} else if late {
-			return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d: %s", seat, needed, ready, strings.Join(unready, "; "))
+		late := ctx.Err() != nil // read once for each verdict, so that all of it goes by one moment
+		silent := func(p wire.Peer) bool { return late && said[p] == nil }
+		refusal := judgeReplacement(state, seat, applied, said, silent, lost)
+		switch {
+		case refusal == nil || late && judgeReplacement(state, seat, applied, said, silent, true) != nil:
+			return refusal
+		case late:
+			return wire.Failf(wire.Invalid, "%v does not answer, and may have the last copy of something: start it, or give join --lost if it is gone for good; %v", seat, refusal)
 		}
 		select {
 		case note := <-answers:
@@ -140,6 +122,36 @@ func (d *Desk) checkReplaceable(ctx context.Context, state *ledger.State, seat w
 		case <-ctx.Done():
 		}
 	}
+}
+
+// judgeReplacement is checkReplaceable for the answers so far.
+func judgeReplacement(state *ledger.State, seat wire.Peer, applied uint64, said map[wire.Peer]*wire.Readiness, silent func(wire.Peer) bool, lost bool) error {
+	answers := func(p wire.Peer) bool { return !silent(p) }
+	// What only silent sealers may have must not keep a seat empty for ever.
+	inVain := func(l wire.Lack) bool {
+		return silent(seat) && len(l.Sources) > 0 && !slices.ContainsFunc(l.Sources, answers) && (lost || !slices.Contains(l.Sources, seat))
+	}
+	var unready []string
+	for _, p := range state.Sealers {
+		switch r := said[p.ID]; {
+		case p.ID == seat:
+		case r == nil:
+			unready = append(unready, fmt.Sprintf("%v is down", p.ID))
+		case r.What != "" && !inVain(r.Lack):
+			unready = append(unready, fmt.Sprintf("%v is not ready: %s", p.ID, r.What))
+		case r.Applied < applied:
+			unready = append(unready, fmt.Sprintf("%v does not keep up with the others", p.ID))
+		}
+	}
+	needed := len(state.Sealers)/2 + 1
+	if !lost || answers(seat) {
+		// A slice of the opening key may have only three keepers, and one of the other two must be ready.
+		needed = max(needed, len(state.Sealers)-2)
+	}
+	if ready := len(state.Sealers) - 1 - len(unready); ready < needed {
+		return wire.Failf(wire.Invalid, "replacing %v needs %d other sealers up, and there are %d: %s", seat, needed, ready, strings.Join(unready, "; "))
+	}
+	return nil
 }
 
 // pollReadiness passes on each of a sealer's answers until ctx ends.

@@ -162,7 +162,7 @@ func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newStandIn()
 				s.readiness = map[wire.Peer]*wire.Readiness{wire.Sealer(1): ready, wire.Sealer(2): c.other, seat: c.old}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
 				last := s.amended[len(s.amended)-1]
 				if wantRefusal(t, err, c.refusal); (last.Join != nil && last.Unchecked == 11) != (c.refusal == "") {
 					t.Errorf("committed %+v", last)
@@ -193,7 +193,7 @@ func TestWhatOnlyTwoDeadSealersMayHaveKeepsNeitherSeatEmpty(t *testing.T) {
 				for i := range 3 {
 					s.readiness[wire.Sealer(i+1)] = &wire.Readiness{Applied: 50, Lack: c.lack}
 				}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
 				wantRefusal(t, err, c.refusal)
 			})
 		})
@@ -218,7 +218,38 @@ func TestTheLastRunningKeeperOfASliceIsNotReplaced(t *testing.T) {
 				for _, n := range c.up {
 					s.readiness[wire.Sealer(n)] = &wire.Readiness{Applied: 50}
 				}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat)
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+				wantRefusal(t, err, c.refusal)
+			})
+		})
+	}
+}
+
+func TestSilenceAloneGivesUpNoLastCopy(t *testing.T) {
+	seat, other := wire.Sealer(1), wire.Sealer(5)
+	for name, c := range map[string]struct {
+		sealers, up int
+		sources     []wire.Peer
+		refusal     string
+	}{
+		"nothing is lacking":             {sealers: 3, up: 2},
+		"only it may have a root":        {sealers: 3, up: 2, sources: []wire.Peer{seat}, refusal: "join --lost"},
+		"it or another may have a root":  {sealers: 5, up: 3, sources: []wire.Peer{seat, other}, refusal: "join --lost"},
+		"only the other may have a root": {sealers: 5, up: 3, sources: []wire.Peer{other}},
+		"two of seven are silent":        {sealers: 7, up: 5},
+		"three keepers may be silent":    {sealers: 7, up: 4, refusal: "join --lost"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				s := newStandIn()
+				for n := 4; n <= c.sealers; n++ {
+					s.moreSeats = append(s.moreSeats, wire.PeerInfo{ID: wire.Sealer(n)})
+				}
+				s.readiness = map[wire.Peer]*wire.Readiness{}
+				for i := range c.up {
+					s.readiness[wire.Sealer(i+2)] = &wire.Readiness{Applied: 50, Lack: wire.Lacking("it lacks a root", c.sources)}
+				}
+				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, false)
 				wantRefusal(t, err, c.refusal)
 			})
 		})

@@ -40,7 +40,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	}
 	// A repeated join needs no leader, which may be waiting for this very newcomer.
 	if invitation.Place.Key != fingerprint {
-		if state, invitation, err = d.use(ctx, invitation.Place.ID, join); err != nil {
+		if state, invitation, err = d.use(ctx, invitation.Place.ID, join, r.Lost); err != nil {
 			return nil, err
 		}
 	}
@@ -63,9 +63,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 }
 
 // use commits the first use of an invitation, which is for seat unless that is zero.
-func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join) (state *ledger.State, _ *ledger.Invitation, err error) {
+func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join, lost bool) (state *ledger.State, _ *ledger.Invitation, err error) {
 	if seat != 0 {
-		state, err = d.replace(ctx, wire.Amendment{Join: join}, seat)
+		state, err = d.replace(ctx, wire.Amendment{Join: join}, seat, lost)
 	} else {
 		state, err = d.commit(ctx, wire.Amendment{Join: join})
 	}

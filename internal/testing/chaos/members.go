@@ -69,7 +69,7 @@ func (r *runner) replace() error {
 	err = r.operate(func(op *operator.Operator) error {
 		invitation, err := op.Invite(r.ctx, place, r.Load.Patience)
 		if err == nil {
-			folder, err = operator.Join(r.ctx, invitation, r.cluster.MachineDir())
+			folder, err = operator.Join(r.ctx, invitation, r.cluster.MachineDir(), false)
 		}
 		return err
 	})
