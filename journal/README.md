@@ -27,6 +27,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One write to a paused node keeps the Node.js publisher from retrying the rest of the call](bugs/ts-publisher-skips-retries.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
+## Bugs: not reproduced (1)
+
+### Broken promise
+
+- [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
+
 ## Bugs: fixed (218)
 
 ### Lost data
