@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (17)
 
 ### Security
 
@@ -14,18 +14,22 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [A restart while a dead sealer of three is being replaced stops roots until the operator names the dead one](bugs/restart-during-replacement-k16.md)
+- [On a link that carries half a MiB in time, a watch never gets past an epoch that changed 1 MiB of one shard](bugs/watch-stuck-on-a-large-diff.md)
 
 ### Broken promise
 
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
+- [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
+- [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)
 - [One write to a paused node keeps the Node.js publisher from retrying the rest of the call](bugs/ts-publisher-skips-retries.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
+- [With every sealer down, a watch that was away for longer than the window cannot resume](bugs/watch-past-window-needs-a-sealer.md)
 
 ## Bugs: not reproduced (1)
 
