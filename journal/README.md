@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
+## Bugs: open (18)
 
 ### Security
 
@@ -21,6 +21,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
+- [Nodes whose pages have outgrown their memory refuse deletes too, so the shard can never shrink](bugs/outgrown-nodes-refuse-deletes.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
