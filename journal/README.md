@@ -3,13 +3,17 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (19)
 
 ### Security
 
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no credential can be revoked, and no node removed](bugs/revocations-never-end.md)
+
+### Crash
+
+- [A leading sealer that wakes from a pause, in which a sealer got a new address, makes the other sealers and the nodes exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
 
