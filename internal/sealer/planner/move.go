@@ -114,7 +114,7 @@ func (r *round) outgoing(s *shard, to *host, meant wire.Peer) (from *host) {
 				return 3
 			}
 			return -1
-		case h.lost() && h.ID != s.Primary:
+		case h.unwanted() && !h.up && h.ID != s.Primary:
 			return 5
 		case h.unwanted():
 			return 4

@@ -68,6 +68,43 @@ func TestADrainWaitsForTheOtherNodeOfItsSite(t *testing.T) {
 	w.wantEmpty(3)
 }
 
+func TestADrainWaitsForItsSiteToRestart(t *testing.T) {
+	w, apart := threeSites(t, 6, 24)
+	w.drain(3)
+	w.down[3], w.down[6] = true, true
+	w.run(20, apart)
+	w.down[3], w.down[6] = false, false
+	w.run(60, apart)
+	w.wantEmpty(3)
+}
+
+func TestADrainWaitsForAnEmptyNodeOfItsSite(t *testing.T) {
+	w, apart := threeSites(t, 6, 24)
+	w.drain(6)
+	w.run(200, apart)
+	if holds := len(w.Node(6).Holds); holds > 0 {
+		t.Fatalf("node-6 still holds %d shards", holds)
+	}
+	w.down[6] = true
+	w.run(2)
+	w.Apply(&ledger.Entry{Amendment: wire.Amendment{Undrain: 6}})
+	w.drain(3)
+	w.run(20, apart)
+	w.down[6] = false
+	w.run(60, apart)
+	w.wantEmpty(3)
+}
+
+func TestADrainEndsThoughItsSiteNeverReturns(t *testing.T) {
+	w, _ := threeSites(t, 12, 24)
+	w.drain(3)
+	for _, p := range []wire.Peer{3, 6, 9, 12} {
+		w.down[p] = true
+	}
+	w.run(outagePatience*(replaceEpochs+settleEpochs) + 60)
+	w.wantEmpty(3, 6, 9, 12)
+}
+
 func TestADrainEndsThoughItsSiteHasNoOtherNode(t *testing.T) {
 	w, _ := threeSites(t, 6, 24)
 	w.down[6] = true

@@ -123,8 +123,9 @@ func (h *host) forecast() float64 { return h.weight + h.coming }
 // unwanted reports whether the host's replicas must go elsewhere.
 func (h *host) unwanted() bool { return h.dead || h.Standing != ledger.Active }
 
-// lost reports whether they must, and serve nobody meanwhile.
-func (h *host) lost() bool { return h.unwanted() && !h.up }
+// lost reports whether they are given up, so that a copy in any site is better than waiting.
+// A drain does not make a node lost sooner.
+func (h *host) lost() bool { return h.dead && !h.up }
 
 // A round is the making of one plan.
 type round struct {
@@ -205,8 +206,11 @@ func (r *round) surveyHosts() (wanted int) {
 	sites := map[string]bool{}
 	for i := range r.hosts {
 		if h := &r.hosts[i]; h.Node != nil {
-			if h.dead = r.downFor[i] > patience || h.Standing == ledger.Gone; !h.unwanted() && (h.up || len(h.Holds) > 0) {
-				wanted, sites[h.Site] = wanted+1, true
+			if h.dead = r.downFor[i] > patience || h.Standing == ledger.Gone; h.unwanted() {
+				continue
+			}
+			if sites[h.Site] = true; h.up || len(h.Holds) > 0 {
+				wanted++
 			}
 		}
 	}
