@@ -42,6 +42,21 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards lack a replica."}
+      - alert: ShardrootSealerDown
+        expr: max(shardroot_cluster_sealers_down and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} sealers are silent or behind."}
+      - alert: ShardrootSealerDataLost
+        expr: shardroot_sealer_lost > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.process }} lacks {{ $value }} old roots, shard tables or key slices that no sealer has."}
+      - alert: ShardrootPinWithoutCopy
+        expr: max(shardroot_cluster_pins_without_copy and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} pinned epochs cannot be read whole."}
       - alert: ShardrootNodeUnreachable
         expr: max(shardroot_cluster_nodes_unreachable and on (instance) shardroot_cluster_status_age_seconds < 30) > 0
         for: 20s

@@ -169,3 +169,27 @@ tests:
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootClockWrong",process="sealer-1"}', value: 1}]}
+  - name: SealerDown
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_sealers_down{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootSealerDown"}', value: 1}]}
+  - name: SealerDataLost
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_sealer_lost{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootSealerDataLost",process="sealer-1"}', value: 1}]}
+  - name: PinWithoutCopy
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_cluster_pins_without_copy{job="shardroot",instance="c",process="sealer-1"}', values: 0x10 1x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 8m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootPinWithoutCopy"}', value: 1}]}

@@ -83,6 +83,10 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		unreachable += oneIf(n.Unreachable)
 		slow += oneIf(!n.Unreachable && n.Trouble() != "")
 	}
+	var pinsLost float64
+	for _, pin := range status.Pins {
+		pinsLost += oneIf(pin.Lost > 0)
+	}
 	return []api.Metric{
 		{Name: "cluster_status_age_seconds", Help: "Age of the other cluster_ figures, which come from the leading sealer.", Value: age.Seconds()},
 		{Name: "cluster_shards", Help: "Shards in use.", Value: float64(sum.Shards)},
@@ -90,6 +94,7 @@ func clusterMetrics(status *wire.Status, age time.Duration) []api.Metric {
 		{Name: "cluster_shards_without_primary", Help: "Shards with no healthy primary, which refuse writes.", Value: float64(sum.ShardsWithoutPrimary)},
 		{Name: "cluster_shards_under_replicated", Help: "Shards with under three healthy members, or with one that has yet to copy a pin.", Value: float64(sum.ShardsUnderReplicated)},
 		{Name: "cluster_shards_uncounted", Help: "Shards whose size no replica has reported.", Value: float64(sum.ShardsUncounted)},
+		{Name: "cluster_pins_without_copy", Help: "Pinned epochs with a shard that no node that is up has.", Value: pinsLost},
 		{Name: "cluster_spare_shards", Help: "Shard numbers left for splits.", Value: float64(sum.SpareShards)},
 		{Name: "cluster_records", Help: "Records in the shards that are counted.", Value: float64(sum.Records)},
 		{Name: "cluster_nodes_faulty", Help: "Nodes that were caught sending a bad batch.", Value: float64(len(status.Faulty))},
