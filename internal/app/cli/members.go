@@ -210,6 +210,9 @@ func removeCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := a.keepASeed(cmd, node); err != nil {
+				return err
+			}
 			if _, err := a.amend(cmd, wire.Amendment{Remove: node, Force: force}); err != nil {
 				return err
 			}
