@@ -1,5 +1,5 @@
 # A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -8,4 +8,14 @@ Found by: an independent tester of the operator's tools
 **Cause.** [The earlier fix](two-replicas-on-one-machine.md) is in `invite` alone, and `Machine.Among` (`app/registry/machines.go`) sees only processes that have joined. `Ledger.join` takes the place as it was when the invitation
 was made. `init --machines` has the same gap: of two lines for one host, one that leaves `domain` empty is in another domain (`Spec.planPeers`).
 
-**Test.** The tester's script, among the known issues. The control makes the second invitation after the first join.
+Reading the code showed more of the kind. A new host without a site became a site of its own, `init` took one host in two domains, and hosts that differed in case were two machines.
+
+**Fix.** One function, `placement.Locate`, completes and checks a location, for `init` and for the ledger. An invitation keeps only what the operator named, and the ledger
+decides at the join, from the members and then the open invitations. An open invitation lends its domain but binds nobody, so a mistaken one can be corrected at once. Entries of earlier releases replay unchecked.
+
+**Left.** `localhost`, `127.0.0.1` and `::1` may be given several domains, for trials. A host that already has several is not held to one. Two names of one machine, or two spellings of an IPv6
+address, count as two hosts. `readdress` keeps a process's domain, also onto a host that has another.
+
+**Test.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain` and `TestAListOfMachinesPutsAHostInOneDomain`.
+
+**Cost.** With several sites, a new domain must name its site.

@@ -7,7 +7,7 @@ Found by: an independent tester of the operator's tools
 
 **Cause.** `invite` made the default domain from the host's name alone. So a machine whose domain came from `--machines` had the same fault.
 
-**Fix.** `Machine.Among` gives a new process the domain of those on its host, and the site of its domain, unless the flags name others. A host with several domains, as under `dev`, has none to give.
+**Fix.** `Machine.Among` gives a new process the domain of those on its host, and the site of its domain, unless the flags name others. A host with several domains, as under `dev`, has none to give. [`placement.Locate`](early-invitation-splits-a-machine.md) has since taken its place.
 
 **Test.** `TestANewProcessJoinsItsMachinesDomainAndSite`. The original case and its control pass.
 

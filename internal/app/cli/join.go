@@ -42,22 +42,11 @@ func inviteCommand(a *app) *cobra.Command {
 				return usageErrorf("--valid must be positive and at most %v", wire.MaxInvitationLife)
 			}
 			machine.Host = args[0]
-			if _, err := machine.Place(seat); err != nil {
+			place, err := machine.Place(seat)
+			if err != nil {
 				return withCode(exitUsage, err)
 			}
 			op, err := a.operator(cmd)
-			if err != nil {
-				return err
-			}
-			roster, err := op.Roster(cmd.Context(), 0)
-			if err != nil {
-				return operatorError(err)
-			}
-			peers := roster.Sealers
-			for _, n := range roster.Nodes {
-				peers = append(peers, n.PeerInfo)
-			}
-			place, err := machine.Among(peers).Place(seat)
 			if err != nil {
 				return err
 			}
@@ -72,7 +61,7 @@ func inviteCommand(a *app) *cobra.Command {
 	flags := cmd.Flags()
 	flags.IntVar(&machine.Port, "port", registry.DefaultPort, "the first of its ports; a node takes 3 and a sealer 2")
 	flags.StringVar(&machine.Domain, "domain", "", "its failure `domain` (default that of the processes on HOST, or HOST)")
-	flags.StringVar(&machine.Site, "site", "", "its `site` (default that of its domain)")
+	flags.StringVar(&machine.Site, "site", "", "its `site` (default that of its domain, or the registry's only one)")
 	flags.StringVar(&replaces, "replace", "", "take the place of this `sealer`, in place of becoming a node")
 	flags.DurationVar(&validFor, "valid", defaultInvitationLife, "how long it can be used")
 	return cmd

@@ -2,13 +2,13 @@ package cli
 
 import (
 	"fmt"
-	"net"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 )
 
 func init() { register(groupOperate, readdressCommand) }
@@ -32,7 +32,7 @@ func readdressCommand(a *app) *cobra.Command {
 			}
 			var moved []wire.PeerInfo
 			for _, p := range all {
-				if host, _, _ := net.SplitHostPort(p.Addr); host == args[0] || p.ID.String() == args[0] {
+				if placement.SameHost(placement.LocationOf(p).Host, args[0]) || p.ID.String() == args[0] {
 					if p, err = registry.Moved(p, args[1]); err != nil {
 						return withCode(exitUsage, err)
 					}

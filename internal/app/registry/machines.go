@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 	"github.com/shardroot/shardroot/internal/tools/importer"
 )
 
@@ -84,31 +85,27 @@ func (m Machine) peers(nodesBefore, sealersBefore int, domainPerProcess bool) []
 		p.Addr = nextAddr()
 		if domainPerProcess {
 			p.Domain = p.ID.String()
-		} else if p.Domain == "" {
-			p.Domain = m.Host
 		}
 		peers[i] = p
 	}
 	return peers
 }
 
-// Among returns m as a part of a registry that has the given processes. Unless m names them, it
-// has the domain of those on its host, and the site of those in its domain. A host whose
-// processes are in several domains has none to give.
-func (m Machine) Among(peers []wire.PeerInfo) Machine {
-	var domains []string
-	for _, p := range peers {
-		if host, _, _ := net.SplitHostPort(p.Addr); strings.EqualFold(host, m.Host) && !slices.Contains(domains, p.Domain) {
-			domains = append(domains, p.Domain)
+// located returns the machines with their failure domains and sites filled in.
+func located(machines []Machine) ([]Machine, error) {
+	machines = slices.Clone(machines)
+	var listed, settled []placement.Location
+	for _, m := range machines {
+		listed = append(listed, placement.Location{Host: m.Host, Domain: m.Domain, Site: m.Site})
+	}
+	for i, asked := range listed {
+		l, err := placement.Locate(asked, settled, listed)
+		if err != nil {
+			return nil, err
 		}
+		machines[i].Domain, machines[i].Site, settled = l.Domain, l.Site, append(settled, l)
 	}
-	if len(domains) == 1 {
-		m.Domain = cmp.Or(m.Domain, domains[0])
-	}
-	if i := slices.IndexFunc(peers, func(p wire.PeerInfo) bool { return p.Domain == m.Domain }); i >= 0 {
-		m.Site = cmp.Or(m.Site, peers[i].Site)
-	}
-	return m
+	return machines, nil
 }
 
 // SpreadSealers gives one sealer each to count machines, taking sites in turn, and within them domains.
@@ -116,21 +113,24 @@ func SpreadSealers(machines []Machine, count int) error {
 	if count > len(machines) {
 		return fmt.Errorf("%d sealers need as many machines, and there are %d", count, len(machines))
 	}
+	places, err := located(machines)
+	if err != nil {
+		return err
+	}
 	inSite, inDomain := map[string]int{}, map[string]int{}
-	domain := func(m *Machine) string { return cmp.Or(m.Domain, m.Host) }
-	emptier := func(a, b *Machine) bool {
-		return cmp.Or(cmp.Compare(inSite[a.Site], inSite[b.Site]), cmp.Compare(inDomain[domain(a)], inDomain[domain(b)])) < 0
+	emptier := func(a, b Machine) bool {
+		return cmp.Or(cmp.Compare(inSite[a.Site], inSite[b.Site]), cmp.Compare(inDomain[a.Domain], inDomain[b.Domain])) < 0
 	}
 	for range count {
-		var best *Machine
-		for i := range machines {
-			if m := &machines[i]; m.Sealers == 0 && (best == nil || emptier(m, best)) {
-				best = m
+		best := -1
+		for i, m := range machines {
+			if m.Sealers == 0 && (best < 0 || emptier(places[i], places[best])) {
+				best = i
 			}
 		}
-		best.Sealers = 1
-		inSite[best.Site]++
-		inDomain[domain(best)]++
+		machines[best].Sealers = 1
+		inSite[places[best].Site]++
+		inDomain[places[best].Domain]++
 	}
 	return nil
 }

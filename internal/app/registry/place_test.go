@@ -2,9 +2,8 @@ package registry
 
 import (
 	"fmt"
+	"strings"
 	"testing"
-
-	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestSealersAreSpreadOverDomains(t *testing.T) {
@@ -24,21 +23,28 @@ func TestSealersAreSpreadOverDomains(t *testing.T) {
 	}
 }
 
-func TestANewProcessJoinsItsMachinesDomainAndSite(t *testing.T) {
-	peers := []wire.PeerInfo{
-		{Addr: "moved:7402", Domain: "old-name", Site: "east"}, {Addr: "racked:7402", Domain: "rack", Site: "west"},
-		{Addr: "dev:1", Domain: "node-1"}, {Addr: "dev:2", Domain: "node-2"},
-	}
-	for _, test := range []struct{ given, want Machine }{
-		{Machine{Host: "moved"}, Machine{Host: "moved", Domain: "old-name", Site: "east"}},
-		{Machine{Host: "MOVED"}, Machine{Host: "MOVED", Domain: "old-name", Site: "east"}},
-		{Machine{Host: "new", Domain: "rack"}, Machine{Host: "new", Domain: "rack", Site: "west"}},
-		{Machine{Host: "moved", Domain: "own", Site: "north"}, Machine{Host: "moved", Domain: "own", Site: "north"}},
-		{Machine{Host: "new"}, Machine{Host: "new"}},
-		{Machine{Host: "dev"}, Machine{Host: "dev"}},
+func TestAListOfMachinesPutsAHostInOneDomain(t *testing.T) {
+	const others = "host,domain,site,port,sealers\na,,east,,1\nb,,west,,\n"
+	for lines, want := range map[string]string{
+		"c,rack,north,,\nc,,,7500,":    "",
+		"c,,,,\nC,rack,north,7500,":    "",
+		"c,,north,,\nC,,north,7500,":   "",
+		"c,x,north,,\nc,y,north,7500,": "cannot also be in",
+		"c,,north,,\nC,,north,,":       "ports that overlap",
+		"c,,north,,\nd,,,,":            "name the site",
 	} {
-		if got := test.given.Among(peers); got != test.want {
-			t.Errorf("%+v: got %+v, want %+v", test.given, got, test.want)
+		spec := DefaultSpec()
+		var err error
+		if spec.Machines, err = ParseMachines(strings.NewReader(others+lines+"\n"), Machine{Port: DefaultPort, Nodes: 1}); err != nil {
+			t.Fatal(err)
+		}
+		p, err := spec.plan()
+		if want != "" || err != nil {
+			if want == "" || err == nil || !strings.Contains(err.Error(), want) {
+				t.Errorf("%q: got %v, want %q", lines, err, want)
+			}
+		} else if a, b := p.genesis.Nodes[2], p.genesis.Nodes[3]; a.Domain != b.Domain || a.Site != "north" || b.Site != "north" {
+			t.Errorf("%q: one host is in %q of %q, and in %q of %q", lines, a.Domain, a.Site, b.Domain, b.Site)
 		}
 	}
 }

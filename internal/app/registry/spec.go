@@ -149,12 +149,16 @@ func (s *Spec) plan() (*plan, error) {
 
 func (s *Spec) planPeers(p *plan) error {
 	g := &p.genesis
-	for i, m := range s.Machines {
+	machines, err := located(s.Machines)
+	if err != nil {
+		return err
+	}
+	for i, m := range machines {
 		if err := m.validate(); err != nil {
 			return err
 		}
 		for _, other := range s.Machines[:i] {
-			if other.Host == m.Host && other.Port < m.Port+m.Ports() && m.Port < other.Port+other.Ports() {
+			if placement.SameHost(other.Host, m.Host) && other.Port < m.Port+m.Ports() && m.Port < other.Port+other.Ports() {
 				return fmt.Errorf("%s is listed twice with ports that overlap", m.Host)
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -21,7 +22,7 @@ var ErrNoInvitation = errors.New("the invitation has expired, was made by an ope
 // whose reply was lost may have to be repeated.
 type Invitation struct {
 	Digest wire.Hash
-	// Place has a Key, and a new node's ID, once the invitation is used.
+	// Place has a Key, a new node's ID, and the domain and site that were left out, once the invitation is used.
 	Place            wire.PeerInfo
 	ExpiresUnixMilli int64
 	By               wire.Grantor // zero if it is from before that was recorded
@@ -79,9 +80,40 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 	if err := l.vacant(place); err != nil {
 		return err
 	}
+	if _, err := l.locate(place, unixMilli); err != nil {
+		return err
+	}
 	place.Key, place.Tenure = wire.Hash{}, 0
 	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds(), by})
 	return nil
+}
+
+// locate gives place its failure domain and site, among the processes and the open
+// invitations. Of those, a later one corrects an earlier.
+func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, error) {
+	if l.earlier {
+		return place, nil // It was admitted as it is.
+	}
+	var settled, expected []placement.Location
+	for _, n := range l.Nodes {
+		if n != nil && n.Standing != Gone {
+			settled = append(settled, placement.LocationOf(n.PeerInfo))
+		}
+	}
+	for _, p := range l.Sealers {
+		// A sealer lends its successor a domain, but does not hold it to one.
+		if p.ID != place.ID || place.Domain == "" {
+			settled = append(settled, placement.LocationOf(p))
+		}
+	}
+	for _, i := range slices.Backward(l.Invitations) {
+		if !i.used() && i.ExpiresUnixMilli >= unixMilli {
+			expected = append(expected, placement.LocationOf(i.Place))
+		}
+	}
+	at, err := placement.Locate(placement.LocationOf(place), settled, expected)
+	place.Domain, place.Site = at.Domain, at.Site
+	return place, err
 }
 
 // vacant returns nil if no other process has one of place's addresses, or its key.
@@ -117,6 +149,9 @@ func (l *Ledger) join(j *wire.Join, unixMilli int64, unchecked uint64) error {
 	place := invitation.Place
 	place.Key = j.Key
 	if err := l.vacant(place); err != nil {
+		return err
+	}
+	if place, err = l.locate(place, unixMilli); err != nil {
 		return err
 	}
 	if place.ID.IsSealer() {

@@ -1,0 +1,90 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file decides which failure domain and site a process is in.
+
+// A Location is where a process runs. In one that is asked for, Domain and Site may be left out.
+type Location struct{ Host, Domain, Site string }
+
+// LocationOf returns where p runs.
+func LocationOf(p wire.PeerInfo) Location {
+	host := strings.Trim(p.Addr[:max(0, strings.LastIndex(p.Addr, ":"))], "[]")
+	return Location{host, p.Domain, p.Site}
+}
+
+// SameHost reports whether a and b are one host, whatever their case and final dot.
+func SameHost(a, b string) bool { return a != "" && plainHost(a) == plainHost(b) }
+
+func plainHost(host string) string {
+	return strings.ToLower(strings.TrimSuffix(host, "."))
+}
+
+// Locate completes l, or returns why it cannot be beside the settled locations. A host is in one
+// domain, and a domain in one site. What l leaves out comes from the settled ones, or else from
+// the first of the expected ones that names it, so the order of arrival does not matter.
+func Locate(l Location, settled, expected []Location) (Location, error) {
+	domain := func(o Location) string { return o.Domain }
+	onHost := func(o Location) bool { return SameHost(o.Host, l.Host) }
+	switch domains := distinct(settled, domain, onHost); {
+	case len(domains) == 0:
+		l.Domain = cmp.Or(l.Domain, cmp.Or(distinct(expected, domain, onHost)...), l.Host)
+	case len(domains) > 1:
+		l.Domain = cmp.Or(l.Domain, l.Host) // It stands in for several machines, and has no domain to give.
+	case l.Domain == "":
+		l.Domain = cmp.Or(domains[0], l.Host)
+	case l.Domain != domains[0] && !isLocalhost(l.Host):
+		return l, fmt.Errorf("%s is in the failure domain %q, and cannot also be in %q", l.Host, domains[0], l.Domain)
+	}
+	var err error
+	l.Site, err = siteOf(l, settled, expected)
+	return l, err
+}
+
+// isLocalhost reports whether host is that of a trial on one machine, whose domains are pretended.
+func isLocalhost(host string) bool {
+	return slices.Contains([]string{"localhost", "127.0.0.1", "::1"}, plainHost(host))
+}
+
+func siteOf(l Location, settled, expected []Location) (string, error) {
+	site := func(o Location) string { return o.Site }
+	inDomain := func(o Location) bool {
+		return l.Domain != "" && o.Domain == l.Domain || o.Domain == "" && SameHost(o.Host, l.Host)
+	}
+	if sites := distinct(settled, site, inDomain); len(sites) > 0 {
+		if l.Site != "" && !slices.Contains(sites, l.Site) {
+			return "", fmt.Errorf("the failure domain %q is in two sites, %q and %q", l.Domain, sites[0], l.Site)
+		}
+		return cmp.Or(l.Site, sites[0]), nil
+	}
+	if named := cmp.Or(l.Site, cmp.Or(distinct(expected, site, inDomain)...)); named != "" {
+		return named, nil
+	}
+	// Left without a site, it would be a site of its own.
+	named := slices.DeleteFunc(slices.Clone(expected), func(o Location) bool { return o.Site == "" })
+	switch sites := distinct(slices.Concat(settled, named), site, func(Location) bool { return true }); {
+	case len(sites) == 0 || slices.Contains(sites, ""):
+		return "", nil
+	case len(sites) == 1:
+		return sites[0], nil
+	default:
+		return "", fmt.Errorf("name the site of %s: one of %q, or a new one", l.Host, sites)
+	}
+}
+
+// distinct returns, in order, the values that a field has in the locations that match.
+func distinct(all []Location, field func(Location) string, match func(Location) bool) (values []string) {
+	for _, o := range all {
+		if match(o) && !slices.Contains(values, field(o)) {
+			values = append(values, field(o))
+		}
+	}
+	return values
+}
