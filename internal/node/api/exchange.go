@@ -19,10 +19,11 @@ import (
 // An exchange is one request and its reply. Exchanges are reused with their
 // buffers, so that a hot read allocates little.
 type exchange struct {
-	w     http.ResponseWriter
-	r     *http.Request
-	q     httpwire.Query
-	began time.Time
+	w http.ResponseWriter
+	r *http.Request
+	q httpwire.Query
+	// askedAt is when the whole request had come, with its body.
+	askedAt time.Time
 	// The exchange has heldBytes of replyBytes, which is all or none of neededBytes.
 	// It may have a turn in its route's line.
 	replyBytes             *allowance
@@ -140,6 +141,7 @@ func (x *exchange) readBody(most int64) ([]byte, error) {
 	if int64(len(body)) > most {
 		return nil, tooLarge()
 	}
+	x.askedAt = time.Now()
 	return body, nil
 }
 

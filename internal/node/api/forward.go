@@ -20,7 +20,7 @@ const (
 	// forwardTimeout leaves a reader time for another holder. The wait for a
 	// minimum epoch is over by then, since this node has waited first.
 	forwardTimeout = 3 * time.Second
-	// No holder is waited for once a request is readTimeout old. A front gives a node 8 s.
+	// No holder is waited for once readTimeout has passed since a request had all come. A front gives a node 8 s.
 	readTimeout = 7 * time.Second
 	// maxAsked bounds the nodes that are asked about one key, those that others name included.
 	maxAsked = 24
@@ -123,7 +123,7 @@ func (x *exchange) relay(reply *holderReply) error {
 // askHolder sends q to x's path on another node, with a body unless that is nil.
 // It calls admit with the size of the reply before it reads that into memory.
 func (s *Server) askHolder(x *exchange, url string, q httpwire.Query, body []byte, admit func(bytes int64) error) (*holderReply, error) {
-	ctx, cancel := context.WithDeadline(x.r.Context(), x.began.Add(readTimeout))
+	ctx, cancel := context.WithDeadline(x.r.Context(), x.askedAt.Add(readTimeout))
 	defer cancel()
 	if ctx.Err() != nil || !s.liveness.up(url) {
 		return nil, errHolderFailed

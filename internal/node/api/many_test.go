@@ -2,9 +2,11 @@ package api_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -96,5 +98,24 @@ func TestAnotherAttemptGathersFromAnotherHolder(t *testing.T) {
 		if got := s.Nodes[1].Reads.Counts().Proofs; got != 1 {
 			t.Errorf("after attempt %d the primary has made %d proofs, want 1", attempt, got)
 		}
+	}
+}
+
+func TestASlowBodyLeavesTheOtherHoldersTheirTime(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	body, rest := io.Pipe()
+	time.AfterFunc(8*time.Second, func() { // Holders get 7 s.
+		_, _ = io.WriteString(rest, `["a/1", "h"]}`)
+		rest.Close()
+	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, s.public[0].URL+"/v1/keys", io.MultiReader(strings.NewReader(`{"keys": `), body))
+	check(t, err)
+	request.Header.Set("Content-Type", httpwire.TypeJSON)
+	response, err := http.DefaultClient.Do(request)
+	check(t, err)
+	defer response.Body.Close()
+	if got, err := io.ReadAll(response.Body); err != nil || !strings.Contains(string(got), `"aitch"`) {
+		t.Errorf("got %s and %v, want the value that another node holds", got, err)
 	}
 }

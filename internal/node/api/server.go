@@ -133,12 +133,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (s *Server) serveRoute(route *route, w http.ResponseWriter, r *http.Request) {
 	s.keepFresh()
 	x := s.newExchange(w, r)
-	x.began = time.Now()
+	began := time.Now()
+	x.askedAt = began
 	defer x.release()
 	if err := s.serve(route, x); err != nil {
 		s.refuse(x, err)
 	}
-	route.meter.Observe(time.Since(x.began).Seconds())
+	route.meter.Observe(time.Since(began).Seconds())
 }
 
 func (s *Server) serve(route *route, x *exchange) error {
