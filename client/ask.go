@@ -155,7 +155,8 @@ type asking[T any] struct {
 	queue     []*node // this round's nodes; those before next have been asked
 	next      int
 	waiting   []attempt
-	transient bool // some failure in this round may pass
+	cutOff    []attempt // that ended only because the time had run out
+	transient bool      // some failure in this round may pass
 
 	failures   map[*node]failed
 	seeds      []*node // nil until their turn begins
@@ -399,6 +400,8 @@ func (s *asking[T]) receive(ctx context.Context, r reply[T]) bool {
 		// A node is not to blame when time runs out, but witnesses may be.
 		if ctx.Err() == nil || errors.Is(err, ErrNotWitnessed) {
 			s.fail(r.from, err)
+		} else {
+			s.cutOff = append(s.cutOff, attempt{to: r.from, sentAt: sentAt})
 		}
 		return false
 	}

@@ -14,6 +14,8 @@ import (
 const (
 	// A node counts as sending if some of a large reply has come from it within flowSilence.
 	flowSilence = 3 * time.Second
+	// A reply that is still arriving crawlTime after its start shows a slow link.
+	crawlTime = 500 * time.Millisecond
 	// A link that chokes gets one part in narrowing of the requests that it had. Each quick one earns
 	// another, and at maxWidth there is no limit again.
 	narrowing = 8
@@ -37,9 +39,29 @@ type link struct {
 // A passage is how the link stood when a request got its turn.
 type passage struct{ width, narrowings int }
 
-func (n *node) sending() bool {
-	at := time.Duration(n.sendingAt.Load())
-	return at != 0 && now()-at < flowSilence
+// noteSending notes a piece of a large reply that has been arriving for some time.
+func (n *node) noteSending(arrivingFor time.Duration) {
+	at := int64(now())
+	if n.sendingAt.Store(at); arrivingFor >= crawlTime {
+		n.crawlingAt.Store(at)
+	}
+}
+
+func lately(at int64) bool { return at != 0 && now()-time.Duration(at) < flowSilence }
+
+func (n *node) sending() bool  { return lately(n.sendingAt.Load()) }
+func (n *node) crawling() bool { return lately(n.crawlingAt.Load()) }
+
+// choked reports whether the link is why a read has failed: a node whose replies crawl kept it waiting
+// for longer than quick, or could not be reached. A node that refused it, or that answers others at speed, shows nothing.
+func (s *asking[T]) choked(quick time.Duration) bool {
+	for n, f := range s.failures {
+		// A full link also fails the dialling of further connections.
+		if telling(f.err) == 0 && n.crawling() {
+			return true
+		}
+	}
+	return slices.ContainsFunc(slices.Concat(s.waiting, s.cutOff), func(a attempt) bool { return now()-a.sentAt >= quick && a.to.crawling() })
 }
 
 // enter waits for a turn. Each one before it ends within the time of a read.
@@ -98,10 +120,9 @@ func (a ask[T]) runBulk(ctx context.Context, c *Client) error {
 		}
 		a.sparing = p.width > 0
 		s, err := a.runOnce(ctx, c)
-		// A full link also fails the dialling of further connections.
 		took := now() - s.began
 		choked := err != nil && ctx.Err() == nil && c.life.Err() == nil &&
-			(took >= c.options.ReadTimeout || telling(err) == 0) && slices.ContainsFunc(s.queue, (*node).sending)
+			(took >= c.options.ReadTimeout || telling(err) == 0) && s.choked((c.options.ReadTimeout-a.spent)/4)
 		if c.downlink.leave(p, choked, err == nil && took < c.options.ReadTimeout/4); !choked {
 			return err
 		}

@@ -47,10 +47,11 @@ type node struct {
 	host  *http1.Host
 	front *front // nil unless it stands for Config.Front
 
-	heardAt      atomic.Int64 // when it last replied to anything
-	sendingAt    atomic.Int64 // when some of a large reply last came
-	noteSending  func()
-	misledUntil  atomic.Int64 // its maps are not wanted before
+	heardAt      atomic.Int64        // when it last replied to anything
+	sendingAt    atomic.Int64        // when some of a large reply last came
+	crawlingAt   atomic.Int64        // the same, of one that had been arriving for crawlTime
+	arriving     func(time.Duration) // noteSending, bound once
+	misledUntil  atomic.Int64        // its maps are not wanted before
 	shunnedUntil atomic.Int64
 	lastShun     atomic.Int64
 	copyingUntil atomic.Int64 // unless zero, it is a new mirror or said that a replica is not ready
@@ -133,7 +134,7 @@ func (d *directory) node(address string) (*node, error) {
 	n := &node{url: address, host: http1.NewHost(d.life, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: dialTimeout, IdleTimeout: idleConnTimeout,
 	})}
-	n.noteSending = func() { n.sendingAt.Store(int64(now())) }
+	n.arriving = n.noteSending
 	d.nodes[address] = n
 	return n, nil
 }
@@ -155,7 +156,7 @@ func (c *Client) fetch(ctx context.Context, n *node, path string, q *httpwire.Qu
 	}
 	target := q.Append(append(append(make([]byte, 0, 192), path...), '?'))
 	status, reply, err := n.host.Do(ctx, &http1.Request{
-		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout), Arriving: n.noteSending,
+		Target: target, ContentType: httpwire.TypeBinary, Body: body, Deadline: time.Now().Add(c.options.ReadTimeout), Arriving: n.arriving,
 	})
 	switch {
 	case errors.Is(err, http1.ErrTooLarge):

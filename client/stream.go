@@ -57,11 +57,11 @@ type stream struct {
 
 // A flight is one message of writes.
 type flight struct {
-	sentAt      time.Duration
-	behindBytes int64      // that were unanswered then
-	writes      []*pending // nil once answered or recalled
-	bytes       []int32    // of credit; zero once answered
-	unanswered  int
+	sentAt     time.Duration
+	loadBytes  int64      // that were unanswered then, its own included
+	writes     []*pending // nil once answered or recalled
+	bytes      []int32    // of credit; zero once answered
+	unanswered int
 }
 
 func (s *stream) open() bool { return s.conn != nil }
@@ -317,11 +317,12 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 
 // launch sends a frame of writes on an open stream. The caller holds mu.
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
-	f := &flight{sentAt: now(), behindBytes: s.unansweredBytes, writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
+	f := &flight{sentAt: now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
 	for i, p := range writes {
 		f.bytes[i], p.left = int32(p.Size()), true
 		s.unansweredBytes += int64(f.bytes[i])
 	}
+	f.loadBytes = s.unansweredBytes
 	if len(s.flights) == 0 {
 		s.heardAt = f.sentAt // The node had no reason to speak until now.
 	}

@@ -40,9 +40,9 @@ func (s *stream) narrower() int64 {
 	return max(min(s.narrowBytes/4, firstNarrowBytes), minNarrowBytes)
 }
 
-// widen doubles the messages of s if f was answered quickly, though it waited behind half a window.
+// widen doubles the messages of s if f was answered quickly, though half a window was under way with it.
 func (s *stream) widen(f *flight, at time.Duration) {
-	if s.narrowBytes > 0 && f.behindBytes >= narrowMessages/2*s.narrowBytes && at-f.sentAt < quickFlight {
+	if s.narrowBytes > 0 && f.loadBytes >= narrowMessages/2*s.narrowBytes && at-f.sentAt < quickFlight {
 		if s.narrowBytes *= 2; s.narrowBytes > maxMessageBytes {
 			s.narrowBytes = 0
 		}

@@ -92,8 +92,8 @@ type Request struct {
 	ContentType string
 	Body        []byte
 	Deadline    time.Time // zero for none
-	// Arriving, unless nil, is called as each piece of a large reply comes.
-	Arriving func()
+	// Arriving, unless nil, is called as each piece of a large reply comes, with the time since its head came.
+	Arriving func(time.Duration)
 }
 
 // Do returns the status and body of the reply to r. It follows no redirect. If ctx
@@ -249,20 +249,21 @@ func (h *Host) appendRequest(b []byte, r *Request) []byte {
 // A watchedBody tells of each read that brings bytes.
 type watchedBody struct {
 	io.ReadCloser
-	arriving func()
+	arriving func(time.Duration)
+	began    time.Time
 }
 
 func (b watchedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
 	if n > 0 {
-		b.arriving()
+		b.arriving(time.Since(b.began))
 	}
 	return n, err
 }
 
-func readBody(reply *http.Response, mostBytes int64, arriving func()) ([]byte, error) {
+func readBody(reply *http.Response, mostBytes int64, arriving func(time.Duration)) ([]byte, error) {
 	if arriving != nil && (reply.ContentLength < 0 || reply.ContentLength > smallBodyBytes) {
-		reply.Body = watchedBody{reply.Body, arriving}
+		reply.Body = watchedBody{reply.Body, arriving, time.Now()}
 	}
 	switch size := reply.ContentLength; {
 	case size > mostBytes:

@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
+	for _, valueBytes := range []int{1000, 70_000, 130 << 10, 200_000, 1 << 20} {
+		for took, wantNarrow := range map[time.Duration]bool{time.Second: false, quickFlight + time.Second: true} {
+			s := &stream{credit: 64 << 20, narrowBytes: firstNarrowBytes, sending: true}
+			l, value := &lane{stream: s}, make([]byte, valueBytes)
+			for range 10 {
+				for len(l.fresh) < 2*narrowMessages*maxMessageBytes/valueBytes {
+					p := new(pending)
+					p.Value = value
+					l.add(p, 0)
+				}
+				var runs []httpwire.Run
+				for i, message := range l.board(now()) {
+					new(writer).launch(s, message, nil)
+					runs = append(runs, httpwire.Run{Message: s.firstFlight + uint64(i), Count: uint32(len(message)), Result: wire.Result{Outcome: wire.Sealed, Epoch: 1}})
+				}
+				if _, err := l.takeAnswered(runs, s.flights[0].sentAt+took); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if narrow := s.narrowBytes > 0; narrow != wantNarrow {
+				t.Errorf("values of %d bytes, answered after %v: messages have %d bytes", valueBytes, took, s.messageBytes())
+			}
+		}
+	}
+}
+
+// A read waits for a silent node and for another, which all the while sends large replies to other reads.
+func TestOnlyASlowLinkIsNarrowed(t *testing.T) {
+	refusal := &Refusal{Code: string(httpwire.Overloaded)}
+	for name, test := range map[string]struct {
+		repliesTake time.Duration
+		failure     error // nil if it leaves this read unanswered
+		wantChoked  bool
+	}{
+		"a quick node refuses":              {time.Millisecond, refusal, false},
+		"a slow node refuses":               {time.Second, refusal, false},
+		"a quick front waits for the shard": {time.Millisecond, nil, false},
+		"a slow node has no room for it":    {time.Second, nil, true},
+		"a slow node cannot be dialled":     {time.Second, errors.New("dial: timeout"), true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				time.Sleep(time.Until(processStart) + time.Hour) // The bubble's clock starts long before the process did.
+				c := &Client{life: t.Context(), options: Options{ReadTimeout: 10 * time.Second}, bulkPace: newPace(maxHedgeDelay, maxBulkHedgeDelay)}
+				silent, other := new(node), new(node)
+				go func() {
+					for tick := time.Tick(time.Second); ; {
+						select {
+						case <-tick:
+							other.noteSending(test.repliesTake)
+						case <-t.Context().Done():
+							return
+						}
+					}
+				}()
+				err := ask[int]{
+					pace:  c.bulkPace,
+					nodes: func(int) []*node { return []*node{silent, other} },
+					fetch: func(ctx context.Context, n *node) (*int, error) {
+						if n == other && test.failure != nil {
+							return nil, test.failure
+						}
+						<-ctx.Done()
+						return nil, ctx.Err()
+					},
+				}.run(t.Context(), c)
+				if err == nil || errors.Is(err, errChoked) != test.wantChoked || (c.downlink.width > 0) != test.wantChoked {
+					t.Errorf("got %v and a width of %d, want choked to be %v", err, c.downlink.width, test.wantChoked)
+				}
+			})
+		})
+	}
+}
