@@ -2,29 +2,65 @@
 
 /// <reference types="node" />
 import type { Agent } from "node:https";
-import { post, type Verdict } from "./primaries.js";
+import { decides, post, type Verdict, type Verdicts } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Signed, type Signer } from "./signing.js";
+import { QUICK_MS, Uplink } from "./uplink.js";
 
-/** A request takes no further call's writes beyond this many bytes. */
-const REQUEST_BYTES = 4 << 20;
 /** What a write may take beyond its key and value. */
 const PROOF_BYTES = 384;
 /** While a node owes results, writes wait this long for company. */
 const LINGER_MS = 100;
 /** It is enough for one request in each LINGER_MS, all through the wait for a seal. */
 const MAX_REQUESTS = 32;
+/** A write that has waited this long is handed back, to be signed anew before its id is too old. */
+const MAX_WAIT_MS = 30_000;
+/** A lane that has not been used for this long forgets that its link was slow. */
+const IDLE_MS = 50_000;
 
-/** Some writes that travel together. */
+/** How one attempt at a write ended. */
+export interface Ending {
+  write: Signed;
+  verdict: Verdict;
+  /** How long it waited for its turn while the node decided other writes. */
+  excusedMs: number;
+}
+
+type Listener = (endings: Ending[]) => void;
+
+/** One write in a lane. */
 interface Parcel {
-  writes: readonly Signed[];
-  bytes: number;
-  resolve: (verdicts: Verdict[]) => void;
+  write: Signed;
+  queuedAt: number;
+  excusedMs: number;
+  hear: Listener;
 }
 
 interface Lane {
   waiting: Parcel[];
   requests: number;
+  link: Uplink;
+  usedAt: number;
+  /** When the node last decided a write. */
+  decidedAt: number;
   timer?: NodeJS.Timeout;
+}
+
+/** Removes the first count writes that wait. */
+function take(lane: Lane, count: number): Parcel[] {
+  const parcels = lane.waiting.splice(0, count);
+  for (const parcel of parcels) parcel.excusedMs = Math.max(0, lane.decidedAt - parcel.queuedAt);
+  return parcels;
+}
+
+function report(ended: [Parcel, Verdict][]): void {
+  const byListener = new Map<Listener, Ending[]>();
+  for (const [{ write, excusedMs, hear }, verdict] of ended) (byListener.get(hear) ?? byListener.set(hear, []).get(hear))?.push({ write, verdict, excusedMs });
+  for (const [hear, endings] of byListener) hear(endings);
+}
+
+/** Ends the attempts of the first count writes that wait, which have not left. */
+function handBack(lane: Lane, count: number, detail: string): void {
+  report(take(lane, count).map((parcel) => [parcel, { outcome: "refused", reason: "unreachable", detail }]));
 }
 
 /** The writes that wait for each node, or are on their way to it. */
@@ -37,37 +73,59 @@ export class Lanes {
     private readonly closed: AbortSignal,
   ) {}
 
-  /** Makes one attempt at some writes, and returns the verdict on each. */
-  send(url: string, writes: readonly Signed[]): Promise<Verdict[]> {
-    const lane = this.lanes.get(url) ?? { waiting: [], requests: 0 };
-    this.lanes.set(url, lane);
-    const bytes = writes.reduce((sum, { statement: { key, value } }) => sum + key.length + (value?.length ?? 0) + PROOF_BYTES, 0);
-    return new Promise((resolve) => {
-      lane.waiting.push({ writes, bytes, resolve });
-      this.schedule(url, lane);
-    });
+  /** Makes one attempt at some writes, and reports each one's end once, as soon as it is known. */
+  send(url: string, writes: readonly Signed[], hear: Listener): void {
+    const now = performance.now();
+    let lane = this.lanes.get(url);
+    if (!lane || (lane.requests + lane.waiting.length === 0 && now - lane.usedAt > IDLE_MS)) {
+      this.lanes.set(url, (lane = { waiting: [], requests: 0, link: new Uplink(), usedAt: now, decidedAt: 0 }));
+    }
+    for (const write of writes) lane.waiting.push({ write, queuedAt: now, excusedMs: 0, hear });
+    this.schedule(url, lane);
   }
 
   private schedule(url: string, lane: Lane): void {
+    lane.usedAt = performance.now();
     if (lane.waiting.length === 0) {
-      if (lane.requests === 0) this.lanes.delete(url);
+      if (lane.requests === 0 && !lane.link.narrow) this.lanes.delete(url);
       return;
     }
     lane.timer ??= setTimeout(() => {
       lane.timer = undefined;
-      while (lane.waiting.length > 0 && lane.requests < MAX_REQUESTS) void this.request(url, lane);
+      const fresh = lane.waiting.findIndex(({ queuedAt }) => performance.now() - queuedAt < MAX_WAIT_MS);
+      handBack(lane, fresh < 0 ? Infinity : fresh, "the link had no room for it in time");
+      while (lane.waiting.length > 0 && lane.requests < MAX_REQUESTS && !lane.link.full) void this.request(url, lane);
     }, lane.requests > 0 ? LINGER_MS : 0);
   }
 
   private async request(url: string, lane: Lane): Promise<void> {
     let [count, bytes] = [0, 0];
-    const full = lane.waiting.findIndex((parcel) => (count += parcel.writes.length) > MAX_GROUP_WRITES || (bytes += parcel.bytes) > REQUEST_BYTES);
-    const parcels = lane.waiting.splice(0, full < 0 ? Infinity : Math.max(full, 1));
+    for (const { write: { statement: { key, value } } } of lane.waiting) {
+      bytes += key.length + (value?.length ?? 0) + PROOF_BYTES;
+      if (++count === MAX_GROUP_WRITES || bytes >= lane.link.requestBytes) break;
+    }
+    const parcels = take(lane, count);
+    const owed = new Map(parcels.entries());
+    const hear = (verdicts: Verdicts) => {
+      const ended: [Parcel, Verdict][] = [];
+      for (const [index, verdict] of verdicts) {
+        const parcel = owed.get(index);
+        if (!parcel) continue;
+        owed.delete(index);
+        ended.push([parcel, verdict]);
+        if (decides(verdict)) lane.decidedAt = performance.now();
+      }
+      report(ended);
+    };
+    const [passage, sentAt] = [lane.link.enter(bytes), performance.now()];
     lane.requests++;
-    const verdictOn = await post(this.agent, url, this.signer.encode(parcels.flatMap((parcel) => parcel.writes)), this.closed);
+    const rest = await post(this.agent, url, this.signer.encode(parcels.map(({ write }) => write)), passage.uploadMs, this.closed, hear);
     lane.requests--;
-    let index = 0;
-    for (const { writes, resolve } of parcels) resolve(writes.map(() => verdictOn(index++)));
+    const [answered, tookMs] = [owed.size < count || rest.reason !== "unreachable", performance.now() - sentAt];
+    lane.link.leave(passage, answered, tookMs);
+    report(Array.from(owed.values(), (parcel) => [parcel, rest]));
+    // A backlog would take minutes to fail in small requests, and another node may lead by now.
+    if (passage.narrowBytes > 0 && lane.decidedAt < sentAt && (!answered || tookMs >= QUICK_MS)) handBack(lane, Infinity, "the node has stopped taking writes");
     this.schedule(url, lane);
   }
 }

@@ -4,7 +4,7 @@
 import type { IncomingMessage } from "node:http";
 import { Agent, request } from "node:https";
 import { TLSSocket } from "node:tls";
-import { compare, concat, fromHex, toBigInt } from "./bytes.js";
+import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
 import { Reader } from "./encoding.js";
 import { must, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
@@ -36,6 +36,9 @@ export interface Verdict {
   /** More about the reason, for people. */
   detail?: string;
 }
+
+/** Reports whether a verdict speaks for the request id, and so for every attempt. */
+export const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
 
 /** The shard map, which nobody vouches for. A wrong one only sends a write to a node that refuses it. */
 export class Routes {
@@ -78,26 +81,33 @@ export function newAgent(ca: string, cert: string, key: string): Agent {
   });
 }
 
-/** Adds the verdicts in the whole frames of a reply, which may have been cut short. */
-function readFrames(body: Uint8Array, verdicts: Map<number, Verdict>): void {
-  for (let at = 4; at <= body.length; at += 4) {
-    const end = at + Number(toBigInt(body.subarray(at - 4, at)));
-    if (end > body.length) return;
-    const r = new Reader(body.subarray(at, (at = end)), MAX_REPLY_BYTES);
+/** Verdicts, by the index of each write in its request. */
+export type Verdicts = Map<number, Verdict>;
+
+/** Reports the verdicts in each whole frame at the start of body, and returns the bytes after them. */
+function readFrames(body: Uint8Array, hear: (verdicts: Verdicts) => void): Uint8Array {
+  while (body.length >= 4) {
+    const end = 4 + Number(toBigInt(body.subarray(0, 4)));
+    if (end > body.length) break;
+    const r = new Reader(body.subarray(4, end), MAX_REPLY_BYTES);
     must(r.u8() === 1, "the reply is not of version 1");
     r.varint("the epoch");
     r.varint("the map's version");
-    r.list("results", () => {
+    hear(new Map(r.list("results", (): [number, Verdict] => {
       const [index, outcome, reason, epoch] = [r.varint("an index"), OUTCOMES[r.u8()] ?? "unknown", REASONS[r.u8()], r.varint("an epoch")];
-      verdicts.set(index, { outcome, ...(epoch > 0 && { epoch }), ...(reason !== undefined && { reason }) });
-    });
+      return [index, { outcome, ...(epoch > 0 && { epoch }), ...(reason !== undefined && { reason }) }];
+    })));
+    body = body.subarray(end);
   }
+  return body;
 }
 
-/** Makes one attempt at the writes in body. The result gives the verdict on each, by its index. */
-export async function post(agent: Agent, url: string, body: Uint8Array, closed: AbortSignal): Promise<(index: number) => Verdict> {
-  const verdicts = new Map<number, Verdict>();
-  const chunks: Uint8Array[] = [];
+/**
+ * Makes one attempt at the writes in body, which has uploadMs more than usual. It reports
+ * the node's verdicts as they come, and returns the one on all other writes.
+ */
+export async function post(agent: Agent, url: string, body: Uint8Array, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
+  let unread = EMPTY;
   let socket: unknown;
   let handshake: NodeJS.Timeout | undefined;
   // A request leaves only after a handshake, which may have been an earlier request's.
@@ -106,21 +116,18 @@ export async function post(agent: Agent, url: string, body: Uint8Array, closed: 
   try {
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }, resolve);
+      const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS + uploadMs) }, resolve);
       sent.on("error", reject).on("socket", (given) => (socket = given));
       handshake = setTimeout(() => mayHaveLeft() || sent.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
       sent.end(body);
     });
-    try {
-      let size = 0;
-      for await (const chunk of response as AsyncIterable<Uint8Array>) {
-        must((size += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
-        chunks.push(chunk);
-      }
-    } finally {
-      if (response.statusCode === 200) readFrames(concat(chunks), verdicts);
+    let size = 0;
+    for await (const chunk of response as AsyncIterable<Uint8Array>) {
+      must((size += chunk.length) <= MAX_REPLY_BYTES, "the reply is too large");
+      unread = concat([unread, chunk]);
+      if (response.statusCode === 200) unread = readFrames(unread, hear);
     }
-    if (response.statusCode !== 200) throw refusal(response.statusCode ?? 0, new TextDecoder().decode(concat(chunks)));
+    if (response.statusCode !== 200) throw refusal(response.statusCode ?? 0, new TextDecoder().decode(unread));
     rest = { outcome: "unknown", reason: "timed_out" };
   } catch (error) {
     const detail = error instanceof Error ? error.message : String(error);
@@ -130,5 +137,5 @@ export async function post(agent: Agent, url: string, body: Uint8Array, closed: 
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
   clearTimeout(handshake);
-  return (index) => verdicts.get(index) ?? rest;
+  return rest;
 }

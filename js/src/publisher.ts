@@ -13,16 +13,16 @@ import { type BytesOrText, concat, fromHex, HASH_BYTES, isBytes, MAX_KEY_BYTES, 
 import { parseConfig, type PublisherConfig } from "./config.js";
 import { Epochs } from "./epochs.js";
 import { Client } from "./index.js";
-import { Lanes } from "./lanes.js";
+import { type Ending, Lanes } from "./lanes.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { newAgent, Routes, type Verdict } from "./primaries.js";
+import { decides, newAgent, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
 /** A write whose outcome is in doubt is tried this many times as long, since `unknown` is the least useful one. */
 const DOUBT_PATIENCE = 3;
 const [FIRST_PAUSE_MS, MAX_PAUSE_MS] = [50, 1000];
-/** A group takes no further write once it has this many bytes, so that any part of it fits in one request. */
+/** A group takes no further write once it has this many bytes. */
 const GROUP_BYTES = 4 << 20;
 /** How many groups of one call are under way at once. */
 const GROUPS_AT_ONCE = 8;
@@ -69,6 +69,8 @@ interface Pending {
   inDoubt: boolean;
   /** A node may hold a signed copy, so the id must stay: a dishonest primary could apply one copy under each. */
   left: boolean;
+  /** How long it has waited behind writes that a node decided. That is no failure, and uses none of its patience. */
+  excusedMs: number;
   last: Verdict;
 }
 
@@ -86,11 +88,8 @@ function pendingOf(write: Write): Pending {
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
   const condition = ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
-  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, last: { outcome: "refused" } };
+  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, excusedMs: 0, last: { outcome: "refused" } };
 }
-
-/** Reports whether a verdict speaks for the request id, and so for every attempt. */
-const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
 
 /**
  * Notes how an attempt ended. A decision counts only if its epoch is known to be signed, so that
@@ -175,43 +174,69 @@ export class Publisher {
     this.agent.destroy();
   }
 
-  /** Attempts the writes of one group until each is decided or out of time. */
+  /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
   private async persist(writes: Pending[]): Promise<void> {
     const started = performance.now();
-    for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, MAX_PAUSE_MS)) {
-      await this.attempt(writes);
+    const due = [...writes];
+    let open = writes.length;
+    let wake: (() => void) | undefined;
+    const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
-      writes = writes.filter(({ last, inDoubt }) =>
-        !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && waited < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1));
-      if (this.closing.signal.aborted) for (const p of writes.splice(0)) p.last = { outcome: "refused", reason: "canceled" };
-      if (writes.length === 0) return;
-      await sleep(pause * (0.5 + Math.random()));
+      for (const p of some) {
+        const { last, inDoubt, excusedMs } = p;
+        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && waited - excusedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
+        if (again) due.push(p);
+        else open--;
+      }
+      if (due.length > 0 || open === 0) wake?.();
+    };
+    for (let pause = FIRST_PAUSE_MS; ; pause = Math.min(2 * pause, MAX_PAUSE_MS)) {
+      const some = due.splice(0);
+      if (this.closing.signal.aborted) {
+        for (const p of some) p.last = { outcome: "refused", reason: "canceled" };
+        open -= some.length;
+      } else await this.attempt(some, ended);
+      if (due.length === 0 && open > 0) await new Promise<void>((resolve) => (wake = resolve));
+      if (open === 0) return;
+      if (!this.closing.signal.aborted) await sleep(pause * (0.5 + Math.random()));
     }
   }
 
-  private async attempt(writes: Pending[]): Promise<void> {
+  /** Starts an attempt at each write, and passes each to `ended` once, when `last` says how it went. */
+  private async attempt(writes: Pending[], ended: (some: Pending[]) => void): Promise<void> {
     const fetching = (this.routes ??= Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined));
     const routes = await fetching;
     // A signed write expires two minutes after its id's epoch, so that is chosen as late as can be.
     if (writes.some((p) => !p.left)) await this.epochs.refresh().catch(() => undefined);
     for (const p of writes) if (!p.left) p.statement.epoch = this.epochs.signed;
     const signed = this.signer.sign(writes.map((p) => p.statement), randomBytes(SHORT_BYTES));
-    const byPrimary = new Map<string, [Pending, Signed][]>();
+    const end = (some: Pending[]) => {
+      // Whatever a node says, it may not be the primary: it may be cut off, or named by a false map. So another seed is asked.
+      const doubted = !routes || (performance.now() - routes.fetchedAt > MIN_ROUTES_AGE_MS && some.some((p) => !decides(p.last)));
+      if (doubted && this.routes === fetching) {
+        this.routes = undefined;
+        if (routes) this.client.nodes.demote(routes.source);
+      }
+      ended(some);
+    };
+    const hear = async (endings: Ending[]) => {
+      await this.epochs.confirm(Math.max(0, ...endings.map(({ verdict }) => (decides(verdict) ? (verdict.epoch ?? 0) : 0))));
+      end(endings.map(({ write, verdict, excusedMs }) => {
+        const p = writes[write.index] as Pending;
+        record(p, verdict, this.epochs.signed);
+        p.excusedMs += excusedMs;
+        return p;
+      }));
+    };
+    const byPrimary = new Map<string, Signed[]>();
+    const unrouted: Pending[] = [];
     for (const [i, p] of writes.entries()) {
       const url = routes?.primaryOf(p.statement.key);
-      if (url === undefined) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };
-      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push([p, signed[i] as Signed]);
+      if (url === undefined) unrouted.push(p);
+      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push(signed[i] as Signed);
     }
-    await Promise.all(Array.from(byPrimary, async ([url, some]) => {
-      const verdicts = await this.lanes.send(url, some.map(([, s]) => s));
-      await this.epochs.confirm(Math.max(0, ...verdicts.filter(decides).map((v) => v.epoch ?? 0)));
-      for (const [i, [p]] of some.entries()) record(p, verdicts[i] as Verdict, this.epochs.signed);
-    }));
-    // Whatever a node says, it may not be the primary: it may be cut off, or named by a false map. So another seed is asked.
-    const doubted = !routes || (performance.now() - routes.fetchedAt > MIN_ROUTES_AGE_MS && writes.some((p) => !decides(p.last)));
-    if (doubted && this.routes === fetching) {
-      this.routes = undefined;
-      if (routes) this.client.nodes.demote(routes.source);
-    }
+    for (const [url, some] of byPrimary) this.lanes.send(url, some, (endings) => void hear(endings));
+    for (const p of unrouted) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };
+    end(unrouted);
   }
 }

@@ -35,6 +35,13 @@ function readRequest(body) {
   return { count: next(), epoch: next() };
 }
 
+/** Encodes one verdict on the writes with some indexes. */
+export function frameOf(verdict, indexes) {
+  const results = Array.from(indexes, (i) => [...varint(i), OUTCOMES.indexOf(verdict.outcome), REASONS.indexOf(verdict.reason), ...varint(verdict.epoch ?? 0)]);
+  const frame = Buffer.from([1, ...varint(verdict.newest ?? 0), 0, ...varint(results.length), ...results.flat()]);
+  return Buffer.concat([Buffer.from(frame.length.toString(16).padStart(8, "0"), "hex"), frame]);
+}
+
 /**
  * Serves a write port until test t ends. `treat` takes what readRequest gives, and the response. Unless it
  * returns nothing, it returns the verdict on every write.
@@ -43,10 +50,7 @@ export async function servePrimary(t, treat) {
   const server = createServer(identity, async (request, response) => {
     const asked = readRequest(await buffer(request));
     const verdict = await treat(asked, response);
-    if (!verdict) return;
-    const results = Array.from({ length: asked.count }, (_, i) => [...varint(i), OUTCOMES.indexOf(verdict.outcome), REASONS.indexOf(verdict.reason), ...varint(verdict.epoch ?? 0)]);
-    const frame = Buffer.from([1, ...varint(verdict.newest ?? 0), 0, ...varint(asked.count), ...results.flat()]);
-    response.end(Buffer.concat([Buffer.from(frame.length.toString(16).padStart(8, "0"), "hex"), frame]));
+    if (verdict) response.end(frameOf(verdict, Array(asked.count).keys()));
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
