@@ -1,5 +1,5 @@
 # If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients
 
@@ -7,4 +7,8 @@ Found by: an independent tester of the clients
 
 **Cause.** `Server.askHolder` (`internal/node/api/forward.go`) asks no holder once the request is 7 s old, and `exchange.began` is from before the body was read.
 
-**Test.** The tester's script, among the known issues. The control's body takes 4 s.
+**Fix.** The 7 s start when the body has come (`exchange.askedAt`), for every request that has one, so for a forwarded diff too.
+
+**Test.** `TestASlowBodyLeavesTheOtherHoldersTheirTime`, and the tester's script.
+
+**Cost.** One more reading of the clock for each body.

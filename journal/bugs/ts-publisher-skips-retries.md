@@ -1,5 +1,5 @@
 # One write to a paused node keeps the Node.js publisher from retrying the rest of the call
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients
 
@@ -7,4 +7,9 @@ Found by: an independent tester of the clients
 
 **Cause.** `Publisher.attempt` (`js/src/publisher.ts`) waits for every primary of a group, and a request on a kept connection to a silent one takes 12 s. `persist` then finds the 10 s of patience used up for the writes that other nodes refused at once. Any refusal that may pass takes this path.
 
-**Test.** The tester's script, among the known issues. The control leaves out the one record, and all 300 are sealed in 4 s.
+**Fix.** Each verdict is acted on when its frame comes, and a refused write is tried again while others are still under way. That also covers a
+stalled shard on the same primary, whose writes share a request with the refused ones.
+
+**Test.** `js/test/patience.test.js`, and the tester's script.
+
+**Cost.** The retries of one call may take more signatures and requests.
