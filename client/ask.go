@@ -167,7 +167,7 @@ func (a ask[T]) run(ctx context.Context, c *Client) error {
 	if c.life.Err() != nil {
 		return ErrClosed
 	}
-	if a.pace == c.bulkPace {
+	if a.pace == c.bulkPace || a.pace == c.rangePace { // Even a short range may have large values.
 		return a.runBulk(ctx, c)
 	}
 	_, err := a.runOnce(ctx, c)

@@ -107,3 +107,32 @@ func TestAWatchCatchesUpBesideALiarAndAsksForValuesTogether(t *testing.T) {
 		t.Errorf("got %v, with %d ranges of values; want %v with none", got, valueRanges.Load(), want)
 	}
 }
+
+func TestAShortRangeIsPutAgainOnASlowLink(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, map[string]string{"a": strings.Repeat("v", 200_000)})
+	var crowded atomic.Pointer[<-chan struct{}]
+	// The copies that share the link with the first request all crawl.
+	f.setAll(faults{pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+		if done := r.Context().Done(); r.URL.Path == httpwire.PathRange {
+			crowded.CompareAndSwap(nil, &done)
+			select {
+			case <-*crowded.Load():
+			default:
+				trickling(100_000).pass(w, r, body)
+				return
+			}
+		}
+		_, _ = w.Write(body)
+	}})
+	records := 0
+	for segment, err := range f.client(client.Options{ReadTimeout: 3 * time.Second}).Range(t.Context(), verify.Question{End: []byte("b"), Limit: 10}) {
+		if err != nil {
+			t.Fatal(err)
+		}
+		records += len(segment.Records)
+	}
+	if records != 1 {
+		t.Errorf("got %d records, want 1", records)
+	}
+}

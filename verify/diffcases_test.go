@@ -1,6 +1,8 @@
 package verify_test
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -211,6 +213,38 @@ func TestDiffsShowTheTruthAgainstAnyOlderState(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Readers are promised that a link which carries half a MiB in time will do.
+func TestADiffIsNoLargerThanASegment(t *testing.T) {
+	for _, test := range []struct{ keyBytes, valueBytes int }{{10, 10_000}, {1000, 1000}} {
+		w := newWorld("large", smallShape)
+		older, pages := w.fresh(), make([]*page.Page, 4)
+		older.addShard(0, "", "", older.page("", ""))
+		bounds := []string{"", "1", "2", "3", ""}
+		for i := range pages {
+			pages[i] = w.page(bounds[i], bounds[i+1])
+			for j := range 120 {
+				key := fmt.Appendf(nil, "%d%0*d", i, test.keyBytes-1, j)
+				pages[i].Records = append(pages[i].Records, w.record(key, bytes.Repeat([]byte{'v'}, test.valueBytes)))
+			}
+		}
+		w.addShard(0, "", "", pages...)
+		records := 0
+		for spans := spansOf("", ""); ; {
+			diff := w.diff(older, spans, false)
+			ranges := must(w.verifier.CheckDiff(w.root(), spans, nil, false, diff))
+			if len(diff) > 600<<10 {
+				t.Fatalf("%+v: a diff has %d bytes", test, len(diff))
+			}
+			if records, spans[0].Start = records+len(ranges[0].Records), ranges[0].Next; ranges[0].Complete {
+				break
+			}
+		}
+		if records != 480 {
+			t.Errorf("%+v: got %d records, want 480", test, records)
+		}
+	}
 }
 
 func FuzzDiff(f *testing.F) {

@@ -14,8 +14,9 @@ import (
 // size follows the changes. The reader puts them back, and checks ordinary runs: what
 // it holds is only a dictionary, and a wrong one makes the check fail.
 
-// diffFullBytes is the size of its keys, or of its values, at which a diff takes no further cell.
-const diffFullBytes = 1 << 20
+// FullBytes is the size of its keys and values at which a segment or a diff takes no
+// further cell. A reader's link must carry one in the time of a read.
+const FullBytes = 512 << 10
 
 // A Span is the keys in [Start, End). An empty End means no bound.
 type Span struct{ Start, End []byte }
@@ -81,13 +82,14 @@ type differ struct {
 }
 
 func (d *differ) full() bool {
-	return d.count == MaxSegmentCells || max(d.keyBytes, d.valueBytes) >= diffFullBytes
+	return d.count == MaxSegmentCells || d.keyBytes+d.valueBytes >= FullBytes
 }
 
 // cells returns p's cells from first on, until the page, the span or the diff ends.
 func (d *differ) cells(p *page.Page, first int, span Span) (cells []Cell, err error) {
 	cells = make([]Cell, 0, min(p.Cells()-first, MaxSegmentCells))
 	var changed []page.Record
+	mostValueBytes := FullBytes - d.keyBytes
 	for i := first; i < p.Cells() && !d.full() && (i == first || page.Below(cells[len(cells)-1].Hi, span.End)); i++ {
 		cell := Cell{Cell: p.Cell(i)}
 		if len(cell.Key) > 0 && page.Within(cell.Key, span.Start, span.End) {
@@ -103,12 +105,12 @@ func (d *differ) cells(p *page.Page, first int, span Span) (cells []Cell, err er
 		}
 		cells = append(cells, cell)
 	}
-	return d.withValues(cells, changed)
+	return d.withValues(cells, changed, mostValueBytes)
 }
 
 // withValues gives cells the values of changed, and cuts them short once the diff is
 // full. A page's values are asked for together, since each call may read the whole page.
-func (d *differ) withValues(cells []Cell, changed []page.Record) ([]Cell, error) {
+func (d *differ) withValues(cells []Cell, changed []page.Record, mostValueBytes int) ([]Cell, error) {
 	if len(changed) == 0 {
 		return cells, nil
 	}
@@ -119,9 +121,9 @@ func (d *differ) withValues(cells []Cell, changed []page.Record) ([]Cell, error)
 		}
 		cells[next].Value = bytes.Clone(value)
 		next, d.valueBytes = next+1, d.valueBytes+len(value)
-		return d.valueBytes < diffFullBytes
+		return d.valueBytes < mostValueBytes
 	})
-	if d.valueBytes >= diffFullBytes {
+	if d.valueBytes >= mostValueBytes {
 		cells = cells[:next]
 	}
 	return cells, err

@@ -15,7 +15,7 @@ import (
 // Limits on one segment of a range. The last record may pass the bytes.
 const (
 	maxSegmentPages = proof.MaxSegmentPages
-	maxSegmentBytes = 512 << 10
+	maxSegmentBytes = proof.FullBytes
 	// A range of more than maxShortRange records waits in the slow line.
 	maxShortRange = 1000
 )
