@@ -1,5 +1,5 @@
 # On a link that carries half a MiB in time, a watch never gets past an epoch that changed 1 MiB of one shard
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the clients' fixes
 
@@ -10,4 +10,8 @@ The TypeScript watcher failed in the same way. docs/go-client.md asks only that 
 chokes nor falls back on `reread`. `Watcher.refresh` (`js/src/watch.ts`) cuts down to one older page, whose diff may still be that large.
 It is [the earlier bug](watch-stuck-on-slow-link.md) with the changes in one shard.
 
-**Test.** The tester's script, among the known issues. The control changes 100 records on the same link.
+**Fix.** A diff ends where a segment does, at half a MiB of keys and values together (`proof.FullBytes`). That serves both clients, and a fallback in each would first have waited out two timeouts.
+
+**Test.** `TestADiffIsNoLargerThanASegment`, and the tester's script, which uses the Go watcher.
+
+**Cost.** A large diff takes two to four times as many requests.
