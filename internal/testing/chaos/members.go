@@ -87,7 +87,7 @@ func (r *runner) replace() error {
 	err = r.amend("remove", old, wire.Amendment{Remove: old.Folder.Self.ID, Force: true})
 	if err == nil {
 		err = r.cluster.DropNode(old)
-	} else if r.keptFrom > 0 && strings.Contains(err.Error(), "may have the last copy") {
+	} else if keepsEpochBefore(err, r.keptFrom) {
 		r.step("keep, for an epoch that earlier faults took from the others,", old)
 		err = nil
 	}
@@ -95,4 +95,12 @@ func (r *runner) replace() error {
 		return err
 	}
 	return r.storm()
+}
+
+// keepsEpochBefore reports whether err refuses a removal for the last copy of an epoch before end.
+func keepsEpochBefore(err error, end uint64) bool {
+	var shard, epoch uint64
+	_, rest, _ := strings.Cut(err.Error(), "may have the last copy")
+	_, unread := fmt.Sscanf(rest, " of shard %d as of epoch %d", &shard, &epoch)
+	return unread == nil && epoch < end
 }
