@@ -28,6 +28,20 @@ That is 3% fewer writes in the median, which is inside the range of 4e21f80's ow
 | Range p99, ms | 10.8, 10.2, 9.8 | 11.0, 10.3, 10.9 |
 
 That is 7% fewer writes for each CPU-second in the median, and below all of 4e21f80's runs. Both sealed 44,020 a second, with nothing refused or unknown and no wrong answer.
-The fixes were not timed apart. Overload, dense nodes and a hot shard were not timed at all.
+The fixes were not timed apart. Overload and dense nodes were not timed at all.
 
 `import` also parses more strictly. On a busy machine JSON Lines fell from about 250,000 to 135,000 records a second, and CSV by about a quarter.
+
+## With the fixes of memory, the ports and reads without sealers
+
+| | 4e21f80 | cb12d51 |
+|---|---|---|
+| Sealed writes for each CPU-second | 4,010, 4,208, 4,348 | 3,788, 4,080, 4,222 |
+| Acknowledgement p99, ms | 2,448, 2,448, 2,448 | 2,448, 2,448, 2,448 |
+| Read p99, ms | 8.9, 6.6, 6.1 | 7.7, 6.8, 6.4 |
+| Range p99, ms | 17.1, 11.1, 10.3 | 13.5, 11.4, 10.7 |
+
+That is 3% fewer writes in the median, and 3 to 6% in each pair. Nothing was refused or wrong. A whole run took 16 s and about 520 CPU-seconds more,
+most likely in `init`, whose setup now multiplies in constant time.
+
+[A hot shard](bugs/hot-shard-refuses-writes.md) served 95,700 to 97,500 reads a second on 4e21f80, and 88,700 to 97,900 on 6d955ef.

@@ -54,6 +54,9 @@ func (e *OutgrownError) Error() string {
 // base, so that a shard weighs as much while it is loaded or repaired.
 type extent struct{ pages, fenceBytes int }
 
+// A weight is the memory that a shard needs now, and needed when its node was found to be outgrown.
+type weight struct{ bytes, outgrownBytes int64 }
+
 func (s *shard) measure(v *store.Version) {
 	if v != nil {
 		s.extent = extent{v.SlotsUsed(), v.FenceBytes()}
@@ -80,15 +83,17 @@ func (n *Node) weigh() *OutgrownError {
 	var largest []int64
 	keyBytes, fenceBytes := (2+params.Levels())*pointBytes, 0
 	for _, s := range n.ordered {
+		var largeBytes int64
 		if s.measure(s.newestVersion()); s.life == absent {
 			s.extent = extent{}
-		} else if size := n.store.LargestPageBytes(s.Shard()); size > 0 {
-			largest = append(largest, size)
+		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
+			largest = append(largest, largeBytes)
 		}
 		pages := max(1, s.extent.pages)
 		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
 		need.Pages, fenceBytes = need.Pages+pages, fenceBytes+s.extent.fenceBytes
-		need.ShardBytes += int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*keyBytes)
+		bytes := int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*keyBytes)
+		need.ShardBytes, s.weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
 	}
 	need.bytesPerPage = int64(pageBytes + keyBytes + fenceBytes*fenceCopies/max(1, need.Pages))
 	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
@@ -143,6 +148,10 @@ func (n *Node) reviewFit() {
 	n.writes.fittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
 	if need.ShardBytes <= limitBytes {
 		need = nil
+	} else if n.outgrown == nil {
+		for _, s := range n.ordered {
+			s.weight.outgrownBytes = s.weight.bytes
+		}
 	}
 	if isNews(n.outgrown, need) {
 		n.outgrown = need

@@ -30,7 +30,7 @@ const (
 type space struct {
 	short, full bool
 	clogged     bool  // the store's folds wait for failed reads to pass, and its memory is used up
-	putsGoOn    bool  // in some shard that it is a member of
+	growing     bool  // it is outgrown, and the shards that still take puts have added much since
 	spareBytes  int64 // free beyond the store's reserve, and what is accepted and not yet stored
 	measuring   bool
 	measureAt   time.Duration
@@ -67,19 +67,20 @@ func (n *Node) measureSpace() {
 }
 
 // full reports whether the node must take no batches, not even deletes. Those cost no
-// memory, so an outgrown node is full only while other members' room lets puts go on.
+// memory, so an outgrown node is full only if other members' room lets puts go on adding to it.
 func (n *Node) full() bool {
-	return n.log.full || n.upkeep.space.full || n.upkeep.space.clogged ||
-		n.upkeep.space.putsGoOn && n.outgrown != nil && n.outgrown.ShardBytes > n.config.MaxShardBytes/16*17
+	return n.log.full || n.upkeep.space.full || n.upkeep.space.clogged || n.upkeep.space.growing
 }
 
 // reviewRoom finds out which shards must refuse puts.
 func (n *Node) reviewRoom() {
-	n.upkeep.space.putsGoOn = false
+	var addedBytes int64
 	for _, s := range n.routes {
-		s.lack = n.lackOfRoom(s)
-		n.upkeep.space.putsGoOn = n.upkeep.space.putsGoOn || s.lack == wire.NoReason
+		if s.lack = n.lackOfRoom(s); s.lack == wire.NoReason {
+			addedBytes += s.weight.bytes - s.weight.outgrownBytes
+		}
 	}
+	n.upkeep.space.growing = n.outgrown != nil && addedBytes > n.config.MaxShardBytes/16
 }
 
 // lack returns what the node is short of, as the reason that a put is refused with.

@@ -57,6 +57,7 @@ type shard struct {
 	touched bool          // it is on the agenda
 
 	extent   extent
+	weight   weight
 	listing  listing
 	repair   repairPlan
 	fallback fallback

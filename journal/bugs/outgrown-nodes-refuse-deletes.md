@@ -1,5 +1,5 @@
-# Nodes whose pages have outgrown their memory refuse deletes too, so the shard can never shrink
-State: open
+# Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the store
 
@@ -11,4 +11,12 @@ With `--replace-after 10s` nothing had changed 100 s later.
 with two other members that have room is enough. One import passes that sixteenth, since `weigh` (`node/fit.go`) counts a [large page](grown-pages-pass-memory.md) four times, and
 `fittingWrites` allows only for new pages. With two members in that state no delete can seal, and so the state does not end by itself. In one trial, deletes sealed again after a restart of all nodes.
 
-**Test.** The tester's script, among the known issues. The control has three nodes, so that all shards refuse puts together.
+**Fix.** Taking no batches serves only to stop puts that the node cannot refuse. So it now does that only once the shards that still take puts have added a sixteenth of its limit
+since it was found outgrown. What a refusing shard overshot does not count. The tester's script behaves, also with keys in all shards.
+
+Letting such a node veto puts in all its shards was rejected, since a dishonest backup could then stop them for ever. So two nodes that both go on being filled
+through other shards can still, by reading, leave a shard that they share without a quorum. No run has shown that.
+
+**Test.** `TestOutgrownNodesTakeDeletesBesideShardsThatDoNotGrow`, and `TestAnOutgrownNodeStopsFollowingAShardThatGoesOnGrowing` for the guard that stays.
+
+**Cost.** A node may pass its limit by a sixteenth more than its overshoot.

@@ -27,7 +27,7 @@ func (c *cluster) writeAtOnce(keys [][]byte, changes ...func(*wire.Write)) {
 	var last *write
 	for _, key := range keys {
 		last = c.newWrite(key, changes...)
-		c.submit(c.shard().Primary, last)
+		c.submit(shardOf(c.current, key).Primary, last)
 	}
 	c.await("the writes", last.decided)
 }
@@ -92,4 +92,36 @@ func TestLargePagesCountAgainstTheLimit(t *testing.T) {
 	c.refuses(c.shard().Primary, wire.MemoryFull)
 	c.writeAtOnce(longKeys(0, records), deleted)
 	c.put(keyName(1))
+}
+
+func TestOutgrownNodesTakeDeletesBesideShardsThatDoNotGrow(t *testing.T) {
+	const records = 600
+	l := fiveByFive
+	l.pageRecords, l.memoryBytes, l.maxShardBytes = 200, 64<<20, 256<<10
+	c := scenario(t, l)
+	c.writeAtOnce(longKeys(0, records))
+	c.seals(4)
+	if c.outgrown == nil || c.outgrown.ShardBytes < 2*l.maxShardBytes {
+		t.Fatalf("the nodes are not far past their limit: %v", c.outgrown)
+	}
+	c.writeAtOnce(longKeys(0, records), deleted)
+	c.put(longKeys(0, 1)...)
+}
+
+func TestAnOutgrownNodeStopsFollowingAShardThatGoesOnGrowing(t *testing.T) {
+	l := oneShard
+	l.pageRecords, l.memoryBytes = 200, 64<<20
+	c := scenario(t, l)
+	small := c.nodes[2]
+	small.stop()
+	c.maxShardBytes = 256 << 10
+	small.Start()
+	c.everyReplicaServes()
+	for i := range 10 {
+		c.writeAtOnce(longKeys(400*i, 400*(i+1)))
+		c.seals(2)
+	}
+	if c.outgrown == nil || !small.node().Status().Stuck {
+		t.Errorf("the node needs %v, and has %+v", c.outgrown, small.node().Status())
+	}
 }
