@@ -1,5 +1,5 @@
-# A leading sealer that wakes from a pause, in which a sealer got a new address, makes the other sealers and the nodes exit
-State: open
+# A leading sealer that woke from a pause, in which a sealer got a new address, made the other sealers and the nodes exit
+State: fixed
 Kind: crash
 Found by: an independent tester of sealers
 
@@ -11,4 +11,9 @@ logged `the seats that this process was told of were not the leading sealer's`, 
 `strangers` reads a state in which this sealer still leads and every node is long silent, and signs its old seats as `Leading`. `gate.meet` takes that as decisive if the chain of successions is whole.
 A new address raises a tenure but adds no succession, and an introduction has no term or position in the log, so the newer seat is overruled as a lie.
 
-**Test.** The tester's script, among the known issues. It tries up to four times. The control leaves the pause out.
+**Fix.** A sealer visits only those that it has missed at two passes in a row. By the pass after its waking it has stepped down. Asking the log to confirm the leader first would not do,
+since a leader must also visit during a roll call, when it commits nothing. A process that was down before the pause and started during it can still be made to exit once.
+
+**Test.** `TestOnlyThoseThatTwoPassesInARowMissAreVisited`. In the tester's script no process exited at eight wakings.
+
+**Cost.** The first visit to a process comes one pass later, which is 6 s by default.

@@ -50,11 +50,28 @@ func (p *process) strangers(s *sealer.Sealer) (*wire.Introduction, []wire.PeerIn
 	return i, peers
 }
 
+// suspects are those that the last pass missed. A sealer that wakes from a pause misses
+// everyone, and for a moment believes that it still leads, with seats that may be old.
+type suspects map[wire.Peer]bool
+
+// confirm begins a pass, and returns those of peers that the last one missed too.
+func (s *suspects) confirm(peers []wire.PeerInfo) (again []wire.PeerInfo) {
+	before := *s
+	*s = suspects{}
+	for _, peer := range peers {
+		if (*s)[peer.ID] = true; before[peer.ID] {
+			again = append(again, peer)
+		}
+	}
+	return again
+}
+
 // introduceSealers visits the processes that may know only earlier sealers.
 func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
+	var missed suspects
 	for wait.For(ctx, max(reachEpochs*p.Settings.EpochInterval, watchInterval)) {
 		introduction, peers := p.strangers(s)
-		if len(peers) == 0 || !hasChanged(introduction.Sealers) {
+		if peers = missed.confirm(peers); len(peers) == 0 || !hasChanged(introduction.Sealers) {
 			continue
 		}
 		introduction.Signature = [ed25519.SignatureSize]byte(ed25519.Sign(signer, introduction.Text()))

@@ -209,3 +209,18 @@ func TestOnlyASuccessorInItsOwnRegistryRetiresASealer(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyThoseThatTwoPassesInARowMissAreVisited(t *testing.T) {
+	dead, alive := wire.PeerInfo{ID: wire.Node(1)}, wire.PeerInfo{ID: wire.Node(2)}
+	var missed suspects
+	for i, pass := range []struct{ missing, want []wire.PeerInfo }{
+		{[]wire.PeerInfo{dead}, nil},
+		{[]wire.PeerInfo{dead, alive}, []wire.PeerInfo{dead}}, // The sealer wakes.
+		{[]wire.PeerInfo{dead}, []wire.PeerInfo{dead}},
+		{[]wire.PeerInfo{alive}, nil},
+	} {
+		if got := missed.confirm(pass.missing); !slices.Equal(got, pass.want) {
+			t.Errorf("pass %d visits %v, want %v", i, got, pass.want)
+		}
+	}
+}
