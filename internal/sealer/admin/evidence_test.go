@@ -141,6 +141,20 @@ func TestForcedRemovalThatIsOvertakenIsCheckedAgain(t *testing.T) {
 	})
 }
 
+// replaceEitherWay checks that a replacement without the operator's word gets refusal, or asks for
+// that word if it is needed. It returns the result of one with the word.
+func (s *standIn) replaceEitherWay(t *testing.T, seat wire.Peer, refusal string, needsWord bool) error {
+	t.Helper()
+	if needsWord {
+		refusal = "join --lost"
+	}
+	_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, false)
+	wantRefusal(t, err, refusal)
+	s.began, s.amended = time.Now(), nil
+	_, err = s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+	return err
+}
+
 func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 	seat, ready := wire.Sealer(3), &wire.Readiness{Applied: 50}
 	waitsFor := func(sources ...wire.Peer) *wire.Readiness {
@@ -162,7 +176,7 @@ func TestReplacementNeedsTheOthersToSayThatTheyAreReady(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				s := newStandIn()
 				s.readiness = map[wire.Peer]*wire.Readiness{wire.Sealer(1): ready, wire.Sealer(2): c.other, seat: c.old}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+				err := s.replaceEitherWay(t, seat, c.refusal, strings.HasSuffix(name, "in vain"))
 				last := s.amended[len(s.amended)-1]
 				if wantRefusal(t, err, c.refusal); (last.Join != nil && last.Unchecked == 11) != (c.refusal == "") {
 					t.Errorf("committed %+v", last)
@@ -193,7 +207,7 @@ func TestWhatOnlyTwoDeadSealersMayHaveKeepsNeitherSeatEmpty(t *testing.T) {
 				for i := range 3 {
 					s.readiness[wire.Sealer(i+1)] = &wire.Readiness{Applied: 50, Lack: c.lack}
 				}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+				err := s.replaceEitherWay(t, seat, c.refusal, c.refusal == "")
 				wantRefusal(t, err, c.refusal)
 			})
 		})
@@ -218,7 +232,7 @@ func TestTheLastRunningKeeperOfASliceIsNotReplaced(t *testing.T) {
 				for _, n := range c.up {
 					s.readiness[wire.Sealer(n)] = &wire.Readiness{Applied: 50}
 				}
-				_, err := s.desk.replace(t.Context(), wire.Amendment{Join: new(wire.Join)}, seat, true)
+				err := s.replaceEitherWay(t, seat, c.refusal, len(c.up) == 4)
 				wantRefusal(t, err, c.refusal)
 			})
 		})
