@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (10)
+## Bugs: open (8)
 
 ### Security
 
@@ -17,10 +17,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [A write port that is full of idle connections closes those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [A few silent connections make a write port that is short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [With every sealer down, a watch that was away for longer than the window cannot resume](bugs/watch-past-window-needs-a-sealer.md)
 
@@ -30,7 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 
-## Bugs: fixed (231)
+## Bugs: fixed (233)
 
 ### Lost data
 
@@ -192,6 +190,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
 - [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
+- [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
@@ -245,6 +244,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
+- [A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)

@@ -1,5 +1,5 @@
-# A write port that is full of idle connections closes those of distant publishers instead
-State: open
+# A write port that was full of idle connections closed those of distant publishers instead
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the ports
 
@@ -9,4 +9,9 @@ The node closed about 245 of them in the handshake, and 231 at 15 a second. No s
 **Cause.** `Port.rank` (`internal/net/conns/conns.go`) puts a handshake from a new address, or from one with over 32 under way, before every trusted connection, however long that has been idle. `makeRoom` stops at
 a handshake that is within its grace, and does not go on to the idle ones behind it. So each time the port fills, `Admit` waits until the handshakes have been silent for 250 ms, which is less than their round trip, and closes them.
 
-**Test.** The tester's script, among the known issues. The control has no idle connections.
+**Fix.** A trusted connection that is idle ranks with the first to be closed, oldest first. Our first try took 20 s for idle, and failed the script: a publisher's connection already counts as used for 30 s after its last byte.
+It is now 3 s after that, and all 300 writes are sealed.
+
+**Test.** `TestAnIdleConnectionMakesRoomBeforeAHandshake`.
+
+**Cost.** A flood closes connections that have been silent for 33 s, and their publishers connect again.

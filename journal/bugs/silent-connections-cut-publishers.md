@@ -1,5 +1,5 @@
-# A few silent connections make a write port that is short of files cut a fifth of its publishers in mid-write
-State: open
+# A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the ports
 
@@ -9,4 +9,8 @@ The node cut 47 publishers, each of which had a write under way and never learnt
 **Cause.** Once any connection has had to wait for room, `Port.makeRoom` (`internal/net/conns/conns.go`) leaves a quarter of the places to the lobby, and closes connections until the rest fit.
 After the strangers it goes on to trusted ones that are in use. It takes a port whose files run out before its memory, and publishers that hold over about 72% of them.
 
-**Test.** The tester's script, among the known issues. The control has no silent connections.
+**Fix.** The lobby gets a quarter of the places that no trusted connection holds. In the tester's script no publisher is cut.
+
+**Test.** `TestTheLobbyTakesNoPlaceFromATrustedConnection`.
+
+**Cost.** Where publishers hold nearly all of a port's files, the lobby is small, and more new connections wait in the kernel's queue.

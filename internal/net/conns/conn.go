@@ -115,6 +115,7 @@ func (c *Conn) settle(trusted bool) {
 		}
 		p.known[c.source.Prefix] = true
 		p.countStranger(c, -1)
+		p.trusted++
 		p.trustedBytes.Add(c.heldBytes)
 	}
 	c.settled = true

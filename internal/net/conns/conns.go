@@ -27,6 +27,8 @@ const (
 	evictShare = 32
 	// stalledAfter is how long a connection is unused before it must yield to another's Reserve.
 	stalledAfter = time.Second
+	// idleAfter is how long after the end of its Use a trusted connection is closed as readily as any.
+	idleAfter = 3 * time.Second
 	// crowdSize is more handshakes than one machine's processes usually have under way.
 	crowdSize = 32
 	// maxKnown sources take about 2 MiB. A port that has met more starts afresh.
@@ -55,6 +57,7 @@ type Port struct {
 	open map[*Conn]struct{}
 	// strangers counts those that are not trusted, on a port with a Grace.
 	strangers map[source]int
+	trusted   int                   // the others
 	known     map[netip.Prefix]bool // the sources of trusted connections, past ones too
 	// searchedAt is when Reserve last found too few stalled connections.
 	searchedAt time.Duration
@@ -134,6 +137,8 @@ func (p *Port) countStranger(c *Conn, change int) {
 // rank is lowest for the connections that are closed first. The caller holds mu.
 func (p *Port) rank(c *Conn) int {
 	switch {
+	case c.trusted.Load() && now()-time.Duration(c.usedAt.Load()) >= idleAfter:
+		return 0
 	case c.trusted.Load():
 	case p.strangers[c.source] > crowdSize:
 		return 0
@@ -144,7 +149,7 @@ func (p *Port) rank(c *Conn) int {
 }
 
 // makeRoom closes others until so many more connections and bytes fit for c, and reports whether
-// they do. Strangers go first if they come in a crowd, then if their source is not known, and
+// they do. Idle connections and crowds of strangers go first, then strangers whose source is not known, and
 // otherwise the longest unused. It spares those
 // that were used within spared, and goes no further than a handshake that was used within grace,
 // unless these are zero. The caller holds mu.
@@ -152,7 +157,7 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace tim
 	_, counted := p.open[c]
 	places := p.limits.Connections
 	if connections > 0 && now() < p.lobbyUntil {
-		places -= places / lobbyShare
+		places -= (places - p.trusted) / lobbyShare
 	}
 	fits := func(spare int) bool {
 		// Anything fits in a port that is otherwise empty.
@@ -194,7 +199,9 @@ func (p *Port) remove(c *Conn) {
 	}
 	delete(p.open, c)
 	p.count.Add(-1)
-	p.countStranger(c, -1)
+	if p.countStranger(c, -1); c.trusted.Load() {
+		p.trusted--
+	}
 	c.count(-c.heldBytes)
 	c.removed = true
 	c.leave()

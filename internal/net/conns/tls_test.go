@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -74,6 +75,33 @@ func TestStrangersLeaveATrustedConnectionItsPlaceAndItsMemory(t *testing.T) {
 			t.Error("a trusted connection has no room for a body")
 		}
 		wantOpen(t, []*Conn{trusted, far}, "oo")
+	})
+}
+
+func TestAnIdleConnectionMakesRoomBeforeAHandshake(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		p := NewPort(Limits{Connections: 3, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		idle, busy := p.Admit(from("192.0.2.1")), p.Admit(from("192.0.2.2"))
+		idle.settle(true)
+		busy.settle(true)
+		time.Sleep(idleAfter)
+		busy.Use(0)
+		wantOpen(t, []*Conn{idle, busy, p.Admit(from("192.0.2.3")), p.Admit(from("192.0.2.4"))}, "-ooo")
+	})
+}
+
+func TestTheLobbyTakesNoPlaceFromATrustedConnection(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		p := NewPort(Limits{Connections: 256, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		trusted := make([]*Conn, 230)
+		for i := range trusted {
+			trusted[i] = p.Admit(from("192.0.2.1"))
+			trusted[i].settle(true)
+		}
+		for range 60 {
+			p.Admit(from("192.0.2.9"))
+		}
+		wantOpen(t, trusted, strings.Repeat("o", len(trusted)))
 	})
 }
 
