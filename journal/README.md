@@ -3,13 +3,17 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (8)
+## Bugs: open (9)
 
 ### Security
 
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no credential can be revoked, and no node removed](bugs/revocations-never-end.md)
+
+### Crash
+
+- [A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
 
@@ -28,7 +32,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 
-## Bugs: fixed (233)
+## Bugs: fixed (232)
 
 ### Lost data
 
@@ -127,7 +131,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
-- [A leading sealer that woke from a pause, in which a sealer got a new address, made the other sealers and the nodes exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
 

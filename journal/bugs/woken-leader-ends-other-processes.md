@@ -1,5 +1,5 @@
-# A leading sealer that woke from a pause, in which a sealer got a new address, made the other sealers and the nodes exit
-State: fixed
+# A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit
+State: open
 Kind: crash
 Found by: an independent tester of sealers
 
@@ -11,9 +11,12 @@ logged `the seats that this process was told of were not the leading sealer's`, 
 `strangers` reads a state in which this sealer still leads and every node is long silent, and signs its old seats as `Leading`. `gate.meet` takes that as decisive if the chain of successions is whole.
 A new address raises a tenure but adds no succession, and an introduction has no term or position in the log, so the newer seat is overruled as a lie.
 
-**Fix.** A sealer visits only those that it has missed at two passes in a row. By the pass after its waking it has stepped down. Asking the log to confirm the leader first would not do,
-since a leader must also visit during a roll call, when it commits nothing. A process that was down before the pause and started during it can still be made to exit once.
+**A partial fix.** A sealer visits only those that it has missed at two passes in a row. By the pass after its waking it has stepped down. Asking the log to confirm the leader first would not do,
+since a leader must also visit during a roll call, when it commits nothing.
 
-**Test.** `TestOnlyThoseThatTwoPassesInARowMissAreVisited`. In the tester's script no process exited at eight wakings.
+**What is left.** The tester then saw one process exit in 2 of 60 wakings. Probably the leader had missed it once before the pause. The cause stays: an introduction does not say how new it is.
+It could name its epoch, and overrule nothing for a process that has a later root. That has not been tried.
+
+**Test.** `TestOnlyThoseThatTwoPassesInARowMissAreVisited`, and the tester's script among the known issues. That shows the bug only at times.
 
 **Cost.** The first visit to a process comes one pass later, which is 6 s by default.
