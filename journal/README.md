@@ -32,7 +32,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 
-## Bugs: fixed (232)
+## Bugs: fixed (233)
 
 ### Lost data
 
@@ -145,6 +145,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
+- [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)

@@ -1,7 +1,8 @@
 // A root log with sealers whose keys the tests hold, so that they can fork it and retire its sealers.
 
-import { createHash, generateKeyPairSync, sign } from "node:crypto";
+import { createHash, sign } from "node:crypto";
 import { readVectors } from "./files.js";
+import { newKeyPair } from "./keys.js";
 import { serve } from "./server.js";
 
 const bytes = (...parts) => Buffer.concat(parts.map((part) => Buffer.from(part)));
@@ -10,8 +11,8 @@ const u64 = (n) => Buffer.from(n.toString(16).padStart(16, "0"), "hex");
 const varint = (n) => (n < 128 ? [n] : [(n % 128) + 128, ...varint(Math.floor(n / 128))]);
 const list = (items) => bytes(varint(items.length), ...items);
 
-const newSealers = () => [0, 1, 2].map(() => generateKeyPairSync("ed25519"));
-const encodeSealers = (sealers) => list(sealers.map((s) => Buffer.from(s.publicKey.export({ format: "jwk" }).x, "base64url")));
+const newSealers = () => [0, 1, 2].map(newKeyPair);
+const encodeSealers = (sealers) => list(sealers.map((s) => s.publicKey));
 const majority = (sealers, message) => list([0, 2].map((i) => bytes([i], sign(null, Buffer.from(message), sealers[i].privateKey))));
 
 /** A vector's registry key from its magic to the end of its verifying key. */

@@ -1,7 +1,8 @@
-import { createHash, generateKeyPairSync, sign } from "node:crypto";
+import { createHash, sign } from "node:crypto";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { text } from "node:stream/consumers";
+import { newKeyPair } from "./keys.js";
 
 /**
  * Serves on a free loopback port. `answer` takes the request's URL and the request, and returns
@@ -37,8 +38,8 @@ export function serveLiar(node, { ask = () => {}, reply = () => {} }) {
 
 /** Makes a witness's key. `cosign` returns its cosignature of a checkpoint's text, as a signed root encodes it. */
 export function newWitness(name) {
-  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
-  const key = Buffer.concat([Buffer.of(4), Buffer.from(publicKey.export({ format: "jwk" }).x, "base64url")]);
+  const { publicKey, privateKey } = newKeyPair();
+  const key = Buffer.concat([Buffer.of(4), publicKey]);
   const keyHash = createHash("sha256").update(`${name}\n`).update(key).digest().subarray(0, 4);
   const signature = (checkpoint) => sign(null, Buffer.from(`cosignature/v1\ntime 0\n${checkpoint}`), privateKey);
   return {
