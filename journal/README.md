@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (9)
+## Bugs: open (11)
 
 ### Security
 
@@ -23,6 +23,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
+- [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
+- [While one node is paused, a busy Node.js publisher ends writes as `refused` without trying the new primary](bugs/ts-publisher-refuses-beside-paused-node.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 - [With every sealer down, a watch that was away for longer than the window cannot resume](bugs/watch-past-window-needs-a-sealer.md)
 
