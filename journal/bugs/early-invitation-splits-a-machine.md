@@ -14,7 +14,7 @@ Reading the code showed more of the kind. A new host without a site became a sit
 decides at the join, from the members and then the open invitations. An open invitation lends its domain but binds nobody, so a mistaken one can be corrected at once. Entries of earlier releases replay unchecked.
 
 **Left.** `localhost`, `127.0.0.1` and `::1` may be given several domains, for trials. A host that already has several is not held to one. Two names of one machine, or two spellings of an IPv6
-address, count as two hosts. `readdress` keeps a process's domain, also onto a host that has another.
+address, count as two hosts.
 
 **Test.** `TestInvitationsForOneHostShareItsDomainInAnyOrder`, `TestAHostCannotJoinASecondDomain` and `TestAListOfMachinesPutsAHostInOneDomain`.
 

@@ -94,26 +94,35 @@ func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, er
 	if l.earlier {
 		return place, nil // It was admitted as it is.
 	}
-	var settled, expected []placement.Location
-	for _, n := range l.Nodes {
-		if n != nil && n.Standing != Gone {
-			settled = append(settled, placement.LocationOf(n.PeerInfo))
-		}
+	// A sealer lends its successor a domain, but does not hold it to one.
+	var leftOut wire.Peer
+	if place.Domain != "" {
+		leftOut = place.ID
 	}
-	for _, p := range l.Sealers {
-		// A sealer lends its successor a domain, but does not hold it to one.
-		if p.ID != place.ID || place.Domain == "" {
-			settled = append(settled, placement.LocationOf(p))
-		}
-	}
+	var expected []placement.Location
 	for _, i := range slices.Backward(l.Invitations) {
 		if !i.used() && i.ExpiresUnixMilli >= unixMilli {
 			expected = append(expected, placement.LocationOf(i.Place))
 		}
 	}
-	at, err := placement.Locate(placement.LocationOf(place), settled, expected)
+	at, err := placement.Locate(placement.LocationOf(place), l.locations(leftOut), expected)
 	place.Domain, place.Site = at.Domain, at.Site
 	return place, err
+}
+
+// locations returns where the processes are, but for one sealer.
+func (s *State) locations(leftOut wire.Peer) (all []placement.Location) {
+	for _, n := range s.Nodes {
+		if n != nil && n.Standing != Gone {
+			all = append(all, placement.LocationOf(n.PeerInfo))
+		}
+	}
+	for _, p := range s.Sealers {
+		if p.ID != leftOut {
+			all = append(all, placement.LocationOf(p))
+		}
+	}
+	return all
 }
 
 // vacant returns nil if no other process has one of place's addresses, or its key.

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -37,4 +41,50 @@ func TestAHostCannotJoinASecondDomain(t *testing.T) {
 	amend(t, l, joinWith(2), "")
 	amend(t, l, joinWith(1), "cannot also be in")
 	amend(t, l, invite(3, wire.PeerInfo{Addr: "new:3", Domain: "third"}), "cannot also be in")
+}
+
+func TestAProcessCannotMoveOntoAHostOfAnotherDomain(t *testing.T) {
+	type hosts map[wire.Peer]string
+	first, second := wire.Sealer(1), wire.Sealer(2)
+	for name, c := range map[string]struct {
+		moves   []hosts
+		refusal string // of the last
+	}{
+		"a node onto another's host":        {[]hosts{{1: "two"}}, `failure domain "b"`},
+		"under another spelling":            {[]hosts{{1: "TWO."}}, `failure domain "b"`},
+		"a sealer onto another's host":      {[]hosts{{first: "four"}}, `failure domain "d"`},
+		"a node onto a sealer's host":       {[]hosts{{2: "four"}}, `failure domain "d"`},
+		"two machines onto one new host":    {[]hosts{{1: "new"}, {2: "new"}}, `failure domain "a"`},
+		"both in one request":               {[]hosts{{1: "new", 2: "new"}}, `failure domain "a"`},
+		"a machine to a new host":           {[]hosts{{1: "new", first: "new"}}, ""},
+		"its processes in turn":             {[]hosts{{1: "new"}, {first: "new"}}, ""},
+		"onto a host of its own domain":     {[]hosts{{2: "five"}}, ""},
+		"onto a host that has been left":    {[]hosts{{2: "new"}, {1: "two"}}, ""},
+		"a host that stands in for several": {[]hosts{{3: "new", 4: "new"}}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := genesis()
+			for i, host := range []string{"one", "two", "trial", "trial", "five"} {
+				g.Nodes[i].Addr = fmt.Sprint(host, ":", i)
+			}
+			g.Sealers = []wire.PeerInfo{{ID: first, Addr: "one:8", Domain: "a"}, {ID: second, Addr: "four:9", Domain: "d"}}
+			l, err := Found(params, g)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i, move := range c.moves {
+				var a wire.Amendment
+				for _, id := range slices.Sorted(maps.Keys(move)) {
+					p, _ := l.Peer(id)
+					p.Addr = move[id] + p.Addr[strings.Index(p.Addr, ":"):]
+					a.Nodes = append(a.Nodes, p)
+				}
+				if i < len(c.moves)-1 {
+					amend(t, l, a, "")
+				} else {
+					amend(t, l, a, c.refusal)
+				}
+			}
+		})
+	}
 }

@@ -48,6 +48,19 @@ func Locate(l Location, settled, expected []Location) (Location, error) {
 	return l, err
 }
 
+// CheckMove returns why a process that keeps its domain cannot go from its location to a host, if it cannot. before
+// has all the locations as they were when the moves began, and now as they are. As in Locate, a host
+// with several domains stands in for several machines, and holds nobody to one.
+func CheckMove(l Location, host string, before, now []Location) error {
+	domainsOn := func(host string, all []Location) []string {
+		return distinct(all, func(o Location) string { return o.Domain }, func(o Location) bool { return SameHost(o.Host, host) })
+	}
+	if there := domainsOn(host, now); len(there) == 1 && there[0] != l.Domain && len(domainsOn(l.Host, before)) == 1 {
+		return fmt.Errorf("%s has a process of the failure domain %q, and cannot also have one of %q: readdress or remove that first", host, there[0], l.Domain)
+	}
+	return nil
+}
+
 // isLocalhost reports whether host is that of a trial on one machine, whose domains are pretended.
 func isLocalhost(host string) bool {
 	return slices.Contains([]string{"localhost", "127.0.0.1", "::1"}, plainHost(host))
