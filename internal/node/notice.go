@@ -126,7 +126,7 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 // reportHealth adds the once-an-epoch part to the next report.
 func (n *Node) reportHealth() {
 	r := &n.session.report
-	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.stuck(), nil, nil, nil
+	r.HasHealth, r.Stuck, r.Unready, r.Stalled, r.Loads = true, n.unfit(), nil, nil, nil
 	r.Cores, r.Found = uint32(n.env.Cores()), n.reviewListings()
 	r.Room = n.roomLeft()
 	reads := n.heat.takeEpoch()

@@ -355,7 +355,7 @@ func (n *Node) tickPeers() {
 		if !s.listed {
 			continue
 		}
-		unready, leads := !s.ready() || s.Abdicated(), s.State().Primary == n.config.Self || n.mirrors(s)
+		unready, leads := !s.ready() || s.Abdicated() || n.declines(s), s.State().Primary == n.config.Self || n.mirrors(s)
 		if !unready && (busy || !leads) {
 			continue
 		}

@@ -95,8 +95,8 @@ func (n *Node) hasCheckedPins(s *shard) bool {
 }
 
 func (n *Node) tickPins() {
-	// A store that is clogged may be waiting for just such a copy.
-	n.upkeep.pins.mayCopy.Store(len(n.pins) > 0 && n.lack() != wire.DiskFull && n.outgrown == nil && !n.log.stalled() &&
+	// A store that is clogged may be waiting for just such a copy, and pins add nothing to what outgrows a node's memory.
+	n.upkeep.pins.mayCopy.Store(len(n.pins) > 0 && n.lack() != wire.DiskFull && !n.log.stalled() &&
 		n.upkeep.space.spareBytes >= shortBytes+fullBytes)
 	if len(n.pins) > 0 {
 		n.placePins()

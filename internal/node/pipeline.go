@@ -97,3 +97,9 @@ func (n *Node) storeFailed(err error) {
 
 // stuck reports whether the node's disk or memory keeps it from making progress.
 func (n *Node) stuck() bool { return n.full() || n.log.stalled() }
+
+// stuckIn reports whether they keep it from making progress in s.
+func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
+
+// unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
+func (n *Node) unfit() bool { return n.stuck() || n.upkeep.space.growing }

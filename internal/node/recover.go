@@ -117,7 +117,7 @@ func (n *Node) reviewRecovery(s *shard) {
 		return
 	case s.life == stored:
 		chore = loading
-	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuck():
+	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuckIn(s):
 		return
 	case s.Base() != nil && !n.leftBehind(s):
 		return

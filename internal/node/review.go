@@ -21,7 +21,7 @@ func (n *Node) review() {
 	n.writes.sealLate = n.env.Now()-n.session.noticeAt > n.config.Settings.EpochInterval*3/2
 	n.reviewFit()
 	n.reviewRoom()
-	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.stuck()}
+	status := Status{Counts: n.counts, Epoch: n.epoch, Informed: n.session.informed, Stuck: n.unfit()}
 	for _, s := range n.ordered {
 		if s.Leads() {
 			status.Primaries++
@@ -42,7 +42,7 @@ func (n *Node) review() {
 		if suspect := s.Member() && n.suspects(s); suspect || s.Member() && n.hopeless(s) {
 			n.session.report.Complaints = append(n.session.report.Complaints, wire.Complaint{
 				Shard: s.Shard(), Generation: s.State().Generation,
-				Able:  s.ready() && s.Holds() && !status.Stuck && s.quorum && (suspect || s.Leads() || !n.behind(s)),
+				Able:  s.ready() && s.Holds() && !n.stuckIn(s) && s.quorum && (suspect || s.Leads() || !n.behind(s)),
 				Holds: s.State().Cut, Accuses: s.Accusation() != nil,
 			})
 		}
@@ -86,7 +86,7 @@ func (n *Node) suspects(s *shard) bool {
 		return true
 	}
 	if state.Primary == n.config.Self {
-		return !s.Leads() || n.stuck() || !s.quorum
+		return !s.Leads() || n.stuckIn(s) || !s.quorum
 	}
 	p := n.peers.byID[state.Primary]
 	// A primary that hears no backup refuses writes, however well it is heard.

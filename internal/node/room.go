@@ -66,10 +66,13 @@ func (n *Node) measureSpace() {
 	})
 }
 
-// full reports whether the node must take no batches, not even deletes. Those cost no
-// memory, so an outgrown node is full only if other members' room lets puts go on adding to it.
-func (n *Node) full() bool {
-	return n.log.full || n.upkeep.space.full || n.upkeep.space.clogged || n.upkeep.space.growing
+// full reports whether the node must take no batches, not even deletes.
+func (n *Node) full() bool { return n.log.full || n.upkeep.space.full || n.upkeep.space.clogged }
+
+// declines reports whether an outgrown node must not follow s, since other members' room lets puts go on
+// adding to it. Those members are a quorum. A shard that refuses puts cannot grow, and needs the node for deletes.
+func (n *Node) declines(s *shard) bool {
+	return n.upkeep.space.growing && (s.lack == wire.NoReason || !s.Member())
 }
 
 // reviewRoom finds out which shards must refuse puts.

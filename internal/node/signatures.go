@@ -170,7 +170,7 @@ func (n *Node) onChecked(a *arrival) {
 		}
 		return
 	}
-	if s := n.shards[a.step.Batch.Shard]; s != nil && s.listed && s.chore != outrun {
+	if s := n.shards[a.step.Batch.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
 		n.writes.heldBytes += a.step.MemoryBytes() - int64(len(a.Raw))
 		n.heat.followed += uint64(len(a.step.Batch.Writes))
 		if s.Receive(a.step) && !s.Leads() {

@@ -186,6 +186,8 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.NotPrimary
 	case busy != wire.NoReason:
 		return busy
+	case n.declines(s):
+		return wire.MemoryFull
 	case !s.ready() || !s.Linked():
 		return wire.Recovering
 	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():

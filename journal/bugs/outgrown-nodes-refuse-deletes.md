@@ -14,8 +14,8 @@ with two other members that have room is enough. One import passes that sixteent
 **Fix.** Taking no batches serves only to stop puts that the node cannot refuse. So it now does that only once the shards that still take puts have added a sixteenth of its limit
 since it was found outgrown. What a refusing shard overshot does not count. The tester's script behaves, also with keys in all shards.
 
-Letting such a node veto puts in all its shards was rejected, since a dishonest backup could then stop them for ever. So two nodes that both go on being filled
-through other shards can still, by reading, leave a shard that they share without a quorum. No run has shown that.
+Letting such a node veto puts in all its shards was rejected, since a dishonest backup could then stop them for ever. Two nodes that both went on being filled
+through other shards could still [leave a shard that they share without a quorum](outgrown-nodes-lose-a-shared-quorum.md).
 
 **Test.** `TestOutgrownNodesTakeDeletesBesideShardsThatDoNotGrow`, and `TestAnOutgrownNodeStopsFollowingAShardThatGoesOnGrowing` for the guard that stays.
 

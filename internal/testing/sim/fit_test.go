@@ -125,3 +125,61 @@ func TestAnOutgrownNodeStopsFollowingAShardThatGoesOnGrowing(t *testing.T) {
 		t.Errorf("the node needs %v, and has %+v", c.outgrown, small.node().Status())
 	}
 }
+
+func TestAnOutgrownNodeCopiesItsPins(t *testing.T) {
+	l := shortWindow()
+	l.pageRecords, l.memoryBytes, l.maxShardBytes = 200, 64<<20, 256<<10
+	c := scenario(t, l)
+	pins := []uint64{c.pinNew(keyName(1)), c.pinNew(keyName(2))}
+	c.writeAtOnce(longKeys(0, 400))
+	c.seals(2)
+	for _, p := range c.nodes {
+		c.wipe(p)
+		c.awaitPins()
+	}
+	c.refuses(c.shard().Primary, wire.MemoryFull)
+	c.membersProve(pins...)
+}
+
+// Nodes 2 and 3 are small. They share shards 0 and 1, and each has one with two large nodes, which goes on growing.
+func TestOutgrownNodesKeepTheQuorumOfAShardThatTheyShare(t *testing.T) {
+	c := scenario(t, fiveByFive)
+	small := c.nodes[1:3]
+	c.maxShardBytes = 4 * tightBytes
+	for _, p := range small {
+		p.stop()
+		p.Start()
+		c.everyReplicaServes()
+	}
+	fill := func(round int) {
+		for _, s := range []int{2, 4} {
+			for i := range 6 { // These keys make long fences.
+				c.submit(c.current[s].Primary, c.newWrite(fmt.Appendf(nil, "%s%01000d", c.current[s].Lo, 6*round+i)))
+			}
+		}
+		c.seals(3)
+	}
+	for round := range 6 {
+		fill(round)
+	}
+	stored := c.outgrown
+	fill(6)
+	fill(7)
+	if c.outgrown != stored || !small[0].node().Status().Stuck || !small[1].node().Status().Stuck {
+		t.Fatalf("the small nodes have gone on from %v to %v\n%s", stored, c.outgrown, c.describe())
+	}
+	c.refuses(c.shard().Primary, wire.MemoryFull)
+	for _, s := range c.current {
+		if got := c.attempt(s.Primary, c.newWrite(fmt.Appendf(nil, "%s0", s.Lo), deleted)); got.Outcome != wire.Sealed {
+			t.Errorf("a delete in shard %d was %v/%v", s.Shard, got.Outcome, got.Reason)
+		}
+	}
+	c.put(keyName(keyCount - 1))
+	// Without node 4, shard 2 needs node 3 again.
+	c.nodes[3].stop()
+	c.seals(6)
+	c.writeAtOnce([][]byte{c.current[2].Lo}, deleted)
+	if _, stays := c.epochs[c.epoch()].records[string(c.current[2].Lo)]; stays {
+		t.Error("shard 2 takes no deletes with one large node down")
+	}
+}
