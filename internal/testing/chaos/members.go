@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/operator"
@@ -84,17 +85,25 @@ func (r *runner) replace() error {
 	r.hold()
 	r.kill(old)
 	r.config.Seeds = append(r.config.Seeds, joined.URL)
-	err = r.amend("remove", old, wire.Amendment{Remove: old.Folder.Self.ID, Force: true})
-	if err == nil {
-		err = r.cluster.DropNode(old)
-	} else if keepsEpochBefore(err, r.keptFrom) {
-		r.step("keep, for an epoch that earlier faults took from the others,", old)
-		err = nil
-	}
-	if err != nil {
+	if err := r.remove(old); err != nil {
 		return err
 	}
 	return r.storm()
+}
+
+// remove gives up a dead node. Earlier faults may have taken an epoch from the others, and the
+// removal is then rightly refused, but only until that epoch has left the window.
+func (r *runner) remove(p process) error {
+	removal, spec := wire.Amendment{Remove: p.Folder.Self.ID, Force: true}, r.cluster.Spec
+	err := r.amend("remove", p, removal)
+	for deadline := time.Now().Add(time.Duration(spec.WindowEpochs) * spec.EpochInterval); err != nil; {
+		if !keepsEpochBefore(err, r.keptFrom) || time.Now().After(deadline.Add(r.Load.Patience)) {
+			return err
+		}
+		r.sleep(time.Until(deadline))
+		err = r.amend("remove, now that the window has passed,", p, removal)
+	}
+	return r.cluster.DropNode(p)
 }
 
 // keepsEpochBefore reports whether err refuses a removal for the last copy of an epoch before end.
