@@ -203,7 +203,8 @@ func (s *Sealer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.
 			holders = append(holders, nodeBoot)
 		}
 	}
-	if len(holders) < 2 {
+	// A shard that stood still after the holder left has the same cut at later epochs, which the members may have lost.
+	if p := shard.Leaving[0]; len(holders) < 2 || state.Node(p).Standing != ledger.Gone && s.health.KeepingIn(state, shard, p) != nil {
 		return changes
 	}
 	return append(changes, ledger.Change{

@@ -8,7 +8,7 @@ Found by: reading the code
 **Cause.** The ledger tests only that the epoch is in the window. Nobody copies the window, so it can have epochs without a copy.
 
 **Fix.** The sealer first asks the leader for the shards whose holders all say that they lack the epoch, and refuses if one existed then. A holder that is down may have it, and keeps it only if it
-is pinned, so that is no reason to refuse. A report can be an epoch old, so the refusal must outlast the next three.
+is pinned, so that was [at first](pin-rests-on-a-dead-holder.md) no reason to refuse. A report can be an epoch old, so the refusal must outlast the next three.
 
 **Test.** `TestAPinNeedsACopyOfEveryShard`.
 

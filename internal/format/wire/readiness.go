@@ -83,7 +83,7 @@ func (e *Expendable) Walk(c *codec.C) {
 	codec.Optional(c, &e.Keeps)
 }
 
-// An UncopiedRequest asks the leader for the shards whose holders have all said that they lack an epoch.
+// An UncopiedRequest asks the leader for the shards that are not known to have a copy at an epoch.
 type UncopiedRequest struct{ Epoch uint64 }
 
 // Walk implements codec.Walker.

@@ -8,8 +8,8 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// checkCopied refuses to pin an epoch at which no node can prove some shard. Nobody copies the
-// window, so repairs may have skipped it on every holder. That must outlast their next reports.
+// checkCopied refuses to pin an epoch at which no node that is up can prove some shard. Nobody copies
+// the window, so repairs may have skipped it on each of them. That must outlast their next reports.
 func (d *Desk) checkCopied(ctx context.Context, epoch uint64) error {
 	for deadline := time.Now().Add(d.patience()); ; {
 		refusal := d.uncopied(epoch)
@@ -29,5 +29,6 @@ func (d *Desk) uncopied(epoch uint64) error {
 	if err != nil || len(then.Shards) == 0 {
 		return err
 	}
-	return wire.Failf(wire.Invalid, "no node has shard %d as of epoch %d, so a pin would not keep it provable: pin a later epoch", then.Shards[0].Shard, epoch)
+	return wire.Failf(wire.Invalid, "no node that is up has shard %d as of epoch %d, so a pin may not keep it provable: "+
+		"start any that is down, or pin a later epoch", then.Shards[0].Shard, epoch)
 }

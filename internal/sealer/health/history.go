@@ -114,36 +114,62 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 	}
 }
 
-// Keeping returns an epoch that p may have, and that other nodes are not known to have as of the newest
-// epoch of s: two if it is pinned, and otherwise one. It returns nil if there is none.
+// Keeping returns what KeepingIn does for some shard of p, and a pin if it can.
 func (t *Tracker) Keeping(s *ledger.State, p wire.Peer) (found *wire.ScarceEpoch) {
 	if s.Node(p) == nil {
 		return nil
 	}
 	for _, number := range s.Node(p).Holds {
-		holders := t.holders(s, s.Shard(number), s.Epoch)
-		i := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
-		if i < 0 {
-			continue
-		}
-		own := holders[i]
-		eachEpoch(s, number, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
-			answer := own.proves(e)
-			count[answer]--
-			if answer != lacks && (count[has] == 0 || e.Pinned && count[has] == 1) && (found == nil || e.Pinned && !found.Pinned) {
-				e.Node, found = p, e
-			}
-		})
+		found = graver(found, t.KeepingIn(s, s.Shard(number), p))
 	}
 	return found
 }
 
-// Uncopied returns the shards whose holders have all said that they lack a provable epoch. One that is down may have it.
+// KeepingIn returns an epoch of a shard that p may have, and that other nodes are not known to have as of the
+// newest epoch of s: two if it is pinned, and otherwise one. It returns nil if there is none.
+func (t *Tracker) KeepingIn(s *ledger.State, shard *ledger.Shard, p wire.Peer) (found *wire.ScarceEpoch) {
+	holders := t.holders(s, shard, s.Epoch)
+	i := slices.IndexFunc(holders, func(h holder) bool { return h.id == p })
+	if i < 0 {
+		return nil
+	}
+	eachEpoch(s, shard.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
+		answer := holders[i].proves(e)
+		if count[answer]--; answer != lacks && (count[has] == 0 || e.Pinned && count[has] == 1) {
+			e.Node, found = p, graver(found, e)
+		}
+	})
+	return found
+}
+
+// graver returns the first of two epochs, unless that is nil or only the second is pinned.
+func graver(first, second *wire.ScarceEpoch) *wire.ScarceEpoch {
+	if first == nil || second != nil && second.Pinned && !first.Pinned {
+		return second
+	}
+	return first
+}
+
+// Uncopied returns the shards of which no holder has said that it has a provable epoch. One member that is
+// down or unsure may never bring it back. If several are, they are taken to have it, which only a pin can keep so.
 func (t *Tracker) Uncopied(s *ledger.State, epoch uint64) (shards []uint32) {
+	if !s.Provable(epoch) {
+		return nil
+	}
 	e := wire.ScarceEpoch{Epoch: epoch, Pinned: slices.Contains(s.Pins, epoch)}
-	mayHave := func(h holder) bool { return h.proves(&e) != lacks }
 	for _, shard := range s.Shards {
-		if shard != nil && s.Provable(epoch) && !slices.ContainsFunc(t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs)), mayHave) {
+		if shard == nil {
+			continue
+		}
+		var copied bool
+		var mayHave int
+		for _, h := range t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs)) {
+			answer := h.proves(&e)
+			if copied = copied || answer == has; answer != lacks && h.member && s.Node(h.id).Standing != ledger.Gone {
+				mayHave++
+			}
+		}
+		if !copied && mayHave < 2 {
 			shards = append(shards, shard.Shard)
 		}
 	}

@@ -43,3 +43,37 @@ func TestAShardComesBackFromANodeThatWasReleasedWhileAway(t *testing.T) {
 		})
 	}
 }
+
+// The shard stands still from node 3's last batch until a pin. Its members then lose that epoch, and keep the newest.
+func TestAFormerHolderStaysUntilItsPinHasBeenCopied(t *testing.T) {
+	for name, found := range map[string]bool{"found again": true, "still leaving": false} {
+		t.Run(name, func(t *testing.T) {
+			l := shortWindow()
+			l.nodes = 4
+			l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+			c := scenario(t, l)
+			c.seals(2)
+			c.nodes[2].stop()
+			c.mover = 3
+			c.await("the move", func() bool { return len(c.shard().Leaving) > 0 })
+			c.mover = 0
+			if c.seals(1); found {
+				c.await("the release", func() bool { return len(c.shard().Leaving) == 0 })
+			}
+			pin := c.pin(c.epoch())
+			c.blockRepairsTo(c.shard().Cut.Seq)
+			c.put(keyName(1))
+			for _, id := range c.shard().Members {
+				c.wipe(c.process(id))
+				c.await("a repair", func() bool { return c.caughtUp(c.process(id)) })
+			}
+			// The copy takes a while, as a large one would.
+			c.nodes[2].resume()
+			c.seals(2 * l.window)
+			c.Blocked = nil
+			c.awaitPins()
+			c.membersProve(pin)
+			c.await("node 3 to be released", func() bool { return len(c.shard().Leaving) == 0 })
+		})
+	}
+}
