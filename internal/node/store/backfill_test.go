@@ -204,13 +204,7 @@ func TestADamagedCopyOfAPinDoesNotReplaceTheNewestRecords(t *testing.T) {
 func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
 	var meanwhile func()
 	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
-	s := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if f := meanwhile; f != nil && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, rows.TableSuffix) {
-			meanwhile = nil
-			f()
-		}
-		return nil
-	})), smallFiles())
+	s := openStore(t, beforeTables(&meanwhile), smallFiles())
 	first := seal(t, peer, peer.Empty(0, nil, nil), puts(0, 1, usual))
 	second := seal(t, peer, first, puts(0, 1, []byte("changed")))
 	repairTo(t, s, peer, seal(t, peer, second, puts(0, 1, usual)))
@@ -228,4 +222,44 @@ func TestAFoldMergesNoRowsAroundABackfill(t *testing.T) {
 		t.Fatal("nothing was folded")
 	}
 	check(t, s.Check(0, 3))
+}
+
+// A repair to batch 3 was cut short, and left a row that repeats the pin's. When a fold has read
+// the two, one repair brings batch 2, and the next finds that it need not store that row again.
+func TestAFoldKeepsARepeatThatIsAheadOfTheLastStep(t *testing.T) {
+	var meanwhile func()
+	peer, usual := openStore(t, vfs.NewMem(), smallFiles()), make([]byte, 1500)
+	s := openStore(t, beforeTables(&meanwhile), smallFiles())
+	first := seal(t, peer, peer.Empty(0, nil, nil), puts(0, 1, usual))
+	second := seal(t, peer, first, puts(0, 1, []byte("changed")))
+	third := seal(t, peer, second, puts(0, 1, usual))
+	seal(t, s, s.Empty(0, nil, nil), puts(0, 1, usual))
+	s.Pin(0, []uint64{1})
+	to, err := s.Describe(0, 3, nil, nil, third.pageList())
+	check(t, err)
+	r, err := s.Rebuild(to)
+	check(t, err)
+	p, err := peer.PageAt(third, 0)
+	check(t, err)
+	check(t, r.PutPages([]uint32{0}, [][]Change{{{Key: p.Records[0].Key, Value: usual}}}))
+	meanwhile = func() {
+		check(t, copyVersion(s, s.Rebuild, peer, second))
+		check(t, copyVersion(s, s.Rebuild, peer, third))
+	}
+	s.Prune(0, 1, nil)
+	if tidy(t, s); meanwhile != nil {
+		t.Fatal("nothing was folded")
+	}
+	check(t, s.Check(0, 3))
+}
+
+// beforeTables returns a disk that calls and clears *meanwhile when a table is next written.
+func beforeTables(meanwhile *func()) vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if f := *meanwhile; f != nil && op.Kind == errorfs.OpFileWrite && strings.Contains(op.Path, rows.TableSuffix) {
+			*meanwhile = nil
+			f()
+		}
+		return nil
+	}))
 }
