@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
@@ -55,13 +56,17 @@ func TestOnlyAPublisherInGoodStandingIsNoStranger(t *testing.T) {
 		near, far := net.Pipe()
 		client := tls.Client(near, authority.Credential(t, id).ClientConfig(func(pki.Identity) bool { return true }))
 		go func() { _ = client.Handshake() }()
-		under := conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(far), conns.NewLine())
-		c, _, err := handshake(under, config, revoked.Covers)
+		port := conns.NewPort(conns.Limits{Connections: 2, MemoryBytes: 1 << 20})
+		stranger, newcomer := net.Pipe()
+		port.Admit(stranger).Use(time.Hour)
+		c, _, err := handshake(conns.NewUnderTLS(port.Admit(far), conns.NewLine()), config, revoked.Covers)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if want := id.String() == good.String(); c.publisher != want {
-			t.Errorf("%v is trusted: got %v, want %v", id, c.publisher, want)
+		port.Admit(newcomer) // Of two strangers, the one that is less used gives up its place.
+		kept := far.SetDeadline(time.Time{}) == nil
+		if want := id.String() == good.String(); c.publisher != want || kept != want {
+			t.Errorf("%v is trusted: got %v, and keeps its place: got %v; want %v", id, c.publisher, kept, want)
 		}
 	}
 }
