@@ -66,11 +66,12 @@ const (
 	// Unknown means that the write may or may not be applied, now or later.
 	// Write.RetryOf makes it safe to try again.
 	Unknown = Outcome(wire.Unknown)
-	// Sealed means that a proof at Result.Epoch shows the write.
+	// Sealed means that a proof at Result.Epoch shows the write. That is the primary's word until it is read.
 	Sealed = Outcome(wire.Sealed)
-	// Superseded means that a later write to the key landed in the same epoch.
+	// Superseded means that a later write to the key landed in the same epoch, by the primary's word.
 	Superseded = Outcome(wire.Superseded)
-	// Refused means that no attempt was applied, and none ever will be.
+	// Refused means that no attempt was applied, and none ever will be. If a node got the write, that is
+	// its word, which no proof backs: a dishonest one can still apply it while its id lasts, about two minutes.
 	Refused = Outcome(wire.Refused)
 )
 

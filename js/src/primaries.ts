@@ -27,7 +27,7 @@ const REASONS = [
 
 /** How a write, or one attempt at it, ended. */
 export interface Verdict {
-  /** Only `sealed` is an acknowledgement. */
+  /** Only `sealed` is an acknowledgement. Each is a node's word: a dishonest one can apply a `refused` write for about two minutes. */
   outcome: (typeof OUTCOMES)[number];
   /** With `sealed`, `superseded` and the reason `condition_failed`. */
   epoch?: number;
