@@ -9,7 +9,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
-- [After 1,048,576 revocations no credential can be revoked, and no node removed](bugs/revocations-never-end.md)
+- [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 
 ### Crash
 
@@ -116,6 +116,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One operator could use up all 262,144 revocations, and so escape its own](bugs/full-revocations-block-everything.md)
 - [Nodes took a write key of small order, for which one constant signature fits every write](bugs/k24-small-order-write-key.md)
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
+- [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
 - [One retired sealer can make itself every sealer of a process that returns from its first folder](bugs/retired-sealer-captures-first-folder.md)

@@ -73,7 +73,8 @@ func (a *app) revokeFile(cmd *cobra.Command, file string) error {
 }
 
 func (a *app) revoke(cmd *cobra.Command, what string, fingerprints []wire.Hash, holders []pki.Identity) error {
-	epoch, err := a.amend(cmd, wire.Amendment{Revoke: fingerprints})
+	ofOperators := !slices.ContainsFunc(holders, func(id pki.Identity) bool { return id.Role != pki.Operator })
+	epoch, err := a.amend(cmd, wire.Amendment{Revoke: fingerprints, OfOperators: ofOperators})
 	for i := 0; i < len(holders) && err == nil; i++ {
 		id := holders[i]
 		if id.Role == pki.Operator {

@@ -34,6 +34,8 @@ type Amendment struct {
 	By Grantor
 	// Lapsed has the SHA-256 of each certificate for unsigned writes that is revoked or has expired.
 	Lapsed []Hash
+	// OfOperators says that all of Revoke are operators', which have room that publishers' cannot take.
+	OfOperators bool
 }
 
 // A Grantor has the fingerprints of an operator's key and name, either of which may be revoked.
@@ -63,6 +65,7 @@ func (a *Amendment) WalkLast(c *codec.C) {
 		c.Fail("an empty grantor")
 	}
 	codec.List(c, &a.Lapsed)
+	c.Bool(&a.OfOperators)
 }
 
 // WalkFirst walks the parts that every version of a log entry starts with.

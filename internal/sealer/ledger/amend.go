@@ -32,6 +32,9 @@ func (l *Ledger) amendOnce(a *wire.Amendment) error {
 	before := l.Freeze()
 	err := l.amend(a)
 	if err != nil {
+		for _, r := range l.Revoked[len(before.Revoked):] {
+			delete(l.revoked, r.Fingerprint)
+		}
 		l.State = *before
 		l.Freeze()
 	}
@@ -68,7 +71,7 @@ func (l *Ledger) amend(a *wire.Amendment) error {
 		present bool
 		apply   func() error
 	}{
-		{len(a.Revoke) > 0, func() error { return l.revokeAll(a.Revoke, a.By) }},
+		{len(a.Revoke) > 0, func() error { return l.revokeAll(a.Revoke, a.OfOperators, a.By) }},
 		{len(a.Unsigned) > 0, func() error { return l.allowUnsigned(a.Unsigned, a.By) }},
 		{a.Lease != nil, func() error { return l.lease(a.Lease) }},
 		{a.Drain != 0, func() error { return l.setStanding(a.Drain, Draining) }},
@@ -281,10 +284,10 @@ func (l *Ledger) remove(p wire.Peer, force bool, unchecked uint64) error {
 		return err
 	}
 	if !l.IsRevoked(n.Key) {
-		if err := l.roomToRevoke(); err != nil {
+		if err := l.roomInEarlierList(); err != nil {
 			return err
 		}
-		l.addRevocation(n.Key)
+		l.addRevocation(n.Key) // No limit applies, since each node is removed once.
 	}
 	l.forgive(p)
 	l.MapVersion++

@@ -19,8 +19,9 @@ const (
 	// Operators can pin MaxPins epochs, and leases as many more, with MaxPins leases of each.
 	MaxPins        = 64
 	MaxInvitations = 4096
-	// Past SharedRevocations each operator's name has OwnRevocations more, so that none can use up
-	// the others' right to revoke it. MaxRevocations keeps a snapshot within one message.
+	// Past SharedRevocations each operator's name has OwnRevocations more for publishers, and as many
+	// for operators, so that none can use up the right to revoke it. At MaxRevocations no more
+	// publishers are taken, since a snapshot and a node's first notice hold the list in one message.
 	SharedRevocations = 1 << 18
 	OwnRevocations    = 1024
 	MaxRevocations    = 1 << 20
@@ -33,7 +34,8 @@ const (
 // A Ledger is a State that entries can be applied to.
 type Ledger struct {
 	State
-	params scheme.Params
+	params  scheme.Params
+	revoked map[wire.Hash]bool // the fingerprints in Revoked
 	// A frozen State shares Shards and Nodes until they are next written.
 	sharedShards, sharedNodes bool
 	earlier                   bool // as in the Entry that is being applied
@@ -88,8 +90,9 @@ func Restore(params scheme.Params, snapshot []byte) (*Ledger, error) {
 	return l, l.index()
 }
 
-// index fills in each node's Holds, and checks what the other code relies on.
+// index fills in each node's Holds and the set of revocations, and checks what the other code relies on.
 func (l *Ledger) index() error {
+	l.indexRevocations()
 	if len(l.Shards) != l.params.Shards() {
 		return errors.New("ledger: the snapshot belongs to a registry of another shape")
 	}

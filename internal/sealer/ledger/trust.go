@@ -14,8 +14,14 @@ import (
 // This file keeps whom the registry no longer trusts, and where it trusts more than usual.
 
 // IsRevoked reports whether the fingerprint of a key or a name is revoked.
-func (s *State) IsRevoked(fingerprint wire.Hash) bool {
-	return slices.ContainsFunc(s.Revoked, func(r wire.Revocation) bool { return r.Fingerprint == fingerprint })
+func (l *Ledger) IsRevoked(fingerprint wire.Hash) bool { return l.revoked[fingerprint] }
+
+// indexRevocations makes the set that spares each entry a search of the list.
+func (l *Ledger) indexRevocations() {
+	l.revoked = make(map[wire.Hash]bool, len(l.Revoked))
+	for _, r := range l.Revoked {
+		l.revoked[r.Fingerprint] = true
+	}
 }
 
 // RevokedFrom returns the epoch from which the last of some fingerprints is revoked, or zero if none is.
@@ -38,36 +44,42 @@ func (s *State) JudgedFrom(lag uint64) uint64 {
 	return s.Revoked[known-1].Epoch
 }
 
-func (s *State) hasRevoked(g wire.Grantor) bool {
-	return g != wire.Grantor{} && (s.IsRevoked(g.Key) || s.IsRevoked(g.Name))
+func (l *Ledger) hasRevoked(g wire.Grantor) bool {
+	return g != wire.Grantor{} && (l.IsRevoked(g.Key) || l.IsRevoked(g.Name))
 }
 
-// A Revoker counts what one operator has revoked past SharedRevocations.
+// A Revoker counts the publishers, or the operators, that one operator has revoked past SharedRevocations.
 type Revoker struct {
-	Name  wire.Hash
-	Count uint32
+	Name        wire.Hash
+	OfOperators bool
+	Count       uint32
 }
 
 // Walk implements codec.Walker.
 func (r *Revoker) Walk(c *codec.C) {
 	r.Name.Walk(c)
+	c.Bool(&r.OfOperators)
 	codec.Uint(c, &r.Count)
 }
 
 // revokeAll also ends what an operator among the fingerprints has granted: the invitations that
 // are not used, and the allowances to write unsigned. An invitation of unknown origin may be its.
-func (l *Ledger) revokeAll(fingerprints []wire.Hash, by wire.Grantor) error {
+func (l *Ledger) revokeAll(fingerprints []wire.Hash, ofOperators bool, by wire.Grantor) error {
+	free := max(len(l.Revoked), SharedRevocations)
 	for _, fingerprint := range fingerprints {
 		if l.IsRevoked(fingerprint) {
 			continue
 		}
-		if err := cmp.Or(l.roomToRevoke(), l.chargeRevocation(by.Name)); err != nil {
+		if err := l.roomInEarlierList(); err != nil {
 			return err
 		}
 		l.addRevocation(fingerprint)
 	}
 	if l.earlier {
 		return nil
+	}
+	if err := l.chargeRevocations(len(l.Revoked)-free, by.Name, ofOperators); err != nil {
+		return err
 	}
 	revoked := func(g wire.Grantor) bool {
 		return slices.Contains(fingerprints, g.Key) || slices.Contains(fingerprints, g.Name)
@@ -77,31 +89,40 @@ func (l *Ledger) revokeAll(fingerprints []wire.Hash, by wire.Grantor) error {
 	return nil
 }
 
-func (l *Ledger) roomToRevoke() error {
-	if len(l.Revoked) >= MaxRevocations || l.earlier && len(l.Revoked) >= SharedRevocations {
-		return fmt.Errorf("a registry has at most %d revocations", MaxRevocations)
+// roomInEarlierList applies the one limit that entries of an earlier version had for all revocations.
+func (l *Ledger) roomInEarlierList() error {
+	if l.earlier && len(l.Revoked) >= SharedRevocations {
+		return fmt.Errorf("a registry has at most %d revocations", SharedRevocations)
 	}
 	return nil
 }
 
-func (l *Ledger) chargeRevocation(name wire.Hash) error {
-	if len(l.Revoked) < SharedRevocations || l.earlier {
+// chargeRevocations counts the list's last n against the operator of that name. Nothing shows whose
+// a fingerprint is, so ofOperators is only that operator's word, and spends only its own room.
+func (l *Ledger) chargeRevocations(n int, name wire.Hash, ofOperators bool) error {
+	if n <= 0 {
 		return nil
 	}
-	l.Revokers = slices.Clone(l.Revokers)
-	i := slices.IndexFunc(l.Revokers, func(r Revoker) bool { return r.Name == name })
-	if i < 0 {
-		i, l.Revokers = len(l.Revokers), append(l.Revokers, Revoker{Name: name})
+	if len(l.Revoked) > MaxRevocations && !ofOperators {
+		return fmt.Errorf("publishers can be revoked only until a registry has %d revocations", MaxRevocations)
 	}
-	if l.Revokers[i].Count++; l.Revokers[i].Count > OwnRevocations {
-		return fmt.Errorf("past %d revocations each operator can make %d more, and this one has: issue a credential for another operator", SharedRevocations, OwnRevocations)
+	l.Revokers = slices.Clone(l.Revokers)
+	i := slices.IndexFunc(l.Revokers, func(r Revoker) bool { return r.Name == name && r.OfOperators == ofOperators })
+	if i < 0 {
+		i, l.Revokers = len(l.Revokers), append(l.Revokers, Revoker{Name: name, OfOperators: ofOperators})
+	}
+	if l.Revokers[i].Count += uint32(n); l.Revokers[i].Count > OwnRevocations {
+		return fmt.Errorf("past %d revocations each operator can revoke %d more publishers and as many operators, and this would be more: "+
+			"issue a credential for another operator", SharedRevocations, OwnRevocations)
 	}
 	return nil
 }
 
-// addRevocation revokes from the next epoch on, which is when the nodes hear of it.
+// addRevocation revokes from the next epoch on, which is when the nodes hear of it. The
+// list is too long to copy, and need not be: a frozen State reads no further than its own length.
 func (l *Ledger) addRevocation(fingerprint wire.Hash) {
-	l.Revoked = with(l.Revoked, wire.Revocation{Fingerprint: fingerprint, Epoch: l.Epoch + 1})
+	l.Revoked = append(l.Revoked, wire.Revocation{Fingerprint: fingerprint, Epoch: l.Epoch + 1})
+	l.revoked[fingerprint] = true
 }
 
 // An Unsigned is a publisher's certificate whose writes need no signature, or lately needed none.

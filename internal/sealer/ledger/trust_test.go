@@ -87,22 +87,72 @@ func TestLapsedCredentialsGiveUpTheirPlaces(t *testing.T) {
 	}
 }
 
-func TestNoOperatorUsesUpTheOthersRevocations(t *testing.T) {
+func fingerprint(i int) (h wire.Hash) {
+	binary.BigEndian.PutUint64(h[8:], uint64(i+1))
+	return h
+}
+
+// fingerprints returns n that differ from each other, and from those of any other first.
+func fingerprints(first byte, n int) (all []wire.Hash) {
+	for i := range n {
+		all = append(all, fingerprint(i))
+		all[i][0] = first
+	}
+	return all
+}
+
+// having returns a ledger with n revocations, of fingerprint(0) and on.
+func having(t *testing.T, n int) *Ledger {
 	l := started(t)
-	fingerprint := func(i int) (h wire.Hash) {
-		binary.BigEndian.PutUint64(h[8:], uint64(i+1))
-		return h
+	l.Revoked = make([]wire.Revocation, n)
+	for i := range l.Revoked {
+		l.Revoked[i].Fingerprint = fingerprint(i)
 	}
-	for i := range SharedRevocations {
-		l.Revoked = append(l.Revoked, wire.Revocation{Fingerprint: fingerprint(i)})
-	}
-	l.Revokers = []Revoker{{alice.Name, OwnRevocations - 1}}
-	amend(t, l, by(alice, revoking(fingerprint(-2))), "")
+	l.indexRevocations()
+	return l
+}
+
+func revokingOperators(fingerprints ...wire.Hash) wire.Amendment {
+	return wire.Amendment{Revoke: fingerprints, OfOperators: true}
+}
+
+func TestNoOperatorUsesUpTheOthersRevocations(t *testing.T) {
+	l := having(t, SharedRevocations)
+	amend(t, l, by(alice, revoking(fingerprints(1, OwnRevocations)...)), "")
 	amend(t, l, by(alice, revoking(fingerprint(-3))), "another operator")
+	amend(t, l, by(alice, revokingOperators(fingerprints(2, OwnRevocations)...)), "")
+	l = reopened(t, l)
+	amend(t, l, by(alice, revokingOperators(fingerprint(-3))), "another operator")
 	amend(t, l, by(alice, wire.Amendment{Remove: 5}), "")
 	amend(t, l, by(bob, revoking(alice.Name)), "")
 	if !l.IsRevoked(fingerprint(0)) || !l.IsRevoked(alice.Name) {
 		t.Error("a revocation is missing")
+	}
+}
+
+func TestPublishersLeaveRoomToRevokeOperatorsAndRemoveNodes(t *testing.T) {
+	l := having(t, MaxRevocations-OwnRevocations)
+	amend(t, l, by(alice, revoking(fingerprints(1, OwnRevocations)...)), "")
+	amend(t, l, by(bob, invite(1, wire.PeerInfo{Addr: "x:1"})), "")
+	node := l.Node(5).Key
+	amend(t, l, by(alice, wire.Amendment{Remove: 5}), "")
+	amend(t, l, by(alice, revokingOperators(bob.Name)), "")
+	amend(t, l, wire.Amendment{Join: &wire.Join{Digest: wire.Hash{1}, Key: wire.Hash{9}}}, "revoked")
+	if l = reopened(t, l); !l.IsRevoked(fingerprint(0)) || !l.IsRevoked(node) || !l.IsRevoked(bob.Name) {
+		t.Error("a revocation is missing")
+	}
+}
+
+func TestARevocationDoesNotCopyTheList(t *testing.T) {
+	l, copies := having(t, 1000), 0
+	for _, next := range fingerprints(1, 200) {
+		before := l.Freeze()
+		if amend(t, l, by(alice, revoking(next, fingerprint(7), next)), ""); &l.Revoked[0] != &before.Revoked[0] {
+			copies++
+		}
+	}
+	if len(l.Revoked) != 1200 || copies > 1 {
+		t.Errorf("got %d revocations with %d copies, want 1200 with one", len(l.Revoked), copies)
 	}
 }
 
@@ -140,7 +190,7 @@ func TestARefusedAmendmentChangesNothing(t *testing.T) {
 	before := string(codec.Append(nil, &l.State))
 	amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{at(1, "a:1"), at(2, "c:1")}}, "already has the address")
 	amend(t, l, wire.Amendment{Pin: []uint64{0}, Revoke: []wire.Hash{{7}}, Drain: 9}, "no node")
-	if string(codec.Append(nil, &l.State)) != before {
+	if string(codec.Append(nil, &l.State)) != before || l.IsRevoked(wire.Hash{7}) {
 		t.Error("the state has changed")
 	}
 }
@@ -172,10 +222,5 @@ func TestEntriesOfAnEarlierVersionKeepTheirRules(t *testing.T) {
 }
 
 func TestARegistryThatHasRevokedVeryManyCanRevokeMore(t *testing.T) {
-	l := started(t)
-	l.Revoked = make([]wire.Revocation, MaxRevocations)
-	for i := range l.Revoked {
-		binary.BigEndian.PutUint64(l.Revoked[i].Fingerprint[8:], uint64(i+1))
-	}
-	known.Bug(t, "revocations-never-end", l.revokeAll([]wire.Hash{bob.Key}, alice))
+	known.Bug(t, "revocations-never-end", having(t, MaxRevocations).revokeAll([]wire.Hash{fingerprint(-3)}, false, alice))
 }

@@ -1,12 +1,18 @@
 package e2e
 
 import (
+	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 func TestRevokeReturnsOnlyOnceItWorks(t *testing.T) {
@@ -49,4 +55,29 @@ func TestRevokeRefusesWhatWasNeverIssued(t *testing.T) {
 	acme.text(t, 0, "put", "k", "v")
 	alice.text(t, 0, "revoke", "publisher", "acme", "--unlisted")
 	acme.text(t, exitRefused, "put", "k", "w")
+}
+
+func TestAnOperatorIsRevokedAfterVeryManyPublishers(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	alice := c.issue(t, "operator", "alice")
+	c.issue(t, "publisher", "acme", "--all-keys")
+	keys := make([]wire.Hash, ledger.SharedRevocations+ledger.OwnRevocations)
+	for i := range keys {
+		rand.Read(keys[i][:])
+	}
+	var revoking errgroup.Group
+	revoking.SetLimit(8)
+	op := c.Operator(t)
+	for some := range slices.Chunk(keys, 2000) { // A request holds no more.
+		revoking.Go(func() error {
+			_, err := op.Amend(t.Context(), wire.Amendment{Revoke: some})
+			return err
+		})
+	}
+	Check(t, revoking.Wait())
+	c.Run(t, "", "revoke", "publisher", "acme").want(t, exitRefused, "another operator")
+	alice.text(t, 0, "revoke", "publisher", "acme", "--unlisted")
+	c.Run(t, "", "revoke", "operator", "alice").want(t, 0, "every credential")
+	alice.text(t, exitRefused, "members")
 }
