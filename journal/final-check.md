@@ -472,7 +472,7 @@ Every change since `88a25dd` that removed a line of a test was read, except in b
 | `TestDishonestNodes` | A second wipe makes the liar the first to be asked for ids | It failed on two cores, where the honest node was always asked first |
 
 The weakened tests have since been put back: see [the stall](bugs/stall-narrows-the-window-for-long.md), [the slow link](bugs/window-overshoots-a-slow-link.md) and [overload](bugs/overload-delays-taken-writes.md).
-`TestBackupGetsADeadPrimarysLastBatchesFromTheOther` aims at its race again, and passes. `TestWatchCatchesLiesAcrossASplit` has nodes lie in the very epoch of a split, and fails without the check of the proof.
+`TestBackupGetsADeadPrimarysLastBatchesFromTheOther` aims at its race again, and passes. `TestWatchCatchesLiesAcrossASplit` has nodes lie in the very epoch of a split, and fails without the check of the proof. It also drops a record from a well-formed diff, has one liar among honest nodes, and compares the output with each epoch's records.
 
 ### The upgrade
 

@@ -45,9 +45,14 @@ func (s shell) text(t *testing.T, code int, args ...string) Output {
 	return out
 }
 
-func (s shell) lines(t *testing.T, code int, args ...string) (objects []object) {
+func (s shell) lines(t *testing.T, code int, args ...string) []object {
 	t.Helper()
-	for line := range strings.Lines(s.text(t, code, append(args, "--json")...).Stdout) {
+	return objectsIn(t, s.text(t, code, append(args, "--json")...).Stdout)
+}
+
+func objectsIn(t *testing.T, output string) (objects []object) {
+	t.Helper()
+	for line := range strings.Lines(output) {
 		var o object
 		decoder := json.NewDecoder(strings.NewReader(line))
 		decoder.UseNumber()

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"net/http"
@@ -12,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -21,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/proof"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog/rootlogtest"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
@@ -223,6 +226,32 @@ var showingOldPages = editing(httpwire.PathDiff, func(node string, r *http.Reque
 	}
 })
 
+// droppingARecord leaves a record out of a diff's pages. The watcher holds those of older.
+func droppingARecord(shape scheme.Shape, older map[string]string) lie {
+	return editing(httpwire.PathDiff, func(_ string, r *http.Request, reply *httpwire.Answer) {
+		var asked httpwire.Spans
+		body, _ := io.ReadAll(r.Body)
+		_ = codec.Decode(body, &asked) // The node has taken it.
+		held := slices.DeleteFunc(slices.Sorted(maps.Keys(older)), func(key string) bool {
+			return !slices.ContainsFunc(asked.Spans, func(s verify.Span) bool { return page.Within([]byte(key), s.Start, s.End) })
+		})
+		runs, err := proof.ParseDiff(reply.Proof, shape, len(held), func(i int) page.Record { return page.Record{Key: []byte(held[i])} })
+		if err != nil {
+			return // The truth then fails the test.
+		}
+		// The diff stays well formed, so that only the check against the root can tell.
+		for i := range runs {
+			run := &runs[i]
+			if c := run.Cells; len(c) > 2 && len(run.Path) == 0 && c[1].Held && c[2].Held {
+				c[2].Skipped += c[1].Skipped + 1
+				run.Cells, run.PageCells = slices.Delete(c, 1, 2), run.PageCells-1
+				break
+			}
+		}
+		reply.Proof = proof.AppendDiff(nil, runs)
+	})
+}
+
 func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 	t.Parallel()
 	c := Start(t, func(o *devcluster.Options) { o.Spec.Shards, o.Spec.Slots, o.Spec.PageRecords = 1, 16, 4 })
@@ -251,8 +280,10 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 	before, until := fmt.Sprint(older.Epoch), fmt.Sprint("--until=", older.Epoch+1)
 	honest.text(t, 0, "watch", "--prefix", watched, "--state", state, "--since", before, "--until", before)
 
+	dropping := droppingARecord(c.Client.Verifier().Key().Params().Shape, watchedAt(t, c.Client, older.Epoch))
 	for name, change := range map[string]lie{
 		"the pages are shown as they were": showingOldPages,
+		"a record is left out":             dropping,
 		"no page is shown": editing(httpwire.PathDiff, func(_ string, _ *http.Request, reply *httpwire.Answer) {
 			reply.Proof = proof.AppendDiff(nil, nil)
 		}),
@@ -262,7 +293,47 @@ func TestWatchCatchesLiesAcrossASplit(t *testing.T) {
 			t.Errorf("%s: got %q, want nothing after the start", name, out.Stdout)
 		}
 	}
-	honest.text(t, 0, "watch", "--prefix", watched, "--state", state, until)
+	// wantTruth checks a watch's output against the records of each epoch, up to that of the split.
+	wantTruth := func(lines []object, reached uint64) (changed bool) {
+		mirror := watchedAt(t, c.Client, reached)
+		replay(t, mirror, lines, func(line object, epoch uint64) {
+			line.want(t, "since", reached, "epoch", reached+1)
+			if want := watchedAt(t, c.Client, epoch); !maps.Equal(mirror, want) {
+				t.Errorf("at epoch %d the changes add up to %v, want %v", epoch, mirror, want)
+			}
+			reached, changed = epoch, changed || line.text("changes") != "0"
+		})
+		if reached != older.Epoch+1 {
+			t.Errorf("the watch ended at epoch %d, want %d", reached, older.Epoch+1)
+		}
+		return changed
+	}
+	wantTruth(honest.lines(t, 0, "watch", "--prefix", watched, "--state", state, until), older.Epoch)
+
+	// One liar among honest nodes is named, and hides nothing. It is the first to be asked across
+	// the split, and each other fails once, so that no hedge overtakes the lie.
+	var mu sync.Mutex
+	var asked []string
+	fooled, proxies := behindProxies(t, c, func(node string, r *http.Request, reply []byte) []byte {
+		if r.URL.Path != httpwire.PathDiff || r.URL.Query().Get("epoch") != fmt.Sprint(older.Epoch+1) {
+			return reply
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		again := slices.Contains(asked, node)
+		if asked = append(asked, node); node == asked[0] {
+			return dropping(node, r, reply)
+		} else if !again {
+			return nil
+		}
+		return reply
+	})
+	out := fooled.text(t, 0, "watch", "--json", "--prefix", watched, fmt.Sprint("--since=", first.Epoch), until)
+	mu.Lock()
+	defer mu.Unlock()
+	if !wantTruth(objectsIn(t, out.Stdout), first.Epoch) || len(asked) == 0 || !strings.Contains(out.Stderr, proxies[asked[0]]) {
+		t.Errorf("got %+v, want the changes and the liar", out)
+	}
 }
 
 func TestWatchCatchesLies(t *testing.T) {
