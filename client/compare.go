@@ -89,7 +89,7 @@ func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watch
 // a split or a long absence, any may have.
 func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, changed []watchedPage, err error) {
 	slots, err := c.client.ChangedSlots(ctx, pages[0].shard, c.older, c.newer)
-	if lacksEpoch(err) || codeOf(err) == httpwire.NotFound {
+	if cannotCompare(err) {
 		return nil, pages, nil
 	}
 	for _, p := range pages {
@@ -102,8 +102,14 @@ func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, chan
 	return same, changed, err
 }
 
-// lacksEpoch reports whether err says that no node has one of the two epochs. Any other
+// cannotCompare reports whether err says that the nodes may prove the newer epoch by itself, but not from
+// the older. One that was given a shard later needs a sealer for that, and without one says unavailable. Any other
 // refusal may pass, and is no reason to ask for more, least of all from an overloaded node.
+func cannotCompare(err error) bool {
+	return lacksEpoch(err) || codeOf(err) == httpwire.NotFound || codeOf(err) == httpwire.Unavailable
+}
+
+// lacksEpoch reports whether err says that no node has one of the two epochs.
 func lacksEpoch(err error) bool {
 	return codeOf(err) == httpwire.OutsideWindow || codeOf(err) == httpwire.NotHeld
 }
@@ -156,7 +162,7 @@ func (b *pageBatch) advance(r *verify.Range) {
 func (c comparison) refresh(ctx context.Context, b *pageBatch) error {
 	for len(b.spans) > 0 {
 		ranges, err := c.diff(ctx, b)
-		if lacksEpoch(err) {
+		if cannotCompare(err) {
 			return c.reread(ctx, b)
 		} else if err != nil {
 			return err

@@ -18,6 +18,6 @@ Fetching the whole window after each start needs no disk, but a sealer adds up e
 ask for at most 50 missed epochs a second, and for fewer with over 200 shard numbers, so a large registry relies on the other holders for those.
 
 **Test.** `TestEveryProvableEpochAnswersWithoutSealers`, `TestCutsThatAreFetchedApartAreAllKept`, `TestAStoredEpochThatIsWrongIsNotServedAndIsMended` and
-`TestAllNodesTogetherAskForLittleOfThePast`. The tester's script and its control pass. The simulation does not call `KeepPast`.
+`TestAllNodesTogetherAskForLittleOfThePast`, which counts 22 requests for 5 without the pacing. The tester's script and its control pass. The simulation does not call `KeepPast`.
 
 **Cost.** A node writes one file and deletes one in each epoch, of 64 bytes for each point of each replica's opening, and the deeds. Reads that memory answers are unchanged.

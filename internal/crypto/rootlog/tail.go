@@ -21,6 +21,7 @@ type Tail struct {
 
 	mu       sync.RWMutex
 	hashes   map[int64]keptHash // by stored hash index
+	headers  map[uint64]verify.Header
 	prunedAt uint64
 }
 
@@ -30,8 +31,10 @@ type keptHash struct {
 }
 
 // NewTail returns a Tail that remembers at least the given number of epochs, and
-// at most twice as many, at about 200 bytes each.
-func NewTail(epochs uint64) *Tail { return &Tail{epochs: epochs, hashes: map[int64]keptHash{}} }
+// at most twice as many, at about 300 bytes each.
+func NewTail(epochs uint64) *Tail {
+	return &Tail{epochs: epochs, hashes: map[int64]keptHash{}, headers: map[uint64]verify.Header{}}
+}
 
 // Add learns from a signed root that has been checked. It ignores one whose
 // checkpoint does not end with its own header.
@@ -45,6 +48,7 @@ func (t *Tail) Add(s *verify.SignedRoot) {
 		index := tlog.StoredHashIndex(level, int64(n))
 		t.hashes[index] = keptHash{hash, max(s.Epoch, t.hashes[index].epoch)}
 	}
+	t.headers[s.Epoch] = s.Header
 	hash := tlog.RecordHash(s.Leaf())
 	keep(0, s.Epoch, hash)
 	// Each set bit of the epoch stands for one subtree on the left. The lowest
@@ -62,7 +66,16 @@ func (t *Tail) Add(s *verify.SignedRoot) {
 	if s.Epoch > t.prunedAt+t.epochs {
 		t.prunedAt = s.Epoch
 		maps.DeleteFunc(t.hashes, func(_ int64, k keptHash) bool { return k.epoch+t.epochs < s.Epoch })
+		maps.DeleteFunc(t.headers, func(epoch uint64, _ verify.Header) bool { return epoch+t.epochs < s.Epoch })
 	}
+}
+
+// Header returns an epoch's header, unless that is too old, too new or was missed.
+func (t *Tail) Header(epoch uint64) (verify.Header, bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	header, ok := t.headers[epoch]
+	return header, ok
 }
 
 // Consistency returns the proof for verify.CheckConsistency, or ErrNotKept if it

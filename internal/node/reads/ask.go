@@ -17,18 +17,32 @@ const (
 	askTimeout = 6 * time.Second
 	// For silenceMemory after such a timeout no sealer is asked, since one read may need many answers.
 	silenceMemory = time.Second
+	// After that a reader waits for only briefTimeout, until some sealer has answered, however late.
+	// Another node may have what it wants, and one that forwards the read waits for 3 s.
+	briefTimeout = 500 * time.Millisecond
 )
 
 var errSealersSilent = httpwire.Errorf(httpwire.Unavailable, "asking a sealer: none answered within %v", askTimeout)
 
+// errBadSealer returns the refusal for a sealer's reply that fails its check, unless err is one already.
+func errBadSealer(what string, err error) error {
+	if refusal, ok := errors.AsType[*httpwire.Error](err); ok {
+		return refusal
+	}
+	return httpwire.Errorf(httpwire.Unavailable, "a sealer's %s: %v", what, err)
+}
+
 // ask returns a sealer's reply, or the refusal that its failure means to a reader.
 func ask[T wire.Message](s *Service, request wire.Message) (none T, _ error) {
+	timeout := askTimeout
 	if until := s.silentUntil.Load(); until != nil && s.cfg.Now().Before(*until) {
 		return none, errSealersSilent
+	} else if until != nil {
+		timeout = briefTimeout
 	}
 	var reply T
 	var err error
-	if !s.cfg.Within(askTimeout, func() { reply, err = askPatiently[T](s, request) }) {
+	if !s.cfg.Within(timeout, func() { reply, err = askPatiently[T](s, request) }) {
 		s.silentUntil.Store(new(s.cfg.Now().Add(silenceMemory)))
 		return none, errSealersSilent
 	}
@@ -44,12 +58,16 @@ func askPatiently[T wire.Message](s *Service, request wire.Message) (T, error) {
 	}
 	s.sealerRequests.Add(1)
 	reply, err := wire.As[T](s.cfg.Ask(request))
-	if err == nil {
-		return reply, nil
+	failure, refused := errors.AsType[*wire.Failure](err)
+	if err == nil || refused {
+		s.silentUntil.Store(nil)
 	}
-	if failure, ok := errors.AsType[*wire.Failure](err); ok && failure.Code == wire.TooOld {
+	switch {
+	case err == nil:
+		return reply, nil
+	case refused && failure.Code == wire.TooOld:
 		return none, httpwire.Errorf(httpwire.OutsideWindow, "%v", err)
-	} else if ok && failure.Code == wire.Busy {
+	case refused && failure.Code == wire.Busy:
 		return none, httpwire.Errorf(httpwire.Overloaded, "%v", err)
 	}
 	return none, httpwire.Errorf(httpwire.Unavailable, "asking a sealer: %v", err)

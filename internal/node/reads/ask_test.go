@@ -1,7 +1,9 @@
 package reads_test
 
 import (
+	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,6 +42,41 @@ func TestAReadWaitsOnlyOnceForSilentSealers(t *testing.T) {
 			t.Errorf("the sealers got %d requests, want another after a while", s.Counts().SealerRequests)
 		}
 		time.Sleep(sealersTime)
+	})
+}
+
+func TestReadersWaitOnlyBrieflyUntilASilentSealerAnswers(t *testing.T) {
+	c := readstest.New(t, readstest.Options{})
+	synctest.Test(t, func(t *testing.T) {
+		var paused atomic.Bool
+		s := must(reads.New(reads.Config{
+			Self: 1, Settings: c.Settings, Cores: 1, Now: time.Now, Within: wait.Within,
+			Ask: func(wire.Message) (wire.Message, error) {
+				if paused.Load() {
+					time.Sleep(15 * time.Second)
+					return nil, errors.New("silent")
+				}
+				time.Sleep(2 * time.Second)
+				return new(wire.Status), nil
+			},
+		}))
+		paused.Store(true)
+		_, _ = s.Status()
+		for range 20 {
+			time.Sleep(time.Second)
+			began := time.Now()
+			if _, _ = s.Status(); time.Since(began) > time.Second {
+				t.Errorf("a later reader waited for %v, and a node that forwards waits for 3 s", time.Since(began))
+			}
+		}
+		paused.Store(false)
+		time.Sleep(time.Minute)
+		_, _ = s.Status()
+		time.Sleep(2 * time.Second)
+		if _, err := s.Status(); err != nil {
+			t.Errorf("from a sealer that is back, and slow: %v", err)
+		}
+		time.Sleep(time.Minute)
 	})
 }
 

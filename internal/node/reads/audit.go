@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"sync"
 
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -19,8 +20,8 @@ type listing struct {
 	shards []httpwire.ShardCommitment
 }
 
-// Commitments returns every shard of an epoch in key order, as a sealer gives
-// them. The caller must not change them.
+// Commitments returns every shard of an epoch in key order, which a sealer gives
+// and which add up to the root. The caller must not change them.
 func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) {
 	if err := s.provable(s.view.Load(), epoch); err != nil {
 		return nil, err
@@ -35,13 +36,21 @@ func (s *Service) Commitments(epoch uint64) ([]httpwire.ShardCommitment, error) 
 	if err != nil {
 		return nil, err
 	}
-	if _, err := parseRoot(reply.SignedRoot, epoch); err != nil {
-		return nil, httpwire.Errorf(httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
-	}
-	l.epoch, l.shards = epoch, make([]httpwire.ShardCommitment, len(reply.Shards))
-	for i := range reply.Shards {
+	claims := make([]commitment.Claim, len(reply.Shards))
+	for i := range claims {
 		sp := rangeOf(&reply.Shards[i].ShardState)
-		l.shards[i] = httpwire.ShardCommitment{Shard: sp.shard, Lo: sp.lo, Hi: sp.hi, Data: reply.Shards[i].Data}
+		claims[i] = commitment.Claim{Shard: sp.shard, Lo: sp.lo, Hi: sp.hi, Data: reply.Shards[i].Data}
+	}
+	root, err := s.checkRoot(reply.SignedRoot, epoch)
+	if err == nil {
+		err = commitment.CheckSum(s.params, root.Root, claims)
+	}
+	if err != nil {
+		return nil, errBadSealer("commitments", err)
+	}
+	l.epoch, l.shards = epoch, make([]httpwire.ShardCommitment, len(claims))
+	for i, claim := range claims {
+		l.shards[i] = httpwire.ShardCommitment(claim)
 	}
 	return l.shards, nil
 }

@@ -95,7 +95,11 @@ func (s *Service) findSource(epoch uint64, key []byte, oneKey bool) (source, err
 	if h != nil {
 		return s.oldSource(cutName{epoch, h.shard}, key, oneKey, func() (*cut, error) { return s.recallCut(v, epoch, key) })
 	}
-	return source{}, s.elsewhere(key, nil, httpwire.NotHeld, "this node does not hold that key's shard")
+	var former []wire.Peer
+	if epoch < v.epoch && s.overdue(v) { // Otherwise today's holders learn them from a sealer.
+		former = s.likelyHolders(v, epoch, key)
+	}
+	return source{}, s.elsewhere(key, former, httpwire.NotHeld, "this node does not hold that key's shard")
 }
 
 // oldSource is sourceOf for a cut that costs something to make.
@@ -140,11 +144,11 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 	}
 	reply, err := ask[*wire.EpochReply](s, request)
 	if refusal, ok := errors.AsType[*httpwire.Error](err); ok && refusal.Code != httpwire.OutsideWindow {
-		return nil, s.elsewhere(key, nil, refusal.Code, "%s", refusal.Message)
+		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), refusal.Code, "%s", refusal.Message)
 	} else if err != nil {
 		return nil, err
 	}
-	root, err := parseRoot(reply.SignedRoot, epoch)
+	root, err := s.checkRoot(reply.SignedRoot, epoch)
 	if err == nil && (len(reply.Shards) != 1 || !reply.Shards[0].Covers(key)) {
 		err = errors.New("it lacks the key's shard")
 	}
@@ -152,7 +156,7 @@ func (s *Service) fetchCut(v *view, epoch uint64, key []byte) (*cut, error) {
 		err = s.checkTops(root, reply.Shards)
 	}
 	if err != nil {
-		return nil, s.elsewhere(key, nil, httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
+		return nil, s.elsewhere(key, s.likelyHolders(v, epoch, key), httpwire.Unavailable, "a sealer's record of epoch %d: %v", epoch, err)
 	}
 	s.keepRoot(root)
 	sealed := &reply.Shards[0]
@@ -172,7 +176,7 @@ func (s *Service) cuts(ask func(*Service, wire.Message) (*wire.EpochReply, error
 	if err != nil {
 		return nil, err
 	}
-	root, err := parseRoot(reply.SignedRoot, epoch)
+	root, err := s.checkRoot(reply.SignedRoot, epoch)
 	if err != nil {
 		return nil, err
 	}
@@ -181,39 +185,6 @@ func (s *Service) cuts(ask func(*Service, wire.Message) (*wire.EpochReply, error
 	}
 	s.noteFetched(root, reply.Shards)
 	return reply.Shards, nil
-}
-
-// formerHolders returns who may have key as of c's epoch, besides those who hold it now.
-func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
-	return s.withPinHolders(c, s.holdersThen(c, key))
-}
-
-// withPinHolders puts today's members of c's shard before its former holders, if its epoch is
-// pinned. They keep all of the cut, also the keys that have split off since.
-func (s *Service) withPinHolders(c *cut, former []wire.Peer) []wire.Peer {
-	if !slices.Contains(s.view.Load().pins, c.epoch) {
-		return former
-	}
-	route, _ := s.route(c.lo)
-	return slices.Concat(route.Members, slices.DeleteFunc(slices.Clone(former), func(p wire.Peer) bool { return slices.Contains(route.Members, p) }))
-}
-
-// holdersThen returns who held key at c's epoch. The shard's record of today may
-// name none of them, since the upper half of a split inherits no leaving holders.
-func (s *Service) holdersThen(c *cut, key []byte) []wire.Peer {
-	v, name := s.view.Load(), cutName{c.epoch, c.shard}
-	if c.former != nil || c.epoch == v.epoch {
-		return c.former
-	}
-	if known, ok := s.oldCuts.get(name); ok && known.former != nil && known.covers(key) {
-		return known.former
-	}
-	fetched, err := s.fetchCut(v, c.epoch, key)
-	if err != nil {
-		return nil
-	}
-	s.oldCuts.put(name, fetched, cutBytes)
-	return fetched.former
 }
 
 func (s *Service) sourceOf(c *cut, key []byte, glance bool) (source, error) {

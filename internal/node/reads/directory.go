@@ -269,7 +269,8 @@ func (s *Service) elsewhere(key []byte, former []wire.Peer, code httpwire.Code, 
 	if i := slices.Index(peers, route.Primary); i > 0 && len(route.Mirrors) == 0 {
 		peers[0], peers[i] = peers[i], peers[0]
 	}
-	peers = slices.Concat(former[:min(len(former), maxSuggestions/2)], peers, leaving)
+	first := min(len(former), maxSuggestions/2)
+	peers = slices.Concat(former[:first], peers, leaving, former[first:])
 	refusal := httpwire.Errorf(code, format, args...)
 	for i, p := range peers {
 		if p == s.cfg.Self || slices.Contains(peers[:i], p) || len(refusal.Nodes) == maxSuggestions {

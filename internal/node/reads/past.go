@@ -15,7 +15,7 @@ import (
 )
 
 // This file keeps on disk what reads of the past need from the sealers, so that they go on when
-// no sealer answers: the openings of the provable epochs, and the root log's hashes.
+// no sealer answers: the openings of the provable epochs, and the root log's hashes and headers.
 //
 // The folder is only a cache. Nothing in it is synced, all is checked against a signed
 // root whenever it is read, and what is missing or wrong is fetched again.
@@ -35,23 +35,28 @@ const (
 
 var errPastSlow = errors.New("the disk is slow")
 
-// A pastName names a file: a tile of the root log, or with epochLevel an epoch.
+// A pastName names a file: a tile of the root log, with headerLevel the headers under one, or with epochLevel an epoch.
 type pastName struct {
 	level  int
 	number uint64
 }
 
-const epochLevel = -1
+const headerLevel, epochLevel = -1, -2
 
 func (n pastName) String() string {
-	if n.level == epochLevel {
+	switch n.level {
+	case epochLevel:
 		return fmt.Sprint("epoch.", n.number)
+	case headerLevel:
+		return fmt.Sprint("headers.", n.number)
 	}
 	return fmt.Sprint("tile.", n.level, ".", n.number)
 }
 
 func parsePastName(text string) (n pastName, ok bool) {
-	if _, err := fmt.Sscanf(text, "tile.%d.%d", &n.level, &n.number); err != nil {
+	if _, err := fmt.Sscanf(text, "headers.%d", &n.number); err == nil {
+		n.level = headerLevel
+	} else if _, err := fmt.Sscanf(text, "tile.%d.%d", &n.level, &n.number); err != nil {
 		n.level = epochLevel
 		_, _ = fmt.Sscanf(text, "epoch.%d", &n.number) // Any other text fails the comparison.
 	}
@@ -66,7 +71,7 @@ type past struct {
 	fetched map[uint64]*epochRecord // by Cuts, and not yet written
 
 	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
-	// is known to be right: so many hashes of a tile, or 1 for an epoch. Or it has doubtedFile.
+	// is known to be right: so many hashes or headers, or 1 for an epoch. Or it has doubtedFile.
 	files  map[pastName]int
 	credit time.Duration // for requests to the sealers
 }
@@ -105,7 +110,9 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 	err = errors.Join(err, e, s.keepTiles(v, tiles))
 	if err == nil {
 		s.fetchEpochs(v, missed)
-	} else if errors.Is(err, fs.ErrNotExist) {
+		err = s.keepHeaders(v, tiles)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		p.files = nil // The folder was deleted.
 	}
 	return rest, err

@@ -109,11 +109,7 @@ func (s *Service) storedEpoch(epoch uint64, wanted func(*wire.SealedShard) bool)
 		if err != nil {
 			return got, err
 		}
-		signed, err := s.key.Load().CheckSignedRoot(r.signedRoot)
-		if err != nil {
-			return got, err
-		}
-		if got.root, err = rootOf(signed, r.signedRoot, epoch); err != nil {
+		if got.root, err = s.checkRoot(r.signedRoot, epoch); err != nil {
 			return got, err
 		}
 		got.shards = slices.DeleteFunc(r.shards, func(shard wire.SealedShard) bool { return !wanted(&shard) })

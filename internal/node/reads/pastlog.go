@@ -17,7 +17,7 @@ import (
 // tlog.TileHashReader, which checks each against the newest signed root.
 
 const (
-	// defaultLogEpochs take 32 MiB, and at 2 s each are 24 days.
+	// defaultLogEpochs take 32 MiB, their headers 48 MiB, and at 2 s each are 24 days.
 	defaultLogEpochs = 1 << 20
 	tileWidth        = 1 << wire.TileHeight
 	// tileGap is mayAsk's gap for one tile, with the few that it is checked by.
@@ -38,6 +38,9 @@ func wantedTiles(v *view, epochs uint64) tileSet {
 func tileOver(epoch uint64, level int) uint64 { return epoch >> (wire.TileHeight * (level + 1)) }
 
 func (t tileSet) has(name pastName) bool {
+	if name.level == headerLevel {
+		name.level = 0
+	}
 	return name.level >= 0 && (name.number >= tileOver(t.first, name.level) ||
 		slices.ContainsFunc(t.pins, func(pin uint64) bool { return tileOver(pin, name.level) == name.number }))
 }
@@ -114,33 +117,34 @@ func (s *Service) localTile(tile tlog.Tile) ([]byte, error) {
 	return data, err
 }
 
-func (s *Service) fetchTile(tile tlog.Tile) ([]byte, error) {
-	reply, err := askPatiently[*wire.TileReply](s, &wire.TileRequest{Tile: tile})
+func (s *Service) fetchTile(ask func(*Service, wire.Message) (*wire.TileReply, error), tile tlog.Tile) ([]byte, error) {
+	reply, err := ask(s, &wire.TileRequest{Tile: tile})
 	if err != nil {
 		return nil, err
 	}
 	return reply.Data, nil
 }
 
-// storedConsistency is Consistency from the disk.
-func (s *Service) storedConsistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
-	v := s.view.Load()
-	if v.empty() || newSize > v.latest().root.LogSize {
-		return nil, rootlog.ErrNotKept
-	}
-	return readPast(s, func() ([]tlog.Hash, error) {
+// sealersLog reads the log up to root from a sealer, for a reader.
+func (s *Service) sealersLog(root *Root) tlog.HashReader {
+	return tileReader{read: func(tile tlog.Tile) ([]byte, error) { return s.fetchTile(ask, tile) }}.under(root)
+}
+
+// readStoredLog runs use for a reader, on what the disk and memory have of the log up to root.
+func readStoredLog[T any](s *Service, root *Root, use func(tlog.HashReader) (T, error)) (T, error) {
+	return readPast(s, func() (T, error) {
 		var used []pastName
-		proof, err := rootlog.ProveConsistency(oldSize, newSize, tileReader{read: func(tile tlog.Tile) ([]byte, error) {
+		result, err := use(tileReader{read: func(tile tlog.Tile) ([]byte, error) {
 			used = append(used, nameOf(tile))
 			return s.localTile(tile)
-		}}.under(v.latest().root))
+		}}.under(root))
 		if errors.Is(err, rootlog.ErrNotKept) {
 			used = used[max(0, len(used)-1):]
 		}
 		for i := 0; i < len(used) && err != nil; i++ {
 			s.past.doubt(used[i])
 		}
-		return proof, err
+		return result, err
 	})
 }
 
@@ -166,7 +170,8 @@ func (s *Service) keepTiles(v *view, wanted tileSet) (diskErr error) {
 			if !s.mayAsk(tileGap) {
 				break
 			}
-			load(name, s.fetchTile) // One that no sealer has must not hold up the others.
+			// One that no sealer has must not hold up the others.
+			load(name, func(tile tlog.Tile) ([]byte, error) { return s.fetchTile(askPatiently, tile) })
 		}
 		if steps++; steps == pastStepFiles || diskErr != nil {
 			break

@@ -1,12 +1,11 @@
 package reads
 
 import (
-	"bytes"
 	"fmt"
 
 	"golang.org/x/mod/sumdb/tlog"
 
-	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -19,41 +18,51 @@ type Root struct {
 	Signed  []byte
 }
 
-// parseRoot parses the signed root of epoch, or with wire.NoEpoch of any. It
-// came from an authenticated sealer, so its signatures are left to clients.
-func parseRoot(signed []byte, epoch uint64) (*Root, error) {
-	parsed, err := verify.ParseSignedRoot(signed)
+func (r *Root) checkpoint() verify.Checkpoint {
+	return verify.Checkpoint{Size: r.LogSize, Hash: r.logHash}
+}
+
+func rootOf(signed *verify.SignedRoot) *Root {
+	return &Root{Header: signed.Header, LogSize: signed.Checkpoint.Size, logHash: signed.Checkpoint.Hash, Signed: signed.Bytes()}
+}
+
+// checkSigned checks the root of epoch, or with wire.NoEpoch of any, as a sealer makes it. Clients
+// blame the node for what it passes on, so nothing is left in the result that no signature covers.
+func (s *Service) checkSigned(data []byte, epoch uint64) (*verify.SignedRoot, error) {
+	signed, err := s.key.Load().CheckSignedRoot(data)
+	switch {
+	case err != nil:
+		return nil, err
+	case epoch != wire.NoEpoch && signed.Epoch != epoch:
+		return nil, fmt.Errorf("got the root of epoch %d, want %d", signed.Epoch, epoch)
+	case signed.Checkpoint.Size != signed.Epoch+1:
+		return nil, fmt.Errorf("the root of epoch %d is under a later checkpoint", signed.Epoch)
+	}
+	signed.Cosignatures = nil
+	return signed, nil
+}
+
+func (s *Service) checkRoot(data []byte, epoch uint64) (*Root, error) {
+	signed, err := s.checkSigned(data, epoch)
 	if err != nil {
 		return nil, err
 	}
-	return rootOf(parsed, signed, epoch)
-}
-
-func rootOf(parsed *verify.SignedRoot, signed []byte, epoch uint64) (*Root, error) {
-	if epoch != wire.NoEpoch && parsed.Epoch != epoch {
-		return nil, fmt.Errorf("got the root of epoch %d, want %d", parsed.Epoch, epoch)
-	}
-	// The copy lets the rest of the message go.
-	return &Root{Header: parsed.Header, LogSize: parsed.Checkpoint.Size, logHash: parsed.Checkpoint.Hash, Signed: bytes.Clone(signed)}, nil
+	return rootOf(signed), nil
 }
 
 // learnRoot checks a Notice's root, and extends the log and the registry key by it.
-func (s *Service) learnRoot(signed []byte, epoch uint64) (*Root, error) {
-	key := s.key.Load()
-	checked, err := key.CheckSignedRoot(signed)
+func (s *Service) learnRoot(data []byte, epoch uint64) (*Root, error) {
+	signed, err := s.checkSigned(data, epoch)
 	if err != nil {
 		return nil, err
 	}
-	root, err := rootOf(checked, signed, epoch)
+	key, err := s.key.Load().Follow(signed.Successions)
 	if err != nil {
-		return nil, err
-	}
-	if key, err = key.Follow(checked.Successions); err != nil {
 		return nil, err
 	}
 	s.key.Store(key)
-	s.tail.Add(checked)
-	return root, nil
+	s.tail.Add(signed)
+	return rootOf(signed), nil
 }
 
 func (s *Service) keepRoot(root *Root) { s.oldRoots.put(root.Epoch, root, int64(len(root.Signed))+256) }
@@ -63,15 +72,27 @@ func (s *Service) askRoot(epoch uint64) (*Root, error) {
 	if err != nil {
 		return nil, err
 	}
-	root, err := parseRoot(reply.SignedRoot, epoch)
+	root, err := s.checkRoot(reply.SignedRoot, epoch)
 	if err != nil {
-		return nil, httpwire.Errorf(httpwire.Unavailable, "a sealer's root: %v", err)
+		return nil, errBadSealer("root", err)
 	}
 	return root, nil
 }
 
-// Root returns the root of any epoch that was ever sealed.
+// Root returns the root of any epoch that was ever sealed. If the epoch is no longer
+// provable and no sealer answers, the root comes under the newest checkpoint.
 func (s *Service) Root(epoch uint64) (*Root, error) {
+	root, err := s.originalRoot(epoch)
+	if err != nil {
+		if logged, e := s.loggedRoot(epoch); e == nil {
+			return logged, nil
+		}
+	}
+	return root, err
+}
+
+// originalRoot returns a root under the checkpoint that ends with it.
+func (s *Service) originalRoot(epoch uint64) (*Root, error) {
 	if state := s.view.Load().state(epoch); state != nil {
 		return state.root, nil
 	}
@@ -104,16 +125,39 @@ func (s *Service) Consistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 		return last.proof, nil
 	}
 	proof, err := s.tail.Consistency(oldSize, newSize)
+	if v := s.view.Load(); err != nil && !v.empty() && newSize <= v.latest().root.LogSize {
+		proof, err = readStoredLog(s, v.latest().root, func(log tlog.HashReader) ([]tlog.Hash, error) {
+			return rootlog.ProveConsistency(oldSize, newSize, log)
+		})
+	}
 	if err != nil {
-		proof, err = s.storedConsistency(oldSize, newSize)
+		proof, err = s.askConsistency(oldSize, newSize)
 	}
-	if err == nil {
-		s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
-		return proof, nil
+	if err != nil {
+		return nil, err
 	}
+	s.lastConsistency.Store(&consistency{oldSize, newSize, proof})
+	return proof, nil
+}
+
+// askConsistency gets a proof from a sealer, and checks it between the two checkpoints.
+func (s *Service) askConsistency(oldSize, newSize uint64) ([]tlog.Hash, error) {
 	reply, err := ask[*wire.RootReply](s, &wire.RootRequest{Epoch: newSize - 1, OldSize: oldSize, NewSize: newSize})
 	if err != nil {
 		return nil, err
+	}
+	newer, err := s.checkRoot(reply.SignedRoot, newSize-1)
+	if err != nil {
+		return nil, errBadSealer("root", err)
+	}
+	var older verify.Checkpoint
+	if root, err := s.originalRoot(oldSize - 1); err == nil {
+		older = root.checkpoint()
+	} else if older, err = rootlog.Head(oldSize, s.sealersLog(newer)); err != nil { // The signatures may be lost.
+		return nil, errBadSealer("root log", err)
+	}
+	if err := verify.CheckConsistency(older, newer.checkpoint(), reply.Consistency); err != nil {
+		return nil, errBadSealer("consistency proof", err)
 	}
 	return reply.Consistency, nil
 }

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
@@ -26,16 +27,49 @@ func (s *Service) Checkpoint() ([]byte, error) {
 	return rootlog.Note(key, signed), nil
 }
 
-// Tile returns a tile of the root log, which only sealers store.
+// Tile returns a tile of the root log, from the disk or else from a sealer. Either is checked against a signed root.
 func (s *Service) Tile(tile tlog.Tile) ([]byte, error) {
-	request := &wire.TileRequest{Tile: tile}
+	request, epoch := &wire.TileRequest{Tile: tile}, s.Newest().Epoch
 	// Another node's checkpoint may be an epoch ahead of this one's.
-	if !request.Within(s.Newest().Epoch + 2) {
+	if !request.Within(epoch + 2) {
 		return nil, httpwire.Errorf(httpwire.NotFound, "the root log has no such tile yet")
+	} else if !request.Within(epoch + 1) {
+		epoch++
 	}
-	reply, err := ask[*wire.TileReply](s, request)
+	root, err := s.originalRoot(epoch)
 	if err != nil {
 		return nil, err
 	}
-	return reply.Data, nil
+	if tile.L == headerLevel {
+		return s.entries(root, tile)
+	}
+	return s.hashes(root, tile)
+}
+
+func (s *Service) hashes(root *Root, tile tlog.Tile) ([]byte, error) {
+	read := func(log tlog.HashReader) ([]byte, error) { return tlog.ReadTileData(tile, log) }
+	data, err := readStoredLog(s, root, read)
+	if err == nil {
+		return data, nil
+	}
+	if data, err = read(s.sealersLog(root)); err != nil {
+		return nil, errBadSealer("root log", err)
+	}
+	return data, nil
+}
+
+func (s *Service) entries(root *Root, tile tlog.Tile) (data []byte, _ error) {
+	hashes, err := s.hashes(root, leavesOf(tile))
+	if err != nil {
+		return nil, err
+	}
+	headers, err := readPast(s, func() ([]verify.Header, error) { return s.localHeaders(tile, hashes) })
+	if err != nil {
+		s.past.doubt(nameOf(tile))
+		headers, err = s.fetchHeaders(ask, tile, hashes)
+	}
+	for i := 0; i < len(headers) && err == nil; i++ {
+		data, err = torchwood.AppendTileEntry(data, headers[i].Leaf())
+	}
+	return data, err
 }

@@ -8,13 +8,12 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/consensys/gnark-crypto/ecc/bn254"
 	"github.com/consensys/gnark-crypto/ecc/bn254/fp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/curve"
-	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -82,14 +81,11 @@ func Run(ctx context.Context, c *client.Client, options Options, when ...client.
 // CheckTiling returns nil only if the shards, in key order, are different ones
 // and own every key once.
 func CheckTiling(params scheme.Params, shards []verify.Shard) error {
-	seen := map[uint32]bool{}
-	for _, s := range shards {
-		if uint64(s.Number) >= uint64(params.Shards()) || seen[s.Number] {
-			return fmt.Errorf("shard number %d is repeated or out of range", s.Number)
-		}
-		seen[s.Number] = true
+	claims := make([]commitment.Claim, len(shards))
+	for i, s := range shards {
+		claims[i] = commitment.Claim{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}
 	}
-	return page.CheckTiling(shards, func(s verify.Shard) (uint32, []byte, []byte) { return s.Number, s.Lo, s.Hi })
+	return commitment.CheckTiling(params, claims)
 }
 
 // Shards returns the shard of each commitment.
@@ -104,25 +100,14 @@ func Shards(commitments []client.Commitment) []verify.Shard {
 // CheckCommitments returns nil only if the shards' ranges tile the key space,
 // and their deeds and data add up to root.
 func CheckCommitments(params scheme.Params, root verify.Root, shards []client.Commitment) error {
-	if err := CheckTiling(params, Shards(shards)); err != nil {
-		return err
-	}
-	var data bn254.G1Jac
-	var deeds terms
-	for _, s := range shards {
-		var point scheme.Point
-		if _, err := point.SetBytes(s.Data[:]); err != nil {
+	claims := make([]commitment.Claim, len(shards))
+	for i, s := range shards {
+		claims[i] = commitment.Claim{Shard: s.Number, Lo: s.Lo, Hi: s.Hi}
+		if _, err := claims[i].Data.SetBytes(s.Data[:]); err != nil {
 			return fmt.Errorf("shard %d: %w", s.Number, err)
 		}
-		data.AddMixed(&point)
-		deeds.add(params.DeedField(s.Number), params.Deed(s.Lo, s.Hi))
 	}
-	total := deeds.sum()
-	total.FromJacobian(data.AddMixed(&total))
-	if got := verify.Root(total.Bytes()); got != root {
-		return fmt.Errorf("the commitments add up to %v, and the root is %v", got, root)
-	}
-	return nil
+	return commitment.CheckSum(params, root, claims)
 }
 
 // terms are multiples of base points, which are given by their field elements.

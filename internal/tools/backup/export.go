@@ -17,7 +17,6 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/sys/lockfile"
-	"github.com/shardroot/shardroot/internal/tools/audit"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -50,11 +49,7 @@ func Claim(dir string) (io.Closer, error) {
 // Begin starts an export of the epoch that when names, in a claimed folder that holds
 // none. The reader's config that it keeps there gets only config's public fields.
 func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
-	var m manifest
-	err := c.Commitments(ctx, func(at client.Basis, claimed []client.Commitment) error {
-		m = manifest{at.Signed.Bytes(), audit.Shards(claimed)}
-		return audit.CheckCommitments(c.Verifier().Key().Params(), at.Root, claimed)
-	}, when...)
+	m, err := fetchManifest(ctx, c, when)
 	if err != nil {
 		return nil, err
 	}

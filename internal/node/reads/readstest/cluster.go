@@ -50,6 +50,8 @@ type Cluster struct {
 	SealersBusy atomic.Bool
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
+	// TamperReply, if set, returns what a node gets in place of a sealer's answer.
+	TamperReply func(request, reply wire.Message) (wire.Message, error)
 	// Prepared, if set, is shown each primary's new state just before it is sealed.
 	Prepared func(n *Node, state *store.Version, data commitment.Point)
 
@@ -145,7 +147,7 @@ func (c *Cluster) must(err error) {
 func (c *Cluster) Restart(n *Node) {
 	var err error
 	n.Reads, err = reads.New(reads.Config{
-		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.answer,
+		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.ask,
 		FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
 		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },

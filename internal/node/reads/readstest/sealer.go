@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"filippo.io/torchwood"
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -16,7 +17,7 @@ import (
 // This file stands in for the sealers.
 
 type sealedEpoch struct {
-	root   verify.Root
+	header verify.Header
 	signed []byte
 	shards []wire.SealedShard
 }
@@ -37,12 +38,12 @@ func (c *Cluster) record(changed []wire.ShardState, reports []commitment.Report)
 		numbers[i] = uint32(i)
 	}
 	point := c.top.Root()
-	e := sealedEpoch{root: point.Bytes()}
+	header := verify.Header{Epoch: uint64(len(c.epochs)), Root: point.Bytes(), Time: time.Now().Truncate(time.Millisecond)}
+	e := sealedEpoch{header: header}
 	for i, opening := range c.top.Open(numbers) {
 		e.shards = append(e.shards, wire.SealedShard{ShardState: c.shards[i], TopA: opening.A, TopB: opening.B})
 	}
 
-	header := verify.Header{Epoch: uint64(len(c.epochs)), Root: e.root, Time: time.Now().Truncate(time.Millisecond)}
 	c.must(c.log.Add(header))
 	checkpoint, err := rootlog.Head(header.Epoch+1, c.log)
 	c.must(err)
@@ -58,7 +59,15 @@ func (c *Cluster) record(changed []wire.ShardState, reports []commitment.Report)
 func (c *Cluster) Root(epoch uint64) verify.Root {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.epochs[epoch].root
+	return c.epochs[epoch].header.Root
+}
+
+func (c *Cluster) ask(request wire.Message) (wire.Message, error) {
+	reply, err := c.answer(request)
+	if err != nil || c.TamperReply == nil {
+		return reply, err
+	}
+	return c.TamperReply(request, reply)
 }
 
 func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
@@ -86,8 +95,7 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 	case *wire.RootRequest:
 		return c.answerRoot(r, newest)
 	case *wire.TileRequest:
-		data, err := tlog.ReadTileData(r.Tile, c.log)
-		return &wire.TileReply{Data: data}, err
+		return c.answerTile(r.Tile)
 	case *wire.MapRequest:
 		m := &wire.Map{Version: c.mapVersion, Peers: slices.Clone(c.peers)}
 		for _, s := range c.shards {
@@ -102,6 +110,29 @@ func (c *Cluster) answer(request wire.Message) (wire.Message, error) {
 		return status, nil
 	}
 	return nil, &wire.Failure{Code: wire.Invalid, Detail: "unknown request"}
+}
+
+func (c *Cluster) answerTile(tile tlog.Tile) (_ wire.Message, err error) {
+	reply := new(wire.TileReply)
+	if tile.L >= 0 {
+		reply.Data, err = tlog.ReadTileData(tile, c.log)
+		return reply, err
+	}
+	for _, e := range c.epochs[tile.N<<tile.H:][:tile.W] {
+		if reply.Data, err = torchwood.AppendTileEntry(reply.Data, e.header.Leaf()); err != nil {
+			break
+		}
+	}
+	return reply, err
+}
+
+// Tile returns a tile of the root log as the sealers have it.
+func (c *Cluster) Tile(tile tlog.Tile) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	reply, err := wire.As[*wire.TileReply](c.answerTile(tile))
+	c.must(err)
+	return reply.Data
 }
 
 func (c *Cluster) answerRoot(r *wire.RootRequest, newest uint64) (wire.Message, error) {

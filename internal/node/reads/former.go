@@ -1,0 +1,76 @@
+package reads
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file finds the nodes that held a key at an earlier epoch, for a refusal to name.
+
+// formerHolders returns who may have key as of c's epoch, besides those who hold it now.
+func (s *Service) formerHolders(c *cut, key []byte) []wire.Peer {
+	return s.withPinHolders(c, s.holdersThen(c, key))
+}
+
+// withPinHolders puts today's members of c's shard before its former holders, if its epoch is
+// pinned. They keep all of the cut, also the keys that have split off since.
+func (s *Service) withPinHolders(c *cut, former []wire.Peer) []wire.Peer {
+	if !slices.Contains(s.view.Load().pins, c.epoch) {
+		return former
+	}
+	route, _ := s.route(c.lo)
+	return slices.Concat(route.Members, slices.DeleteFunc(slices.Clone(former), func(p wire.Peer) bool { return slices.Contains(route.Members, p) }))
+}
+
+// holdersThen returns who held key at c's epoch. The shard's record of today may
+// name none of them, since the upper half of a split inherits no leaving holders.
+func (s *Service) holdersThen(c *cut, key []byte) []wire.Peer {
+	v, name := s.view.Load(), cutName{c.epoch, c.shard}
+	if c.former != nil || c.epoch == v.epoch {
+		return c.former
+	}
+	if known, ok := s.oldCuts.get(name); ok && known.former != nil && known.covers(key) {
+		return known.former
+	}
+	fetched, err := s.fetchCut(v, c.epoch, key)
+	if err != nil {
+		return s.likelyHolders(v, c.epoch, key)
+	}
+	s.oldCuts.put(name, fetched, cutBytes)
+	return fetched.former
+}
+
+// likelyHolders is holdersThen without a sealer, the likeliest first.
+//
+// Keys only ever split off to the right, and both halves start with the same holders. Those are told
+// of the lower half, and of who has left it, for as long as the window has an epoch of before the split.
+// So if each node names those who have left its shards at and below key, the referrals lead to a holder.
+func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire.Peer) {
+	add := func(more []wire.Peer) {
+		for _, p := range more {
+			if len(peers) < maxSuggestions && p != s.cfg.Self && !slices.Contains(peers, p) {
+				peers = append(peers, p)
+			}
+		}
+	}
+	// A pinned epoch outlasts those who left, and is with today's members of the shard that had key.
+	// Shard numbers are given out in rising order, so that one has a lower number than all from there to key.
+	if m := s.directory.current.Load(); m != nil && epoch < v.windowStart {
+		lowest := uint32(math.MaxUint32)
+		for _, r := range slices.Backward(m.routes) {
+			if r.value.Shard < lowest && bytes.Compare(r.value.Lo, key) <= 0 {
+				lowest = r.value.Shard
+				add(r.value.Members)
+			}
+		}
+	}
+	for i, held := range slices.Backward(v.latest().layout) {
+		if bytes.Compare(held.lo, key) <= 0 {
+			add(v.holdings[i].holders.Load().leaving)
+		}
+	}
+	return peers
+}

@@ -1,0 +1,69 @@
+package reads_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/reads/readstest"
+)
+
+// telling has the nodes told only of some shards, from which a node has left as leaving says.
+func telling(c *readstest.Cluster, leaving map[uint32][]wire.Peer) {
+	c.Tamper = func(n *wire.Notice) {
+		n.Shards = slices.DeleteFunc(n.Shards, func(s wire.SealedShard) bool { _, told := leaving[s.Shard]; return !told })
+		for i := range n.Shards {
+			n.Shards[i].Leaving = leaving[n.Shards[i].Shard]
+		}
+	}
+}
+
+func TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "t"}})
+	n := c.Nodes[0]
+	c.AddPeer(wire.PeerInfo{ID: wire.Node(4), URL: "http://4.invalid"})
+	c.AddPeer(wire.PeerInfo{ID: wire.Node(5), URL: "http://5.invalid"})
+	telling(c, nil)
+	before := c.Seal()
+	c.Split(0, "g")
+	c.Split(2, "n")
+	c.SealersDown.Store(true)
+
+	// Shard 0 came from node 4, and then split. Node 5 has left a shard that never had the key.
+	telling(c, map[uint32][]wire.Peer{0: {4}, 2: nil, 3: nil, 1: {5}})
+	c.Seal()
+	wantRefusal(t, refusal(c, n, before, "p"), httpwire.Unavailable, 2, 3, 4)
+
+	// The node that is asked may have only the lower half.
+	telling(c, map[uint32][]wire.Peer{0: {4}})
+	c.Seal()
+	c.SealersDown.Store(false)
+	n.Reads.KeepMap()
+	wantRefusal(t, refusal(c, n, before, "p"), httpwire.NotHeld, 2, 3)
+	c.SealersDown.Store(true)
+	c.Wait(time.Minute)
+	wantRefusal(t, refusal(c, n, before, "p"), httpwire.NotHeld, 2, 3, 4)
+}
+
+func TestWithoutSealersARefusalLeadsToWhoKeepsAPinFromBeforeASplit(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{""}, Window: 2})
+	n := c.Nodes[0]
+	telling(c, nil)
+	pin := c.Seal()
+	c.Pin(pin)
+	c.Split(0, "n")
+	c.Split(0, "g")
+	for id := range 2 {
+		c.AddPeer(wire.PeerInfo{ID: wire.Node(4 + id), URL: "http://other.invalid"})
+	}
+	telling(c, map[uint32][]wire.Peer{1: nil})
+	sealLog(c, c.Nodes[1], nil, 3)
+
+	// The shard that had the key is now on node 4, and its other child on node 5.
+	c.TamperReply = changing(func(m *wire.Map) { m.Routes[0].Members, m.Routes[2].Members = []wire.Peer{4}, []wire.Peer{5} })
+	n.Reads.KeepMap()
+	c.SealersDown.Store(true)
+	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
+}
