@@ -1,0 +1,12 @@
+# While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window
+State: open
+Kind: broken promise
+Found by: an independent tester of the operator's tools
+
+**How it showed.** Sealers 1 and 2 of five were paused, and writes were sealed as usual. A full audit with an operator's credential, which [pins its epoch](../../docs/cli.md#audit), failed with `outside_window`
+once it had outlasted the window. With sealers 4 and 5 paused it passed. In the same state `issue` makes a credential for a revoked name, with its warning.
+
+**Cause.** `pinForAudit` (`app/cli/audit.go`) asks once, for `optionalAskTimeout`, 3 s. `visit` (`app/operator/operator.go`) tries the sealers one after another in the order of their seats,
+and each silent one costs 2 s. So the three that work are never asked.
+
+**Test.** The tester's script, among the known issues. In the control the last two sealers are paused.
