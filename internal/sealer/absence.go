@@ -10,7 +10,7 @@ import (
 
 // This file keeps nodes that are down off the roll of R14, so that a roll call need not wait for
 // them. In return such a node gets no root before another has kept it, until every log that excuses
-// it lacks a root that another has kept. See journal/bugs/two-sealers-of-five-restart-and-roots-stop.md.
+// it lacks a root that another has kept. So does a new one. See journal/bugs/two-sealers-of-five-restart-and-roots-stop.md.
 
 const (
 	// A node is away if its report is late by awayGrace. A wrong guess delays its notices by one fsync.
@@ -52,10 +52,10 @@ func (s *Sealer) mayNotify(p wire.Peer) bool {
 
 // withheld returns the refusal of a root that the asking node must not be the first to keep, or nil.
 func (p *public) withheld(from wire.Peer, epoch uint64) error {
-	if epoch > p.shown.state.Epoch || p.shown.state.MayShow(from, epoch, p.kept) {
+	if from.IsSealer() || epoch > p.shown.state.Epoch || p.shown.state.MayShow(from, epoch, p.kept) {
 		return nil
 	}
-	return wire.Failf(wire.Unavailable, "%v has been away, and no other node has kept epoch %d yet", from, epoch)
+	return wire.Failf(wire.Unavailable, "%v is new or has been away, and no other node has kept epoch %d yet", from, epoch)
 }
 
 // rollChange returns what the next seal is to say of absences.
@@ -83,16 +83,17 @@ func (s *Sealer) rollChange() (change ledger.RollChange) {
 	}
 	if waiting && now >= s.absenceLogAt {
 		s.absenceLogAt = now + rollCallLogInterval
-		s.env.Log().Warn("nodes that were away get no root until another keeps one; start one of the others, or name all with --lost if they are gone for good", "silent", wire.Names(roll))
+		s.env.Log().Warn("nodes that are new or were away get no root until another keeps one; start one of the others, or name all with --lost if they are gone for good", "silent", wire.Names(roll))
 	}
 	change.Away = change.Away[:min(len(change.Away), max(0, len(roll)-max(minRoll, all/2+1)))]
 	change.Kept = s.kept
 	return change
 }
 
-// excused reports whether a roll call can do without a node, given the newest epoch of the log that another has shown.
-// An old disk may end with a seal that was never committed, so that epoch must follow the one that recorded the absence.
-func (s *Sealer) excused(p wire.Peer, shown uint64) bool {
-	a := s.ledger.Absence(p)
-	return a != nil && a.Back == 0 && a.Since < shown
+// offRoll reports whether a node can have a root beyond the log only if one on the roll has kept such a root, given the
+// newest epoch of the log that any has shown. An old disk may end with a seal that was never committed, so that
+// epoch must follow the one that recorded an absence.
+func (s *Sealer) offRoll(n *ledger.Node, shown uint64) bool {
+	a := s.ledger.Absence(n.ID)
+	return n.BootCount == 0 && s.ledger.Epoch > 0 || a != nil && a.Back == 0 && a.Since < shown
 }

@@ -129,7 +129,11 @@ func TestAnAbsenceCountsOnlyIfANodeShowsALaterEpoch(t *testing.T) {
 
 // Nodes come and go, and then every sealer returns from an earlier copy of its disk, with some of the nodes.
 // Whatever was shown to any node must keep its root, which the world checks.
-func TestRandomAbsencesGiveNoEpochTwoRoots(t *testing.T) {
+func TestRandomAbsencesGiveNoEpochTwoRoots(t *testing.T) { randomAbsences(t, false) }
+
+func TestRandomNewcomersGiveNoEpochTwoRoots(t *testing.T) { randomAbsences(t, true) }
+
+func randomAbsences(t *testing.T, newcomers bool) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -152,6 +156,9 @@ func TestRandomAbsencesGiveNoEpochTwoRoots(t *testing.T) {
 					}
 				}
 				copies = append(copies, w.copyDisks())
+				if newcomers && w.Rand.IntN(2) == 0 {
+					w.admit().start()
+				}
 				w.run(w.UpTo(5 * interval))
 			}
 			away := slices.DeleteFunc(slices.Clone(w.nodes), func(n *standIn) bool { return !n.down })

@@ -134,20 +134,29 @@ func (s *Sealer) nodesVouch() bool {
 			shown = max(shown, v.kept)
 		}
 	}
-	var awaited []wire.Peer
-	roll, unused := 0, 0
+	var awaited, excused []wire.Peer
+	roll, unused, emptied := 0, 0, false
 	for _, n := range s.ledger.Nodes {
-		if n == nil || n.Standing == ledger.Gone || n.BootCount == 0 && !founding {
+		if n == nil || n.Standing == ledger.Gone {
 			continue
 		}
 		roll++
-		if v, heard := s.heard[n.ID]; heard && v.kept <= s.ledger.Epoch {
+		switch v, heard := s.heard[n.ID]; {
+		case heard && v.kept <= s.ledger.Epoch:
+			emptied = emptied || v.kept == 0 && !s.offRoll(n, shown)
 			if v.first {
 				unused++
 			}
-		} else if !lost[n.ID] && !s.excused(n.ID, shown) {
+		case lost[n.ID]:
+		case s.offRoll(n, shown):
+			excused = append(excused, n.ID)
+		default:
 			awaited = append(awaited, n.ID)
 		}
+	}
+	// A node without a root may have lost the very one that let those off the roll go on.
+	if emptied {
+		awaited = append(awaited, excused...)
 	}
 	now := s.env.Now()
 	// An earlier first start would have used over half of the nodes, and so one of these.

@@ -25,8 +25,8 @@ A first start needs over half of the nodes if these have never run, as any two s
 w = 2 would let a full stop pass with one dead node. But a node that is the last one up could then show no new root, and with two of three members down the third must go on serving.
 It would also put a round trip before every answer.
 
-**What no fix can cover.** Every node on the old log's roll may have lost the later roots, as when a whole site is restored, or may have been down ever since the copy
-while only newcomers ran. Those that answer then look exactly as if nothing had been sealed. The same goes for founding logs and a majority of nodes that were wiped, or that were cut off between their first
+**What no fix can cover.** Every node on the old log's roll may have lost the later roots, as when a whole site is restored. (This also named
+roots that only newcomers had, which [could be fixed](newcomer-roots-signed-twice.md).) Those that answer then look exactly as if nothing had been sealed. The same goes for founding logs and a majority of nodes that were wiped, or that were cut off between their first
 greeting and its answer and never restarted.
 
 **Tests.** `TestOldDisksWaitForTheOnlyNodeThatKnowsBetter`, `TestASealThatWasNeverCommittedIsNotShown`, `TestAFirstStartNeedsMostNodesIfTheyAreNew`, `TestAQuickRollingRestartWaitsForNoNode`,

@@ -22,7 +22,7 @@ and dead nodes in two domains would still stop roots. It was not built.
 **Why one epoch still has one root.** Let the sealers return with a log that ends at epoch L, and take the first node to have kept any later root. Suppose that this log has it away. Then its B, if it
 has one, is after L, and it was given the root only because another had kept that one or B. So it was not the first. The first is therefore on the roll, is waited for, and stops the sealers.
 
-As before, that fails if this node has lost its disk or joined after the copy, and no other that answers has a later root. A node that the old log has as away, and that is down, is no longer a further safeguard then.
+That first failed if this node had [joined after the copy](newcomer-roots-signed-twice.md) or [lost its disk](empty-node-excuses-absent-ones.md).
 
 **Tests.** `TestTwoSealersOfFiveRestartBesideADeadMachine`, `TestAnAbsentNodeIsNotTheFirstToKeepARoot` and the others of `sealer/absence_test.go`; in the simulation
 `TestAFullStopEndsWithoutTheNodesThatWereDownBefore` and `TestANodeThatWasAwayGetsItsFirstEpochWithTheOthers`. `TestRandomAbsencesGiveNoEpochTwoRoots` fails if a returning node is given

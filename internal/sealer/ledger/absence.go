@@ -10,6 +10,7 @@ import (
 
 // An Absence takes a silent node off the roll that sealers call after a start (R14). A log that has it
 // does not wait for the node, so the node must never be the first to keep an epoch which such a log lacks.
+// No log waits for a node that it has not registered either, so a newcomer begins as one that is back.
 type Absence struct {
 	Node  wire.Peer
 	Since uint64 // the epoch whose seal recorded it
@@ -54,8 +55,18 @@ func (s *State) Absence(p wire.Peer) *Absence {
 
 // MayShow reports whether a node may have the root of an epoch up to this one, given an epoch that some node has kept.
 func (s *State) MayShow(p wire.Peer, epoch, kept uint64) bool {
-	a := s.Absence(p)
-	return a == nil || epoch <= kept || a.overBy(kept)
+	n, a := s.Node(p), s.Absence(p)
+	return epoch <= kept || n != nil && n.BootCount > 0 && (a == nil || a.overBy(kept))
+}
+
+// enrol puts a node on the roll, given its record from before the boot that has just been registered.
+func (l *Ledger) enrol(before *Node) {
+	// Until the first seal every log waits for the founders, and no others hold shards.
+	founder := l.Epoch == 0 && len(before.Holds) > 0
+	if i, found := l.findAbsence(before.ID); !found && before.BootCount == 0 && !founder && !l.earlier {
+		l.Absences = slices.Concat(l.Absences[:i], []Absence{{Node: before.ID, Since: l.Epoch, Back: l.Epoch + 1}}, l.Absences[i:])
+	}
+	l.welcomeBack(l.Epoch+1, before.ID)
 }
 
 // welcomeBack puts nodes on the roll again. No earlier state may have reached the given epoch.

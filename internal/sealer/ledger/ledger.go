@@ -160,7 +160,7 @@ func (l *Ledger) Apply(e *Entry) Effects {
 			next := *n
 			next.Boot, next.BootCount, next.BootEpoch = r.Boot, n.BootCount+1, l.Epoch
 			l.setNode(&next)
-			l.welcomeBack(l.Epoch+1, r.Node)
+			l.enrol(n)
 		}
 	}
 	for i := range e.Grants {
