@@ -152,7 +152,7 @@ func TestEmptiedSealersWaitForTheLongestLog(t *testing.T) {
 	behind.servesHistory()
 }
 
-// A sealer of three that restarts needs the dead one's answer, or the word that none will come.
+// A sealer of three that restarts needs a silent one's answer, or the word that none will come.
 func TestARestartWhileADeadSealerIsReplaced(t *testing.T) {
 	w := running(t, 3)
 	dead, other := w.followers()[0], w.followers()[1]

@@ -20,8 +20,8 @@ import (
 const rollCallLogInterval = 5 * time.Second
 
 type rollCall struct {
-	// whole is set once this boot has applied an entry that followed a roll call.
-	// Whatever its disk had forgotten, it then has again.
+	// whole is set once this boot has applied an entry that followed a roll call, or has caught up with
+	// an indispensable sealer. Whatever its disk had forgotten, it then has again.
 	whole bool
 
 	// The call is for boots, which have been the sealers' since calledAt.
@@ -56,9 +56,15 @@ func (s *Sealer) watchBoots() {
 // heedEntry takes an entry of the present leader as word that its roll call has ended.
 func (s *Sealer) heedEntry() {
 	if s.watchBoots(); s.group.AppliedFromLeader() {
-		s.whole, s.vouched = true, true
+		s.vouched = true
+		s.becomeWhole()
 		s.show()
 	}
+}
+
+func (s *Sealer) becomeWhole() {
+	s.whole = true
+	s.group.Outlive()
 }
 
 // mayShow keeps a root back during a roll call, unless a node has it already. An old disk

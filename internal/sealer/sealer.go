@@ -85,6 +85,7 @@ type Sealer struct {
 	amending
 	progress
 	calling
+	knocking
 }
 
 // Create makes the first disk of a founding sealer (R13). It is the same for each.
@@ -215,6 +216,7 @@ func (s *Sealer) Tick() {
 	s.consent()
 	s.lead()
 	s.callLeader()
+	s.endDeadSealer()
 	s.backfill()
 	s.publish()
 }
@@ -242,7 +244,9 @@ func (s *Sealer) TickDue() time.Duration {
 func (s *Sealer) step() {
 	s.watchBoots()
 	if !s.current && s.group.Current() {
-		s.current = true
+		if s.current = true; s.group.Attested() {
+			s.becomeWhole()
+		}
 		s.awaitWitnesses()
 		s.show()
 	}

@@ -15,7 +15,7 @@ func init() {
 }
 
 // A SealerBoot names one run of a sealer (R14). Count orders the runs, so that
-// only the newest of each sealer need be remembered.
+// only the newest of each sealer need be remembered. A zero ID says that the last run has ended.
 type SealerBoot struct {
 	Count uint64
 	ID    Boot
@@ -69,6 +69,8 @@ type Consensus struct {
 	Raft  []byte
 	Term  uint64
 	Last  LogPosition
+	// Indispensable says, in a PollAnswer, that nothing has been committed which the sender lacks.
+	Indispensable bool
 	// Tenures are those of the seats as the sender knows them, or none while all are zero.
 	Tenures []uint32
 }
@@ -83,6 +85,7 @@ func (m *Consensus) Walk(c *codec.C) {
 	c.Bytes(&m.Raft)
 	codec.Uint(c, &m.Term)
 	m.Last.Walk(c)
+	c.Bool(&m.Indispensable)
 	codec.Each(c, &m.Tenures, codec.Uint[uint32])
 }
 

@@ -70,6 +70,7 @@ func (g *Group) nameless() bool { return g.facts.Boots[g.seat()].Count == 0 }
 
 func (g *Group) askAgain() {
 	g.raft, g.queue = nil, nil
+	g.outlived, g.attested = wire.SealerBoot{}, false
 	g.answers = map[wire.Peer]*wire.Consensus{}
 	g.nextPoll, g.nextWaitLog = g.clock, g.clock+waitLogInterval
 }
@@ -88,10 +89,13 @@ func (g *Group) learnBoots(boots []wire.SealerBoot) {
 		g.facts.Boots[seat] = boot
 		if seat != g.seat() {
 			delete(g.answers, g.Sealers[seat])
+			if ended(boot) && g.raft != nil {
+				g.endedIn = g.raft.BasicStatus().GetTerm()
+			}
 			g.standDown()
 			continue
 		}
-		if g.raft != nil {
+		if g.raft != nil && !ended(boot) {
 			g.takeovers++
 		}
 		if g.newBoot(); g.takeovers > maxTakeovers {
@@ -148,7 +152,8 @@ func (g *Group) takeAnswer(from wire.Peer, m *wire.Consensus) {
 // admit sets the floor once a quorum has answered, and starts raft.
 func (g *Group) admit() {
 	quorate := len(g.answers) >= g.quorum()
-	if !quorate && len(g.awaited()) > 0 || g.failed {
+	attested := !g.facts.Learner && slices.ContainsFunc(g.Sealers, func(p wire.Peer) bool { return g.answers[p] != nil && g.answers[p].Indispensable })
+	if !quorate && !attested && len(g.awaited()) > 0 || g.failed {
 		return
 	}
 	if g.nameless() {
@@ -174,8 +179,9 @@ func (g *Group) admit() {
 	if g.raft != nil || g.writing {
 		return
 	}
+	g.attested = attested
 	g.facts.Term, g.facts.Vote = term, raftID(g.Self) // The vote of this term is spent.
-	g.env.Log().Info("the sealer is admitted", "term", term, "by_quorum", quorate, "must_catch_up", g.facts.Learner)
+	g.env.Log().Info("the sealer is admitted", "term", term, "by_quorum", quorate || attested, "must_catch_up", g.facts.Learner)
 	g.startRaft()
 }
 

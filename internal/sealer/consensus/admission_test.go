@@ -55,7 +55,7 @@ func (l *lone) votes(term uint64, last wire.LogPosition) bool {
 	return false
 }
 
-func TestVotesAfterAStart(t *testing.T) {
+func startLone(t *testing.T) *lone {
 	disk, l := vfs.NewMem(), new(lone)
 	r := records()
 	r[1].Boots = []wire.SealerBoot{{Count: 1, ID: 1}}
@@ -66,6 +66,11 @@ func TestVotesAfterAStart(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	return l
+}
+
+func TestVotesAfterAStart(t *testing.T) {
+	l := startLone(t)
 	short, furthest := wire.LogPosition{Term: 5, Index: 30}, wire.LogPosition{Term: 6, Index: 20}
 	l.tell(2, wire.Consensus{Kind: wire.PollAnswer, Term: 7, Last: furthest})
 	if l.votes(8, furthest) {
@@ -80,5 +85,20 @@ func TestVotesAfterAStart(t *testing.T) {
 	}
 	if !l.votes(8, furthest) {
 		t.Error("it refused a fit candidate")
+	}
+}
+
+// An entry may be applied late. One from before the third's boot was ended says nothing of what that one committed.
+func TestOnlyAnEntryOfALaterTermMakesASealerIndispensable(t *testing.T) {
+	l := startLone(t)
+	l.tell(2, wire.Consensus{Kind: wire.PollAnswer, Term: 7})
+	l.tell(3, wire.Consensus{Kind: wire.PollAnswer, Term: 7})
+	l.group.End(wire.Sealer(3))
+	for _, term := range []uint64{7, 8} {
+		l.group.applied.Term = term
+		l.group.Outlive()
+		if got, want := l.tell(2, wire.Consensus{Kind: wire.Poll})[0].Indispensable, term > 7; got != want {
+			t.Errorf("after an entry of term %d: indispensable = %v, want %v", term, got, want)
+		}
 	}
 }

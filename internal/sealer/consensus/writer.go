@@ -87,7 +87,7 @@ func (g *Group) flush() {
 		r = g.log.image(g.facts)
 		g.rewrite, g.snapshotBytes, g.entryBytes = false, len(r.Snapshot), 0
 	}
-	last := g.log.last()
+	last, indispensable := g.log.last(), g.indispensable(r.Boots)
 	// The commit index can be learnt again, so it alone is not worth an fsync.
 	needed := whole || len(r.Entries) > 0 || len(pollers) > 0 || r.Term != before.Term || r.Vote != before.Vote
 	g.writing, g.writingSince = true, g.clock
@@ -102,7 +102,7 @@ func (g *Group) flush() {
 		}
 		for _, p := range pollers {
 			// The answer names only boots that are on the disk, unless that is spared.
-			g.env.Send(p, &wire.Consensus{Kind: wire.PollAnswer, Boots: r.Boots, Term: r.Term, Last: last})
+			g.env.Send(p, &wire.Consensus{Kind: wire.PollAnswer, Boots: r.Boots, Term: r.Term, Last: last, Indispensable: indispensable})
 		}
 		for _, request := range requests {
 			for _, response := range request.GetResponses() {

@@ -8,13 +8,23 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
-// TestTwoMachinesOfThreeGoOnWithoutTheThird follows "The override" of docs/faults.md.
-func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
-	t.Parallel()
-	const portsEach = 5
+const portsEach = 5
+
+// A site is three machines with a node and a sealer each, which have sealed some records and stopped.
+type site struct {
+	folders   []string
+	config    string
+	client    *client.Client
+	records   []client.Write
+	sparePort int // the first of portsEach
+}
+
+func stoppedSite(t *testing.T) *site {
 	dir, machines := filepath.Join(t.TempDir(), "registry"), "host,domain,port\n"
 	first := devcluster.FreePorts(4 * portsEach)
 	for i := range 3 {
@@ -22,30 +32,68 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 	}
 	list := filepath.Join(t.TempDir(), "machines.csv")
 	Check(t, os.WriteFile(list, []byte(machines), 0o644))
-	if out := Run(t, "", "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()); out.Code != 0 {
-		t.Fatalf("init: %+v", out)
-	}
+	Run(t, "", "init", "--dir", dir, "--machines", list, "--shards=4", "--slots=16", "--epoch-interval="+EpochInterval.String()).want(t, 0, "")
 	folders, err := filepath.Glob(filepath.Join(dir, "machines", "*"))
 	Check(t, err)
+	s := &site{folders: folders, config: filepath.Join(dir, "client.json"), sparePort: first + 3*portsEach}
 	var stops []func()
 	for _, folder := range folders {
 		stops = append(stops, Spawn(t, "serve", folder))
 	}
-	for _, folder := range folders {
-		if out := Run(t, "", "ready", folder, "--timeout", Patience.String()); out.Code != 0 {
-			t.Fatalf("ready: %+v", out)
-		}
-	}
-	config := filepath.Join(dir, "client.json")
-	c := Open(t, config)
-	records := seal(t, c, 0, 50)
+	awaitMachines(t, folders...)
+	s.client = Open(t, s.config)
+	s.records = seal(t, s.client, 0, 50)
 	for _, stop := range stops {
 		stop()
 	}
+	return s
+}
+
+func awaitMachines(t *testing.T, folders ...string) {
+	t.Helper()
+	for _, folder := range folders {
+		Run(t, "", "ready", folder, "--timeout", Patience.String()).want(t, 0, "")
+	}
+}
+
+// works requires that new records are sealed, and that all can be proven.
+func (s *site) works(t *testing.T) {
+	t.Helper()
+	s.records = append(s.records, seal(t, s.client, len(s.records), len(s.records)+50)...)
+	for _, w := range s.records {
+		Check(t, prove(t, s.client, w))
+	}
+}
+
+// dropFlags goes back to the plain service, one machine at a time.
+func dropFlags(t *testing.T, folders []string, stops []func()) {
+	t.Helper()
+	for i, folder := range folders {
+		stops[i]()
+		Spawn(t, "serve", folder)
+		awaitMachines(t, folder)
+	}
+}
+
+// succeeds repeats a command until the registry allows it.
+func succeeds(t *testing.T, args ...string) {
+	t.Helper()
+	Eventually(t, func() error {
+		if out := Run(t, "", args...); out.Code != 0 {
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+}
+
+// TestTwoMachinesOfThreeGoOnWithoutTheThird follows "The override" of docs/faults.md.
+func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
+	t.Parallel()
+	s := stoppedSite(t)
 
 	// The machine with sealer-3 never returns.
 	var survivors []string
-	for _, folder := range folders {
+	for _, folder := range s.folders {
 		if _, err := os.Stat(filepath.Join(folder, "sealer-3")); err != nil {
 			survivors = append(survivors, folder)
 		}
@@ -58,30 +106,102 @@ func TestTwoMachinesOfThreeGoOnWithoutTheThird(t *testing.T) {
 	} {
 		wantFailure(t, 2, complaint, "serve", survivors[0], "--lost", lost)
 	}
+	var stops []func()
 	for _, folder := range survivors {
-		Spawn(t, "serve", folder, "--lost", "node-3,sealer-3")
+		stops = append(stops, Spawn(t, "serve", folder, "--lost", "node-3,sealer-3"))
 	}
-	for _, folder := range survivors {
-		if out := Run(t, "", "ready", folder, "--timeout", Patience.String()); out.Code != 0 {
-			t.Fatalf("ready: %+v", out)
-		}
-	}
-	for _, w := range append(records, seal(t, c, 50, 100)...) {
-		Check(t, prove(t, c, w))
-	}
+	awaitMachines(t, survivors...)
+	s.works(t)
+
 	successor := t.TempDir()
-	invited := Run(t, "", "--config", config, "invite", "127.0.0.1", "--port", fmt.Sprint(first+3*portsEach), "--domain", "rack-3", "--replace", "sealer-3")
-	if invited.Code != 0 {
-		t.Fatalf("invite: %+v", invited)
+	for _, place := range [][]string{{"--port", fmt.Sprint(s.sparePort + 3), "--replace", "sealer-3"}, {"--port", fmt.Sprint(s.sparePort)}} {
+		invited := Run(t, "", append([]string{"--config", s.config, "invite", "127.0.0.1", "--domain", "rack-3"}, place...)...).want(t, 0, "")
+		succeeds(t, "join", "--no-serve", successor, strings.TrimSpace(invited.Stdout))
 	}
+	Spawn(t, "serve", successor)
+	awaitMachines(t, successor)
+	succeeds(t, "--config", s.config, "remove", "--force", "node-3")
+
+	dropFlags(t, survivors, stops)
+	s.works(t)
+}
+
+// TestTwoSealersOfThreeReturnFromEmptyDisks follows the same page for --trust-disk.
+func TestTwoSealersOfThreeReturnFromEmptyDisks(t *testing.T) {
+	t.Parallel()
+	s := stoppedSite(t)
+	emptied := s.folders[:2]
+	var stops []func()
+	for _, folder := range emptied {
+		data, err := filepath.Glob(filepath.Join(folder, "sealer-*", registry.DataDir))
+		Check(t, err)
+		Check(t, os.RemoveAll(data[0]))
+		stops = append(stops, Spawn(t, "serve", folder, "--trust-disk"))
+	}
+	Spawn(t, "serve", s.folders[2])
+	awaitMachines(t, s.folders...)
+	s.works(t)
+	dropFlags(t, emptied, stops)
+	s.works(t)
+}
+
+func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	records := seal(t, c.Client, 0, 50)
+	lost, others := c.Sealers[2], c.Sealers[:2]
+	for _, p := range c.Sealers {
+		p.Kill()
+	}
+	for _, p := range others {
+		// No node has the slice of a spare shard.
+		slices, err := filepath.Glob(filepath.Join(p.Folder.Path(registry.KeyDir), "slices", "*"))
+		Check(t, err)
+		Check(t, os.Remove(filepath.Join(filepath.Dir(slices[0]), fmt.Sprint(len(slices)-1))))
+		p.Command = append(p.Command, "--lost="+lost.Name)
+		Check(t, p.Start())
+	}
+	records = append(records, seal(t, c.Client, 50, 100)...)
+	dir, invitation := t.TempDir(), c.invite(t, "--replace", lost.Name)
 	Eventually(t, func() error {
-		if out := Run(t, "", "join", "--no-serve", successor, strings.TrimSpace(invited.Stdout)); out.Code != 0 {
+		out := Run(t, "", "join", "--no-serve", dir, invitation).want(t, exitRefused, "")
+		if !strings.Contains(out.Stderr, "give join --lost") {
 			return errors.New(out.Stderr)
 		}
 		return nil
 	})
-	Spawn(t, "serve", successor)
-	if out := Run(t, "", "ready", successor, "--timeout", Patience.String()); out.Code != 0 {
-		t.Fatalf("ready: %+v", out)
+	Run(t, "", "join", "--no-serve", "--lost", dir, invitation).want(t, 0, "joined as "+lost.Name)
+	Spawn(t, "serve", dir)
+	awaitMachines(t, dir)
+	for _, p := range others {
+		awaitReady(t, p.URL)
 	}
+	for _, w := range append(records, seal(t, c.Client, 100, 150)...) {
+		Check(t, prove(t, c.Client, w))
+	}
+}
+
+func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	records := seal(t, c.Client, 0, 50)
+	others := c.Sealers[:2]
+	c.Sealers[2].Kill()
+	c.Nodes[2].Kill()
+	Eventually(t, func() error {
+		if !strings.Contains(others[0].LogTail()+others[1].LogTail(), "its port is closed") {
+			return errors.New("the killed sealer does not count as stopped")
+		}
+		return nil
+	})
+	records = append(records, seal(t, c.Client, 50, 100)...)
+	for _, p := range others {
+		p.Kill()
+		Check(t, p.Start())
+		awaitReady(t, p.URL)
+	}
+	for _, w := range append(records, seal(t, c.Client, 100, 150)...) {
+		Check(t, prove(t, c.Client, w))
+	}
+	c.Restart(t, c.Sealers[2], c.Nodes[2])
 }

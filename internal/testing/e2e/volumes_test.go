@@ -39,6 +39,38 @@ func TestADataFolderServesOnlyItsOwner(t *testing.T) {
 	}
 }
 
+func TestTwoNodesDoNotShareAnEmptyVolume(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	records := seal(t, c.Client, 0, 20)
+	pair, volume := c.Nodes[:2], t.TempDir()
+	for _, p := range pair {
+		p.Kill()
+		Check(t, errors.Join(os.Rename(p.DataDir, p.DataDir+".own"), os.Symlink(volume, p.DataDir)))
+	}
+	for _, p := range pair {
+		Check(t, p.Start())
+	}
+	var owner, refused *devcluster.Process
+	Eventually(t, func() error {
+		if owner, refused = pair[0], pair[1]; refused.Running() {
+			owner, refused = refused, owner
+		}
+		if refused.Running() {
+			return errors.New("two nodes run on one volume")
+		}
+		return nil
+	})
+	if log := refused.LogTail(); !strings.Contains(log, "is in use") && !strings.Contains(log, "holds the data of "+owner.Name) {
+		t.Errorf("%s ended for another reason:\n%s", refused.Name, log)
+	}
+	Check(t, errors.Join(os.Remove(refused.DataDir), os.Rename(refused.DataDir+".own", refused.DataDir)))
+	c.Restart(t, refused)
+	for _, w := range append(records, seal(t, c.Client, 20, 40)...) {
+		Check(t, prove(t, c.Client, w))
+	}
+}
+
 func TestAProcessEndsWhenItsDataFolderIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := Start(t)

@@ -3,6 +3,8 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -135,7 +137,10 @@ func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Me
 	}
 	carry(from, to, request, func(request wire.Message) {
 		p := w.Find(to)
-		if p == nil {
+		if p == nil && slices.ContainsFunc(w.processes, func(p *Process) bool { return p.ID == to && p.closed }) {
+			finish(nil, syscall.ECONNREFUSED)
+			return
+		} else if p == nil {
 			finish(nil, errUnreachable)
 			return
 		}

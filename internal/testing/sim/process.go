@@ -54,6 +54,7 @@ type Process struct {
 	open        Opener
 	boot        *boot // nil while it is down
 	pausedUntil time.Duration
+	closed      bool // it has ended on a machine that still runs
 }
 
 // Add returns a new process with an empty disk, which is not started yet.
@@ -80,7 +81,7 @@ func (p *Process) Start() {
 	if w.Story != nil {
 		b.log = slog.New(slog.NewTextHandler(storyWriter{p}, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	p.boot, p.pausedUntil = b, 0
+	p.boot, p.pausedUntil, p.closed = b, 0, false
 	fs := &mount{files: p.Disk.Files, boot: b}
 	var err error
 	p.Go(func() {
@@ -115,7 +116,7 @@ func (p *Process) CutPower() {
 	if p.boot != nil {
 		p.boot.end(nil)
 	}
-	p.Disk.Files = p.Disk.Files.afterPowerLoss(p.world.Rand)
+	p.Disk.Files, p.closed = p.Disk.Files.afterPowerLoss(p.world.Rand), false
 }
 
 // Pause freezes the loop and the jobs for a while, as SIGSTOP does.
@@ -179,7 +180,7 @@ func (b *boot) tick() {
 
 func (b *boot) end(cause error) {
 	b.ended.Store(true)
-	b.cause, b.boot, b.Machine = cause, nil, nil
+	b.cause, b.boot, b.Machine, b.closed = cause, nil, nil, true
 	b.Disk.Files, b.Disk.crashIn = b.Disk.Files.Clone(), 0
 	b.world.corpses = append(b.world.corpses, b)
 }
