@@ -18,7 +18,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
-- [A restart while a dead sealer of three is being replaced stops roots until the operator names the dead one](bugs/restart-during-replacement-k16.md)
+- [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 
 ### Broken promise
 
@@ -37,7 +37,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 
-## Bugs: fixed (245)
+## Bugs: fixed (246)
 
 ### Lost data
 
@@ -166,6 +166,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)
+- [A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one](bugs/restart-during-replacement-k16.md)
 - [A watcher that resumed from outside the window could start over for ever](bugs/resumed-watch-never-catches-up.md)
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)

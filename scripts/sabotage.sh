@@ -100,6 +100,12 @@ sabotage "the silence of a first folder" 'FAIL: TestFirstFoldersDoNotVote' \
 sabotage "waiting for every node" 'signed two roots' \
 	internal/sealer/rollcall.go 'len(awaited) == 0 ||' 'len(awaited) < roll/2 ||'
 
+guard "a newcomer's wait for a kept root" internal/sealer TestANewcomerIsNotTheFirst \
+	internal/sealer/ledger/absence.go '!found && before.BootCount == 0 &&' 'false && !found &&'
+
+guard "the return of an ended sealer" internal/sealer TestASealerThatWasTakenForDead \
+	internal/sealer/consensus/ended.go ' && boots[g.outlivedSeat] == g.outlived' ''
+
 sabotage "holding back a seal of an old disk" 'FAIL: TestASealThatWasNeverCommitted' \
 	internal/sealer/rollcall.go 'return s.vouched || t.witnessed' 'return true'
 

@@ -180,5 +180,5 @@ func TestARestartBesideADeadSealerOfThreeNeedsNoOperator(t *testing.T) {
 	if want := w.newest + 2; !w.RunUntil(time.Minute, func() bool { return w.newest >= want }) {
 		shown = errors.New("two sealers of three run, and nothing is sealed")
 	}
-	known.Bug(t, "restart-during-replacement-k16", shown)
+	known.Bug(t, "restart-beside-a-silent-sealer", shown)
 }

@@ -10,6 +10,7 @@ Found by: an independent tester of sealers
 **Fix.** `serve` and `sealer` take two flags. `--lost NAMES` excuses exactly those nodes and sealers, and `--trust-disk` lets a sealer vote that has lost its log. All others are waited for without
 a limit, and logged in the form that `--lost` takes. A sealer passes the names on to the leader, so the machine that is restarted need not be the one that leads.
 
-**Tests.** `TestTwoMachinesOfThreeGoOnWithoutTheThird`, `TestColdStartNeedsEveryNodeThatIsNotLost`. With the manual's new step, the rerun served, sealed and invited a successor.
+**Tests.** `TestTwoMachinesOfThreeGoOnWithoutTheThird` takes all three of the manual's steps on real processes, and `TestTwoSealersOfThreeReturnFromEmptyDisks` does so for `--trust-disk`.
+They replace the tester's script, which took the old steps. `TestColdStartNeedsEveryNodeThatIsNotLost` has the rule. With the manual's new step, the rerun served, sealed and invited a successor.
 
 **Cost.** `--trust-disk` alone no longer starts a bare majority; the lost must be named.

@@ -11,5 +11,6 @@ Found by: reading the code, and then shown on the real programs
 without which its seat could stay empty for ever. A dead sealer whose peers lack nothing is replaced as before, unless three or more of seven are silent.
 
 **Test.** `TestSilenceAloneGivesUpNoLastCopy`. The cases of the older tests in which a dead sealer's last copy is given up now give that word.
+`TestJoinGivesUpWhatOnlyALostSealerHas` runs `join` with and without `--lost` on real processes.
 
 **Cost.** One more step for the operator in that case, and a field in `JoinRequest`.

@@ -1,27 +1,28 @@
-# A restart while a dead sealer of three is being replaced stops roots until the operator names the dead one
-State: open
+# A restart while a dead sealer of three was being replaced stopped roots until the operator named the dead one
+State: fixed
 Kind: hang
 Found by: reading the code, and then shown by an independent tester of sealers
 
 **How it showed.** With one sealer dead, another restarted during the `join`. Both `join` commands failed, and no root came.
 
-**Cause.** A sealer of three needs both others' answers, and the dead seat can answer only after the handover.
+**Cause.** A sealer of three needed both others' answers, and the dead seat can answer only after the handover. To the sealer that kept running, a peer that restarts looks the same as one
+that had committed more with the silent third, and has come back with an old disk.
 
-**Why it takes the operator.** To the sealer that kept running, a peer that restarts looks the same as one that had committed more with the silent third, and has come back with an old disk.
-Even a committed handover does not say that the third is dead, since a running sealer can be replaced. Lowering the quorum would lose those entries.
+**Fix.** The two that are left rule that out beforehand (`consensus/ended.go`, `sealer/deadsealer.go`).
+- The leader *ends the boot* of a sealer that has been silent for 3 s, if its port refuses connections or a successor is invited. It names a later boot, with the id zero. That spreads like
+  any boot, so nothing counts the old one's votes, and if the sealer is alive it starts over and asks both others.
+- A sealer that has applied a leader's entry under that name, after the roll call, is *indispensable*: nothing is committed without it until it records a new boot of the third.
+  It says so in its answer to a poll, and that answer alone admits the other. The floor is its log, so an old disk is as safe as before.
+- The admitted one counts as whole once it has caught up. Otherwise the roll call would wait for the dead machine's node.
 
-**Attempts.** Neither is safe, so neither was built.
-- *Let the nodes' roll call stand in for the dead sealer.* Nodes keep only roots. The other two may have committed a pin, a revocation or a handover since the last one, and a
-  forgotten handover lets two successions be signed for one place.
-- *Record the dead sealer as away,* as is done for [nodes](two-sealers-of-five-restart-and-roots-stop.md). Let A run throughout, B restart, and C be silent. In one run C is dead.
-  In another C was cut off, the cut then moved to A, B and C committed, C died, and B came back from an earlier copy. A and B see the same in both. To go on in the first, the
-  sealers must forbid B and C to commit in the second, though they are a majority that can talk. That trades this stop for one whenever a partition moves.
+Safety does not rest on the third being dead. The evidence only decides when it is free to give that sealer up, and [silence alone is not enough](restart-beside-a-silent-sealer.md).
+Being indispensable is kept in memory, so a copy of a disk cannot claim it. A sealer that has lost its log still needs both answers.
 
-Forbidding it only for a seat that is being replaced would cost nothing, but the restart may come before the `join` has committed anything, and an invitation does not say that the sealer is dead.
+**Earlier attempts.** Recording the dead sealer as away had been rejected for what it costs when a partition moves, and doing so only for a replacement because an invitation does not prove a death.
+But it need not. Letting the nodes stand in is not safe: they keep only roots, and a pin, a revocation or a handover may have followed the last.
 
-**What was fixed.** The documented way on did not work as written. The restarted sealer names the one that it waits for, and `--lost` with that name, on that machine alone, lets it go on; see [the override](override-steps-stop-the-nodes.md). The `join` can then be repeated.
-With five sealers no word is needed.
+**Tests.** `TestTwoSealersRestartInTurnBesideADeadThird`, `TestRandomDeathsLoseNothing` and the others of `sealer/deadsealer_test.go`; on real processes
+`TestTwoSealersRestartInTurnBesideAKilledMachine`. The tester's script passes unchanged, and its first `join` succeeds.
 
-**Test.** `TestARestartBesideADeadSealerOfThreeNeedsNoOperator` is expected to fail, and `TestARestartWhileADeadSealerIsReplaced` takes the way on. The case as first shown still stops roots until that step is taken. With it, the `join` ended and roots went on.
-
-**Cost.** Roots stop from the restart until the operator acts.
+**Cost.** One election, 3 s after a sealer of three stops; the longest gap between roots stayed at 2.1 s in six kills. A sealer that was only paused or cut off, while its successor was invited or behind a firewall
+that rejects, needs both others to return. If one of them fails first, roots wait for that one or for `--lost`. A poll's answer has a new field.

@@ -9,7 +9,8 @@ Found by: an independent tester of the operator's procedures
 
 **Fix.** `data/` is [locked and labelled](swapped-volumes-erase-shards.md). The second process exits, and names the owner.
 
-**Test.** `TestAnEmptyDataFolderIsClaimedByOneProcess`. The tester's script expected `status` to count three nodes after the refusal, but a new registry with half
+**Tests.** `TestAnEmptyDataFolderIsClaimedByOneProcess`, and on real processes `TestTwoNodesDoNotShareAnEmptyVolume` and `TestADataFolderServesOnlyItsOwner`.
+The tester's script expected `status` to count three nodes after the refusal, but a new registry with half
 of its nodes seals nothing, so `status` cannot answer. Its replacement asks each node's `/livez`, then gives the refused ones folders of their own, and also
 requires the four rounds of writes and restarts.
 
