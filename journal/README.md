@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (12)
 
 ### Security
 
@@ -25,10 +25,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [After a restart, an outgrown node copies the shard that it had stopped following, and takes 2.5 times its --memory](bugs/outgrown-node-repairs-past-memory.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [`readdress` onto another machine of the registry leaves shards with two replicas on that machine](bugs/readdress-puts-a-host-in-two-domains.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
 - [While one node is paused, a busy Node.js publisher ends writes as `refused` without trying the new primary](bugs/ts-publisher-refuses-beside-paused-node.md)
-- [Two outgrown nodes leave the shards that they share without a quorum, so those refuse deletes](bugs/two-outgrown-nodes-refuse-deletes.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (1)

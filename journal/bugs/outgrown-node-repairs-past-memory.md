@@ -4,7 +4,7 @@ Kind: broken promise
 Found by: an independent tester of the operator's tools
 
 **How it showed.** One of three nodes had 128 MiB. It stopped following a shard whose page had grown to 12 MiB, and kept to its budget, while the others let the page grow to 59 MiB.
-After a restart it had 310 to 323 MiB resident within 15 s. Under a container's limit it would be killed.
+After a restart it had 301 to 323 MiB resident within 15 s. Under a container's limit it would be killed.
 
 **Cause.** A node that starts is not `growing` (`reviewRoom` in `node/room.go`), so it repairs the shard. A repair does not ask whether the result fits: `reviewFit` (`node/fit.go`) weighs a page
 only once it is stored.
