@@ -55,7 +55,7 @@ export async function cluster(...flags) {
   const processes = JSON.parse(readFileSync(join(dir, "processes.json"), "utf8"));
   const configFile = join(dir, "client.json");
   const c = {
-    dir, configFile, processes,
+    dev, dir, configFile, processes,
     config: JSON.parse(readFileSync(configFile, "utf8")),
     nodes: processes.filter((p) => p.role === "node"),
     sealers: processes.filter((p) => p.role === "sealer"),
@@ -81,4 +81,26 @@ export async function cluster(...flags) {
     },
   };
   return c;
+}
+
+/** Opens a page in Chromium, and returns a function that evaluates an expression there. */
+export async function browser(url) {
+  const flags = ["--headless", "--no-sandbox", "--disable-gpu", "--disable-background-networking", "--disable-component-update", "--no-first-run", "--no-proxy-server"];
+  const child = start("chromium", [process.env.CHROMIUM ?? "chromium", ...flags, `--user-data-dir=${WORK}/chromium`, "--remote-debugging-pipe", "about:blank"],
+    { stdio: ["ignore", "ignore", "ignore", "pipe", "pipe"], env: { ...process.env, HOME: WORK, TMPDIR: WORK } });
+  const waiting = new Map();
+  let [rest, ids] = ["", 0];
+  child.on("exit", () => noSetUp("Chromium ended"));
+  child.stdio[4].on("data", (data) => {
+    const messages = (rest + data).split("\0");
+    rest = messages.pop();
+    for (const message of messages.map((m) => JSON.parse(m))) waiting.get(message.id)?.(message.result);
+  });
+  const call = (method, params, sessionId) => new Promise((resolve) => {
+    waiting.set(++ids, resolve);
+    child.stdio[3].write(JSON.stringify({ id: ids, method, params, sessionId }) + "\0");
+  });
+  const { targetId } = await call("Target.createTarget", { url });
+  const { sessionId } = await call("Target.attachToTarget", { targetId, flatten: true });
+  return async (expression) => (await call("Runtime.evaluate", { expression, awaitPromise: true, returnByValue: true }, sessionId))?.result?.value;
 }

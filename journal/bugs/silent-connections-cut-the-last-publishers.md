@@ -1,0 +1,12 @@
+# Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port
+State: open
+Kind: broken promise
+Found by: an independent tester of the clients' fixes
+
+**How it showed.** The script of [the earlier bug](silent-connections-cut-publishers.md), with 250 publishers in a port of 256 places where it had 230. Sixty connections that sent nothing
+made the node cut five publishers, each with a write under way.
+
+**Cause.** `Port.makeRoom` (`internal/net/conns/conns.go`) closes connections until `fits(1)`, which wants one place in 32 spare beyond the newcomer's. When the strangers are gone
+it goes on to trusted connections that are in use, although the newcomer already fits.
+
+**Test.** The tester's script, among the known issues. The control has no silent connections.
