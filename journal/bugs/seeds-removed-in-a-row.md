@@ -1,0 +1,12 @@
+# One `remove` after another takes all of a config's seeds, and then no command finds the registry
+State: open
+Kind: broken promise
+Found by: an independent tester of the operator's tools
+
+**How it showed.** Three nodes joined, and the three first ones were drained and then removed in a loop. Every `remove` exited with 0, though [it refuses the last seed](../../docs/membership.md#retire-a-node).
+Seconds later no command found the registry, as before [the fix](last-seed-is-removed.md). With a wait for each removed node to stop, the third was refused.
+
+**Cause.** `keepASeed` (`app/cli/seeds.go`) takes any answer to `Layout` from the other seeds. A removed node goes on answering for about 7 s, until `watchStanding` (`app/daemon/credential.go`) ends it.
+Nothing checks that the seed which answered is still a member.
+
+**Test.** The tester's script, among the known issues. In the control each removed node has stopped before the next `remove`.
