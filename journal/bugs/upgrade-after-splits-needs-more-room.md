@@ -16,7 +16,7 @@ The steps of one run, with 742 MiB of old data, add up to 2,553 MiB:
 | That the first shard had at the pin, and has given away since | 652 |
 | That later halves had within the window, and have given away since | 1,230 |
 
-These ways were worked out, and none was built:
+These ways were worked out, and the last was built:
 
 | Way | Why not |
 |---|---|
@@ -25,6 +25,18 @@ These ways were worked out, and none was built:
 | Read a range that has split off from the shard that has it now | That shard's folds, splits and departure would all have to respect another's pins, and a mistake loses them on every replica alike |
 | Give both shards hard links to the same tables | Each stays its own, and the result fits. But the next folds part them again, so the node would fill its disk after the upgrade, when v0.1.0 can no longer start on it |
 
-The last is the heart of it: today's store needs twice the room for a pin from before a split, upgraded or not. Until that changes, a refusal before anything is touched is the safe outcome.
+**The attempt.** A prototype wrote each row once, and gave every shard a hard link to the tables of its ranges, each with an index of its own at the file's end. That needs no new format.
+Folds left alone the tables that only a pin needs. All shards passed the conversion's check, and the pin could be read. It converted with ample room, and did not yet free as it went or resume.
+Three nodes had the tester's data in about 100 shards and a window of 30 epochs. Their disks were then cut down, and they were sent 1 MB a second of overwrites. One run a row, in MiB on the first node:
+
+| Old data | Converted | Disk | Afterwards |
+|--:|--:|--:|---|
+| 728 | 728 | 1,897, as promised | That node was full within a minute, and stayed so until `unpin`. The other two reached 1,395 |
+| 741 | 742 | 1,289, like a store beside which 1 GiB is little | All three were full within a minute, and no shard had a quorum until `unpin`. One was still full 50 s after that |
+
+A fold of a shared table takes room and frees none, so the store's reserve no longer gets rid of its garbage. With ample disks the nodes settled at about 1,610 MiB, and at 880 after `unpin`.
+So the links turn a refusal that touches nothing into an outage with no way back, and the prototype was dropped.
+
+That is the heart of it: today's store needs twice the room for a pin from before a split, upgraded or not. No conversion can keep the promise until a shard can read another's rows.
 
 **Test.** The tester's script, among the known issues.
