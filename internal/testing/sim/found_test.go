@@ -71,9 +71,9 @@ func TestAFormerHolderStaysUntilItsPinHasBeenCopied(t *testing.T) {
 			c.nodes[2].resume()
 			c.seals(2 * l.window)
 			c.Blocked = nil
+			c.await("node 3 to be released", func() bool { return len(c.shard().Leaving) == 0 })
 			c.awaitPins()
 			c.membersProve(pin)
-			c.await("node 3 to be released", func() bool { return len(c.shard().Leaving) == 0 })
 		})
 	}
 }
