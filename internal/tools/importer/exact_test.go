@@ -38,6 +38,11 @@ func TestALineIsReadAsItStandsOrNamed(t *testing.T) {
 		{"half a pair beside an escape's text", `{"key":"\\ufffd\ud83d","value":""}`, "bad line 1: key has half of a UTF-16 surrogate pair"},
 		{"half a pair in UTF-16", wide("\ufeffkey,value\na,\ufffd\nb,") + "\x3d\xd8" + wide("\n"), "2:\"a\"=\"\ufffd\" bad line 3: it is not UTF-8, or has half..."},
 		{"an odd byte in UTF-16", wide("\ufeffkey,value\na,1") + "2", "bad line 2: it is not UTF-8, or has half..."},
+		{"unmarked UTF-16 joined to UTF-8", "key,value\na,1\n" + wide("b,2"), `2:"a"="1" bad line 3: it has NUL bytes...`},
+		{"zeros from a crash in TSV", "key\tvalue\na\t1\x00\x00\x00\n", "bad line 2: it has NUL bytes..."},
+		{"NUL in quotes", "key,value\na,\"1\x002\"\n", `2:"a"="1\x002"`},
+		{"a header that ends with a comma", "key,value,\na,1,\nb,2\nc,one, two\n", `2:"a"="1" 3:"b"="2" bad line 4: it has 3 fields, and the header names 2...`},
+		{"a first column without a name", ",key,value\n0,a,1\n", `2:"a"="1"`},
 		{"UTF-16 joined to UTF-8", "key,value\na,1\n" + wide("\ufeffkey,value\nb,2\n"), `2:"a"="1" stop a file in UTF-16 starts on line 3...`},
 	} {
 		got := readFrom(iotest.OneByteReader(strings.NewReader(c.input)), Options{})

@@ -12,12 +12,19 @@ import (
 
 // A row is a line of a table, or several if a quoted cell spans them.
 type row struct {
-	cells   []string // valid until the next row is read
-	text    string   // as the file has it, without its end
-	line    int      // where it starts
-	marked  bool     // a byte-order mark came before it
-	unended bool     // the input ends without a line end
-	strayCR bool     // outside quotes
+	cells    []string // valid until the next row is read
+	text     string   // as the file has it, without its end
+	line     int      // where it starts
+	marked   bool     // a byte-order mark came before it
+	unended  bool     // the input ends without a line end
+	strayCR  bool     // outside quotes
+	strayNUL bool     // likewise
+}
+
+// noteBare looks at a part of r that is outside quotes.
+func (r *row) noteBare(part string) {
+	r.strayCR = r.strayCR || strings.Contains(part, "\r")
+	r.strayNUL = r.strayNUL || strings.Contains(part, "\x00")
 }
 
 // A rowReader splits lines into cells.
@@ -49,7 +56,8 @@ func (t *tabRows) next() (row, error) {
 	if err != nil {
 		return row{}, err
 	}
-	r.cells, r.strayCR = strings.Split(r.text, "\t"), strings.Contains(r.text, "\r")
+	r.cells = strings.Split(r.text, "\t")
+	r.noteBare(r.text)
 	for _, cell := range r.cells {
 		if t.guessed && strings.HasPrefix(cell, `"`) {
 			return row{}, fmt.Errorf("line %d: the field %.40q starts with a quote: pass --format csv if a spreadsheet quoted it, or --format tsv if the quote is data", r.line, cell)
@@ -105,7 +113,9 @@ func (q *quotedRows) next() (row, error) {
 	}
 	quoted := false
 	for part := range strings.SplitSeq(r.text, `"`) {
-		r.strayCR = r.strayCR || !quoted && strings.Contains(part, "\r")
+		if !quoted {
+			r.noteBare(part)
+		}
 		quoted = !quoted
 	}
 	return r, err

@@ -129,15 +129,28 @@ func (t *Table) next(leastCells int, blank func(*row) bool) (row, error) {
 	case t.isHeader(r.cells):
 		// The rows under another header would be read into the wrong columns.
 		return row{}, fmt.Errorf("line %d is a header that differs from the first; give each table a file of its own", r.line)
+	case r.strayNUL:
+		err = errors.New("it has NUL bytes, as UTF-16 or a damaged file does; if they are data, quote them in CSV or use JSON Lines")
 	case r.strayCR:
 		err = errors.New("it has a carriage return that is no part of its line end; if that is data, quote it in CSV or use JSON Lines")
 	case len(r.cells) < leastCells || len(r.cells) > len(t.Header):
 		// Cells beyond the header are most likely part of an unquoted value.
 		err = fmt.Errorf("it has %d fields, and the header has %d", len(r.cells), len(t.Header))
+	case len(r.cells) > t.named() && !onlySpaces(r.cells[t.named():]):
+		err = fmt.Errorf("it has %d fields, and the header names %d; quote the value, or name the last column", len(r.cells), t.named())
 	default:
 		return r, nil
 	}
 	return row{}, &LineError{r.line, err}
+}
+
+// named counts the columns up to the last that has a name. Spreadsheets pad a header with empty cells.
+func (t *Table) named() int {
+	n := len(t.Header)
+	for n > 0 && t.Header[n-1] == "" {
+		n--
+	}
+	return n
 }
 
 func (t *Table) nextFilled(blank func(*row) bool) (row, error) {
