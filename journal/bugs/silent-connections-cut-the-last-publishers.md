@@ -1,5 +1,5 @@
 # Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients' fixes
 
@@ -9,4 +9,8 @@ made the node cut five publishers, each with a write under way.
 **Cause.** `Port.makeRoom` (`internal/net/conns/conns.go`) closes connections until `fits(1)`, which wants one place in 32 spare beyond the newcomer's. When the strangers are gone
 it goes on to trusted connections that are in use, although the newcomer already fits.
 
-**Test.** The tester's script, among the known issues. The control has no silent connections.
+**Fix.** It closes a trusted connection that is in use only if the newcomer does not fit otherwise.
+
+**Test.** `TestTheLobbyTakesNoPlaceFromATrustedConnection`, now also with 250 and 255 publishers, and with strangers from a publisher's address. The tester's script and its control pass.
+
+**Cost.** A port that publishers nearly fill searches its connections for each newcomer, where it did so for one in eight or more.

@@ -181,7 +181,9 @@ func (p *Port) makeRoom(c *Conn, connections int, bytes int64, spared, grace tim
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.at, b.at)) })
 	for _, victim := range candidates {
-		if fits(1) || grace != 0 && !victim.settled && victim.at > began-grace {
+		// Room to spare only saves searches, which is not worth a write under way.
+		inUse := victim.trusted.Load() && victim.rank > 0
+		if fits(1) || inUse && fits(0) || grace != 0 && !victim.settled && victim.at > began-grace {
 			break
 		}
 		p.remove(victim.Conn)
