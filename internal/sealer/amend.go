@@ -1,7 +1,6 @@
 package sealer
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"time"
@@ -9,6 +8,8 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -24,11 +25,11 @@ const consentInterval = 100 * time.Millisecond
 var ErrRetired = errors.New("this sealer has been replaced by another machine; delete its folder")
 
 type amending struct {
-	// seats are the newest that this sealer has heard of. They may be ahead of its log.
-	seats     []wire.PeerInfo
-	keyBytes  []byte // the ledger's registry key, when it was last followed
-	consentAt time.Duration
-	revoked   pki.Revocations
+	logSeats []wire.PeerInfo // the ledger's, when it was last followed
+	// signedSeats is this sealer's signature of logSeats, if it has made one.
+	signedSeats *wire.SeatsSignature
+	consentAt   time.Duration
+	revoked     pki.Revocations
 }
 
 // Amend offers a change to the log. It may be called from anywhere. The change
@@ -43,10 +44,7 @@ func (s *Sealer) Revocations() *pki.Revocations { return &s.revoked }
 // followLedger takes up the ledger's revocations, seats and registry key.
 func (s *Sealer) followLedger() error {
 	s.revoked.Extend(0, s.ledger.Revoked)
-	// A sealer that reads of its own retirement stays until another confirms it. If
-	// it led, it may be the only one that knows the entry to be committed.
-	s.learnSeats(slices.DeleteFunc(slices.Clone(s.ledger.Sealers), s.succeeds))
-	if bytes.Equal(s.keyBytes, s.ledger.RegistryKey) {
+	if slices.Equal(s.logSeats, s.ledger.Sealers) { // The key changes only with them.
 		return nil
 	}
 	committed, err := verify.ParseRegistryKey(s.ledger.RegistryKey)
@@ -58,45 +56,69 @@ func (s *Sealer) followLedger() error {
 	if err != nil {
 		return err
 	}
-	s.keyBytes = s.ledger.RegistryKey
+	s.logSeats, s.signedSeats = s.ledger.Sealers, nil
 	s.newestKey.Store(key)
+	// A sealer cannot sign its own retirement, and so stays until another confirms it. If
+	// it led, it may be the only one that knows the entry to be committed.
+	if i := seating.Sign(committed, s.logSeats, s.Signer); i != nil {
+		s.signedSeats = &i.Signature
+		s.learnSeats(i)
+	}
 	return nil
 }
 
 func (s *Sealer) key() *verify.RegistryKey { return s.newestKey.Load() }
 
-// RegistryKey returns the key with every succession that this sealer knows. It may be called from anywhere.
-func (s *Sealer) RegistryKey() *verify.RegistryKey { return s.key() }
-
-// succeeds reports whether p is another machine in this sealer's seat, and not
-// this one at another address.
-func (s *Sealer) succeeds(p wire.PeerInfo) bool {
-	return p.ID == s.Self && !slices.ContainsFunc(s.seats, func(seat wire.PeerInfo) bool { return seat.ID == p.ID && seat.Key == p.Key })
+// openSeats signs the seats of the settings, unless the record has another's word for them. They came
+// from a log, by the welcome of this sealer or through an earlier release.
+func (s *Sealer) openSeats(key *verify.RegistryKey) (err error) {
+	if s.Seats == nil {
+		if s.Seats, err = seating.New(&s.Settings); err != nil {
+			return err
+		}
+	}
+	if s.Seats.Retired(s.Signer) {
+		return ErrRetired
+	}
+	if s.Seats.Introduction() == nil {
+		err = s.Seats.Hear(seating.Sign(key, s.Settings.Sealers, s.Signer))
+	}
+	s.env.Learn(s.Seats.Seats())
+	return err
 }
 
-// learnSeats takes committed seats, from the log or from another sealer.
-func (s *Sealer) learnSeats(heard []wire.PeerInfo) {
-	seats, changed := wire.NewerSeats(s.seats, heard)
-	if !changed {
+// learnSeats takes a word on the seats, from the log or from another sealer. It may be ahead of the log.
+func (s *Sealer) learnSeats(i *wire.Introduction) {
+	before := s.Seats.Introduction()
+	err := s.Seats.Hear(i)
+	if s.Seats.Introduction() == before {
 		return
 	}
-	if slices.ContainsFunc(seats, s.succeeds) {
+	s.env.Learn(s.Seats.Seats())
+	if s.Seats.Retired(s.Signer) {
 		s.env.Fail(ErrRetired)
-		return
+	} else if errors.Is(err, seating.ErrMisled) {
+		s.env.Fail(err)
 	}
-	s.seats = seats
-	s.env.Learn(seats)
+}
+
+// seatsSignature returns the signature for a notice of state. One whose seats have changed since gets none.
+func (s *Sealer) seatsSignature(state *ledger.State) *wire.SeatsSignature {
+	if !slices.Equal(state.Sealers, s.logSeats) {
+		return nil
+	}
+	return s.signedSeats
 }
 
 // A seatedEnv is the log's. It marks each message with the seats' tenures.
 type seatedEnv struct {
 	machine.Env
-	*amending
+	seats *seating.Record
 }
 
 func (e seatedEnv) Send(to wire.Peer, m wire.Message) {
 	if m, ok := m.(*wire.Consensus); ok {
-		m.Tenures = wire.Tenures(e.seats)
+		m.Tenures = wire.Tenures(e.seats.Seats())
 	}
 	e.Env.Send(to, m)
 }
@@ -113,7 +135,8 @@ func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
 		return
 	}
 	var tell, ask, drop bool
-	for i, seat := range s.seats {
+	seats := s.Seats.Seats()
+	for i, seat := range seats {
 		var tenure uint32
 		if i < len(m.Tenures) {
 			tenure = m.Tenures[i]
@@ -125,14 +148,12 @@ func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
 			tell = true
 		case tenure > seat.Tenure && m.Boots[i].After(boots[i]):
 			ask, drop = true, true
-		case tenure > seat.Tenure && s.group.Leading() != 0 && seat.ID != s.Self:
-			drop = true // The sender was misled. Once it is missed, it is visited and corrected.
 		}
 	}
 	if tell {
-		s.env.Send(from, &wire.Relay{Seats: s.seats})
+		s.env.Send(from, &wire.Relay{Seats: s.Seats.Introduction()})
 	} else if ask {
-		s.env.Send(from, &wire.Consensus{Kind: wire.BootsOnly, Boots: boots, Tenures: wire.Tenures(s.seats)})
+		s.env.Send(from, &wire.Consensus{Kind: wire.BootsOnly, Boots: boots, Tenures: wire.Tenures(seats)})
 	}
 	if !drop {
 		s.group.Receive(from, m)

@@ -89,7 +89,7 @@ func (s *Sealer) toTell(silent wire.Peer) (nodes []wire.Peer) {
 // wantsStandbys reports whether so many nodes are to keep a second connection. They
 // are not if those would take the places that first ones need.
 func (s *Sealer) wantsStandbys(nodes int) bool {
-	return nodes >= standbyNodes && (s.MaxConnections == 0 || 2*nodes/len(s.seats) <= s.MaxConnections*15/16)
+	return nodes >= standbyNodes && (s.MaxConnections == 0 || 2*nodes/len(s.Seats.Seats()) <= s.MaxConnections*15/16)
 }
 
 // noteGrants logs the failovers of an entry that is about to be applied, and hurries for them.

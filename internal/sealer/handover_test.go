@@ -60,7 +60,7 @@ func (w *world) handOver(p *process) {
 		w.Fatalf("%v ended with %v", p.ID, p.failure)
 	}
 	p.wipe()
-	p.successor, p.mayFail = seated, false
+	p.successor, p.seats, p.mayFail = seated, nil, false
 	p.start()
 	w.seals(2)
 	for _, other := range w.sealers {

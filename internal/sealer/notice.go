@@ -204,6 +204,7 @@ func (s *Sealer) notify() {
 				out[i].TellKept = true
 				tellers++
 			}
+			out[i].Seats = s.seatsSignature(e.state)
 			out[i].Age, out[i].JudgedLag, out[i].Standby = age, s.judgedLag(), s.wantsStandbys(len(e.state.Nodes))
 			s.env.Send(n.ID, out[i])
 			s.assignSince(e.state, n)

@@ -23,6 +23,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -34,6 +35,8 @@ type Config struct {
 	Settings wire.Settings
 	Signer   ed25519.PrivateKey
 	Deeds    []bn254.G1Affine // the deed keys of the opening key's manifest
+	// Seats, if set, is the process's own record of them, which may have heard more than Settings.
+	Seats *seating.Record
 	// Lost has the nodes and sealers that are gone for good, and are not waited for (R14).
 	Lost []wire.Peer
 	// TrustDisk lets a sealer vote that has lost entries; see consensus.Config.
@@ -117,7 +120,9 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.complaintsByShard, s.handbacks = map[uint32]*complaints{}, map[uint32]handback{}
 	s.checkIns, s.heardAt = map[wire.Peer]checkIn{}, map[wire.Peer]time.Duration{}
 	s.standbys = map[wire.Peer]wire.Peer{}
-	s.seats = config.Settings.Sealers
+	if err := s.openSeats(key); err != nil {
+		return nil, err
+	}
 	s.newestKey.Store(key)
 	s.public.Store(&public{})
 	s.history.tail = rootlog.NewTail(maxHistory)
@@ -128,14 +133,13 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 			s.others = append(s.others, p.ID)
 		}
 	}
-	env.Learn(config.Settings.Sealers)
 	if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err != nil {
 		return nil, err
 	}
 	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key); err != nil {
 		return nil, err
 	}
-	if s.group, err = consensus.Open(seatedEnv{env, &s.amending}, fs, dir, group, (*replicated)(s)); err != nil {
+	if s.group, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, group, (*replicated)(s)); err != nil {
 		return nil, errors.Join(err, s.roots.Close())
 	}
 	return s, nil
@@ -187,9 +191,7 @@ func (s *Sealer) Receive(from wire.Peer, m wire.Message) {
 	case *wire.Relay:
 		s.stirred = true
 		s.takeWitness(m.Witness)
-		if !s.group.Loyal(from) { // One that is back from its first folder may have been misled.
-			s.learnSeats(m.Seats)
-		}
+		s.learnSeats(m.Seats)
 		s.gather(m)
 	}
 }

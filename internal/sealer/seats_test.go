@@ -10,8 +10,8 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 var seatSeeds = flag.Uint64("seat-seeds", 6, "how many seeds the tests of missed handovers run")
@@ -135,46 +135,67 @@ func TestARetiredSealerDoesNotEndItsSuccessor(t *testing.T) {
 	})
 }
 
-// mislead has a sealer start without a leader, and be told that a stranger has the victim's seat.
-func (w *world) mislead(misled, victim *process) {
-	victim.mayFail = true
+// mislead replaces one sealer. Another then starts from its first folder without a leader, and the
+// retired one tells it that a stranger has the victim's seat.
+func (w *world) mislead() (misled, victim *process) {
+	leader, followers := w.leader(), w.followers()
+	misled, victim, retired := followers[0], followers[1], followers[2]
+	retired.kill()
+	w.seatSuccessor(retired, leader).start()
+	w.seals(3)
+
 	w.isolate(misled.ID)
-	misled.kill()
+	misled.wipe()
+	misled.seats, misled.mayFail = nil, true
 	misled.start()
 	lies := slices.Clone(w.genesis.Sealers)
 	lies[victim.ID.Number()-1] = wire.PeerInfo{ID: victim.ID, Key: wire.Hash{9}, Tenure: 1000}
-	misled.Receive(victim.ID, &wire.Relay{Seats: lies})
-	w.Blocked = nil
+	misled.Receive(retired.ID, &wire.Relay{Seats: seating.Sign(w.key, lies, retired.Signer)})
+	if !slices.Equal(misled.Seats.Seats(), lies) {
+		w.Fatal("the sealer was not misled")
+	}
+	return misled, victim
 }
 
-func TestALeaderMissesAMisledSealerAndDoesNotBelieveIt(t *testing.T) {
-	w := running(t, 5)
-	misled, victim := w.followers()[0], w.followers()[1]
-	w.mislead(misled, victim)
-	w.run(10 * time.Second)
-	if missing := w.leader().Missing(); !slices.Equal(missing, []wire.Peer{misled.ID}) {
-		t.Errorf("missing = %v, want %v", missing, misled.ID)
+// corrects requires that misled alone stops, once, and that all then have the log's seats.
+func (w *world) corrects(misled *process) {
+	w.Blocked = nil
+	w.await("the misled sealer to be corrected", 10*interval, func() bool { return misled.failure != nil })
+	if !errors.Is(misled.failure, seating.ErrMisled) {
+		w.Fatalf("it ended with %v", misled.failure)
 	}
+	misled.mayFail = false
+	misled.start()
+	w.seals(3)
+	w.await("the misled sealer to return", 20*interval, misled.Ready)
 	for _, p := range w.sealers {
-		if p != misled {
-			lies := slices.Clone(w.genesis.Sealers)
-			lies[victim.ID.Number()-1].Tenure = 1000
-			if p.Receive(misled.ID, &wire.Relay{Seats: lies}); p.knowsSuccessor {
-				t.Errorf("%v believed it", p.ID)
-			}
+		if got, want := p.Seats.Seats(), w.leader().State().Sealers; p.up() && !slices.Equal(got, want) {
+			w.Errorf("%v has the seats %v, want %v", p.ID, got, want)
 		}
 	}
-	w.seals(3)
+}
+
+func TestAMisledSealerIsCorrectedAndNotBelieved(t *testing.T) {
+	eachSeatSeed(t, func(w *world) {
+		misled, _ := w.mislead()
+		for _, p := range w.sealers {
+			if p != misled && p.up() {
+				p.Receive(misled.ID, &wire.Relay{Seats: misled.Seats.Introduction()})
+			}
+		}
+		w.corrects(misled)
+	})
 }
 
 func TestAMisledSealerDoesNotMisleadOneThatStarts(t *testing.T) {
-	w := running(t, 5)
-	misled, victim := w.followers()[0], w.followers()[1]
-	w.mislead(misled, victim)
-	victim.kill()
-	victim.start()
-	w.run(10 * time.Second)
-	known.Bug(t, "misled-sealer-misleads-the-leaderless", victim.failure)
+	eachSeatSeed(t, func(w *world) {
+		misled, victim := w.mislead()
+		victim.kill()
+		w.isolate(misled.ID, victim.ID)
+		victim.start()
+		w.run(10 * time.Second)
+		w.corrects(misled)
+	})
 }
 
 func TestALeaderNamesTheNodesThatItsRollCallMisses(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 	"github.com/shardroot/shardroot/verify"
@@ -179,6 +180,7 @@ type process struct {
 	failure        error
 	// successor, if set, is the state in which this machine was given the seat.
 	successor      *ledger.State
+	seats          *seating.Record  // outlasts a boot, as in a folder
 	knowsSuccessor bool             // some boot has told its transport of a change of seats
 	faults         errorfs.Injector // if set, sees each call to the disk
 }
@@ -195,7 +197,12 @@ func (w *world) addSealer(id wire.Peer) *process {
 			config.Signer = successorKey(id)
 		}
 		config.Lost, config.TrustDisk, config.Planner = p.lost, p.trustDisk, w.planner
-		if p.mount != nil {
+		if p.seats == nil {
+			if p.seats, err = seating.New(&config.Settings); err != nil {
+				return nil, err
+			}
+		}
+		if config.Seats = p.seats; p.mount != nil {
 			fs = p.mount(fs)
 		}
 		p.Sealer, err = sealer.New(seatWatcher{env, p}, fs, dataDir, config)

@@ -96,7 +96,7 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
-	p.env.Learn(p.Settings.Sealers)
+	p.env.Learn(nil)
 	go p.watchClaim(ctx, claim)
 	go p.env.Serve(ports.peers)
 	var site lateHandler

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/sealer/consensus"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -33,6 +35,8 @@ type env struct {
 	self    wire.Peer
 	key     *keyshare.Holder
 	gate    *gate
+	// learning keeps older seats from reaching the transport after newer ones.
+	learning sync.Mutex
 	// clockOffset is Options.ClockOffset.
 	clockOffset time.Duration
 	// A sealer paces its large replies to nodes.
@@ -62,9 +66,19 @@ func (e *env) Rand() *rand.ChaCha8 { return e.random }
 func (e *env) Log() *slog.Logger   { return e.log }
 
 func (e *env) Learn(peers []wire.PeerInfo) {
+	e.learning.Lock()
+	defer e.learning.Unlock()
 	peers = e.gate.learn(peers)
 	e.Transport.Learn(peers)
 	e.key.Learn(peers)
+}
+
+// seated follows an attempt to change the record of seats, and returns its error.
+func (e *env) seated(err error) error {
+	if e.Learn(nil); errors.Is(err, seating.ErrMisled) {
+		e.Fail(err)
+	}
+	return err
 }
 
 // Fail exits at once. Nothing is flushed or closed, since that could pass off
@@ -85,6 +99,7 @@ func (e *env) Receive(from wire.Peer, message wire.Message, sizeBytes int) {
 	if from.IsSealer() {
 		switch message := message.(type) {
 		case *wire.Notice:
+			_ = e.seated(e.gate.seats.HearNotice(message)) // The rest of it does not rest on its seats.
 			e.key.Notice(message)
 		case *wire.Assignment:
 			e.key.Assignment(message)

@@ -5,82 +5,99 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/placement"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/internal/sys/wait"
-	"github.com/shardroot/shardroot/verify"
 )
 
 // A gate decides who may speak on the peer port. A certificate is not enough:
 // its key must be the one by which the ledger knows that peer.
 type gate struct {
-	log *slog.Logger
+	log   *slog.Logger
+	seats *seating.Record
 
 	// These are set once the process has opened its disk.
 	revoked atomic.Pointer[pki.Revocations]
 	desk    atomic.Pointer[admin.Desk] // only a sealer's
-	// machineKey returns the registry key with the successions of the log or of the signed roots.
-	machineKey atomic.Pointer[func() *verify.RegistryKey]
 
 	mu      sync.RWMutex
-	folder  registry.Process    // with the newest sealers
-	unsaved bool                // the disk lacks some of folder
-	key     *verify.RegistryKey // with the newest successions
-	keys    map[wire.Peer]wire.Hash
+	folder  registry.Process
+	word    *wire.Introduction      // the one in folder
+	unsaved bool                    // the disk lacks some of folder
+	keys    map[wire.Peer]wire.Hash // of nodes
 }
 
 func newGate(folder *registry.Process, log *slog.Logger) (*gate, error) {
-	newest := folder.NewestKey
-	if len(newest) == 0 {
-		newest = folder.Settings.RegistryKey
+	seats, err := seating.New(&folder.Settings)
+	if err != nil {
+		return nil, err
 	}
-	key, err := verify.ParseRegistryKey(newest)
-	return &gate{log: log, folder: *folder, key: key, keys: map[wire.Peer]wire.Hash{}}, err
+	word, err := folder.Heard()
+	if err == nil {
+		err = seats.Hear(word)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the sealers that %s names are damaged: %w", folder.Dir, err)
+	}
+	return &gate{log: log, seats: seats, folder: *folder, word: seats.Introduction(), keys: map[wire.Peer]wire.Hash{}}, nil
 }
 
-// learn records the keys of peers, and returns them with the newest of each
-// sealer, and without this node. A new address of its own goes into the process's
-// folder. So does a new sealer, since after enough changes
-// none of the first would be there to name the others.
+// learn records the keys of the nodes among peers, and returns those but this one, with the sealers of its
+// record. A new address of its own goes into the process's folder. So do new seats, since after
+// enough changes none of the first sealers would be there to name the others.
 func (g *gate) learn(peers []wire.PeerInfo) []wire.PeerInfo {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	seats, changed := wire.NewerSeats(g.folder.Settings.Sealers, peers)
-	self := &g.folder.Self
+	word := g.seats.Introduction()
+	changed := word != g.word
+	if changed {
+		g.word, g.folder.Introduction, g.folder.Settings.Sealers = word, codec.Append(nil, word), word.Sealers
+	}
+	seats := g.folder.Settings.Sealers
+	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
+	for _, p := range seats {
+		changed = g.move(p) || changed
+	}
 	for _, p := range peers {
-		if p.ID == self.ID && p.Key == self.Key && p.Tenure >= self.Tenure && p.Addr != self.Addr {
-			g.log.Info("this process has a new address", "url", p.URL)
-			*self, changed = p, true
+		if p.ID.IsSealer() {
+			continue
+		}
+		if changed = g.move(p) || changed; p.ID != g.folder.Self.ID {
+			newest, g.keys[p.ID] = append(newest, p), p.Key
 		}
 	}
-	if g.folder.Settings.Sealers = seats; changed {
+	if changed {
 		g.unsaved = true
 		g.save()
-	}
-	newest := append(make([]wire.PeerInfo, 0, len(seats)+len(peers)), seats...)
-	for _, p := range peers {
-		if !p.ID.IsSealer() && p.ID != self.ID {
-			newest = append(newest, p)
-		}
-	}
-	for _, p := range newest {
-		g.keys[p.ID] = p.Key
 	}
 	return newest
 }
 
-// follow takes up a key that has more successions. It is called with mu held.
-func (g *gate) follow(key *verify.RegistryKey) {
-	if len(key.Successions()) > len(g.key.Successions()) {
-		g.key, g.folder.NewestKey, g.unsaved = key, key.Bytes(), true
+// move takes p's host if p is this process, and reports whether that is new. Nothing else ever changes,
+// so after a false word the process still listens where the true sealers look for it. It is called with mu held.
+func (g *gate) move(p wire.PeerInfo) bool {
+	self := g.folder.Self
+	if p.ID != self.ID || p.Key != self.Key || p.Addr == self.Addr {
+		return false
 	}
+	moved, err := registry.Moved(self, placement.LocationOf(p).Host)
+	if err != nil || moved == self {
+		return false
+	}
+	g.log.Info("this process has a new address", "url", moved.URL)
+	g.folder.Self = moved
+	return true
 }
 
 // save writes the folder if the disk lacks some of it. It is called with mu held.
@@ -94,21 +111,12 @@ func (g *gate) save() {
 	}
 }
 
-// newestKey returns the registry key with every succession that this process knows, and brings the folder up to date.
-func (g *gate) newestKey() *verify.RegistryKey {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if key := g.machineKey.Load(); key != nil {
-		g.follow((*key)())
-	}
-	g.save()
-	return g.key
-}
-
-// keep records the successions that the machine hears of, and repeats a save that has failed.
+// keep repeats a save that has failed.
 func (g *gate) keep(ctx context.Context, interval time.Duration) {
 	for wait.For(ctx, interval) {
-		g.newestKey()
+		g.mu.Lock()
+		g.save()
+		g.mu.Unlock()
 	}
 }
 
@@ -133,7 +141,12 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 	g.mu.RLock()
 	want, known := g.keys[p]
 	g.mu.RUnlock()
-	if state := g.ledger(); state != nil && state.Node(p) != nil {
+	if p.IsSealer() {
+		seats := g.seats.Seats()
+		if i := slices.IndexFunc(seats, func(seat wire.PeerInfo) bool { return seat.ID == p }); i >= 0 {
+			want = seats[i].Key
+		}
+	} else if state := g.ledger(); state != nil && state.Node(p) != nil {
 		want, known = state.Node(p).Key, true
 	}
 	if revoked := g.revoked.Load(); revoked != nil && revoked.Has(key) {

@@ -58,7 +58,6 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.keepPast(ctx, n.Reads())
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
-	p.gate.machineKey.Store(new(n.Reads().RegistryKey))
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
@@ -98,21 +97,22 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))
 	s, err := sealer.New(p.env, disk, disk.dir, sealer.Config{
-		Self: p.Self.ID, Settings: p.Settings, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
+		Self: p.Self.ID, Settings: p.Settings, Seats: p.gate.seats, Signer: signer, Deeds: keys.Manifest().DeedKeys, Lost: p.Lost, TrustDisk: p.TrustDisk,
 		Amended: desk.Amended, MaxConnections: openfiles.Of(true).Nodes,
 		Planner: planner.New(p.Settings, keys.Manifest().Params.Shape), KeyShare: p.env.key.Lack,
 	})
-	if err != nil {
+	if errors.Is(err, sealer.ErrRetired) {
+		p.stopForGood()
+	} else if err != nil {
 		return nil, nil, err
 	}
 	desk.Sealer = s
 	p.gate.revoked.Store(s.Revocations())
 	p.gate.desk.Store(desk)
-	p.gate.machineKey.Store(new(s.RegistryKey))
 	go p.watchStanding(ctx, s.Ready)
 	go p.watchReach(ctx, s)
-	go p.introduceSealers(ctx, s, signer)
-	go p.watchNeighbours(ctx)
+	go p.introduceSealers(ctx, s)
+	go p.watchNeighbours(ctx, s, signer)
 	go p.env.key.Keep(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

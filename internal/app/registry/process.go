@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sys/userfile"
@@ -45,8 +46,8 @@ type Process struct {
 	ManifestHash []byte        `json:"manifest_hash"` // names the opening key
 	// Invitation is the digest of the one with which it joined, if it did.
 	Invitation wire.Hash `json:"invitation,omitzero"`
-	// NewestKey is the registry key with the successions that it has heard of since, if there are any.
-	NewestKey []byte `json:"newest_key,omitempty"`
+	// Introduction is the encoded wire.Introduction that the sealers in Settings rest on, if it has heard one.
+	Introduction []byte `json:"introduction,omitempty"`
 
 	// Dir is the folder that it was read from.
 	Dir string `json:"-"`
@@ -62,6 +63,15 @@ func ReadProcess(dir string) (*Process, error) {
 		return nil, fmt.Errorf("%s is damaged: %w", p.Path(processFile), err)
 	}
 	return p, nil
+}
+
+// Heard returns the process's Introduction, or nil.
+func (p *Process) Heard() (*wire.Introduction, error) {
+	if len(p.Introduction) == 0 {
+		return nil, nil
+	}
+	i := new(wire.Introduction)
+	return i, codec.Decode(p.Introduction, i)
 }
 
 // Path returns the path of a file in the process's folder.

@@ -91,7 +91,7 @@ type PeerInfo struct {
 	Domain   string // failure domain (R12)
 	Site     string // optional group of domains
 	Key      Hash   // the fingerprint of its certificate's key; no other key speaks for it
-	Tenure   uint32 // for a sealer, how many machines had its seat before
+	Tenure   uint32 // for a sealer, how often its seat has changed machine or address
 }
 
 // Removed reports whether p stands for a node that is gone for good.
@@ -111,21 +111,6 @@ func Tenures(seats []PeerInfo) (tenures []uint32) {
 		}
 	}
 	return tenures
-}
-
-// NewerSeats returns the sealers in seats, each replaced by any of a later
-// Tenure in heard, and whether there was one. It does not write to seats.
-func NewerSeats(seats, heard []PeerInfo) (newest []PeerInfo, changed bool) {
-	for _, p := range heard {
-		if p.Tenure == 0 {
-			continue
-		}
-		if i := slices.IndexFunc(seats, func(seat PeerInfo) bool { return seat.ID == p.ID && seat.Tenure < p.Tenure }); i >= 0 {
-			seats, changed = slices.Clone(seats), true
-			seats[i] = p
-		}
-	}
-	return seats, changed
 }
 
 // Walk implements codec.Walker.

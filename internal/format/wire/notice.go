@@ -75,6 +75,8 @@ type Notice struct {
 	RevokedFrom uint64
 	Revoked     []Revocation
 	Unsigned    []Allowance
+	// Seats is the sender's signature of the sealers in Peers, once any has changed.
+	Seats *SeatsSignature
 }
 
 // Walk implements codec.Walker.
@@ -96,6 +98,7 @@ func (n *Notice) Walk(c *codec.C) {
 	codec.Uint(c, &n.RevokedFrom)
 	codec.List(c, &n.Revoked)
 	codec.List(c, &n.Unsigned)
+	codec.Optional(c, &n.Seats)
 }
 
 // WindowStart returns the oldest epoch of the window (R16).

@@ -115,7 +115,7 @@ type Relay struct {
 	Witness   []byte
 	Amendment *Amendment
 	// Seats are the sealers as the sender knows them, for one that is behind.
-	Seats []PeerInfo
+	Seats *Introduction
 }
 
 // Walk implements codec.Walker.
@@ -123,7 +123,7 @@ func (r *Relay) Walk(c *codec.C) {
 	codec.List(c, &r.Messages)
 	c.Bytes(&r.Witness)
 	codec.Optional(c, &r.Amendment)
-	codec.List(c, &r.Seats)
+	codec.Optional(c, &r.Seats)
 }
 
 // A Signature is one sealer's Ed25519 signature of an epoch's checkpoint.

@@ -1,0 +1,224 @@
+package seating_test
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
+	"github.com/shardroot/shardroot/verify"
+)
+
+// A lineage is a registry whose third seat went from signer 2 to 3, and then to 4.
+type lineage struct {
+	*testing.T
+	signers []ed25519.PrivateKey
+	keys    []*verify.RegistryKey // after each succession
+	seats   [][]wire.PeerInfo
+	forged  *verify.RegistryKey // names signer 5
+}
+
+func newLineage(t *testing.T) *lineage {
+	l, setup := &lineage{T: t}, committest.New(t, committest.Small())
+	var public []ed25519.PublicKey
+	for i := range byte(6) {
+		l.signers = append(l.signers, ed25519.NewKeyFromSeed(slices.Repeat([]byte{i}, ed25519.SeedSize)))
+		public = append(public, l.signers[i].Public().(ed25519.PublicKey))
+	}
+	must := func(key *verify.RegistryKey, err error) *verify.RegistryKey {
+		l.check(err)
+		return key
+	}
+	l.forged = must(verify.NewRegistryKey(setup.Params, setup.VerifyingKey, public[3:]))
+	l.keys = append(l.keys, must(verify.NewRegistryKey(setup.Params, setup.VerifyingKey, public[:3])))
+	for n := range 2 {
+		next := verify.Succession{Epoch: uint64(9 + n), Sealers: []ed25519.PublicKey{public[0], public[1], public[3+n]}}
+		for _, signer := range l.signers[:2] {
+			signature, err := rootlog.SignSuccession(l.keys[n], signer, next.Epoch, next.Sealers)
+			l.check(err)
+			next.Signatures = append(next.Signatures, signature)
+		}
+		l.keys = append(l.keys, must(l.keys[n].Succeed(next)))
+	}
+	for n := range byte(3) {
+		l.seats = append(l.seats, []wire.PeerInfo{
+			{ID: wire.Sealer(1), Key: wire.Hash{1}}, {ID: wire.Sealer(2), Key: wire.Hash{2}}, {ID: wire.Sealer(3), Key: wire.Hash{3 + n}, Tenure: uint32(n)},
+		})
+	}
+	return l
+}
+
+func (l *lineage) check(err error) {
+	l.Helper()
+	if err != nil {
+		l.Fatal(err)
+	}
+}
+
+// folder returns the record of a process that joined after so many successions.
+func (l *lineage) folder(successions int) *seating.Record {
+	r, err := seating.New(&wire.Settings{RegistryKey: l.keys[successions].Bytes(), Sealers: l.seats[successions]})
+	l.check(err)
+	return r
+}
+
+func (l *lineage) word(signer, successions int, seats []wire.PeerInfo) *wire.Introduction {
+	return seating.Sign(l.keys[successions], seats, l.signers[signer])
+}
+
+func (l *lineage) wantSeats(r *seating.Record, want []wire.PeerInfo) {
+	l.Helper()
+	if got := r.Seats(); !slices.Equal(got, want) {
+		l.Fatalf("seats = %v, want %v", got, want)
+	}
+}
+
+func moved(seats []wire.PeerInfo, seat int, addr string) []wire.PeerInfo {
+	seats = slices.Clone(seats)
+	seats[seat].Addr = addr
+	seats[seat].Tenure++
+	return seats
+}
+
+// lies returns seats in which the third sealer has them all.
+func lies(seats []wire.PeerInfo) []wire.PeerInfo {
+	seats = slices.Clone(seats)
+	for i := range seats {
+		seats[i].Key, seats[i].Tenure = seats[2].Key, 1000
+	}
+	return seats
+}
+
+// notice returns i as a notice brings it, with a root that has the successions of key.
+func notice(i *wire.Introduction, key *verify.RegistryKey) *wire.Notice {
+	root := &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: 1}, Successions: key.Successions()}
+	return &wire.Notice{SignedRoot: root.Bytes(), Peers: append([]wire.PeerInfo{{ID: wire.Node(1)}}, i.Sealers...), Seats: &i.Signature}
+}
+
+func TestOnlyAPresentSealerIntroducesTheOthers(t *testing.T) {
+	l := newLineage(t)
+	later := moved(l.seats[2], 0, "b:1")
+	strange := l.word(3, 1, later)
+	strange.Signature.By = seating.Sign(l.forged, later, l.signers[5]).Signature.By
+	for name, c := range map[string]struct {
+		word  *wire.Introduction
+		knows int
+		good  bool
+	}{
+		"a successor": {l.word(3, 1, later), 0, true},
+		"a successor, to one that knows the last": {l.word(4, 2, later), 1, true},
+		"a stranger":                       {strange, 0, false},
+		"a stranger with a key of its own": {seating.Sign(l.forged, later, l.signers[5]), 0, false},
+		"a retired founder":                {l.word(2, 0, later), 1, false},
+		"a retired successor":              {l.word(3, 1, later), 2, false},
+	} {
+		otherSeats, otherEpoch, otherSigner := *c.word, *c.word, *c.word
+		otherSeats.Sealers = moved(later, 1, "c:1")
+		otherEpoch.Signature.Epoch += 100
+		otherSigner.Signature.By.Sealer = 200
+		r := l.folder(c.knows)
+		for _, changed := range []*wire.Introduction{&otherSeats, &otherEpoch, &otherSigner} {
+			if r.Hear(changed) == nil {
+				t.Errorf("%s: another text passed under the same signature", name)
+			}
+		}
+		l.wantSeats(r, l.seats[c.knows])
+		if err := r.Hear(c.word); (err == nil) != c.good || slices.Equal(r.Seats(), later) != c.good {
+			t.Errorf("%s: got %v, and the seats %v", name, err, r.Seats())
+		}
+	}
+}
+
+// A leader that wakes from a pause says what was true before it.
+func TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody(t *testing.T) {
+	l := newLineage(t)
+	first := moved(l.seats[0], 0, "b:1")
+	second := []wire.PeerInfo{first[0], first[1], l.seats[1][2]}
+	third := moved(second, 1, "c:1")
+	fourth := []wire.PeerInfo{third[0], third[1], l.seats[2][2]}
+	last := moved(fourth, 1, "d:1")
+	var words []*wire.Introduction
+	for _, past := range []struct {
+		successions int
+		seats       []wire.PeerInfo
+	}{{0, first}, {1, second}, {1, third}, {2, fourth}, {2, last}} {
+		for _, signer := range []int{0, 1, 2 + past.successions} {
+			words = append(words, l.word(signer, past.successions, past.seats))
+		}
+		words = append(words, l.word(0, 0, past.seats)) // A folder of an earlier release has the seats without their successions.
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 100 {
+		r := l.folder(0)
+		for _, n := range random.Perm(len(words)) {
+			before := r.Seats()
+			if err := r.Hear(words[n]); errors.Is(err, seating.ErrMisled) {
+				t.Fatalf("%v after %v: %v", words[n].Sealers, before, err)
+			}
+			for i, seat := range r.Seats() {
+				if seat.Tenure < before[i].Tenure {
+					t.Fatalf("the seats went back from %v to %v", before, r.Seats())
+				}
+			}
+		}
+		l.wantSeats(r, last)
+	}
+}
+
+func TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder(t *testing.T) {
+	l := newLineage(t)
+	retired, present := l.word(3, 1, lies(l.seats[1])), l.word(0, 2, l.seats[2])
+	for name, hear := range map[string]func(*seating.Record, *wire.Introduction, int) error{
+		"in introductions": func(r *seating.Record, i *wire.Introduction, _ int) error { return r.Hear(i) },
+		"in notices":       func(r *seating.Record, i *wire.Introduction, n int) error { return r.HearNotice(notice(i, l.keys[n])) },
+	} {
+		r := l.folder(0)
+		l.check(hear(r, retired, 1))
+		l.wantSeats(r, retired.Sealers)
+		if err := hear(r, present, 2); !errors.Is(err, seating.ErrMisled) {
+			t.Errorf("%s: got %v, want ErrMisled", name, err)
+		}
+		if hear(r, retired, 1) == nil {
+			t.Errorf("%s: the retired sealer was believed again", name)
+		}
+		l.wantSeats(r, l.seats[2])
+	}
+}
+
+func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
+	l := newLineage(t)
+	retired, misled, informed := l.word(3, 1, lies(l.seats[1])), l.folder(0), l.folder(0)
+	l.check(misled.Hear(retired))
+	l.check(informed.Hear(l.word(0, 2, l.seats[2])))
+	if informed.Hear(misled.Introduction()) == nil {
+		t.Error("the lie was taken from the sealer that it had misled")
+	}
+	l.wantSeats(informed, l.seats[2])
+
+	first, unsigned := l.folder(0), notice(retired, l.keys[1])
+	unsigned.Seats = nil
+	l.check(first.HearNotice(unsigned))
+	if first.HearNotice(notice(retired, l.keys[2])) == nil {
+		t.Error("the lie was taken with a root that shows the retirement")
+	}
+	l.wantSeats(first, l.seats[0])
+}
+
+func TestAFolderOfAnEarlierReleaseKeepsItsSeatsAndLearnsTheirSuccessions(t *testing.T) {
+	l := newLineage(t)
+	r, err := seating.New(&wire.Settings{RegistryKey: l.keys[0].Bytes(), Sealers: l.seats[2]})
+	l.check(err)
+	l.check(r.Hear(l.word(3, 1, l.seats[1])))
+	l.wantSeats(r, l.seats[2])
+	l.check(r.HearNotice(notice(l.word(0, 2, l.seats[2]), l.keys[2])))
+	for signer, want := range []bool{false, false, true, true, false} {
+		if got := r.Retired(l.signers[signer]); got != want {
+			t.Errorf("signer %d: retired = %v, want %v", signer, got, want)
+		}
+	}
+}
