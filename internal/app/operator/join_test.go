@@ -68,6 +68,9 @@ func TestOnlyMostSealersRefuseWhatTheyHaveNotHeardOf(t *testing.T) {
 	if err := ask([]error{notHeld}, []error{starting, nil}, []error{starting}); err != nil {
 		t.Errorf("with one sealer behind and the others away for a moment: %v", err)
 	}
+	if err := ask([]error{starting}, []error{notHeld, notHeld, nil}, []error{notHeld}); err != nil {
+		t.Errorf("with a leader that died before it told the others of its commit: %v", err)
+	}
 	err := ask([]error{notHeld}, []error{starting}, []error{notHeld})
 	if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.NotHeld {
 		t.Errorf("got %v, want the refusal of the two", err)

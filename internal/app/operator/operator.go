@@ -27,6 +27,8 @@ const (
 	// rounds that grows by roundPause each time.
 	patience   = 30 * time.Second
 	roundPause = 250 * time.Millisecond
+	// newsTime is how long most sealers may lack what is committed, as when its leader has died.
+	newsTime = 3 * time.Second
 
 	// A Hold's lease lasts leaseEpochs, which is 10 minutes of 2 s epochs and half
 	// a minute of the shortest. It is renewed every leaseRenewal.
@@ -75,11 +77,11 @@ func Open(ctx context.Context, config client.Config, credential []byte) (*Operat
 	return o, nil
 }
 
-// visit asks each sealer in turn, round after round, until one decides or most know nothing of the matter.
+// visit asks each sealer in turn, round after round, until one decides or most go on knowing nothing of the matter.
 func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config func(wire.PeerInfo) *tls.Config, request wire.Message) (reply T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	last := errors.New("none is known")
+	last, began := errors.New("none is known"), time.Now()
 	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
 		var unknown []error // what sealers said that may only be behind
 		for _, sealer := range sealers {
@@ -94,7 +96,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 				last = fmt.Errorf("%s: %s", sealer.Addr, err.Error()) // Not wrapped: it is no refusal.
 			}
 		}
-		if len(unknown) > len(sealers)/2 {
+		if len(unknown) > len(sealers)/2 && time.Since(began) > newsTime {
 			return reply, unknown[0]
 		}
 		wait.For(ctx, pause)
