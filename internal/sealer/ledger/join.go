@@ -142,7 +142,8 @@ func (l *Ledger) vacant(place wire.PeerInfo) error {
 			return fmt.Errorf("that key is already %v's", p.ID)
 		}
 		for _, addr := range p.Addresses() {
-			if p.ID != place.ID && slices.Contains(wanted, addr) {
+			same := func(want string) bool { return want == addr || !l.earlier && placement.SameAddress(want, addr) }
+			if p.ID != place.ID && slices.ContainsFunc(wanted, same) {
 				return fmt.Errorf("%v already has the address %s", p.ID, addr)
 			}
 		}

@@ -195,6 +195,20 @@ func TestARefusedAmendmentChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAnAddressIsTakenInEverySpellingOfItsHost(t *testing.T) {
+	l := started(t)
+	move := func(p wire.Peer, addr string) wire.Amendment {
+		info := l.Node(p).PeerInfo
+		info.Addr = addr
+		return wire.Amendment{Nodes: []wire.PeerInfo{info}}
+	}
+	amend(t, l, move(1, "db.example:1"), "")
+	amend(t, l, move(2, "DB.example:1"), "already has the address")
+	amend(t, l, move(2, "db.example.:1"), "already has the address")
+	amend(t, l, move(2, "DB.example:2"), "")
+	amend(t, l, move(1, "DB.example:1"), "")
+}
+
 func TestALateCopyOfAnAmendmentUndoesNothing(t *testing.T) {
 	l := started(t)
 	pin := wire.Amendment{ID: 1, Pin: []uint64{0}}

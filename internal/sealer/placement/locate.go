@@ -16,8 +16,20 @@ type Location struct{ Host, Domain, Site string }
 
 // LocationOf returns where p runs.
 func LocationOf(p wire.PeerInfo) Location {
-	host := strings.Trim(p.Addr[:max(0, strings.LastIndex(p.Addr, ":"))], "[]")
+	host, _ := splitAddress(p.Addr)
 	return Location{host, p.Domain, p.Site}
+}
+
+func splitAddress(addr string) (host, port string) {
+	i := max(0, strings.LastIndex(addr, ":"))
+	return strings.Trim(addr[:i], "[]"), addr[i:]
+}
+
+// SameAddress reports whether a and b are one port of one host.
+func SameAddress(a, b string) bool {
+	hostA, portA := splitAddress(a)
+	hostB, portB := splitAddress(b)
+	return portA == portB && SameHost(hostA, hostB)
 }
 
 // SameHost reports whether a and b are one host, whatever their case and final dot.
