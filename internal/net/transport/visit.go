@@ -5,11 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"time"
 
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
 )
@@ -24,6 +26,8 @@ const (
 	visitRequestTimeout  = 2 * time.Second
 	visitTimeout         = 15 * time.Second
 )
+
+var errNotUnderstood = wire.Failf(wire.Invalid, "the registry does not understand this request: use the release of shardroot that its sealers run")
 
 // A Host answers a visitor, whose certificate is the authority's, or nil if it
 // showed none. Its errors reach the visitor as a Handler's do.
@@ -57,7 +61,12 @@ func readVisit(stranger *conns.Conn, socket *tls.Conn) (wire.Message, error) {
 	if err := socket.SetReadDeadline(time.Now().Add(visitRequestTimeout)); err != nil {
 		return nil, err
 	}
-	return readSized(socket, maxVisitRequestBytes)
+	request, err := readSized(socket, maxVisitRequestBytes)
+	if errors.Is(err, codec.ErrMalformed) {
+		// The socket's buffer takes so little at once. Only a visitor that has gone fails it.
+		_ = writeSized(socket, asReply(nil, errNotUnderstood))
+	}
+	return request, err
 }
 
 func (t *Transport) serveVisit(socket *tls.Conn, request wire.Message) {

@@ -2,9 +2,18 @@ package transport
 
 import (
 	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"log/slog"
+	"net"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 )
 
 func FuzzVisit(f *testing.F) {
@@ -26,4 +35,33 @@ func FuzzVisit(f *testing.F) {
 			t.Errorf("%x was read as a %T that is written as %x, %v", data, m, again.Bytes(), err)
 		}
 	})
+}
+
+func TestAVisitorOfAnotherReleaseIsToldSo(t *testing.T) {
+	credential := pkitest.NewAuthority(t).Credential(t, pki.PeerIdentity(wire.Sealer(1)))
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	host := func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
+		return new(wire.Done), nil
+	}
+	go New(t.Context(), Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
+
+	config := pki.KnownServer(nil, pki.Fingerprint(credential.Certificate()))
+	config.NextProtos = []string{visitProtocol}
+	socket, err := tls.Dial("tcp", l.Addr().String(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	request := wire.Append(nil, &wire.JoinRequest{})
+	request = request[:len(request)-1] // It lacks the last field.
+	if _, err := socket.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(request))), request...)); err != nil {
+		t.Fatal(err)
+	}
+	reply, err := readSized(socket, wire.MaxMessageBytes)
+	if failure, ok := reply.(*wire.Failure); !ok || failure.Code != wire.Invalid || !strings.Contains(failure.Detail, "release") {
+		t.Errorf("got %v, %v, want a refusal that speaks of releases", reply, err)
+	}
 }
