@@ -15,6 +15,8 @@ const (
 	strayFactor = 50
 	// callTimeout is how long a lost request or reply is waited for.
 	callTimeout = 3 * time.Second
+	// redialTime is the transport's usual wait before it dials a dead peer again.
+	redialTime = 300 * time.Millisecond
 )
 
 var errUnreachable = errors.New("the peer is unreachable")
@@ -174,4 +176,30 @@ func (w *World) hangUp(peer wire.Peer) {
 			w.After(w.UpTo(w.MaxDelay), func() { b.loop(func() { p.Machine.PeerDown(peer) }) })
 		}
 	}
+}
+
+// redial reports a killed peer again, as the transport does after each dial that a message causes.
+// A sealer knows no node's address.
+func (b *boot) redial(to wire.Peer) {
+	if b.ID.IsSealer() && !to.IsSealer() || slices.Contains(b.dialing, to) || !b.world.refuses(to) {
+		return
+	}
+	b.dialing = append(b.dialing, to)
+	b.world.After(redialTime, func() {
+		b.dialing = slices.DeleteFunc(b.dialing, func(p wire.Peer) bool { return p == to })
+		if b.world.refuses(to) && b.Machine != nil {
+			b.loop(func() { b.Machine.PeerDown(to) })
+		}
+	})
+}
+
+// refuses reports whether a peer's port is closed: it has ended, and nothing runs under its name.
+func (w *World) refuses(peer wire.Peer) (closed bool) {
+	for _, p := range w.processes {
+		if p.ID == peer && !p.Down() {
+			return false
+		}
+		closed = closed || p.ID == peer && p.closed
+	}
+	return closed
 }

@@ -142,6 +142,7 @@ type boot struct {
 	log     *slog.Logger
 	held    []func() // events that came during a pause
 	jobs    []*job
+	dialing []wire.Peer
 
 	ended atomic.Bool
 	cause error
@@ -217,6 +218,7 @@ func (b *boot) Cores() int            { return b.CoreCount }
 func (b *boot) Send(to wire.Peer, m wire.Message) {
 	if !b.ended.Load() {
 		b.world.Send(b.ID, to, m)
+		b.redial(to)
 	}
 }
 
