@@ -5,7 +5,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
@@ -96,7 +98,7 @@ func lies(seats []wire.PeerInfo) []wire.PeerInfo {
 
 // notice returns i as a notice brings it, with a root that has the successions of key.
 func notice(i *wire.Introduction, key *verify.RegistryKey) *wire.Notice {
-	root := &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: 1}, Successions: key.Successions()}
+	root := &verify.SignedRoot{Header: verify.Header{Time: time.UnixMilli(1)}, Checkpoint: verify.Checkpoint{Size: 1}, Successions: key.Successions()}
 	return &wire.Notice{SignedRoot: root.Bytes(), Peers: append([]wire.PeerInfo{{ID: wire.Node(1)}}, i.Sealers...), Seats: &i.Signature}
 }
 
@@ -203,8 +205,8 @@ func TestALieIsNotBelievedAtSecondHandOrBesideTheNewestRoot(t *testing.T) {
 	first, unsigned := l.folder(0), notice(retired, l.keys[1])
 	unsigned.Seats = nil
 	l.check(first.HearNotice(unsigned))
-	if first.HearNotice(notice(retired, l.keys[2])) == nil {
-		t.Error("the lie was taken with a root that shows the retirement")
+	if err := first.HearNotice(notice(retired, l.keys[2])); err == nil || !strings.Contains(err.Error(), "no present sealer") {
+		t.Errorf("with a root that shows the retirement: got %v", err)
 	}
 	l.wantSeats(first, l.seats[0])
 }

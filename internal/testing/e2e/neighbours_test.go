@@ -3,12 +3,14 @@ package e2e
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/app/devcluster"
 	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
@@ -50,4 +52,33 @@ func TestANodeThatACopyReplacesEndsForGood(t *testing.T) {
 	if err := first.Wait(); first.ProcessState.ExitCode() != 4 {
 		t.Errorf("the earlier process ended with %v, want the exit code 4", err)
 	}
+}
+
+func TestARetiredSealerThatFindsNoOtherHearsItFromItsNeighbours(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	retired := c.Sealers[0]
+	_, stopFirst := c.replace(t, c.Sealers[1])
+	awaitRetired(t, c.Sealers[1])
+	awaitTenure(t, retired, 1)
+	retired.Kill()
+	_, stopSecond := c.replace(t, retired)
+	awaitTenure(t, c.Nodes[0], 0)
+	stopFirst()
+	stopSecond()
+	c.Sealers[2].Kill()
+	Check(t, retired.Start())
+	awaitRetired(t, retired)
+}
+
+// awaitTenure waits until p's folder records that a seat has changed.
+func awaitTenure(t *testing.T, p *devcluster.Process, seat int) {
+	t.Helper()
+	Eventually(t, func() error {
+		folder, err := registry.ReadProcess(p.Folder.Dir)
+		if err == nil && folder.Settings.Sealers[seat].Tenure == 0 {
+			err = fmt.Errorf("%s has not heard of it", p.Name)
+		}
+		return err
+	})
 }
