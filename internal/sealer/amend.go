@@ -3,6 +3,7 @@ package sealer
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
@@ -28,8 +29,10 @@ type amending struct {
 	logSeats []wire.PeerInfo // the ledger's, when it was last followed
 	// signedSeats is this sealer's signature of logSeats, if it has made one.
 	signedSeats *wire.SeatsSignature
-	consentAt   time.Duration
-	revoked     pki.Revocations
+	// lastSealed is for Nodes.
+	lastSealed atomic.Pointer[ledger.State]
+	consentAt  time.Duration
+	revoked    pki.Revocations
 }
 
 // Amend offers a change to the log. It may be called from anywhere. The change
@@ -40,6 +43,15 @@ func (s *Sealer) Amend(a wire.Amendment) {
 
 // Revocations returns the committed revocations. It may be called from anywhere.
 func (s *Sealer) Revocations() *pki.Revocations { return &s.revoked }
+
+// Nodes returns the nodes as this sealer last knew them, even before it is admitted, with
+// nil for unused numbers. It may be called from anywhere.
+func (s *Sealer) Nodes() []*ledger.Node {
+	if state := s.lastSealed.Load(); state != nil {
+		return state.Nodes
+	}
+	return nil
+}
 
 // followLedger takes up the ledger's revocations, seats and registry key.
 func (s *Sealer) followLedger() error {

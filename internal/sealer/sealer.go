@@ -324,6 +324,7 @@ func (r *replicated) Apply(data []byte) error {
 // the log has committed (R4).
 func (s *Sealer) sealedEpoch() {
 	s.sealed, s.sealedAt = s.ledger.Freeze(), s.env.Now()
+	s.lastSealed.Store(s.sealed)
 	s.recent = queue{}
 	s.toArchive(s.sealed)
 	s.sign(&s.sealed.Head)

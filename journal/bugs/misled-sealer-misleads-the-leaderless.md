@@ -1,5 +1,5 @@
 # A sealer that a retired one has misled passes the false seats to sealers that have no leader
-State: open
+State: fixed
 Kind: security
 Found by: reading the code
 
@@ -8,9 +8,21 @@ heard it from the first, and took itself for retired. By reading, real sealers w
 
 **Cause.** Sealers believe each other about seats (`learnSeats` in `sealer/amend.go`), and a tenure proves nothing.
 
-**What was tried.** A sealer with a living leader now believes only that one, and the leader stops hearing the misled, and then [corrects it](retired-sealer-captures-first-folder.md). That leaves a start or an election in between.
-Asking for a longer chain of successions with the seats was thought through, and not built: a new address has no succession, so sealers without a leader could no longer tell each other of one.
+**Fix.** One package, `sealer/seating`, judges every word on the seats: from a sealer's own log, a relay, a visit, a notice or a neighbour's folder.
+- A word is signed by the sealer that read it in its log, with the epoch of the last succession. Others pass it on with that signature, and never under their own.
+- It is refused if its signer has retired, by the longest chain known. It replaces the recorded word if it extends it, seat by seat, or shows that that one's signer has retired.
+- If it does only the latter, the recorded word was provably false. Only then does the process exit, once.
 
-**What is left.** Each seat's address and key should be signed by the holder's key in the chain, and ordered by its place there. A retired sealer could then claim only its own past seat.
+That replaced five special cases: the leader's power to overrule, the rule for other visitors, believing only a living leader, the leader's deafness to a misled sealer, and the two passes before a visit.
+A misled sealer has no way left to [overrule others as their leader](woken-leader-ends-other-processes.md), and any present sealer corrects it, also while none leads. Seats in a notice used to be believed unsigned.
 
-**Test.** `TestAMisledSealerDoesNotMisleadOneThatStarts`, and for the part that holds `TestALeaderMissesAMisledSealerAndDoesNotBelieveIt`.
+**Options.** Signatures of a majority would have to be gathered before the retiring sealer leaves, in the log, and folders of earlier releases have none. One present sealer that lies breaks the protocol anyway.
+If each holder signed its own seat, nobody could tell a moved sealer's address before that sealer knew it. Ordering words by the length of their chain fails for a folder of an earlier release, which has new seats with the founding key.
+
+**What is left.** A process that has missed a retirement believes that sealer until it hears a present one. A sealer that takes it for its leader meanwhile can be given a false log, and would sign that log's seats.
+If `--trust-disk` drops a committed `readdress` of a sealer, those that had heard of it take no further change until the command is repeated, or the signer retires. Both are by reading.
+
+**Test.** `TestAMisledSealerDoesNotMisleadOneThatStarts`, `TestAMisledSealerIsCorrectedAndNotBelieved`, `TestAnUnsignedWordChangesNoSeat`, and those of `sealer/seating`.
+
+**Cost.** Protocol: `Introduction` and `Relay` change, and once a seat has changed each notice has about 70 bytes more. A node checks one signature for each change.
+`process.json` keeps the word as `introduction`, in place of `newest_key`. A sealer whose folder has none signs the seats that it finds there.

@@ -16,9 +16,11 @@ By reading, a retired sealer that is started again can do the same to a sealer's
 
 The first idea was that any longer chain replaces the seats. But a retired sealer can show a node the newest root, and so the whole chain.
 
-**What is left.** A process stays misled until a leader misses it and visits. A [sealer can pass the lie on](misled-sealer-misleads-the-leaderless.md) meanwhile. Whoever has most of the keys of one past set of sealers can
+The leader's power to overrule [ended honest processes](woken-leader-ends-other-processes.md), and [one rule for all words](misled-sealer-misleads-the-leaderless.md) has replaced the first three points.
+
+**What is left.** A process stays misled until it hears a present sealer. Whoever has most of the keys of one past set of sealers can
 fork the chain for a first folder, as for a client with the founding key.
 
-**Test.** `TestALeaderUndoesWhatARetiredSealerToldAFirstFolder`, `TestASealerThatIsBehindOrMisledChangesNoSeat`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
+**Test.** `TestAnyPresentSealerUndoesWhatARetiredOneToldAFirstFolder`, `TestSeatsThatCouldNotBeSavedAreSavedLater`.
 
 **Cost.** Protocol: a new field in `Introduction`. Each process writes `process.json` once more for each replacement.

@@ -9,6 +9,6 @@ Found by: an independent tester of membership
 
 **Fix** (`daemon/introduce.go`). A sealer that knows only the first seats reads the folders beside its own. If one of the same registry records a successor in its seat, it stops and says so.
 
-**Test.** `TestOnlyASuccessorInItsOwnRegistryRetiresASealer` covers the rule. On the real programs the sealer stops, and says that its folder is to be deleted.
+**Test.** `TestARetiredSealerThatFindsNoOtherHearsItFromTheNodes` covers the rule, which has [since been widened](retired-sealer-whose-peers-moved.md). On the real programs the sealer stops, and says that its folder is to be deleted.
 
-**Cost.** The machine's `process.json` files are read every 5 s until a seat changes. A retired sealer with no other process on its machine is still told nothing.
+**Cost.** The machine's `process.json` files are read every 5 s until a seat changes.

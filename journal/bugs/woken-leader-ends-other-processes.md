@@ -1,5 +1,5 @@
 # A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit
-State: open
+State: fixed
 Kind: crash
 Found by: an independent tester of sealers
 
@@ -11,12 +11,11 @@ logged `the seats that this process was told of were not the leading sealer's`, 
 `strangers` reads a state in which this sealer still leads and every node is long silent, and signs its old seats as `Leading`. `gate.meet` takes that as decisive if the chain of successions is whole.
 A new address raises a tenure but adds no succession, and an introduction has no term or position in the log, so the newer seat is overruled as a lie.
 
-**A partial fix.** A sealer visits only those that it has missed at two passes in a row. By the pass after its waking it has stepped down. Asking the log to confirm the leader first would not do,
-since a leader must also visit during a roll call, when it commits nothing.
+**A partial fix** had a sealer visit only those that it had missed at two passes in a row. One process still exited in 2 of 60 wakings: one that the leader had missed before the pause.
+With a machine that is down before the pause and starts during it, that showed at the first waking, in both of two runs.
 
-**What is left.** The tester then saw one process exit in 2 of 60 wakings. Probably the leader had missed it once before the pause. The cause stays: an introduction does not say how new it is.
-It could name its epoch, and overrule nothing for a process that has a later root. That has not been tried.
+**Fix.** No word overrules a later one, whoever leads ([the rule](misled-sealer-misleads-the-leaderless.md)). The woken sealer's seats have a lower tenure, and are ignored. `Leading` and the two passes are gone.
 
-**Test.** `TestOnlyThoseThatTwoPassesInARowMissAreVisited`, and the tester's script among the known issues. That shows the bug only at times.
+**Test.** `TestTrueWordsInAnyOrderLeaveTheLatestAndMisleadNobody`. On the real programs, with that machine down before each pause, no process exited in 8 wakings.
 
-**Cost.** The first visit to a process comes one pass later, which is 6 s by default.
+**Cost.** None. The first visit comes 6 s sooner again.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/net/transport"
 	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -57,16 +59,13 @@ func (p *process) introduceSealers(ctx context.Context, s *sealer.Sealer) {
 	}
 }
 
-// watchNeighbours ends a sealer that has missed its retirement, and can no longer find any sealer to ask.
-// Nobody visits it, since it is no member, but the processes beside it are told the present seats.
-func (p *process) watchNeighbours(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
+// watchSeat ends a sealer that has missed its retirement, and can no longer find any sealer to ask.
+// Nobody visits it, since it is no member, but others are told the present seats.
+func (p *process) watchSeat(ctx context.Context, s *sealer.Sealer, signer ed25519.PrivateKey) {
 	for wait.For(ctx, watchInterval) {
 		if !s.Ready() {
-			neighbours, _, _ := registry.ExpectedOn(filepath.Dir(p.Dir)) // It may have none.
-			for _, other := range neighbours {
-				if word, err := other.Heard(); err == nil {
-					_ = p.env.seated(p.gate.seats.Hear(word)) // It may be of another registry.
-				}
+			for _, word := range p.askAround(ctx, s.Nodes()) {
+				_ = p.env.seated(p.gate.seats.Hear(word)) // It may be old, or of another registry.
 			}
 		}
 		if p.gate.seats.Retired(signer) {
@@ -75,13 +74,36 @@ func (p *process) watchNeighbours(ctx context.Context, s *sealer.Sealer, signer 
 	}
 }
 
+// askAround returns what the processes beside this one have heard of the seats, and one of the nodes. It needs to trust none.
+func (p *process) askAround(ctx context.Context, nodes []*ledger.Node) (words []*wire.Introduction) {
+	neighbours, _, _ := registry.ExpectedOn(filepath.Dir(p.Dir)) // It may have none.
+	for _, other := range neighbours {
+		if word, err := other.Heard(); err == nil {
+			words = append(words, word)
+		}
+	}
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(n *ledger.Node) bool { return n == nil || n.Standing == ledger.Gone })
+	if len(nodes) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, reachTimeout)
+		defer cancel()
+		n := nodes[rand.N(len(nodes))]
+		if word, err := wire.As[*wire.Introduction](transport.Visit(ctx, n.Addr, pki.KnownServer(p.credential, n.Key), &wire.StandingRequest{})); err == nil {
+			words = append(words, word)
+		}
+	}
+	return words
+}
+
 // host is transport.Config.Host.
 func (p *process) host(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
-	introduction, ok := request.(*wire.Introduction)
-	switch {
-	case !ok && p.Self.ID.IsSealer():
+	introduction, introduces := request.(*wire.Introduction)
+	_, asks := request.(*wire.StandingRequest)
+	switch known := p.gate.seats.Introduction(); {
+	case !introduces && p.Self.ID.IsSealer():
 		return p.gate.host(ctx, visitor, request)
-	case !ok || visitor == nil:
+	case visitor != nil && asks && known != nil:
+		return known, nil
+	case visitor == nil || !introduces:
 		return nil, wire.Failf(wire.Denied, "%v does not answer this visitor's %T", p.Self.ID, request)
 	}
 	if err := p.env.seated(p.gate.seats.Hear(introduction)); err != nil {

@@ -112,7 +112,7 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 	go p.watchStanding(ctx, s.Ready)
 	go p.watchReach(ctx, s)
 	go p.introduceSealers(ctx, s)
-	go p.watchNeighbours(ctx, s, signer)
+	go p.watchSeat(ctx, s, signer)
 	go p.env.key.Keep(ctx)
 	epoch := func() uint64 {
 		if state := s.State(); state != nil {

@@ -121,7 +121,7 @@ type RenewRequest struct{}
 func (*RenewRequest) Walk(*codec.C) {}
 
 // A StandingRequest asks whether the sender's certificate is still good. It is
-// answered with Done, or is Denied.
+// answered with Done, or is Denied. A node answers with its Introduction, from which a sealer can tell.
 type StandingRequest struct{}
 
 // Walk implements codec.Walker.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
@@ -54,7 +55,7 @@ func TestANodeThatACopyReplacesEndsForGood(t *testing.T) {
 	}
 }
 
-func TestARetiredSealerThatFindsNoOtherHearsItFromItsNeighbours(t *testing.T) {
+func TestARetiredSealerThatFindsNoOtherHearsItFromTheNodes(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
 	retired := c.Sealers[0]
@@ -63,10 +64,23 @@ func TestARetiredSealerThatFindsNoOtherHearsItFromItsNeighbours(t *testing.T) {
 	awaitTenure(t, retired, 1)
 	retired.Kill()
 	_, stopSecond := c.replace(t, retired)
-	awaitTenure(t, c.Nodes[0], 0)
+	for _, node := range c.Nodes {
+		awaitTenure(t, node, 0)
+	}
 	stopFirst()
 	stopSecond()
 	c.Sealers[2].Kill()
+
+	// A copy has a machine to itself, and asks the nodes.
+	alone := filepath.Join(t.TempDir(), retired.Name)
+	Check(t, exec.Command("cp", "-aL", retired.Folder.Dir, alone).Run())
+	if out := Run(t, "", "sealer", "--dir", alone); out.Code != 4 || !strings.Contains(out.Stderr, "removed or replaced") {
+		t.Errorf("alone, it exits with %d: %s", out.Code, out.Stderr)
+	}
+	// The original has only their folders.
+	for _, node := range c.Nodes {
+		node.Kill()
+	}
 	Check(t, retired.Start())
 	awaitRetired(t, retired)
 }
