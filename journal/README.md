@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (17)
+## Bugs: open (15)
 
 ### Wrong answer
 
@@ -11,13 +11,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Security
 
-- [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
-
-### Crash
-
-- [A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
 
@@ -43,7 +38,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [Anonymous reads of a hot shard got 11 to 35% of its writes refused](bugs/hot-shard-refuses-writes.md)
 
-## Bugs: fixed (248)
+## Bugs: fixed (255)
 
 ### Lost data
 
@@ -96,6 +91,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With bounds given as text, the TypeScript verifier took an unrelated proof to show that a range is empty](bugs/check-range-text-bounds-accept-any-proof.md)
 - [Ctrl-C on `producer | shardroot import -` could replace a good record with half of its value](bugs/ctrl-c-seals-half-a-line.md)
 - [A cache that revalidates served one old epoch as the latest, for as long as the key's value stayed the same](bugs/etag-freezes-latest-in-caches.md)
+- [`join` could call a fresh invitation expired](bugs/fresh-invitation-called-expired.md)
 - [Reads with `FromNode` went back in time if the client had no shard map](bugs/from-node-reads-go-back.md)
 - [A Go client's `Get` returned an older value than its own watcher had just proven](bugs/get-after-watch-goes-back.md)
 - [A node with an older copy of a lost shard refused the right part, and logged that it was not the sealed shard](bugs/good-part-called-stale.md)
@@ -123,11 +119,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
+- [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
 - [Any peer could have a primary replaced each time that it was a little late, by saying that it was dead](bugs/false-word-of-a-dead-primary.md)
 - [Flags and config fields were accepted and then ignored](bugs/flags-taken-and-ignored.md)
 - [One operator could use up all 262,144 revocations, and so escape its own](bugs/full-revocations-block-everything.md)
 - [Nodes took a write key of small order, for which one constant signature fits every write](bugs/k24-small-order-write-key.md)
 - [Anonymous reads of many keys took a node to many times its memory budget](bugs/many-keys-passes-memory-budget.md)
+- [A sealer that a retired one has misled passes the false seats to sealers that have no leader](bugs/misled-sealer-misleads-the-leaderless.md)
 - [Publishers' revocations used up the room to revoke an operator or remove a node](bugs/publishers-fill-the-room-for-operators.md)
 - [`credential accept` of a renewal silently removed the witnesses from a publisher's config](bugs/renewal-drops-publishers-witnesses.md)
 - [`restore --witness KEY` loaded an export that no witness had cosigned](bugs/restore-ignores-witness-flags.md)
@@ -148,6 +146,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
+- [A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
 
@@ -239,6 +238,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)
 - [Close to --max-shards, a shard at three times --split-writes did not split, though a number was spare](bugs/no-split-near-max-shards.md)
 - [A node passed on what a sealer sent without checking it](bugs/node-passes-on-a-sealers-lie.md)
+- [An earlier release's `join` tried for 30 s, and ended with EOF](bugs/old-join-ends-with-eof.md)
 - [One lying node kept a watch from resuming past the window](bugs/one-liar-ends-a-watch.md)
 - [Two nodes that went on outgrowing their memory left the shards that they share without a quorum](bugs/outgrown-nodes-lose-a-shared-quorum.md)
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
@@ -264,6 +264,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A relay that restarted when sealing had stood for five minutes served no cosignature](bugs/restarted-relay-serves-nothing-in-an-outage.md)
 - [`restore` into a larger registry fails at every run if reading one part takes longer than the proof window](bugs/restore-outlasts-the-window.md)
 - [A machine that returned from its first folder ran its retired sealer for ever, and was never ready](bugs/retired-sealer-returns-for-ever.md)
+- [A retired sealer ran on if the sealers that it knew had all moved or gone](bugs/retired-sealer-whose-peers-moved.md)
 - [With every sealer down, a client could not read from nodes that had restarted since its last read](bugs/returning-client-needs-a-sealer.md)
 - [`revoke --file` revoked only the first certificate of a bundle, and reported success](bugs/revoke-takes-first-of-a-bundle.md)
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
@@ -283,6 +284,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
 - [A dead node's replica was not made anew if the node first chosen for it could not copy](bugs/stuck-learner-blocks-rescue.md)
+- [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
 - [In Node.js 20, the TypeScript client never saw a `not_held` reply to a POST](bugs/ts-post-loses-referrals.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)
