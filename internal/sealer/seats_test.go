@@ -150,6 +150,7 @@ func (w *world) mislead() (misled, victim *process) {
 	misled.start()
 	lies := slices.Clone(w.genesis.Sealers)
 	lies[victim.ID.Number()-1] = wire.PeerInfo{ID: victim.ID, Key: wire.Hash{9}, Tenure: 1000}
+	lies[retired.ID.Number()-1].Tenure = 1000 // The lie would pass for later than the truth.
 	misled.Receive(retired.ID, &wire.Relay{Seats: seating.Sign(w.key, lies, retired.Signer)})
 	if !slices.Equal(misled.Seats.Seats(), lies) {
 		w.Fatal("the sealer was not misled")
