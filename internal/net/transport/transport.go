@@ -99,6 +99,7 @@ type Transport struct {
 // A peer is what is known of another process. Transport.mu guards it.
 type peer struct {
 	addr     string
+	key      wire.Hash
 	stream   *conn   // where Send puts messages
 	caller   *caller // where Call puts requests
 	failures int     // dials in a row that failed
@@ -130,12 +131,25 @@ func (t *Transport) peer(id wire.Peer) *peer {
 	return p
 }
 
-// Learn records where peers are.
+// errReplaced closes a connection to a process whose name another has taken.
+var errReplaced = errors.New("it has been replaced")
+
+// Learn records where peers are. A node hangs up on one that has been replaced, which may
+// still listen and never answer. A sealer does not, since it has yet to tell that one.
 func (t *Transport) Learn(peers []wire.PeerInfo) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, info := range peers {
-		t.peer(info.ID).addr = info.Addr
+		p := t.peer(info.ID)
+		if p.key != (wire.Hash{}) && p.key != info.Key && !t.config.Credential.Identity().Peer().IsSealer() {
+			if p.stream != nil {
+				p.stream.close(errReplaced)
+			}
+			if p.caller != nil {
+				p.caller.conn.close(errReplaced)
+			}
+		}
+		p.addr, p.key = info.Addr, info.Key
 	}
 }
 

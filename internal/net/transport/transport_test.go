@@ -118,6 +118,20 @@ func TestMessagesArriveInOrderUnderTheSendersName(t *testing.T) {
 	}
 }
 
+func TestANodeLeavesASealerThatIsReplacedAndStillRuns(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	node := start(t, authority, wire.Node(7), "")
+	for i := range byte(2) {
+		sealer := start(t, authority, wire.Sealer(1), "")
+		sealer.info.Key = wire.Hash{1 + i}
+		if node.Learn([]wire.PeerInfo{sealer.info}); i > 0 {
+			await(t, node.down)
+		}
+		node.Send(sealer.info.ID, &wire.Hello{Boot: 1})
+		await(t, sealer.received)
+	}
+}
+
 func TestQueueIsBoundedAndHeartbeatsOvertakeIt(t *testing.T) {
 	node, sealer, network := pair(t)
 	network.Partition(func(_, _ wire.Peer) bool { return true })
