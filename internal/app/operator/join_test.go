@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -56,6 +57,20 @@ func TestASealerThatIsBehindHidesNoExpulsion(t *testing.T) {
 		if expelled, sure := Expelled(t.Context(), p, authority.Credential(t, pki.PeerIdentity(c.self))); expelled != c.expelled || sure != c.sure {
 			t.Errorf("%s: expelled = %v, sure = %v", name, expelled, sure)
 		}
+	}
+}
+
+func TestSilentSealersKeepNoRequestFromTheOthers(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	// Waiting for each in turn would take all of a visit's patience.
+	seats := slices.Repeat([]wire.PeerInfo{{Addr: silent.Addr().String()}}, 16)
+	seats = append(seats, desks(t, pkitest.NewAuthority(t), []error{starting}, []error{nil})...)
+	if _, err := visit[*wire.Done](t.Context(), seats, byKey(nil), &wire.JoinRequest{}); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -84,8 +84,15 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 	last, began := errors.New("none is known"), time.Now()
 	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
 		var unknown []error // what sealers said that may only be behind
+		var doors []transport.Door
 		for _, sealer := range sealers {
-			reply, err = wire.As[T](transport.Visit(ctx, sealer.Addr, config(sealer), request))
+			doors = append(doors, transport.Door{Addr: sealer.Addr, TLS: config(sealer)})
+		}
+		for len(doors) > 0 {
+			i, message, visitErr := transport.VisitFirst(ctx, doors, request)
+			addr := doors[i].Addr
+			doors = slices.Concat(doors[i+1:], doors[:i]) // Those that it overtook come last.
+			reply, err = wire.As[T](message, visitErr)
 			failure, answered := errors.AsType[*wire.Failure](err)
 			switch {
 			case answered && failure.Code == wire.NotHeld:
@@ -93,7 +100,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 			case err == nil || answered && failure.Code != wire.Unavailable:
 				return reply, err
 			case ctx.Err() == nil:
-				last = fmt.Errorf("%s: %s", sealer.Addr, err.Error()) // Not wrapped: it is no refusal.
+				last = fmt.Errorf("%s: %s", addr, err.Error()) // Not wrapped: it is no refusal.
 			}
 		}
 		if len(unknown) > len(sealers)/2 && time.Since(began) > newsTime {

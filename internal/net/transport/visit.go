@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
 // A visit is a connection for one request and its reply, each after its length
@@ -25,6 +27,8 @@ const (
 	maxVisitRequestBytes = 64 << 10
 	visitRequestTimeout  = 2 * time.Second
 	visitTimeout         = 15 * time.Second
+	// knockGap lets a visitor get past three silent sealers of seven in well under a second.
+	knockGap = 200 * time.Millisecond
 )
 
 var errNotUnderstood = wire.Failf(wire.Invalid, "the registry does not understand this request: use the release of shardroot that its sealers run")
@@ -35,14 +39,63 @@ type Host func(ctx context.Context, visitor *x509.Certificate, request wire.Mess
 
 // Visit sends one request to the peer port at addr. A *wire.Failure comes back as the error.
 func Visit(ctx context.Context, addr string, config *tls.Config, request wire.Message) (wire.Message, error) {
+	_, reply, err := VisitFirst(ctx, []Door{{addr, config}}, request)
+	return reply, err
+}
+
+// A Door is a peer port, with the way to tell who is behind it.
+type Door struct {
+	Addr string
+	TLS  *tls.Config
+}
+
+// VisitFirst is Visit for the first of doors that opens or fails, and says which that was. So one
+// that is silent costs only knockGap, and yet the request goes to no more than one.
+func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which int, _ wire.Message, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
-	config = config.Clone()
-	config.NextProtos = []string{visitProtocol}
-	socket, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: config}).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
+	first := knock(ctx, doors)
+	if first.err != nil {
+		return first.which, nil, first.err
 	}
+	reply, err := converse(ctx, first.socket, request)
+	return first.which, reply, err
+}
+
+type opening struct {
+	which  int
+	socket net.Conn
+	err    error
+}
+
+// knock dials doors in order, knockGap apart, until one dial ends.
+func knock(ctx context.Context, doors []Door) opening {
+	dialing, stop := context.WithCancel(ctx)
+	defer stop()
+	first := make(chan opening, 1)
+	var once sync.Once
+	for i, door := range doors {
+		go func() {
+			if i > 0 && !wait.For(dialing, time.Duration(i)*knockGap) {
+				return
+			}
+			config := door.TLS.Clone()
+			config.NextProtos = []string{visitProtocol}
+			socket, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: config}).DialContext(dialing, "tcp", door.Addr)
+			taken := false
+			once.Do(func() {
+				taken = true
+				first <- opening{i, socket, err}
+			})
+			if !taken && err == nil {
+				socket.Close()
+			}
+		}()
+	}
+	return <-first
+}
+
+func converse(ctx context.Context, socket net.Conn, request wire.Message) (wire.Message, error) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
 	if err := writeSized(socket, request); err != nil {
