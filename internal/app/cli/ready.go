@@ -129,11 +129,7 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 	if _, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathReady); err != nil {
 		return 0, err
 	}
-	var stats httpwire.Stats
-	body, err := daemon.Probe(ctx, p.Self.URL+httpwire.PathStats)
-	if err == nil {
-		err = json.Unmarshal(body, &stats)
-	}
+	stats, err := probeStats(ctx, p.Self.URL)
 	switch {
 	case err != nil:
 		return 0, err
@@ -143,4 +139,12 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 		return 0, errors.New("its disk is full or hangs, so it takes no part in writes")
 	}
 	return stats.Epoch, nil
+}
+
+func probeStats(ctx context.Context, url string) (stats httpwire.Stats, _ error) {
+	body, err := daemon.Probe(ctx, url+httpwire.PathStats)
+	if err == nil {
+		err = json.Unmarshal(body, &stats)
+	}
+	return stats, err
 }

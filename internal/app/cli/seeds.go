@@ -1,9 +1,11 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +27,7 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 		return err
 	}
 	seeds := len(config.Seeds)
+	config.Seeds = withoutLeavers(cmd.Context(), config.Seeds, roster, leaving)
 	var staying []string
 	for _, n := range roster.Nodes {
 		if n.ID == leaving {
@@ -36,7 +39,6 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 	if len(config.Seeds) == seeds {
 		return nil
 	}
-	// The others are asked, since a seed may be another name for a node.
 	c, err := client.New(config, client.Options{})
 	if err == nil {
 		defer c.Close()
@@ -47,4 +49,22 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 			leaving, strings.Join(staying, ", ")))
 	}
 	return nil
+}
+
+// withoutLeavers drops the seeds that say they are the leaving node or a removed one. They
+// are asked, since a seed may be another name for a node, and a removed node answers for some seconds more.
+func withoutLeavers(ctx context.Context, seeds []string, roster *wire.Roster, leaving wire.Peer) []string {
+	kept := slices.Clone(seeds)
+	var asking sync.WaitGroup
+	for i, seed := range seeds {
+		asking.Go(func() {
+			stats, err := probeStats(ctx, strings.TrimSuffix(seed, "/"))
+			stays := slices.ContainsFunc(roster.Nodes, func(n wire.Member) bool { return n.ID != leaving && n.ID.String() == stats.Name })
+			if err == nil && !stays {
+				kept[i] = ""
+			}
+		})
+	}
+	asking.Wait()
+	return slices.DeleteFunc(kept, func(seed string) bool { return seed == "" })
 }

@@ -1,12 +1,19 @@
 package e2e
 
 import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
 
 func TestTheLastSeedIsNotRemoved(t *testing.T) {
@@ -24,6 +31,19 @@ func TestTheLastSeedIsNotRemoved(t *testing.T) {
 	}
 	remove(c.Nodes[0].URL).want(t, exitRefused, "last seed")
 	remove(c.Nodes[0].URL, c.Nodes[1].URL).want(t, exitRefused, "drain it first")
+	remove(strings.Replace(c.Nodes[0].URL, "127.0.0.1", "localhost", 1)).want(t, exitRefused, "last seed")
+
+	// A node that was just removed still answers, as this stand-in does.
+	removed := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == httpwire.PathStats {
+			fmt.Fprint(w, `{"name":"node-99"}`)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(c.Nodes[1].URL, "http://")}).ServeHTTP(w, r)
+	}))
+	defer removed.Close()
+	remove(c.Nodes[0].URL, removed.URL).want(t, exitRefused, "last seed")
+
 	c.Nodes[1].Kill()
 	remove(c.Nodes[0].URL, c.Nodes[1].URL).want(t, exitRefused, "last seed")
 }
