@@ -29,7 +29,7 @@ func (n *Node) tellOfRoom() {
 		}
 	}
 	var closed, reserved []*shard
-	lacking := slices.ContainsFunc(n.peers.ordered, func(p *peer) bool { return p.pulse.Lack == wire.DiskFull })
+	lacking := slices.ContainsFunc(n.peers.ordered, func(p *peer) bool { return p.pulse.Lack != wire.NoReason })
 	for _, s := range n.ordered {
 		if s.split.roomBytes = 0; !s.listed || !s.ready() {
 			continue
@@ -41,8 +41,11 @@ func (n *Node) tellOfRoom() {
 		}
 		if lacking && s.Member() && s.Holds() {
 			tell(s, func(p *peer) {
-				if p.pulse.Lack == wire.DiskFull {
+				switch p.pulse.Lack {
+				case wire.DiskFull:
 					p.out.Pulse.Holds = append(p.out.Pulse.Holds, wire.ShardBytes{Shard: s.Shard(), Bytes: s.Base().Version.StoredBytes()})
+				case wire.MemoryFull:
+					p.out.Pulse.Weights = append(p.out.Pulse.Weights, wire.ShardBytes{Shard: s.Shard(), Bytes: s.weight.bytes})
 				}
 			})
 		}

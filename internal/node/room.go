@@ -80,10 +80,28 @@ func (n *Node) reviewRoom() {
 	var addedBytes int64
 	for _, s := range n.routes {
 		if s.lack = n.lackOfRoom(s); s.lack == wire.NoReason {
-			addedBytes += s.weight.bytes - s.weight.outgrownBytes
+			addedBytes += n.presentWeight(s) - s.weight.outgrownBytes
 		}
 	}
 	n.upkeep.space.growing = n.outgrown != nil && addedBytes > n.config.MaxShardBytes/16
+}
+
+// presentWeight returns the memory that s needs at its newest cut. A copy that has fallen behind
+// cannot tell whether deletes have shrunk the shard, so the word of both other members counts for it.
+func (n *Node) presentWeight(s *shard) (bytes int64) {
+	const mostBytes = 1 << 40 // so that no word overflows a sum
+	told := 0
+	for _, id := range s.State().Members {
+		if p := n.peers.byID[id]; p != nil {
+			if theirs, ok := bytesOf(p.pulse.Weights, s); ok {
+				told, bytes = told+1, max(bytes, min(theirs, mostBytes))
+			}
+		}
+	}
+	if told < 2 || s.Linked() {
+		return s.weight.bytes
+	}
+	return bytes
 }
 
 // lack returns what the node is short of, as the reason that a put is refused with.

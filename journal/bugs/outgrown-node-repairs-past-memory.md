@@ -7,6 +7,6 @@ Found by: an independent tester of the operator's tools
 After a restart it had 301 to 323 MiB resident within 15 s. Under a container's limit it would be killed.
 
 **Cause.** A node that starts is not `growing` (`reviewRoom` in `node/room.go`), so it repairs the shard. A repair does not ask whether the result fits: `reviewFit` (`node/fit.go`) weighs a page
-only once it is stored.
+only once it is stored. By reading, the same happens without a restart when the shard loses another member, since the node then [catches up to give it a quorum](outgrown-nodes-lose-a-shared-quorum.md).
 
 **Test.** The tester's script, among the known issues. In the control the node is not restarted.

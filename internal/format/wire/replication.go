@@ -99,6 +99,8 @@ type Pulse struct {
 	SplitRoom []ShardBytes
 	// Holds, which goes only to a node that lacks room, has the sizes of the shared shards whose sealed cuts it has.
 	Holds []ShardBytes
+	// Weights, which goes only to a node that lacks memory, has the memory that those shards need.
+	Weights []ShardBytes
 }
 
 // ShardBytes is an amount of disk for one shard.
@@ -128,6 +130,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.Each(c, &p.Silent, codec.Uint[Peer])
 	codec.List(c, &p.SplitRoom)
 	codec.List(c, &p.Holds)
+	codec.List(c, &p.Weights)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

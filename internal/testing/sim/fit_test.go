@@ -183,3 +183,28 @@ func TestOutgrownNodesKeepTheQuorumOfAShardThatTheyShare(t *testing.T) {
 		t.Error("shard 2 takes no deletes with one large node down")
 	}
 }
+
+func TestAnOutgrownNodeFollowsAShardAgainOnceItHasShrunk(t *testing.T) {
+	l := oneShard
+	l.pageRecords, l.memoryBytes = 24, 64<<20
+	c := scenario(t, l)
+	small := c.nodes[2]
+	small.stop()
+	c.maxShardBytes = tightBytes * 3 / 2
+	small.Start()
+	c.everyReplicaServes()
+	var written [][]byte
+	for i := range 120 { // These keys make long fences.
+		if written = append(written, fmt.Appendf(nil, "k%01000d", i)); i%12 == 11 {
+			c.put(written[i-11:]...)
+		}
+	}
+	c.seals(3)
+	behind := c.outgrown
+	c.writeAtOnce(written[:1], deleted)
+	if c.seals(10); c.outgrown != behind || !small.node().Status().Stuck {
+		t.Fatalf("the node has gone on from %v to %v\n%s", behind, c.outgrown, c.describe())
+	}
+	c.writeAtOnce(written[1:], deleted)
+	c.await("the node to catch up", func() bool { return c.caughtUp(small) && !small.node().Status().Stuck && c.outgrown == nil })
+}
