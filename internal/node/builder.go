@@ -38,6 +38,7 @@ type attempt struct {
 	unread []*wire.ShardState
 	// mayGoOn, unless nil, ends the copy of a pinned cut once it is false.
 	mayGoOn *atomic.Bool
+	claim   *claim
 	slice   *commitment.Slice
 	stages  *stages
 	beside  int  // other repairs
@@ -139,7 +140,7 @@ func (b *builder) repair(a *attempt) error {
 	target := repair.Target{
 		Shard: state.Shard, Lo: state.Lo, Hi: state.Hi, Seq: state.Cut.Seq, Epoch: state.CutEpoch,
 		Meta:    codec.Append(nil, &replica.Meta{Position: state.Cut, Epoch: state.CutEpoch, IDsFrom: state.CutEpoch, IDChain: new(state.IDChain())}),
-		Reached: a.stages.end, Beside: a.beside, Patient: a.patient,
+		Reached: a.stages.end, Beside: a.beside, Patient: a.patient, Fits: a.claim.fits,
 	}
 	if !slices.Contains(state.Mirrors, b.config.Self) {
 		target.Note = func() []byte { return b.skippedIDs(a) }
@@ -219,7 +220,7 @@ func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	target := repair.Target{
 		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
-		Beside: a.beside, Patient: a.patient,
+		Beside: a.beside, Patient: a.patient, Fits: a.claim.fits,
 	}
 	errs := errors.New("no peer supplied the pinned cut")
 	for _, source := range a.sources {

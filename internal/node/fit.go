@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
+	"github.com/shardroot/shardroot/internal/crypto/scheme"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -40,6 +41,8 @@ type OutgrownError struct {
 	ShardBytes int64
 
 	bytesPerPage int64 // that one more adds
+	// leastCountedBytes is the size up to which one more large page adds nothing.
+	leastCountedBytes int64
 }
 
 func (e *OutgrownError) Error() string {
@@ -54,12 +57,23 @@ func (e *OutgrownError) Error() string {
 // base, so that a shard weighs as much while it is loaded or repaired.
 type extent struct{ pages, fenceBytes int }
 
+func extentOf(v *store.Version) extent { return extent{v.SlotsUsed(), v.FenceBytes()} }
+
+// bytes returns what a replica of that extent needs, large pages aside.
+func (e extent) bytes(params scheme.Params) int64 {
+	pages := max(1, e.pages)
+	keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
+	return int64(replicaBytes + pages*pageBytes + e.fenceBytes*fenceCopies + keyed*slotKeyBytes(params))
+}
+
+func slotKeyBytes(params scheme.Params) int { return (2 + params.Levels()) * pointBytes }
+
 // A weight is the memory that a shard needs now, and needed when its node was found to be outgrown.
 type weight struct{ bytes, outgrownBytes int64 }
 
 func (s *shard) measure(v *store.Version) {
 	if v != nil {
-		s.extent = extent{v.SlotsUsed(), v.FenceBytes()}
+		s.extent = extentOf(v)
 	}
 }
 
@@ -81,7 +95,7 @@ func (n *Node) weigh() *OutgrownError {
 	params := n.config.Keys.Manifest().Params
 	need := &OutgrownError{Replicas: len(n.ordered)}
 	var largest []int64
-	keyBytes, fenceBytes := (2+params.Levels())*pointBytes, 0
+	fenceBytes := 0
 	for _, s := range n.ordered {
 		var largeBytes int64
 		if s.measure(s.newestVersion()); s.life == absent {
@@ -89,17 +103,18 @@ func (n *Node) weigh() *OutgrownError {
 		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)
 		}
-		pages := max(1, s.extent.pages)
-		keyed := min(params.Slots(), (pages+commitment.ChunkSlots-1)/commitment.ChunkSlots*commitment.ChunkSlots)
-		need.Pages, fenceBytes = need.Pages+pages, fenceBytes+s.extent.fenceBytes
-		bytes := int64(replicaBytes + pages*pageBytes + s.extent.fenceBytes*fenceCopies + keyed*keyBytes)
+		need.Pages, fenceBytes = need.Pages+max(1, s.extent.pages), fenceBytes+s.extent.fenceBytes
+		bytes := s.extent.bytes(params)
 		need.ShardBytes, s.weight.bytes = need.ShardBytes+bytes, bytes+(applyCopies+1)*largeBytes
 	}
-	need.bytesPerPage = int64(pageBytes + keyBytes + fenceBytes*fenceCopies/max(1, need.Pages))
+	need.bytesPerPage = int64(pageBytes + slotKeyBytes(params) + fenceBytes*fenceCopies/max(1, need.Pages))
 	slices.SortFunc(largest, func(a, b int64) int { return cmp.Compare(b, a) })
 	for _, size := range largest[:min(len(largest), n.env.Cores())] {
 		need.LargestPageBytes = max(need.LargestPageBytes, size)
 		need.ShardBytes += applyCopies * size
+	}
+	if len(largest) >= n.env.Cores() {
+		need.leastCountedBytes = largest[n.env.Cores()-1]
 	}
 	need.ShardBytes += need.LargestPageBytes
 	return need
@@ -145,6 +160,8 @@ func (n *Node) reviewFit() {
 	if limitBytes == 0 {
 		return
 	}
+	n.headroom.need = *need
+	n.headroom.leftBytes.Store(n.mostShardBytes() - need.ShardBytes)
 	n.writes.fittingWrites = fittingWrites(need, limitBytes, n.config.Settings.PageRecords)
 	if need.ShardBytes <= limitBytes {
 		need = nil

@@ -80,6 +80,7 @@ type Node struct {
 
 	short    atomic.Bool // the last Squeeze took more than the caches could give
 	outgrown *OutgrownError
+	headroom headroom
 	ids      replica.IDPool
 	borrowed atomic.Pointer[[]borrowing]
 

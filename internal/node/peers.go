@@ -347,7 +347,7 @@ func (n *Node) tickPeers() {
 	}
 	for _, p := range n.peers.ordered {
 		p.led, p.out.Pulse = false, &wire.Pulse{
-			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch,
+			Boot: n.boot, Count: n.peers.pulses, Epoch: n.epoch, MaxShardBytes: n.config.MaxShardBytes,
 			BusyPercent: n.meter.pace.BusyPercent, SlowDisk: n.slowDisk(), Stuck: n.stuck(), Lack: n.lack(), Deaf: n.silent(p), Silent: silent,
 		}
 	}

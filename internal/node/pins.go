@@ -267,14 +267,14 @@ func (n *Node) checkPin(s *shard, c *pinnedCut) {
 }
 
 func (n *Node) copyPin(s *shard, c *pinnedCut) {
-	a := &attempt{state: c.state, slice: s.slice, sources: n.sources(s), patient: true, mayGoOn: &n.upkeep.pins.mayCopy}
+	a := &attempt{state: c.state, slice: s.slice, sources: n.sources(s), patient: true, mayGoOn: &n.upkeep.pins.mayCopy, claim: n.newClaim(s)}
 	seqs := n.pinnedSeqs(s)
 	n.upkeep.pins.tending = true
 	n.env.Go(machine.Patient, func() {
 		n.store.Pin(a.state.Shard, seqs)
 		a.err = n.recovery.builder.copyPinned(a, &a.state, true)
 	}, func() {
-		if a.err != nil {
+		if a.claim.end(false); a.err != nil {
 			n.env.Log().Debug("a pinned epoch was not copied, and will be tried again", "shard", s.Shard(), "error", a.err)
 		}
 		n.tended(c, a.err)

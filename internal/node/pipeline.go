@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/net/signing"
@@ -102,4 +103,6 @@ func (n *Node) stuck() bool { return n.full() || n.log.stalled() }
 func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
 
 // unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
-func (n *Node) unfit() bool { return n.stuck() || n.upkeep.space.growing }
+func (n *Node) unfit() bool {
+	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, func(s *shard) bool { return s.oversized })
+}

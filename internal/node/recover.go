@@ -117,7 +117,7 @@ func (n *Node) reviewRecovery(s *shard) {
 		return
 	case s.life == stored:
 		chore = loading
-	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuckIn(s):
+	case !s.listed || !s.Follows() || n.upkeep.dropping || n.stuck() || n.declines(s) && !s.oversized:
 		return
 	case s.Base() != nil && !n.leftBehind(s):
 		return
@@ -257,7 +257,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		return a
 	}
 	a.chore, a.sources, s.unchecked = repairing, n.sources(s), false
-	a.unread = n.unreadPins(s)
+	a.unread, a.claim = n.unreadPins(s), n.newClaim(s)
 	a.beside = min(n.recovery.running+len(n.recovery.waiting), n.recoveryTurns()) - 1
 	if plan := &s.repair; plan.target != nil {
 		a.state = *plan.target
@@ -274,6 +274,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 func (n *Node) finishAttempt(a *attempt, err error) {
 	s := a.shard
 	n.touch(s)
+	a.claim.end(err == nil)
 	s.storedSeq = a.storedSeq
 	if n.noticeLoss(s); a.pinned && s.life == absent {
 		s.life = recovering
@@ -310,7 +311,9 @@ func (n *Node) finishAttempt(a *attempt, err error) {
 	if err != nil {
 		n.env.Log().Debug("a replica did not recover, and will try again", "shard", s.Shard(), "error", err)
 		n.counts.FailedRecoveries++
-		s.retryAt = n.env.Now() + retryWait
+		if s.retryAt = n.env.Now() + retryWait; errors.Is(err, errOversized) {
+			n.noteOversized(s)
+		}
 		return
 	}
 	if a.chore == repairing {
@@ -351,7 +354,7 @@ func (n *Node) setBase(s *shard, base *replica.Step, ids replica.IDs) {
 	if s.life == absent {
 		s.life = recovering
 	}
-	s.quorum = n.hasQuorum(s)
+	s.quorum, s.oversized = n.hasQuorum(s), false
 	s.SetBase(base, ids)
 	if s.Linked() {
 		n.askResend(s, s.Head().Seq)

@@ -71,8 +71,9 @@ func (n *Node) full() bool { return n.log.full || n.upkeep.space.full || n.upkee
 
 // declines reports whether an outgrown node must not follow s, since other members' room lets puts go on
 // adding to it. Those members are a quorum. A shard that refuses puts cannot grow, and needs the node for deletes.
+// No node follows a shard that it has found too large to copy.
 func (n *Node) declines(s *shard) bool {
-	return n.upkeep.space.growing && (s.lack == wire.NoReason || !s.Member())
+	return n.upkeep.space.growing && (s.lack == wire.NoReason || !s.Member()) || s.oversized
 }
 
 // reviewRoom finds out which shards must refuse puts.

@@ -69,6 +69,8 @@ type shard struct {
 	warnAt                   time.Duration // when an error that may pass is next logged
 	// unchecked says that its pages have not been compared with the page list that it was loaded from.
 	unchecked bool
+	// oversized says that its last repair was given up for want of memory.
+	oversized bool
 
 	behindSince time.Duration // when it lost its link to the sealed cut or last gained on it, or zero
 	staleSince  uint64        // the epoch since which it has lacked the sealed cut, or zero

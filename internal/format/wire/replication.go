@@ -101,6 +101,8 @@ type Pulse struct {
 	Holds []ShardBytes
 	// Weights, which goes only to a node that lacks memory, has the memory that those shards need.
 	Weights []ShardBytes
+	// MaxShardBytes is the memory that all its shards may take, or zero if there is no limit.
+	MaxShardBytes int64
 }
 
 // ShardBytes is an amount of disk for one shard.
@@ -131,6 +133,7 @@ func (p *Pulse) Walk(c *codec.C) {
 	codec.List(c, &p.SplitRoom)
 	codec.List(c, &p.Holds)
 	codec.List(c, &p.Weights)
+	codec.Int(c, &p.MaxShardBytes)
 }
 
 // A ProvenBatch is an encoded Batch with a proof for each of its writes. It has

@@ -50,6 +50,9 @@ type Target struct {
 	Beside int
 	// Patient lets the peers send whole pages when they have time for it.
 	Patient bool
+	// Fits, unless nil, may end the repair with an error. It is given the checked version before any
+	// record is fetched, and again with the size of a large page for as long as more of that comes.
+	Fits func(v *store.Version, pageBytes int64) error
 	// Reached, unless nil, is told the name of each stage as it ends.
 	Reached func(stage string)
 }
@@ -65,6 +68,9 @@ type Call = func(wire.Message) (wire.Message, error)
 func Run(s *store.Store, t Target, check func(commitment.Vector) error, call Call) (*store.Version, error) {
 	if t.Reached == nil {
 		t.Reached = func(string) {}
+	}
+	if t.Fits == nil {
+		t.Fits = func(*store.Version, int64) error { return nil }
 	}
 	r := run{target: t, call: call}
 	v, err := r.repair(s, check)
@@ -103,6 +109,9 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 	if err := check(v.Values()); err != nil {
 		return nil, err
 	}
+	if err := t.Fits(v, 0); err != nil {
+		return nil, err
+	}
 	t.Reached("check")
 	begin := s.Rebuild
 	if t.Past {
@@ -128,7 +137,7 @@ func (r *run) repair(s *store.Store, check func(commitment.Vector) error) (*stor
 		t.Reached("pages")
 	}
 	for len(pages) > 0 {
-		records, err := r.fetchRecords(pages[:min(len(pages), maxPagesAsked)])
+		records, err := r.fetchRecords(v, pages[:min(len(pages), maxPagesAsked)])
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +176,7 @@ func (r *run) fetchList() (list []wire.PageInfo, err error) {
 }
 
 // fetchRecords returns all the records of the first few of pages.
-func (r *run) fetchRecords(pages []uint32) ([][]page.Record, error) {
+func (r *run) fetchRecords(v *store.Version, pages []uint32) ([][]page.Record, error) {
 	var begun []page.Record // of pages[0], if it takes several replies
 	for begunBytes := 0; begunBytes < maxPageBytes; {
 		reply, err := ask[*wire.RepairRecords](r, wire.RepairRequest{Part: wire.RecordsPart, Pages: pages, Skip: uint32(len(begun))})
@@ -187,6 +196,9 @@ func (r *run) fetchRecords(pages []uint32) ([][]page.Record, error) {
 		}
 		for _, record := range reply.Pages[0] {
 			begunBytes += recordBytes(record)
+		}
+		if err := r.target.Fits(v, int64(begunBytes)); err != nil {
+			return nil, err
 		}
 	}
 	return nil, errBadReply

@@ -208,3 +208,37 @@ func TestAnOutgrownNodeFollowsAShardAgainOnceItHasShrunk(t *testing.T) {
 	c.writeAtOnce(written[1:], deleted)
 	c.await("the node to catch up", func() bool { return c.caughtUp(small) && !small.node().Status().Stuck && c.outgrown == nil })
 }
+
+// The shard grows far past a small node while that is away, so it has had no chance to find itself outgrown.
+func TestANodeRepairsNoShardThatItsMemoryCannotHold(t *testing.T) {
+	const limitBytes = tightBytes * 3 / 2
+	for name, away := range map[string]func(*cluster, *process) (back func()){
+		"switched off": func(_ *cluster, p *process) func() { p.stop(); return p.resume },
+		"cut off":      func(c *cluster, p *process) func() { c.isolate(p.ID); return func() { c.Blocked = nil } },
+		"new disk":     func(c *cluster, p *process) func() { p.stop(); return func() { c.wipe(p); p.resume() } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.pageRecords, l.memoryBytes = 24, 64<<20
+			c := scenario(t, l)
+			small := c.nodes[2]
+			small.stop()
+			c.maxShardBytes = limitBytes
+			small.resume()
+			c.everyReplicaServes()
+			back := away(c, small)
+			var written [][]byte
+			for i := range 120 { // These keys make long fences.
+				written = append(written, fmt.Appendf(nil, "k%01000d", i))
+			}
+			c.put(written...)
+			c.seals(10)
+			back()
+			if c.seals(20); c.outgrown != nil || !small.node().Status().Stuck {
+				t.Fatalf("with a limit of %d bytes, the node has %+v\n%s", limitBytes, c.outgrown, c.describe())
+			}
+			c.writeAtOnce(written, deleted)
+			c.await("the node to catch up", func() bool { return c.caughtUp(small) && !small.node().Status().Stuck })
+		})
+	}
+}

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+// This file keeps a node from copying a shard that larger nodes have let grow past its memory. A repair
+// brings all of that growth at once, so it is weighed as it comes, and given up before it does harm.
+
+// oversizedWait is how long a node leaves a shard that did not fit, before it looks whether that has shrunk.
+const oversizedWait = 16 * time.Second
+
+var errOversized = errors.New("the shard does not fit this node's memory budget")
+
+// mostShardBytes is how far copies may take a node past its limit. Writes under way take it about as far.
+func (n *Node) mostShardBytes() int64 { return n.config.MaxShardBytes / 2 * 3 }
+
+// headroom is the memory that copies may still take.
+type headroom struct {
+	need       OutgrownError // at the last review
+	leftBytes  atomic.Int64  // beyond that
+	takenBytes atomic.Int64  // by the copies under way
+}
+
+// A claim is one copy's part of the headroom.
+type claim struct {
+	room *headroom
+	// added returns what the node would need more with a version that has a page of the given size.
+	added      func(v *store.Version, pageBytes int64) int64
+	smallBytes int64 // what may be added in any case
+	takenBytes int64
+}
+
+// newClaim returns the claim of a copy of s. It is nil if another member is about as small as
+// this node: the shard then stopped growing in time for both, and must keep its replicas.
+func (n *Node) newClaim(s *shard) *claim {
+	if n.config.MaxShardBytes == 0 || slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
+		p := n.peers.byID[id]
+		return p != nil && p.pulse.MaxShardBytes > 0 && p.pulse.MaxShardBytes <= n.mostShardBytes()
+	}) {
+		return nil
+	}
+	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, s.extent
+	countedBytes := max(need.leastCountedBytes, n.store.LargestPageBytes(s.Shard()))
+	return &claim{room: &n.headroom, smallBytes: n.config.MaxShardBytes / 16, added: func(v *store.Version, pageBytes int64) int64 {
+		return extentOf(v).bytes(params) - had.bytes(params) +
+			applyCopies*max(0, pageBytes-countedBytes) + max(0, pageBytes-need.LargestPageBytes)
+	}}
+}
+
+// fits is repair.Target.Fits.
+func (c *claim) fits(v *store.Version, pageBytes int64) error {
+	if c == nil {
+		return nil
+	}
+	addedBytes := c.added(v, pageBytes)
+	if addedBytes <= max(c.smallBytes, c.takenBytes) {
+		return nil
+	}
+	allBytes := c.room.takenBytes.Add(addedBytes - c.takenBytes)
+	if c.takenBytes = addedBytes; allBytes > c.room.leftBytes.Load() {
+		c.end(false)
+		return errOversized
+	}
+	return nil
+}
+
+// end gives the claim back. What is kept stays counted until the next review weighs it.
+func (c *claim) end(kept bool) {
+	if c == nil {
+		return
+	}
+	if kept {
+		c.room.leftBytes.Add(-c.takenBytes)
+	}
+	c.room.takenBytes.Add(-c.takenBytes)
+	c.takenBytes = 0
+}
+
+// noteOversized follows a repair of s that has failed for its size.
+func (n *Node) noteOversized(s *shard) {
+	if !s.oversized {
+		n.env.Log().Warn("a shard has grown past this node's memory budget, and is not copied until it shrinks", "shard", s.Shard())
+	}
+	s.Shed(s.storedSeq) // What gathered meanwhile would take the other shards' room.
+	s.oversized, s.retryAt = true, n.env.Now()+oversizedWait
+}
