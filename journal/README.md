@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (19)
+
+### Lost data
+
+- [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
 
 ### Wrong answer
 
@@ -16,10 +20,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
+- [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
+- [After a repeated `invite --replace`, a pause of the new sealer and the death of another stop roots](bugs/spare-invitation-gives-up-the-successor.md)
 
 ### Broken promise
 
+- [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [With every sealer silent, a few readers of old roots make `export` fail as `overloaded`](bugs/export-overloaded-beside-silent-sealers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
