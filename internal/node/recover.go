@@ -30,6 +30,7 @@ const (
 // the shard was never written, or from a peer.
 type recovery struct {
 	builder builder
+	missed  missedWork
 	waiting []*shard
 	sorted  bool // waiting is in the order of rank
 	running int  // jobs
@@ -133,6 +134,9 @@ func (n *Node) reviewRecovery(s *shard) {
 func (n *Node) leftBehind(s *shard) bool {
 	if s.State().Cut.Seq < s.Base().Seq {
 		return false // Repair never goes back (R11).
+	}
+	if _, missed := s.Missed(); missed {
+		return false
 	}
 	p := n.peers.byID[n.liveFeeder(s.State())]
 	now := n.env.Now()

@@ -15,6 +15,7 @@ const resendDelay = 200 * time.Millisecond
 func (n *Node) review() {
 	n.countHeld()
 	n.askForIDs()
+	n.askMissed()
 	n.session.report.Complaints = nil
 	n.reviewPeers()
 	n.reviewDebts()

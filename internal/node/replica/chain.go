@@ -189,11 +189,11 @@ func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
 }
 
 // Splits returns the shards that the replica's batches make: those in its chain,
-// or those that wait for a base if it has none.
+// and those that wait for a base or for word of a missed cut.
 func (r *Replica) Splits() (children []uint32) {
 	steps := r.chain
-	if r.base == nil {
-		steps = r.loose
+	if _, missed := r.Missed(); missed || r.base == nil {
+		steps = slices.Concat(steps, r.loose)
 	}
 	for _, s := range steps {
 		if s.Batch.SplitTo != 0 {

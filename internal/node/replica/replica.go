@@ -60,6 +60,8 @@ type Replica struct {
 	// passed holds the latest cuts that the sealers have told of, ascending. They become
 	// replay as their batches come, so a replica that only lags needs no repair.
 	passed []wire.Position
+	// missedFrom is the first epoch whose cut may still have to be asked for.
+	missedFrom uint64
 	// unlisted says that the sealers no longer tell this node of the shard.
 	unlisted bool
 
@@ -129,7 +131,7 @@ func (r *Replica) SetState(state *wire.ShardState, epoch uint64) {
 	r.Reattest()
 	if !unchanged {
 		r.passed = append(r.passed[max(0, len(r.passed)-maxChain):], state.Cut)
-		r.addMarks()
+		r.addMarks(state)
 		r.relink()
 	}
 }

@@ -51,17 +51,17 @@ func (m *Meta) Walk(c *codec.C) {
 	}
 }
 
-// addMarks notes the cuts that the state lists.
-func (r *Replica) addMarks() {
+// addMarks notes the cuts that a state lists.
+func (r *Replica) addMarks(state *wire.ShardState) {
 	after := unknownSeq
-	if len(r.state.Earlier) == 0 {
+	if len(state.Earlier) == 0 {
 		after = 0
 	}
-	for _, m := range r.state.Earlier {
+	for _, m := range state.Earlier {
 		r.addMark(Mark{m, after})
 		after = m.Seq
 	}
-	r.addMark(Mark{wire.Mark{Seq: r.state.Cut.Seq, Epoch: r.state.CutEpoch}, after})
+	r.addMark(Mark{wire.Mark{Seq: state.Cut.Seq, Epoch: state.CutEpoch}, after})
 }
 
 // maxMarks bounds what a replica that is far behind remembers of cuts.

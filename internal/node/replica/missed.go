@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// This file finds the cuts that were sealed while a replica was not listening. It may have attested
+// one, and so be one of only two copies of that epoch (R16). A notice has the hash of the newest cut
+// alone, so only the sealers' record of an earlier epoch can show that logged batches were sealed (R9).
+
+// Missed returns the first epoch at which the shard's cut may be a logged batch that is not
+// known to be sealed, and whether there is one. A repair would drop that batch.
+func (r *Replica) Missed() (epoch uint64, ok bool) {
+	if !r.known || r.base == nil || r.linked || slices.Contains(r.state.Mirrors, r.self) {
+		return 0, false
+	}
+	head := r.Head()
+	epoch, loggedSeq := uint64(wire.NoEpoch), head.Seq
+	for _, s := range r.loose {
+		if !s.Logged {
+			continue
+		}
+		if loggedSeq = max(loggedSeq, s.Seq); s.follows(head) {
+			epoch = min(epoch, s.Batch.Judged+1)
+		}
+	}
+	if i := slices.IndexFunc(r.marks, func(m Mark) bool { return m.Seq > head.Seq }); i >= 0 && r.marks[i].After <= head.Seq {
+		// The next cut's seq and epoch are known.
+		if r.marks[i].Seq > loggedSeq {
+			return 0, false
+		}
+		epoch = max(epoch, r.marks[i].Epoch)
+	}
+	epoch = max(epoch, r.missedFrom)
+	return epoch, epoch < r.state.CutEpoch
+}
+
+// LearnCut takes the sealers' record of the shard as of an epoch. No provable one may lie between Missed and that.
+func (r *Replica) LearnCut(then *wire.ShardState, epoch uint64) {
+	i, found := slices.BinarySearchFunc(r.passed, then.Cut.Seq, func(cut wire.Position, seq uint64) int { return cmp.Compare(cut.Seq, seq) })
+	if !found {
+		r.passed = slices.Insert(r.passed, i, then.Cut)
+	}
+	r.missedFrom = epoch + 1
+	r.addMarks(then)
+	// Each later cut descends from this one, so none is in reach if it is not.
+	if r.relink(); r.Head().Seq < then.Cut.Seq {
+		r.SkipMissed()
+	}
+}
+
+// SkipMissed gives up the cuts that have been missed so far.
+func (r *Replica) SkipMissed() { r.missedFrom = r.epoch }
