@@ -1,6 +1,7 @@
 package sealer
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -41,7 +42,7 @@ func (r *round) fillBlock(block uint64) (fetched bool, _ error) {
 	for _, epoch := range missing {
 		root := &own[epoch-first]
 		switch sources, err := r.fillRoot(epoch, root, offer); {
-		case durable.IsUnreadable(err):
+		case durable.IsUnreadable(err) && !errors.Is(err, archive.ErrSync):
 			// A write into a bad sector fails as the read did, which must not keep a voter down.
 			remains.lack = remains.lack.And(wire.Lack{What: fmt.Sprintf("its disk cannot store the root of epoch %d: %v", epoch, err)})
 		case err != nil:

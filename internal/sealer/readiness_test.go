@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -163,6 +164,27 @@ func TestRootsWhoseSyncFailedAreWrittenAgain(t *testing.T) {
 	p.start()
 	w.seals(2)
 	p.servesRoots()
+}
+
+func TestFailedSyncOfAMendEndsTheProcess(t *testing.T) {
+	w := running(t, 3)
+	p := w.followers()[0]
+	p.kill()
+	p.mayFail = true
+	p.faults = errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync && strings.HasSuffix(op.Path, "roots/whole") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	p.start()
+	w.seals(2 * window)
+	p.spoil("roots/headers", 2*headerSlot+20)
+	w.await("the failure (R13)", 2*window*interval, func() bool { return errors.Is(p.failure, syscall.EIO) })
+	p.faults = nil
+	p.start()
+	p.awaitReady()
+	p.servesHistory()
 }
 
 func TestDamagedArchiveIsMendedUnasked(t *testing.T) {

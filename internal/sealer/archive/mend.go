@@ -22,6 +22,9 @@ import (
 // BlockEpochs is how many epochs are checked or fetched together.
 const BlockEpochs = 1024
 
+// ErrSync means that Mend has failed to sync. Whatever the cause, the process must end (R13).
+var ErrSync = errors.New("sync the root log's marker")
+
 // mending is the state of Check, Mend and Settle, whose calls do not overlap.
 type mending struct {
 	marked  uint64 // no lower than in the file
@@ -97,7 +100,7 @@ func (r *Roots) Mend(epoch uint64, root *wire.StoredRoot) error {
 			return err
 		}
 		if err := r.marker.file.Sync(); err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrSync, err)
 		}
 		r.marked = epoch
 	}
