@@ -18,7 +18,7 @@ func (r *Replica) Missed() (epoch uint64, ok bool) {
 		return 0, false
 	}
 	head := r.Head()
-	epoch, loggedSeq := uint64(wire.NoEpoch), head.Seq
+	epoch, loggedSeq := wire.NoEpoch, head.Seq
 	for _, s := range r.loose {
 		if !s.Logged {
 			continue
