@@ -6,8 +6,10 @@
 package frame
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -55,12 +57,22 @@ func Cut(data []byte) (payload, rest []byte, err error) {
 	return payload, data[end:], nil
 }
 
-// Next is Cut that decodes the payload into w. An error other than ErrBroken
-// means an intact frame in a format that this program cannot read.
+// LabelPrefix starts the payload of a frame that names its file's format in words, and of no record.
+const LabelPrefix = "shardroot "
+
+// Next is Cut that decodes the payload into w. Its error is codec.ErrVersion for an intact record of
+// another format version, and otherwise ErrBroken. A block that the disk has misplaced may start with an
+// intact frame, so one that is no record of this kind is broken too.
 func Next(data []byte, w codec.Walker) (rest []byte, err error) {
 	payload, rest, err := Cut(data)
 	if err != nil {
 		return rest, err
 	}
-	return rest, codec.Decode(payload, w)
+	if bytes.HasPrefix(payload, []byte(LabelPrefix)) {
+		return rest, fmt.Errorf("%w: a label lies in the place of a record", ErrBroken)
+	}
+	if err = codec.Decode(payload, w); err != nil && !errors.Is(err, codec.ErrVersion) {
+		err = fmt.Errorf("%w: %w", ErrBroken, err)
+	}
+	return rest, err
 }

@@ -34,3 +34,19 @@ func FuzzNext(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyAnotherVersionIsNotDamage(t *testing.T) {
+	record := codec.Func(func(c *codec.C) { c.Version(1); c.Fixed(make([]byte, 4)) })
+	for payload, want := range map[string]error{
+		"\x01four":                nil,
+		"\x02a later record":      codec.ErrVersion,
+		"":                        ErrBroken,
+		"\x01another kind":        ErrBroken,
+		LabelPrefix + "store\x02": ErrBroken,
+	} {
+		_, err := Next(Append(nil, codec.Func(func(c *codec.C) { c.Fixed([]byte(payload)) })), record)
+		if !errors.Is(err, want) || errors.Is(err, ErrBroken) && errors.Is(err, codec.ErrVersion) {
+			t.Errorf("%q: got %v, want %v", payload, err, want)
+		}
+	}
+}

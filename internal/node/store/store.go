@@ -35,6 +35,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/crypto/scheme"
+	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
@@ -56,7 +57,7 @@ var (
 
 const (
 	// label starts every file, before the registry's id. Its last byte is the format's version.
-	label              = "shardroot store\x02"
+	label              = frame.LabelPrefix + "store\x02"
 	stepsSuffix        = ".steps"
 	defaultMemoryBytes = 256 << 20
 	// The sizes of files and buffers, and the bytes of log that may be pending, follow filesPercent of Options.MemoryBytes.

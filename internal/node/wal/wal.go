@@ -95,7 +95,7 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 	slices.Sort(l.segments)
 	for _, n := range l.segments {
 		if err := l.read(n, replay); err != nil {
-			return nil, fmt.Errorf("wal: segment %d: %w", n, err)
+			return nil, fmt.Errorf("wal: %s: %w", l.path(n), err)
 		}
 	}
 	if l.dirHandle, err = fs.OpenDir(dir); err != nil {

@@ -150,11 +150,11 @@ func (m memory) load(data []byte) (f facts, err error) {
 		if errors.Is(err, frame.ErrBroken) && !first && len(rest) == 0 && !holdsFrame(data) {
 			break
 		}
-		if err == nil {
-			err = m.replay(&r)
-		}
 		if err != nil {
 			return f, err
+		}
+		if err := m.replay(&r); err != nil {
+			return f, fmt.Errorf("%w: a record is out of place: %w", frame.ErrBroken, err)
 		}
 		f, data = r.facts, rest
 	}

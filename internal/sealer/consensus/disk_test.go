@@ -3,6 +3,7 @@ package consensus
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3"
@@ -49,6 +50,9 @@ func TestLoad(t *testing.T) {
 		{"rotten in the middle", flip(ends[1] - 1), wire.LogPosition{Term: 1, Index: 1}, true},
 		{"a rotten length in the middle", flip(ends[0]), wire.LogPosition{Term: 1, Index: 1}, true},
 		{"rotten snapshot", flip(ends[0] - 1), wire.LogPosition{}, true},
+		{"doubled", slices.Concat(file, file), wire.LogPosition{Term: 3, Index: 3}, true},
+		{"its second record first", file[ends[0]:], wire.LogPosition{}, true},
+		{"a WAL's block first", append(frame.Append(nil, raw{}), file[frame.Overhead:]...), wire.LogPosition{}, true},
 		{"empty", nil, wire.LogPosition{}, true},
 	} {
 		log := emptyLog()

@@ -28,8 +28,8 @@ var ErrFull = errors.New("the disk is full")
 
 // Options configure a Dir.
 type Options struct {
-	// Label starts every file, in a frame. It names the format and the registry, and
-	// later formats must keep that frame, so that this program refuses their files.
+	// Label starts every file, in a frame. It names the format and then the registry, and
+	// later formats must keep that frame and its first word, so that this program refuses their files.
 	Label []byte
 	// Suffixes follow numbers in hex, joined by "-", in the names of the files that are the store's.
 	Suffixes []string
@@ -157,10 +157,18 @@ func (f *File) inspect() error {
 	if err := b.RunAtStart(); err != nil {
 		return err
 	}
-	if label, _, err := frame.Cut(b.Bytes(start)); err == nil && !bytes.Equal(label, f.dir.options.Label) {
+	if label, _, err := frame.Cut(b.Bytes(start)); err == nil && f.dir.isForeign(label) {
 		return fmt.Errorf("it was written by a later release, or for another registry: %w", codec.ErrVersion)
 	}
 	return nil
+}
+
+// isForeign reports whether a file's first frame is the label of another format or registry, and so starts or
+// ends as the folder's does. Any other frame came with a misplaced block, and is damage.
+func (d *Dir) isForeign(payload []byte) bool {
+	own := d.options.Label
+	part := min(len(own), len(frame.LabelPrefix))
+	return !bytes.Equal(payload, own) && (bytes.HasPrefix(payload, own[:part]) || bytes.HasSuffix(payload, own[len(own)-part:]))
 }
 
 func (f *File) grew(bytes int64) {

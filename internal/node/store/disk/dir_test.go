@@ -1,11 +1,16 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/format/frame"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 func TestStrayFilesAreNotTheStores(t *testing.T) {
@@ -22,5 +27,25 @@ func TestStrayFilesAreNotTheStores(t *testing.T) {
 	defer d.Close()
 	if found := d.Found(".table"); len(found) != 1 || found[0].Name() != "0a-1f.table" {
 		t.Errorf("found %d files, want only 0a-1f.table", len(found))
+	}
+}
+
+func TestAMisplacedFrameIsNoLabel(t *testing.T) {
+	const label = "shardroot store 2 of one registry"
+	for first, want := range map[string]error{
+		label:                                nil,
+		"":                                   nil,
+		"\x01a record of another file":       nil,
+		"shardroot store 3, in another way":  codec.ErrVersion,
+		"shardroot store 2 of somebody else": codec.ErrVersion,
+		"another name, of one registry":      codec.ErrVersion,
+	} {
+		fs := vfs.NewMem()
+		if err := durable.WriteFile(fs, "01.table", frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed([]byte(first)) }))); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(fs, "", Options{Label: []byte(label), Suffixes: []string{".table"}}); !errors.Is(err, want) {
+			t.Errorf("%q: got %v, want %v", first, err, want)
+		}
 	}
 }

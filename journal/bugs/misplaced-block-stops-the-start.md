@@ -1,0 +1,20 @@
+# A misplaced block at the head of a file keeps a process from starting
+State: fixed
+Kind: broken promise
+Found by: an independent tester of the core
+
+**How it showed.** A node never started once a store file began with a block of its WAL or of a root log. A sealer never started once its log
+had been appended to itself or began with such a block, or once its old roots or newest table began with the first block of a store file.
+
+**Cause.** Such a block starts with an intact frame. Whatever had a good checksum and was not what the reader expected counted as a later format.
+
+**Fix.** `frame.Next` tells of a later format only for another version number. A label, an empty frame, and a frame of this version that does not
+decode are broken. So is a record of the sealer's log that does not follow from those before it. A store refuses only a first frame that starts or ends as its label does.
+
+**Not changed.** Two flipped bits can turn a WAL segment's version from 1 into 2, 4 or 7. The file is then, byte for byte, what the released
+format calls a later segment, so it still stops the start and is left whole. The error now names the file. One flipped bit, and a sector of zeros, ones, noise or
+other data, do not. Taking a segment for version 1 by its first frame would replay and then delete one that differs only further on.
+
+**Cost.** None.
+
+**Test.** `TestOnlyAnotherVersionIsNotDamage`, `TestAMisplacedFrameIsNoLabel` and `TestLoad`.
