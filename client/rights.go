@@ -43,6 +43,9 @@ func (r rights) explain(done func(int, Result)) func(int, Result) {
 	return func(i int, result Result) {
 		if result.Reason == Forbidden && result.Detail == "" {
 			result.Detail = r.text
+			if err := r.check(); err != nil { // It expired while the write was on its way.
+				result.Detail = err.Error()
+			}
 		}
 		done(i, result)
 	}
