@@ -84,6 +84,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
+- [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)
@@ -214,6 +215,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A write with an empty Origin header was sealed](bugs/empty-origin-passes.md)
+- [Writes that a credential's expiry overtakes are refused with "may write any key"](bugs/expiry-in-mid-stream-is-misnamed.md)
 - [Once a page had grown past 1 MiB, a node read the whole page again for each of its values, so export timed out](bugs/export-fails-on-grown-pages.md)
 - [With witnesses required, `export` went on with a folder whose root no witness had cosigned](bugs/export-resumes-unwitnessed-root.md)
 - [Each failed run of one export left another pin, so 64 retries kept anything else from being pinned](bugs/failed-exports-use-up-pins.md)

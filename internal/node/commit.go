@@ -155,10 +155,10 @@ func (c *committer) trim() {
 	})
 }
 
-// checkpointDue reports whether the log has grown enough, or has grown old.
+// checkpointDue reports whether the log has grown enough, has grown old, or has lost records.
 func (n *Node) checkpointDue() bool {
 	limitBytes := min(max(checkpointShare*n.writes.heldBytes, minCheckpointBytes), n.memory(batchMemoryPercent), n.writes.limitBytes)
-	return n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
+	return n.log.lost || n.log.bytes >= limitBytes || n.env.Now()-n.commits.checkpointAt >= checkpointInterval
 }
 
 // checkpoint begins a checkpoint. Each logged batch is in the store, on its way there, or
@@ -176,5 +176,5 @@ func (n *Node) checkpoint() {
 	}
 	n.logStored()
 	n.logEpoch()
-	n.log.bytes = 0
+	n.log.bytes, n.log.lost = 0, false
 }

@@ -79,6 +79,9 @@ type writeAhead struct {
 	waitingSince, longestWait time.Duration
 	full                      bool
 	bytes                     int64 // since the last checkpoint
+	// lost is set from when the disk is found to lack earlier records until a checkpoint repeats them.
+	lost    bool
+	noticed *noticed
 	// removeOld deletes the segments before a checkpoint, once its records are durable.
 	removeOld func() error
 }
@@ -205,6 +208,10 @@ func (l *writeAhead) start() {
 		}
 		err = l.wal.Append(job.records)
 	}, func() {
+		if err := l.wal.Lost(); err != nil {
+			l.lost = true
+			l.noticed.add(err)
+		}
 		if l.full = errors.Is(err, wal.ErrFull); l.full {
 			l.next = appendJob{
 				l.env.Now(), append(job.records, l.next.records...), append(job.steps, l.next.steps...), job.checkpoint || l.next.checkpoint,

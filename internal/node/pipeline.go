@@ -40,7 +40,7 @@ func (n *Node) connectPipeline(checker *signing.Checker) {
 	n.writes.sizeWindow(0)
 	n.rounds = pace.NewRounds[*shard](n.writes.speed)
 	n.signatures = signatures{agenda: &n.agenda, checker: checker, checked: n.onChecked}
-	n.log = writeAhead{agenda: &n.agenda}
+	n.log = writeAhead{agenda: &n.agenda, noticed: &n.upkeep.noticed}
 	n.computer = computer{
 		agenda: &n.agenda, store: n.store, keys: n.config.Keys, terms: n.terms,
 		keepsTerms: n.keepsTerms, finished: n.finishTask,

@@ -26,6 +26,8 @@ type scrubber struct {
 	// failed is called in a job, with store.ErrDamaged or store.ErrNotKept.
 	failed func(v scrubbed, err error)
 	counts *Counts
+	// reopens has each pass open the files anew. The pins' passes may be too frequent for that.
+	reopens bool
 
 	running bool
 	dueAt   time.Duration
@@ -52,7 +54,7 @@ func (p *scrubPlace) compare(v scrubbed) int {
 }
 
 func (n *Node) connectScrubbers() {
-	n.upkeep.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, failed: func(v scrubbed, err error) {
+	n.upkeep.scrubber = scrubber{env: n.env, store: n.store, counts: &n.counts, reopens: true, failed: func(v scrubbed, err error) {
 		if errors.Is(err, store.ErrDamaged) {
 			n.reportDamage(v.shard, err)
 		}
@@ -100,6 +102,9 @@ func (c *scrubber) tick(list func() []scrubbed) {
 
 // scrub runs in a job. It reads from a place on, and returns where to go on.
 func (c *scrubber) scrub(versions []scrubbed, at scrubPlace) scrubPlace {
+	if c.reopens && at.shard == 0 && at.seq == 0 && at.key == nil {
+		c.store.Reopen()
+	}
 	for _, v := range versions {
 		if at.compare(v) != 0 {
 			at = scrubPlace{shard: v.shard, seq: v.seq}

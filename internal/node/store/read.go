@@ -186,6 +186,9 @@ func (s *Store) Scrub(v *Version, start []byte, budgetBytes int) (next []byte, e
 	return next, err
 }
 
+// Reopen goes before a pass of Scrub, which then finds files that were deleted or replaced while open.
+func (s *Store) Reopen() { s.dir.Reopen() }
+
 // checkHead returns ErrDamaged if the disk does not give the page list that a restart would need.
 func (s *Store) checkHead(shard uint32) error {
 	if head, ok := s.head(shard); ok {

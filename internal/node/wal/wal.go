@@ -18,7 +18,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -56,6 +58,8 @@ type Log struct {
 	dirHandle  vfs.File // so that no sync of the folder needs a descriptor
 	segments   []uint64 // those on disk, ascending
 	file       vfs.File // the last segment, unless the next Append must start one
+	filePath   string
+	fileBytes  int64
 	buf        []byte
 	blockBytes int // of which the file takes only multiples
 
@@ -66,6 +70,8 @@ type Log struct {
 	kept []uint64
 	// damage is the first that Open found, other than what a crash can leave.
 	damage error
+	// lost is for Lost.
+	lost error
 }
 
 // A hole is the rest of a segment, from where a read failed.
@@ -124,6 +130,9 @@ func (r *Record) write(c *codec.C) {
 
 // Append writes records and returns once they are durable.
 func (l *Log) Append(records []Record) error {
+	if err := l.leaveDisplaced(); err != nil {
+		return fmt.Errorf("wal: %w", err)
+	}
 	kept := len(l.segments)
 	if err := l.write(records); err != nil {
 		// The segment may end in part of a record, so nothing more goes in it.
@@ -144,6 +153,38 @@ func (l *Log) Append(records []Record) error {
 	return nil
 }
 
+// leaveDisplaced ends the last segment if a start would no longer find it as it was written.
+func (l *Log) leaveDisplaced() error {
+	if l.file == nil || !durable.Displaced(l.fs, l.filePath, l.fileBytes) {
+		return nil
+	}
+	if l.folderChanged() { // A new segment could overwrite one of another log.
+		return fmt.Errorf("%s was removed, replaced or mounted over while in use", l.dir)
+	}
+	l.lost = fmt.Errorf("%s was deleted or replaced while in use", l.filePath)
+	_ = l.closeSegment() // All of it has been synced.
+	return nil
+}
+
+// folderChanged reports whether the log's path leads to another folder than at Open.
+func (l *Log) folderChanged() bool {
+	held, errHeld := l.dirHandle.Stat()
+	named, errNamed := l.fs.Stat(l.dir)
+	if errHeld != nil || errNamed != nil {
+		return errors.Is(errNamed, os.ErrNotExist)
+	}
+	a, okHeld := held.Sys().(*syscall.Stat_t)
+	b, okNamed := named.Sys().(*syscall.Stat_t)
+	return okHeld && okNamed && (a.Dev != b.Dev || a.Ino != b.Ino)
+}
+
+// Lost returns an error, once, after an Append has found earlier records gone from the disk.
+// Its own are durable, and the caller must log again those that it still needs.
+func (l *Log) Lost() (err error) {
+	err, l.lost = l.lost, nil
+	return err
+}
+
 func (l *Log) write(records []Record) error {
 	l.buf = l.buf[:0]
 	l.reserve(len(magic) + frame.Overhead)
@@ -154,7 +195,7 @@ func (l *Log) write(records []Record) error {
 			return err
 		}
 		l.file, l.blockBytes, l.segments = f, disk.WriteDirectly(f), append(l.segments, n)
-		l.buf = append(l.buf, magic...)
+		l.filePath, l.fileBytes, l.buf = l.path(n), 0, append(l.buf, magic...)
 		if err := l.dirHandle.Sync(); err != nil {
 			// The cause is not wrapped: a failed fsync is never taken for a full disk.
 			return errors.New("fsync " + l.dir + ": " + err.Error())
@@ -195,6 +236,7 @@ func (l *Log) writeBlocks() error {
 		return nil
 	}
 	_, err := l.file.Write(l.buf[:whole])
+	l.fileBytes += int64(whole)
 	l.buf = l.buf[:copy(l.buf, l.buf[whole:])]
 	return err
 }
@@ -223,7 +265,9 @@ func (l *Log) Detach(before uint64) func() error {
 	return func() error {
 		var errs []error
 		for _, segment := range old {
-			errs = append(errs, l.fs.Remove(l.path(segment)))
+			if err := l.fs.Remove(l.path(segment)); !errors.Is(err, os.ErrNotExist) {
+				errs = append(errs, err)
+			}
 		}
 		return errors.Join(errs...)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -295,4 +296,38 @@ func FuzzScan(f *testing.F) {
 			t.Errorf("%d bytes held %d bytes of records", len(data), total)
 		}
 	})
+}
+
+func TestNoAppendGoesWhereAStartWouldNotLook(t *testing.T) {
+	dir := t.TempDir()
+	ignore := func([]byte) {}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	l, err := Open(vfs.Default, dir+"/wal", ignore)
+	must(err)
+	defer l.Close()
+	add(t, l, "lost")
+	must(os.Truncate(l.path(1), 0))
+	if add(t, l, "kept"); l.Lost() == nil || l.Lost() != nil {
+		t.Error("the loss was not told once")
+	}
+	var got []string
+	again, err := Open(vfs.Default, dir+"/wal", func(r []byte) { got = append(got, string(r[1:])) })
+	must(err)
+	if must(again.Close()); !slices.Equal(got, []string{"kept"}) {
+		t.Errorf("replayed %q, want what came after the loss", got)
+	}
+
+	// Another log takes the folder's place, as when a volume is mounted late.
+	must(errors.Join(os.Rename(dir+"/wal", dir+"/hidden"), os.Mkdir(dir+"/wal", 0o700), os.WriteFile(l.path(3), []byte("another's"), 0o600)))
+	if err := l.Append([]Record{{1, []byte("late")}}); err == nil || errors.Is(err, ErrFull) {
+		t.Errorf("got %v, want an error that ends the process", err)
+	}
+	if data, err := os.ReadFile(l.path(3)); string(data) != "another's" {
+		t.Errorf("the other log has %q (%v)", data, err)
+	}
 }

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log"
 	"time"
 
@@ -181,12 +180,10 @@ func (w *writer) write(r *record, whole bool) error {
 	if err := durable.Append(w.file, data); err != nil {
 		return err
 	}
-	w.fileBytes += int64(len(data))
-	info, err := w.disk.Stat(w.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() != w.fileBytes {
+	if w.fileBytes += int64(len(data)); durable.Displaced(w.disk, w.path, w.fileBytes) {
 		return errDisplaced
 	}
-	return err
+	return nil
 }
 
 func (w *writer) replace(data []byte) error {

@@ -98,6 +98,13 @@ func Append(f vfs.File, data []byte) error {
 	return f.Sync()
 }
 
+// Displaced reports whether a file that its only writer has brought to a size has been deleted or replaced.
+// Writes to it would go on succeeding, and no start would find them. A disk that fails to say is no evidence of that.
+func Displaced(fs vfs.FS, path string, sizeBytes int64) bool {
+	named, err := fs.Stat(path)
+	return errors.Is(err, os.ErrNotExist) || err == nil && named.Size() != sizeBytes
+}
+
 // MakeDir creates a directory and its parents durably. One that exists is synced
 // too, since the process that made it may have died before it did that.
 func MakeDir(fs vfs.FS, dir string) error {

@@ -317,6 +317,22 @@ func (d *Dir) shut(i int) vfs.File {
 	return handle
 }
 
+// Reopen has the next reads open their files by name, but for those that are being read now.
+// One that was deleted or replaced would otherwise pass every check, and be gone at the next start.
+func (d *Dir) Reopen() {
+	var handles []vfs.File
+	d.mu.Lock()
+	for i, f := range slices.Backward(d.open) {
+		if f.users == 0 {
+			handles = append(handles, d.shut(i))
+		}
+	}
+	d.mu.Unlock()
+	for _, h := range handles {
+		_ = h.Close() // It was only read.
+	}
+}
+
 // Close closes the folder, and the files that are open for reading.
 func (d *Dir) Close() (err error) {
 	d.mu.Lock()
