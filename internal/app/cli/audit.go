@@ -49,8 +49,14 @@ func auditCommand(a *app) *cobra.Command {
 		options.Progress = progress.set
 		var unpinned error
 		options.Hold = func(epoch uint64) (release func()) {
-			release, unpinned = a.pinForAudit(cmd, epoch)
-			return release
+			end := holdMeanwhile(cmd.Context(), func(ctx context.Context) (func(), error) {
+				op, err := a.operatorWithin(ctx, cmd)
+				if err != nil {
+					return nil, err
+				}
+				return op.Hold(ctx, epoch)
+			})
+			return func() { unpinned = end() }
 		}
 		report, err := audit.Run(cmd.Context(), c, options, at...)
 		progress.clear()
@@ -65,19 +71,28 @@ func auditCommand(a *app) *cobra.Command {
 	return withOperator(cmd)
 }
 
-// pinForAudit keeps the epoch provable if it can. Anyone may audit without a pin.
-func (a *app) pinForAudit(cmd *cobra.Command, epoch uint64) (release func(), _ error) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
-	defer time.AfterFunc(optionalAskTimeout, cancel).Stop()
-	op, err := a.operatorWithin(ctx, cmd)
-	if err != nil {
-		return cancel, err
+// holdMeanwhile runs hold, and waits for it only briefly, since anyone may audit without a pin. It goes on
+// trying until end is called, which releases what it got, or else says why it got nothing.
+func holdMeanwhile(ctx context.Context, hold func(context.Context) (release func(), _ error)) (end func() error) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var release func()
+	var err error
+	tried := make(chan struct{})
+	go func() {
+		defer close(tried)
+		release, err = hold(ctx)
+	}()
+	select {
+	case <-tried:
+	case <-time.After(optionalAskTimeout):
 	}
-	unpin, err := op.Hold(ctx, epoch)
-	if err != nil {
-		return cancel, err
+	return func() error {
+		cancel()
+		if <-tried; err == nil {
+			release()
+		}
+		return err
 	}
-	return func() { unpin(); cancel() }, nil
 }
 
 func (a *app) showAudit(report audit.Report, full, ok bool) error {

@@ -109,6 +109,9 @@ func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wi
 	if id.Role != pki.Operator {
 		return nil, wire.Failf(wire.Denied, "%v is not an operator", id)
 	}
+	if d.Sealer.Leader() == 0 {
+		return nil, wire.Failf(wire.Unavailable, "the sealer knows no leader") // It may be cut off, and others not.
+	}
 	// After an empty amendment this sealer has every earlier change, so that an operator
 	// who was revoked finds no sealer that has yet to hear of it.
 	if state, err = d.commit(ctx, wire.Amendment{}); err != nil {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/net/pki/pkitest"
 	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
@@ -94,6 +96,21 @@ func wantRefusal(t *testing.T, err error, want string) {
 	failure, _ := errors.AsType[*wire.Failure](err)
 	if want == "" && err != nil || want != "" && (failure == nil || failure.Code != wire.Invalid || !strings.Contains(failure.Detail, want)) {
 		t.Errorf("got %v, want the refusal %q", err, want)
+	}
+}
+
+type leaderless struct{ *standIn }
+
+func (leaderless) Leader() wire.Peer             { return 0 }
+func (leaderless) Revocations() *pki.Revocations { return new(pki.Revocations) }
+
+func TestASealerWithoutALeaderSendsAnOperatorOn(t *testing.T) {
+	s := newStandIn()
+	s.desk.Sealer = leaderless{s}
+	operator := pkitest.NewAuthority(t).Credential(t, pki.Identity{Role: pki.Operator, Name: "a"})
+	_, err := s.desk.Answer(t.Context(), operator.Certificate(), &wire.RosterRequest{})
+	if failure, _ := errors.AsType[*wire.Failure](err); failure == nil || failure.Code != wire.Unavailable || len(s.amended) > 0 {
+		t.Errorf("got %v after %d offers to nobody", err, len(s.amended))
 	}
 }
 
