@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (18)
 
 ### Lost data
 
@@ -26,14 +26,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [With every sealer silent, a few readers of old roots make `export` fail as `overloaded`](bugs/export-overloaded-beside-silent-sealers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
-- [Several `remove` commands at once take all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-at-once.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
 - [While one node is paused, a busy Node.js publisher ends writes as `refused` without trying the new primary](bugs/ts-publisher-refuses-beside-paused-node.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
@@ -204,6 +202,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
@@ -287,6 +286,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
 - [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
+- [Several `remove` commands at once take all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-at-once.md)
 - [One `remove` after another takes all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-in-a-row.md)
 - [An overloaded node shared its room among connections, so a publisher with eight got eight shares](bugs/shares-go-by-connection.md)
 - [On a slow link, a range with a limit of 100 or less fails, while the same records are read with a higher limit](bugs/short-range-fails-on-slow-link.md)

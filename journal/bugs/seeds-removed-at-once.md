@@ -1,5 +1,5 @@
 # Several `remove` commands at once take all of a config's seeds, and then no command finds the registry
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the sealers' fixes
 
@@ -8,4 +8,8 @@ Found by: an independent tester of the sealers' fixes
 **Cause.** `keepASeed` (`app/cli/seeds.go`) checks a roster from before the removal, and nothing ties the removal to it. Each command counts on the seeds that the others are removing. [The earlier fix](seeds-removed-in-a-row.md)
 covers only removals that have been committed.
 
-**Test.** The tester's script, among the known issues. In the control one `remove` follows another.
+**Fix.** A draining node counts as no seed, since it may be removed at any moment. Tying each removal to the roster that it had checked would have needed a new message.
+
+**Test.** One more case of `TestTheLastSeedIsNotRemoved`. The tester's script and its control pass.
+
+**Cost.** If all seeds are drained together, the first `remove` asks for new seeds, where the last one did.

@@ -45,21 +45,22 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 		_, err = c.Layout(cmd.Context())
 	}
 	if err != nil {
-		return withCode(exitRefused, fmt.Errorf(`%v is the config's last seed that answers: first put other nodes, such as %s, into "seeds", here and in every client's config`,
+		return withCode(exitRefused, fmt.Errorf(`%v is the config's last seed that answers, apart from draining ones: first put other nodes, such as %s, into "seeds", here and in every client's config`,
 			leaving, strings.Join(staying, ", ")))
 	}
 	return nil
 }
 
-// withoutLeavers drops the seeds that say they are the leaving node or a removed one. They
-// are asked, since a seed may be another name for a node, and a removed node answers for some seconds more.
+// withoutLeavers drops the seeds that say they are the leaving node, a removed one, or a draining one, which
+// another command may be removing. They are asked, since a seed may be another name for a node, and
+// a removed node answers for some seconds more.
 func withoutLeavers(ctx context.Context, seeds []string, roster *wire.Roster, leaving wire.Peer) []string {
 	kept := slices.Clone(seeds)
 	var asking sync.WaitGroup
 	for i, seed := range seeds {
 		asking.Go(func() {
 			stats, err := probeStats(ctx, strings.TrimSuffix(seed, "/"))
-			stays := slices.ContainsFunc(roster.Nodes, func(n wire.Member) bool { return n.ID != leaving && n.ID.String() == stats.Name })
+			stays := slices.ContainsFunc(roster.Nodes, func(n wire.Member) bool { return n.ID != leaving && !n.Draining && n.ID.String() == stats.Name })
 			if err == nil && !stays {
 				kept[i] = ""
 			}

@@ -44,6 +44,10 @@ func TestTheLastSeedIsNotRemoved(t *testing.T) {
 	defer removed.Close()
 	remove(c.Nodes[0].URL, removed.URL).want(t, exitRefused, "last seed")
 
+	// Another command may be removing a node that is draining.
+	c.Run(t, "", "drain", "--no-wait", c.Nodes[2].Name).want(t, 0, "is draining")
+	remove(c.Nodes[0].URL, c.Nodes[2].URL).want(t, exitRefused, "last seed")
+
 	c.Nodes[1].Kill()
 	remove(c.Nodes[0].URL, c.Nodes[1].URL).want(t, exitRefused, "last seed")
 }
