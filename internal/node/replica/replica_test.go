@@ -313,6 +313,30 @@ func TestHalvesOfASplitShareTheIDsThatTheyTake(t *testing.T) {
 	}
 }
 
+func TestASplitOutlastsASealOfTheBatchBeforeIt(t *testing.T) {
+	for name, lo := range map[string][]byte{"the first shard": nil, "another": {1}} {
+		t.Run(name, func(t *testing.T) {
+			primary, backup := newBench(t, 1), newBench(t, 2)
+			for _, b := range []*bench{primary, backup} {
+				b.state.Lo, b.state.SplitTo = lo, 9
+				b.hear()
+			}
+			before, split := primary.batch(2), primary.CloseSplit([]byte{5})
+			backup.receive(before, 1)
+			backup.receive(split, 1)
+			for _, b := range []*bench{primary, backup} {
+				b.advance(before.Position)
+				if b.hear(); b.Head().Position != split.Position {
+					t.Errorf("%v ends with batch %d, want the split, which is %d", b.self, b.Head().Seq, split.Seq)
+				}
+			}
+			if other := primary.batch(3); other != nil {
+				t.Errorf("the primary closed another batch %d, which its backups cannot take", other.Seq)
+			}
+		})
+	}
+}
+
 func TestABurstOfWritesLeavesNoLargeQueues(t *testing.T) {
 	b := newBench(t, 1)
 	for id := range byte(keptWrites + 1) {

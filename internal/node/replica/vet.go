@@ -65,7 +65,7 @@ func (r *Replica) Accusation() error {
 // shard at all. One that cannot is kept away from the store.
 func (r *Replica) fits(s *Step) bool {
 	if s.least != nil && (!r.state.Covers(s.least) || !r.state.Covers(s.greatest)) ||
-		s.Batch.SplitTo != 0 && string(s.least) == string(r.state.Lo) {
+		s.Batch.SplitTo != 0 && string(s.Batch.SplitAt) == string(r.state.Lo) {
 		r.Accuse(s.from, s.Seq, errOutOfRange)
 		return false
 	}
