@@ -27,6 +27,9 @@ const lateAfter = pulseInterval * 3 / 2
 // of mirrors, or a request from one. Replies may queue for seconds.
 const maxCopyPause = 6 * time.Second
 
+// maxCopyTime is the longest that they do so after a grant, since a mirror whose copies fail asks for ever.
+const maxCopyTime = 30 * time.Second
+
 // heat is the node's traffic at the last pulse.
 type heat struct {
 	at     time.Duration
@@ -137,7 +140,7 @@ func (n *Node) copyWaits(s *shard, copier wire.Peer) bool {
 	if slices.Contains(s.State().Mirrors, copier) {
 		h.expectCopy(n.env.Now())
 	}
-	return n.env.Now() < h.copyUntil && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
+	return n.env.Now() < min(h.copyUntil, s.mirroredAt+maxCopyTime) && slices.ContainsFunc(s.State().Mirrors, func(id wire.Peer) bool {
 		p := n.peers.byID[id]
 		return p != nil && !p.broken && (p.pulse.Boot == 0 || p.lacks(s.Shard()))
 	})

@@ -109,6 +109,9 @@ func (n *Node) setState(s *shard, state *wire.ShardState) bool {
 	s.listed = true
 	s.SetState(state, n.epoch)
 	n.touch(s)
+	if slices.ContainsFunc(state.Mirrors, func(p wire.Peer) bool { return !slices.Contains(old.Mirrors, p) }) {
+		s.mirroredAt = n.env.Now()
+	}
 	if old.Generation != state.Generation {
 		// Writes that wait may now belong to another node or to a new half, and
 		// the new primary's first batches may have come too early to be kept.

@@ -89,7 +89,8 @@ type shard struct {
 	focus  focus
 	split  splitPlan
 
-	start *stages // of a mirror that does not serve yet
+	start      *stages       // of a mirror that does not serve yet
+	mirroredAt time.Duration // when it last gained a mirror
 
 	writes uint64      // since the last report
 	aging  []wire.Mark // its base now and then, to tell which terms have left the window
