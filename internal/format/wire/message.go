@@ -22,7 +22,7 @@ const (
 	messageVersion = 2
 )
 
-// MaxMessageBytes bounds one encoded message.
+// MaxMessageBytes bounds one encoded message, unless it is from one sealer to another.
 const MaxMessageBytes = 64 << 20
 
 // A Message is a pointer to one of this package's registered types. It must

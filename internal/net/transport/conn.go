@@ -62,6 +62,7 @@ type conn struct {
 	peer         wire.Peer
 	inbound      bool
 	orderedBytes int             // the most that the ordered lane holds
+	payloadBytes uint32          // the most that one message takes
 	ctx          context.Context // ends with the connection, and has the reason as its cause
 	close        context.CancelCauseFunc
 
@@ -74,7 +75,10 @@ type conn struct {
 }
 
 func (t *Transport) newConn(peer wire.Peer, inbound bool) *conn {
-	c := &conn{peer: peer, inbound: inbound, orderedBytes: t.config.QueueBytes, lastUsed: time.Now()}
+	c := &conn{peer: peer, inbound: inbound, orderedBytes: t.config.QueueBytes, payloadBytes: maxPayloadBytes, lastUsed: time.Now()}
+	if peer.IsSealer() && t.config.Credential.Identity().Peer().IsSealer() {
+		c.payloadBytes = maxSnapshotBytes
+	}
 	c.ctx, c.close = context.WithCancelCause(t.ctx)
 	return c
 }
@@ -111,7 +115,7 @@ func (c *conn) send(payload []byte, overtake bool) bool {
 	if overtake && len(payload) <= pieceBytes {
 		l, limit = &c.express, maxExpressBytes
 	}
-	if l.bytes >= limit || len(payload) > maxPayloadBytes {
+	if l.bytes >= limit || len(payload) > int(c.payloadBytes) {
 		return false
 	}
 	l.payloads, l.bytes = append(l.payloads, payload), l.bytes+cap(payload)
@@ -169,7 +173,7 @@ func (c *conn) run(socket *tls.Conn, receive func(payload []byte) error) (heard 
 	defer c.pinger.Stop()
 	c.send(nil, true)
 
-	frames := frameReader{r: socket}
+	frames := frameReader{r: socket, maxBytes: c.payloadBytes}
 	for {
 		var payload []byte
 		err := socket.SetReadDeadline(time.Now().Add(deadAfter))

@@ -26,6 +26,9 @@ const (
 	pieceBytes  = 64<<10 - headerBytes
 
 	maxPayloadBytes = wire.MaxMessageBytes + callIDBytes
+	// maxSnapshotBytes takes its place between two sealers, who send their whole ledger as one message.
+	// With every shard number in use, bounds of the longest keys and all revocations, that is 200 MB.
+	maxSnapshotBytes = 1 << 30
 	// maxPreallocBytes bounds what a length alone can make a reader allocate.
 	maxPreallocBytes = 4 << 20
 )
@@ -43,10 +46,11 @@ func appendFrame(dst, payload []byte, offset int) ([]byte, int) {
 
 // A frameReader puts messages back together.
 type frameReader struct {
-	r       io.Reader
-	header  [headerBytes]byte
-	long    []byte // the long message in progress
-	missing int    // how many bytes it lacks
+	r        io.Reader
+	maxBytes uint32 // of a long message
+	header   [headerBytes]byte
+	long     []byte // the long message in progress
+	missing  int    // how many bytes it lacks
 }
 
 // next reads one frame, and returns the message that it completes or nil. The
@@ -65,7 +69,7 @@ func (f *frameReader) next() ([]byte, error) {
 	case (n == moreFrame) != (f.missing > 0):
 		return nil, errors.New("a long message's pieces are out of order")
 	case n == moreFrame:
-	case n > maxPayloadBytes:
+	case n > f.maxBytes:
 		return nil, fmt.Errorf("a message of %d bytes is over the limit", n)
 	default:
 		f.long, f.missing = make([]byte, 0, min(n, maxPreallocBytes)), int(n)

@@ -15,7 +15,7 @@ func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Add([]byte{0x7f, 0, 0, 0})
 	f.Fuzz(func(t *testing.T, data []byte) {
-		frames, total := frameReader{r: bytes.NewReader(data)}, 0
+		frames, total := frameReader{r: bytes.NewReader(data), maxBytes: maxPayloadBytes}, 0
 		for {
 			payload, err := frames.next()
 			if err != nil {
@@ -39,7 +39,7 @@ func TestShortMessagePassesBetweenPieces(t *testing.T) {
 		stream = long.fill(stream)
 	}
 	var got [][]byte
-	for frames := (frameReader{r: bytes.NewReader(stream)}); len(got) < 2; {
+	for frames := (frameReader{r: bytes.NewReader(stream), maxBytes: maxPayloadBytes}); len(got) < 2; {
 		payload, err := frames.next()
 		if err != nil {
 			t.Fatal(err)
