@@ -58,7 +58,7 @@ against it, too.
 One shard's batches are applied one after another: 16,000 appends took 40 to 150 ms on a crowded machine. A split
 idles the shard from 72% of an epoch until the seal. Both bound one appender, whatever the size of the cluster.
 
-An appender that falls behind on starved cores still does not recover while its load lasts. One early load of
+An appender that falls behind on starved cores [recovers only if it offers less than they can take](bugs/appender-never-recovers.md). One early load of
 ascending keys also stopped at 3.1 million records with its error unrecorded, and did not recur in three later loads.
 
 The upper half of a hot shard starts cold, and its readers pay for that. Its slots are numbered anew under another slice

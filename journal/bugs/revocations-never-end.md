@@ -6,7 +6,7 @@ Found by: reading the code
 **How it showed.** In a test of the ledger, and on real processes. [No one operator](full-revocations-block-everything.md) can bring it about: past 262,144 it
 takes 768 operators' names, or as many removals. [Operators can still be revoked, and nodes removed](publishers-fill-the-room-for-operators.md).
 
-**Cause.** The list only grows. Each node holds all of it, and gets it in its first notice. The sealers' snapshot has it too, and each is one message of at most 64 MiB.
+**Cause.** The list only grows. Each node holds all of it, and gets it in its first notice, which is one message of at most 64 MiB.
 
 **Why a revocation has no end.** `revoke` also covers certificates that are issued later, of its key or its name, and the authority signs offline. So a node may at any time be shown a new certificate
 of any name, and must tell the n revoked ones from all others. Two sets of names that left it in the same state would get the same answers, so its state must grow with n. No clock enters into that. Each end that was weighed gives up one of those premises.
@@ -21,9 +21,7 @@ of any name, and must tell the n revoked ones from all others. Two sets of names
 | Five years, for removed nodes alone, whose renewals the sealers do see | It is sound for them, but they are not what fills the list |
 | Never, with the old entries in a filter of fixed size | A filter that fills comes to refuse honest publishers |
 
-Shorter fingerprints, or a snapshot and notices in pieces, would move the limit to the memory of the smallest node, where it would end processes and not refuse a request.
-
-The list is also not the snapshot's only large part. By their sizes, a full list and 65,536 shards would not fit one message together. That was not run.
+Shorter fingerprints, or notices in pieces, would move the limit to the memory of the smallest node, where it would end processes and not refuse a request.
 
 **Meanwhile.** The refusal is clear, and nothing that was revoked comes back. A restore into a new registry starts with an empty list and a new authority.
 

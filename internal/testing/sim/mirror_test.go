@@ -190,7 +190,7 @@ func TestAMembersReadersGiveWayUntilTheMirrorsHaveCopied(t *testing.T) {
 			if c.readFor(member, step.paced); step.paced > 0 && !member.Paced() {
 				t.Errorf("after %v the readers do not give way", step.paced)
 			}
-			if c.readFor(member, step.free - step.paced); member.Paced() {
+			if c.readFor(member, step.free-step.paced); member.Paced() {
 				t.Errorf("after %v the readers still give way", step.free)
 			}
 		})

@@ -1,0 +1,24 @@
+# A shard that turns hot answers late for seconds, and a flood of its readers can fail
+State: open
+Kind: broken promise
+Found by: [a benchmark](../hot-shard.md#a-flood-on-one-core), in which reads failed for 3 to 16 s after a restart
+
+**How it shows.** One shard had 60,000 records and 1,000 writes a second. Its three members shared one core, two spare nodes another, and `bench` had three. Each row is two runs of 16 s.
+
+| Reads a second | Just restarted | p99 in the first 2 s | Reads that failed | p99 in the last 6 s |
+|--:|---|---|---|---|
+| 15,000 | No | 0.6 and 0.8 s | None | 4 to 13 ms |
+| 15,000 | Yes | 0.7 and 1.1 s | None | 4 to 57 ms |
+| 30,000 | No | 0.7 s or more | 0 and 22,000, in the first 4 s | 7 to 19 ms |
+| 30,000 | Yes | Failures | 9,000 and 6,200, in the first 4 s | 9 to 23 ms |
+
+So it needs no restart. The mirrors served within 0.9 s each time. The failures were `bench`'s own: it drops a read when 20,000 are under way. On a quiet machine, with eight nodes of a core each and 70,000 reads a second after a restart,
+it counted 212,000 to 287,000 on 4e21f80 and 235,000 to 366,000 on 77f7127, in three turns, and no write was refused.
+
+Without that limit, at 30,000 and 40,000 a second, the backlog filled the load's own three cores, which then finished almost nothing, and a third to nine tenths of the reads timed out. The servers' cores had 10 to 35% to spare.
+
+**Cause.** Every page is asked for at once, and each must be read, hashed and opened before it is cheap to prove. [That takes several times the CPU](../hot-shard.md#turning-hot) of the same reads later, and reads that arrive meanwhile queue.
+
+**What was tried.** Nothing new. Only a cheaper first proof of a page would cure it, and [the earlier attempts](../hot-shard.md#wrong-guesses) at that are recorded.
+
+**Test.** The script `core/hot-shard-starts-cold`, which only reports.

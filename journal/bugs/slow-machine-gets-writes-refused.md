@@ -1,0 +1,16 @@
+# One slow machine or disk near the peak got 1% of the writes refused
+State: not reproduced
+Kind: broken promise
+Found by: benchmarks of [a slow machine](../capacity.md#half-speed) and [a slow disk](../dense.md#where-it-stands)
+
+**What was tried.** Each node had a core of its own, and busy loops then shared one of those cores. `bench` gives up a write that has had no credit for 2 s, and calls it refused.
+In the last two rows it was changed to wait, as the client does by default.
+
+| Nodes | Writes a second | Loops | Runs | Refused | Acknowledgements beside the loops |
+|--:|--:|--:|---|--:|---|
+| 6 | 12,000 | 2 | Three each of 4e21f80 and 77f7127 | None | The slowest took 3.2 to 4.2 s, and 3.6 to 4.1 s |
+| 4 | 18,000 | 1 | One | None | p99 2.4 s, as without the loop; the slowest 2.8 s |
+| 6 | 30,000 | 1 | Three each of 4e21f80 and 77f7127 | None | p99 **4.5 to 5.1 s, and 4.6 to 5.7 s**, from 2.4 to 2.5; the slowest 9.3 s |
+
+So no refusal showed, and those that were seen were probably `bench`'s own: a wait as long as the last row's is what it gives up. The wait is real. When half a core is too little for a node's share,
+its publishers are slowed, as in [any overload](overload-delays-taken-writes.md), and only spare capacity or cheaper writes shorten that. A slow disk was not tried.
