@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (20)
 
 ### Lost data
 
@@ -11,6 +11,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Wrong answer
 
+- [Beside a dead sealer of three, a stale twin of the second and an old disk of the third sign an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
 - [Seen from a site that is cut off, the status page says that sealing has stopped](bugs/status-page-in-a-minority.md)
 
 ### Security

@@ -20,8 +20,8 @@ import (
 const rollCallLogInterval = 5 * time.Second
 
 type rollCall struct {
-	// whole is set once this boot has applied an entry that followed a roll call, or has caught up with
-	// an indispensable sealer. Whatever its disk had forgotten, it then has again.
+	// whole is set once this boot has applied an entry that followed a roll call.
+	// Whatever its disk had forgotten, it then has again.
 	whole bool
 
 	// The call is for boots, which have been the sealers' since calledAt.
@@ -56,15 +56,10 @@ func (s *Sealer) watchBoots() {
 // heedEntry takes an entry of the present leader as word that its roll call has ended.
 func (s *Sealer) heedEntry() {
 	if s.watchBoots(); s.group.AppliedFromLeader() {
-		s.vouched = true
-		s.becomeWhole()
+		s.vouched, s.whole = true, true
+		s.group.Outlive()
 		s.show()
 	}
-}
-
-func (s *Sealer) becomeWhole() {
-	s.whole = true
-	s.group.Outlive()
 }
 
 // mayShow keeps a root back during a roll call, unless a node has it already. An old disk
@@ -141,7 +136,7 @@ func (s *Sealer) nodesVouch() bool {
 		}
 	}
 	var awaited, excused []wire.Peer
-	roll, unused, emptied := 0, 0, false
+	roll, answered, unused, emptied := 0, 0, 0, false
 	for _, n := range s.ledger.Nodes {
 		if n == nil || n.Standing == ledger.Gone {
 			continue
@@ -149,6 +144,7 @@ func (s *Sealer) nodesVouch() bool {
 		roll++
 		switch v, heard := s.heard[n.ID]; {
 		case heard && v.kept <= s.ledger.Epoch:
+			answered++
 			emptied = emptied || v.kept == 0 && !s.offRoll(n, shown)
 			if v.first {
 				unused++
@@ -160,13 +156,16 @@ func (s *Sealer) nodesVouch() bool {
 			awaited = append(awaited, n.ID)
 		}
 	}
+	// An indispensable leader lacks an epoch only if a twin of one of the two has sealed it. It cannot
+	// wait for the dead sealer's node, so half must do. See journal/bugs/stale-twin-beside-half-of-the-nodes.md.
+	enough := s.group.Indispensable() && answered >= len(awaited)
 	// A node without a root may have lost the very one that let those off the roll go on.
 	if emptied {
 		awaited = append(awaited, excused...)
 	}
 	now := s.env.Now()
 	// An earlier first start would have used over half of the nodes, and so one of these.
-	if len(awaited) == 0 || founding && unused > roll/2 {
+	if enough || len(awaited) == 0 || founding && unused > roll/2 {
 		// Those that are on no roll get a moment to show a newer root.
 		s.sealAt = max(s.sealAt, now+min(s.interval(), minWitnessWait))
 		return true

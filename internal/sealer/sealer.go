@@ -247,7 +247,7 @@ func (s *Sealer) step() {
 	s.watchBoots()
 	if !s.current && s.group.Current() {
 		if s.current = true; s.group.Attested() {
-			s.becomeWhole()
+			s.group.Outlive()
 		}
 		s.awaitWitnesses()
 		s.show()

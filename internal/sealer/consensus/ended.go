@@ -57,10 +57,13 @@ func (g *Group) Outlive() {
 }
 
 // Attested reports whether this boot was admitted by a sealer without which nothing was committed.
-// Once it is Current it then lacks nothing, whatever the nodes may say.
+// Once it is Current it then lacks nothing, unless that sealer had a twin.
 func (g *Group) Attested() bool { return g.attested }
 
-// indispensable reports whether this boot holds all that was committed, given the boots that it has recorded.
+// Indispensable reports whether this boot holds all that was committed, unless a twin has taken its place.
+func (g *Group) Indispensable() bool { return g.indispensable(g.facts.Boots) }
+
+// indispensable is Indispensable, given the boots that this one has recorded.
 func (g *Group) indispensable(boots []wire.SealerBoot) bool {
 	return ended(g.outlived) && boots[g.outlivedSeat] == g.outlived
 }
