@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (22)
 
 ### Lost data
 
@@ -34,6 +34,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
+- [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
+- [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
 - [While one node is paused, a busy Node.js publisher ends writes as `refused` without trying the new primary](bugs/ts-publisher-refuses-beside-paused-node.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
