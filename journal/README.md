@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (22)
+## Bugs: open (23)
 
 ### Lost data
 
@@ -28,6 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [With every sealer silent, a few readers of old roots make `export` fail as `overloaded`](bugs/export-overloaded-beside-silent-sealers.md)
+- [A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more](bugs/fitting-shard-is-called-too-large.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
