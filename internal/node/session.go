@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -92,13 +91,7 @@ func (n *Node) sendReport() {
 // Ask sends a request to the home sealer, and to the others if that one cannot
 // answer. It blocks, and must not be called on the loop.
 func (n *Node) Ask(request wire.Message) (reply wire.Message, err error) {
-	for _, sealer := range n.session.link.Sealers() {
-		reply, err = n.env.Call(sealer, request)
-		var f *wire.Failure
-		if err == nil || errors.As(err, &f) && f.Code != wire.Unavailable && f.Code != wire.NotHeld {
-			break
-		}
-	}
+	reply, err = n.session.link.Ask(func(sealer wire.Peer) (wire.Message, error) { return n.env.Call(sealer, request) })
 	if packed, ok := reply.(*wire.PackedMap); ok {
 		return packed.Unpack()
 	}

@@ -41,7 +41,7 @@ const (
 // ErrReplaced ends a process when a later one has registered as the same node.
 var ErrReplaced = errors.New("another process has started as this node; each node's identity may run once")
 
-// A Link is one boot's standing with the sealers. Only Sealers is safe for
+// A Link is one boot's standing with the sealers. Only Sealers and Ask are safe for
 // concurrent use. Times are those of machine.Env.Now.
 type Link struct {
 	self     wire.Peer
@@ -54,6 +54,8 @@ type Link struct {
 	patience time.Duration               // given to this home; zero if it was not moved to since the last notice
 
 	grace time.Duration
+
+	standIn atomic.Pointer[wire.Peer] // has answered in place of a silent sealer since the last notice
 
 	heedAt time.Duration // when word that the home is down is next believed
 
@@ -83,6 +85,27 @@ func New(self wire.Peer, boot wire.Boot, settings wire.Settings) *Link {
 
 // Sealers returns the sealers in the order to ask them, the home first.
 func (l *Link) Sealers() []wire.Peer { return *l.sealers.Load() }
+
+// Ask calls the home, and then the other sealers, until one can answer. While no notice comes the home
+// keeps changing and says nothing of who is up, so it begins with one that has answered for a silent one.
+func (l *Link) Ask(call func(wire.Peer) (wire.Message, error)) (reply wire.Message, err error) {
+	order, someSilent := l.Sealers(), false
+	if first := l.standIn.Load(); first != nil {
+		order = rotated(order, max(0, slices.Index(order, *first)))
+	}
+	for _, sealer := range order {
+		reply, err = call(sealer)
+		f, refused := errors.AsType[*wire.Failure](err)
+		if err == nil || refused && f.Code != wire.Unavailable && f.Code != wire.NotHeld {
+			if someSilent {
+				l.standIn.Store(new(sealer))
+			}
+			break
+		}
+		someSilent = someSilent || !refused
+	}
+	return reply, err
+}
 
 // Home returns the sealer to report to.
 func (l *Link) Home() wire.Peer { return l.Sealers()[0] }
@@ -193,6 +216,7 @@ func (l *Link) Notice(from wire.Peer, m *wire.Notice, now time.Duration) {
 	}
 	l.registered, l.greeted, l.patience, l.moveAt = true, true, 0, now+l.interval+l.grace
 	l.learn(m.Peers)
+	l.standIn.Store(nil)
 	l.Current(from)
 	if !m.Standby {
 		l.standbyAt = 0

@@ -138,3 +138,34 @@ func TestFalseWordCannotKeepANodeWandering(t *testing.T) {
 		t.Errorf("the node moved %d times, want once", moves)
 	}
 }
+
+func TestRequestsStayWithTheOneSealerThatAnswersUntilANotice(t *testing.T) {
+	l := settled(1)
+	up := l.Sealers()[4]
+	ask := func() (asked []wire.Peer) {
+		if _, err := l.Ask(func(sealer wire.Peer) (wire.Message, error) {
+			if asked = append(asked, sealer); sealer != up {
+				return nil, errors.New("silent")
+			}
+			return new(wire.Status), nil
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return asked
+	}
+	for move := range 10 {
+		ask()
+		l.Tick(time.Duration(move+1) * time.Minute)
+		if got := ask(); len(got) != 1 {
+			t.Errorf("with the home at %v it asked %v, want only %v", l.Home(), got, up)
+		}
+		if move == 5 {
+			up = l.Sealers()[2]
+		}
+	}
+	home := wire.Sealer(up.Number()%5 + 1)
+	l.Notice(home, &wire.Notice{}, time.Hour)
+	if got := ask(); got[0] != home {
+		t.Errorf("after a notice it asked %v, want %v first", got, home)
+	}
+}
