@@ -72,8 +72,9 @@ type past struct {
 
 	// The rest belongs to KeepPast. files has every file of the folder, and how much of it
 	// is known to be right: so many hashes or headers, or 1 for an epoch. Or it has doubtedFile.
-	files  map[pastName]int
-	credit time.Duration // for requests to the sealers
+	files        map[pastName]int
+	credit       time.Duration // for requests to the sealers
+	headersFirst bool
 }
 
 func newPast() *past {
@@ -108,9 +109,18 @@ func (s *Service) KeepPast() (rest time.Duration, err error) {
 	// What memory has goes first, since a request may wait long for a sealer.
 	missed, e := s.keepEpochs(v)
 	err = errors.Join(err, e, s.keepTiles(v, tiles))
-	if err == nil {
+	// Either may lack enough to use up the credit for minutes, so they take turns to go first.
+	if p.credit > 0 {
+		p.headersFirst = !p.headersFirst
+	}
+	if err == nil && !p.headersFirst {
 		s.fetchEpochs(v, missed)
+	}
+	if err == nil {
 		err = s.keepHeaders(v, tiles)
+	}
+	if err == nil && p.headersFirst {
+		s.fetchEpochs(v, missed)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		p.files = nil // The folder was deleted.

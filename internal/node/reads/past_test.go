@@ -243,7 +243,32 @@ func TestAllNodesTogetherAskForLittleOfThePast(t *testing.T) {
 	n.Reads.KeepMap()
 	before := n.Reads.Counts().SealerRequests
 	keepPast(n, 100)
-	if got := n.Reads.Counts().SealerRequests - before; got != 5 {
-		t.Errorf("one node of 1,000 made %d requests in 100 s, want 5", got)
+	// A tile and each of two epochs cost it 20 s, and the headers 50 s.
+	if got := n.Reads.Counts().SealerRequests - before; got != 4 {
+		t.Errorf("one node of 1,000 made %d requests in 100 s, want 4", got)
 	}
+}
+
+func TestMissedEpochsAndMissedHeadersDoNotWaitForEachOther(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 1, Starts: []string{""}, Window: 30})
+	n := c.Nodes[0]
+	for i := 2; i <= 100; i++ {
+		c.AddPeer(wire.PeerInfo{ID: wire.Node(i)})
+	}
+	n.Deaf = true
+	sealLog(c, n, nil, 3*256+40)
+	n.Deaf = false
+	newest := c.Seal()
+	n.Reads.KeepMap()
+	for keepPast(n, 1); len(pastFiles(n, "headers")) == 0; {
+		keepPast(n, 1)
+	}
+	if got := len(pastFiles(n, "epoch")); got > 3 {
+		t.Errorf("the first headers came after %d epochs", got)
+	}
+	for len(pastFiles(n, "headers")) < 4 {
+		keepPast(n, 1)
+	}
+	c.SealersDown.Store(true)
+	wantRead(t, c, n, newest-1, "a", valueIn(nil, "a"))
 }
