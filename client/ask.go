@@ -102,6 +102,8 @@ type ask[T any] struct {
 	relief func(from *node) *node
 	// accept checks an answer. Calls do not overlap.
 	accept func(ctx context.Context, n *node, answer *T) error
+	// slowerWay, unless nil, reports whether after such a failure the caller gets its proof by other questions.
+	slowerWay func(error) bool
 
 	// anyHolder says that the nodes are about equally quick, so a slow one is passed over.
 	anyHolder bool
@@ -207,6 +209,8 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 				return nil
 			}
 			switch {
+			case s.shortcutFailed():
+				return commonFailure(s.failures)
 			case s.askNext(ctx):
 				timer.Reset(s.pace.delay())
 			case len(s.waiting) == 0 && !s.mayRepeat():
@@ -218,7 +222,9 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 				timer.Reset(firstPause<<s.round + rand.N(firstPause))
 			}
 		case <-timer.C:
-			if s.onlySilentSeedsLeft() {
+			if s.shortcutFailed() {
+				return commonFailure(s.failures)
+			} else if s.onlySilentSeedsLeft() {
 				return s.giveUp(ctx)
 			}
 			timer.Reset(s.onSilence(ctx))
@@ -441,7 +447,7 @@ func (s *asking[T]) fail(n *node, err error) {
 	case errors.Is(err, ErrStale):
 		n.shun()
 	case !refused:
-		n.shun()
+		n.noteAway()
 		s.transient = true
 	case code == httpwire.NotHeld && !n.copying():
 		s.client.refreshRoutes(n)

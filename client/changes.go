@@ -11,6 +11,10 @@ import (
 // roots the caller trusts, and that the rest of it is the same. Nodes refuse if
 // the shard split between them, or if either epoch is no longer provable.
 func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, newer verify.Header) (slots []uint32, err error) {
+	return c.changedSlots(ctx, shard, older, newer, nil)
+}
+
+func (c *Client) changedSlots(ctx context.Context, shard verify.Shard, older, newer verify.Header, slowerWay func(error) bool) (slots []uint32, err error) {
 	r, err := c.beginRead(ctx, []ReadOption{AtRoot(newer.Epoch, newer.Root)})
 	if err != nil {
 		return nil, err
@@ -24,7 +28,7 @@ func (c *Client) ChangedSlots(ctx context.Context, shard verify.Shard, older, ne
 			}
 			return nil
 		})
-	a.blameless = !c.log.holds(older) || !c.log.holds(newer)
+	a.blameless, a.slowerWay = !c.log.holds(older) || !c.log.holds(newer), slowerWay
 	if err := a.run(ctx, c); err != nil {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (c comparison) run(ctx context.Context, pages []watchedPage) (newer []watch
 // divide tells one shard's pages apart. If no node can say which changed, as after
 // a split or a long absence, any may have.
 func (c comparison) divide(ctx context.Context, pages []watchedPage) (same, changed []watchedPage, err error) {
-	slots, err := c.client.ChangedSlots(ctx, pages[0].shard, c.older, c.newer)
+	slots, err := c.client.changedSlots(ctx, pages[0].shard, c.older, c.newer, cannotCompare)
 	if cannotCompare(err) {
 		return nil, pages, nil
 	}
@@ -190,6 +190,7 @@ func (c comparison) diff(ctx context.Context, b *pageBatch) (ranges []verify.Ran
 			return nil
 		})
 	a.blameless = false // Both roots are signed.
+	a.slowerWay = cannotCompare
 	a.fetch = func(ctx context.Context, n *node) (*httpwire.Answer, error) {
 		return fetchBinary[httpwire.Answer](ctx, c.client, n, httpwire.PathDiff, q, body)
 	}

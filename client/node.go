@@ -48,6 +48,7 @@ type node struct {
 	front *front // nil unless it stands for Config.Front
 
 	heardAt      atomic.Int64        // when it last replied to anything
+	awayAt       atomic.Int64        // when it last left a request without a reply
 	sendingAt    atomic.Int64        // when some of a large reply last came
 	crawlingAt   atomic.Int64        // the same, of one that had been arriving for crawlTime
 	arriving     func(time.Duration) // noteSending, bound once

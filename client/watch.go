@@ -142,9 +142,14 @@ func (w *Watcher) NextUpTo(ctx context.Context, last uint64) (*Update, error) {
 	return w.moveTo(ctx, signed)
 }
 
-// learnLatest waits a few seconds for an epoch after the watcher's.
+// learnLatest waits a few seconds for an epoch after the watcher's. A step is true however old its root is, so
+// the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind.
 func (w *Watcher) learnLatest(ctx context.Context) error {
-	latest, err := w.client.Root(ctx, MinEpoch(w.state.Signed.Epoch+1))
+	next := w.state.Signed.Epoch + 1
+	latest, err := w.client.Root(ctx, MinEpoch(next))
+	if newest := w.client.log.have().N; newest >= next && (errors.Is(err, ErrStale) || errors.Is(err, ErrFutureEpoch)) {
+		latest, err = w.client.Root(ctx, AtEpoch(newest))
+	}
 	if err == nil {
 		w.latest = latest.Epoch
 	}

@@ -1,5 +1,5 @@
 # With every sealer silent, a few readers of old roots make `export` fail as `overloaded`
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the nodes' answers for the past
 
@@ -10,4 +10,9 @@ Found by: an independent tester of the nodes' answers for the past
 though the node answers those from its own disk. `Commitments` is then refused as `overloaded`, and `fetchManifest` (`tools/backup/shards.go`) asks the shards only after `unavailable`.
 The watchers' slower way is taken on the same condition, which was not tried.
 
-**Test.** The tester's script, among the known issues. In the control there are no other readers.
+**Fix.** A node that has found the sealers silent says `unavailable` when the places are full, which also sends watchers the slower way. In the first 6 s it cannot know, so an export asks the shards after `overloaded` too.
+In the script all 8 exports are now made, where 6 failed. The TypeScript client has no export.
+
+**Cost.** An export from overloaded nodes asks for one more short range of each shard.
+
+**Test.** `TestRequestsLeftWithSilentSealersAreNoOverload` and `TestAnExportIsMadeWhenNodesAreTooBusyToListTheShards`.

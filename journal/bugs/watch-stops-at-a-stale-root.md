@@ -1,5 +1,5 @@
 # Five minutes after the last root, a watch that names both of its epochs does not move
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the nodes' answers for the past
 
@@ -8,6 +8,11 @@ while `range --epoch` proved both epochs. [The manual](../../docs/faults.md) say
 catches up only in the first five minutes of an outage, and the command has no way to raise the limit.
 
 **Cause.** `Watcher.NextUpTo` (`client/watch.go`) calls `learnLatest` before its first step, and that reads the latest root under `MaxRootAge`, though it only needs to know that the next epoch exists.
-`Watcher.next` in `js/src/watch.ts` reads alike, which was not run.
+`Watcher.next` in `js/src/watch.ts` read alike.
 
-**Test.** The tester's script, among the known issues. It waits for five minutes. In the control the sealer stays up.
+**Fix.** If no node has a recent root, both watchers take the newest that they were shown. They still look for a recent one first: with no limit on age at all, a first seed could hand out old epochs as slowly as it liked.
+The command also asked for the latest root to learn whether `--until` is sealed, and so never ended if that epoch was gone. It now asks for that epoch's root.
+
+**Cost.** None to speed. A step may come with an old root, whose time it shows.
+
+**Test.** `TestAWatchCatchesUpUnderRootsThatAreTooOldToBeTheLatest`, the same in `js/test/watch.test.js`, and `TestAWatchEndsAtAnUntilThatIsGoneThoughNoRootIsTheLatest`. `TestAWatchPrefersARecentRootToAnOldOne` guards the order.

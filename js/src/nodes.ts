@@ -55,6 +55,8 @@ export class Nodes {
   private readonly seeds: string[];
   /** In order of their last failure, oldest first. */
   private readonly suspects = new Set<string>();
+  /** The suspects whose last failure was no refusal. */
+  private readonly away = new Set<string>();
 
   /** A front needs the registry key's fingerprint. */
   constructor(
@@ -72,18 +74,25 @@ export class Nodes {
     if (this.seeds.length === 0) throw new RangeError("give the URL of at least one node, or a front");
   }
 
-  /** Runs attempt, which must verify what it fetches, on one node after another until it succeeds. */
-  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>): Promise<T> {
+  /**
+   * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. After the refusals
+   * in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
+   */
+  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = []): Promise<T> {
     const beganAt = performance.now();
     const connect = this.connector(signal, beganAt);
     for (let round = 0; ; round++) {
       const [failures, spent]: [Failure[], string[]] = [[], []];
-      for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent)) {
+      const needless = (url: string) => {
+        const codes = failures.flatMap(({ error }) => (error instanceof RefusedError ? error.code : []));
+        return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
+      };
+      for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent, needless)) {
         try {
           const result = await attempt(node);
           // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
           for (const seed of spent) this.demote(seed);
-          this.suspects.delete(node.url);
+          this.acquit(node.url);
           return result;
         } catch (error) {
           signal?.throwIfAborted();
@@ -147,8 +156,13 @@ export class Nodes {
     this.suspects.add(url);
     for (const oldest of this.suspects) {
       if (this.suspects.size <= MAX_SUSPECTS) break;
-      this.suspects.delete(oldest);
+      this.acquit(oldest);
     }
+  }
+
+  private acquit(url: string): void {
+    this.suspects.delete(url);
+    this.away.delete(url);
   }
 
   private get timeoutMs(): number {
@@ -163,7 +177,11 @@ export class Nodes {
   private failed(node: Connection, error: unknown): Failure {
     if (error instanceof ForkError || error instanceof NoAnswerError) throw error;
     const failure = { node: node.url, error: error as Error };
-    if (!(error instanceof RefusedError)) this.demote(node.url);
+    if (error instanceof RefusedError) this.away.delete(node.url);
+    else {
+      this.away.add(node.url);
+      this.demote(node.url);
+    }
     if (error instanceof VerificationError || error instanceof StaleRootError) this.options.onBadAnswer?.(failure);
     return failure;
   }
@@ -179,7 +197,7 @@ export class Nodes {
    * Yields each seed, and then the nodes that it names. The caller adds to failures before it takes
    * the next. A seed whose whole turn has failed is added to spent.
    */
-  private async *direct(connect: Connect, failures: Failure[], spent: string[]): AsyncGenerator<Connection> {
+  private async *direct(connect: Connect, failures: Failure[], spent: string[], needless: (url: string) => boolean): AsyncGenerator<Connection> {
     // A node is asked once. What it named counts again in a later seed's turn, which an earlier one thus cannot use up.
     const named = new Map<string, string[]>();
     for (const seed of this.trustiestFirst(this.seeds)) {
@@ -189,7 +207,7 @@ export class Nodes {
         const node = queue.find((url) => !visited.has(url));
         if (node === undefined) break;
         visited.add(node);
-        if (!named.has(node)) {
+        if (!named.has(node) && !needless(node)) {
           yield connect(node);
           const error = failures.at(-1)?.error;
           named.set(node, error instanceof RefusedError ? await this.referrals(error, failures) : []);

@@ -11,7 +11,7 @@ import type { Header, RangeRecord } from "./answers.js";
 import { compare, concat, copy, equal, type Span } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
-import { NoAnswerError, RefusedError } from "./errors.js";
+import { NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import { afterHead } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
@@ -23,6 +23,8 @@ import type { Verifier } from "./verifier.js";
 const REQUEST_PAGES = 128;
 /** For how long to ask for an epoch that is in the window and that no node holds. After a split or a move that passes sooner, and after repairs it lasts. */
 const LACKED_EPOCHS = 3;
+/** These refusals say that a node may prove the newer epoch by itself, but not from the older. */
+const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"];
 
 /** The new state of one key. It has no value if the watch is keys only. */
 export type Change = ({ deleted: false } & RangeRecord) | { deleted: true; key: Uint8Array; value?: undefined };
@@ -148,16 +150,25 @@ export class Watcher {
     try {
       const epoch = this.at.epoch + 1;
       // Each newer root waits for witnesses, so a watcher that is behind goes through those that it has.
-      if (this.source.held() < epoch) await this.source.root({ minEpoch: epoch, signal });
+      if (this.source.held() < epoch) await this.latest(epoch, signal);
       return await this.moveTo(await this.source.root({ epoch, signal }), signal).catch(async (error: unknown) => {
         if (codesOf(error).every((code) => code === undefined)) throw error;
-        const latest = await this.source.root({ minEpoch: epoch, signal });
+        const latest = await this.latest(epoch, signal);
         if (this.isLost(error, latest.epoch) && latest.epoch > epoch) return this.moveTo(latest, signal);
         throw error;
       });
     } finally {
       this.moving = false;
     }
+  }
+
+  /** A step is true however old its root is, so the newest will do if no node has a recent one. It looks for that first, or one node could keep a watcher behind. */
+  private latest(minEpoch: number, signal?: AbortSignal): Promise<Header> {
+    return this.source.root({ minEpoch, signal }).catch((error: unknown) => {
+      const stale = error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof StaleRootError);
+      if (!stale || this.source.held() < minEpoch) throw error;
+      return this.source.root({ epoch: this.source.held(), signal });
+    });
   }
 
   /** Reports whether a move to the next epoch that ended in error is not worth trying again. */
@@ -194,7 +205,7 @@ export class Watcher {
           const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
           const proven = this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof"));
           return new Map(proven.map(({ slot, by }) => [slot, by]));
-        })
+        }, CANNOT_COMPARE)
         .catch(orNothing);
       return { pages: pages.filter((page) => moves?.has(page.slot) ?? true), moves };
     });
@@ -223,6 +234,6 @@ export class Watcher {
     return this.source.nodes.ask(signal, async (node) => {
       const proof = afterHead(await node.post("diff", body, query)).bytes("the proof");
       return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof, proven);
-    });
+    }, CANNOT_COMPARE);
   }
 }

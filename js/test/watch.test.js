@@ -129,3 +129,46 @@ test("a watcher that is behind asks for no newer root, and gets past an epoch th
   while (!update && (await client.root()).epoch < epoch + 100) update = await watcher.next().catch(() => undefined);
   assert.deepEqual(update?.changes.map((c) => text(c.value)), ["v"]);
 });
+
+const OUTSIDE = { status: 410, body: { error: "outside_window", message: "" } };
+
+/** Stands in for a node that holds every shard. `divert` may answer in its place. */
+const serveWhole = (divert) =>
+  serve(async (url) => {
+    url.searchParams.delete("local");
+    const own = await divert(url);
+    if (own) return own;
+    const response = await fetch(cluster.urls[0] + url.pathname + url.search);
+    return { status: response.status, body: await response.text() };
+  });
+const compares = (url) => url.searchParams.has("since");
+
+test("a watcher does not wait at each shard for a node that is away, but does for an epoch that only it has", async (t) => {
+  let [asked, lost] = [0, undefined];
+  const refuser = await serveWhole((url) => (compares(url) || (url.pathname !== "/v1/root" && url.searchParams.get("epoch") === `${lost}`) ? OUTSIDE : undefined));
+  const silent = await serveWhole((url) => (compares(url) ? new Promise(() => asked++) : undefined));
+  t.after(() => [refuser, silent].forEach((server) => server.close()));
+  const client = await connect({ nodes: [refuser.url, silent.url], timeoutMs: 3000 });
+  const epoch = await cluster.load([{ key: `${prefix}away`, value: "v" }]);
+  const watcher = await client.watch({ epoch: epoch - 1 });
+  const values = async (from) => (await from.next()).changes.map((c) => text(c.value));
+  assert.deepEqual(await values(watcher), ["v"]);
+  assert.ok(asked <= 4, `it was asked ${asked} times, and four requests go at once`);
+
+  const another = await client.watch({ prefix: `${prefix}away`, epoch: epoch - 1 });
+  await client.root({ minEpoch: epoch + 1 });
+  lost = epoch;
+  assert.deepEqual([await values(another), another.header.epoch], [["v"], epoch]);
+});
+
+test("a watcher catches up under roots that are too old to be the latest", async (t) => {
+  let forgetting = false;
+  const node = await serveWhole((url) => (compares(url) || (forgetting && url.pathname !== "/v1/root" && Number(url.searchParams.get("epoch") ?? last) < last) ? OUTSIDE : undefined));
+  t.after(node.close);
+  const client = await connect({ nodes: [node.url], maxRootAgeMs: 0.001 });
+  const watcher = await client.watch({ prefix, epoch: first });
+  assert.equal((await watcher.next()).header.epoch, first + 1);
+  forgetting = true;
+  while (watcher.header.epoch < last) await watcher.next();
+  await assert.rejects(client.root(), NoAnswerError);
+});

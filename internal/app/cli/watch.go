@@ -218,8 +218,8 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 			return errors.Join(failure, w.save())
 		case errors.Is(failure, client.ErrOutsideWindow) && w.bounded:
 			// If --until is sealed, the next try aims at it, and there is no later epoch to fall back on.
-			latest, err := c.Root(ctx)
-			untilSealed = err == nil && latest.Epoch >= w.until
+			_, err := c.Root(ctx, client.AtEpoch(w.until))
+			untilSealed = err == nil
 		}
 		if failure != nil {
 			w.pause(ctx, fmt.Sprint("still at epoch ", from.signed.Epoch), failure)

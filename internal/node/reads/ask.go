@@ -54,6 +54,9 @@ func askPatiently[T wire.Message](s *Service, request wire.Message) (T, error) {
 	var none T
 	defer s.asking.Add(-1)
 	if s.asking.Add(1) > maxAsking {
+		if s.silentUntil.Load() != nil {
+			return none, errSealersSilent // The places are held by requests that their readers have left.
+		}
 		return none, httpwire.Errorf(httpwire.Overloaded, "too many reads are waiting for a sealer")
 	}
 	s.sealerRequests.Add(1)

@@ -96,3 +96,23 @@ func TestANodeThatKeptTheMapRoutesWithoutSealers(t *testing.T) {
 	}
 	wantRefusal(t, refusal(c, n, epoch, "h"), httpwire.NotHeld, 2, 3, 4)
 }
+
+func TestRequestsLeftWithSilentSealersAreNoOverload(t *testing.T) {
+	c := readstest.New(t, readstest.Options{})
+	synctest.Test(t, func(t *testing.T) {
+		end := make(chan struct{})
+		defer close(end)
+		s := must(reads.New(reads.Config{
+			Self: 1, Settings: c.Settings, Cores: 1, Now: time.Now, Within: wait.Within,
+			Ask: func(wire.Message) (wire.Message, error) {
+				<-end
+				return nil, errors.New("silent")
+			},
+		}))
+		for range 100 {
+			_, err := s.Root(1)
+			wantRefusal(t, err, httpwire.Unavailable)
+			time.Sleep(2 * time.Second)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
@@ -74,4 +75,38 @@ func TestAWatchGoesOnWhenNoComparisonIsAvailable(t *testing.T) {
 	if Check(t, err); update.Signed.Epoch != result.Epoch || len(update.Changes) != 1 || string(update.Changes[0].Value) != "1" {
 		t.Errorf("got %+v, want the put at epoch %d", update, result.Epoch)
 	}
+}
+
+// Nodes say that while their readers wait for sealers that they have yet to find silent.
+func TestAnExportIsMadeWhenNodesAreTooBusyToListTheShards(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 3, 1, 1000 })
+	result, err := c.Client.Put(t.Context(), []byte("pkg/a"), []byte("1"))
+	Check(t, err)
+	sh, dir := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if r.URL.Path == httpwire.PathCommitments {
+			return httpwire.Overloaded
+		}
+		return ""
+	}), t.TempDir()
+	sh.text(t, 0, "export", dir, fmt.Sprint("--epoch=", result.Epoch))
+	sh.last(t, 0, "verify-export", dir).want(t, "ok", true, "records", 1)
+}
+
+// Some minutes after the last root, every question for the latest fails as stale.
+func TestAWatchEndsAtAnUntilThatIsGoneThoughNoRootIsTheLatest(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 3, 1, 1000 })
+	until := epochOf(t, shell{config: c.ConfigPath()}.last(t, 0, "put", "pkg/a", "1"))
+	var stale atomic.Bool
+	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if epoch := r.URL.Query().Get("epoch"); r.URL.Path != httpwire.PathRoot && epoch == fmt.Sprint(until) {
+			stale.Store(true)
+			return httpwire.OutsideWindow
+		} else if r.URL.Path == httpwire.PathRoot && epoch == "" && stale.Load() {
+			return httpwire.Stale
+		}
+		return ""
+	})
+	sh.text(t, exitRefused, "watch", "--prefix=pkg/", fmt.Sprint("--since=", until-1), fmt.Sprint("--until=", until)).want(t, exitRefused, "cannot be proven any more")
 }

@@ -24,7 +24,8 @@ func fetchManifest(ctx context.Context, c *client.Client, when []client.ReadOpti
 		m = manifest{at.Signed.Bytes(), audit.Shards(claimed)}
 		return audit.CheckCommitments(params, at.Root, claimed)
 	}, when...)
-	if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != string(httpwire.Unavailable) {
+	// Until a node has found the sealers silent, the readers who wait for them make it say overloaded.
+	if refusal, ok := errors.AsType[*client.Refusal](err); !ok || refusal.Code != string(httpwire.Unavailable) && refusal.Code != string(httpwire.Overloaded) {
 		return m, err
 	}
 	signed, err := c.Root(ctx, when...)
