@@ -3,11 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
-
-### Lost data
-
-- [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
+## Bugs: open (19)
 
 ### Wrong answer
 
@@ -51,7 +47,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (276)
+## Bugs: fixed (277)
 
 ### Lost data
 
@@ -94,6 +90,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
+- [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)

@@ -235,6 +235,11 @@ func (n *Node) askForReader(request wire.Message) (wire.Message, error) {
 	if err != nil || asked == nil || asked.Epoch == wire.NoEpoch || asked.Epoch <= n.kept.anywhere.Load() {
 		return reply, err
 	}
+	// A node without a root may have lost later ones than these sealers know, and its greeting must go on showing
+	// that. So its first comes in a notice, which follows its registration and thus their roll call.
+	if n.kept.own.Load() == 0 {
+		return nil, wire.Failf(wire.Unavailable, "this node has yet to be given its first root")
+	}
 	got, err := wire.As[*wire.RootReply](reply, nil)
 	if err != nil {
 		return nil, err

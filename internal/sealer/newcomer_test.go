@@ -110,6 +110,23 @@ func TestANodeThatJoinsBeforeTheFirstSealIsANewcomer(t *testing.T) {
 }
 
 // An absence rests on the disk of the node that kept the first root after it.
+func TestALostNodeDoesNotAnswerForAnAbsentOne(t *testing.T) {
+	w, absent, others := withAbsentNode(t, 3)
+	old := w.copyDisks()
+	others[1].down, others[2].down = true, true
+	absent.start()
+	w.seals(4)
+	var story strings.Builder
+	w.Story, w.sealers[0].lost = &story, []wire.Peer{others[0].id}
+	w.coldStart(old)
+	others[1].start()
+	others[2].start()
+	w.stalls()
+	w.requireLogged(&story, "silent=node-4\n")
+	absent.start()
+	w.requireHistoryLost()
+}
+
 func TestAnEmptyNodeDoesNotAnswerForAnAbsentOne(t *testing.T) {
 	w, absent, others := withAbsentNode(t, 3)
 	old := w.copyDisks()

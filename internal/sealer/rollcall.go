@@ -150,6 +150,7 @@ func (s *Sealer) nodesVouch() bool {
 				unused++
 			}
 		case lost[n.ID]:
+			emptied = emptied || !s.offRoll(n, shown)
 		case s.offRoll(n, shown):
 			excused = append(excused, n.ID)
 		default:
@@ -159,7 +160,7 @@ func (s *Sealer) nodesVouch() bool {
 	// An indispensable leader lacks an epoch only if a twin of one of the two has sealed it. It cannot
 	// wait for the dead sealer's node, so half must do. See journal/bugs/stale-twin-beside-half-of-the-nodes.md.
 	enough := s.group.Indispensable() && answered >= len(awaited)
-	// A node without a root may have lost the very one that let those off the roll go on.
+	// A node that is lost, or has no root, may have had the very one that let those off the roll go on.
 	if emptied {
 		awaited = append(awaited, excused...)
 	}

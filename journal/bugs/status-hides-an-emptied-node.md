@@ -1,5 +1,5 @@
 # Asking an emptied node for the status lets sealers on old disks sign an epoch twice
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the sealers' fixes
 
@@ -12,4 +12,9 @@ by the code it would also mislead every later roll call.
 
 Naming node 3 with `--lost`, in place of starting it empty, also gave two roots. That word is wrong, since the sealers are old. But the manual says that they still wait for all who are not named, and node 4 was not.
 
-**Test.** The tester's script, among the known issues. In the control nobody asks for the status.
+**Fix.** A node comes by a root in three ways: from its disk, in a notice, and for a reader. The last now refuses until the node has kept one. So an emptied node's first root is
+in a notice, which only a registered boot gets, and no boot is registered before the roll call has ended. And a node on the roll that is named as lost counts as an emptied one.
+
+**Test.** `TestNoReaderGivesAnEmptiedNodeItsFirstRoot` and `TestALostNodeDoesNotAnswerForAnAbsentOne`. The tester's script and its control pass.
+
+**Cost.** An empty node refuses `status` and reads of roots until its first notice. After a full stop, `--lost` for a node on the roll needs the nodes that had long been down to be started or named too.

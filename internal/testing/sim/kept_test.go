@@ -71,6 +71,36 @@ func TestANodeWhoseDiskHangsServesWhatItsPeersHaveKept(t *testing.T) {
 	c.finish()
 }
 
+// Sealers on old disks would be shown their own root, and take the node for one that has forgotten nothing.
+func TestNoReaderGivesAnEmptiedNodeItsFirstRoot(t *testing.T) {
+	c := scenario(t, oneShard)
+	c.seals(2)
+	p, epoch := c.nodes[2], c.epoch()
+	c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+		_, greets := m.(*wire.Hello)
+		return greets && from == p.ID
+	}
+	c.wipe(p)
+	c.await("it to start", func() bool { return p.node() != nil })
+	asked, hellos := false, 0
+	c.read(p, func(s *reads.Service) error {
+		_, err := s.Root(epoch)
+		return err
+	}, func(error) { asked = true })
+	c.await("the answer", func() bool { return asked })
+	c.onSend = func(from, _ wire.Peer, m wire.Message) {
+		if h, ok := m.(*wire.Hello); ok && from == p.ID {
+			if hellos++; len(h.Witness) > 0 {
+				t.Error("R14: the emptied node greets the sealers with a root")
+			}
+		}
+	}
+	c.Blocked = nil
+	c.await("its greeting", func() bool { return hellos > 0 })
+	c.onSend = nil
+	c.finish()
+}
+
 func fiveNodes() layout {
 	l := oneShard
 	l.nodes = 5
