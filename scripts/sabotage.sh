@@ -181,8 +181,8 @@ sabotage "keeping a step that could not be copied" 'FAIL: TestFoldsAndCleaning' 
 sabotage "the check of what replaces an unread block" 'outranked before' \
 	internal/node/store/rows/loss.go 'without.omitted = r.losses' ''
 
-sabotage "waiting for a failed read to last" 'FAIL: TestHistoryIsGivenUp' \
-	internal/node/store/rows/loss.go '|| r.Failure() == nil' '|| true'
+sabotage "keeping unread history that is needed" 'FAIL: TestUnreadHistoryGoes' \
+	internal/node/store/rows/loss.go 'if r.Failure() == nil {' 'if true {'
 
 sabotage "numbering new files past the unread ones" 'did not outlast' \
 	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
@@ -260,7 +260,7 @@ sabotage "the records that a backfill stores again" 'has changed a version' \
 judges=(./internal/testing/sim -run 'Pin')
 
 sabotage "the copying of pins" 'still lack copies' \
-	internal/node/pins.go '&& w.mayCopy.Load():' '&& false:'
+	internal/node/pins.go '&& w.mayCopy.Load() &&' '&& false &&'
 
 sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/store/prune.go 'slices.Contains(h.pinned, st.seq) ||' '' \
@@ -393,6 +393,108 @@ guard "a watch's stop at its last epoch" internal/testing/e2e TestWatchEndsAtUnt
 
 guard "the doubt of a retry that was not sent" internal/testing/e2e TestExitCodesSayWhatWasDone \
 	internal/app/cli/put.go 'w.RetryOf != (client.RequestID{}) {' 'false {'
+
+guard "withholding a root from a node that no log has" internal/sealer TestANewcomerIsNotTheFirst \
+	internal/sealer/ledger/absence.go 'n.BootCount > 0 && ' ''
+
+guard "the roll's doubt of an emptied node" internal/sealer TestAnEmptyNodeDoesNotAnswer \
+	internal/sealer/rollcall.go 'if emptied {' 'if false {'
+
+guard "half of the nodes beside a dead sealer" internal/sealer TestAStaleTwinAndAnOldDisk \
+	internal/sealer/rollcall.go ' && answered >= len(awaited)' ''
+
+guard "a later term before a sealer is indispensable" internal/sealer/consensus TestOnlyAnEntryOfALaterTerm \
+	internal/sealer/consensus/ended.go ' && g.applied.Term > g.endedIn' ''
+
+guard "a closed port before a sealer counts as dead" internal/sealer TestASealerThatIsOnlyCutOff \
+	internal/sealer/deadsealer.go 'errors.Is(err, syscall.ECONNREFUSED) &&' '(errors.Is(err, syscall.ECONNREFUSED) || err != nil) &&'
+
+guard "the end of a sealer whose mend was not synced" internal/sealer TestFailedSyncOfAMend \
+	internal/sealer/mendroots.go '!errors.Is(err, archive.ErrSync)' '(true || errors.Is(err, archive.ErrSync))'
+
+guard "the signature on seats" internal/sealer/seating TestOnlyAPresentSealer \
+	internal/sealer/seating/seating.go ' || !ed25519.Verify(signer, text(key, signature.Epoch, seats), signature.By.Bytes[:])' ''
+
+guard "the refusal of a retired sealer's seats" internal/sealer/seating TestOnlyAPresentSealer \
+	internal/sealer/seating/seating.go '!seated(key, wire.NoEpoch, signer) ||' 'signer == nil ||'
+
+guard "keeping the latest seats" internal/sealer/seating TestTrueWordsInAnyOrder \
+	internal/sealer/seating/seating.go 'if !later {' 'if !later && false {'
+
+guard "the lapse of a retired sealer's seats" internal/sealer/seating TestAnyPresentSealerUndoes \
+	internal/sealer/seating/seating.go 'later = lapsed ||' 'later = lapsed && false ||'
+
+guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
+	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
+
+guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
+	internal/sealer/health/history.go 'mayHave < 2' 'mayHave < 1'
+
+guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
+	internal/node/review.go 'n.askMissed()' ''
+
+guard "a repair's wait for a missed cut" internal/testing/sim TestACutIsReplayedThough \
+	internal/node/recover.go 's.Missed(); missed {' 's.Missed(); missed && false {'
+
+guard "asking for a missed cut that is pinned" internal/testing/sim TestAPinnedCutIsReplayed \
+	internal/node/missed.go 'n.pins[i] < n.session.windowStart' 'false'
+
+guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayedAfterBoth \
+	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
+
+guard "the first shard's split at a missed seal" internal/node/replica TestASplitOutlasts \
+	internal/node/replica/vet.go 'string(s.Batch.SplitAt) == string(r.state.Lo)' 'string(s.least) == string(r.state.Lo)'
+
+guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
+	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.fileBytes)'
+
+guard "noticing a displaced WAL folder" internal/node/wal TestNoAppendGoes \
+	internal/node/wal/wal.go 'if l.folderChanged() {' 'if false {'
+
+guard "logging a displaced segment's batches again" internal/testing/sim TestAWALThatIsTakenAway \
+	internal/node/commit.go 'n.log.lost || ' ''
+
+guard "noticing a displaced log of the store" internal/testing/sim TestANodeEndsWhenALog \
+	internal/node/store/disk/write.go 'durable.Displaced(f.dir.fs,' 'false && durable.Displaced(f.dir.fs,'
+
+guard "the scrub's look for displaced files" internal/testing/sim TestTheScrubFindsThatAnOpenFile \
+	internal/node/scrub.go 'c.store.Reopen()' ''
+
+guard "the check of a sealer's root" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/roots.go 's.key.Load().CheckSignedRoot(data)' 'verify.ParseSignedRoot(data)'
+
+guard "the check of a sealer's root's epoch" internal/node/reads TestATrueRootThatWasNot \
+	internal/node/reads/roots.go 'epoch != wire.NoEpoch && signed.Epoch != epoch' 'false'
+
+guard "the check of a sealer's checkpoint" internal/node/reads TestATrueRootThatWasNot \
+	internal/node/reads/roots.go 'signed.Checkpoint.Size != signed.Epoch+1' 'false'
+
+guard "the check of a sealer's consistency proof" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/roots.go 'reply.Consistency); err != nil' 'reply.Consistency); false'
+
+guard "the check of a sealer's commitments" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/audit.go 'err = commitment.CheckSum(' '_ = commitment.CheckSum('
+
+guard "the check of a sealer's headers" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/pastheaders.go ' || tlog.RecordHash(header.Leaf()) != tlog.Hash(leaves[i*tlog.HashSize:])' ''
+
+guard "the check of a sealer's past cut" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/cut.go 'err = s.checkTops(root, reply.Shards)' ''
+
+guard "the check of a sealer's missed cuts" internal/node/reads TestNothingFalseFromASealer \
+	internal/node/reads/cut.go 's.checkTops(root, reply.Shards); err != nil' 'error(nil); err != nil'
+
+guard "dropping a sealer's cosignatures" internal/node/reads TestASealersCosignatures \
+	internal/node/reads/roots.go 'signed.Cosignatures = nil' ''
+
+guard "the bound on a node's messages" internal/net/transport TestNoMessageToOrFromANode \
+	internal/net/transport/conn.go 'peer.IsSealer() && t.config' 'peer.IsSealer() || t.config'
+
+guard "the refusal of a move into another domain" internal/sealer/ledger TestAProcessCannotMove \
+	internal/sealer/placement/locate.go 'len(there) == 1 &&' 'false &&'
+
+guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
+	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'
 
 # The simulation's seeds must notice these by themselves.
 judges=(./internal/testing/sim -run TestSeeds -seeds 100)

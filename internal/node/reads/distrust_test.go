@@ -1,6 +1,7 @@
 package reads_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -54,7 +55,11 @@ func TestNothingFalseFromASealerIsPassedOnOrKept(t *testing.T) {
 		return servesRoot(t, c, n, 3)
 	}
 	key := func(t *testing.T, c *readstest.Cluster, n *readstest.Node, _ []verify.Checkpoint) bool {
-		return refusal(c, n, 3, "a") == nil && servesRoot(t, c, n, 3)
+		err := refusal(c, n, 3, "a")
+		if _, refused := errors.AsType[*httpwire.Error](err); err != nil && !refused {
+			t.Errorf("got %v, want a good proof or a refusal", err)
+		}
+		return err == nil && servesRoot(t, c, n, 3)
 	}
 	consistency := func(t *testing.T, _ *readstest.Cluster, n *readstest.Node, log []verify.Checkpoint) bool {
 		return consistent(t, n, log[2], log[11])
@@ -68,6 +73,11 @@ func TestNothingFalseFromASealerIsPassedOnOrKept(t *testing.T) {
 		_, err := n.Reads.Commitments(3)
 		return err == nil
 	}
+	cuts := func(_ *testing.T, _ *readstest.Cluster, n *readstest.Node, _ []verify.Checkpoint) bool {
+		_, err := n.Reads.Cuts(3, []uint32{0, 1})
+		return err == nil
+	}
+	opening := changing(func(r *wire.EpochReply) { r.Shards[0].TopB.Neg(&r.Shards[0].TopB) })
 	signature := changingRoots(func(s *verify.SignedRoot) { s.Signatures[0].Bytes[0] ^= 1 })
 	entries := func(change func([]byte) []byte) func(_, _ wire.Message) (wire.Message, error) {
 		return func(request, reply wire.Message) (wire.Message, error) {
@@ -81,16 +91,18 @@ func TestNothingFalseFromASealerIsPassedOnOrKept(t *testing.T) {
 		lie func(_, _ wire.Message) (wire.Message, error)
 		ask question
 	}{
-		"signature":             {signature, root},
-		"time":                  {changingRoots(func(s *verify.SignedRoot) { s.Time = s.Time.AddDate(1, 0, 0) }), root},
-		"signature with a cut":  {signature, key},
-		"consistency":           {changing(func(r *wire.RootReply) { slices.Reverse(r.Consistency) }), consistency},
-		"hash":                  {changing(func(r *wire.TileReply) { r.Data[0] ^= 1 }), tile(0)},
-		"entry":                 {entries(func(data []byte) []byte { data[len(data)-1] ^= 1; return data }), tile(-1)},
-		"entries cut short":     {entries(func(data []byte) []byte { return data[:len(data)-1] }), tile(-1)},
-		"no entries":            {entries(func([]byte) []byte { return nil }), tile(-1)},
-		"commitment":            {changing(func(r *wire.EpochReply) { r.Shards[0].Data = r.Shards[1].Data }), commitments},
-		"commitment is missing": {changing(func(r *wire.EpochReply) { r.Shards = r.Shards[1:] }), commitments},
+		"signature":               {signature, root},
+		"time":                    {changingRoots(func(s *verify.SignedRoot) { s.Time = s.Time.AddDate(1, 0, 0) }), root},
+		"signature with a cut":    {signature, key},
+		"opening of a cut":        {opening, key},
+		"opening of a missed cut": {opening, cuts},
+		"consistency":             {changing(func(r *wire.RootReply) { slices.Reverse(r.Consistency) }), consistency},
+		"hash":                    {changing(func(r *wire.TileReply) { r.Data[0] ^= 1 }), tile(0)},
+		"entry":                   {entries(func(data []byte) []byte { data[len(data)-1] ^= 1; return data }), tile(-1)},
+		"entries cut short":       {entries(func(data []byte) []byte { return data[:len(data)-1] }), tile(-1)},
+		"no entries":              {entries(func([]byte) []byte { return nil }), tile(-1)},
+		"commitment":              {changing(func(r *wire.EpochReply) { r.Shards[0].Data = r.Shards[1].Data }), commitments},
+		"commitment is missing":   {changing(func(r *wire.EpochReply) { r.Shards = r.Shards[1:] }), commitments},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, n, log := forgetful(t)
@@ -98,6 +110,21 @@ func TestNothingFalseFromASealerIsPassedOnOrKept(t *testing.T) {
 				t.Error("the node answered")
 			}
 			if c.TamperReply = nil; !test.ask(t, c, n, log) {
+				t.Error("the node does not answer once the sealer is honest")
+			}
+		})
+	}
+}
+
+func TestATrueRootThatWasNotAskedForIsRefused(t *testing.T) {
+	for name, sent := range map[string]struct{ epoch, last uint64 }{"another epoch": {4, 4}, "a later checkpoint": {3, 9}} {
+		t.Run(name, func(t *testing.T) {
+			c, n, _ := forgetful(t)
+			c.TamperReply = changingRoots(func(s *verify.SignedRoot) { *s = *c.RootUnder(sent.epoch, sent.last) })
+			if servesRoot(t, c, n, 3) {
+				t.Error("the node answered")
+			}
+			if c.TamperReply = nil; !servesRoot(t, c, n, 3) {
 				t.Error("the node does not answer once the sealer is honest")
 			}
 		})

@@ -62,6 +62,17 @@ func (c *Cluster) Root(epoch uint64) verify.Root {
 	return c.epochs[epoch].header.Root
 }
 
+// RootUnder returns an epoch's signed root under the checkpoint that ends with the epoch last.
+func (c *Cluster) RootUnder(epoch, last uint64) *verify.SignedRoot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	under, err := verify.ParseSignedRoot(c.epochs[last].signed)
+	c.must(err)
+	signed, err := rootlog.Assemble(c.Key, c.epochs[epoch].header, under.Checkpoint, under.Signatures, c.log)
+	c.must(err)
+	return signed
+}
+
 func (c *Cluster) ask(request wire.Message) (wire.Message, error) {
 	reply, err := c.answer(request)
 	if err != nil || c.TamperReply == nil {
