@@ -13,3 +13,5 @@ A host with several domains, as under `dev`, stands in for several machines, so 
 **Test.** `TestAProcessCannotMoveOntoAHostOfAnotherDomain`.
 
 **Cost.** Two machines that swap addresses need a third name in between, also if their ports differ.
+
+**Later.** A tester got past the check with `::ffff:127.0.0.3` for `127.0.0.3`. Hosts that are IP addresses are now compared as addresses (`TestAnAddressIsOneHostInEverySpelling`).

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -32,10 +33,13 @@ func SameAddress(a, b string) bool {
 	return portA == portB && SameHost(hostA, hostB)
 }
 
-// SameHost reports whether a and b are one host, whatever their case and final dot.
+// SameHost reports whether a and b are one host, however they are spelt.
 func SameHost(a, b string) bool { return a != "" && plainHost(a) == plainHost(b) }
 
 func plainHost(host string) string {
+	if ip, err := netip.ParseAddr(host); err == nil {
+		return ip.Unmap().String()
+	}
 	return strings.ToLower(strings.TrimSuffix(host, "."))
 }
 

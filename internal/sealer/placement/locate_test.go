@@ -42,3 +42,11 @@ func TestANewProcessJoinsItsMachinesDomainAndSite(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAddressIsOneHostInEverySpelling(t *testing.T) {
+	for _, pair := range [][2]string{{"192.0.2.3", "::ffff:192.0.2.3"}, {"2001:db8::1", "2001:DB8:0:0:0:0:0:01"}} {
+		if !SameHost(pair[0], pair[1]) || SameHost(pair[1], "192.0.2.4") {
+			t.Errorf("%s and %s are one host, and no other", pair[0], pair[1])
+		}
+	}
+}
