@@ -11,6 +11,6 @@ it goes on to trusted connections that are in use, although the newcomer already
 
 **Fix.** It closes a trusted connection that is in use only if the newcomer does not fit otherwise.
 
-**Test.** `TestTheLobbyTakesNoPlaceFromATrustedConnection`, now also with 250 and 255 publishers, and with strangers from a publisher's address. The tester's script and its control pass.
+**Test.** `TestNoWriteIsCutForRoomToSpare`, with up to 255 publishers, and also with strangers from a publisher's address. The tester's script and its control pass.
 
 **Cost.** A port that publishers nearly fill searches its connections for each newcomer, where it did so for one in eight or more.

@@ -92,6 +92,21 @@ func TestAnIdleConnectionMakesRoomBeforeAHandshake(t *testing.T) {
 
 func TestTheLobbyTakesNoPlaceFromATrustedConnection(t *testing.T) {
 	inBubble(t, func(t *testing.T) {
+		p := NewPort(Limits{Connections: 256, MemoryBytes: 1 << 30, Grace: handshakeGrace})
+		trusted := make([]*Conn, 230)
+		for i := range trusted {
+			trusted[i] = p.Admit(from("192.0.2.1"))
+			trusted[i].settle(true)
+		}
+		for range 60 {
+			p.Admit(from("192.0.2.9"))
+		}
+		wantOpen(t, trusted, strings.Repeat("o", len(trusted)))
+	})
+}
+
+func TestNoWriteIsCutForRoomToSpare(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		for _, publishers := range []int{230, 250, 255} {
 			for _, stranger := range []string{"192.0.2.9", "192.0.2.1"} {
 				p := NewPort(Limits{Connections: 256, MemoryBytes: 1 << 30, Grace: handshakeGrace})
