@@ -8,9 +8,10 @@ stored `one`. Both exited with 0.
 
 **Cause.** Only a file's first line was searched for NULs. And a row was too long only if it had more cells than the header, whose empty last cell counted.
 
-**Fix.** A NUL outside quotes makes a bad line, as a carriage return does, which also catches the zeros that a crash leaves in a file. So does text past the header's last name.
+**Fix.** A NUL outside quotes makes a bad line, as a carriage return does, which also catches the zeros that a crash leaves in a file. So does text in an unnamed column.
+The first fix looked only past the last name, and a tester got through it with `key,value,,note`.
 An unnamed first column, as pandas writes, is still ignored.
 
-**Test.** Five cases of `TestALineIsReadAsItStandsOrNamed`, of which three failed before.
+**Test.** Six cases of `TestALineIsReadAsItStandsOrNamed`, of which four failed before.
 
-**Cost.** A table with notes in an unnamed last column needs a name for it, and TSV cannot carry a NUL except in hex.
+**Cost.** A table with notes in an unnamed column needs a name for it, and TSV cannot carry a NUL except in hex.

@@ -41,7 +41,8 @@ func TestALineIsReadAsItStandsOrNamed(t *testing.T) {
 		{"unmarked UTF-16 joined to UTF-8", "key,value\na,1\n" + wide("b,2"), `2:"a"="1" bad line 3: it has NUL bytes...`},
 		{"zeros from a crash in TSV", "key\tvalue\na\t1\x00\x00\x00\n", "bad line 2: it has NUL bytes..."},
 		{"NUL in quotes", "key,value\na,\"1\x002\"\n", `2:"a"="1\x002"`},
-		{"a header that ends with a comma", "key,value,\na,1,\nb,2\nc,one, two\n", `2:"a"="1" 3:"b"="2" bad line 4: it has 3 fields, and the header names 2...`},
+		{"a header that ends with a comma", "key,value,\na,1,\nb,2\nc,one, two\n", `2:"a"="1" 3:"b"="2" bad line 4: it has text in column 3, which has no name...`},
+		{"a gap in the header", "key,value,,note\na,1,,x\nb,one, two,\n", `2:"a"="1" bad line 3: it has text in column 3...`},
 		{"a first column without a name", ",key,value\n0,a,1\n", `2:"a"="1"`},
 		{"UTF-16 joined to UTF-8", "key,value\na,1\n" + wide("\ufeffkey,value\nb,2\n"), `2:"a"="1" stop a file in UTF-16 starts on line 3...`},
 	} {

@@ -136,21 +136,25 @@ func (t *Table) next(leastCells int, blank func(*row) bool) (row, error) {
 	case len(r.cells) < leastCells || len(r.cells) > len(t.Header):
 		// Cells beyond the header are most likely part of an unquoted value.
 		err = fmt.Errorf("it has %d fields, and the header has %d", len(r.cells), len(t.Header))
-	case len(r.cells) > t.named() && !onlySpaces(r.cells[t.named():]):
-		err = fmt.Errorf("it has %d fields, and the header names %d; quote the value, or name the last column", len(r.cells), t.named())
+	case t.stray(r.cells) > 0:
+		err = fmt.Errorf("it has text in column %d, which has no name; quote the value before it, or name the column", t.stray(r.cells))
 	default:
 		return r, nil
 	}
 	return row{}, &LineError{r.line, err}
 }
 
-// named counts the columns up to the last that has a name. Spreadsheets pad a header with empty cells.
-func (t *Table) named() int {
-	n := len(t.Header)
-	for n > 0 && t.Header[n-1] == "" {
-		n--
+// stray returns the number of the first cell that has text though its column has no name, or zero.
+// Columns before the first name do not count: they hold the row numbers of a data frame.
+func (t *Table) stray(cells []string) int {
+	named := false
+	for i, cell := range cells {
+		if t.Header[i] == "" && named && strings.TrimSpace(cell) != "" {
+			return i + 1
+		}
+		named = named || t.Header[i] != ""
 	}
-	return n
+	return 0
 }
 
 func (t *Table) nextFilled(blank func(*row) bool) (row, error) {
