@@ -172,8 +172,8 @@ func (a ask[T]) run(ctx context.Context, c *Client) error {
 	if a.pace == c.bulkPace || a.pace == c.rangePace { // Even a short range may have large values.
 		return a.runBulk(ctx, c)
 	}
-	_, err := a.runOnce(ctx, c)
-	return err
+	s, err := a.runOnce(ctx, c)
+	return s.orInTurn(ctx, err)
 }
 
 func (a ask[T]) runOnce(ctx context.Context, c *Client) (*asking[T], error) {
@@ -239,7 +239,10 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 // giveUp never returns nil. No failure is on record when the time ran out
 // before any node had failed for a reason of its own.
 func (s *asking[T]) giveUp(ctx context.Context) error {
-	if err := commonFailure(s.failures); err != nil {
+	err := commonFailure(s.failures)
+	if codeOf(err) == httpwire.NotHeld && ctx.Err() != nil && len(s.waiting)+len(s.cutOff) > 0 {
+		return fmt.Errorf("the nodes that may hold it did not answer in %v: %w; besides, %w", s.client.options.ReadTimeout, context.Cause(ctx), err)
+	} else if err != nil {
 		return err
 	}
 	return fmt.Errorf("no node answered in %v: %w", s.client.options.ReadTimeout, context.Cause(ctx))

@@ -29,8 +29,19 @@ func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
 	if c.closed.Load() {
 		return 0, ErrClosed
 	}
-	if err := c.ready(ctx, true); err != nil {
-		return 0, err
+	// Nodes that are away or starting get the time that a write would give them.
+	for until := now() + c.options.WritePatience; ; {
+		err := c.ready(ctx, true)
+		if err == nil {
+			break
+		} else if !mayPass(err) || now() >= until {
+			return 0, err
+		}
+		select {
+		case <-time.After(firstRetryDelay):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
 	}
 	if now()-time.Duration(c.log.datedAt.Load()) >= maxIDEpochAge {
 		// After a pause every caller waits for the one poll. If it fails, the primary's stream tells of the epoch.

@@ -95,6 +95,13 @@ func (l *link) admit() {
 	}
 }
 
+// limit leaves a link that has no limit room for one request.
+func (l *link) limit() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.width = max(l.width, 1)
+}
+
 // leave ends a turn. Requests that choked together narrow the link once.
 func (l *link) leave(p passage, choked, quick bool) {
 	l.mu.Lock()
@@ -110,6 +117,32 @@ func (l *link) leave(p passage, choked, quick bool) {
 	l.admit()
 }
 
+// failedForLink reports whether err, with which the ask has just ended, is the link's doing.
+func (s *asking[T]) failedForLink(ctx context.Context, err error) bool {
+	c := s.client
+	return err != nil && ctx.Err() == nil && c.life.Err() == nil &&
+		(now()-s.began >= c.options.ReadTimeout || telling(err) == 0) && s.choked((c.options.ReadTimeout-s.spent)/4)
+}
+
+func (s *asking[T]) shunWaiting() {
+	for _, slow := range s.waiting {
+		slow.to.shun()
+	}
+}
+
+// orInTurn returns err, with which an ask that took no turn has ended. If its reply proved too large for a link
+// that it shared with its hedges or with other reads, it is put again as a large one.
+func (s *asking[T]) orInTurn(ctx context.Context, err error) error {
+	if s.only != nil || !s.failedForLink(ctx, err) {
+		return err
+	}
+	s.shunWaiting()
+	s.client.downlink.limit()
+	a := s.ask
+	a.pace, a.start, a.relief, a.spent = s.client.bulkPace, nil, nil, 0
+	return a.runBulk(ctx, s.client)
+}
+
 // runBulk is run for a request whose reply may be large. Its time starts with its turn, and it is put
 // again if it chokes. A node that only trickles gains nothing, since it is then asked last.
 func (a ask[T]) runBulk(ctx context.Context, c *Client) error {
@@ -121,14 +154,11 @@ func (a ask[T]) runBulk(ctx context.Context, c *Client) error {
 		a.sparing = p.width > 0
 		s, err := a.runOnce(ctx, c)
 		took := now() - s.began
-		choked := err != nil && ctx.Err() == nil && c.life.Err() == nil &&
-			(took >= c.options.ReadTimeout || telling(err) == 0) && s.choked((c.options.ReadTimeout-a.spent)/4)
+		choked := s.failedForLink(ctx, err)
 		if c.downlink.leave(p, choked, err == nil && took < c.options.ReadTimeout/4); !choked {
 			return err
 		}
-		for _, slow := range s.waiting {
-			slow.to.shun()
-		}
+		s.shunWaiting()
 		if p.width == 1 {
 			lone++
 		}

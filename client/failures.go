@@ -32,6 +32,12 @@ func telling(err error) int {
 	return 0
 }
 
+// mayPass reports whether a read failed only because nodes were away, busy or not ready.
+func mayPass(err error) bool {
+	code := codeOf(err)
+	return telling(err) == 0 && !errors.Is(err, ErrClosed) || code == httpwire.Recovering || code == httpwire.Overloaded || code == httpwire.Unavailable
+}
+
 // commonFailure returns the failure that most nodes had, or nil. So one liar neither hides the
 // true refusal of the others behind a bad proof, nor their bad proofs behind a refusal. Among equals it is
 // the most telling, except that a refusal, which may be true, goes before a bad proof.

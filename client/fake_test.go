@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -64,6 +65,8 @@ type faults struct {
 	history *history      // served in place of the true one
 	doctor  func(*httpwire.Answer)
 	credit  uint64 // of its streams, unless zero
+	// intercept, unless nil, sees each read first, outside the lock. It may return a refusal.
+	intercept func(*http.Request) *httpwire.Error
 	// noChanges refuses all proofs of changes and diffs.
 	noChanges bool
 	// mostMessageWrites, unless zero, is the most in a message that ever arrives whole.
@@ -180,13 +183,18 @@ func (n *fakeNode) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	n.mu.Lock()
 	n.requests[r.URL.Path]++
+	intercept := n.faults.intercept
 	n.mu.Unlock()
+	var intercepted *httpwire.Error
+	if intercept != nil {
+		intercepted = intercept(r)
+	}
 	if n.await(r.Context(), func() bool { return n.faults.stall != r.URL.Path }); r.Context().Err() != nil {
 		return
 	}
 	n.mu.Lock()
 	reply, refusal := n.read(r.URL.Path, &q, body)
-	if refusal == nil {
+	if refusal = cmp.Or(intercepted, refusal); refusal == nil {
 		body = codec.Append(nil, reply)
 	}
 	pass := n.faults.pass

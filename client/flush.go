@@ -151,10 +151,14 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 	if !wide && w.hadCompany && w.flushAt <= at && at < w.flushedAt+maxRest && w.mayRest(at) {
 		w.flushAt = at + maxWideStep
 	}
+	var narrow []*lane
+	var crowdBytes int64
 	for url, l := range w.lanes {
+		if l.stream != nil && l.stream.narrowBytes > 0 {
+			crowdBytes += l.stream.unansweredBytes
+		}
 		if l.stream != nil && l.stream.overdue(at) {
 			l.stream.end(errSilent)
-			l.stream.silent = true
 			continue
 		}
 		if !l.waiting() {
@@ -167,6 +171,8 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 			continue
 		} else if s.open() && wide && l.ripeAt(at) > at {
 			lingering, nextRipe = true, min(nextRipe, l.ripeAt(at))
+		} else if s.open() && at >= w.flushAt && s.narrowBytes > 0 {
+			narrow = append(narrow, l)
 		} else if s.open() && at >= w.flushAt {
 			for _, writes := range l.board(at) {
 				departures = append(departures, departure{stream: s, writes: writes})
@@ -175,6 +181,10 @@ func (w *writer) board() (departures []departure, ended []*pending) {
 		}
 		// Otherwise a frame from the node brings the next chance.
 		blocked = blocked || l.waiting() && l.stream.open() && (at < w.flushAt || l.restingBytes > 0)
+	}
+	departures = append(departures, boardInTurn(narrow, crowdBytes, at)...)
+	for _, l := range narrow {
+		ended = append(ended, l.expire(at, &w.client.options)...)
 	}
 	if lingering && at >= w.flushAt {
 		w.flushedAt, w.flushAt = at, max(at+wideStep, nextRipe)

@@ -28,7 +28,7 @@ type lane struct {
 
 	restingBytes int64 // of refused writes, as of restedAt
 	restedAt     time.Duration
-	decidedAt    time.Duration // when the node last decided a write
+	decidedAt    time.Duration // when the node last decided a write, or had none only since the link was full
 	failure      verdict       // the last since then, if any
 
 	// The node has a use for writes from openAt until closeAt, and again after reopenAt at the latest.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"io"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -34,6 +35,65 @@ func TestQuickAnswersWidenAStreamWhateverTheSizeOfItsValues(t *testing.T) {
 			if narrow := s.narrowBytes > 0; narrow != wantNarrow {
 				t.Errorf("values of %d bytes, answered after %v: messages have %d bytes", valueBytes, took, s.messageBytes())
 			}
+		}
+	}
+}
+
+func TestAWriteThatWasTooSlowToArriveIsTriedOnANarrowStream(t *testing.T) {
+	p, sentAt := new(pending), now()-flightTimeout-time.Second
+	p.startedAt = sentAt
+	s := &stream{heardAt: now(), unansweredBytes: 1 << 20, flights: []*flight{{sentAt: sentAt, writes: []*pending{nil, p}}}}
+	if s.narrow(); s.narrowBytes != firstNarrowBytes || !p.record(verdict{reason: Unreachable}, DefaultWritePatience) {
+		t.Errorf("messages have %d bytes, and the write has %v of patience left", s.narrowBytes, p.deadline(DefaultWritePatience)-now())
+	}
+}
+
+func TestNarrowStreamsWidenTogether(t *testing.T) {
+	w := &writer{lanes: map[string]*lane{}}
+	quick, other := &stream{narrowBytes: 2 * firstNarrowBytes, heardAt: time.Minute}, &stream{narrowBytes: minNarrowBytes, flights: []*flight{{}}}
+	w.lane("quick").stream, w.lane("other").stream = quick, other
+	if w.widenAll(quick); other.narrowBytes != minNarrowBytes {
+		t.Errorf("a stream that is kept waiting has messages of %d bytes", other.narrowBytes)
+	}
+	other.flights = nil
+	if w.widenAll(quick); other.narrowBytes != quick.narrowBytes {
+		t.Errorf("got messages of %d bytes, want %d", other.narrowBytes, quick.narrowBytes)
+	}
+}
+
+func TestNarrowStreamsTakeTurnsOnTheLink(t *testing.T) {
+	w := &writer{client: &Client{options: Options{WritePatience: DefaultWritePatience}}, lanes: map[string]*lane{}}
+	for url, narrowBytes := range map[string]int64{"a": firstNarrowBytes, "b": firstNarrowBytes, "c": minNarrowBytes, "wide": 0} {
+		l := w.lane(url)
+		l.stream = &stream{conn: io.Discard, credit: 1, narrowBytes: narrowBytes, sending: true}
+		for range 3 {
+			p := new(pending)
+			p.Value = make([]byte, 200_000)
+			l.add(p, now())
+		}
+	}
+	turns := map[*stream]bool{}
+	for range 3 {
+		w.flushAt = 0
+		departures, _ := w.board()
+		if len(departures) != 2 || departures[0].stream.narrowBytes != 0 || turns[departures[1].stream] {
+			t.Fatalf("got %d messages, want one for the wide stream and one for a narrow one that has had no turn", len(departures))
+		}
+		turns[departures[1].stream] = true
+		for _, d := range departures {
+			w.launch(d.stream, d.writes, nil)
+		}
+		w.flushAt = 0
+		if more, _ := w.board(); len(more) > 0 {
+			t.Fatalf("%d messages left on a full link", len(more))
+		}
+		for url, l := range w.lanes {
+			if l.stream.narrowBytes > 0 && l.decidedAt < departures[1].stream.usedAt {
+				t.Errorf("the wait of %s for the link uses its patience", url)
+			}
+		}
+		for _, d := range departures {
+			d.stream.flights, d.stream.unansweredBytes = nil, 0
 		}
 	}
 }

@@ -110,7 +110,7 @@ func (g *manyRead) start(ctx context.Context, indexes []int) {
 	for _, held := range byNode {
 		requests := (len(held) + most - 1) / most
 		for some := range slices.Chunk(held, (len(held)+requests-1)/requests) {
-			g.group.Go(func() error { return g.prove(ctx, some) })
+			g.group.Go(func() error { return g.prove(ctx, some, 1) })
 		}
 	}
 }
@@ -137,13 +137,13 @@ func (r *read) likelyHolder(key []byte) *node {
 	return nil
 }
 
-// prove asks for the keys at indexes. Whoever answers may hold only some of them,
-// and then the rest start again.
-func (g *manyRead) prove(ctx context.Context, indexes []int) error {
-	if err := g.turns.Acquire(ctx, 1); err != nil {
+// prove asks for the keys at indexes, once it has so many of the turns. Whoever answers may
+// hold only some of them, and then the rest start again.
+func (g *manyRead) prove(ctx context.Context, indexes []int, turns int64) error {
+	if err := g.turns.Acquire(ctx, turns); err != nil {
 		return err
 	}
-	defer g.turns.Release(1)
+	defer g.turns.Release(turns)
 	cuts := g.cuts.Load()
 	if len(indexes) > g.mostKeys() {
 		g.start(ctx, indexes)
@@ -165,6 +165,11 @@ func (g *manyRead) prove(ctx context.Context, indexes []int) error {
 		return fetchBinary[httpwire.Parts](ctx, c, n, httpwire.PathKeys, q, body)
 	}
 	err := a.run(ctx, c)
+	if codeOf(err) == httpwire.Overloaded && turns < maxPartRequests && len(indexes) < len(g.Keys) {
+		// The load may be this call's own, so the request is put again with none beside it.
+		g.group.Go(func() error { return g.prove(ctx, indexes, maxPartRequests) })
+		return nil
+	}
 	if errors.Is(err, errChoked) && len(indexes) > 1 {
 		raise(&g.cuts, cuts+1)
 		g.start(ctx, indexes)

@@ -33,7 +33,8 @@ func MinEpoch(epoch uint64) ReadOption {
 	return func(r *read) { r.raiseFloor(epoch) }
 }
 
-// FromNode asks one node's own replica, once, and nobody else.
+// FromNode asks one node's own replica, once, and nobody else. GetMany repeats only
+// what its own requests may have kept the node from answering.
 func FromNode(url string) ReadOption {
 	return func(r *read) { r.nodeURL = &url }
 }

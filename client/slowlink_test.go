@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -134,5 +136,47 @@ func TestAShortRangeIsPutAgainOnASlowLink(t *testing.T) {
 	}
 	if records != 1 {
 		t.Errorf("got %d records, want 1", records)
+	}
+}
+
+func TestALargeValueIsReadAgainWithoutHedgesOnASlowLink(t *testing.T) {
+	t.Parallel()
+	value := strings.Repeat("v", 200_000)
+	for name, get := range map[string]func(*client.Client, []byte) (*client.Answer, error){
+		"Get": func(c *client.Client, key []byte) (*client.Answer, error) { return c.Get(t.Context(), key) },
+		"StartGet": func(c *client.Client, key []byte) (answer *client.Answer, err error) {
+			done := make(chan struct{})
+			c.StartGet(t.Context(), key, func(a *client.Answer, e error) { answer, err = a, e; close(done) })
+			<-done
+			return answer, err
+		},
+	} {
+		f := newFake(t, map[string]string{"a": value})
+		c := f.client(client.Options{ReadTimeout: 3 * time.Second})
+		must(c.Get(t.Context(), []byte("z")))
+		for _, n := range f.nodes {
+			// Each node's first copy shares the link with the others', and crawls.
+			var sent atomic.Bool
+			n.set(faults{pass: func(w http.ResponseWriter, r *http.Request, body []byte) {
+				if r.URL.Path == httpwire.PathKey && !sent.Swap(true) {
+					trickling(100_000).pass(w, r, body)
+					return
+				}
+				_, _ = w.Write(body)
+			}})
+		}
+		if answer, err := get(c, []byte("a")); err != nil || string(answer.Value) != value {
+			t.Errorf("%s: got %v, want the value", name, err)
+		}
+	}
+}
+
+func TestAReadThatRunsOutOfTimeDoesNotBlameANodeWithoutTheShard(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, nil)
+	f.setAll(faults{stall: httpwire.PathKey})
+	f.nodes[3].set(faults{})
+	if _, err := f.client(client.Options{ReadTimeout: 3 * time.Second}).Get(t.Context(), []byte("a")); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("got %v, want a timeout", err)
 	}
 }

@@ -52,13 +52,13 @@ type stream struct {
 	undated   bool // such a search has failed
 	// narrowBytes, unless zero, is the size of its messages; see uplink.go.
 	narrowBytes int64
-	silent      bool // it was ended for that
+	besideBytes int64 // that other narrow streams had unanswered at its last turn
 }
 
 // A flight is one message of writes.
 type flight struct {
 	sentAt     time.Duration
-	loadBytes  int64      // that were unanswered then, its own included
+	loadBytes  int64      // that were unanswered on its link then, its own included
 	writes     []*pending // nil once answered or recalled
 	bytes      []int32    // of credit; zero once answered
 	unanswered int
@@ -153,6 +153,12 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	}
 
 	w.mu.Lock()
+	if s.overdue(now()) {
+		if s.narrowBytes > 0 {
+			l.failure = verdict{reason: Unreachable}
+		}
+		s.narrow()
+	}
 	ended := s.takeIf(every, verdict{reason: Unreachable, detail: fmt.Sprintf("%s: %v", l.url, err)})
 	if !opened {
 		// Nothing was sent, so this counts as an attempt that certainly failed.
@@ -162,10 +168,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 			p.last = v
 		}
 	}
-	if s.silent {
-		s.narrowBytes = s.narrower()
-	}
-	if s.narrowBytes > 0 && !errors.Is(err, errIdle) {
+	if s.narrowBytes > 0 && (l.waiting() || !errors.Is(err, errIdle)) {
 		w.narrow[l.url] = s.narrowBytes
 	}
 	s.conn, s.flights, l.stream = nil, nil, nil
@@ -204,9 +207,17 @@ type streamDialer struct {
 func newStreamDialer(settings *tls.Config) streamDialer {
 	settings.DynamicRecordSizingDisabled = true
 	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	// A connection that is only closed goes on sending what the system holds of it, which can fill a slow link for long.
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dialer.DialContext(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetLinger(0) // It fails only if the connection has.
+		}
+		return conn, err
+	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: dialer.DialContext,
+			Proxy: http.ProxyFromEnvironment, DialContext: dial,
 			// A connection that is not upgraded is not kept.
 			TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
 			MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
@@ -268,9 +279,13 @@ func (w *writer) endWhenIdle(s *stream) {
 func (w *writer) hear(l *lane, s *stream, progress *httpwire.Progress) error {
 	w.mu.Lock()
 	s.heardAt, s.credit = now(), int64(min(max(progress.CreditBytes, 1), math.MaxInt32))
+	narrowBytes := s.narrowBytes
 	answered, err := l.takeAnswered(progress.Runs, s.heardAt)
+	if s.narrowBytes != narrowBytes {
+		w.widenAll(s)
+	}
 	l.noteRest(time.Duration(progress.RestMillis)*time.Millisecond, s.heardAt)
-	if l.waiting() {
+	if l.waiting() || narrowBytes > 0 {
 		w.wakeToFlush()
 	}
 	w.holdForRoot(l, s, progress.Epoch)
@@ -301,6 +316,9 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 			}
 			if p := f.writes[i]; p != nil {
 				p.last, answered = v, append(answered, p)
+				if s.narrowBytes > 0 && v.outcome == Refused {
+					p.startedAt += max(0, at-f.sentAt-quickFlight) // A node refuses at once, so that time was the link's.
+				}
 			}
 			bytes += int64(f.bytes[i])
 			f.writes[i], f.bytes[i] = nil, 0
@@ -322,7 +340,7 @@ func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
 		f.bytes[i], p.left = int32(p.Size()), true
 		s.unansweredBytes += int64(f.bytes[i])
 	}
-	f.loadBytes = s.unansweredBytes
+	f.loadBytes = s.unansweredBytes + s.besideBytes
 	if len(s.flights) == 0 {
 		s.heardAt = f.sentAt // The node had no reason to speak until now.
 	}

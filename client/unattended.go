@@ -79,6 +79,6 @@ func (u *unattended[T]) attend(wait time.Duration) {
 	go func() {
 		limited, cancel := context.WithTimeout(u.ctx, u.client.options.ReadTimeout-(now()-u.began))
 		defer cancel()
-		u.done(orEnded(u.ctx, u.await(limited, wait)))
+		u.done(u.orInTurn(u.ctx, orEnded(u.ctx, u.await(limited, wait))))
 	}()
 }

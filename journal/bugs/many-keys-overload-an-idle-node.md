@@ -1,5 +1,5 @@
 # `get --keys-from` with `--node` overloads a small idle node by itself, and fails
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the core
 
@@ -10,4 +10,9 @@ So an operator cannot check what one replica holds. Without `--node` the same re
 **Cause.** `GetMany` (`client/many.go`) sends 32 requests of 128 keys at a time. Their replies pass the node's `allowance` (`node/api`), a sixteenth of its budget, for which nobody queues.
 With `FromNode` each request is made once, so one refusal ends the whole call.
 
-**Test.** The tester's script, among the known issues. The control leaves out `--node`.
+**Fix.** One of a call's requests that is refused as `overloaded` is put again with none of the others beside it. Only a refusal of that ends the call.
+The TypeScript client has four requests under way, and already asks again.
+
+**Test.** `TestGetManyDoesNotFailForItsOwnLoad`, and the tester's script.
+
+**Cost.** The refused requests go one at a time. A call to nodes that others overload fails one request later.

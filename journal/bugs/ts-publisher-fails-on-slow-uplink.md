@@ -13,5 +13,4 @@ and after 30 s, so that writes that never left get new ids.
 
 **Test.** `js/test/patience.test.js`, and the tester's script.
 
-**Cost.** The first 12 s on such a link are wasted, and a node that was paused gets fewer writes for some epochs. The writes of those first requests, up to 32 MiB of a call,
-must keep their ids, so any that the link cannot carry in two minutes still end as `unknown`.
+**Cost.** The first 12 s on such a link are wasted, and a node that was paused gets fewer writes for some epochs. [A later fix](ts-large-values-share-a-slow-uplink.md) deals with several nodes, and with ids that ran out.

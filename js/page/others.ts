@@ -3,10 +3,10 @@
 import { Client } from "../src/index.js";
 import { getJSON, NODE_URL } from "./cluster.js";
 
-const NODES_ASKED = 5;
+const NODES_ASKED = 16;
 
-/** What some other nodes say: that they have a later root, that they have none, or nothing. */
-export type Opinion = "later" | "same" | "silent";
+/** What some other nodes say: one has a later root, none has, some have none and the rest are silent, or all are silent. */
+export type Opinion = "later" | "same" | "partial" | "silent";
 
 let known: string[] | undefined;
 
@@ -28,5 +28,8 @@ export async function secondOpinion(registryKey: Uint8Array, epoch: number): Pro
       return "silent";
     }
   }));
-  return (["later", "same"] as const).find((opinion) => opinions.includes(opinion)) ?? "silent";
+  if (opinions.includes("later")) return "later";
+  if (!opinions.includes("same")) return "silent";
+  // Those that answer may be cut off together, and any silent one may be with the sealers.
+  return opinions.includes("silent") ? "partial" : "same";
 }

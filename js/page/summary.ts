@@ -24,7 +24,12 @@ export function showNoSummary(problem: string, stuck: { ageMs: number; others: O
     return;
   }
   const late = `This node has had no new root for ${Math.round(stuck.ageMs / 1000)} s`;
-  const verdicts = { later: `${late}, and others have: it is cut off`, same: sealingStopped(stuck.ageMs), silent: `${late}, and no other node answers` };
+  const verdicts = {
+    later: `${late}, and others have: it is cut off`,
+    same: sealingStopped(stuck.ageMs),
+    partial: `${late}, and some nodes do not answer: sealing has stopped, or this site is cut off`,
+    silent: `${late}, and no other node answers`,
+  };
   showVerdict("bad", verdicts[stuck.others]);
 }
 

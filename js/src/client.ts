@@ -13,6 +13,7 @@ import { faultOf, RangeScan } from "./range.js";
 import { encodeReceipt, type Evidence } from "./receipt.js";
 import { Relays } from "./relays.js";
 import type { WitnessPolicy } from "./rootlog.js";
+import { Turns } from "./turns.js";
 import { Verifier } from "./verifier.js";
 import { Watcher, type WatchSource } from "./watch.js";
 
@@ -132,6 +133,7 @@ export class Client {
   readonly nodes: Nodes;
   /** @internal */
   readonly log: Follower;
+  private readonly turns = new Turns();
 
   private constructor(
     nodes: Nodes,
@@ -176,10 +178,10 @@ export class Client {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
-    return this.nodes.ask(options.signal, async (node) => {
+    return this.turns.run(options.signal, () => this.nodes.ask(options.signal, async (node) => {
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
-    });
+    }));
   }
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */

@@ -2,7 +2,7 @@
 
 /// <reference types="node" />
 import type { Agent } from "node:https";
-import { decides, post, type Verdict, type Verdicts } from "./primaries.js";
+import { decides, post, type Routes, Upload, type Verdict, type Verdicts } from "./primaries.js";
 import { MAX_GROUP_WRITES, type Signed, type Signer } from "./signing.js";
 import { QUICK_MS, Uplink } from "./uplink.js";
 
@@ -12,16 +12,26 @@ const PROOF_BYTES = 384;
 const LINGER_MS = 100;
 /** It is enough for one request in each LINGER_MS, all through the wait for a seal. */
 const MAX_REQUESTS = 32;
+/** No request starts while the link has yet to take this much of the earlier ones. A write that has begun to leave has two minutes to arrive. */
+const MAX_UNSENT_BYTES = 512 << 10;
 /** A write that has waited this long is handed back, to be signed anew before its id is too old. */
 const MAX_WAIT_MS = 30_000;
-/** A lane that has not been used for this long forgets that its link was slow. */
+/** A link that no narrow lane has used for this long is no longer taken for slow. */
 const IDLE_MS = 50_000;
+/** If no narrow lane has had an answer for this long, it is not waiting for a turn that keeps their writes. */
+const DEAD_LINK_MS = 20_000;
+
+/** A write that is to be sent. */
+export interface Item extends Signed {
+  /** A node may hold a copy, so its id cannot be renewed, and it goes before those whose ids can. */
+  urgent: boolean;
+}
 
 /** How one attempt at a write ended. */
 export interface Ending {
   write: Signed;
   verdict: Verdict;
-  /** How long it waited for its turn while the node decided other writes. */
+  /** How long it only waited for its turn. */
   excusedMs: number;
 }
 
@@ -36,20 +46,43 @@ interface Parcel {
 }
 
 interface Lane {
-  waiting: Parcel[];
-  requests: number;
+  url: string;
+  /** The urgent writes that wait, and the others, each in the order in which they came. */
+  queues: [Parcel[], Parcel[]];
+  requests: Set<Upload>;
   link: Uplink;
-  usedAt: number;
   /** When the node last decided a write. */
   decidedAt: number;
   timer?: NodeJS.Timeout;
 }
 
-/** Removes the first count writes that wait. */
-function take(lane: Lane, count: number): Parcel[] {
-  const parcels = lane.waiting.splice(0, count);
-  for (const parcel of parcels) parcel.excusedMs = Math.max(0, lane.decidedAt - parcel.queuedAt);
+const waits = (lane: Lane) => lane.queues.some((queue) => queue.length > 0);
+
+const empty = (lane: Lane) => lane.queues.flatMap((queue) => queue.splice(0));
+
+/** Reports whether the lane's own requests leave room for another. */
+function hasRoom({ requests }: Lane): boolean {
+  return requests.size < MAX_REQUESTS && [...requests].reduce((total, { unsentBytes }) => total + unsentBytes, 0) < MAX_UNSENT_BYTES;
+}
+
+/** Excuses the time that parcels have waited until then. */
+function excuse(parcels: Parcel[], until = performance.now()): Parcel[] {
+  for (const parcel of parcels) parcel.excusedMs = Math.max(0, until - parcel.queuedAt);
   return parcels;
+}
+
+/** Removes the writes of the next request, and returns them with their size. */
+function board(lane: Lane): [Parcel[], number] {
+  let [total, bytes] = [0, 0];
+  const parcels = lane.queues.flatMap((queue) => {
+    let count = 0;
+    for (const { write: { statement: { key, value } } } of queue) {
+      if (total === MAX_GROUP_WRITES || bytes >= lane.link.requestBytes) break;
+      [count, total, bytes] = [count + 1, total + 1, bytes + key.length + (value?.length ?? 0) + PROOF_BYTES];
+    }
+    return queue.splice(0, count);
+  });
+  return [excuse(parcels), bytes];
 }
 
 function report(ended: [Parcel, Verdict][]): void {
@@ -58,14 +91,23 @@ function report(ended: [Parcel, Verdict][]): void {
   for (const [hear, endings] of byListener) hear(endings);
 }
 
-/** Ends the attempts of the first count writes that wait, which have not left. */
-function handBack(lane: Lane, count: number, detail: string): void {
-  report(take(lane, count).map((parcel) => [parcel, { outcome: "refused", reason: "unreachable", detail }]));
+const unsent = (detail: string | undefined): Verdict => ({ outcome: "refused", reason: "unreachable", detail });
+
+/** Ends the attempts of writes that have not left, and excuses their wait until then. */
+function handBack(parcels: Parcel[], detail: string, until?: number): void {
+  report(excuse(parcels, until).map((parcel) => [parcel, unsent(detail)]));
 }
 
 /** The writes that wait for each node, or are on their way to it. */
 export class Lanes {
   private readonly lanes = new Map<string, Lane>();
+  private readonly crowd = new Set<Uplink>();
+  /** The narrow lanes that wait for the link, in the order of their turns. */
+  private readonly turns = new Set<Lane>();
+  /** When a narrow lane was last used. */
+  private narrowAt = 0;
+  /** When the first narrow request left of those that have gone unanswered since the last answer to one. */
+  private silentSince = Infinity;
 
   constructor(
     private readonly agent: Agent,
@@ -74,38 +116,66 @@ export class Lanes {
   ) {}
 
   /** Makes one attempt at some writes, and reports each one's end once, as soon as it is known. */
-  send(url: string, writes: readonly Signed[], hear: Listener): void {
+  send(url: string, writes: readonly Item[], hear: Listener): void {
     const now = performance.now();
     let lane = this.lanes.get(url);
-    if (!lane || (lane.requests + lane.waiting.length === 0 && now - lane.usedAt > IDLE_MS)) {
-      this.lanes.set(url, (lane = { waiting: [], requests: 0, link: new Uplink(), usedAt: now, decidedAt: 0 }));
-    }
-    for (const write of writes) lane.waiting.push({ write, queuedAt: now, excusedMs: 0, hear });
-    this.schedule(url, lane);
+    if (!lane) this.lanes.set(url, (lane = { url, queues: [[], []], requests: new Set(), link: new Uplink(this.crowd), decidedAt: 0 }));
+    if (now - this.narrowAt > IDLE_MS && this.turns.size === 0) for (const way of this.crowd) way.resize(0);
+    for (const write of writes) lane.queues[write.urgent ? 0 : 1].push({ write, queuedAt: now, excusedMs: 0, hear });
+    this.schedule(lane);
   }
 
-  private schedule(url: string, lane: Lane): void {
-    lane.usedAt = performance.now();
-    if (lane.waiting.length === 0) {
-      if (lane.requests === 0 && !lane.link.narrow) this.lanes.delete(url);
+  /** Hands back the writes that wait for another node than their primary. */
+  follow(routes: Routes): void {
+    for (const lane of this.lanes.values()) {
+      const moved: Parcel[] = [];
+      const stays = (parcel: Parcel) => routes.primaryOf(parcel.write.statement.key) === lane.url || !moved.push(parcel);
+      lane.queues = [lane.queues[0].filter(stays), lane.queues[1].filter(stays)];
+      handBack(moved, "its shard has another primary");
+    }
+  }
+
+  private schedule(lane: Lane): void {
+    if (lane.link.narrow) this.narrowAt = performance.now();
+    if (!waits(lane)) {
+      if (lane.requests.size === 0 && !lane.link.narrow && this.lanes.get(lane.url) === lane) this.lanes.delete(lane.url);
       return;
     }
     lane.timer ??= setTimeout(() => {
       lane.timer = undefined;
-      const fresh = lane.waiting.findIndex(({ queuedAt }) => performance.now() - queuedAt < MAX_WAIT_MS);
-      handBack(lane, fresh < 0 ? Infinity : fresh, "the link had no room for it in time");
-      while (lane.waiting.length > 0 && lane.requests < MAX_REQUESTS && !lane.link.full) void this.request(url, lane);
-    }, lane.requests > 0 ? LINGER_MS : 0);
+      if (lane.link.narrow) this.turns.add(lane);
+      else this.drain(lane);
+      this.takeTurns();
+    }, lane.requests.size > 0 ? LINGER_MS : 0);
   }
 
-  private async request(url: string, lane: Lane): Promise<void> {
-    let [count, bytes] = [0, 0];
-    for (const { write: { statement: { key, value } } } of lane.waiting) {
-      bytes += key.length + (value?.length ?? 0) + PROOF_BYTES;
-      if (++count === MAX_GROUP_WRITES || bytes >= lane.link.requestBytes) break;
+  /** Lets narrow lanes send. None passes one that waits for the link, or one with small requests might never send. */
+  private takeTurns(): void {
+    for (const lane of this.turns) {
+      if (waits(lane) && lane.link.full) return;
+      this.turns.delete(lane);
+      this.drain(lane);
+      if (waits(lane) && lane.link.full) this.turns.add(lane);
     }
-    const parcels = take(lane, count);
+  }
+
+  private drain(lane: Lane): void {
+    const [, renewable] = lane.queues;
+    const fresh = renewable.findIndex(({ queuedAt }) => performance.now() - queuedAt < MAX_WAIT_MS);
+    // Their patience starts anew, or the pauses between such waits would use it up.
+    handBack(renewable.splice(0, fresh < 0 ? Infinity : fresh), "the link had no room for it in time", Infinity);
+    while (waits(lane) && hasRoom(lane) && !lane.link.full) void this.request(lane);
+  }
+
+  private async request(lane: Lane): Promise<void> {
+    const [parcels, bytes] = board(lane);
     const owed = new Map(parcels.entries());
+    const passage = lane.link.enter(bytes);
+    const { sentAt } = passage;
+    // A node refuses as soon as it has the request, so on a narrow link the time before that was the link's.
+    let crossedMs = 0;
+    const crossingMs = ({ outcome, reason }: Verdict) =>
+      passage.narrowBytes > 0 && outcome === "refused" && reason !== "unreachable" ? (crossedMs = Math.max(0, performance.now() - sentAt - QUICK_MS)) : 0;
     const hear = (verdicts: Verdicts) => {
       const ended: [Parcel, Verdict][] = [];
       for (const [index, verdict] of verdicts) {
@@ -113,19 +183,40 @@ export class Lanes {
         if (!parcel) continue;
         owed.delete(index);
         ended.push([parcel, verdict]);
+        parcel.excusedMs += crossingMs(verdict);
         if (decides(verdict)) lane.decidedAt = performance.now();
       }
       report(ended);
     };
-    const [passage, sentAt] = [lane.link.enter(bytes), performance.now()];
-    lane.requests++;
-    const rest = await post(this.agent, url, this.signer.encode(parcels.map(({ write }) => write)), passage.uploadMs, this.closed, hear);
-    lane.requests--;
-    const [answered, tookMs] = [owed.size < count || rest.reason !== "unreachable", performance.now() - sentAt];
-    lane.link.leave(passage, answered, tookMs);
-    report(Array.from(owed.values(), (parcel) => [parcel, rest]));
-    // A backlog would take minutes to fail in small requests, and another node may lead by now.
-    if (passage.narrowBytes > 0 && lane.decidedAt < sentAt && (!answered || tookMs >= QUICK_MS)) handBack(lane, Infinity, "the node has stopped taking writes");
-    this.schedule(url, lane);
+    const upload = new Upload(this.signer.encode(parcels.map(({ write }) => write)), () => {
+      this.schedule(lane);
+    });
+    lane.requests.add(upload);
+    const rest = await post(this.agent, lane.url, upload, passage.uploadMs, this.closed, hear);
+    lane.requests.delete(upload);
+    const [answered, tookMs] = [owed.size < parcels.length || rest.reason !== "unreachable", performance.now() - sentAt];
+    lane.link.leave(passage, answered);
+    report(Array.from(owed, ([index, parcel]) => {
+      parcel.excusedMs += crossingMs(rest);
+      if (rest.outcome === "refused") return [parcel, rest];
+      if (upload.began(index)) {
+        // The time that a large value was given to cross would leave it none for the node's successor.
+        if (tookMs > passage.uploadMs + QUICK_MS) parcel.excusedMs += passage.uploadMs;
+        return [parcel, rest];
+      }
+      // It has only waited behind the others, unless the connection was lost at once.
+      if (tookMs >= QUICK_MS) parcel.excusedMs += tookMs;
+      return [parcel, unsent(rest.detail)];
+    }));
+    // A backlog would take minutes to fail in small requests, so it fails as if it had been in this one.
+    if (passage.narrowBytes > 0 && lane.decidedAt < sentAt && (!answered || tookMs >= QUICK_MS)) {
+      handBack(empty(lane), "the node has stopped taking writes", sentAt + crossedMs);
+    }
+    if (passage.narrowBytes > 0) this.silentSince = answered ? Infinity : Math.min(this.silentSince, sentAt);
+    if (passage.narrowBytes > 0 && performance.now() - this.silentSince > DEAD_LINK_MS) {
+      for (const other of this.turns) handBack(empty(other), "no node answers", this.silentSince);
+    }
+    this.schedule(lane);
+    this.takeTurns();
   }
 }

@@ -1,8 +1,10 @@
 // Finds the primary of each key, and sends it writes over TLS. It runs in Node.js only.
 
 /// <reference types="node" />
-import type { IncomingMessage } from "node:http";
-import { Agent, request } from "node:https";
+import type { ClientRequest, IncomingMessage } from "node:http";
+import { Agent, request, type RequestOptions } from "node:https";
+import { connect, type Socket } from "node:net";
+import type { Duplex } from "node:stream";
 import { TLSSocket } from "node:tls";
 import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
 import { Reader } from "./encoding.js";
@@ -15,6 +17,7 @@ const REQUEST_TIMEOUT_MS = 12_000;
 /** A node that is paused accepts connections, and this leaves a write time for its successor. */
 const HANDSHAKE_TIMEOUT_MS = 4000;
 const MAX_REPLY_BYTES = 1 << 20;
+const PIECE_BYTES = 32 << 10;
 
 /** The API's errors that a node gives only before it has taken any of a request's writes. */
 const REFUSALS = ["bad_input", "too_large", "forbidden", "overloaded", "recovering", "unavailable"];
@@ -72,9 +75,22 @@ export class Routes {
   }
 }
 
+/** The TCP connection under each one of TLS. */
+const beneath = new WeakMap<object, Socket>();
+
+/** Its connections can be reset. One that is only closed goes on sending what the system holds of it, which can fill a slow link for long. */
+class ResettableAgent extends Agent {
+  override createConnection(options: RequestOptions): Duplex | null | undefined {
+    const socket = connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true });
+    const secure = super.createConnection({ ...options, socket } as RequestOptions);
+    if (secure) beneath.set(secure, socket);
+    return secure;
+  }
+}
+
 /** Returns connections that show a publisher's certificate, and accept any node of the registry under any host name. */
 export function newAgent(ca: string, cert: string, key: string): Agent {
-  return new Agent({
+  return new ResettableAgent({
     ca, cert, key, rejectUnauthorized: true, keepAlive: true, minVersion: "TLSv1.3",
     checkServerIdentity: (_, { subjectaltname = "" }) =>
       subjectaltname.split(", ").some((name) => name.startsWith("URI:shardroot://v1/node/")) ? undefined : new Error("the server is not a node"),
@@ -102,24 +118,68 @@ function readFrames(body: Uint8Array, hear: (verdicts: Verdicts) => void): Uint8
   return body;
 }
 
+/** The body of a request. It leaves a piece at a time, so it is known which of its writes no node can have seen. */
+export class Upload {
+  private readonly body: Uint8Array;
+  private readonly starts: number[] = [];
+  private sentBytes = 0;
+
+  /** Takes a part for each write, and calls `done` once the system has taken all of them. */
+  constructor(
+    parts: Uint8Array[],
+    private readonly done: () => void,
+  ) {
+    this.body = concat(parts);
+    parts.reduce((start, part) => (this.starts.push(start), start + part.length), 0);
+  }
+
+  get unsentBytes(): number {
+    return this.body.length - this.sentBytes;
+  }
+
+  /** Reports whether any of the write with this index was given to the connection. */
+  began(index: number): boolean {
+    return (this.starts[index] ?? 0) < this.sentBytes;
+  }
+
+  /** Sends the rest. */
+  send(to: ClientRequest): void {
+    const piece = this.body.subarray(this.sentBytes, this.sentBytes + PIECE_BYTES);
+    this.sentBytes += piece.length;
+    if (this.unsentBytes === 0) to.end(piece, this.done);
+    else {
+      to.write(piece, (error) => {
+        if (!error && !to.destroyed) this.send(to);
+      });
+    }
+  }
+}
+
 /**
  * Makes one attempt at the writes in body, which has uploadMs more than usual. It reports
- * the node's verdicts as they come, and returns the one on all other writes.
+ * the node's verdicts as they come, and returns the one on all other writes that began to leave.
  */
-export async function post(agent: Agent, url: string, body: Uint8Array, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
+export async function post(agent: Agent, url: string, body: Upload, uploadMs: number, closed: AbortSignal, hear: (verdicts: Verdicts) => void): Promise<Verdict> {
   let unread = EMPTY;
   let socket: unknown;
+  let posted: ClientRequest | undefined;
   let handshake: NodeJS.Timeout | undefined;
+  const late = new AbortController();
+  const timer = setTimeout(() => {
+    beneath.get(socket as object)?.resetAndDestroy();
+    late.abort();
+  }, REQUEST_TIMEOUT_MS + uploadMs);
   // A request leaves only after a handshake, which may have been an earlier request's.
   const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
   let rest: Verdict;
   try {
     closed.throwIfAborted();
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
-      const sent = request(`${url}/v1/writes`, { method: "POST", agent, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS + uploadMs) }, resolve);
+      const headers = { "Content-Length": body.unsentBytes };
+      const sent = (posted = request(`${url}/v1/writes`, { method: "POST", agent, headers, signal: late.signal }, resolve));
       sent.on("error", reject).on("socket", (given) => (socket = given));
       handshake = setTimeout(() => mayHaveLeft() || sent.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
-      sent.end(body);
+      body.send(sent);
     });
     let size = 0;
     for await (const chunk of response as AsyncIterable<Uint8Array>) {
@@ -137,5 +197,8 @@ export async function post(agent: Agent, url: string, body: Uint8Array, uploadMs
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
   clearTimeout(handshake);
+  clearTimeout(timer);
+  // A node may answer early, and what has not left by now must never leave.
+  if (body.unsentBytes > 0) posted?.destroy();
   return rest;
 }

@@ -12,8 +12,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type BytesOrText, concat, fromHex, HASH_BYTES, isBytes, MAX_KEY_BYTES, MAX_VALUE_BYTES, toBigInt, toBytes, toHex, uint } from "./bytes.js";
 import { parseConfig, type PublisherConfig } from "./config.js";
 import { Epochs } from "./epochs.js";
-import { Client } from "./index.js";
-import { type Ending, Lanes } from "./lanes.js";
+import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
+import { type Ending, type Item, Lanes } from "./lanes.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
 import { decides, newAgent, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
@@ -28,6 +28,8 @@ const GROUP_BYTES = 4 << 20;
 const GROUPS_AT_ONCE = 8;
 /** A map is kept for at least this long, however many writes fail. */
 const MIN_ROUTES_AGE_MS = 300;
+/** The refusals of a node that is starting or busy, or of a front before it. */
+const PASSING = /^(recovering|overloaded|unavailable|http_50[234])$/;
 
 export type { PublisherConfig };
 
@@ -69,7 +71,8 @@ interface Pending {
   inDoubt: boolean;
   /** A node may hold a signed copy, so the id must stay: a dishonest primary could apply one copy under each. */
   left: boolean;
-  /** How long it has waited behind writes that a node decided. That is no failure, and uses none of its patience. */
+  wasSigned: boolean;
+  /** How long it has only waited for its turn. That is no failure, and uses none of its patience. */
   excusedMs: number;
   last: Verdict;
 }
@@ -88,7 +91,14 @@ function pendingOf(write: Write): Pending {
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
   const condition = ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
-  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, excusedMs: 0, last: { outcome: "refused" } };
+  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, excusedMs: 0, last: { outcome: "refused" } };
+}
+
+/** Gives a write that has never left a newer id. */
+function renew(p: Pending, epoch: number): void {
+  // With the old nonce, a node that got other writes of its old group could rebuild its proof, and apply it under both ids.
+  if (p.wasSigned) p.statement.nonce = randomBytes(SHORT_BYTES);
+  p.statement.epoch = epoch;
 }
 
 /**
@@ -101,6 +111,12 @@ function record(p: Pending, v: Verdict, signedEpoch: number): void {
   p.last = unconfirmed ? { outcome: "unknown", reason: "unconfirmed", detail: `the primary named epoch ${epoch}, and no node showed that it is signed` } : v;
   p.left ||= v.outcome !== "refused" || v.reason !== "unreachable";
   p.inDoubt ||= p.last.outcome === "unknown" && p.last.reason !== "id_too_old";
+}
+
+/** Reports whether some node failed only by being away, busy or not ready. */
+function mayPass(error: unknown): boolean {
+  return error instanceof NoAnswerError && error.failures.some(({ error }) =>
+    error instanceof RefusedError ? PASSING.test(error.code) : !(error instanceof VerificationError || error instanceof StaleRootError));
 }
 
 function resultOf({ statement, inDoubt, last }: Pending): WriteResult {
@@ -159,7 +175,7 @@ export class Publisher {
    */
   async write(writes: readonly Write[]): Promise<WriteResult[]> {
     const pending = parseList("the writes", writes).map(pendingOf);
-    await this.epochs.refresh();
+    await this.ready();
     const groups = groupsOf(pending);
     const work = async () => {
       for (const group of groups) await this.persist(group);
@@ -174,6 +190,19 @@ export class Publisher {
     this.agent.destroy();
   }
 
+  /** Gets a root for request ids. Nodes that are away or starting get the time that a write would give them. */
+  private async ready(): Promise<void> {
+    for (const until = performance.now() + this.patienceMs; ; ) {
+      try {
+        await this.epochs.refresh();
+        return;
+      } catch (error) {
+        if (!mayPass(error) || performance.now() >= until) throw error;
+      }
+      await sleep(MAX_PAUSE_MS / 2);
+    }
+  }
+
   /** Attempts the writes of one group until each is decided or out of time. None waits for another's attempt to end. */
   private async persist(writes: Pending[]): Promise<void> {
     const started = performance.now();
@@ -183,6 +212,7 @@ export class Publisher {
     const ended = (some: Pending[]) => {
       const waited = performance.now() - started;
       for (const p of some) {
+        p.excusedMs = Math.min(p.excusedMs, waited);
         const { last, inDoubt, excusedMs } = p;
         const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && waited - excusedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (again) due.push(p);
@@ -202,13 +232,20 @@ export class Publisher {
     }
   }
 
+  private async fetchRoutes(): Promise<Routes | undefined> {
+    const routes = await Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined);
+    if (routes) this.lanes.follow(routes);
+    return routes;
+  }
+
   /** Starts an attempt at each write, and passes each to `ended` once, when `last` says how it went. */
   private async attempt(writes: Pending[], ended: (some: Pending[]) => void): Promise<void> {
-    const fetching = (this.routes ??= Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined));
+    const fetching = (this.routes ??= this.fetchRoutes());
     const routes = await fetching;
     // A signed write expires two minutes after its id's epoch, so that is chosen as late as can be.
     if (writes.some((p) => !p.left)) await this.epochs.refresh().catch(() => undefined);
-    for (const p of writes) if (!p.left) p.statement.epoch = this.epochs.signed;
+    for (const p of writes) if (!p.left && p.statement.epoch !== this.epochs.signed) renew(p, this.epochs.signed);
+    for (const p of writes) p.wasSigned = true;
     const signed = this.signer.sign(writes.map((p) => p.statement), randomBytes(SHORT_BYTES));
     const end = (some: Pending[]) => {
       // Whatever a node says, it may not be the primary: it may be cut off, or named by a false map. So another seed is asked.
@@ -228,12 +265,12 @@ export class Publisher {
         return p;
       }));
     };
-    const byPrimary = new Map<string, Signed[]>();
+    const byPrimary = new Map<string, Item[]>();
     const unrouted: Pending[] = [];
     for (const [i, p] of writes.entries()) {
       const url = routes?.primaryOf(p.statement.key);
       if (url === undefined) unrouted.push(p);
-      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push(signed[i] as Signed);
+      else (byPrimary.get(url) ?? byPrimary.set(url, []).get(url))?.push({ ...(signed[i] as Signed), urgent: p.left });
     }
     for (const [url, some] of byPrimary) this.lanes.send(url, some, (endings) => void hear(endings));
     for (const p of unrouted) p.last = { outcome: "refused", reason: routes ? "not_primary" : "unreachable" };

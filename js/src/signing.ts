@@ -3,7 +3,7 @@
 /// <reference types="node" />
 import { createHash, createPrivateKey, createPublicKey, hkdfSync, type KeyObject, sign, X509Certificate } from "node:crypto";
 import { concat, EMPTY, fromHex, toBytes, uint } from "./bytes.js";
-import { list, varint, withLength } from "./encoding.js";
+import { varint, withLength } from "./encoding.js";
 
 /** The most writes under one signature. */
 export const MAX_GROUP_WRITES = 4096;
@@ -97,11 +97,12 @@ export class Signer {
     });
   }
 
-  /** Encodes a request to /v1/writes with any of the writes that this signer signed. */
-  encode(writes: readonly Signed[]): Uint8Array {
+  /** Encodes a request to /v1/writes with any of the writes that this signer signed, in one part for each. */
+  encode(writes: readonly Signed[]): Uint8Array[] {
     const numbers = new Map<Uint8Array, number>();
-    const items = writes.map(({ statement, group, index, path }, i) => {
-      const parts = [varint(statement.epoch), termsOf(statement), withLength(statement.key), withLength(statement.value ?? EMPTY)];
+    return writes.map(({ statement, group, index, path }, i) => {
+      const parts = i === 0 ? [varint(2), varint(writes.length)] : [];
+      parts.push(varint(statement.epoch), termsOf(statement), withLength(statement.key), withLength(statement.value ?? EMPTY));
       parts.push(varint(numbers.get(group) ?? numbers.size));
       if (!numbers.has(group)) {
         parts.push(varint(0), numbers.size === 0 ? this.identity : EMPTY, group);
@@ -110,6 +111,5 @@ export class Signer {
       const kept = sharedEnd(path, writes[i - 1]?.path ?? EMPTY);
       return concat([...parts, varint(index), varint(kept), withLength(path.subarray(0, path.length - kept))]);
     });
-    return concat([varint(2), list(items)]);
   }
 }

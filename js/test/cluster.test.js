@@ -148,6 +148,23 @@ test("a slow link costs time, not the call", async (t) => {
   assert.deepEqual([answered(client.verifier.checkReceipt(many.receipt())), pairs(client.verifier.checkReceipt(range.receipt()))], [SOME, RECORDS.slice(7, 1007)]);
 });
 
+test("reads of keys that choke each other take turns", async (t) => {
+  // While several replies of proofs are under way, none ends.
+  const underWay = new Set();
+  const front = createServer(async (request, response) => {
+    if (request.url.startsWith("/v1/key?")) underWay.add(response.on("close", () => underWay.delete(response)));
+    const reply = await fetch(cluster.urls[0] + request.url);
+    response.writeHead(reply.status).write(Buffer.from(await reply.arrayBuffer()));
+    await new Promise((resolve) => setTimeout(resolve, 200));
+    if (underWay.size < 2) response.end();
+  });
+  await once(front.listen(0, "127.0.0.1"), "listening");
+  t.after(() => front.close().closeAllConnections());
+  const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
+  const answers = await Promise.all(RECORDS.slice(7, 11).map(({ key }) => client.get(key, { epoch: loaded })));
+  assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), RECORDS.slice(7, 11).map(({ value }) => value));
+});
+
 test("an option that would be ignored is refused", async () => {
   const client = await connect();
   for (const options of [{ reverse: true }, { keysOnly: "false" }, { after: "A1" }, "A"]) await assert.rejects(client.range(options), RangeError);

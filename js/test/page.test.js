@@ -98,6 +98,17 @@ describe("the status page", { skip: noBrowser }, () => {
     assert.deepEqual(await lookUp("unseen"), ["Record proven", "میU+200CخواهمU+000D\naU+3164U+00A0U+FE0FU+2028 \ufffd"]);
   });
 
+  test("thousands of reads at once all succeed", async (t) => {
+    const { page } = await open(t);
+    const failures = await page.evaluate(async (node) => {
+      const { Client } = await import(`${node}/ui/shardroot.js`);
+      const client = await Client.create({ registryKey: (await (await fetch(`${node}/v1/registry-key`)).json()).registry_key, nodes: [node], timeoutMs: 120_000 });
+      const ends = await Promise.allSettled(Array.from({ length: 2000 }, (_, i) => client.get(`k${i}`)));
+      return ends.flatMap(({ reason }) => reason?.message ?? []);
+    }, cluster.urls[0]);
+    assert.equal(failures.length, 0, failures[0]);
+  });
+
   test("a long value can be read to its end, and saved", async (t) => {
     const { page, lookUp } = await open(t);
     assert.deepEqual(await lookUp("long"), ["Record proven", LONG]);
@@ -124,7 +135,10 @@ describe("the status page", { skip: noBrowser }, () => {
     const others = (answer) => (route) => (own(route) ? refuse("future_epoch")(route) : answer(route));
     root = others((route) => route.continue());
     await shows("#verdict", /it is cut off$/);
-    root = others((route) => route.fulfill({ json: reply, headers: { "Access-Control-Allow-Origin": "*" } }));
+    const behind = (route) => route.fulfill({ json: reply, headers: { "Access-Control-Allow-Origin": "*" } });
+    root = others((route) => (route.request().url().startsWith(cluster.urls[1]) ? behind(route) : route.abort()));
+    await shows("#verdict", /or this site is cut off$/);
+    root = others(behind);
     await shows("#verdict", /^Sealing has stopped/);
 
     // The node itself judges the name, which is changed here as if the registry had been.

@@ -12,19 +12,82 @@ const outcomes = (results) => [...new Set(results.map((r) => r.outcome))];
 const records = (count) => Array.from({ length: count }, (_, i) => ({ key: `k${i}`, value: "v".repeat(1000) }));
 const two = [{ key: "a", value: "" }, { key: "z", value: "" }];
 
+/** Returns a publisher for two shards, which meet at "m", with the primaries that a function names. */
+async function ofTwoShards(t, log, primaries) {
+  const seed = await serve((url) => url.pathname !== "/v1/map" ? log.answer(url) : { body: {
+    version: 1,
+    nodes: primaries().map((p, i) => ({ id: i + 1, url: seed.url, write_url: p.url })),
+    routes: ["", "6d"].map((lo, i) => ({ lo_hex: lo, primary: i + 1, members: [i + 1] })),
+  } });
+  t.after(seed.close);
+  return publisherOf(t, configOf(log, [seed.url]));
+}
+
 describe("patience", { concurrency: true }, () => {
   test("a refused write is tried again while another primary is silent", async (t) => {
     const log = new TestLog().seal(2);
     let [requests, retried] = [0];
     const retry = new Promise((resolve) => (retried = resolve));
     const primaries = [await servePrimary(t, () => (++requests === 1 ? limited : (retried(), seal(log)))), await servePrimary(t, () => retry.then(() => seal(log)))];
-    const seed = await serve((url) => url.pathname !== "/v1/map" ? log.answer(url) : { body: {
-      version: 1,
-      nodes: primaries.map((p, i) => ({ id: i + 1, url: seed.url, write_url: p.url })),
-      routes: ["", "6d"].map((lo, i) => ({ lo_hex: lo, primary: i + 1, members: [i + 1] })),
-    } });
-    t.after(seed.close);
-    assert.deepEqual(outcomes(await (await publisherOf(t, configOf(log, [seed.url]))).write(two)), ["sealed"]);
+    assert.deepEqual(outcomes(await (await ofTwoShards(t, log, () => primaries)).write(two)), ["sealed"]);
+  });
+
+  test("writes that wait for a paused node go to its successor", async (t) => {
+    const log = new TestLog().seal(2);
+    let held;
+    const holding = new Promise((resolve) => (held = resolve));
+    const [paused, next] = [await servePrimary(t, () => void held()), await servePrimary(t, () => seal(log))];
+    let primary = paused;
+    const publisher = await ofTwoShards(t, log, () => [primary, primary]);
+    const calls = [publisher.write(records(200))];
+    await holding;
+    // The next connection gets no handshake, which narrows the lane while the first request fills it.
+    paused.server.removeAllListeners("connection").on("connection", (socket) => t.after(() => socket.destroy()));
+    calls.push(publisher.put("second", "v"));
+    await sleep(6000);
+    primary = next;
+    assert.deepEqual(outcomes((await Promise.all(calls)).flat()), ["sealed"]);
+  });
+
+  test("large values for nodes that were silent take turns on the link", async (t) => {
+    const log = new TestLog().seal(2);
+    let [requests, underWay, most] = [0, 0, 0];
+    const treat = async (_, response) => {
+      if (++requests <= 2) return void (await sleep(3500), response.destroy());
+      most = Math.max(most, ++underWay);
+      await sleep(1500);
+      underWay--;
+      return seal(log);
+    };
+    const primaries = [await servePrimary(t, treat), await servePrimary(t, treat)];
+    const publisher = await ofTwoShards(t, log, () => primaries);
+    assert.deepEqual(outcomes(await publisher.write(two.map(({ key }) => ({ key, value: "v".repeat(300_000) })))), ["sealed"]);
+    assert.equal(most, 1);
+  });
+
+  test("writes that the link never took are not in doubt", async (t) => {
+    const { publisher, primary } = await scripted(t, seal, { patienceMs: 0 });
+    primary.server.removeAllListeners("request").on("request", (request) => request.socket.destroy());
+    const results = await publisher.write(Array.from({ length: 32 }, (_, i) => ({ key: `k${i}`, value: "v".repeat(128 << 10) })));
+    assert.deepEqual(outcomes(results), ["unknown", "refused"]);
+  });
+
+  test("a write that gets a newer id gets another nonce", async (t) => {
+    const ids = [];
+    const { log, publisher, primary } = await scripted(t, (log, _, id) => ids.push(id) && seal(log));
+    // Nothing leaves, so the nonce is seen where it is signed.
+    const [accept] = primary.server.listeners("connection");
+    primary.server.removeAllListeners("connection").on("connection", (socket) => socket.destroy());
+    const [sign, nonces] = [publisher.signer.sign.bind(publisher.signer), new Map()];
+    publisher.signer.sign = (statements, salt) => {
+      nonces.set(statements[0].epoch, Buffer.from(statements[0].nonce).toString("hex"));
+      if (nonces.size === 1) log.seal(1);
+      else primary.server.removeAllListeners("connection").on("connection", accept);
+      return sign(statements, salt);
+    };
+    const { outcome, id } = await publisher.put("k", "v");
+    assert.deepEqual([outcome, id.slice(16)], ["sealed", ids[0].nonce]);
+    assert.equal(new Set(nonces.values()).size, nonces.size);
   });
 
   test("a refused write is tried again while another in its request is undecided", async (t) => {

@@ -26,8 +26,8 @@ test("signatures match the vectors", async () => {
     })), fromHex(group.salt));
     // Node's ECDSA signatures are random, so the voucher alone may differ.
     const withoutVoucher = (request) => request.replace(new RegExp(`${vectors.write_key}.*?${group.salt}`), "");
-    assert.equal(withoutVoucher(toHex(signer.encode(signed))), withoutVoucher(group.request));
-    assert.ok(toHex(signer.encode(signed)).includes(vectors.write_key));
+    assert.equal(withoutVoucher(toHex(Buffer.concat(signer.encode(signed)))), withoutVoucher(group.request));
+    assert.ok(toHex(Buffer.concat(signer.encode(signed))).includes(vectors.write_key));
   }
 });
 

@@ -36,6 +36,14 @@ test("a seed that only refuses goes to the back, and a refusal that may pass is 
   assert.equal((await (await clientOf(log, [starting])).root()).epoch, 1);
 });
 
+test("a first write waits for nodes that are starting", async (t) => {
+  const log = new TestLog().seal(2);
+  const seed = await serveSeed(t, () => log, (await servePrimary(t, () => seal(log))).url);
+  let recovering = 2;
+  const starting = await serveFor(t, async (url) => (recovering-- > 0 ? refusal("recovering", [], 503) : { body: await (await fetch(seed + url.pathname + url.search)).text() }));
+  assert.equal((await (await publisherOf(t, configOf(log, [starting]))).put("k", "v")).outcome, "sealed");
+});
+
 test("a referral in reply to a POST is followed", async (t) => {
   const log = new TestLog().seal(2);
   let reached = 0;

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"strconv"
 	"sync"
@@ -134,6 +135,8 @@ func (x *exchange) readBody(most int64) ([]byte, error) {
 		// The server reports a body shorter than its Content-Length as another error.
 		if body = body[:len(body)+n]; errors.Is(err, io.EOF) {
 			break
+		} else if errors.Is(err, os.ErrDeadlineExceeded) {
+			return nil, httpwire.Errorf(httpwire.Unavailable, "the body did not come within %v", bodyTimeout)
 		} else if err != nil {
 			return nil, httpwire.Errorf(httpwire.BadInput, "reading the body: %v", err)
 		}

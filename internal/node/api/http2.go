@@ -135,6 +135,7 @@ func (s *http2Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // WriteRefusal answers a request that reaches no Server.
 func WriteRefusal(w http.ResponseWriter, refusal *httpwire.Error) {
 	w.Header().Set("Content-Type", httpwire.TypeJSON)
+	w.Header()["Access-Control-Allow-Origin"] = anyOrigin
 	w.WriteHeader(refusal.Code.HTTPStatus())
 	_ = json.NewEncoder(w).Encode(refusal) // Only a client that has gone fails it.
 }

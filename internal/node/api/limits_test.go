@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -69,4 +70,21 @@ func TestOverloadIsRefusedAndPasses(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Publishers take bad_input as final.
+func TestABodyThatComesTooSlowlyMayBeSentAgain(t *testing.T) {
+	x := &exchange{r: httptest.NewRequest(http.MethodPost, httpwire.PathWrites, iotest.ErrReader(os.ErrDeadlineExceeded))}
+	_, err := x.readBody(100)
+	if refusal, ok := errors.AsType[*httpwire.Error](err); !ok || refusal.Code != httpwire.Unavailable {
+		t.Errorf("got %v, want unavailable", err)
+	}
+}
+
+func TestABrowserMayReadAnEarlyRefusal(t *testing.T) {
+	w := httptest.NewRecorder()
+	WriteRefusal(w, errPortFull)
+	if got := w.Header().Get("Access-Control-Allow-Origin"); got != "*" {
+		t.Errorf("got the origin %q, want *", got)
+	}
 }

@@ -23,7 +23,7 @@ const identity = (() => {
   return { key: readFileSync(key, "utf8"), cert: readFileSync(cert, "utf8") };
 })();
 
-/** Returns the number of writes in a request, and the epoch of the first one's id. */
+/** Returns the number of writes in a request, and the epoch and nonce of the first one's id. */
 function readRequest(body) {
   let at = 1;
   const next = () => {
@@ -32,7 +32,7 @@ function readRequest(body) {
       if (body[at++] < 128) return value;
     }
   };
-  return { count: next(), epoch: next() };
+  return { count: next(), epoch: next(), nonce: body.toString("hex", at, at + 16) };
 }
 
 /** Encodes one verdict on the writes with some indexes. */

@@ -160,7 +160,7 @@ import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex
 
 // page/others.ts
 import { Client } from "./shardroot.js";
-var NODES_ASKED = 5;
+var NODES_ASKED = 16;
 var known;
 async function otherNodeURLs() {
   const map2 = known ? void 0 : await getJSON("v1/map").catch(() => void 0);
@@ -177,7 +177,9 @@ async function secondOpinion(registryKey, epoch) {
       return "silent";
     }
   }));
-  return ["later", "same"].find((opinion) => opinions.includes(opinion)) ?? "silent";
+  if (opinions.includes("later")) return "later";
+  if (!opinions.includes("same")) return "silent";
+  return opinions.includes("silent") ? "partial" : "same";
 }
 
 // page/roots.ts
@@ -397,7 +399,12 @@ function showNoSummary(problem, stuck2) {
     return;
   }
   const late = `This node has had no new root for ${Math.round(stuck2.ageMs / 1e3)} s`;
-  const verdicts = { later: `${late}, and others have: it is cut off`, same: sealingStopped(stuck2.ageMs), silent: `${late}, and no other node answers` };
+  const verdicts = {
+    later: `${late}, and others have: it is cut off`,
+    same: sealingStopped(stuck2.ageMs),
+    partial: `${late}, and some nodes do not answer: sealing has stopped, or this site is cut off`,
+    silent: `${late}, and no other node answers`
+  };
   showVerdict("bad", verdicts[stuck2.others]);
 }
 function verdictOf({ shards, nodes, sealers, root_age_ms }) {
