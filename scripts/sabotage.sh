@@ -400,6 +400,12 @@ guard "withholding a root from a node that no log has" internal/sealer TestANewc
 guard "the roll's doubt of an emptied node" internal/sealer TestAnEmptyNodeDoesNotAnswer \
 	internal/sealer/rollcall.go 'if emptied {' 'if false {'
 
+guard "the roll's doubt of a lost node" internal/sealer TestALostNodeDoesNotAnswer \
+	internal/sealer/rollcall.go 'emptied = emptied || !s.offRoll(n, shown)' ''
+
+guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
+	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
+
 guard "half of the nodes beside a dead sealer" internal/sealer TestAStaleTwinAndAnOldDisk \
 	internal/sealer/rollcall.go ' && answered >= len(awaited)' ''
 
@@ -486,6 +492,9 @@ guard "the check of a sealer's missed cuts" internal/node/reads TestNothingFalse
 
 guard "dropping a sealer's cosignatures" internal/node/reads TestASealersCosignatures \
 	internal/node/reads/roots.go 'signed.Cosignatures = nil' ''
+
+guard "a watch's wait for a silent holder of its epoch" client TestRefusalsDoNotMakeAWatchSkip \
+	client/shortcut.go 's.slowerWay == nil || !s.slowerWay(commonFailure(s.failures))' 'len(s.failures) == 0'
 
 guard "the bound on a node's messages" internal/net/transport TestNoMessageToOrFromANode \
 	internal/net/transport/conn.go 'peer.IsSealer() && t.config' 'peer.IsSealer() || t.config'
