@@ -327,7 +327,7 @@ func TestABadSectorGoesOnlyOnceItsRecordsAreStoredAgain(t *testing.T) {
 	repairTo(t, s, source, sealed)
 	// Nor must the table vouch for its own replacement, if only the fold's reads of it fail.
 	d.bad = func(path string) error {
-		if strings.Contains(string(debug.Stack()), "checkNewest") {
+		if stack := string(debug.Stack()); strings.Contains(stack, "checkNewest") || strings.Contains(stack, "checkPast") {
 			return nil
 		}
 		return bad(path)
