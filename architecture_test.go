@@ -163,7 +163,8 @@ func TestStateMachinesHaveNoGoroutineSocketOrClock(t *testing.T) {
 	clock := regexp.MustCompile(`^time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
 	for name, p := range inLayer(t, packages(t), "State machines") {
 		for _, imported := range p.imports {
-			if first, _, _ := strings.Cut(imported, "/"); first == "net" || first == "os" {
+			// net/netip only parses and compares addresses.
+			if first, _, _ := strings.Cut(imported, "/"); first == "net" && imported != "net/netip" || first == "os" {
 				t.Errorf("%s imports %s", name, imported)
 			}
 		}
