@@ -188,6 +188,25 @@ func TestAMisledSealerIsCorrectedAndNotBelieved(t *testing.T) {
 	})
 }
 
+// The daemon visits those that are missing, which is how one that shuts the leader out is corrected.
+func TestALeaderMissesAMisledSealerUntilItIsCorrected(t *testing.T) {
+	eachSeatSeed(t, func(w *world) {
+		misled, _ := w.mislead()
+		w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+			relay, ok := m.(*wire.Relay)
+			return ok && relay.Seats != nil && to == misled.ID
+		}
+		w.run(10 * time.Second)
+		if missing := w.leader().Missing(); !slices.Equal(missing, []wire.Peer{misled.ID}) {
+			w.Errorf("missing = %v, want %v", missing, misled.ID)
+		}
+		w.corrects(misled)
+		if missing := w.leader().Missing(); len(missing) > 0 {
+			w.Errorf("after the correction, missing = %v", missing)
+		}
+	})
+}
+
 func TestAMisledSealerDoesNotMisleadOneThatStarts(t *testing.T) {
 	eachSeatSeed(t, func(w *world) {
 		misled, victim := w.mislead()

@@ -3,6 +3,7 @@ package daemon
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/crypto/commitment/committest"
+	"github.com/shardroot/shardroot/internal/crypto/rootlog"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer/seating"
 	"github.com/shardroot/shardroot/verify"
@@ -92,5 +94,91 @@ func TestAFalseWordOnANodesAddressKeepsItsPortsAndIsUndone(t *testing.T) {
 	g.learn([]wire.PeerInfo{self})
 	if got := restart(t, g).current().Self; got != self {
 		t.Errorf("after the true word, self = %v, want %v", got, self)
+	}
+}
+
+func signer(n byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{n}, ed25519.SeedSize))
+}
+
+// succeeded returns the key of a registry that was founded by the signers a, b and 2, and
+// that key after signer 3 has taken the third seat.
+func succeeded(t *testing.T, a, b byte) (first, next *verify.RegistryKey) {
+	public := func(n byte) ed25519.PublicKey { return signer(n).Public().(ed25519.PublicKey) }
+	setup := committest.New(t, committest.Small())
+	first, err := verify.NewRegistryKey(setup.Params, setup.VerifyingKey, []ed25519.PublicKey{public(a), public(b), public(2)})
+	check(t, err)
+	succession := verify.Succession{Epoch: 9, Sealers: []ed25519.PublicKey{public(a), public(b), public(3)}}
+	for _, n := range []byte{a, b} {
+		signature, err := rootlog.SignSuccession(first, signer(n), succession.Epoch, succession.Sealers)
+		check(t, err)
+		succession.Signatures = append(succession.Signatures, signature)
+	}
+	next, err = first.Succeed(succession)
+	check(t, err)
+	return first, next
+}
+
+// seatsWith returns three seats, of which the last is as given.
+func seatsWith(key byte, tenure uint32) []wire.PeerInfo {
+	return []wire.PeerInfo{{ID: wire.Sealer(1), Key: wire.Hash{10}}, {ID: wire.Sealer(2), Key: wire.Hash{11}}, {ID: wire.Sealer(3), Key: wire.Hash{key}, Tenure: tenure}}
+}
+
+func foundingGate(t *testing.T, key *verify.RegistryKey) *gate {
+	g, err := newGate(&registry.Process{
+		Dir: t.TempDir(), Self: wire.PeerInfo{ID: wire.Node(1)}, Settings: wire.Settings{RegistryKey: key.Bytes(), Sealers: seatsWith(12, 0)},
+	}, slog.New(slog.DiscardHandler))
+	check(t, err)
+	return g
+}
+
+func TestARestartLeavesALieOpenToCorrectionAndKeepsThat(t *testing.T) {
+	first, next := succeeded(t, 0, 1)
+	lie, truth := seating.Sign(first, seatsWith(99, 1000), signer(2)), seating.Sign(next, seatsWith(13, 1), signer(0))
+	g := foundingGate(t, first)
+	restartWith := func(want *wire.Introduction) {
+		t.Helper()
+		g.learn(nil)
+		if g = restart(t, g); !slices.Equal(g.seats.Seats(), want.Sealers) {
+			t.Fatalf("seats = %v, want %v", g.seats.Seats(), want.Sealers)
+		}
+	}
+	check(t, g.seats.Hear(lie))
+	restartWith(lie)
+	if err := g.seats.Hear(truth); !errors.Is(err, seating.ErrMisled) {
+		t.Fatalf("got %v, want ErrMisled", err)
+	}
+	restartWith(truth)
+	if g.seats.Hear(lie) == nil {
+		t.Error("the retired sealer was believed again")
+	}
+	restartWith(truth)
+}
+
+func TestOnlyASuccessorInItsOwnRegistryRetiresASealer(t *testing.T) {
+	first, next := succeeded(t, 0, 1)
+	theirFirst, theirNext := succeeded(t, 4, 5) // Its third seat even has the same signers.
+	for name, c := range map[string]struct {
+		neighbours *verify.RegistryKey
+		word       *wire.Introduction
+		signer     byte
+		retired    bool
+	}{
+		"a successor":                  {first, seating.Sign(next, seatsWith(13, 1), signer(3)), 2, true},
+		"itself at another address":    {first, seating.Sign(first, seatsWith(12, 1), signer(0)), 2, false},
+		"another seat's successor":     {first, seating.Sign(next, seatsWith(13, 1), signer(3)), 1, false},
+		"another registry's successor": {theirFirst, seating.Sign(theirNext, seatsWith(13, 1), signer(3)), 2, false},
+	} {
+		g, neighbour := foundingGate(t, first), foundingGate(t, c.neighbours)
+		check(t, neighbour.seats.Hear(c.word))
+		neighbour.learn(nil)
+		word, err := restart(t, neighbour).current().Heard()
+		check(t, err)
+		if err := g.seats.Hear(word); (err == nil) != (c.neighbours == first) {
+			t.Errorf("%s: got %v", name, err)
+		}
+		if got := g.seats.Retired(signer(c.signer)); got != c.retired {
+			t.Errorf("%s: retired = %v", name, got)
+		}
 	}
 }
