@@ -169,6 +169,7 @@ func (s *Sealer) hearLog(from wire.Peer, m *wire.Consensus) {
 	}
 	if !drop {
 		s.group.Receive(from, m)
+		s.meet(from, m)
 	}
 }
 

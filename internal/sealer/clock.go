@@ -3,6 +3,7 @@ package sealer
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -107,6 +108,7 @@ func (s *Sealer) clockOffsets() (offsets []string) {
 
 func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
 	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Whole: s.whole, Kept: s.kept}
+	answer.Heard = slices.Sorted(maps.Keys(s.heardAt))
 	if s.whole {
 		answer.Epoch = s.ledger.Epoch
 	}

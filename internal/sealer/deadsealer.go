@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
-	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -20,18 +19,53 @@ const knockInterval = time.Second
 type knocking struct {
 	knockAt      time.Duration
 	knockRunning bool
+	// met has who last spoke to this boot from each seat.
+	met map[wire.Peer]holder
+}
+
+// A holder is one run of a sealer, with its seat's tenure as it knew that.
+type holder struct {
+	boot   wire.SealerBoot
+	tenure uint32
+}
+
+// meet notes the sender of a message that the log has had, unless a later boot has replaced it.
+func (s *Sealer) meet(from wire.Peer, m *wire.Consensus) {
+	seat := slices.Index(s.group.Sealers, from)
+	if m.Boots[seat] != s.group.Boots()[seat] {
+		return
+	}
+	h := holder{m.Boots[seat], s.met[from].tenure}
+	if seat < len(m.Tenures) {
+		h.tenure = max(h.tenure, m.Tenures[seat])
+	}
+	s.met[from] = h
+}
+
+// hasMet reports whether the present holder of p's seat has spoken to this boot in its newest one. If not, giving
+// it up costs nothing: it was named as lost, or has yet to start, or cannot be admitted without this sealer anyway.
+func (s *Sealer) hasMet(p wire.Peer) bool {
+	h, ok := s.met[p]
+	seat := s.ledger.Seat(p)
+	return ok && h.boot == s.group.Boots()[seat] && h.tenure >= s.ledger.Sealers[seat].Tenure
 }
 
 // endable returns a sealer whose boot may be ended, or zero. The two that are left must settle the roll call which follows.
 func (s *Sealer) endable() wire.Peer {
 	silent, left := s.group.Endable()
-	if _, heard := s.heardAt[silent]; heard || !s.whole || !s.checkIns[left].Whole || s.checkIns[left].Asked < s.calledAt {
+	other := s.checkIns[left]
+	if !s.whole || !other.Whole || other.Asked < s.calledAt {
+		return 0
+	}
+	// One that reaches either of them would start over at once, and each end costs an election.
+	if _, heard := s.heardAt[silent]; heard || slices.Contains(other.Heard, silent) {
 		return 0
 	}
 	return silent
 }
 
-// endDeadSealer ends the boot of a silent sealer if a successor is invited, or if its machine says that it does not run.
+// endDeadSealer ends the boot of a silent sealer if it has no part in the log as it is, if a successor
+// is invited, or if its machine says that it does not run.
 func (s *Sealer) endDeadSealer() {
 	if s.knockRunning || s.env.Now() < s.knockAt {
 		return
@@ -40,7 +74,11 @@ func (s *Sealer) endDeadSealer() {
 	if p == 0 {
 		return
 	}
-	if slices.ContainsFunc(s.ledger.Invitations, func(i ledger.Invitation) bool { return i.Place.ID == p && i.Place.Key == wire.Hash{} }) {
+	if !s.hasMet(p) {
+		s.endBoot(p, "it has not spoken to this sealer since a start or a change of its seat")
+		return
+	}
+	if s.ledger.SuccessorInvited(p) {
 		s.endBoot(p, "a successor is invited")
 		return
 	}

@@ -217,6 +217,8 @@ type CheckIn struct {
 	Kept  uint64 // the newest epoch that it knows to be on some node's disk
 	// Lost has those that the sender's operator has called gone for good, while a roll call lasts.
 	Lost []Peer
+	// Heard has the sealers that are not silent for the sender.
+	Heard []Peer
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -231,6 +233,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Kept)
 	codec.Each(c, &m.Lost, codec.Uint[Peer])
+	codec.Each(c, &m.Heard, codec.Uint[Peer])
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without

@@ -14,8 +14,6 @@ import (
 // That is safe even if the third is alive: it then starts over. See journal/bugs/restart-during-replacement-k16.md.
 
 type ending struct {
-	// met has the last boot in which each peer spoke to this one.
-	met map[wire.Peer]wire.SealerBoot
 	// endedIn is the term in which this boot last learnt that another was ended.
 	endedIn uint64
 	// While outlived is the newest boot of outlivedSeat, nothing is committed without this boot.
@@ -29,13 +27,13 @@ type ending struct {
 func ended(b wire.SealerBoot) bool { return b.Count > 0 && b.ID == 0 }
 
 // Endable returns the sealer whose boot this leader could end, and the one that would be left. They are
-// zero unless one of three is silent. One that has not spoken since it started may be alive for the other.
+// zero unless one of three is silent, and has not been ended yet.
 func (g *Group) Endable() (silent, left wire.Peer) {
 	if len(g.Sealers) != 3 || g.Leading() == 0 {
 		return 0, 0
 	}
 	all := g.Silent()
-	if len(all) != 1 || g.met[all[0]] != g.facts.Boots[slices.Index(g.Sealers, all[0])] {
+	if len(all) != 1 || ended(g.facts.Boots[slices.Index(g.Sealers, all[0])]) {
 		return 0, 0
 	}
 	return all[0], g.Sealers[slices.IndexFunc(g.Sealers, func(p wire.Peer) bool { return p != g.Self && p != all[0] })]

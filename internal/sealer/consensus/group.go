@@ -105,7 +105,7 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 	if r.flaw != nil {
 		env.Log().Warn("the sealer's log is missing, unreadable or damaged; it stays as it is, and the sealer catches up from the others before it votes", "err", r.flaw.Error())
 	}
-	g.clockAt, g.roundTrips, g.met = env.Now(), map[wire.Peer]*[4]time.Duration{}, map[wire.Peer]wire.SealerBoot{}
+	g.clockAt, g.roundTrips = env.Now(), map[wire.Peer]*[4]time.Duration{}
 	if err := g.adopt(r); err != nil || g.flaw != nil {
 		return g, err
 	}
@@ -169,9 +169,6 @@ func (g *Group) Receive(from wire.Peer, m *wire.Consensus) {
 	defer g.advance()
 	g.runClock()
 	g.learnBoots(m.Boots)
-	if m.Boots[seat].After(g.met[from]) {
-		g.met[from] = m.Boots[seat]
-	}
 	switch {
 	case m.Boots[seat] != g.facts.Boots[seat]: // The sender has been replaced.
 		g.tellBoots(from, m)

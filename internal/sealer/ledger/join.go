@@ -23,6 +23,7 @@ var ErrNoInvitation = errors.New("the invitation has expired, was made by an ope
 type Invitation struct {
 	Digest wire.Hash
 	// Place has a Key, a new node's ID, and the domain and site that were left out, once the invitation is used.
+	// Until then its Tenure is the one that the seat had when it was made.
 	Place            wire.PeerInfo
 	ExpiresUnixMilli int64
 	By               wire.Grantor // zero if it is from before that was recorded
@@ -65,6 +66,13 @@ func (s *State) Seat(p wire.Peer) int {
 	return slices.IndexFunc(s.Sealers, func(info wire.PeerInfo) bool { return info.ID == p })
 }
 
+// SuccessorInvited reports whether an open invitation was made to replace the sealer that now has p's seat.
+func (s *State) SuccessorInvited(p wire.Peer) bool {
+	return slices.ContainsFunc(s.Invitations, func(i Invitation) bool {
+		return !i.used() && i.Place.ID == p && i.Place.Tenure == s.Sealers[s.Seat(p)].Tenure
+	})
+}
+
 func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) error {
 	place := invite.Place
 	switch {
@@ -84,6 +92,9 @@ func (l *Ledger) invite(invite *wire.Invite, unixMilli int64, by wire.Grantor) e
 		return err
 	}
 	place.Key, place.Tenure = wire.Hash{}, 0
+	if place.ID != 0 {
+		place.Tenure = l.Sealers[l.Seat(place.ID)].Tenure
+	}
 	l.Invitations = with(l.Invitations, Invitation{invite.Digest, place, unixMilli + invite.ValidFor.Milliseconds(), by})
 	return nil
 }
