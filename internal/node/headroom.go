@@ -2,11 +2,9 @@ package node
 
 import (
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
@@ -37,13 +35,22 @@ type claim struct {
 	takenBytes int64
 }
 
-// newClaim returns the claim of a copy of s. It is nil if another member is about as small as
-// this node: the shard then stopped growing in time for both, and must keep its replicas.
-func (n *Node) newClaim(s *shard) *claim {
-	if n.config.MaxShardBytes == 0 || slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
+// stoppedInTime reports whether two members of s are about as small as this node, which may be one
+// of them. A shard takes no puts without one of the two, so it has stopped growing in time for both.
+func (n *Node) stoppedInTime(s *shard) bool {
+	small := 0
+	for _, id := range s.State().Members {
 		p := n.peers.byID[id]
-		return p != nil && p.pulse.MaxShardBytes > 0 && p.pulse.MaxShardBytes <= n.mostShardBytes()
-	}) {
+		if id == n.config.Self || p != nil && p.pulse.MaxShardBytes > 0 && p.pulse.MaxShardBytes <= n.mostShardBytes() {
+			small++
+		}
+	}
+	return small >= 2
+}
+
+// newClaim returns the claim of a copy of s. It is nil if the shard has stopped in time, and so must keep its replicas.
+func (n *Node) newClaim(s *shard) *claim {
+	if n.config.MaxShardBytes == 0 || n.stoppedInTime(s) {
 		return nil
 	}
 	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, s.extent
