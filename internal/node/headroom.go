@@ -98,3 +98,13 @@ func (n *Node) noteOversized(s *shard) {
 	s.Shed(s.storedSeq) // What gathered meanwhile would take the other shards' room.
 	s.oversized, s.retryAt = true, n.env.Now()+oversizedWait
 }
+
+// cannotHold reports whether the node has given up a copy of s that it owes, pinned or newest, for its size.
+func (n *Node) cannotHold(s *shard) bool {
+	for _, c := range s.pins {
+		if c != nil && c.oversized && n.keepsPins(s) && s.Follows() {
+			return true
+		}
+	}
+	return s.oversized
+}

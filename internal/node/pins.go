@@ -33,6 +33,7 @@ type pinnedCut struct {
 	state         wire.ShardState // never changed
 	standing      standing
 	retryAt, wait time.Duration
+	oversized     bool // its copy was given up for want of memory
 }
 
 func (c *pinnedCut) seq() uint64 { return c.state.Cut.Seq }
@@ -232,7 +233,7 @@ func (n *Node) tended(c *pinnedCut, err error) {
 	w := &n.upkeep.pins
 	switch w.tending, w.tendAt = false, 0; {
 	case err == nil:
-		c.standing, c.wait = sound, 0
+		c.standing, c.wait, c.oversized = sound, 0, false
 	case errors.Is(err, store.ErrFolding):
 		c.retryAt = n.env.Now() + pinReview
 	default:
@@ -274,7 +275,10 @@ func (n *Node) copyPin(s *shard, c *pinnedCut) {
 		n.store.Pin(a.state.Shard, seqs)
 		a.err = n.recovery.builder.copyPinned(a, &a.state, true)
 	}, func() {
-		if a.claim.end(false); a.err != nil {
+		if a.claim.end(false); errors.Is(a.err, errOversized) && !c.oversized {
+			n.env.Log().Warn("a shard at a pinned epoch does not fit this node's memory budget, and is not copied", "shard", s.Shard())
+			c.oversized = true
+		} else if a.err != nil {
 			n.env.Log().Debug("a pinned epoch was not copied, and will be tried again", "shard", s.Shard(), "error", a.err)
 		}
 		n.tended(c, a.err)
