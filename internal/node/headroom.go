@@ -14,7 +14,10 @@ import (
 // oversizedWait is how long a node leaves a shard that did not fit, before it looks whether that has shrunk.
 const oversizedWait = 16 * time.Second
 
-var errOversized = errors.New("the shard does not fit this node's memory budget")
+var (
+	errOversized = errors.New("the shard does not fit this node's memory budget")
+	errNoTurn    = errors.New("other copies have the memory that this one needs")
+)
 
 // mostShardBytes is how far copies may take a node past its limit. Writes under way take it about as far.
 func (n *Node) mostShardBytes() int64 { return n.config.MaxShardBytes / 2 * 3 }
@@ -32,6 +35,7 @@ type claim struct {
 	// added returns what the node would need more with a version that has a page of the given size.
 	added      func(v *store.Version, pageBytes int64) int64
 	smallBytes int64 // what may be added in any case
+	mostBytes  int64 // what may be added if there is no other copy
 	takenBytes int64
 }
 
@@ -55,10 +59,11 @@ func (n *Node) newClaim(s *shard) *claim {
 	}
 	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, s.extent
 	countedBytes := max(need.leastCountedBytes, n.store.LargestPageBytes(s.Shard()))
-	return &claim{room: &n.headroom, smallBytes: n.config.MaxShardBytes / 16, added: func(v *store.Version, pageBytes int64) int64 {
+	added := func(v *store.Version, pageBytes int64) int64 {
 		return extentOf(v).bytes(params) - had.bytes(params) +
 			applyCopies*max(0, pageBytes-countedBytes) + max(0, pageBytes-need.LargestPageBytes)
-	}}
+	}
+	return &claim{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
 }
 
 // fits is repair.Target.Fits.
@@ -70,10 +75,14 @@ func (c *claim) fits(v *store.Version, pageBytes int64) error {
 	if addedBytes <= max(c.smallBytes, c.takenBytes) {
 		return nil
 	}
+	if addedBytes > c.mostBytes {
+		c.end(false)
+		return errOversized
+	}
 	allBytes := c.room.takenBytes.Add(addedBytes - c.takenBytes)
 	if c.takenBytes = addedBytes; allBytes > c.room.leftBytes.Load() {
 		c.end(false)
-		return errOversized
+		return errNoTurn
 	}
 	return nil
 }

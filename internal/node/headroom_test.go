@@ -1,0 +1,33 @@
+package node
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/node/store"
+)
+
+func TestOnlyItsOwnSizeMakesACopyTooLarge(t *testing.T) {
+	const leftBytes = 100
+	var room headroom
+	room.leftBytes.Store(leftBytes)
+	begin := func() *claim {
+		return &claim{room: &room, mostBytes: leftBytes, added: func(_ *store.Version, pageBytes int64) int64 { return pageBytes }}
+	}
+	take := func(c *claim, pageBytes int64, want error) {
+		t.Helper()
+		if err := c.fits(nil, pageBytes); !errors.Is(err, want) {
+			t.Fatalf("a page of %d bytes: got %v, want %v", pageBytes, err, want)
+		}
+	}
+	first, second := begin(), begin()
+	take(first, 40, nil)
+	take(second, 40, nil)
+	take(second, 70, errNoTurn)
+	take(first, 70, nil)
+	first.end(true)
+	take(second, 70, errNoTurn)
+	take(second, leftBytes+1, errOversized)
+	room.leftBytes.Store(leftBytes) // A review finds that the first has added nothing.
+	take(second, 70, nil)
+}
