@@ -165,7 +165,7 @@ func (b *builder) repair(a *attempt) error {
 	if target.Supply = nil; b.config.LastResort != nil && b.config.LastResort(state, run) {
 		return nil
 	}
-	a.early = early
+	a.early = early && !errors.Is(errs, errOversized) // It would be as large from a peer that has yet to store it.
 	return errs
 }
 

@@ -108,10 +108,10 @@ func (n *Node) noteOversized(s *shard) {
 	s.oversized, s.retryAt = true, n.env.Now()+oversizedWait
 }
 
-// cannotHold reports whether the node has given up a copy of s that it owes, pinned or newest, for its size.
-func (n *Node) cannotHold(s *shard) bool {
+// tooLarge reports whether a copy of s, pinned or newest, was given up for its size.
+func (s *shard) tooLarge() bool {
 	for _, c := range s.pins {
-		if c != nil && c.oversized && n.keepsPins(s) && s.Follows() {
+		if c != nil && c.oversized {
 			return true
 		}
 	}

@@ -1,5 +1,5 @@
 # A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of outgrown nodes
 
@@ -9,4 +9,7 @@ of the shards had `grown past this node's memory budget`, and set `disk_stuck`. 
 **Cause.** By reading: each [claim](outgrown-node-repairs-past-memory.md) (`newClaim` in `node/headroom.go`) adds four times its large page, and the claims are summed. `weigh` counts three copies for each core, and one more.
 Shards without a quorum are repaired two to a core, so on two cores the claims come to 16 pages where the node will need 7. `noteOversized` then waits 16 s, although the other claims end at once.
 
-**Test.** The tester's script, among the known issues. In the control the node has 1 GiB.
+**Fix.** A shard is too large only if its own claim passes what the last review left. The claims are still summed, since copies under way do hold their pages together.
+But one that fails only for the others is tried again after 300 ms, with no warning, and the node is not stuck.
+
+**Test.** `TestOnlyItsOwnSizeMakesACopyTooLarge`. The tester's script passed four times of four.

@@ -11,7 +11,7 @@ only once it is stored. The same could happen without a restart when the shard l
 
 **Fix.** A repair, or the copy of a pin, weighs the version as it comes: its page list first, and then any page that takes several replies (`node/headroom.go`). It is given up if the node's shards would pass
 their limit by half. The node then leaves that shard, counts as stuck so that its replicas move, and looks again every 16 s. That holds even if the shard has no quorum without it.
-A shard with another member that is about as small is copied in any case, since such nodes pass their limits together, and must be able to mend each other.
+A shard with [two members that are about as small](small-successor-copies-past-memory.md) is copied in any case, since such nodes pass their limits together, and must be able to mend each other.
 
 **Options.** To go by the weights in pulses would delay every repair by a pulse. A source that has just started does not know the sizes of its pages.
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node"
+	"github.com/shardroot/shardroot/internal/sealer"
 )
 
 // tightBytes is a limit that holds a replica of one page, and not one of many.
@@ -227,10 +228,7 @@ func TestANodeRepairsNoShardThatItsMemoryCannotHold(t *testing.T) {
 			small.resume()
 			c.everyReplicaServes()
 			back := away(c, small)
-			var written [][]byte
-			for i := range 120 { // These keys make long fences.
-				written = append(written, fmt.Appendf(nil, "k%01000d", i))
-			}
+			written := longFences(120)
 			c.put(written...)
 			c.seals(10)
 			back()
@@ -241,4 +239,55 @@ func TestANodeRepairsNoShardThatItsMemoryCannotHold(t *testing.T) {
 			c.await("the node to catch up", func() bool { return c.caughtUp(small) && !small.node().Status().Stuck })
 		})
 	}
+}
+
+// longFences returns keys that make long fences.
+func longFences(count int) (list [][]byte) {
+	for i := range count {
+		list = append(list, fmt.Appendf(nil, "k%01000d", i))
+	}
+	return list
+}
+
+// One small member has not kept the shard from growing, so it says nothing of what fits a learner.
+func TestASmallLearnerCopiesNoShardThatASmallMemberHasLeft(t *testing.T) {
+	l := oneShard
+	l.nodes, l.pageRecords, l.memoryBytes = 4, 24, 64<<20
+	l.planner = func(c *cluster) sealer.Planner { return plannerFunc(c.move) }
+	c := scenario(t, l)
+	small, learner := c.nodes[2], c.nodes[3]
+	small.stop()
+	learner.stop()
+	c.put(longFences(120)...)
+	c.seals(10)
+	c.maxShardBytes = tightBytes * 3 / 2
+	small.resume()
+	learner.resume()
+	c.seals(10)
+	c.mover = small.ID
+	c.seals(20)
+	if status := learner.node().Status(); c.outgrown != nil || status.Repairs > 0 || status.FailedRecoveries == 0 {
+		t.Fatalf("the learner has %+v\n%s", c.outgrown, c.describe())
+	}
+}
+
+func TestANodeThatCannotHoldAPinSaysSoUntilThatEnds(t *testing.T) {
+	l := shortWindow()
+	l.pageRecords, l.memoryBytes = 24, 64<<20
+	c := scenario(t, l)
+	small, written := c.nodes[2], longFences(120)
+	small.stop()
+	pin := c.pinNew(written...)
+	c.writeAtOnce(written, deleted)
+	c.seals(10)
+	c.maxShardBytes = tightBytes * 3 / 2
+	small.resume()
+	c.await("the node to catch up", func() bool { return c.caughtUp(small) })
+	if c.seals(10); !small.node().Status().Stuck {
+		t.Fatalf("the node does not ask to be replaced\n%s", c.describe())
+	}
+	c.nodes[0].stop()
+	c.put(keyName(1)) // It still serves the shard.
+	c.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
+	c.await("the node to be fit", func() bool { return !small.node().Status().Stuck })
 }
