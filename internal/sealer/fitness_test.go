@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // This file tests that those who reply, and cannot do their work, are passed over.
@@ -32,6 +34,42 @@ func TestUnreachablePrimaryIsRelievedWhileThePreferredMemberIsDown(t *testing.T)
 	w.await("the grant", time.Second, func() bool { return w.shard(0).Primary == 2 })
 	w.unreachable(2)
 	w.await("node 3 to lead", 6*interval, func() bool { return w.shard(0).Primary == 3 })
+}
+
+// flap has node 1 lose shard 0 as soon as it gets it back, until its next handback is far off.
+func (w *world) flap() {
+	for range 4 {
+		w.nodes[0].down = true
+		w.await("the grant", 2*interval, func() bool { return w.shard(0).Primary != 1 })
+		w.nodes[0].start()
+		w.await("the handback", 30*interval, func() bool { return w.shard(0).Primary == 1 })
+	}
+}
+
+func TestHandbacksThatDidNotLastHoldUpNoOtherMember(t *testing.T) {
+	var prefer bool
+	w := planned(t, func(s *ledger.State, _ *health.Tracker) []ledger.Change {
+		if !prefer {
+			return nil
+		}
+		return []ledger.Change{{Kind: ledger.Prefer, Generation: s.Shard(0).Generation, Node: 3}}
+	})
+	w.flap()
+	prefer = true
+	w.await("node 3 to lead", 8*interval, func() bool { return w.shard(0).Primary == 3 })
+}
+
+func TestHandbacksThatDidNotLastKeepNoUnreachablePrimary(t *testing.T) {
+	w := running(t, 3)
+	w.flap()
+	w.nodes[0].down = true
+	w.await("the grant", 2*interval, func() bool { return w.shard(0).Primary == 2 })
+	w.nodes[0].start()
+	if w.seals(10); w.shard(0).Primary != 2 {
+		t.Fatal("a member whose handbacks do not last got the shard back from a fit primary")
+	}
+	w.unreachable(2)
+	w.await("node 1 to lead", 4*interval, func() bool { return w.shard(0).Primary == 1 })
 }
 
 func TestDrainedPrimaryHandsOverToAMemberThatIsAlwaysLate(t *testing.T) {

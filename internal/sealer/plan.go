@@ -46,7 +46,11 @@ const (
 	maxOutrun = 2
 )
 
-type handback struct{ epoch, gap, outrun uint64 }
+// A handback is a shard's last one.
+type handback struct {
+	to                 wire.Peer
+	epoch, gap, outrun uint64
+}
 
 // A draftPlan is the Planner's work for one seal.
 type draftPlan struct {
@@ -157,6 +161,10 @@ func (s *Sealer) preferAnother(changes []ledger.Change, shard *ledger.Shard) []l
 // member holds the cut that seal leaves the shard at.
 func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *ledger.Seal) []ledger.Change {
 	state, preferred, last := &s.ledger.State, shard.Members[0], s.handbacks[shard.Shard]
+	// The gap speaks against one member alone, and even that one is better than an unfit primary.
+	if last.to != preferred || s.unfitness(shard.Primary) > 0 {
+		last.gap = min(last.gap, minHandbackGap)
+	}
 	if state.Epoch < last.epoch+last.gap {
 		return changes
 	}
@@ -180,7 +188,7 @@ func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *le
 	if !holds {
 		return changes
 	}
-	next := handback{epoch: state.Epoch, gap: minHandbackGap}
+	next := handback{to: preferred, epoch: state.Epoch, gap: minHandbackGap}
 	if state.Epoch < last.epoch+2*last.gap+minHandbackGap {
 		next.gap = min(max(2*last.gap, minHandbackGap), maxHandbackGap)
 	}
