@@ -31,14 +31,21 @@ func (a *app) readLines(path string) (lines []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	if data, err = userfile.Text(data); err != nil {
+	if data, err = userfile.List(data); err != nil {
 		return nil, usageErrorf("%s: %w", path, err)
 	}
 	for line := range strings.Lines(string(data)) {
 		if !utf8.ValidString(line) {
 			return nil, usageErrorf("%s, line %d: it is not UTF-8; save the file as UTF-8, or give raw keys with --hex", path, len(lines)+1)
 		}
-		lines = append(lines, strings.TrimSuffix(line, "\n"))
+		unmarked := strings.TrimLeft(line, userfile.ByteOrderMark)
+		if unmarked != line && !a.hex {
+			return nil, usageErrorf("%s, line %d: it starts with a byte-order mark, as a file does that was joined on; "+
+				"delete the mark, or if it is part of a key, give the keys with --hex", path, len(lines)+1)
+		}
+		if unmarked != "" {
+			lines = append(lines, strings.TrimSuffix(unmarked, "\n"))
+		}
 	}
 	return lines, nil
 }

@@ -33,9 +33,18 @@ func ReadText(path string) ([]byte, error) {
 
 // Text returns the content of a file as if it had been saved in UTF-8, with
 // no byte-order marks and with LF for its line ends. It refuses what is no text.
-func Text(data []byte) ([]byte, error) {
+func Text(data []byte) (text []byte, err error) {
+	data, err = List(data)
+	for line := range bytes.Lines(data) {
+		text = append(text, bytes.TrimLeft(line, ByteOrderMark)...)
+	}
+	return text, err
+}
+
+// List is Text for a file whose lines may start with any character. It drops only the file's first mark.
+func List(data []byte) ([]byte, error) {
 	var text []byte
-	r, err := Decode(bytes.NewReader(data))
+	r, err := Unmarked(bytes.NewReader(data))
 	if err == nil {
 		data, err = io.ReadAll(r)
 	}
@@ -48,7 +57,7 @@ func Text(data []byte) ([]byte, error) {
 	number := 0
 	for whole := range bytes.Lines(data) {
 		number++
-		line := bytes.TrimLeft(bytes.TrimRight(whole, "\r\n"), ByteOrderMark)
+		line := bytes.TrimRight(whole, "\r\n")
 		if StartsUTF16(line) {
 			return nil, fmt.Errorf("a file in UTF-16 starts on line %d; save each as UTF-8 before joining them", number)
 		} else if len(bytes.Trim(line, "\x00")) < len(line) {

@@ -66,6 +66,18 @@ func TestFilesAreReadAsPeopleSaveThem(t *testing.T) {
 	c.Run(t, "", "get", "--keys-from", fileWith(t, "a\n\xe9\n")).want(t, exitUsage, "line 2: it is not UTF-8")
 }
 
+func TestAMarkWithinAListIsNotGuessedAt(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	sh := shell{config: c.ConfigPath()}
+	sh.text(t, 0, "put", "\ufeffb", "v")
+	joined := fileWith(t, "\ufeffa\n\ufeffb\n")
+	c.Run(t, "", "get", "--keys-from", joined).want(t, exitUsage, "line 2: it starts with a byte-order mark")
+	c.Run(t, "", "get", "--keys-from", fileWith(t, "\ufeff\ufeffb\n")).want(t, exitUsage, "line 1: it starts with a byte-order mark")
+	Run(t, "", "init", "--dir", t.TempDir(), "--sample", joined, "a", "b", "c").want(t, exitUsage, "line 2: it starts with a byte-order mark")
+	sh.last(t, 0, "get", "--hex", "--keys-from", fileWith(t, "\ufeff61\n\ufeffefbbbf62\n\ufeff")).want(t, "key", "\ufeffb", "present", true)
+}
+
 func TestRevokeEndsEveryCertificateOfABundleOrNone(t *testing.T) {
 	t.Parallel()
 	c := Start(t)
