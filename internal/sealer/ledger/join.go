@@ -116,7 +116,7 @@ func (l *Ledger) locate(place wire.PeerInfo, unixMilli int64) (wire.PeerInfo, er
 			expected = append(expected, placement.LocationOf(i.Place))
 		}
 	}
-	at, err := placement.Locate(placement.LocationOf(place), l.locations(leftOut), expected)
+	at, err := placement.LocateJoiner(placement.LocationOf(place), l.locations(leftOut), expected)
 	place.Domain, place.Site = at.Domain, at.Site
 	return place, err
 }

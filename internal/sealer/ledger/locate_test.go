@@ -88,3 +88,28 @@ func TestAProcessCannotMoveOntoAHostOfAnotherDomain(t *testing.T) {
 		})
 	}
 }
+
+func TestANewMachineDoesNotInheritTheDomainOfOneThatMovedAway(t *testing.T) {
+	for _, domain := range []string{"own", "old"} {
+		l := started(t)
+		amend(t, l, invite(1, wire.PeerInfo{Addr: "old:1"}), "")
+		amend(t, l, joinWith(1), "")
+		amend(t, l, invite(2, wire.PeerInfo{Addr: "old:2"}), "")
+		moved := l.Nodes[len(l.Nodes)-1].PeerInfo
+		moved.Addr = "new:1"
+		amend(t, l, wire.Amendment{Nodes: []wire.PeerInfo{moved}}, "")
+		amend(t, l, joinWith(2), "now at new")
+		amend(t, l, invite(3, wire.PeerInfo{Addr: "old:3"}), "now at new")
+
+		amend(t, l, invite(4, wire.PeerInfo{Addr: "old:4", Domain: domain}), "")
+		amend(t, l, joinWith(2), "")
+		amend(t, l, joinWith(4), "")
+		amend(t, l, invite(5, wire.PeerInfo{Addr: "old:5"}), "")
+		amend(t, l, joinWith(5), "")
+		for _, n := range l.Nodes[len(l.Nodes)-3:] {
+			if n.Domain != domain {
+				t.Errorf("%s is in the domain %q, want %q", n.Addr, n.Domain, domain)
+			}
+		}
+	}
+}

@@ -64,6 +64,18 @@ func Locate(l Location, settled, expected []Location) (Location, error) {
 	return l, err
 }
 
+// LocateJoiner is Locate in a running registry. There a domain that is named after l's host may
+// be that of a machine which has moved away, and nothing shows whether l is on that machine.
+func LocateJoiner(l Location, settled, expected []Location) (Location, error) {
+	namesDomain := func(o Location) bool { return SameHost(o.Host, l.Host) && o.Domain != "" }
+	namesake := slices.IndexFunc(settled, func(o Location) bool { return SameHost(o.Domain, l.Host) })
+	if namesake >= 0 && l.Domain == "" && !slices.ContainsFunc(slices.Concat(settled, expected), namesDomain) {
+		return l, fmt.Errorf("%q is the failure domain of the machine that is now at %s: invite with --domain and a new name, "+
+			"or with --domain %[1]s if the two may fail together", settled[namesake].Domain, settled[namesake].Host)
+	}
+	return Locate(l, settled, expected)
+}
+
 // CheckMove returns why a process that keeps its domain cannot go from its location to a host, if it cannot. before
 // has all the locations as they were when the moves began, and now as they are. As in Locate, a host
 // with several domains stands in for several machines, and holds nobody to one.
