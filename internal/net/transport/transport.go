@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -159,7 +160,7 @@ func (t *Transport) Serve(l net.Listener) {
 	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
 	if t.config.Host != nil {
-		config.NextProtos = append(config.NextProtos, visitProtocol)
+		config.NextProtos = append(config.NextProtos, visitProtocols...)
 		if t.config.Credential.Identity().Peer().IsSealer() {
 			config.ClientAuth = tls.RequestClientCert // A machine that joins has none.
 		}
@@ -214,7 +215,7 @@ func (t *Transport) admit(socket *tls.Conn) (from wire.Peer, protocol string, er
 		return 0, "", err
 	}
 	state := socket.ConnectionState()
-	if state.NegotiatedProtocol == visitProtocol {
+	if slices.Contains(visitProtocols, state.NegotiatedProtocol) {
 		return 0, visitProtocol, nil
 	}
 	id, err := pki.Remote(&state)

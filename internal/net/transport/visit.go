@@ -20,7 +20,12 @@ import (
 
 // A visit is a connection for one request and its reply, each after its length
 // as a big-endian uint32. It is the way in for those who are not peers.
-const visitProtocol = "shardroot-visit/1"
+const visitProtocol = "shardroot-visit/2"
+
+// The earlier protocol differs only in that its hosts hang up on a request that they cannot decode.
+const earlierVisitProtocol = "shardroot-visit/1"
+
+var visitProtocols = []string{visitProtocol, earlierVisitProtocol}
 
 const (
 	// Anyone may send a request, so it is small and must come soon.
@@ -52,6 +57,9 @@ type Door struct {
 // VisitFirst is Visit for the first of doors that opens or fails, and says which that was. So one
 // that is silent costs only knockGap, and yet the request goes to no more than one.
 func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which int, _ wire.Message, _ error) {
+	if size := len(wire.Append(nil, request)); size > maxVisitRequestBytes {
+		return 0, nil, wire.Failf(wire.Invalid, "the request has %d bytes, and a sealer takes at most %d at once", size, maxVisitRequestBytes)
+	}
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
 	defer cancel()
 	first := knock(ctx, doors)
@@ -59,6 +67,10 @@ func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which 
 		return first.which, nil, first.err
 	}
 	reply, err := converse(ctx, first.socket, request)
+	earlier := first.socket.(*tls.Conn).ConnectionState().NegotiatedProtocol == earlierVisitProtocol
+	if earlier && (errors.Is(err, io.EOF) || errors.Is(err, codec.ErrMalformed)) {
+		err = errNotUnderstood
+	}
 	return first.which, reply, err
 }
 
@@ -80,7 +92,7 @@ func knock(ctx context.Context, doors []Door) opening {
 				return
 			}
 			config := door.TLS.Clone()
-			config.NextProtos = []string{visitProtocol}
+			config.NextProtos = visitProtocols
 			socket, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: config}).DialContext(dialing, "tcp", door.Addr)
 			taken := false
 			once.Do(func() {

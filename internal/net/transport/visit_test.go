@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -49,7 +50,7 @@ func TestAVisitorOfAnotherReleaseIsToldSo(t *testing.T) {
 	go New(t.Context(), Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
 
 	config := pki.KnownServer(nil, pki.Fingerprint(credential.Certificate()))
-	config.NextProtos = []string{visitProtocol}
+	config.NextProtos = []string{earlierVisitProtocol}
 	socket, err := tls.Dial("tcp", l.Addr().String(), config)
 	if err != nil {
 		t.Fatal(err)
@@ -63,5 +64,28 @@ func TestAVisitorOfAnotherReleaseIsToldSo(t *testing.T) {
 	reply, err := readSized(socket, wire.MaxMessageBytes)
 	if failure, ok := reply.(*wire.Failure); !ok || failure.Code != wire.Invalid || !strings.Contains(failure.Detail, "release") {
 		t.Errorf("got %v, %v, want a refusal that speaks of releases", reply, err)
+	}
+}
+
+func TestOnlyAnEarlierReleasesHangingUpIsARefusal(t *testing.T) {
+	credential := pkitest.NewAuthority(t).Credential(t, pki.PeerIdentity(wire.Sealer(1)))
+	for protocol, refuses := range map[string]bool{earlierVisitProtocol: true, visitProtocol: false} {
+		config := credential.ServerConfig(tls.NoClientCert)
+		config.NextProtos = []string{protocol}
+		l, err := tls.Listen("tcp", "127.0.0.1:0", config)
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			defer l.Close()
+			if socket, err := l.Accept(); err == nil {
+				_, _ = readSized(socket, maxVisitRequestBytes)
+				socket.Close()
+			}
+		}()
+		_, err = Visit(t.Context(), l.Addr().String(), pki.KnownServer(nil, pki.Fingerprint(credential.Certificate())), &wire.Amendment{})
+		if err == nil || errors.Is(err, errNotUnderstood) != refuses {
+			t.Errorf("%s: got %v, want a refusal: %v", protocol, err, refuses)
+		}
 	}
 }
