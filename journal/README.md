@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (10)
+## Bugs: open (9)
 
 ### Lost data
 
@@ -25,7 +25,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
-- [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [A misplaced block inside a WAL segment keeps a node from starting](bugs/misplaced-block-in-the-wal.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
@@ -41,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (290)
+## Bugs: fixed (295)
 
 ### Lost data
 
@@ -216,6 +215,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer whose root log was damaged was ready, and mended it only if somebody read it there](bugs/damaged-root-log-is-ready-and-unmended.md)
 - [A node with the advised disk ran short, and with small values could not take its records](bugs/disk-advice-too-small.md)
 - [A drain moved replicas out of their site when the site's other node was away for ten seconds](bugs/drain-beside-restart-shares-a-site.md)
+- [Against sealers of an earlier release, `export` waits 30 s to pin nothing, and other commands end with `EOF`](bugs/earlier-sealers-hang-up-on-an-operator.md)
 - [A second invitation for a new machine ignores the domain of the first, so shards get two replicas on that machine](bugs/early-invitation-splits-a-machine.md)
 - [A pulse that went out early could take a flood of reads to be over, and let its readers off for half a second](bugs/early-pulse-forgets-a-flood.md)
 - [A browser could not read the refusal of a node that was starting](bugs/early-refusal-lacks-cors.md)
@@ -250,14 +250,17 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A `join` that failed after the sealers had admitted it could not be finished once the invitation had expired](bugs/interrupted-join-expires.md)
 - [`issue` made a credential for a revoked name, which could never work](bugs/issue-of-a-revoked-name.md)
 - [A node that was killed during a repair came back without a value, and counted as whole](bugs/killed-repair-lacks-value.md)
+- [`revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try](bugs/large-bundle-is-never-revoked.md)
 - [After an outage of 10 s, a Go publisher of large values stays at one write for each node and epoch](bugs/large-values-crawl-after-an-outage.md)
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
+- [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
+- [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)
 - [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)
@@ -335,6 +338,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one old root was lost, neither of two dead sealers of five could be replaced](bugs/two-dead-sealers-cannot-be-replaced.md)
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
+- [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
 - [Eight small statements of the manual were untrue, and the documents disagreed with each other](bugs/untrue-statements.md)

@@ -1,5 +1,5 @@
 # `revoke --file` takes minutes over a file of 2,100 certificates, and then revokes none, at every try
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -9,4 +9,9 @@ None was revoked. [The manual](../../docs/publishers.md#revoke-one) names no lim
 **Cause.** `revoke` (`app/cli/revoke.go`) sends all the keys in one amendment, and a sealer hangs up on a visitor's request of over 64 KiB (`maxVisitRequestBytes` in `net/transport/visit.go`).
 Before that, `revokeFile` calls `checkNewest` for each key, which reads all of `issued/` each time.
 
-**Test.** The tester's script, among the known issues. In the control the file has 2,000.
+**Fix.** `revoke` reads `issued/` once, checks the whole file, and sends 2,000 keys at a time, the operator's own last. If a later change fails, it says how many are revoked.
+Any other request past the limit, such as a `readdress` of hundreds of processes or a huge certificate for unsigned writes, is refused before it is sent (`transport.VisitFirst`).
+
+**Test.** `TestThousandsOfKeysAreRevokedThoughTheFirstIsTheOperatorsOwn` and `TestARequestThatNoSealerWouldReadIsRefused`. The tester's script passes, also with `issued/` in place: about 7 s for 2,100.
+
+**Cost.** A file of over 2,000 keys is not revoked in one epoch, and a fault can leave it half done until the command is repeated.

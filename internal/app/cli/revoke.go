@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/shardroot/shardroot/internal/app/operator"
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
@@ -40,7 +41,7 @@ func revokeCommand(a *app) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return a.revoke(cmd, "every credential", []wire.Hash{id.Fingerprint()}, []pki.Identity{id})
+				return a.revoke(cmd, "every credential", []operator.Revocation{{Fingerprint: id.Fingerprint(), Holder: id}})
 			case file != "" && len(args) == 0:
 				return a.revokeFile(cmd, file)
 			}
@@ -52,39 +53,47 @@ func revokeCommand(a *app) *cobra.Command {
 	return cmd
 }
 
-// revokeFile revokes the keys of all the certificates in a file, or none.
+// revokeFile revokes the keys of all the certificates in a file, or none if one is amiss.
 func (a *app) revokeFile(cmd *cobra.Command, file string) error {
 	all, err := a.credentialsIn(file)
 	if err != nil {
 		return err
 	}
 	slices.SortStableFunc(all, func(x, y registry.Issued) int { return y.NotBefore.Compare(x.NotBefore) })
-	var keys []wire.Hash
-	var holders []pki.Identity
+	issued, err := a.issuedByKey()
+	if err != nil {
+		return err
+	}
+	var keys []operator.Revocation
+	seen := map[wire.Hash]bool{}
 	for _, c := range all {
-		if key := pki.Fingerprint(c.Certificate); !slices.Contains(keys, key) {
-			if err := a.checkNewest(file, c.Certificate); err != nil {
+		if key := pki.Fingerprint(c.Certificate); !seen[key] {
+			if err := checkNewest(file, c.Certificate, issued[key]); err != nil {
 				return err
 			}
-			keys, holders = append(keys, key), append(holders, c.Holder)
+			seen[key], keys = true, append(keys, operator.Revocation{Fingerprint: key, Holder: c.Holder})
 		}
 	}
-	return a.revoke(cmd, "this key, with every credential for it,", keys, holders)
+	return a.revoke(cmd, "this key, with every credential for it,", keys)
 }
 
-func (a *app) revoke(cmd *cobra.Command, what string, fingerprints []wire.Hash, holders []pki.Identity) error {
-	ofOperators := !slices.ContainsFunc(holders, func(id pki.Identity) bool { return id.Role != pki.Operator })
-	epoch, err := a.amend(cmd, wire.Amendment{Revoke: fingerprints, OfOperators: ofOperators})
-	for i := 0; i < len(holders) && err == nil; i++ {
-		id := holders[i]
-		if id.Role == pki.Operator {
-			a.warn("its unused invitations are void, and publishers that it let write unsigned must sign until you allow that again; " +
-				"check 'shardroot members' for machines that it has already added")
-		}
-		err = a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch + 1},
-			"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch+1)
+func (a *app) revoke(cmd *cobra.Command, what string, all []operator.Revocation) error {
+	op, err := a.operator(cmd)
+	if err != nil {
+		return err
 	}
-	return err
+	return operatorError(op.Revoke(cmd.Context(), all, func(done []operator.Revocation, epoch uint64) (err error) {
+		for i := 0; i < len(done) && err == nil; i++ {
+			id := done[i].Holder
+			if id.Role == pki.Operator {
+				a.warn("its unused invitations are void, and publishers that it let write unsigned must sign until you allow that again; " +
+					"check 'shardroot members' for machines that it has already added")
+			}
+			err = a.print(map[string]any{"role": id.Role, "name": id.Name, "epoch": epoch},
+				"revoked %s of %s %s in epoch %d; the nodes now refuse it", what, id.Role, id.Name, epoch)
+		}
+		return err
+	}))
 }
 
 // checkIssued refuses a name that may be mistyped, since revoking that would leave
@@ -114,20 +123,30 @@ func (a *app) checkIssued(id pki.Identity) error {
 		id.Role, id.Name, strings.Join(names, ", "))
 }
 
-// checkNewest refuses a certificate whose key has been certified again. Whoever
-// names an old file may well mean to keep the renewal, and a revocation is final.
-func (a *app) checkNewest(file string, cert *x509.Certificate) error {
+// issuedByKey returns the certificates that were issued with the config, by their keys' fingerprints.
+func (a *app) issuedByKey() (map[wire.Hash][]registry.Issued, error) {
 	config, err := a.configPath()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	all, err := registry.ListIssued(filepath.Dir(config))
 	if err != nil {
-		return fmt.Errorf("nothing was revoked: a record that may be of a renewal cannot be read, so mend it or move it away: %w", err)
+		return nil, fmt.Errorf("nothing was revoked: a record that may be of a renewal cannot be read, so mend it or move it away: %w", err)
 	}
+	byKey := map[wire.Hash][]registry.Issued{}
+	for _, c := range all {
+		key := pki.Fingerprint(c.Certificate)
+		byKey[key] = append(byKey[key], c)
+	}
+	return byKey, nil
+}
+
+// checkNewest refuses a certificate whose key has been certified again. Whoever
+// names an old file may well mean to keep the renewal, and a revocation is final.
+func checkNewest(file string, cert *x509.Certificate, ofItsKey []registry.Issued) error {
 	var renewals []registry.Issued
-	for _, other := range all {
-		if pki.Fingerprint(other.Certificate) == pki.Fingerprint(cert) && !other.Equal(cert) && other.NotBefore.After(cert.NotBefore) && time.Now().Before(other.NotAfter) {
+	for _, other := range ofItsKey {
+		if other.NotBefore.After(cert.NotBefore) && time.Now().Before(other.NotAfter) {
 			renewals = append(renewals, other)
 		}
 	}

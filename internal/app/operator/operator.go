@@ -41,11 +41,14 @@ const (
 
 	// maxCertificateBytes keeps a request within what a sealer reads of a visitor.
 	maxCertificateBytes = 60 << 10
+	// maxFingerprints does the same for revocations.
+	maxFingerprints = 2000
 )
 
 // An Operator acts with one operator's credential. It is safe for concurrent use.
 type Operator struct {
 	tls *tls.Config
+	key wire.Hash
 
 	mu      sync.Mutex
 	sealers []wire.PeerInfo
@@ -70,7 +73,10 @@ func Open(ctx context.Context, config client.Config, credential []byte) (*Operat
 	if err != nil {
 		return nil, fmt.Errorf("find the sealers: %w", err)
 	}
-	o := &Operator{tls: holder.ClientConfig(func(id pki.Identity) bool { return id.Role == pki.Sealer })}
+	o := &Operator{
+		tls: holder.ClientConfig(func(id pki.Identity) bool { return id.Role == pki.Sealer }),
+		key: pki.Fingerprint(holder.Certificate()),
+	}
 	for _, p := range layout.Sealers {
 		o.sealers = append(o.sealers, wire.PeerInfo{Addr: p.PeerAddress})
 	}
@@ -142,6 +148,39 @@ func (o *Operator) AllowUnsigned(ctx context.Context, certificates [][]byte) err
 			return err
 		}
 		certificates = certificates[n:]
+	}
+	return nil
+}
+
+// A Revocation names a holder's key, or all that have its name.
+type Revocation struct {
+	Fingerprint wire.Hash
+	Holder      pki.Identity
+}
+
+// Revoke ends the rights of all. Many take several changes, and it reports each with its first
+// epoch once the nodes know of it. The operator's own key goes last, since no change can follow that.
+func (o *Operator) Revoke(ctx context.Context, all []Revocation, report func(done []Revocation, epoch uint64) error) error {
+	if i := slices.IndexFunc(all, func(r Revocation) bool { return r.Fingerprint == o.key }); i >= 0 {
+		all = slices.Concat(all[:i], all[i+1:], all[i:i+1])
+	}
+	done := 0
+	for part := range slices.Chunk(all, maxFingerprints) {
+		change := wire.Amendment{OfOperators: true}
+		for _, r := range part {
+			change.Revoke = append(change.Revoke, r.Fingerprint)
+			change.OfOperators = change.OfOperators && r.Holder.Role == pki.Operator
+		}
+		epoch, err := o.Amend(ctx, change)
+		if err == nil {
+			done += len(part)
+			err = report(part, epoch+1)
+		}
+		if err != nil && done > 0 {
+			return fmt.Errorf("after %d of %d keys were revoked: %w", done, len(all), err)
+		} else if err != nil {
+			return err
+		}
 	}
 	return nil
 }
