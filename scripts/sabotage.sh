@@ -452,7 +452,7 @@ guard "the first shard's split at a missed seal" internal/node/replica TestASpli
 	internal/node/replica/vet.go 'string(s.Batch.SplitAt) == string(r.state.Lo)' 'string(s.least) == string(r.state.Lo)'
 
 guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
-	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.fileBytes)'
+	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'
 
 guard "noticing a displaced WAL folder" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go 'if l.folderChanged() {' 'if false {'

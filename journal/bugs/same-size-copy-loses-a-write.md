@@ -1,5 +1,5 @@
 # When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the fixes for damaged files
 
@@ -11,4 +11,9 @@ The next `put` was `sealed`. All three nodes then exited by themselves, and afte
 The next one notices, but by then the batch is retired, and `checkpoint` (`node/commit.go`) does not log it again. The store asks after its sync, in `Writer.syncData` (`node/store/disk/write.go`),
 and ends the process, whose memory had the last copy.
 
-**Test.** The tester's script, among the known issues. In the control the copies are not moved into place.
+**Fix.** `Displaced` also compares the open file's device and inode with those of the name, for the WAL, the store and the sealer's log. The WAL looks again after its sync,
+and if the segment has gone meanwhile, writes the records to a new one before it returns.
+
+**Test.** `TestAnAppendOutlastsACopyInItsSegmentsPlace`. The tester's script and its control pass.
+
+**Cost.** Four `stat` calls for each append to the WAL where there was one, and two for each sync of the store. A node whose store's log is replaced by an exact copy still exits, and `serve` starts it again.

@@ -20,7 +20,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -130,9 +129,21 @@ func (r *Record) write(c *codec.C) {
 
 // Append writes records and returns once they are durable.
 func (l *Log) Append(records []Record) error {
-	if err := l.leaveDisplaced(); err != nil {
-		return fmt.Errorf("wal: %w", err)
+	// The segment may be displaced at any moment, so only a look after the sync shows that a start will find the records.
+	for written := false; ; written = true {
+		if err := l.leaveDisplaced(); err != nil {
+			return fmt.Errorf("wal: %w", err)
+		}
+		if written && l.file != nil {
+			return nil
+		}
+		if err := l.writeAndSync(records); err != nil {
+			return err
+		}
 	}
+}
+
+func (l *Log) writeAndSync(records []Record) error {
 	kept := len(l.segments)
 	if err := l.write(records); err != nil {
 		// The segment may end in part of a record, so nothing more goes in it.
@@ -155,7 +166,7 @@ func (l *Log) Append(records []Record) error {
 
 // leaveDisplaced ends the last segment if a start would no longer find it as it was written.
 func (l *Log) leaveDisplaced() error {
-	if l.file == nil || !durable.Displaced(l.fs, l.filePath, l.fileBytes) {
+	if l.file == nil || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes) {
 		return nil
 	}
 	if l.folderChanged() { // A new segment could overwrite one of another log.
@@ -168,14 +179,8 @@ func (l *Log) leaveDisplaced() error {
 
 // folderChanged reports whether the log's path leads to another folder than at Open.
 func (l *Log) folderChanged() bool {
-	held, errHeld := l.dirHandle.Stat()
-	named, errNamed := l.fs.Stat(l.dir)
-	if errHeld != nil || errNamed != nil {
-		return errors.Is(errNamed, os.ErrNotExist)
-	}
-	a, okHeld := held.Sys().(*syscall.Stat_t)
-	b, okNamed := named.Sys().(*syscall.Stat_t)
-	return okHeld && okNamed && (a.Dev != b.Dev || a.Ino != b.Ino)
+	named, err := l.fs.Stat(l.dir)
+	return errors.Is(err, os.ErrNotExist) || err == nil && durable.IsAnother(named, l.dirHandle)
 }
 
 // Lost returns an error, once, after an Append has found earlier records gone from the disk.

@@ -331,3 +331,51 @@ func TestNoAppendGoesWhereAStartWouldNotLook(t *testing.T) {
 		t.Errorf("the other log has %q (%v)", data, err)
 	}
 }
+
+// A swapping file system calls swap before each sync of a file that it has created.
+type swapping struct {
+	vfs.FS
+	swap func()
+}
+
+type swappedFile struct {
+	vfs.File
+	fs *swapping
+}
+
+func (s *swapping) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := s.FS.Create(name, category)
+	return swappedFile{f, s}, err
+}
+
+func (f swappedFile) SyncData() error {
+	f.fs.swap()
+	return f.File.SyncData()
+}
+
+func TestAnAppendOutlastsACopyInItsSegmentsPlace(t *testing.T) {
+	for _, during := range []bool{false, true} {
+		dir, fs := t.TempDir(), &swapping{vfs.Default, func() {}}
+		l, err := Open(fs, dir+"/wal", func([]byte) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		add(t, l, "first")
+		data, err := os.ReadFile(l.path(1))
+		if err = errors.Join(err, os.WriteFile(dir+"/copy", data, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		if fs.swap = func() { _ = os.Rename(dir+"/copy", l.path(1)) }; !during {
+			fs.swap()
+		}
+		add(t, l, "second")
+		var got []string
+		again, err := Open(vfs.Default, dir+"/wal", func(r []byte) { got = append(got, string(r[1:])) })
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := errors.Join(again.Close(), l.Close()); err != nil || !slices.Equal(got, []string{"first", "second"}) {
+			t.Errorf("swapped during the append: %v; replayed %q (%v)", during, got, err)
+		}
+	}
+}

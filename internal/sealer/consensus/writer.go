@@ -180,7 +180,7 @@ func (w *writer) write(r *record, whole bool) error {
 	if err := durable.Append(w.file, data); err != nil {
 		return err
 	}
-	if w.fileBytes += int64(len(data)); durable.Displaced(w.disk, w.path, w.fileBytes) {
+	if w.fileBytes += int64(len(data)); durable.Displaced(w.disk, w.path, w.file, w.fileBytes) {
 		return errDisplaced
 	}
 	return nil

@@ -98,11 +98,25 @@ func Append(f vfs.File, data []byte) error {
 	return f.Sync()
 }
 
-// Displaced reports whether a file that its only writer has brought to a size has been deleted or replaced.
-// Writes to it would go on succeeding, and no start would find them. A disk that fails to say is no evidence of that.
-func Displaced(fs vfs.FS, path string, sizeBytes int64) bool {
+// Displaced reports whether an open file, which its only writer has brought to a size, has been deleted, cut short or
+// replaced. Writes to it would go on succeeding, and no start would find them. A disk that fails to say is no evidence of that.
+func Displaced(fs vfs.FS, path string, f vfs.File, sizeBytes int64) bool {
 	named, err := fs.Stat(path)
-	return errors.Is(err, os.ErrNotExist) || err == nil && named.Size() != sizeBytes
+	return errors.Is(err, os.ErrNotExist) || err == nil && (named.Size() != sizeBytes || IsAnother(named, f))
+}
+
+// IsAnother reports whether a name is known to lead to another file or folder than the open one.
+func IsAnother(named vfs.FileInfo, f vfs.File) bool {
+	a, ok := named.Sys().(*syscall.Stat_t)
+	if !ok {
+		return false
+	}
+	held, err := f.Stat()
+	if err != nil {
+		return false
+	}
+	b, ok := held.Sys().(*syscall.Stat_t)
+	return ok && (a.Dev != b.Dev || a.Ino != b.Ino)
 }
 
 // MakeDir creates a directory and its parents durably. One that exists is synced

@@ -137,7 +137,7 @@ func (w *Writer) syncData() error {
 	if w.drain(); w.err == nil {
 		if err := w.handle.SyncData(); err != nil {
 			w.err = w.File.dir.fail(fmt.Errorf("fsync %s: %w", w.File.path(), err))
-		} else if f := w.File; durable.Displaced(f.dir.fs, f.path(), f.Size()) {
+		} else if f := w.File; durable.Displaced(f.dir.fs, f.path(), w.handle, f.Size()) {
 			// Later records build on the lost ones, and only a start works out what the disk still has.
 			w.err = f.dir.fail(fmt.Errorf("%s was deleted or replaced while in use; the next start fetches what is missing", f.path()))
 		}
