@@ -9,7 +9,8 @@ Found by: an independent tester of the sealers' fixes
 covers only removals that have been committed.
 
 **Fix.** A draining node counts as no seed, since it may be removed at any moment. Tying each removal to the roster that it had checked would have needed a new message.
+The first form of this fix also refused a node that was no seed, if all seeds were draining; a tester saw that by reading.
 
-**Test.** One more case of `TestTheLastSeedIsNotRemoved`. The tester's script and its control pass.
+**Test.** Two more cases of `TestTheLastSeedIsNotRemoved`. The tester's script and its control pass.
 
 **Cost.** If all seeds are drained together, the first `remove` asks for new seeds, where the last one did.

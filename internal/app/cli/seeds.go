@@ -26,17 +26,26 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 	if err != nil {
 		return err
 	}
-	seeds := len(config.Seeds)
-	config.Seeds = withoutLeavers(cmd.Context(), config.Seeds, roster, leaving)
-	var staying []string
+	var leavingURL string
+	var staying []wire.Member
 	for _, n := range roster.Nodes {
 		if n.ID == leaving {
-			config.Seeds = slices.DeleteFunc(config.Seeds, func(seed string) bool { return strings.EqualFold(strings.TrimSuffix(seed, "/"), n.URL) })
-		} else if !n.Draining && len(staying) < suggestedSeeds {
-			staying = append(staying, n.URL)
+			leavingURL = n.URL
+		} else if !n.Draining { // Another command may be removing one that is.
+			staying = append(staying, n)
 		}
 	}
-	if len(config.Seeds) == seeds {
+	seeds, isSeed := config.Seeds, false
+	config.Seeds = nil
+	for i, name := range namesOf(cmd.Context(), seeds) {
+		switch {
+		case name == leaving.String() || strings.EqualFold(strings.TrimSuffix(seeds[i], "/"), leavingURL):
+			isSeed = true
+		case name == "" || slices.ContainsFunc(staying, func(n wire.Member) bool { return n.ID.String() == name }):
+			config.Seeds = append(config.Seeds, seeds[i])
+		}
+	}
+	if !isSeed {
 		return nil
 	}
 	c, err := client.New(config, client.Options{})
@@ -45,27 +54,28 @@ func (a *app) keepASeed(cmd *cobra.Command, leaving wire.Peer) error {
 		_, err = c.Layout(cmd.Context())
 	}
 	if err != nil {
+		var others []string
+		for _, n := range staying[:min(len(staying), suggestedSeeds)] {
+			others = append(others, n.URL)
+		}
 		return withCode(exitRefused, fmt.Errorf(`%v is the config's last seed that answers, apart from draining ones: first put other nodes, such as %s, into "seeds", here and in every client's config`,
-			leaving, strings.Join(staying, ", ")))
+			leaving, strings.Join(others, ", ")))
 	}
 	return nil
 }
 
-// withoutLeavers drops the seeds that say they are the leaving node, a removed one, or a draining one, which
-// another command may be removing. They are asked, since a seed may be another name for a node, and
-// a removed node answers for some seconds more.
-func withoutLeavers(ctx context.Context, seeds []string, roster *wire.Roster, leaving wire.Peer) []string {
-	kept := slices.Clone(seeds)
+// namesOf asks seeds who they are, since one may be another name for a node, and a removed
+// node answers for some seconds more. The name of one that does not say is empty.
+func namesOf(ctx context.Context, seeds []string) []string {
+	names := make([]string, len(seeds))
 	var asking sync.WaitGroup
 	for i, seed := range seeds {
 		asking.Go(func() {
-			stats, err := probeStats(ctx, strings.TrimSuffix(seed, "/"))
-			stays := slices.ContainsFunc(roster.Nodes, func(n wire.Member) bool { return n.ID != leaving && !n.Draining && n.ID.String() == stats.Name })
-			if err == nil && !stays {
-				kept[i] = ""
+			if stats, err := probeStats(ctx, strings.TrimSuffix(seed, "/")); err == nil {
+				names[i] = stats.Name
 			}
 		})
 	}
 	asking.Wait()
-	return slices.DeleteFunc(kept, func(seed string) bool { return seed == "" })
+	return names
 }

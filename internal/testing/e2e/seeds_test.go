@@ -47,6 +47,7 @@ func TestTheLastSeedIsNotRemoved(t *testing.T) {
 	// Another command may be removing a node that is draining.
 	c.Run(t, "", "drain", "--no-wait", c.Nodes[2].Name).want(t, 0, "is draining")
 	remove(c.Nodes[0].URL, c.Nodes[2].URL).want(t, exitRefused, "last seed")
+	remove(c.Nodes[2].URL).want(t, exitRefused, "drain it first") // The leaving node is no seed.
 
 	c.Nodes[1].Kill()
 	remove(c.Nodes[0].URL, c.Nodes[1].URL).want(t, exitRefused, "last seed")
