@@ -45,3 +45,16 @@ That is 3% fewer writes in the median, and 3 to 6% in each pair. Nothing was ref
 most likely in `init`, whose setup now multiplies in constant time.
 
 [A hot shard](bugs/hot-shard-refuses-writes.md) served 95,700 to 97,500 reads a second on 4e21f80, and 88,700 to 97,900 on 6d955ef.
+
+## With the fixes of pins, displaced files and old roots on nodes
+
+| | 4e21f80 | 38cfe4f |
+|---|---|---|
+| Sealed writes for each CPU-second | 4,249, 4,468, 4,425 | 4,004, 4,045, 4,083 |
+| Acknowledgement p99, ms | 2,448, 2,573, 2,423 | 2,423, 2,448, 2,448 |
+| Read p99, ms | 6.6, 6.0, 6.3 | 6.8, 6.8, 6.8 |
+| Range p99, ms | 11.4, 10.1, 10.5 | 11.6, 11.5, 11.2 |
+
+That is 9% fewer writes in the median, and 6 to 9% in each pair. The newer commit's figure is about that of cb12d51; 4e21f80 ran faster than it did beside that one. Nothing was refused or wrong.
+
+Under overload, with 16 nodes and 5 sealers on 4 cores and 150,000 writes a second offered for 60 s, 4e21f80 sealed 32,800, 37,900 and 37,900 a second, and 77f7127 sealed 31,700, 34,200 and 35,100.

@@ -9,4 +9,7 @@ Found by: an independent tester of the fixes for damaged files
 **Cause.** Appends start at block boundaries, so `scanner.scan` (`node/wal/replay.go`) finds the block's intact frame in the place of a record. `openLog` (`node/log.go`) takes its first byte for an unknown kind,
 or its second for a batch's version. [The earlier fix](misplaced-block-stops-the-start.md) is in `frame.Next`, which the WAL does not use.
 
+**A design, not built.** Take a record for a later format only if its append is whole: another append or the segment's clean end follows it, with nothing broken between. A misplaced block nearly always
+ends in a broken frame, and a torn append was never confirmed. Two flipped bits in a segment's version byte stop a node too, and cannot be told from a later format.
+
 **Test.** The tester's script, among the known issues. In the control the block is noise.
