@@ -454,6 +454,9 @@ guard "the first shard's split at a missed seal" internal/node/replica TestASpli
 guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'
 
+guard "the look at a WAL segment after its sync" internal/node/wal TestAnAppendOutlastsACopy \
+	internal/node/wal/wal.go 'writeAndSync(records); err != nil' 'writeAndSync(records); true'
+
 guard "noticing a displaced WAL folder" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go 'if l.folderChanged() {' 'if false {'
 
@@ -501,6 +504,9 @@ guard "the bound on a node's messages" internal/net/transport TestNoMessageToOrF
 
 guard "the refusal of a move into another domain" internal/sealer/ledger TestAProcessCannotMove \
 	internal/sealer/placement/locate.go 'len(there) == 1 &&' 'false &&'
+
+guard "the refusal of a listed key with a byte-order mark" internal/testing/e2e TestAMarkWithinAList \
+	internal/app/cli/input.go 'unmarked != line && !a.hex' 'false'
 
 guard "the refusal of a row with bare NULs" internal/tools/importer TestALineIsReadAsItStandsOrNamed \
 	internal/tools/importer/table.go 'case r.strayNUL:' 'case false:'

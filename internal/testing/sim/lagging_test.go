@@ -75,6 +75,7 @@ func TestAParentThatLeftWhileItsNodeWasDownReplaysItsSplit(t *testing.T) {
 	c.nodes[1].resume()
 	c.await("node 2 to serve the upper half", func() bool { return slices.Contains(c.nodes[1].ready(), 1) })
 	c.leaveNode2Behind()
+	c.finish()
 }
 
 func TestAParentIsNotDroppedBeforeItHasReplayedItsSplit(t *testing.T) {
@@ -94,4 +95,5 @@ func TestAParentIsNotDroppedBeforeItHasReplayedItsSplit(t *testing.T) {
 	}
 	p.Disk.Fault = nil
 	c.leaveNode2Behind()
+	c.finish()
 }

@@ -60,7 +60,25 @@ func (c *cluster) leaveNode2Behind() {
 	c.nodes[2].resume()
 	c.put(keyName(0))
 	c.replaceDisk(c.nodes[0], sim.NewFiles())
-	c.finish()
+}
+
+// withAndWithoutHelp runs a story twice, and lets it settle. The second time node 2 is sent neither
+// a past cut nor a batch that it missed, and has only its log and its notices to go by.
+func withAndWithoutHelp(t *testing.T, story func(c *cluster, split func())) {
+	for name, withheld := range map[string]bool{"with help": false, "without": true} {
+		t.Run(name, func(t *testing.T) {
+			c, split := splitting(t)
+			story(c, split)
+			c.heal()
+			c.Blocked = func(from, to wire.Peer, m wire.Message) bool {
+				_, asks := m.(*wire.EpochRequest)
+				r, replicates := m.(*wire.Replicate)
+				return withheld && (asks && from == 2 || replicates && to == 2 && len(r.Batches) > 0)
+			}
+			c.everyReplicaServes()
+			c.finish()
+		})
+	}
 }
 
 func TestTwoSplitsInARowAreReplayed(t *testing.T) {
@@ -80,33 +98,35 @@ func TestTwoSplitsInARowAreReplayed(t *testing.T) {
 }
 
 func TestSplitIsReplayedByANodeThatMissedItsSeal(t *testing.T) {
-	c, split := splitting(t)
-	c.nodes[2].stop()
-	c.stopAfter(func(a wire.Attestation) bool { return a.Split != nil })
-	split()
-	c.leaveNode2Behind()
+	withAndWithoutHelp(t, func(c *cluster, split func()) {
+		c.nodes[2].stop()
+		c.stopAfter(func(a wire.Attestation) bool { return a.Split != nil })
+		split()
+		c.leaveNode2Behind()
+	})
 }
 
 func TestSplitIsReplayedByANodeThatRetiredItLate(t *testing.T) {
-	c, split := splitting(t)
-	var late []wire.Message
-	c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
-		r, ok := m.(*wire.Replicate)
-		if ok = ok && to == 2 && len(r.Batches) > 0; ok {
-			late = append(late, m)
+	withAndWithoutHelp(t, func(c *cluster, split func()) {
+		var late []wire.Message
+		c.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+			r, ok := m.(*wire.Replicate)
+			if ok = ok && to == 2 && len(r.Batches) > 0; ok {
+				late = append(late, m)
+			}
+			return ok
 		}
-		return ok
-	}
-	split()
-	c.nodes[2].stop()
-	c.await("node 2 to hear of it", func() bool { return c.nodes[1].node().Reads().Newest().Epoch == c.epoch() })
-	c.Blocked = nil
-	for _, m := range late {
-		c.Send(1, 2, m)
-	}
-	c.stopAfter(func(a wire.Attestation) bool { return a.Shard == 1 })
-	c.put(keyName(keyCount - 1))
-	c.leaveNode2Behind()
+		split()
+		c.nodes[2].stop()
+		c.await("node 2 to hear of it", func() bool { return c.nodes[1].node().Reads().Newest().Epoch == c.epoch() })
+		c.Blocked = nil
+		for _, m := range late {
+			c.Send(1, 2, m)
+		}
+		c.stopAfter(func(a wire.Attestation) bool { return a.Shard == 1 })
+		c.put(keyName(keyCount - 1))
+		c.leaveNode2Behind()
+	})
 }
 
 func TestSplitIsReplayedByANodeThatItsParentHasLeft(t *testing.T) {
@@ -120,4 +140,5 @@ func TestSplitIsReplayedByANodeThatItsParentHasLeft(t *testing.T) {
 	c.mover = 2
 	c.await("the parent to leave node 2", func() bool { return !slices.Contains(c.shard().Holders(), 2) })
 	c.leaveNode2Behind()
+	c.finish()
 }
