@@ -1,0 +1,14 @@
+# A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile
+State: open
+Kind: hang
+Found by: an independent tester of the sealers' fixes
+
+**How it shows.** A leads three sealers. The running follower C gets a new address with `readdress`, and goes on following A. Any time later C is paused, and a short cut of A's network
+moves the lead to B. B logs that C counts as stopped, since "it has not spoken to this sealer since a start or a change of its seat". C resumes and A dies. Neither B nor C has restarted, but
+they seal nothing: C waits for A. [The manual](../../docs/faults.md#when-the-sealers-do-not-resume) gives up only a sealer that has not reached the leader since its `readdress`, and C had.
+Before [that rule](lost-sealer-never-counts-as-stopped.md), roots went on.
+
+**Cause.** `readdress` raises the seat's tenure, and `hasMet` (`sealer/deadsealer.go`) wants a message with the new one. `meet` is called only for the log's messages, which two followers do not
+exchange; their check-ins do not count. So B has the old tenure for C until an election in which C speaks, or a restart, and takes its silence alone as evidence.
+
+**Test.** The tester's script, among the known issues. In the control there is no `readdress`.
