@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (11)
+## Bugs: open (12)
 
 ### Wrong answer
 
@@ -13,6 +13,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
+
+### Crash
+
+- [The Node.js publisher crashes its process when it reaches a node at the second address of its name](bugs/ts-publisher-fails-at-a-second-address.md)
 
 ### Hang
 
