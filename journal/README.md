@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (13)
 
 ### Wrong answer
 
@@ -20,6 +20,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
+- [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [After one stall in a save, `watch --state` prints nothing for ten times as long](bugs/slow-save-silences-a-watch.md)
