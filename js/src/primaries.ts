@@ -80,11 +80,20 @@ const beneath = new WeakMap<object, Socket>();
 
 /** Its connections can be reset. One that is only closed goes on sending what the system holds of it, which can fill a slow link for long. */
 class ResettableAgent extends Agent {
-  override createConnection(options: RequestOptions): Duplex | null | undefined {
+  override createConnection(options: RequestOptions, done?: (error: Error | null, stream: Duplex) => void): undefined {
     const socket = connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true });
-    const secure = super.createConnection({ ...options, socket } as RequestOptions);
-    if (secure) beneath.set(secure, socket);
-    return secure;
+    const timer = setTimeout(() => socket.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
+    const fail = (error: Error) => {
+      clearTimeout(timer);
+      done?.(error, socket);
+    };
+    // Until it is connected a socket may go on to its host's next address, and TLS would be left with the closed handle.
+    socket.once("error", fail).once("connect", () => {
+      clearTimeout(timer);
+      const secure = super.createConnection({ ...options, socket: socket.off("error", fail) } as RequestOptions) as Duplex;
+      beneath.set(secure, socket);
+      done?.(null, secure);
+    });
   }
 }
 

@@ -1,6 +1,7 @@
 // The publisher beside primaries that are silent, or behind a slow link.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { TestLog } from "./support/log.js";
@@ -22,6 +23,16 @@ async function ofTwoShards(t, log, primaries) {
   t.after(seed.close);
   return publisherOf(t, configOf(log, [seed.url]));
 }
+
+test("a primary is reached at its name's second address", async (t) => {
+  const log = new TestLog().seal(2);
+  const { url } = await servePrimary(t, () => seal(log));
+  const addresses = ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 }));
+  const primary = { url: url.replace("127.0.0.1", "primary.test") };
+  const publisher = await ofTwoShards(t, log, () => [primary, primary]);
+  t.mock.method(dns, "lookup", (_name, _options, done) => setImmediate(done, null, addresses));
+  assert.deepEqual(outcomes(await publisher.write(two)), ["sealed"]);
+});
 
 describe("patience", { concurrency: true }, () => {
   test("a refused write is tried again while another primary is silent", async (t) => {
