@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (11)
 
 ### Wrong answer
 
@@ -14,14 +14,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 
-### Crash
-
-- [The Node.js publisher crashes its process when it reaches a node at the second address of its name](bugs/ts-publisher-fails-at-a-second-address.md)
-
 ### Hang
 
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
-- [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [After one stall in a save, `watch --state` prints nothing for ten times as long](bugs/slow-save-silences-a-watch.md)
 
@@ -44,7 +39,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (296)
+## Bugs: fixed (298)
 
 ### Lost data
 
@@ -157,6 +152,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
+- [The Node.js publisher crashes its process when it reaches a node at the second address of its name](bugs/ts-publisher-fails-at-a-second-address.md)
 - [A leading sealer that wakes from a pause, in which a sealer got a new address, can make another process exit](bugs/woken-leader-ends-other-processes.md)
 
 ### Hang
@@ -183,6 +179,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
+- [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)

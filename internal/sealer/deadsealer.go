@@ -47,7 +47,7 @@ func (s *Sealer) meet(from wire.Peer, m *wire.Consensus) {
 func (s *Sealer) hasMet(p wire.Peer) bool {
 	h, ok := s.met[p]
 	seat := s.ledger.Seat(p)
-	return ok && h.boot == s.group.Boots()[seat] && h.tenure >= s.ledger.Sealers[seat].Tenure
+	return ok && h.boot == s.group.Boots()[seat] && max(h.tenure, s.checkIns[p].Tenure) >= s.ledger.Sealers[seat].Tenure
 }
 
 // endable returns a sealer whose boot may be ended, or zero. The two that are left must settle the roll call which follows.

@@ -3,6 +3,7 @@ package sealer_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -120,4 +121,29 @@ func TestOnlyAnInvitationForItsOwnSuccessorGivesASealerUp(t *testing.T) {
 	invite(8)
 	w.seals(4)
 	w.restartInTurn(leader)
+}
+
+func TestAReaddressedFollowerIsNotGivenUpAtItsNextPause(t *testing.T) {
+	w := agreeing(t)
+	first, second, moved := w.leader(), w.followers()[0], w.followers()[1]
+	state := first.State()
+	seat := state.Sealers[state.Seat(moved.ID)]
+	seat.Addr, seat.URL = "moved.example:1", "http://moved.example:2"
+	w.offer(wire.Amendment{Nodes: []wire.PeerInfo{seat}})
+	w.seals(4)
+	if state = second.State(); state.Sealers[state.Seat(moved.ID)].Tenure == seat.Tenure {
+		t.Fatal("the sealer was not readdressed")
+	}
+	for tries := 0; !second.Leading(); tries++ {
+		if tries == 100 {
+			t.Fatal("the lead never went to the second")
+		}
+		w.Blocked = func(from, to wire.Peer, _ wire.Message) bool { return from.IsSealer() && to.IsSealer() }
+		w.run(2*interval + time.Duration(w.Rand.Int64N(int64(interval))))
+		w.isolate(moved.ID)
+		w.await("a leader", 10*interval, func() bool { return first.Leading() || second.Leading() })
+	}
+	w.seals(10)
+	w.isolate(first.ID)
+	w.seals(3)
 }

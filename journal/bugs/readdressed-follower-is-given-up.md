@@ -1,5 +1,5 @@
 # A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the sealers' fixes
 
@@ -11,4 +11,8 @@ Before [that rule](lost-sealer-never-counts-as-stopped.md), roots went on.
 **Cause.** `readdress` raises the seat's tenure, and `hasMet` (`sealer/deadsealer.go`) wants a message with the new one. `meet` is called only for the log's messages, which two followers do not
 exchange; their check-ins do not count. So B has the old tenure for C until an election in which C speaks, or a restart, and takes its silence alone as evidence.
 
-**Test.** The tester's script, among the known issues. In the control there is no `readdress`.
+**Fix.** Each check-in, which all sealers exchange, carries its sender's tenure, and `hasMet` counts that too.
+
+**Test.** `TestAReaddressedFollowerIsNotGivenUpAtItsNextPause`. The tester's script and its control pass.
+
+**Cost.** One more field in a check-in.

@@ -219,6 +219,8 @@ type CheckIn struct {
 	Lost []Peer
 	// Heard has the sealers that are not silent for the sender.
 	Heard []Peer
+	// Tenure is that of the sender's seat, as it knows it. Two followers hear it from each other in no other way.
+	Tenure uint32
 }
 
 // IsHeartbeat lets the answer overtake the bulk that waits before it.
@@ -234,6 +236,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Uint(c, &m.Kept)
 	codec.Each(c, &m.Lost, codec.Uint[Peer])
 	codec.Each(c, &m.Heard, codec.Uint[Peer])
+	codec.Uint(c, &m.Tenure)
 }
 
 // An UnawareRequest asks the leader which nodes may still take writes without
