@@ -226,7 +226,7 @@ func (b *benchFlags) chooseKeys(a *app) error {
 		if err != nil {
 			return fmt.Errorf("--keys: %w", err)
 		}
-		names := strings.Fields(strings.Join(lines, " "))
+		names := slices.DeleteFunc(lines, func(line string) bool { return strings.TrimSpace(line) == "" })
 		if len(names) == 0 {
 			return fmt.Errorf("--keys: %s has no names", b.keys)
 		}

@@ -42,10 +42,15 @@ func (m Machine) Ports() int { return m.Nodes*nodePorts + m.Sealers*sealerPorts 
 
 var validHostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 
+// endsInNumber matches what browsers and the C library read as an IPv4 address, as they do 10.4 and 10.0.0.04. Go reads it as a name.
+var endsInNumber = regexp.MustCompile(`(?i)(^|\.)([0-9]+|0x[0-9a-f]*)\.?$`)
+
 func (m Machine) validate() error {
 	switch {
 	case net.ParseIP(m.Host) == nil && !validHostName.MatchString(m.Host):
 		return fmt.Errorf("%q is not a host name or an IP address", m.Host)
+	case net.ParseIP(m.Host) == nil && endsInNumber.MatchString(m.Host):
+		return fmt.Errorf("%q is not a host name or an IP address: write an address as four numbers up to 255, with no leading zeros", m.Host)
 	case m.Nodes < 0 || m.Sealers < 0 || m.Nodes+m.Sealers == 0:
 		return fmt.Errorf("%s would run %d nodes and %d sealers", m.Host, m.Nodes, m.Sealers)
 	case m.Port < 1 || max(m.Port, m.Nodes, m.Sealers) > math.MaxUint16 || m.Port+m.Ports()-1 > math.MaxUint16:

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 func TestSealersAreSpreadOverDomains(t *testing.T) {
@@ -45,6 +47,20 @@ func TestAListOfMachinesPutsAHostInOneDomain(t *testing.T) {
 			}
 		} else if a, b := p.genesis.Nodes[2], p.genesis.Nodes[3]; a.Domain != b.Domain || a.Site != "north" || b.Site != "north" {
 			t.Errorf("%q: one host is in %q of %q, and in %q of %q", lines, a.Domain, a.Site, b.Domain, b.Site)
+		}
+	}
+}
+
+func TestAnAddressHasOneSpelling(t *testing.T) {
+	for host, valid := range map[string]bool{
+		"10.0.0.4": true, "::ffff:10.0.0.4": true, "node4": true, "4.example.org.": true, "10-0-0-4": true, "0xide": true,
+		"10.4": false, "10.0.0.04": false, "010.000.000.004": false, "10.0.0.4.": false, "167772164": false, "0XA000004": false, "10.0.0.256": false,
+	} {
+		spec := DefaultSpec()
+		spec.Machines = []Machine{{Host: "a", Port: DefaultPort, Nodes: 1, Sealers: 1}, {Host: "b", Port: DefaultPort, Nodes: 1}, {Host: host, Port: DefaultPort, Nodes: 1}}
+		_, moved := Moved(wire.PeerInfo{}, host)
+		if err := spec.Validate(); (err == nil) != valid || (moved == nil) != valid {
+			t.Errorf("%s: a new registry says %v, and a move %v", host, err, moved)
 		}
 	}
 }
