@@ -1,0 +1,11 @@
+# A node that answers a write with status 101 hangs the Node.js publisher's call for good
+State: open
+Kind: hang
+Found by: an independent tester of the clients and connectors
+
+**How it showed.** A dishonest first seed named itself the primary, and answered with `101 Switching Protocols`. The `put` had no result after 60 s, nor after `close()`, though the other seeds were honest.
+
+**Cause.** For an upgrade that nobody listens for, Node.js destroys the socket and emits neither `response` nor `error`. `post` (`js/src/primaries.ts`) waits only for those two, and its timer aborts a request that has ended.
+So no verdict comes, the map is never doubted, and the request keeps its place in the lane.
+
+**Test.** The tester's script, among the known issues. In the control the liar answers with 502, and the put is sealed.

@@ -1,0 +1,11 @@
+# The Node.js publisher sends a write after `close()`, if its connection was still being made
+State: open
+Kind: broken promise
+Found by: an independent tester of the clients and connectors
+
+**How it showed.** Packets to the write port were being lost when `close()` was called. The connection was made 2 s later, the write left, and the record was in the registry. The call ended `unknown`.
+[The manual](../../docs/publishers.md) says that `close` ends the writes under way. Before 32ee097 the call ended at once as `refused`, and nothing was written.
+
+**Cause.** `ResettableAgent.createConnection` (`js/src/primaries.ts`) now gives the agent a socket only once it has connected, so `agent.destroy()` misses one that has not. `post` looks at `closed` only at its start.
+
+**Test.** The tester's script, among the known issues. In the control the connection is made, and its handshake is held up.
