@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (19)
 
 ### Wrong answer
 
@@ -31,7 +31,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
 - [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
-- [A misplaced block inside a WAL segment keeps a node from starting](bugs/misplaced-block-in-the-wal.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
@@ -51,7 +50,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (300)
+## Bugs: fixed (302)
 
 ### Lost data
 
@@ -66,6 +65,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
+- [A node whose folder was replaced by a copy of hard links went on syncing the old one](bugs/linked-copy-of-a-folder.md)
 - [Five minutes of failed reads destroyed the intact rows of a pinned epoch, and of the proof window](bugs/long-read-error-loses-a-pin.md)
 - [A node that missed the seal of a batch dropped it, though it was one of two copies of that epoch](bugs/missed-seal-drops-attested-batch.md)
 - [Sealers on old disks signed an epoch a second time, while the only nodes that knew of it were down](bugs/one-epoch-signed-twice-k1.md)
@@ -273,6 +273,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
+- [A misplaced block inside a WAL segment keeps a node from starting, or is replayed as its own](bugs/misplaced-block-in-the-wal.md)
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)

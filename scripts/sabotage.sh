@@ -121,7 +121,7 @@ sabotage "going back to a replica's own store" 'FAIL' \
 	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
 
 sabotage "keeping a WAL segment that could not be read" 'FAIL' \
-	internal/node/wal/wal.go ' && !slices.Contains(l.kept, segment)' ''
+	internal/node/wal/wal.go ' && !slices.Contains(l.kept, s)' ''
 
 judges=(./internal/testing/sim -run StaleCopy)
 
@@ -455,10 +455,22 @@ guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'
 
 guard "the look at a WAL segment after its sync" internal/node/wal TestAnAppendOutlastsACopy \
-	internal/node/wal/wal.go 'writeAndSync(records); err != nil' 'writeAndSync(records); true'
+	internal/node/wal/wal.go ' && !l.leaveDisplaced() {' ' {'
 
-guard "noticing a displaced WAL folder" internal/node/wal TestNoAppendGoes \
-	internal/node/wal/wal.go 'if l.folderChanged() {' 'if false {'
+guard "noticing a displaced WAL folder" internal/node/wal TestNoAppendIsConfirmedInACopy \
+	internal/node/wal/wal.go 'l.leaveDisplaced(); l.file == nil {' 'l.leaveDisplaced(); false {'
+
+guard "the look at the WAL's folder after a sync" internal/node/wal TestNoAppendIsConfirmedInACopy \
+	internal/node/wal/wal.go 'err = l.checkFolder(); err == nil &&' 'err == nil &&'
+
+guard "the look at the store's folder after a sync" internal/node/store/disk TestNoNameIsDurableInACopy \
+	internal/node/store/disk/write.go 'd.path, d.handle); err != nil' 'd.path, d.handle); false'
+
+guard "the stamp of a WAL record" internal/node/wal TestAMisplacedBlockIsDamage \
+	internal/node/wal/segment.go 's.tag^s.number<<40^uint64(at)' '0'
+
+guard "taking a later format in a released WAL for damage" internal/node/wal TestOnlyAStampedRecord \
+	internal/node/wal/replay.go ' && s.segment.stamped() {' ' {'
 
 guard "logging a displaced segment's batches again" internal/testing/sim TestAWALThatIsTakenAway \
 	internal/node/commit.go 'n.log.lost || ' ''

@@ -20,7 +20,7 @@ const (
 	storedRecord = 3 // an encoded storedEntry
 )
 
-var errUnknownKind = errors.New("unknown kind of record")
+var errUnknownKind = fmt.Errorf("%w: unknown kind of record", codec.ErrVersion)
 
 // stuckAppend is how long a record may wait to be durable before the node says it is stuck.
 const stuckAppend = time.Second
@@ -90,20 +90,12 @@ type writeAhead struct {
 // they have a base and the sealers' word. It refuses a log with an intact record
 // of another release, which the next checkpoint would otherwise delete.
 func (n *Node) openLog() (err error) {
-	var foreign error
-	n.log.wal, err = wal.Open(n.fs, n.fs.PathJoin(n.dir, "wal"), func(record []byte) {
+	n.log.wal, err = wal.Open(n.fs, n.fs.PathJoin(n.dir, "wal"), uint64(n.boot), func(record []byte) error {
 		n.log.bytes += int64(len(record))
-		if err := n.replay(record); errors.Is(err, codec.ErrVersion) || errors.Is(err, errUnknownKind) {
-			foreign = fmt.Errorf("wal: a record is in another format; run the release that wrote it: %w", err)
-		} else if err != nil {
-			n.env.Log().Warn("skipping a WAL record", "error", err)
-		}
+		return n.replay(record)
 	})
 	if err != nil {
 		return err
-	}
-	if foreign != nil {
-		return errors.Join(foreign, n.log.wal.Close())
 	}
 	if err := n.log.wal.Damage(); err != nil {
 		n.upkeep.noticed.add(err)

@@ -26,7 +26,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 		{storedRecord + 1, wire.Version, errUnknownKind},
 	} {
 		fs := vfs.NewMem()
-		log, err := wal.Open(fs, "wal", nil)
+		log, err := wal.Open(fs, "wal", 7, nil)
 		if err == nil {
 			err = log.Append([]wal.Record{{Kind: test.kind, Body: []byte{test.version}}})
 		}
@@ -36,7 +36,7 @@ func TestARecordOfAnotherReleaseStopsTheStart(t *testing.T) {
 		if err := (&Node{fs: fs}).openLog(); !errors.Is(err, test.want) {
 			t.Errorf("kind %d, version %d: got %v, want %v", test.kind, test.version, err, test.want)
 		}
-		data, err := fs.UnsafeGetFileDataBuffer("wal/0000000000000001.wal")
+		data, err := fs.UnsafeGetFileDataBuffer("wal/0000000000000001-0000000000000007.wal")
 		if err != nil {
 			t.Fatal(err)
 		}

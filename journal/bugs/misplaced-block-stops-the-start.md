@@ -11,9 +11,7 @@ had been appended to itself or began with such a block, or once its old roots or
 **Fix.** `frame.Next` tells of a later format only for another version number. A label, an empty frame, and a frame of this version that does not
 decode are broken. So is a record of the sealer's log that does not follow from those before it. A store refuses only a first frame that starts or ends as its label does.
 
-**Not changed.** Two flipped bits can turn a WAL segment's version from 1 into 2, 4 or 7. The file is then, byte for byte, what the released
-format calls a later segment, so it still stops the start and is left whole. The error now names the file. One flipped bit, and a sector of zeros, ones, noise or
-other data, do not. Taking a segment for version 1 by its first frame would replay and then delete one that differs only further on.
+**Not changed here.** The WAL, whose version byte and misplaced blocks have [a fix of their own](misplaced-block-in-the-wal.md).
 
 **Cost.** None.
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/bits"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,7 +23,7 @@ const readBytes = 256 << 10
 // be attested. A process that was killed may have left its last Append in the
 // page cache only. If that Append's fsync failed, the cache takes its pages for
 // clean and no later fsync writes them, so they are written again.
-func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
+func (l *Log) read(segment segment, replay func([]byte) error) (err error) {
 	info, err := l.fs.Stat(l.path(segment))
 	if err != nil {
 		return err
@@ -34,7 +33,7 @@ func (l *Log) read(segment uint64, replay func([]byte)) (err error) {
 		return l.passOver(hole{segment, 0}, err)
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
-	s := newScanner(f, info.Size())
+	s := newScanner(segment, f, info.Size())
 	if err := s.scan(replay); errors.Is(err, codec.ErrVersion) {
 		return err
 	} else if err != nil {
@@ -72,6 +71,7 @@ func (l *Log) passOver(h hole, err error) error {
 
 // A scanner reads one segment, a frame at a time.
 type scanner struct {
+	segment  segment
 	r        *bufio.Reader
 	at, size int64
 	// last is what has been taken of the newest Append, which starts at lastAt.
@@ -82,8 +82,8 @@ type scanner struct {
 	brokenAt, damagedAt int64
 }
 
-func newScanner(r io.Reader, sizeBytes int64) *scanner {
-	return &scanner{r: bufio.NewReaderSize(r, int(min(sizeBytes, readBytes))), size: sizeBytes}
+func newScanner(segment segment, r io.Reader, sizeBytes int64) *scanner {
+	return &scanner{segment: segment, r: bufio.NewReaderSize(r, int(min(sizeBytes, readBytes))), size: sizeBytes}
 }
 
 // take returns the next bytes in a buffer of their own, so that a record that is kept holds no other.
@@ -106,12 +106,10 @@ func (s *scanner) peek() ([]byte, error) {
 // scan passes on the intact records. It stops at a damaged length: searching for the next frame
 // could take a user's value for a record. Damage to the magic costs nothing. After a failed
 // read, s.at is where that was.
-func (s *scanner) scan(replay func([]byte)) error {
-	start, err := s.take(min(int64(len(magic)), s.size))
-	if err != nil {
+func (s *scanner) scan(replay func([]byte) error) error {
+	if _, err := s.take(min(int64(len(magic)), s.size)); err != nil {
 		return err
 	}
-	foreign := checkVersion(start)
 	for s.size-s.at >= frame.Overhead {
 		head, err := s.peek()
 		if err != nil {
@@ -119,11 +117,9 @@ func (s *scanner) scan(replay func([]byte)) error {
 		}
 		at := s.at
 		sizeBytes, ok := frame.Size(head)
-		if !ok {
+		if !ok || sizeBytes > s.size-at {
 			s.brokenAt = cmp.Or(s.brokenAt, at)
 			return s.findLaterAppend()
-		} else if sizeBytes > s.size-at {
-			return nil
 		}
 		if at > int64(len(magic)) && bytes.Equal(head, appendStart) { // The first Append also wrote the magic.
 			s.last, s.lastAt, s.damagedAt = nil, at, s.brokenAt
@@ -132,16 +128,32 @@ func (s *scanner) scan(replay func([]byte)) error {
 		if err != nil {
 			return err
 		}
-		switch payload, _, err := frame.Cut(data); {
-		case err != nil:
+		if payload, _, err := frame.Cut(data); err != nil {
 			s.brokenAt = cmp.Or(s.brokenAt, at)
-		case foreign != nil && at == int64(len(magic)):
-			return foreign
-		case len(payload) > 0 && payload[0] != paddingKind:
-			replay(payload)
+		} else if err := s.pass(payload, at, replay); errors.Is(err, codec.ErrVersion) && s.segment.stamped() {
+			// Only now is it known that a later release wrote this, and not that a disk put it here.
+			return fmt.Errorf("a record is in another format; run the release that wrote it: %w", err)
+		} else if err != nil {
+			// No torn Append looks like this.
+			s.brokenAt = cmp.Or(s.brokenAt, at)
+			s.damagedAt = s.brokenAt
 		}
 	}
 	return nil
+}
+
+// pass replays the record of an intact frame, if it has one and belongs where it lies.
+func (s *scanner) pass(payload []byte, at int64, replay func([]byte) error) error {
+	if stamp := s.segment.stamp(at); s.segment.stamped() && len(payload) > 0 {
+		var ok bool
+		if payload, ok = bytes.CutPrefix(payload, stamp[:]); !ok {
+			return frame.ErrBroken
+		}
+	}
+	if len(payload) == 0 || payload[0] == paddingKind {
+		return nil
+	}
+	return replay(payload)
 }
 
 // findLaterAppend looks past a damaged length, only to tell damage from a torn end.
@@ -158,14 +170,4 @@ func (s *scanner) findLaterAppend() error {
 		_, _ = s.r.Discard(1) // It is in the buffer.
 	}
 	return nil
-}
-
-// checkVersion returns an error if a segment's magic is sound but for its version.
-func checkVersion(start []byte) error {
-	const at = len(magic) - 1
-	rest, ok := bytes.CutPrefix(start, []byte(magic[:at]))
-	if !ok || len(rest) == 0 || rest[0] == magic[at] || bits.OnesCount8(rest[0])%2 == 0 {
-		return nil
-	}
-	return fmt.Errorf("run the release that wrote it: %w %d, want %d", codec.ErrVersion, rest[0], magic[at])
 }

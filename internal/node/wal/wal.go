@@ -1,17 +1,18 @@
 // Package wal is a node's write-ahead log: numbered segment files of
 // checksummed records.
 //
-// A segment is an 8-byte magic with the format version, then a frame for each
-// record (see package frame). Each Append starts with an empty frame, which is
-// not replayed. Where the file system allows, appends go around the kernel's file
+// A segment is an 8-byte magic, then a frame for each record (see package frame),
+// whose payload is a stamp of its place, the record's kind and its body.
+// Each Append starts with an empty frame, which is not replayed.
+// Where the file system allows, appends go around the kernel's file
 // cache, since only a restart reads the log. A record of kind 0, which is not
 // replayed either, then pads each to whole blocks, so no block is written twice.
 //
-// Reading skips whatever fails a checksum or cannot be read. That is safe because
-// the log is not the authority on what was sealed: a replica that misses a sealed
+// Reading skips whatever fails a checksum, has another place's stamp or cannot be read. That is
+// safe because the log is not the authority on what was sealed: a replica that misses a sealed
 // batch learns so from the sealers, and repairs itself. But a failed read may pass,
-// and no peer may have the batch, so such a segment stays until GiveUpUnread. A
-// segment of another version is not damage, and Open refuses it.
+// and no peer may have the batch, so such a segment stays until GiveUpUnread.
+// Only a record with its own stamp can tell of a later format, and Open then refuses the log.
 package wal
 
 import (
@@ -30,23 +31,23 @@ import (
 )
 
 const (
-	// The magic's last byte is the version. No checksum covers it, so versions
-	// have an odd number of one bits (1, 2, 4, 7), which a flipped bit undoes.
-	magic      = "srwal\x00\x00\x01"
-	nameFormat = "%016x.wal"
+	// magic is for people. No checksum covers it, so no reader heeds it.
+	magic = "srwal\x00\x00\x02"
+	// mostTries is how often one Append writes its records while their segment is displaced each time.
+	mostTries = 3
 	// writeBytes is how much is gathered for one write call.
 	writeBytes = 1 << 20
 	// paddingKind is the kind of the record that ends an Append at a block's end.
 	paddingKind = 0
 	// recordOverhead is what a record takes beside its body.
-	recordOverhead = frame.Overhead + 1
+	recordOverhead = frame.Overhead + stampBytes + 1
 )
 
 // appendStart is the empty frame that starts each Append.
 var appendStart = frame.Append(nil, codec.Func(func(*codec.C) {}))
 
-// ErrFull means that the disk had no room, or the process no descriptor. Nothing of that Append may be
-// relied on, and it may be repeated later. After any other error the process
+// ErrFull means that the disk had no room, the process no descriptor, or that no segment stayed in its place.
+// Nothing of that Append may be relied on, and it may be repeated later. After any other error the process
 // must stop (R13).
 var ErrFull = errors.New("wal: the disk is full")
 
@@ -55,8 +56,9 @@ type Log struct {
 	fs         vfs.FS
 	dir        string
 	dirHandle  vfs.File // so that no sync of the folder needs a descriptor
-	segments   []uint64 // those on disk, ascending
-	file       vfs.File // the last segment, unless the next Append must start one
+	tag        uint64
+	segments   []segment // those on disk, ascending
+	file       vfs.File  // the last segment, unless the next Append must start one
 	filePath   string
 	fileBytes  int64
 	buf        []byte
@@ -66,7 +68,7 @@ type Log struct {
 	holes  []hole
 	unread error
 	// kept has the segments with holes, which Detach leaves.
-	kept []uint64
+	kept []segment
 	// damage is the first that Open found, other than what a crash can leave.
 	damage error
 	// lost is for Lost.
@@ -75,14 +77,15 @@ type Log struct {
 
 // A hole is the rest of a segment, from where a read failed.
 type hole struct {
-	segment uint64
+	segment segment
 	at      int64
 }
 
-// Open reads the log in dir, creating it if need be, and passes each intact
-// record to replay, which may keep it. Everything replayed is durable. Open itself
-// holds no more than one Append at a time.
-func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
+// Open reads the log in dir, creating it if need be, and passes each intact record to replay,
+// which may keep it. Its error is codec.ErrVersion for a record of a later format, and any other is damage.
+// Everything replayed is durable. Open itself holds no more than one Append at a time.
+// The tag marks what this Log writes, and must be random and not zero.
+func Open(fs vfs.FS, dir string, tag uint64, replay func(record []byte) error) (*Log, error) {
 	if err := durable.MakeDir(fs, dir); err != nil {
 		return nil, fmt.Errorf("wal: %w", err)
 	}
@@ -90,17 +93,16 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("wal: %w", err)
 	}
-	l := &Log{fs: fs, dir: dir}
+	l := &Log{fs: fs, dir: dir, tag: tag}
+	slices.Sort(names)
 	for _, name := range names {
-		var n uint64
-		if _, err := fmt.Sscanf(name, nameFormat, &n); err == nil && name == fmt.Sprintf(nameFormat, n) {
-			l.segments = append(l.segments, n)
+		if s, ok := parseName(name); ok {
+			l.segments = append(l.segments, s)
 		}
 	}
-	slices.Sort(l.segments)
-	for _, n := range l.segments {
-		if err := l.read(n, replay); err != nil {
-			return nil, fmt.Errorf("wal: %s: %w", l.path(n), err)
+	for _, s := range l.segments {
+		if err := l.read(s, replay); err != nil {
+			return nil, fmt.Errorf("wal: %s: %w", l.path(s), err)
 		}
 	}
 	if l.dirHandle, err = fs.OpenDir(dir); err != nil {
@@ -112,9 +114,7 @@ func Open(fs vfs.FS, dir string, replay func(record []byte)) (*Log, error) {
 	return l, nil
 }
 
-func (l *Log) path(segment uint64) string {
-	return l.fs.PathJoin(l.dir, fmt.Sprintf(nameFormat, segment))
-}
+func (l *Log) path(s segment) string { return l.fs.PathJoin(l.dir, s.name()) }
 
 // A Record is written as its kind byte followed by its body. Kinds start at 1.
 type Record struct {
@@ -122,39 +122,45 @@ type Record struct {
 	Body []byte
 }
 
-func (r *Record) write(c *codec.C) {
-	c.Fixed([]byte{r.Kind})
-	c.Fixed(r.Body)
-}
-
 // Append writes records and returns once they are durable.
 func (l *Log) Append(records []Record) error {
-	// The segment may be displaced at any moment, so only a look after the sync shows that a start will find the records.
-	for written := false; ; written = true {
-		if err := l.leaveDisplaced(); err != nil {
-			return fmt.Errorf("wal: %w", err)
+	for range mostTries {
+		if l.leaveDisplaced(); l.file == nil {
+			// A new segment must not go into the folder of another log.
+			if err := l.checkFolder(); err != nil {
+				return err
+			}
 		}
-		if written && l.file != nil {
-			return nil
+		kept := len(l.segments)
+		err := l.writeAndSync(records)
+		if err == nil {
+			// The folder or the segment may be displaced at any moment, so only a
+			// look after the sync shows that a start will find the records.
+			if err = l.checkFolder(); err == nil && !l.leaveDisplaced() {
+				return nil
+			}
 		}
-		if err := l.writeAndSync(records); err != nil {
+		if err != nil && !errors.Is(err, ErrFull) {
 			return err
 		}
+		// Otherwise each try would leave a file, and take whatever room was freed.
+		if len(l.segments) > kept && l.remove(l.segments[kept]) == nil {
+			l.segments = l.segments[:kept]
+		}
+		if err != nil {
+			break
+		}
 	}
+	return ErrFull
 }
 
 func (l *Log) writeAndSync(records []Record) error {
-	kept := len(l.segments)
 	if err := l.write(records); err != nil {
 		// The segment may end in part of a record, so nothing more goes in it.
 		created := l.file != nil
 		_ = l.closeSegment()
 		if !durable.IsFull(err) && (created || !durable.IsShortage(err)) {
 			return fmt.Errorf("wal: %w", err)
-		}
-		// Otherwise each retry would leave a file, and take whatever room was freed.
-		if len(l.segments) > kept && l.fs.Remove(l.path(l.segments[kept])) == nil {
-			l.segments = l.segments[:kept]
 		}
 		return ErrFull
 	}
@@ -164,23 +170,28 @@ func (l *Log) writeAndSync(records []Record) error {
 	return nil
 }
 
-// leaveDisplaced ends the last segment if a start would no longer find it as it was written.
-func (l *Log) leaveDisplaced() error {
+// leaveDisplaced ends the last segment if a start would no longer find it as it was written, and reports whether it did.
+func (l *Log) leaveDisplaced() bool {
 	if l.file == nil || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes) {
-		return nil
-	}
-	if l.folderChanged() { // A new segment could overwrite one of another log.
-		return fmt.Errorf("%s was removed, replaced or mounted over while in use", l.dir)
+		return false
 	}
 	l.lost = fmt.Errorf("%s was deleted or replaced while in use", l.filePath)
 	_ = l.closeSegment() // All of it has been synced.
+	return true
+}
+
+func (l *Log) checkFolder() error {
+	if err := durable.CheckDir(l.fs, l.dir, l.dirHandle); err != nil {
+		return fmt.Errorf("wal: %w", err)
+	}
 	return nil
 }
 
-// folderChanged reports whether the log's path leads to another folder than at Open.
-func (l *Log) folderChanged() bool {
-	named, err := l.fs.Stat(l.dir)
-	return errors.Is(err, os.ErrNotExist) || err == nil && durable.IsAnother(named, l.dirHandle)
+func (l *Log) remove(s segment) error {
+	if err := l.fs.Remove(l.path(s)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 // Lost returns an error, once, after an Append has found earlier records gone from the disk.
@@ -194,13 +205,13 @@ func (l *Log) write(records []Record) error {
 	l.buf = l.buf[:0]
 	l.reserve(len(magic) + frame.Overhead)
 	if l.file == nil {
-		n := l.next()
-		f, err := l.fs.Create(l.path(n), vfs.WriteCategoryUnspecified)
+		s := segment{l.next(), l.tag}
+		f, err := l.fs.Create(l.path(s), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
-		l.file, l.blockBytes, l.segments = f, disk.WriteDirectly(f), append(l.segments, n)
-		l.filePath, l.fileBytes, l.buf = l.path(n), 0, append(l.buf, magic...)
+		l.file, l.blockBytes, l.segments = f, disk.WriteDirectly(f), append(l.segments, s)
+		l.filePath, l.fileBytes, l.buf = l.path(s), 0, append(l.buf, magic...)
 		if err := l.dirHandle.Sync(); err != nil {
 			// The cause is not wrapped: a failed fsync is never taken for a full disk.
 			return errors.New("fsync " + l.dir + ": " + err.Error())
@@ -224,7 +235,12 @@ var zeros [disk.PaddingBytes]byte
 
 func (l *Log) add(r *Record) {
 	l.reserve(recordOverhead + len(r.Body))
-	l.buf = frame.Append(l.buf, codec.Func(r.write))
+	stamp := l.last().stamp(l.fileBytes + int64(len(l.buf)))
+	l.buf = frame.Append(l.buf, codec.Func(func(c *codec.C) {
+		c.Fixed(stamp[:])
+		c.Fixed([]byte{r.Kind})
+		c.Fixed(r.Body)
+	}))
 }
 
 // reserve makes room in the buffer. Growing it by append would lose its alignment.
@@ -250,8 +266,10 @@ func (l *Log) next() uint64 {
 	if len(l.segments) == 0 {
 		return 1
 	}
-	return l.segments[len(l.segments)-1] + 1
+	return l.last().number + 1
 }
+
+func (l *Log) last() segment { return l.segments[len(l.segments)-1] }
 
 // Rotate makes the next Append start a segment, and returns that segment's number.
 func (l *Log) Rotate() (uint64, error) { return l.next(), l.closeSegment() }
@@ -259,20 +277,18 @@ func (l *Log) Rotate() (uint64, error) { return l.next(), l.closeSegment() }
 // Detach forgets the segments before the given one, but for those that could not be read,
 // and returns a function that deletes them. That function may run beside later Appends.
 func (l *Log) Detach(before uint64) func() error {
-	var old []uint64
-	l.segments = slices.DeleteFunc(l.segments, func(segment uint64) bool {
-		goes := segment < before && !slices.Contains(l.kept, segment)
+	var old []segment
+	l.segments = slices.DeleteFunc(l.segments, func(s segment) bool {
+		goes := s.number < before && !slices.Contains(l.kept, s)
 		if goes {
-			old = append(old, segment)
+			old = append(old, s)
 		}
 		return goes
 	})
 	return func() error {
 		var errs []error
-		for _, segment := range old {
-			if err := l.fs.Remove(l.path(segment)); !errors.Is(err, os.ErrNotExist) {
-				errs = append(errs, err)
-			}
+		for _, s := range old {
+			errs = append(errs, l.remove(s))
 		}
 		return errors.Join(errs...)
 	}

@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"math/bits"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -15,29 +13,41 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/frame"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
+const testTag = 0x9f3c51d07be48a65
+
+func (l *Log) pathOf(number uint64) string { return l.path(segment{number, l.tag}) }
+
+func ignore([]byte) error { return nil }
+
+// into returns a replay that collects the records' bodies.
+func into(bodies *[]string) func([]byte) error {
+	return func(r []byte) error {
+		*bodies = append(*bodies, string(r[1:]))
+		return nil
+	}
+}
+
 func open(t *testing.T, fs vfs.FS) (*Log, []string) {
 	t.Helper()
 	var got []string
-	l, err := Open(fs, "wal", func(r []byte) { got = append(got, string(r[1:])) })
+	l, err := Open(fs, "wal", testTag, into(&got))
 	if err != nil {
 		t.Fatal(err)
 	}
 	return l, got
 }
 
-func scan(t *testing.T, segment []byte, replay func([]byte)) *scanner {
+func scan(t *testing.T, data []byte, replay func([]byte)) {
 	t.Helper()
-	s := newScanner(bytes.NewReader(segment), int64(len(segment)))
-	if err := s.scan(replay); err != nil && !errors.Is(err, codec.ErrVersion) {
+	s := newScanner(segment{1, testTag}, bytes.NewReader(data), int64(len(data)))
+	if err := s.scan(func(r []byte) error { replay(r); return nil }); err != nil {
 		t.Fatal(err)
 	}
-	return s
 }
 
 func add(t *testing.T, l *Log, bodies ...string) {
@@ -112,7 +122,7 @@ func TestDamageNeverYieldsAChangedRecord(t *testing.T) {
 	fs := vfs.NewMem()
 	l, _ := open(t, fs)
 	add(t, l, want...)
-	data, err := fs.UnsafeGetFileDataBuffer(l.path(1))
+	data, err := fs.UnsafeGetFileDataBuffer(l.pathOf(1))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -139,9 +149,9 @@ func TestDamageIsToldFromATornEnd(t *testing.T) {
 	fs := vfs.NewMem()
 	l, _ := open(t, fs)
 	add(t, l, "first", "second")
-	synced, err := durable.ReadFile(fs, l.path(1))
+	synced, err := durable.ReadFile(fs, l.pathOf(1))
 	add(t, l, "third", "fourth")
-	data, err2 := durable.ReadFile(fs, l.path(1))
+	data, err2 := durable.ReadFile(fs, l.pathOf(1))
 	if err := errors.Join(err, err2); err != nil {
 		t.Fatal(err)
 	}
@@ -149,7 +159,7 @@ func TestDamageIsToldFromATornEnd(t *testing.T) {
 		flipped := slices.Clone(data)
 		flipped[i] ^= 4
 		for k, segment := range [][]byte{flipped, data[:i]} {
-			if err := durable.WriteFile(fs, l.path(1), segment); err != nil {
+			if err := durable.WriteFile(fs, l.pathOf(1), segment); err != nil {
 				t.Fatal(err)
 			}
 			if l, _ := open(t, fs); (l.Damage() != nil) != (k == 0 && i < len(synced)) {
@@ -174,10 +184,11 @@ func TestAReplayHoldsOnlyWhatIsKept(t *testing.T) {
 		return int64(m.HeapAlloc)
 	}
 	before, most, replayed := heapBytes(), int64(0), 0
-	again, err := Open(vfs.Default, "wal", func([]byte) {
+	again, err := Open(vfs.Default, "wal", testTag, func([]byte) error {
 		if replayed++; replayed%16 == 0 {
 			most = max(most, heapBytes()-before)
 		}
+		return nil
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -241,7 +252,7 @@ func TestABadSectorIsDamageButOtherErrorsAreNot(t *testing.T) {
 	add(t, l, "readable")
 	failing := func(cause error) vfs.FS {
 		return errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == errorfs.OpFileRead && op.Path == l.path(1) {
+			if op.Kind == errorfs.OpFileRead && op.Path == l.pathOf(1) {
 				return cause
 			}
 			return nil
@@ -250,45 +261,14 @@ func TestABadSectorIsDamageButOtherErrorsAreNot(t *testing.T) {
 	if _, got := open(t, failing(syscall.EIO)); !slices.Equal(got, []string{"readable"}) {
 		t.Errorf("replayed %q, want the second segment", got)
 	}
-	if _, err := Open(failing(syscall.ENOMEM), "wal", func([]byte) {}); err == nil {
+	if _, err := Open(failing(syscall.ENOMEM), "wal", testTag, ignore); err == nil {
 		t.Error("a segment was skipped for an error that may pass")
 	}
 }
 
-func TestAnotherVersionIsRefusedButDamageIsSkipped(t *testing.T) {
-	const at = len(magic) - 1
-	if bits.OnesCount8(magic[at])%2 == 0 {
-		t.Error("other releases would take this version for damage")
-	}
-	replayed := 0
-	opens := func(version byte, rest []byte) error {
-		fs := vfs.NewMem()
-		l, _ := open(t, fs)
-		if err := durable.WriteFile(fs, l.path(1), slices.Concat([]byte(magic[:at]), []byte{version}, rest)); err != nil {
-			t.Fatal(err)
-		}
-		_, err := Open(fs, "wal", func([]byte) { replayed++ })
-		return err
-	}
-	intact := frame.Append(nil, codec.Func((&Record{1, []byte("body")}).write))
-	if err := opens(magic[at]^3, intact); !errors.Is(err, codec.ErrVersion) {
-		t.Errorf("another version: got %v, want ErrVersion", err)
-	}
-	if err := opens(magic[at]^3, intact[1:]); err != nil {
-		t.Errorf("a torn start: %v", err)
-	}
-	if replayed > 0 {
-		t.Error("another version was replayed")
-	}
-	for bit := range 8 {
-		if err := opens(magic[at]^1<<bit, intact); err != nil || replayed != bit+1 {
-			t.Errorf("bit %d of the version flipped: %v, or its record was lost", bit, err)
-		}
-	}
-}
-
 func FuzzScan(f *testing.F) {
-	f.Add(frame.Append([]byte(magic), codec.Func((&Record{1, []byte("body")}).write)))
+	stamp := segment{1, testTag}.stamp(int64(len(magic)))
+	f.Add(append([]byte(magic), framed(string(stamp[:])+"\x01body")...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		total := 0
 		scan(t, data, func(r []byte) { total += frame.Overhead + len(r) })
@@ -296,86 +276,4 @@ func FuzzScan(f *testing.F) {
 			t.Errorf("%d bytes held %d bytes of records", len(data), total)
 		}
 	})
-}
-
-func TestNoAppendGoesWhereAStartWouldNotLook(t *testing.T) {
-	dir := t.TempDir()
-	ignore := func([]byte) {}
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
-	l, err := Open(vfs.Default, dir+"/wal", ignore)
-	must(err)
-	defer l.Close()
-	add(t, l, "lost")
-	must(os.Truncate(l.path(1), 0))
-	if add(t, l, "kept"); l.Lost() == nil || l.Lost() != nil {
-		t.Error("the loss was not told once")
-	}
-	var got []string
-	again, err := Open(vfs.Default, dir+"/wal", func(r []byte) { got = append(got, string(r[1:])) })
-	must(err)
-	if must(again.Close()); !slices.Equal(got, []string{"kept"}) {
-		t.Errorf("replayed %q, want what came after the loss", got)
-	}
-
-	// Another log takes the folder's place, as when a volume is mounted late.
-	must(errors.Join(os.Rename(dir+"/wal", dir+"/hidden"), os.Mkdir(dir+"/wal", 0o700), os.WriteFile(l.path(3), []byte("another's"), 0o600)))
-	if err := l.Append([]Record{{1, []byte("late")}}); err == nil || errors.Is(err, ErrFull) {
-		t.Errorf("got %v, want an error that ends the process", err)
-	}
-	if data, err := os.ReadFile(l.path(3)); string(data) != "another's" {
-		t.Errorf("the other log has %q (%v)", data, err)
-	}
-}
-
-// A swapping file system calls swap before each sync of a file that it has created.
-type swapping struct {
-	vfs.FS
-	swap func()
-}
-
-type swappedFile struct {
-	vfs.File
-	fs *swapping
-}
-
-func (s *swapping) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := s.FS.Create(name, category)
-	return swappedFile{f, s}, err
-}
-
-func (f swappedFile) SyncData() error {
-	f.fs.swap()
-	return f.File.SyncData()
-}
-
-func TestAnAppendOutlastsACopyInItsSegmentsPlace(t *testing.T) {
-	for _, during := range []bool{false, true} {
-		dir, fs := t.TempDir(), &swapping{vfs.Default, func() {}}
-		l, err := Open(fs, dir+"/wal", func([]byte) {})
-		if err != nil {
-			t.Fatal(err)
-		}
-		add(t, l, "first")
-		data, err := os.ReadFile(l.path(1))
-		if err = errors.Join(err, os.WriteFile(dir+"/copy", data, 0o600)); err != nil {
-			t.Fatal(err)
-		}
-		if fs.swap = func() { _ = os.Rename(dir+"/copy", l.path(1)) }; !during {
-			fs.swap()
-		}
-		add(t, l, "second")
-		var got []string
-		again, err := Open(vfs.Default, dir+"/wal", func(r []byte) { got = append(got, string(r[1:])) })
-		if err != nil {
-			t.Fatal(err)
-		}
-		if err := errors.Join(again.Close(), l.Close()); err != nil || !slices.Equal(got, []string{"first", "second"}) {
-			t.Errorf("swapped during the append: %v; replayed %q (%v)", during, got, err)
-		}
-	}
 }

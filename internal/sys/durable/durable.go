@@ -102,11 +102,20 @@ func Append(f vfs.File, data []byte) error {
 // replaced. Writes to it would go on succeeding, and no start would find them. A disk that fails to say is no evidence of that.
 func Displaced(fs vfs.FS, path string, f vfs.File, sizeBytes int64) bool {
 	named, err := fs.Stat(path)
-	return errors.Is(err, os.ErrNotExist) || err == nil && (named.Size() != sizeBytes || IsAnother(named, f))
+	return errors.Is(err, os.ErrNotExist) || err == nil && (named.Size() != sizeBytes || isAnother(named, f))
 }
 
-// IsAnother reports whether a name is known to lead to another file or folder than the open one.
-func IsAnother(named vfs.FileInfo, f vfs.File) bool {
+// CheckDir returns an error if the path of an open folder is known to lead elsewhere now. Syncs
+// of the open one would go on succeeding, and make no name durable that a start finds.
+func CheckDir(fs vfs.FS, path string, dir vfs.File) error {
+	if named, err := fs.Stat(path); errors.Is(err, os.ErrNotExist) || err == nil && isAnother(named, dir) {
+		return fmt.Errorf("%s was removed, replaced or mounted over while in use", path)
+	}
+	return nil
+}
+
+// isAnother reports whether a name is known to lead to another file or folder than the open one.
+func isAnother(named vfs.FileInfo, f vfs.File) bool {
 	a, ok := named.Sys().(*syscall.Stat_t)
 	if !ok {
 		return false

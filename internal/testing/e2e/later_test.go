@@ -22,7 +22,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// laterVersion is past every format's, and has an odd number of one bits, as the WAL's must.
+// laterVersion is past every format's.
 const laterVersion = 127
 
 func replacing(old, later string) func([]byte) []byte {
@@ -33,6 +33,14 @@ func replacing(old, later string) func([]byte) []byte {
 func laterFrame(data []byte) []byte {
 	payload, rest, _ := frame.Cut(data)
 	return append(frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(slices.Concat([]byte{laterVersion}, payload[1:])) })), rest...)
+}
+
+// laterRecord gives the first record of a WAL segment a later kind, in its place and under a good checksum.
+func laterRecord(data []byte) []byte {
+	const start, stampBytes = 8 + frame.Overhead, 8
+	payload, rest, _ := frame.Cut(data[start:])
+	payload[stampBytes] = laterVersion
+	return append(frame.Append(data[:start:start], codec.Func(func(c *codec.C) { c.Fixed(payload) })), rest...)
 }
 
 func laterManifest(data []byte) []byte {
@@ -62,7 +70,7 @@ func TestFilesOfALaterReleaseStopTheProgramAndStay(t *testing.T) {
 	}{
 		{node.Folder.Dir, "process.json", "", replacing(`"version": 3`, fmt.Sprint(`"version": `, laterVersion))},
 		{node.Folder.Dir, "data/key/manifest", "", laterManifest},
-		{node.Folder.Dir, "data/wal/*.wal", "data/wal", func(data []byte) []byte { data[7] = laterVersion; return data }},
+		{node.Folder.Dir, "data/wal/*.wal", "data/wal", laterRecord},
 		{node.Folder.Dir, "data/pages/*", "data/pages", laterFrame},
 		{sealer.Folder.Dir, "key/manifest", "", laterManifest},
 		{sealer.Folder.Dir, "data/raft/log", "data/raft/log", laterFrame},

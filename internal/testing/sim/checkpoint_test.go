@@ -11,6 +11,17 @@ func (p *process) walSegments() []string {
 	return slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, ".wal") })
 }
 
+func (p *process) walNumbers() (numbers []uint64) {
+	for _, path := range p.walSegments() {
+		var n uint64
+		if _, err := fmt.Sscanf(path, "data/wal/%16x", &n); err != nil {
+			panic(err)
+		}
+		numbers = append(numbers, n)
+	}
+	return numbers
+}
+
 func TestAStoreThatIsNeverIdleHoldsNoSegmentBack(t *testing.T) {
 	c := scenario(t, oneShard)
 	p := c.nodes[2]

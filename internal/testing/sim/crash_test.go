@@ -89,7 +89,7 @@ func TestCrashAtEachStepOfALogTrim(t *testing.T) {
 			}
 		}
 	}
-	if slices.Contains(p.Disk.Files.Paths(), "data/wal/0000000000000001.wal") {
+	if slices.Contains(p.walNumbers(), 1) {
 		t.Error("the lagging shard held the first segment back")
 	}
 	c.finish()

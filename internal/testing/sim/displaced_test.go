@@ -20,7 +20,7 @@ func TestAWALThatIsTakenAwayIsWrittenAnew(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := scenario(t, oneShard)
 			c.seals(2)
-			old := c.nodes[0].walSegments()
+			old := c.nodes[0].walNumbers()
 			for _, p := range c.nodes {
 				c.edit(p, ".wal", change)
 				p.slowStore(5 * c.interval)
@@ -28,7 +28,7 @@ func TestAWALThatIsTakenAwayIsWrittenAnew(t *testing.T) {
 			w := c.put(keyName(1))[0]
 			c.Run(c.interval / 2)
 			// One segment takes the append that found the loss, and a checkpoint starts the next.
-			if now := c.nodes[0].walSegments(); len(old) != 1 || !strings.HasSuffix(slices.Max(now), "03.wal") {
+			if now := c.nodes[0].walNumbers(); len(old) != 1 || slices.Max(now) != 3 {
 				t.Errorf("the WAL went from %v to %v, want two more segments", old, now)
 			}
 			for _, p := range c.nodes {

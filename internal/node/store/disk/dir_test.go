@@ -49,3 +49,23 @@ func TestAMisplacedFrameIsNoLabel(t *testing.T) {
 		}
 	}
 }
+
+// The open files are the same in such a copy, but the syncs of the folder go to the old one.
+func TestNoNameIsDurableInACopyOfHardLinks(t *testing.T) {
+	for name, sync := range map[string]func(*Writer) error{"Sync": (*Writer).Sync, "Publish": func(w *Writer) error { return w.Publish("01.table") }} {
+		t.Chdir(t.TempDir())
+		var failure error
+		d, err := Open(vfs.Default, "pages", Options{Label: []byte("test"), MaxOpen: 1, BufferBytes: 2 * hugePageBytes, Failed: func(err error) { failure = err }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer d.Close()
+		w, err := d.Create("01.tmp")
+		if err = errors.Join(err, w.Sync(), os.Rename("pages", "old"), os.Mkdir("pages", 0o700), os.Link("old/01.tmp", "pages/01.tmp")); err != nil {
+			t.Fatal(err)
+		}
+		if err := sync(w); err == nil || failure == nil {
+			t.Errorf("%s: got %v and the failure %v, want both", name, err, failure)
+		}
+	}
+}

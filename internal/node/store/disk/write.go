@@ -151,7 +151,7 @@ func (w *Writer) Sync() error {
 	if w.syncData() == nil && !w.named {
 		w.syncName()
 	}
-	return w.err
+	return w.checkDir()
 }
 
 func (w *Writer) syncName() {
@@ -160,6 +160,16 @@ func (w *Writer) syncName() {
 		w.err = d.fail(fmt.Errorf("fsync %s: %w", d.path, err))
 	}
 	w.named = true
+}
+
+// checkDir ends a sync, which counts only if a start would still look in this folder.
+func (w *Writer) checkDir() error {
+	if d := w.File.dir; w.err == nil {
+		if err := durable.CheckDir(d.fs, d.path, d.handle); err != nil {
+			w.err = d.fail(err)
+		}
+	}
+	return w.err
 }
 
 // Publish gives a temporary file its name, durably, and closes it. A crash leaves
@@ -174,7 +184,7 @@ func (w *Writer) Publish(name string) error {
 			w.syncName()
 		}
 	}
-	return errors.Join(w.err, w.Close())
+	return errors.Join(w.checkDir(), w.Close())
 }
 
 // Close ends the writing. What was not synced may be lost.
