@@ -241,11 +241,17 @@ func TestAllNodesTogetherAskForLittleOfThePast(t *testing.T) {
 	n.Deaf = false
 	c.Seal()
 	n.Reads.KeepMap()
-	before := n.Reads.Counts().SealerRequests
-	keepPast(n, 100)
-	// A tile and each of two epochs cost it 20 s, and the headers 50 s.
-	if got := n.Reads.Counts().SealerRequests - before; got != 4 {
-		t.Errorf("one node of 1,000 made %d requests in 100 s, want 4", got)
+	var seconds []int
+	for second := range 200 {
+		before := n.Reads.Counts().SealerRequests
+		keepPast(n, 1)
+		for range n.Reads.Counts().SealerRequests - before {
+			seconds = append(seconds, second)
+		}
+	}
+	// The tile costs it 20 s, the headers 50 s, and each epoch 20 s.
+	if want := []int{0, 20, 70, 90, 110, 130, 150, 170, 190}; !slices.Equal(seconds, want) {
+		t.Errorf("one node of 1,000 made requests at the seconds %v, want %v", seconds, want)
 	}
 }
 
