@@ -75,7 +75,9 @@ func withAndWithoutHelp(t *testing.T, story func(c *cluster, split func())) {
 				r, replicates := m.(*wire.Replicate)
 				return withheld && (asks && from == 2 || replicates && to == 2 && len(r.Batches) > 0)
 			}
-			c.everyReplicaServes()
+			if withheld { // Otherwise the writes of finish meet the recovery.
+				c.everyReplicaServes()
+			}
 			c.finish()
 		})
 	}
