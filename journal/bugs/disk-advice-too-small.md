@@ -18,4 +18,4 @@ The fixed part is 500 MiB. For the first benchmark's 35 million records that giv
 
 **Cost.** The store is unchanged. With values of 200 bytes the advice is 1.95 times the keys and values.
 
-**Test.** None but these runs, which take minutes and millions of records before the fixed part stops hiding the rest.
+**Test.** `TestTheAdvisedDiskHoldsTheRecordsAndEveryReserve` takes the figures from the manual, and runs a store of 40,000 records with its fixed part scaled down.
