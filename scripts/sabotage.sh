@@ -430,6 +430,34 @@ guard "keeping the latest seats" internal/sealer/seating TestTrueWordsInAnyOrder
 guard "the lapse of a retired sealer's seats" internal/sealer/seating TestAnyPresentSealerUndoes \
 	internal/sealer/seating/seating.go 'later = lapsed ||' 'later = lapsed && false ||'
 
+guard "saving the word that seats rest on" internal/app/daemon TestARestartLeavesALie \
+	internal/app/daemon/gate.go 'word, codec.Append(nil, word), word.Sealers' 'word, codec.Append(nil, word)[:0], word.Sealers'
+
+guard "telling a process that it was misled" internal/app/daemon TestARestartLeavesALie \
+	internal/sealer/seating/seating.go 'if !extends {' 'if false {'
+
+guard "the registry of a word on seats" internal/app/daemon TestOnlyASuccessorInItsOwnRegistry \
+	internal/sealer/seating/seating.go 'return r.hear(shown.Successions(),' 'r.known.Store(&known{shown, r.Seats(), r.Introduction()}); return r.hear(shown.Successions(),'
+
+guard "a successor's retiring a sealer" internal/app/daemon TestOnlyASuccessorInItsOwnRegistry \
+	internal/sealer/seating/seating.go '&known{key, seats,' '&known{old.key, seats,'
+
+guard "missing a sealer that shuts the leader out" internal/sealer TestALeaderMissesAMisledSealer \
+	internal/sealer/lookup.go 'p.silent = s.idleSealers()' 'p.silent = nil'
+
+guard "the whole gap after a request for a tile" internal/node/reads TestAllNodesTogetherAsk \
+	internal/node/reads/pastlog.go 'tileGap = 20' 'tileGap = 19'
+
+guard "the whole gap after a request for an epoch" internal/node/reads TestAllNodesTogetherAsk \
+	internal/node/reads/pastcuts.go 'epochGapPerShard = 20' 'epochGapPerShard = 19'
+
+guard "the advised disk's room for the log and garbage" internal/node TestTheAdvisedDisk \
+	internal/node/store/rows/tidy.go 'pendingShare = 14' 'pendingShare = 4' \
+	internal/node/store/rows/tidy.go 'garbageShare = 8' 'garbageShare = 2'
+
+guard "the advised disk's room for the node's reserve" internal/node TestTheAdvisedDisk \
+	internal/node/room.go 'shortBytes = 96' 'shortBytes = 256'
+
 guard "a pin's copies before a holder's release" internal/testing/sim TestAFormerHolderStays \
 	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
 
