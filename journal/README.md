@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (20)
 
 ### Wrong answer
 
@@ -20,6 +20,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
+- [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
