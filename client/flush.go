@@ -49,6 +49,14 @@ type departure struct {
 // flush sends the writes for which there is credit.
 func (w *writer) flush() {
 	departures, ended := w.board()
+	w.depart(departures)
+	if len(ended) > 0 {
+		go w.finish(ended) // A slow callback must not hold up the other writes.
+	}
+}
+
+// depart signs messages together, and launches them.
+func (w *writer) depart(departures []departure) {
 	var all []*wire.Write
 	epoch := w.client.log.signed.Load()
 	for _, d := range departures {
@@ -56,7 +64,7 @@ func (w *writer) flush() {
 			if !p.left && p.ID.Epoch+maxIDEpochLag < epoch {
 				p.renew(epoch) // It has waited long, and nodes forget old ids.
 			}
-			all = append(all, &p.Write)
+			all, p.left = append(all, &p.Write), true
 		}
 	}
 	w.signer.Sign(all)
@@ -81,11 +89,12 @@ func (w *writer) flush() {
 		}
 	}
 	w.mu.Unlock()
-	if len(unsent) > 0 {
-		w.route(unsent)
+	// Their proofs can be rebuilt from those of the writes that did leave, so they count as lost on the way.
+	for _, p := range unsent {
+		p.last = verdict{reason: Unreachable, detail: "the connection ended as the write was leaving"}
 	}
-	if len(ended) > 0 {
-		go w.finish(ended) // A slow callback must not hold up the other writes.
+	if len(unsent) > 0 {
+		go w.settle(unsent)
 	}
 }
 

@@ -41,7 +41,7 @@ type pending struct {
 	// inDoubt is set once an attempt is unresolved. From then on a refusal
 	// covers only its own attempt, and the outcome is Unknown (R6).
 	inDoubt bool
-	// left is set once a node may hold a signed copy, perhaps from an earlier submission. The id then stays.
+	// left is set once it has been signed, perhaps in an earlier submission. The id then stays.
 	left bool
 	last verdict
 	// detours counts the backups tried after the primary stayed unreachable. One
@@ -120,7 +120,7 @@ func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	return v.reason == Unreachable && !p.inDoubt && patience > 0 && p.detours <= maxDetours
 }
 
-// renew gives p a newer id. It must never have been sent under the old one.
+// renew gives p a newer id. It must never have been signed under the old one.
 func (p *pending) renew(sealedEpoch uint64) {
 	p.ID.Epoch = max(p.ID.Epoch, sealedEpoch)
 	p.Hash()

@@ -337,7 +337,7 @@ func (l *lane) takeAnswered(runs []httpwire.Run, at time.Duration) (answered []*
 func (w *writer) launch(s *stream, writes []*pending, frame []byte) {
 	f := &flight{sentAt: now(), writes: writes, bytes: make([]int32, len(writes)), unanswered: len(writes)}
 	for i, p := range writes {
-		f.bytes[i], p.left = int32(p.Size()), true
+		f.bytes[i] = int32(p.Size())
 		s.unansweredBytes += int64(f.bytes[i])
 	}
 	f.loadBytes = s.unansweredBytes + s.besideBytes
