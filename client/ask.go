@@ -105,6 +105,8 @@ type ask[T any] struct {
 	// slowerWay, unless nil, reports whether after such a failure the caller gets its proof by other questions.
 	slowerWay func(error) bool
 
+	// ofWatch says that the caller goes on to a later epoch if this one has left the window.
+	ofWatch bool
 	// anyHolder says that the nodes are about equally quick, so a slow one is passed over.
 	anyHolder bool
 	// patient says that the caller has many questions under way, and waits for none.
@@ -210,7 +212,7 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 			}
 			switch {
 			case s.shortcutFailed():
-				return commonFailure(s.failures)
+				return s.failure()
 			case s.askNext(ctx):
 				timer.Reset(s.pace.delay())
 			case len(s.waiting) == 0 && !s.mayRepeat():
@@ -223,7 +225,7 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 			}
 		case <-timer.C:
 			if s.shortcutFailed() {
-				return commonFailure(s.failures)
+				return s.failure()
 			} else if s.onlySilentSeedsLeft() {
 				return s.giveUp(ctx)
 			}
@@ -239,7 +241,7 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 // giveUp never returns nil. No failure is on record when the time ran out
 // before any node had failed for a reason of its own.
 func (s *asking[T]) giveUp(ctx context.Context) error {
-	err := commonFailure(s.failures)
+	err := s.failure()
 	if codeOf(err) == httpwire.NotHeld && ctx.Err() != nil && len(s.waiting)+len(s.cutOff) > 0 {
 		return fmt.Errorf("the nodes that may hold it did not answer in %v: %w; besides, %w", s.client.options.ReadTimeout, context.Cause(ctx), err)
 	} else if err != nil {

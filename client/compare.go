@@ -204,7 +204,7 @@ func (c comparison) reread(ctx context.Context, b *pageBatch) error {
 	before := len(b.changes)
 	for len(b.spans) > 0 {
 		q := verify.Question{Start: b.spans[0].Start, End: b.spans[0].End, KeysOnly: true}
-		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch)) {
+		for segment, err := range c.client.Range(ctx, q, AtEpoch(c.newer.Epoch), ofWatch) {
 			if err != nil {
 				return err
 			}
@@ -229,7 +229,7 @@ func (c comparison) fetchValues(ctx context.Context, changes []Change) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	many, err := c.client.GetMany(ctx, keys, AtEpoch(c.newer.Epoch))
+	many, err := c.client.GetMany(ctx, keys, AtEpoch(c.newer.Epoch), ofWatch)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"maps"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 )
@@ -36,6 +37,25 @@ func telling(err error) int {
 func mayPass(err error) bool {
 	code := codeOf(err)
 	return telling(err) == 0 && !errors.Is(err, ErrClosed) || code == httpwire.Recovering || code == httpwire.Overloaded || code == httpwire.Unavailable
+}
+
+// isBehind reports whether a node failed only because it has yet to reach an epoch.
+func isBehind(err error) bool {
+	code := codeOf(err)
+	return code == httpwire.FutureEpoch || code == httpwire.Stale || code == httpwire.Recovering
+}
+
+// failure returns the one error of the ask so far. If the caller has a way around what the
+// other nodes say, those that are behind have no more say than dead ones: they may stay behind for good.
+func (s *asking[T]) failure() error {
+	if s.slowerWay != nil || s.ofWatch {
+		others := maps.Clone(s.failures)
+		maps.DeleteFunc(others, func(_ *node, f failed) bool { return isBehind(f.err) })
+		if err := commonFailure(others); s.slowerWay != nil && s.slowerWay(err) || errors.Is(err, ErrOutsideWindow) {
+			return err
+		}
+	}
+	return commonFailure(s.failures)
 }
 
 // commonFailure returns the failure that most nodes had, or nil. So one liar neither hides the

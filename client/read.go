@@ -46,6 +46,8 @@ func Unchecked() ReadOption {
 	return func(r *read) { r.unchecked = true }
 }
 
+func ofWatch(r *read) { r.ofWatch = true }
+
 // A Basis says what an answer is proven against, and who sent it.
 type Basis struct {
 	Epoch  uint64
@@ -72,6 +74,7 @@ type read struct {
 	only      *node
 	unchecked bool
 	anyAge    bool
+	ofWatch   bool
 	// conflicting says that two options name different epochs or roots.
 	conflicting bool
 	// spent is the time that went on getting a map and a root. The read's first ask has that much less.
@@ -160,7 +163,7 @@ func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query
 		fetch: func(ctx context.Context, n *node) (*T, error) {
 			return fetchShared[T, P](ctx, r.client, n, path, *q)
 		},
-		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil, ofShard: true, spent: time.Duration(r.spent.Swap(0)),
+		sealed: max(q.Epoch.N, q.MinEpoch) <= known, blameless: r.root != nil, ofShard: true, ofWatch: r.ofWatch, spent: time.Duration(r.spent.Swap(0)),
 	}
 }
 

@@ -25,7 +25,7 @@ func (n *node) away() bool {
 
 // shortcutFailed reports whether the nodes' refusal calls for the slower way, and all that have yet to reply are away.
 func (s *asking[T]) shortcutFailed() bool {
-	if s.slowerWay == nil || !s.slowerWay(commonFailure(s.failures)) {
+	if s.slowerWay == nil || !s.slowerWay(s.failure()) {
 		return false
 	}
 	for _, a := range s.waiting {

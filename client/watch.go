@@ -99,6 +99,9 @@ func (c *Client) ResumeWatch(state *WatchState, keysOnly bool) *Watcher {
 // one transaction with the changes up to it: an older state does not fit a newer copy.
 func (w *Watcher) State() *WatchState { return w.state }
 
+// Behind reports whether w knows of a later epoch than its own. If not, Next may have to wait for one.
+func (w *Watcher) Behind() bool { return w.latest > w.state.Signed.Epoch }
+
 // Next moves to the next epoch, or to the latest if the next is no longer provable.
 // If none is sealed within a few seconds it returns ErrFutureEpoch, and may be called again.
 func (w *Watcher) Next(ctx context.Context) (*Update, error) { return w.NextUpTo(ctx, math.MaxUint64) }

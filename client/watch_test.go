@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -97,4 +99,53 @@ func TestAWatchPrefersARecentRootToAnOldOne(t *testing.T) {
 	if _, err := c.Root(t.Context(), client.AtEpoch(recent)); err != nil {
 		t.Errorf("the watcher did not learn the recent root: %v", err)
 	}
+}
+
+// refusing answers every question about records with the code that choose gives, if any.
+func refusing(choose func(url.Values) httpwire.Code) faults {
+	return faults{intercept: func(r *http.Request) *httpwire.Error {
+		if code := choose(r.URL.Query()); code != "" && r.URL.Path != httpwire.PathRoot && r.URL.Path != httpwire.PathMap {
+			return httpwire.Errorf(code, "no")
+		}
+		return nil
+	}}
+}
+
+func TestNodesThatAreBehindDoNotHoldUpAWatch(t *testing.T) {
+	for _, behind := range []httpwire.Code{httpwire.FutureEpoch, httpwire.Stale, httpwire.Recovering} {
+		for _, lacking := range []httpwire.Code{httpwire.OutsideWindow, httpwire.NotHeld, httpwire.Unavailable} {
+			t.Run(fmt.Sprint(behind, ",", lacking), func(t *testing.T) {
+				t.Parallel()
+				f := newFake(t, fruit)
+				w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+				next := f.put(map[string]string{"apple": "new"})
+				gone, last := f.put(map[string]string{"apple": "gone"}), f.put(map[string]string{"apple": "newer"})
+				f.setAll(refusing(func(url.Values) httpwire.Code { return behind }))
+				f.nodes[1].set(refusing(func(q url.Values) httpwire.Code {
+					if q.Has("since") {
+						return lacking
+					} else if q.Get("epoch") == fmt.Sprint(gone) {
+						return httpwire.OutsideWindow
+					}
+					return ""
+				}))
+				wantStep(t, w, next, "new")
+				wantStep(t, w, last, "newer")
+			})
+		}
+	}
+}
+
+func TestAWatchWaitsForHoldersThatAreAllBehind(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	w := must(f.client(client.Options{ReadTimeout: time.Hour}).Watch(t.Context(), client.WatchOptions{Prefix: []byte("a")}))
+	next := f.put(map[string]string{"apple": "new"})
+	f.setAll(refusing(func(url.Values) httpwire.Code { return httpwire.FutureEpoch }))
+	f.nodes[3].set(faults{})
+	if update, err := w.Next(t.Context()); !errors.Is(err, client.ErrFutureEpoch) {
+		t.Errorf("got %+v, %v; want ErrFutureEpoch", update, err)
+	}
+	f.setAll(faults{noChanges: true})
+	wantStep(t, w, next, "new")
 }

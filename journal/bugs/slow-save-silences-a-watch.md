@@ -1,5 +1,5 @@
 # After one stall in a save, `watch --state` prints nothing for ten times as long
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the watch's fixes
 
@@ -9,4 +9,10 @@ One `fsync` that took 4 s did the same, and a sealed write was printed 44 s late
 **Cause.** `save` (`app/cli/watch.go`) sets the next save to `saveCost` times the wall time of the last, without a bound, and `follow` prints steps only after a save. That is meant to
 keep a large state from falling behind, but it holds as well for a watch that has caught up and is idle. By the code, ten minutes of a hung disk silence it for a hundred, while the steps gather in memory.
 
-**Test.** The tester's script, among the known issues. In the control the pause falls between two saves.
+**Fix.** A save is put off only while the watcher knows of a later epoch (`Watcher.Behind`). So it prints all that it has before it asks for a newer root.
+
+A cap on the pause would have let a state that takes long to save fall behind. Taking the quicker of the last two saves would not have helped on a disk that stays slow.
+
+**Cost.** A watch whose save takes over a tenth of an epoch now saves each time that it has caught up, and so writes more to its disk.
+
+**Test.** `TestAWatchPrintsAllItHasBeforeItWaitsForARoot`, and the tester's script.

@@ -21,8 +21,8 @@ import (
 const (
 	// watchRetry is the pause after a failure that may pass.
 	watchRetry = time.Second
-	// A watch works saveCost times as long as it took to save its state before it
-	// saves again, so that a large state does not make it fall behind.
+	// A watch that is behind works up to saveCost times as long as it took to save its
+	// state before it saves again, so that a large state does not keep it from catching up.
 	saveCost = 10
 )
 
@@ -176,11 +176,17 @@ func (w *watch) start(ctx context.Context, c *client.Client, saved *client.Watch
 	}
 	epoch, chosen := w.since, w.named
 	if !chosen {
-		latest, err := c.Root(ctx)
+		root, err := c.Root(ctx)
+		if err != nil && w.bounded {
+			// If --until is sealed, it does not matter which root is the latest.
+			if last, _ := c.Root(ctx, client.AtEpoch(w.until)); last != nil {
+				root, err = last, nil
+			}
+		}
 		if err != nil {
 			return err
 		}
-		epoch, chosen = min(latest.Epoch, w.until), latest.Epoch >= w.until
+		epoch, chosen = min(root.Epoch, w.until), root.Epoch >= w.until
 	}
 	if w.watcher, err = c.Watch(ctx, w.options, client.AtEpoch(epoch)); chosen {
 		return goneIfOutside(err, epoch)
@@ -205,7 +211,7 @@ func (w *watch) follow(ctx context.Context, c *client.Client) error {
 			w.unprinted = append(w.unprinted, watchStep{from, update.Signed, update.Changes, w.options.KeysOnly})
 			w.unsaved = true
 		}
-		if failure != nil || time.Now().After(w.saveAt) {
+		if failure != nil || !w.watcher.Behind() || time.Now().After(w.saveAt) {
 			if err := w.flush(); err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -176,5 +177,50 @@ func TestAWatchThatIsBehindDoesNotWaitForTheLatestRootAtEachStep(t *testing.T) {
 	sh.last(t, 0, "watch", "--since=0", fmt.Sprint("--until=", steps)).want(t, "epoch", steps)
 	if got := asked.Load(); got >= steps {
 		t.Errorf("it asked for the latest root %d times in %d steps", got, steps)
+	}
+}
+
+// However long its last save took, a watch has nothing better to do then.
+func TestAWatchPrintsAllItHasBeforeItWaitsForARoot(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 1 })
+	dir := t.TempDir()
+	output := filepath.Join(dir, "output")
+	var waits atomic.Int64
+	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if next, err := strconv.Atoi(r.URL.Query().Get("min_epoch")); err == nil && next > 1 {
+			if said, _ := os.ReadFile(output); !strings.Contains(string(said), fmt.Sprint("epoch ", next-1, " ")) {
+				t.Errorf("it waits for epoch %d, and has printed only:\n%s", next, said)
+			}
+			waits.Add(1)
+		}
+		return ""
+	})
+	Eventually(t, func() error {
+		_, err := c.Client.Root(t.Context(), client.AtEpoch(3))
+		return err
+	})
+	background(t, "sh", "-c", `exec "$@" >"$0"`, output, Binary(t), "--config", sh.config, "watch", "--since=0", "--state", filepath.Join(dir, "state"))
+	Eventually(t, func() error {
+		if waits.Load() < 3 {
+			return errors.New("the watch has not caught up")
+		}
+		return nil
+	})
+}
+
+func TestAWatchStartsAtItsUntilThoughNoRootIsTheLatest(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes, o.Sealers, o.Spec.WindowEpochs = 3, 1, 1000 })
+	until := epochOf(t, shell{config: c.ConfigPath()}.last(t, 0, "put", "pkg/a", "1"))
+	sh := frontThatRefuses(t, c, func(r *http.Request) httpwire.Code {
+		if r.URL.Path == httpwire.PathRoot && !r.URL.Query().Has("epoch") {
+			return httpwire.Stale
+		}
+		return ""
+	})
+	_, output := background(t, "sh", "-c", `exec "$@" 2>&1`, "sh", Binary(t), "--config", sh.config, "watch", "--prefix=pkg/", fmt.Sprint("--until=", until))
+	if line, err := output.ReadString('\n'); !strings.Contains(line, fmt.Sprint("1 record under pkg/, starting at epoch ", until, " ")) {
+		t.Errorf("got %q, %v; want it to start at epoch %d", line, err, until)
 	}
 }
