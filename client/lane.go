@@ -97,10 +97,27 @@ func (l *lane) note(v verdict, bytes int64, at time.Duration) {
 	l.failure, l.restingBytes = v, l.restingBytes+bytes
 }
 
+// noteEnd takes account of the end of the stream. One that has only now proved too wide for the link says nothing of the node.
+func (l *lane) noteEnd(at time.Duration) {
+	s := l.stream
+	wasWide := s.narrowBytes == 0
+	if s.overdue(at) {
+		s.narrow()
+	}
+	if len(s.flights) > 0 && (!wasWide || s.narrowBytes == 0) {
+		l.failure = verdict{reason: Unreachable}
+	}
+}
+
 func (l *lane) rest(at time.Duration) {
 	credit := l.stream.credit
 	rested := float64(credit) * float64(at-l.restedAt) / float64(refusalRest)
 	l.restingBytes, l.restedAt = int64(max(0, float64(min(l.restingBytes, credit))-rested)), at
+}
+
+// urgent reports whether the first of again was lost on a link that may be too slow for it to take turns before its id is too old.
+func (l *lane) urgent() bool {
+	return l.stream.narrowBytes > 0 && l.again[0].last.reason == Unreachable
 }
 
 // board removes the writes for which the open stream has credit, as messages.
@@ -112,7 +129,7 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 		for size := int64(0); room > 0 && l.waiting() && size < l.stream.messageBytes() && len(message) < maxMessageWrites; {
 			// lead is how many more bytes the fresh writes have had than the others.
 			from, sign := &l.fresh, int64(1)
-			if len(l.fresh) == 0 || len(l.again) > 0 && lead >= 0 {
+			if len(l.fresh) == 0 || len(l.again) > 0 && (lead >= 0 || l.urgent()) {
 				from, sign = &l.again, -1
 			}
 			p := l.release(from.pop())
@@ -125,8 +142,8 @@ func (l *lane) board(at time.Duration) (messages [][]*pending) {
 }
 
 // expire removes the writes that are to wait no longer, each with its last verdict: all
-// that have waited out their patience while the node decided nothing, and with
-// MaxCreditWait those that have waited that long for credit.
+// that have waited out their patience while the node failed others and decided nothing, and with
+// MaxCreditWait those that have waited that long for credit. A message that is still on its way has not failed.
 func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 	stalled := max(options.WritePatience, httpwire.DefaultWait)
 	limited := options.MaxCreditWait > 0 && l.stream != nil && l.stream.open()
@@ -134,7 +151,7 @@ func (l *lane) expire(at time.Duration, options *Options) (expired []*pending) {
 		for len(*q) > 0 {
 			p := (*q)[0]
 			v := verdict{outcome: Refused, reason: Overloaded, detail: "the node gave no credit for it in time"}
-			if at-max(p.queuedAt, l.decidedAt) > stalled {
+			if l.failure != (verdict{}) && at-max(p.queuedAt, l.decidedAt) > stalled {
 				v.reason, v.detail = cmp.Or(l.failure.reason, v.reason), "the node has stopped taking writes"
 			} else if !limited || at-p.queuedAt <= options.MaxCreditWait {
 				break

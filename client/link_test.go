@@ -145,3 +145,53 @@ func TestOnlyASlowLinkIsNarrowed(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogWaitsBehindASlowMessageUntilTheNodeFails(t *testing.T) {
+	s := &stream{conn: io.Discard, credit: 1, sending: true}
+	l, options := &lane{stream: s}, &Options{WritePatience: DefaultWritePatience}
+	for range 3 {
+		l.add(new(pending), 0)
+	}
+	new(writer).launch(s, l.board(0)[0], nil)
+	if expired := l.expire(flightTimeout, options); len(expired) > 0 {
+		t.Fatalf("%d writes ended as %+v while the first was on its way", len(expired), expired[0].last)
+	}
+	if _, err := l.takeAnswered([]httpwire.Run{{Count: 1, Result: wire.Result{Reason: wire.TimedOut}}}, flightTimeout); err != nil {
+		t.Fatal(err)
+	}
+	if expired := l.expire(flightTimeout, options); len(expired) != 2 {
+		t.Errorf("%d writes of 2 ended, though the node decides none", len(expired))
+	}
+}
+
+func TestAStreamThatEndsWithWritesIsItsNodesFailureUnlessItWasTooWide(t *testing.T) {
+	for name, test := range map[string]struct {
+		stream      stream
+		wantFailure bool
+	}{
+		"cut":                 {stream{heardAt: now(), unansweredBytes: 1 << 20}, true},
+		"silent":              {stream{heardAt: -time.Hour, unansweredBytes: 1 << 20}, false},
+		"silent, with little": {stream{heardAt: -time.Hour, unansweredBytes: 1}, true},
+		"silent and narrow":   {stream{heardAt: -time.Hour, unansweredBytes: 1 << 20, narrowBytes: firstNarrowBytes}, true},
+	} {
+		l := &lane{stream: &test.stream}
+		l.stream.flights = []*flight{{sentAt: now()}}
+		if l.noteEnd(now()); (l.failure != verdict{}) != test.wantFailure {
+			t.Errorf("%s: got the failure %+v", name, l.failure)
+		}
+	}
+}
+
+// Their ids are running out, and those of fresh writes are not.
+func TestWritesThatWereLostOnASlowLinkGoFirst(t *testing.T) {
+	for reason, wantFresh := range map[Reason]bool{Unreachable: false, NoQuorum: true} {
+		l := &lane{stream: &stream{credit: 1 << 20, narrowBytes: minNarrowBytes}}
+		for range 1000 {
+			l.add(new(pending), 0)
+			l.add(&pending{attempts: 1, last: verdict{reason: reason}}, 0)
+		}
+		if l.board(0); len(l.again) == 1000 || (len(l.fresh) < 1000) != wantFresh {
+			t.Errorf("%d fresh writes left, and %d that had failed as %s", 1000-len(l.fresh), 1000-len(l.again), reason)
+		}
+	}
+}

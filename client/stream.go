@@ -153,12 +153,7 @@ func (w *writer) runStream(ctx context.Context, l *lane, s *stream) {
 	}
 
 	w.mu.Lock()
-	if s.overdue(now()) {
-		if s.narrowBytes > 0 {
-			l.failure = verdict{reason: Unreachable}
-		}
-		s.narrow()
-	}
+	l.noteEnd(now())
 	ended := s.takeIf(every, verdict{reason: Unreachable, detail: fmt.Sprintf("%s: %v", l.url, err)})
 	if !opened {
 		// Nothing was sent, so this counts as an attempt that certainly failed.
