@@ -15,8 +15,8 @@ it first names the members of the shards that the key may have split from, which
 
 **Options.** Fetching the window's epochs after each move would cost the sealers 150 sums of all shards, and would still miss a move just before the outage.
 
-**Limits.** A refusal names 12 nodes and a read asks 24, so very many moves around one key within one window can still hide a holder. A cancelled split gives its number back, and the shard that
-next gets it may have a lower one than its parent. A front may then miss a pin from before that split, if the halves have parted too. Neither has been seen.
+**Limits.** A refusal names 12 nodes and a read asks 24, so very many moves around one key within one window can still hide a holder. That has not been seen.
+A shard may also have [a lower number than its parent](pin-referrals-assume-rising-numbers.md).
 
 **Test.** `TestWithoutSealersARefusalLeadsToWhoHadTheKeyBeforeASplit` and `TestWithoutSealersARefusalLeadsToWhoKeepsAPinFromBeforeASplit`. The tester's script and its control pass.
 After splits, a move, more splits and a second move on nine nodes, with the sealer paused, `forward=1` failed 9 of 13 times before, and 0 of 197 with this and [the shorter wait](paused-sealers-stop-a-watch.md).

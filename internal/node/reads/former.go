@@ -57,13 +57,18 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire
 		}
 	}
 	// A pinned epoch outlasts those who left, and is with today's members of the shard that had key.
-	// Shard numbers are given out in rising order, so that one has a lower number than all from there to key.
+	// That one has a lower number than all from there to key, unless a cancelled split gave one back.
+	var unlikely []wire.Peer
 	if m := s.directory.current.Load(); m != nil && epoch < v.windowStart {
 		lowest := uint32(math.MaxUint32)
 		for _, r := range slices.Backward(m.routes) {
-			if r.value.Shard < lowest && bytes.Compare(r.value.Lo, key) <= 0 {
+			switch {
+			case bytes.Compare(r.value.Lo, key) > 0:
+			case r.value.Shard < lowest:
 				lowest = r.value.Shard
 				add(r.value.Members)
+			case len(unlikely) < maxSuggestions:
+				unlikely = append(unlikely, r.value.Members...)
 			}
 		}
 	}
@@ -72,5 +77,6 @@ func (s *Service) likelyHolders(v *view, epoch uint64, key []byte) (peers []wire
 			add(v.holdings[i].holders.Load().leaving)
 		}
 	}
+	add(unlikely)
 	return peers
 }

@@ -1,6 +1,7 @@
 package reads_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -63,6 +64,28 @@ func TestWithoutSealersARefusalLeadsToWhoKeepsAPinFromBeforeASplit(t *testing.T)
 
 	// The shard that had the key is now on node 4, and its other child on node 5.
 	c.TamperReply = changing(func(m *wire.Map) { m.Routes[0].Members, m.Routes[2].Members = []wire.Peer{4}, []wire.Peer{5} })
+	n.Reads.KeepMap()
+	c.SealersDown.Store(true)
+	err := refusal(c, n, pin, "p")
+	wantRefusal(t, err, httpwire.Unavailable, 2, 3, 4, 5)
+	if got, _ := errors.AsType[*httpwire.Error](err); got.Nodes[len(got.Nodes)-1].ID != 5 {
+		t.Errorf("got %v, want the other child's node last", got.Nodes)
+	}
+}
+
+// A cancelled split gives its number back, so a shard may have a lower one than its parent.
+func TestWithoutSealersARefusalLeadsToAPinWhateverTheShardsNumbers(t *testing.T) {
+	c := readstest.New(t, readstest.Options{Nodes: 3, Starts: []string{"", "g"}, Window: 2})
+	n := c.Nodes[0]
+	telling(c, nil)
+	pin := c.Seal()
+	c.Pin(pin)
+	c.Split(1, "n")
+	c.AddPeer(wire.PeerInfo{ID: wire.Node(4), URL: "http://other.invalid"})
+	telling(c, map[uint32][]wire.Peer{2: nil})
+	sealLog(c, c.Nodes[1], nil, 3)
+
+	c.TamperReply = changing(func(m *wire.Map) { m.Routes[1].Shard, m.Routes[1].Members = 3, []wire.Peer{4} })
 	n.Reads.KeepMap()
 	c.SealersDown.Store(true)
 	wantRefusal(t, refusal(c, n, pin, "p"), httpwire.Unavailable, 2, 3, 4)
