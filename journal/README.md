@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (18)
 
 ### Wrong answer
 
@@ -21,10 +21,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
-- [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
-- [After one stall in a save, `watch --state` prints nothing for ten times as long](bugs/slow-save-silences-a-watch.md)
 - [A node that answers a write with status 101 hangs the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
 
 ### Broken promise
@@ -51,7 +49,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (302)
+## Bugs: fixed (310)
 
 ### Lost data
 
@@ -128,6 +126,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A minority of wrong clocks could misdate roots](bugs/slow-clocks-win-after-a-full-stop.md)
 - [Seen from a site that is cut off, the status page says that sealing has stopped](bugs/status-page-in-a-minority.md)
 - [The status page of a node that was cut off said that sealing had stopped](bugs/status-page-says-sealing-stopped.md)
+- [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
@@ -182,8 +181,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A full node never learned of deletes, and stayed out of service](bugs/full-node-misses-deletes.md)
 - [A full node that was restarted never freed its old values](bugs/full-node-never-frees.md)
 - [Nobody copied a shard from nodes whose disks were full, so one with two full members and a dead one was never made anew](bugs/full-nodes-give-no-copy.md)
+- [In TypeScript, reads of a shard that does not answer hold up reads of all others](bugs/gets-for-a-silent-shard-hold-up-all.md)
 - [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
+- [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
 - [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
@@ -201,6 +202,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
+- [After one stall in a save, `watch --state` prints nothing for ten times as long](bugs/slow-save-silences-a-watch.md)
 - [The sealers' snapshot of a very large registry could not be sent](bugs/snapshot-outgrows-a-message.md)
 - [After a repeated `invite --replace`, a pause of the new sealer and the death of another stop roots](bugs/spare-invitation-gives-up-the-successor.md)
 - [A split that lacked the room to copy its upper half left the shard refusing puts and deletes](bugs/split-wedges-disk.md)
@@ -216,6 +218,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A watch stopped for good before a pinned epoch that no node had any more](bugs/watch-stops-at-a-lost-epoch.md)
 - [On a link that carries half a MiB in time, a watch never gets past an epoch that changed 1 MiB of one shard](bugs/watch-stuck-on-a-large-diff.md)
 - [A watch on a slow link never got past an epoch whose changes took over 10 s to fetch](bugs/watch-stuck-on-slow-link.md)
+- [Five minutes after the last root, `watch --until` does not start without `--since`](bugs/watch-until-needs-a-recent-root.md)
 
 ### Broken promise
 
@@ -251,7 +254,9 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
+- [On a slow uplink, the Go client refuses the writes that wait behind its first message](bugs/go-backlog-expires-behind-a-slow-message.md)
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
+- [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
 - [After an upgrade or a join, a node fetched no old header until it had every epoch of the window](bugs/headers-wait-for-missed-epochs.md)
 - [One key that often got a large value needed twice the room of its history](bugs/hot-large-key-doubles-its-room.md)
@@ -296,6 +301,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
 - [`pin` exited with 0 for an epoch that no node could prove any more](bugs/pin-accepts-an-epoch-without-a-copy.md)
+- [Without sealers, a refusal may not name who keeps a pin from before a split](bugs/pin-referrals-assume-rising-numbers.md)
 - [`pin` exited with 0 for an epoch that only a dead node might have](bugs/pin-rests-on-a-dead-holder.md)
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)

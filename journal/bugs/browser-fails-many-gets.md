@@ -11,4 +11,4 @@ Found by: an independent tester of the clients' fixes
 
 **Test.** "thousands of reads at once all succeed" in `js/test/page.test.js`.
 
-**Cost.** 512 reads that wait for silent nodes hold up the client's other calls of `get`.
+**Cost.** 512 reads that wait for silent nodes [held up](gets-for-a-silent-shard-hold-up-all.md) the client's other calls of `get`.

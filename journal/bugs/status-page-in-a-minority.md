@@ -14,4 +14,4 @@ both causes. A majority of nodes would not do, since the sealers need not be wit
 
 **Test.** `js/test/page.test.js`, and the tester's script.
 
-**Cost.** While a node is down too, a true stop gets the weaker verdict. If every node is cut off from sealers that go on, the page still says that sealing has stopped.
+**Cost.** While a node is down too, a true stop gets the weaker verdict. If every node is cut off from sealers that go on, the page [still said](status-page-without-sealers-in-reach.md) that sealing had stopped.

@@ -15,8 +15,6 @@ export function showVerdict(health: Health, text: string): void {
   show("verdict", text);
 }
 
-const sealingStopped = (rootAgeMs: number) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1000)} s`;
-
 /** Says that there is no snapshot. Only a leading sealer gives one, so the cause may be that sealing has stopped. */
 export function showNoSummary(problem: string, stuck: { ageMs: number; others: Opinion } | undefined): void {
   if (!stuck || stuck.ageMs <= LATE_ROOT_MS) {
@@ -26,7 +24,7 @@ export function showNoSummary(problem: string, stuck: { ageMs: number; others: O
   const late = `This node has had no new root for ${Math.round(stuck.ageMs / 1000)} s`;
   const verdicts = {
     later: `${late}, and others have: it is cut off`,
-    same: sealingStopped(stuck.ageMs),
+    same: `${late}, nor have the others: sealing has stopped, or the nodes are cut off from the sealers`,
     partial: `${late}, and some nodes do not answer: sealing has stopped, or this site is cut off`,
     silent: `${late}, and no other node answers`,
   };
@@ -36,7 +34,7 @@ export function showNoSummary(problem: string, stuck: { ageMs: number; others: O
 function verdictOf({ shards, nodes, sealers, root_age_ms }: Snapshot): [Health, string] {
   const inState = (health: Health) => shards.filter((shard) => shard.health === health).length;
   const down = [...nodes, ...sealers].filter((p) => !p.up).length;
-  if (root_age_ms > LATE_ROOT_MS) return ["bad", sealingStopped(root_age_ms)];
+  if (root_age_ms > LATE_ROOT_MS) return ["bad", `Sealing has stopped: no new root for ${Math.round(root_age_ms / 1000)} s`];
   if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
   if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
   const troubled = nodes.find((p) => p.trouble);

@@ -178,7 +178,8 @@ export class Client {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
-    return this.turns.run(options.signal, () => this.nodes.ask(options.signal, async (node) => {
+    return this.turns.run(options.signal, (stepAside) => this.nodes.ask(options.signal, async (node) => {
+      if (this.nodes.isAway(node.url)) await stepAside();
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
     }));

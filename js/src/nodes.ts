@@ -160,6 +160,11 @@ export class Nodes {
     }
   }
 
+  /** Reports whether a node gave no reply when it was last asked. A front's silence may be that of one shard. */
+  isAway(url: string): boolean {
+    return !this.options.front && this.away.has(url);
+  }
+
   private acquit(url: string): void {
     this.suspects.delete(url);
     this.away.delete(url);

@@ -1,7 +1,7 @@
 // The package against a real cluster: in Node.js, installed from its archive, and in Chromium.
 
 import assert from "node:assert/strict";
-import { once } from "node:events";
+import { once, setMaxListeners } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
@@ -163,6 +163,25 @@ test("reads of keys that choke each other take turns", async (t) => {
   const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
   const answers = await Promise.all(RECORDS.slice(7, 11).map(({ key }) => client.get(key, { epoch: loaded })));
   assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), RECORDS.slice(7, 11).map(({ value }) => value));
+});
+
+test("reads that wait for a node that is away hold up no others", async (t) => {
+  let requests = 0;
+  const away = createServer((request) => requests++ === 0 && request.socket.destroy());
+  await once(away.listen(0, "127.0.0.1"), "listening");
+  const seed = await serve(async (url) => {
+    if (url.searchParams.get("key_hex") === "00") return { status: 421, body: { error: "not_held", message: "", nodes: [{ url: `http://127.0.0.1:${away.address().port}` }] } };
+    url.searchParams.delete("local");
+    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+  });
+  const over = new AbortController();
+  setMaxListeners(0, over.signal);
+  t.after(() => (over.abort(), seed.close(), away.close().closeAllConnections()));
+  const client = await connect({ nodes: [seed.url], timeoutMs: 600_000 });
+  await assert.rejects(client.get(Uint8Array.of(0)), NoAnswerError);
+  for (let i = 0; i < 520; i++) client.get(Uint8Array.of(0), { signal: over.signal }).catch(() => undefined);
+  const { value } = await client.get(RECORDS[7].key, { epoch: loaded, signal: AbortSignal.timeout(60_000) });
+  assert.equal(Buffer.from(value).toString(), RECORDS[7].value);
 });
 
 test("an option that would be ignored is refused", async () => {

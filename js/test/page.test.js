@@ -139,7 +139,7 @@ describe("the status page", { skip: noBrowser }, () => {
     root = others((route) => (route.request().url().startsWith(cluster.urls[1]) ? behind(route) : route.abort()));
     await shows("#verdict", /or this site is cut off$/);
     root = others(behind);
-    await shows("#verdict", /^Sealing has stopped/);
+    await shows("#verdict", /nor have the others: sealing has stopped, or the nodes are cut off from the sealers$/);
 
     // The node itself judges the name, which is changed here as if the registry had been.
     status = (route) => route.continue({ url: route.request().url().replace(/registry=\w+/, `registry=${"0".repeat(64)}`) });

@@ -392,7 +392,6 @@ function showVerdict(health, text) {
   byId("verdict", HTMLElement).className = `badge ${health}`;
   show("verdict", text);
 }
-var sealingStopped = (rootAgeMs) => `Sealing has stopped: no new root for ${Math.round(rootAgeMs / 1e3)} s`;
 function showNoSummary(problem, stuck2) {
   if (!stuck2 || stuck2.ageMs <= LATE_ROOT_MS) {
     showVerdict("bad", `No report of the cluster's health: ${problem}`);
@@ -401,7 +400,7 @@ function showNoSummary(problem, stuck2) {
   const late = `This node has had no new root for ${Math.round(stuck2.ageMs / 1e3)} s`;
   const verdicts = {
     later: `${late}, and others have: it is cut off`,
-    same: sealingStopped(stuck2.ageMs),
+    same: `${late}, nor have the others: sealing has stopped, or the nodes are cut off from the sealers`,
     partial: `${late}, and some nodes do not answer: sealing has stopped, or this site is cut off`,
     silent: `${late}, and no other node answers`
   };
@@ -410,7 +409,7 @@ function showNoSummary(problem, stuck2) {
 function verdictOf({ shards, nodes, sealers, root_age_ms }) {
   const inState = (health) => shards.filter((shard) => shard.health === health).length;
   const down = [...nodes, ...sealers].filter((p) => !p.up).length;
-  if (root_age_ms > LATE_ROOT_MS) return ["bad", sealingStopped(root_age_ms)];
+  if (root_age_ms > LATE_ROOT_MS) return ["bad", `Sealing has stopped: no new root for ${Math.round(root_age_ms / 1e3)} s`];
   if (inState("bad")) return ["bad", `${plural(inState("bad"), "shard")} cannot take writes`];
   if (inState("warn")) return ["warn", `${plural(inState("warn"), "shard")} short of a replica or primary`];
   const troubled = nodes.find((p) => p.trouble);
