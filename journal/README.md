@@ -3,11 +3,12 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (23)
 
 ### Wrong answer
 
 - [Beside a dead sealer of three, a stale twin of the second and an old disk of the third sign an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
+- [When sealing has stopped, the status page of a node that missed the last root says that the node is cut off](bugs/status-page-hides-stopped-sealing.md)
 
 ### Security
 
@@ -24,16 +25,19 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [A node that answers a write with status 101 hangs the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
+- [A TypeScript watcher that was away past the window fetches every value again, and on a slow link never catches up](bugs/ts-watch-rereads-every-value.md)
 
 ### Broken promise
 
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
+- [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
 - [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
+- [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
 - [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
