@@ -3,7 +3,7 @@ State: fixed
 Kind: hang
 Found by: reading the code
 
-**How it showed.** In a test, 520 calls of `get` waited for a silent node, and one for a key on a sound node did not start. With a shard whose holders are all silent, that lasts as long as calls for it keep coming.
+**How it showed.** All three holders of one shard were paused, and a client asked for it 60 times a second. After 50 s, three calls of `get` for another shard each got no answer in 10 s.
 
 **Cause.** [The limit of 512 reads at once](browser-fails-many-gets.md) had one line for all nodes (`js/src/turns.ts`). The Go client has a queue for each node.
 
@@ -14,4 +14,4 @@ A line for each node would have made the reads that wait in a paused node's line
 
 **Limits.** Until a node's first request has timed out, it is not known to be away. If 512 reads wait for it by then, the others wait with them, once, for up to `timeoutMs` for each silent holder.
 
-**Test.** "reads that wait for a node that is away hold up no others" in `js/test/cluster.test.js`.
+**Test.** "reads that wait for a node that is away hold up no others" in `js/test/cluster.test.js`. On real processes the same three calls now take under 60 ms.
