@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (23)
+## Bugs: open (24)
 
 ### Wrong answer
 
@@ -32,6 +32,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
 - [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
 - [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
+- [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)

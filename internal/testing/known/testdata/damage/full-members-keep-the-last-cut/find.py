@@ -2,34 +2,18 @@
 so after --replace-after the shard must be made anew there, and take writes. In the control the disks fill 1.5 s after the write.
 With ALL=1 no member is dead, and all three disks fill."""
 
-import atexit
-import ctypes
 import os
 import subprocess
-import sys
 import time
 
-from cluster import CONTROL, SR, Cluster, fetch, finish, get, say, sh, within
+import disks
+from cluster import CONTROL, SR, Cluster, fetch, finish, get, say, within
 
-if not os.environ.get("MOUNTS"):
-    if subprocess.run(["unshare", "-m", "true"]).returncode:
-        finish(2, "set-up failed: this needs root, for mounts")
-    os.execvpe("unshare", ["unshare", "-m", sys.executable, "-B", *sys.argv], {**os.environ, "MOUNTS": "1"})
-
+disks.isolate()
 c = Cluster(16, 1, "--shards", 16, "--max-shards", 16, "--slots", 64, "--replace-after", "5s", start=False)
-for n in c.nodes:
-    sh(f"mv {n.dir} {n.dir}.0; mkdir {n.dir}; mount -t tmpfs -o size=400m disk {n.dir}; cp -a {n.dir}.0/. {n.dir}; rm -r {n.dir}.0")
-    atexit.register(sh, f"umount -l {n.dir}")
-for p in c.all:
-    p.start()
-c.whole()
+disks.start(c)
 if c.run("put", "k", "old").returncode:
     finish(2, "set-up failed: put")
-
-
-def resize(node, size):
-    remount = 32
-    assert ctypes.CDLL(None).mount(b"disk", node.dir.encode(), b"tmpfs", ctypes.c_ulong(remount), f"size={size}".encode()) == 0
 
 
 def provers():
@@ -46,8 +30,7 @@ while not any(get(n.url + "/v1/key?key=k&local=1").get("value") == "new" for n i
         finish(2, "set-up failed: put")
 time.sleep(1.5 if CONTROL else 0)
 for n in full:
-    disk = os.statvfs(n.dir)
-    resize(n, (disk.f_blocks - disk.f_bfree) * disk.f_frsize)
+    disks.fill(n)
 if put.wait():
     finish(2, "set-up failed: put")
 say("of", *[n.name for n in members], "these are full:", *[n.name for n in full])
@@ -57,6 +40,6 @@ if within(60, lambda: set(provers()) - set(members) and c.run("put", "k", "newer
 say(c.run("status").stdout)
 held, refusal = provers(), c.run("put", "k", "newer")
 for n in full:
-    resize(n, 400 << 20)
+    disks.resize(n, disks.SIZE)
 say("with room again, a put succeeds:", within(30, lambda: c.run("put", "k", "newer").returncode == 0))
 finish(1, f"BUG: after 60 s only {[n.name for n in held]} have the shard, and a put ends with {(refusal.stdout + refusal.stderr).strip()}")
