@@ -88,7 +88,7 @@ func newFake(t testing.TB, records map[string]string) *fake {
 		n := &fakeNode{fake: f, id: wire.Node(i + 1), requests: map[string]int{}}
 		n.life, n.end = context.WithCancel(context.Background())
 		n.reads, n.writes = httptest.NewServer(n), httptest.NewUnstartedServer(n)
-		settings := authority.Credential(t, pki.PeerIdentity(n.id)).ServerConfig(tls.RequireAndVerifyClientCert)
+		settings := authority.Credential(t, pki.PeerIdentity(n.id)).ServerConfig(tls.RequireAndVerifyClientCert, time.Now)
 		n.writes.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return settings, nil }}
 		n.writes.Config.ErrorLog = log.New(io.Discard, "", 0)
 		n.writes.StartTLS()

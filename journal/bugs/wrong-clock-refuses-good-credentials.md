@@ -1,5 +1,5 @@
 # A node whose clock is days out refuses valid credentials as `forbidden`, and keeps its primaries
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the core
 
@@ -11,6 +11,12 @@ With a minute's error nothing was refused.
 **Cause.** `Standing` (`node/signatures.go`) goes by the newest root's time, "since this node's own clock may be wrong". Two checks before it go by that clock: `Credential.verify` (`net/pki/credential.go`) in the
 handshake, which allows for `maxClockSkew`, a day, and only at a certificate's start, and `publishers.check` (`node/api/publishers.go`). Clients take `forbidden` as final, and the leader's probe shows no publisher's certificate.
 
-**A design, not built.** Give both checks the newest root's time plus its age, as `/v1/status` has it.
+**Fix.** Both checks of the write port go by `Service.RegistryTime`: the newest root's time plus its age. Since that root came, it counts by the time of day, so a machine that was suspended
+does not take an expired credential. And no process or Go client refuses a certificate as not yet valid: none is issued for later, so that only ever showed a slow clock. That also lets a slow sealer admit a new operator or node.
 
-**Test.** The tester's script, among the known issues. It shifts the time of one process, and not the machine's.
+**Not done.** The peer port still lets certificates expire by the machine's clock. By the registry's time, one root from far in the future would make all processes refuse each other, and so never get a better one.
+Peers renew with a third of their lifetime left, which by default is 20 months.
+
+**Test.** `TestCredentialsExpireByTheRegistrysTime` and `TestAServersClockEndsCertificatesAndDelaysNone`. The tester's script, which shifts the time of one process, passes with a slow clock and a fast one, as does its control.
+
+**Cost.** One more reading of the clock for each request or message of a stream. A credential that was issued on a machine whose clock was ahead works at once, and lasts that much longer.

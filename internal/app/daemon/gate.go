@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/internal/node/reads"
 	"github.com/shardroot/shardroot/internal/sealer/admin"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sealer/placement"
@@ -29,7 +30,8 @@ type gate struct {
 
 	// These are set once the process has opened its disk.
 	revoked atomic.Pointer[pki.Revocations]
-	desk    atomic.Pointer[admin.Desk] // only a sealer's
+	desk    atomic.Pointer[admin.Desk]    // only a sealer's
+	reads   atomic.Pointer[reads.Service] // only a node's
 
 	mu      sync.RWMutex
 	folder  registry.Process
@@ -161,6 +163,14 @@ func (g *gate) admit(p wire.Peer, key wire.Hash) error {
 func (g *gate) isRevoked(cert *x509.Certificate) bool {
 	revoked := g.revoked.Load()
 	return revoked != nil && revoked.Covers(cert)
+}
+
+// registryTime is the time by which publishers' certificates expire. It is zero until the node has a root, and so takes writes.
+func (g *gate) registryTime() time.Time {
+	if service := g.reads.Load(); service != nil {
+		return service.RegistryTime()
+	}
+	return time.Time{}
 }
 
 // host passes a visitor on to a sealer's desk.

@@ -58,7 +58,7 @@ func (p *process) serveHTTP(l ports, site http.Handler) {
 	limits := conns.Limits{Connections: files.PublicPort, MemoryBytes: p.MemoryBytes / httpPortShare}
 	go func() { p.env.Fail(api.Serve(l.public, site, p.Log, limits)) }()
 	if l.publishers != nil {
-		config := p.credential.ServerConfig(tls.RequestClientCert)
+		config := p.credential.ServerConfig(tls.RequestClientCert, p.gate.registryTime)
 		limits := conns.Limits{Connections: files.PublisherPort, MemoryBytes: limits.MemoryBytes}
 		go func() { p.env.Fail(api.ServeTLS(l.publishers, config, p.gate.isRevoked, site, p.Log, limits)) }()
 	}

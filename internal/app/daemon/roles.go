@@ -58,6 +58,7 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	go p.keepPast(ctx, n.Reads())
 	go collectAfterSeals(ctx, sealed)
 	p.gate.revoked.Store(n.Revocations())
+	p.gate.reads.Store(n.Reads())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,

@@ -19,7 +19,7 @@ const (
 	authorityLifetime = 50 * year
 	// DefaultLifetime is how long a certificate lasts unless its issuer has a reason to differ.
 	DefaultLifetime = 5 * year
-	// maxClockSkew is how far behind a clock may be and still accept a new certificate.
+	// maxClockSkew is how far behind the clock of another program, such as curl, may be and still accept a new certificate.
 	maxClockSkew = 24 * time.Hour
 	// deputyUnit marks the subject of a deputy, and so the issuer of all that it signs.
 	deputyUnit = "deputy"

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -72,32 +73,36 @@ func (c *Credential) parse(keyPair []byte) (*tls.Certificate, Identity, error) {
 	if err != nil {
 		return nil, Identity{}, fmt.Errorf("pki: %w", err)
 	}
-	id, err := c.verify(chain, x509.ExtKeyUsageClientAuth)
+	id, err := c.verify(chain, x509.ExtKeyUsageClientAuth, time.Now())
 	return &cert, id, err
 }
 
-func (c *Credential) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+func (c *Credential) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage, now time.Time) (Identity, error) {
 	if len(chain) > maxChain {
 		return Identity{}, fmt.Errorf("pki: a chain has at most %d certificates", maxChain)
+	}
+	// Certificates are valid from when they are issued, so a time before that is a slow clock's.
+	if now.Before(chain[0].NotBefore) {
+		now = chain[0].NotBefore.Add(maxClockSkew)
 	}
 	// Verify tries every certificate that might be an issuer, so it gets only the authority's.
 	// A stranger's own keys could take it most of a second.
 	cert, deputies := chain[0], x509.NewCertPool()
 	for _, deputy := range chain[1:] {
-		if _, err := deputy.Verify(x509.VerifyOptions{Roots: c.roots, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err == nil {
+		if _, err := deputy.Verify(x509.VerifyOptions{Roots: c.roots, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageAny}}); err == nil {
 			deputies.AddCert(deputy)
 		}
 	}
-	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: deputies, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
+	if _, err := cert.Verify(x509.VerifyOptions{Roots: c.roots, Intermediates: deputies, CurrentTime: now, KeyUsages: []x509.ExtKeyUsage{usage}}); err != nil {
 		return Identity{}, fmt.Errorf("pki: %w", err)
 	}
 	return IdentityOf(cert)
 }
 
 // ServerConfig returns the TLS configuration of a port. A client's certificate
-// must be the authority's. With tls.RequestClientCert a client may show
-// none. The server learns from Remote who connected, and decides what they may do.
-func (c *Credential) ServerConfig(clients tls.ClientAuthType) *tls.Config {
+// must be the authority's, and not have expired by now. With tls.RequestClientCert a client
+// may show none. The server learns from Remote who connected, and decides what they may do.
+func (c *Credential) ServerConfig(clients tls.ClientAuthType, now func() time.Time) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
 		// A stranger would choose the larger curves, which cost ten times as much.
@@ -105,7 +110,7 @@ func (c *Credential) ServerConfig(clients tls.ClientAuthType) *tls.Config {
 		// This takes the place of package tls's own check of the chain, and runs before the client's key is used.
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
 			if len(state.PeerCertificates) > 0 {
-				_, err = c.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+				_, err = c.verify(state.PeerCertificates, x509.ExtKeyUsageClientAuth, now())
 			}
 			return err
 		},
@@ -145,7 +150,7 @@ func (c *Credential) ClientConfig(wanted func(Identity) bool) *tls.Config {
 		// This turns off the check by host name. VerifyConnection checks the chain and the identity.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			id, err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth)
+			id, err := c.verify(state.PeerCertificates, x509.ExtKeyUsageServerAuth, time.Now())
 			if err == nil && !wanted(id) {
 				err = fmt.Errorf("pki: reached %v, which is not the wanted server", id)
 			}

@@ -31,7 +31,7 @@ func handshake(server, client *pki.Credential) (pki.Identity, error) {
 		near.Close()
 		failed <- err
 	}()
-	conn := tls.Server(far, server.ServerConfig(tls.RequestClientCert))
+	conn := tls.Server(far, server.ServerConfig(tls.RequestClientCert, time.Now))
 	_ = conn.Handshake()
 	far.Close()
 	state := conn.ConnectionState()
@@ -50,7 +50,7 @@ func TestServerLearnsAPublishersLimits(t *testing.T) {
 // Each of these would cost a server far more than an honest handshake does, or prove nothing.
 func TestWhatAServerRefusesOfAClient(t *testing.T) {
 	authority := pkitest.NewAuthority(t)
-	server := authority.Credential(t, node).ServerConfig(tls.RequestClientCert)
+	server := authority.Credential(t, node).ServerConfig(tls.RequestClientCert, time.Now)
 	certificateOf := func(pem []byte) tls.Certificate {
 		cert, err := tls.X509KeyPair(pem, pem)
 		if err != nil {
@@ -186,4 +186,18 @@ func FuzzRequest(f *testing.F) {
 			t.Errorf("the fingerprint %x is not that of a certificate for the key (%v)", fingerprint, err)
 		}
 	})
+}
+
+func TestAServersClockEndsCertificatesAndDelaysNone(t *testing.T) {
+	authority := pkitest.NewAuthority(t)
+	server, client := authority.Credential(t, node), authority.Credential(t, acme)
+	issued, expires := time.Now(), client.Certificate().NotAfter
+	for now, want := range map[time.Time]bool{
+		{}: true, issued.AddDate(-1, 0, 0): true, issued.Add(-25 * time.Hour): true, expires: true, expires.Add(time.Second): false,
+	} {
+		config := server.ServerConfig(tls.RequestClientCert, func() time.Time { return now })
+		if err := config.VerifyConnection(tls.ConnectionState{PeerCertificates: []*x509.Certificate{client.Certificate()}}); (err == nil) != want {
+			t.Errorf("at %v: got %v", now, err)
+		}
+	}
 }

@@ -157,7 +157,7 @@ func (t *Transport) Learn(peers []wire.PeerInfo) {
 // Serve accepts peers' connections until the Transport's context ends, and closes l.
 func (t *Transport) Serve(l net.Listener) {
 	context.AfterFunc(t.ctx, func() { l.Close() })
-	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert)
+	config := t.config.Credential.ServerConfig(tls.RequireAnyClientCert, time.Now)
 	config.NextProtos, config.DynamicRecordSizingDisabled = []string{streamProtocol, callProtocol}, true
 	if t.config.Host != nil {
 		config.NextProtos = append(config.NextProtos, visitProtocols...)

@@ -11,6 +11,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
@@ -70,7 +71,7 @@ func TestAVisitorOfAnotherReleaseIsToldSo(t *testing.T) {
 func TestOnlyAnEarlierReleasesHangingUpIsARefusal(t *testing.T) {
 	credential := pkitest.NewAuthority(t).Credential(t, pki.PeerIdentity(wire.Sealer(1)))
 	for protocol, refuses := range map[string]bool{earlierVisitProtocol: true, visitProtocol: false} {
-		config := credential.ServerConfig(tls.NoClientCert)
+		config := credential.ServerConfig(tls.NoClientCert, time.Now)
 		config.NextProtos = []string{protocol}
 		l, err := tls.Listen("tcp", "127.0.0.1:0", config)
 		if err != nil {

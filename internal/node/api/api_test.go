@@ -84,7 +84,7 @@ func newSite(t *testing.T) *site {
 		})
 		public, write := httptest.NewUnstartedServer(nil), httptest.NewUnstartedServer(nil)
 		public.URL, write.URL = "http://"+public.Listener.Addr().String(), "https://"+write.Listener.Addr().String()
-		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.RequestClientCert)
+		config := s.credential(pki.PeerIdentity(n.ID)).ServerConfig(tls.RequestClientCert, n.Reads.RegistryTime)
 		limits := conns.Limits{Connections: 4096, MemoryBytes: 32 << 20}
 		go func() { _ = api.Serve(public.Listener, handler, slog.Default(), limits) }()
 		go func() {

@@ -33,7 +33,7 @@ func TestAPanicIsLoggedAsAnError(t *testing.T) {
 	credential := authority.Credential(t, pki.PeerIdentity(1))
 	limits := conns.Limits{Connections: 2, MemoryBytes: 1 << 20}
 	go func() {
-		_ = ServeTLS(l, credential.ServerConfig(tls.RequestClientCert), new(pki.Revocations).Covers, broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
+		_ = ServeTLS(l, credential.ServerConfig(tls.RequestClientCert, time.Now), new(pki.Revocations).Covers, broken, slog.New(slog.NewTextHandler(logged, nil)), limits)
 	}()
 	for _, http2 := range []bool{false, true} {
 		transport := &http.Transport{TLSClientConfig: credential.ClientConfig(func(pki.Identity) bool { return true }), ForceAttemptHTTP2: http2}
@@ -51,7 +51,7 @@ func TestOnlyAPublisherInGoodStandingIsNoStranger(t *testing.T) {
 	authority, revoked := pkitest.NewAuthority(t), new(pki.Revocations)
 	good, ended := pki.Identity{Role: pki.Publisher, Name: "good"}, pki.Identity{Role: pki.Publisher, Name: "ended"}
 	revoked.Extend(0, []wire.Revocation{{Fingerprint: ended.Fingerprint()}})
-	config := authority.Credential(t, pki.PeerIdentity(1)).ServerConfig(tls.RequestClientCert)
+	config := authority.Credential(t, pki.PeerIdentity(1)).ServerConfig(tls.RequestClientCert, time.Now)
 	for _, id := range []pki.Identity{good, ended, {Role: pki.Operator, Name: "good"}} {
 		near, far := net.Pipe()
 		client := tls.Client(near, authority.Credential(t, id).ClientConfig(func(pki.Identity) bool { return true }))

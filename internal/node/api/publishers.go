@@ -20,6 +20,7 @@ const maxRecentCredentials = 1024
 
 // publishers is the one place that decides who may write what, and how fast.
 type publishers struct {
+	time     func() time.Time // the registry's, since this machine's clock may be wrong
 	revoked  func(*x509.Certificate) bool
 	mustSign func(certificate wire.Hash) bool
 	quotas   sync.Map // from a name to its *quota; only the authority can add names
@@ -89,7 +90,7 @@ func (ps *publishers) credentialOf(state *tls.ConnectionState) *credential {
 // check returns why p may no longer write, if so.
 func (ps *publishers) check(p *publisher) error {
 	switch p.now = time.Now(); {
-	case p.now.After(p.cert.NotAfter):
+	case ps.time().After(p.cert.NotAfter):
 		return httpwire.Errorf(httpwire.Forbidden, "the certificate of %s has expired", p.id)
 	case ps.revoked != nil && ps.revoked(p.cert):
 		return httpwire.Errorf(httpwire.Forbidden, "the certificate of %s was revoked", p.id)

@@ -26,7 +26,7 @@ func taken(rounds int, senders ...*publisher) (count int) {
 
 func TestANameKeepsItsRateHoweverItConnects(t *testing.T) {
 	authority, start := pkitest.NewAuthority(t), time.Now()
-	var ps publishers
+	ps := publishers{time: time.Now}
 	connect := func(name string, rate uint32) *publisher {
 		pair, errIssue := authority.Issue(pki.Identity{Role: pki.Publisher, Name: name, WritesPerSecond: rate}, time.Hour)
 		cert, errParse := pki.ParseCertificate(pair.PEM())

@@ -86,7 +86,7 @@ func New(cfg Config) *Server {
 	s := &Server{cfg: cfg, replyBytes: newAllowance(cfg.MemoryBytes), senders: newSenders(cfg)}
 	files := openfiles.Node()
 	s.liveness, s.forwarder = newLiveness(files.Probes), newPeerClient(files.Forwards, forwardTimeout)
-	s.publishers.revoked, s.publishers.mustSign = cfg.Revoked, cfg.MustSign
+	s.publishers.time, s.publishers.revoked, s.publishers.mustSign = cfg.Reads.RegistryTime, cfg.Revoked, cfg.MustSign
 	s.verifier = sync.OnceValue(func() *verify.Verifier { return verify.NewVerifier(cfg.Reads.RegistryKey()) })
 	s.fingerprint = sync.OnceValue(func() string { return cfg.Reads.RegistryKey().Fingerprint() })
 	s.meters = newMeters(s.metrics)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -149,4 +150,16 @@ func TestSlowWriteDelaysNoOther(t *testing.T) {
 	if _, err := httpwire.ReadResults(response.Body); !errors.Is(err, io.EOF) {
 		t.Errorf("after the last frame: got %v, want EOF", err)
 	}
+}
+
+// The node's own clock says 1970, and the machine's does not move.
+func TestCredentialsExpireByTheRegistrysTime(t *testing.T) {
+	s := newSite(t)
+	url, client := s.write[0].URL+"/v1/key?key=a/4", s.as(pki.Identity{Role: pki.Publisher, Name: "acme"})
+	s.Wait(59 * time.Minute)
+	if r := s.do(client, http.MethodPut, url, nil); r.status != http.StatusOK {
+		t.Fatalf("a minute before it expires: got %d %s", r.status, r.body)
+	}
+	s.Wait(61 * time.Minute)
+	s.do(client, http.MethodPut, url, nil).refused(httpwire.Forbidden)
 }

@@ -143,6 +143,16 @@ func (s *Service) Newest() Newest {
 	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time, Age: v.ageThen + s.cfg.Now().Sub(v.published)}
 }
 
+// RegistryTime returns the time of day by the sealers' clocks, or zero before the first epoch is published.
+// It counts on from the newest root by this machine's time of day, which alone goes on through a suspension.
+func (s *Service) RegistryTime() time.Time {
+	v := s.view.Load()
+	if v.empty() {
+		return time.Time{}
+	}
+	return v.latest().root.Time.Add(v.ageThen + s.cfg.Now().Round(0).Sub(v.published))
+}
+
 // OnNewMap has f called whenever the map's version may have risen. It must not block.
 func (s *Service) OnNewMap(f func()) { s.onNewMap.Store(&f) }
 
