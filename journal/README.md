@@ -5,6 +5,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ## Bugs: open (24)
 
+### Lost data
+
+- [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
+
 ### Wrong answer
 
 - [Beside a dead sealer of three, a stale twin of the second and an old disk of the third sign an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
@@ -54,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (311)
+## Bugs: fixed (312)
 
 ### Lost data
 
@@ -91,6 +95,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
+- [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)

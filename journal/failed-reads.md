@@ -34,7 +34,7 @@ What is written meanwhile must outrank the unread files when they come back, and
 A fold that lacks a block checks the newest version's pages there, values included, with a reader that is made to leave out the same
 block. Otherwise a block that came back in between would vouch for its own replacement. A value in a head is never left out. A part whose
 fold failed waits 5 s, is folded alone, and keeps only its own segments of the log, so other shards go on. Any reader that loses a block
-marks its table for a fold, after which the range is checked again: a repair cannot delete stale records in a block that it cannot read.
+marks its table for a fold, after which the range is checked again. A repair cannot name the stale records in a block that it cannot read, so it [ends them by range](bugs/repair-beside-failed-reads.md).
 
 History was at first given up after 4 minutes of failures, which [lost pins](bugs/long-read-error-loses-a-pin.md). Now every kept version is checked
 in the same way. Bytes that were read and fail their checksum do not wait for that.

@@ -159,9 +159,12 @@ func addShields(run *rows.Run, g *gatherer, i int, changes []rows.Change) error 
 // finishPast is Finish for a Backfill.
 func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	s, h, v := r.store, r.past, new(*r.to)
-	g := s.newGatherer(v)
+	g, skipped := s.newGatherer(v), !s.Has(v.shard, v.Seq())
 	err := g.scrub(0, v.dir.len(), func(_ int, e entries) error {
-		v.add(e.Totals())
+		if v.add(e.Totals()); skipped && g.Lost() && g.Failure() != nil {
+			// Those rows may come back with records that v lacks. Its own stay, and let a fold go on without them.
+			return g.Failure()
+		}
 		return nil
 	})
 	if g.Release(); err != nil {

@@ -53,7 +53,7 @@ func (r *Rebuild) PutChanges(first int, changes [][]Change) (differing []uint32,
 	defer g.Release()
 	right := r.changes[:0]
 	var failure error
-	err = g.each(len(changes), func(k int) int { return first + k }, rows.Heads, func(k int, stored []rows.Item) bool {
+	err = r.eachSeen(&g, len(changes), func(k int) int { return first + k }, rows.Heads, func(k int, stored []rows.Item) bool {
 		i, start, ok := first+k, len(right), false
 		if right, ok = r.appendChanges(right, i, changes[k]); ok {
 			h.other = rows.AppendEntries(h.other[:0], stored)

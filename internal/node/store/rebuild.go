@@ -30,6 +30,8 @@ type Rebuild struct {
 	rotten   map[uint32]bool
 	badValue bool
 	headSeq  uint64
+	// blind has the pages that may have rows which cannot be read for now.
+	blind map[uint32]bool
 	// bare says that the disk had no record of the shard, so that none can be stale.
 	bare    bool
 	losses  uint64        // of the store, before it began
@@ -61,9 +63,16 @@ func (s *Store) Rebuild(to *Version) (*Rebuild, error) {
 	}
 	h := s.historyOf(to.shard)
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	h.rebuilding, h.filling = to, nil
-	return &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq}, nil
+	r := &Rebuild{
+		store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, blind: map[uint32]bool{},
+		badValue: h.badValue, losses: s.db.Losses(), headSeq: head.seq,
+	}
+	s.mu.Unlock()
+	if err := r.findUnread(h.set); err != nil {
+		return nil, to.errorf("%w", err)
+	}
+	return r, nil
 }
 
 // eachStored lends yield the rows that the disk has of each of the pages, which ascend. Calling
@@ -73,7 +82,7 @@ func (r *Rebuild) eachStored(pages []uint32, yield func(k int, stored []rows.Ite
 	defer g.Release()
 	var sound []rows.Item
 	var failure error
-	err := g.each(len(pages), func(k int) int { return int(pages[k]) }, rows.Values, func(k int, items []rows.Item) bool {
+	err := r.eachSeen(&g, len(pages), func(k int) int { return int(pages[k]) }, rows.Values, func(k int, items []rows.Item) bool {
 		yield(k, items, func() []rows.Item {
 			sound, failure = g.soundItems(append(sound[:0], items...))
 			return sound
@@ -284,6 +293,9 @@ func (r *Rebuild) put(changes []rows.Change) error {
 // the pages that were neither found right nor written whole, or all if a fold has lost a block since.
 func (r *Rebuild) check() (found totals, err error) {
 	if err := r.put(nil); err != nil {
+		return totals{}, err
+	}
+	if err := r.voidBlind(); err != nil {
 		return totals{}, err
 	}
 	s, v, h := r.store, r.to, newHasher()

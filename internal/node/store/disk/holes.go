@@ -1,5 +1,10 @@
 package disk
 
+import (
+	"path"
+	"slices"
+)
+
 // This file remembers what a start could not read. The store's picture of itself then lacks
 // whatever those bytes say, and only another start can take that in.
 
@@ -28,6 +33,11 @@ func (b *ReadGroup) RunAtStart() error {
 
 // Unread returns the error of the first read that failed at the start, or nil.
 func (d *Dir) Unread() error { return d.unread }
+
+// UnreadIn reports whether any of those reads was of a file with one of the suffixes.
+func (d *Dir) UnreadIn(suffixes ...string) bool {
+	return slices.ContainsFunc(d.holes, func(h hole) bool { return slices.Contains(suffixes, path.Ext(h.file.name)) })
+}
 
 // ReadsAgain repeats one of the reads that failed at the start, each in its turn,
 // and reports whether it now succeeds.

@@ -15,6 +15,7 @@
 package rows
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -99,7 +100,7 @@ const (
 	memoryPerTable = 512
 	// A segment of the log is as large as segmentTables.
 	segmentTables = 4
-	// A record of the log is a SetID, the size of the records that its rows replace, and Rows.
+	// A record of the log is a SetID, the size of the records that its rows replace, and Rows or a Void.
 	recordRowsAt = 16
 )
 
@@ -174,6 +175,10 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 func (s *Set) takeRecord(at seglog.Position, body []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if data, ok := bytes.CutPrefix(body[recordRowsAt:], []byte(voidMark)); ok {
+		s.takeVoid(data, at+seglog.Position(len(body)))
+		return
+	}
 	s.take(body[recordRowsAt:], at+seglog.Position(len(body)), int64(binary.LittleEndian.Uint64(body[8:])))
 }
 

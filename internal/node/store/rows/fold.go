@@ -393,6 +393,7 @@ func (f *fold) install() {
 			}
 		}
 	}
+	s.voids = slices.DeleteFunc(s.voids, func(v Void) bool { return !s.hasten(v) })
 	f.db.folds.Add(1)
 	f.db.trimDue.Store(true)
 }

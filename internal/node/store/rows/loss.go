@@ -162,7 +162,7 @@ func (db *DB) Losses() uint64 { return db.losses.Load() }
 func (f *fold) lacked() bool { return errors.Is(f.err, errLacking) }
 
 // review asks for a repair of what a fold lacked. It also follows the fold of a table that has given
-// trouble, since a repair could not delete the stale records of a block that it could not read.
+// trouble, since the range may have stale records that an unread block hid from a repair.
 func (f *fold) review() {
 	troubled := slices.ContainsFunc(f.parts, func(p *part) bool { return p.table != nil && p.table.suspect.Load() })
 	if f.lacked() && f.before == nil {

@@ -25,6 +25,8 @@ type Set struct {
 	annexes []*table
 	// annexedUntil is the first version that needs none of them.
 	annexedUntil uint64
+	// voids are those that are pending in any part.
+	voids []Void
 	// logged is past every row that the log has of the Set.
 	logged seglog.Position
 	floor  uint64
@@ -48,6 +50,9 @@ type part struct {
 }
 
 func (p *part) isDue() bool { return p.due || p.table != nil && p.table.suspect.Load() }
+
+// awaits reports whether what the log has at a Position is still to be folded into p.
+func (p *part) awaits(at seglog.Position) bool { return p.table == nil || at >= p.table.folded }
 
 func (p *part) tableBytes() int64 {
 	if p.table == nil {
@@ -117,7 +122,7 @@ func (s *Set) take(rows Row, at seglog.Position, garbageBytes int64) {
 			i := s.find(prefix, rows.Key())
 			p, keys = s.parts[i], interval{s.parts[i].bound, boundOf(s.end(i))}
 		}
-		if p.table == nil || start >= p.table.folded {
+		if p.awaits(start) {
 			memoryBytes, logBytes = memoryBytes-p.memoryBytes, logBytes-p.logBytes
 			p.add(rows, at)
 			memoryBytes, logBytes = memoryBytes+p.memoryBytes, logBytes+p.logBytes

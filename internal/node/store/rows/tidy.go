@@ -241,6 +241,9 @@ func (db *DB) trim() {
 	}
 	for _, s := range db.Sets() {
 		s.mu.RLock()
+		for _, v := range s.voids {
+			kept = append(kept, [2]uint32{v.at.Segment(), v.at.Segment()})
+		}
 		for _, p := range s.parts {
 			if p.empty() {
 				continue
