@@ -2,6 +2,7 @@ package durable
 
 import (
 	"errors"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,5 +31,26 @@ func TestAFileIsOldOrNewAfterAPowerCut(t *testing.T) {
 		if written {
 			return
 		}
+	}
+}
+
+func TestACopyInAFilesPlaceDisplacesIt(t *testing.T) {
+	fs, path := vfs.Default, filepath.Join(t.TempDir(), "log")
+	if err := WriteFile(fs, path, []byte("same")); err != nil {
+		t.Fatal(err)
+	}
+	f, err := fs.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	if Displaced(fs, path, f, 4) {
+		t.Error("a file that nobody has touched is displaced")
+	}
+	if err := WriteFile(fs, path, []byte("same")); err != nil {
+		t.Fatal(err)
+	}
+	if !Displaced(fs, path, f, 4) {
+		t.Error("a copy of the same size passes for the open file")
 	}
 }
