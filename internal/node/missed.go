@@ -34,10 +34,14 @@ func (n *Node) askMissed() {
 	if w.asking || n.env.Now() < w.askAt {
 		return
 	}
+	// The window may have moved on when the answers come, so each shard takes the one that was asked for it.
 	var epochs []uint64
+	asked := map[*shard]uint64{}
 	for _, s := range n.ordered {
-		if epoch, ok := n.missed(s); ok && !slices.Contains(epochs, epoch) {
-			epochs = append(epochs, epoch)
+		if epoch, ok := n.missed(s); ok {
+			if asked[s] = epoch; !slices.Contains(epochs, epoch) {
+				epochs = append(epochs, epoch)
+			}
 		}
 	}
 	if len(epochs) == 0 {
@@ -64,16 +68,17 @@ func (n *Node) askMissed() {
 			w.giveUpAt = n.epoch + missedEpochs
 		}
 		for _, s := range n.ordered {
-			n.learnMissed(s, got)
+			if epoch, ok := asked[s]; ok {
+				n.learnMissed(s, epoch, got)
+			}
 		}
 		n.askMissed()
 	})
 }
 
-// learnMissed takes what s needs from the sealers' answers, which are by epoch.
-func (n *Node) learnMissed(s *shard, got map[uint64][]wire.SealedShard) {
-	epoch, ok := n.missed(s)
-	if !ok {
+// learnMissed takes the cut of s at an epoch from the sealers' answers, unless s has got past that meanwhile.
+func (n *Node) learnMissed(s *shard, epoch uint64, got map[uint64][]wire.SealedShard) {
+	if first, ok := s.Missed(); !ok || first > epoch {
 		return
 	}
 	shards, answered := got[epoch]
@@ -82,7 +87,7 @@ func (n *Node) learnMissed(s *shard, got map[uint64][]wire.SealedShard) {
 	case i >= 0:
 		s.LearnCut(&shards[i].ShardState, epoch)
 		n.touch(s)
-	case answered || giveUpAt != 0 && n.epoch >= giveUpAt:
+	case answered || s.Follows() && giveUpAt != 0 && n.epoch >= giveUpAt: // No repair waits for a former holder.
 		n.env.Log().Warn("the sealers do not name a past cut, so this replica may not prove it", "shard", s.Shard(), "epoch", epoch)
 		s.SkipMissed()
 	}

@@ -331,36 +331,47 @@ func (n *Node) pinnedVersions() (list []scrubbed) {
 	return list
 }
 
+// mayTurnUp reports whether a cut of s that the store does not show may yet come out of the WAL, a split or files that were not read.
+func (n *Node) mayTurnUp(s *shard) bool {
+	_, missed := s.Missed()
+	return missed || s.Base() != nil && s.Advances() || s.life == absent && n.awaitsSplit(s) || n.upkeep.unread.err != nil
+}
+
 // appendGaps appends the pins and the epochs of the window at which s cannot be proven here.
+// A former holder is released on that word, so it is sure only of what it cannot have (R12).
 func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
 	number, serves := s.Shard(), s.life == serving
-	unsure := !serves && s.life != absent
+	former := !s.Follows()
+	unsure := !serves && s.life != absent || former && n.mayTurnUp(s)
 	storedSeq, _ := n.store.StoredSeq(number)
 	for _, pin := range n.pins {
 		gap := wire.Gap{Shard: number, First: pin, Last: pin, Pinned: true, Unsure: unsure}
 		switch c, placed := s.pins[pin]; {
 		case !placed:
-			gap.Unsure = s.life != absent
+			gap.Unsure = unsure || serves
 		case c == nil:
 			continue
 		case !serves:
 		case c.seq() > storedSeq && s.ready() && c.seq() <= s.Base().Seq:
 			continue // It is on its way to the store.
 		case c.seq() > storedSeq:
-			gap.Unsure = s.Follows()
+			gap.Unsure = unsure || !former
 		case n.store.Has(number, c.seq()) && c.standing <= sound:
 			continue
+		case former && c.standing == doubted && n.store.Has(number, c.seq()):
+			gap.Unsure = true
 		}
 		gaps = append(gaps, gap)
 	}
 	first := n.session.windowStart
 	if serves {
 		newest := n.store.Gaps(number, first, func(first, last uint64) {
-			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: last})
+			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: last, Unsure: former && n.upkeep.unread.err != nil})
 		})
 		if first = max(first, newest+1); s.Holds() || storedSeq == s.State().Cut.Seq {
 			return gaps
 		}
 	}
-	return append(gaps, wire.Gap{Shard: number, First: first, Last: wire.NoEpoch, Unsure: unsure})
+	// Its last cut is the shard's until the next write, of whose epoch a former holder is not told.
+	return append(gaps, wire.Gap{Shard: number, First: first, Last: wire.NoEpoch, Unsure: unsure || former && serves})
 }

@@ -167,7 +167,7 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.UncopiedRequest:
 		if p.leader == s.Self {
-			return &wire.Uncopied{Shards: s.health.Uncopied(p.state, r.Epoch)}, nil
+			return s.health.Uncopied(p.state, r), nil
 		}
 		return nil, wire.Failf(wire.Unavailable, "%v does not lead", s.Self)
 	case *wire.RootsRequest:

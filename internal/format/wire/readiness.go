@@ -83,17 +83,27 @@ func (e *Expendable) Walk(c *codec.C) {
 	codec.Optional(c, &e.Keeps)
 }
 
-// An UncopiedRequest asks the leader for the shards that are not known to have a copy at an epoch.
-type UncopiedRequest struct{ Epoch uint64 }
+// An UncopiedRequest asks the leader for the shards that are not known to have two copies at an epoch.
+type UncopiedRequest struct {
+	Epoch    uint64
+	PinnedBy uint64 // an epoch from which on the notices list it as pinned, or zero
+}
 
 // Walk implements codec.Walker.
-func (r *UncopiedRequest) Walk(c *codec.C) { codec.Uint(c, &r.Epoch) }
+func (r *UncopiedRequest) Walk(c *codec.C) {
+	codec.Uint(c, &r.Epoch)
+	codec.Uint(c, &r.PinnedBy)
+}
 
-// Uncopied answers an UncopiedRequest. It may name shards that were made after that epoch.
-type Uncopied struct{ Shards []uint32 }
+// Uncopied answers an UncopiedRequest with the shards that have no known copy, and those that have one.
+// It may name shards that were made after that epoch.
+type Uncopied struct{ None, One []uint32 }
 
 // Walk implements codec.Walker.
-func (u *Uncopied) Walk(c *codec.C) { codec.Each(c, &u.Shards, codec.Uint[uint32]) }
+func (u *Uncopied) Walk(c *codec.C) {
+	codec.Each(c, &u.None, codec.Uint[uint32])
+	codec.Each(c, &u.One, codec.Uint[uint32])
+}
 
 // CannotCall tells a leader that the sender hears it, but cannot reach it at its recorded address.
 type CannotCall struct{}

@@ -156,10 +156,9 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	if a.Lapsed, err = d.checkUnsigned(state, a.Unsigned); err != nil {
 		return nil, err
 	}
-	for _, epoch := range a.Pin {
-		if err := d.checkCopied(ctx, epoch); err != nil {
-			return nil, err
-		}
+	deadline := time.Now().Add(d.patience())
+	if err := d.awaitCopies(ctx, state, a.Pin, deadline, checkCopied); err != nil {
+		return nil, err
 	}
 	if a.Unchecked, a.By = 0, by; a.Force && holdsShards(state, a.Remove) {
 		state, err = d.removeByForce(ctx, *a, state.Epoch)
@@ -172,6 +171,9 @@ func (d *Desk) amend(ctx context.Context, state *ledger.State, operator pki.Iden
 	}
 	if a.Lease == nil {
 		d.Log.Info("committed an operator's change", append([]any{"operator", operator.Name}, describe(a)...)...)
+	}
+	if err := d.awaitCopies(ctx, state, a.Pin, deadline, checkCopiedTwice); err != nil {
+		return nil, err
 	}
 	if len(a.Revoke)+len(a.Unsigned) > 0 {
 		if err := d.awaitNodes(ctx, state, a.Revoke); err != nil {

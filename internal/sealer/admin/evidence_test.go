@@ -45,6 +45,9 @@ func (s *standIn) Applied() uint64   { return 50 }
 func (s *standIn) State() *ledger.State {
 	state := &ledger.State{Shards: []*ledger.Shard{{ShardState: wire.ShardState{Members: []wire.Peer{1, 2, 3}}}}, Nodes: []*ledger.Node{nil}}
 	state.Epoch, state.Pins = 10+uint64(time.Since(s.began)/testInterval), []uint64{3}
+	for _, a := range s.amended {
+		state.Pins = append(state.Pins, a.Pin...)
+	}
 	state.WindowEpochs = 8
 	for i := range 3 {
 		state.Nodes = append(state.Nodes, &ledger.Node{PeerInfo: wire.PeerInfo{ID: wire.Node(i + 1)}, Boot: 1, Holds: []uint32{0}})
@@ -81,7 +84,7 @@ func (s *standIn) Ask(to wire.Peer, request wire.Message) (wire.Message, error) 
 		state := s.hear()
 		return &wire.Expendable{Epoch: state.Epoch, Short: s.tracker.Needing(state, r.Node), Keeps: s.tracker.Keeping(state, r.Node)}, nil
 	case *wire.UncopiedRequest:
-		return &wire.Uncopied{Shards: s.tracker.Uncopied(s.hear(), r.Epoch)}, nil
+		return s.tracker.Uncopied(s.hear(), r), nil
 	case *wire.EpochRequest:
 		return &wire.EpochReply{Shards: s.shardsThen}, nil
 	}

@@ -16,6 +16,7 @@ type holder struct {
 	id     wire.Peer
 	member bool
 	heard  bool
+	epoch  uint64 // of its report
 	gaps   []wire.Gap
 }
 
@@ -28,7 +29,7 @@ func (t *Tracker) holders(s *ledger.State, shard *ledger.Shard, since uint64) (a
 			i, _ := slices.BinarySearchFunc(n.gaps, number, func(g wire.Gap, number uint32) int { return cmp.Compare(g.Shard, number) })
 			return i
 		}
-		all = append(all, holder{p, rank < len(shard.Members), up && n.known && n.epoch >= since, n.gaps[from(shard.Shard):from(shard.Shard+1)]})
+		all = append(all, holder{p, rank < len(shard.Members), up && n.known && n.epoch >= since, n.epoch, n.gaps[from(shard.Shard):from(shard.Shard+1)]})
 	}
 	return all
 }
@@ -94,8 +95,14 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 		shard := s.Shard(sum.Shard)
 		holders := t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs))
 		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
-			if k, _ := slices.BinarySearch(s.Pins, e.Epoch); e.Pinned && count[has]+count[unsure] < len(shard.Members) {
-				if status.Pins[k].Short++; count[has]+count[unsure] == 0 {
+			copies := count[has]
+			for _, h := range holders {
+				if h.member && h.proves(e) == unsure { // A former holder may stay unsure for good.
+					copies++
+				}
+			}
+			if k, _ := slices.BinarySearch(s.Pins, e.Epoch); e.Pinned && copies < len(shard.Members) {
+				if status.Pins[k].Short++; copies == 0 {
 					status.Pins[k].Lost++
 				}
 			}
@@ -150,28 +157,31 @@ func graver(first, second *wire.ScarceEpoch) *wire.ScarceEpoch {
 	return first
 }
 
-// Uncopied returns the shards of which no holder has said that it has a provable epoch. One member that is
-// down or unsure may never bring it back. If several are, they are taken to have it, which only a pin can keep so.
-func (t *Tracker) Uncopied(s *ledger.State, epoch uint64) (shards []uint32) {
-	if !s.Provable(epoch) {
-		return nil
+// Uncopied returns the shards of which under two holders have said that they have a provable epoch. Silence is
+// no copy, and neither is a report from before that epoch.
+func (t *Tracker) Uncopied(s *ledger.State, r *wire.UncopiedRequest) *wire.Uncopied {
+	found := new(wire.Uncopied)
+	if !s.Provable(r.Epoch) {
+		return found
 	}
-	e := wire.ScarceEpoch{Epoch: epoch, Pinned: slices.Contains(s.Pins, epoch)}
 	for _, shard := range s.Shards {
 		if shard == nil {
 			continue
 		}
-		var copied bool
-		var mayHave int
-		for _, h := range t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs)) {
-			answer := h.proves(&e)
-			if copied = copied || answer == has; answer != lacks && h.member && s.Node(h.id).Standing != ledger.Gone {
-				mayHave++
+		copies := 0
+		for _, h := range t.holders(s, shard, max(r.Epoch, s.Epoch-min(s.Epoch, silentEpochs))) {
+			// A node that has yet to hear of the pin names no gap at it, and speaks only for the window.
+			e := wire.ScarceEpoch{Epoch: r.Epoch, Pinned: r.PinnedBy != 0 && h.epoch >= r.PinnedBy}
+			if (e.Pinned || r.Epoch >= s.WindowStart()) && h.proves(&e) == has {
+				copies++
 			}
 		}
-		if !copied && mayHave < 2 {
-			shards = append(shards, shard.Shard)
+		switch copies {
+		case 0:
+			found.None = append(found.None, shard.Shard)
+		case 1:
+			found.One = append(found.One, shard.Shard)
 		}
 	}
-	return shards
+	return found
 }

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/testing/sim"
@@ -117,4 +118,22 @@ func TestACutIsReplayedThoughTheSealersNameItLate(t *testing.T) {
 	c.heal()
 	c.everyReplicaServes()
 	c.proves(c.nodes[1], w)
+}
+
+// Node 2 is away for longer than the window, whose start has moved on whenever it gets an answer.
+func TestARepairDoesNotWaitForEverForAnswersThatComeLate(t *testing.T) {
+	c, _ := splittingWithWindow(t, 8)
+	c.missSeal(c.nodes[1].stop)
+	c.seals(c.window)
+	c.put(keyName(1))
+	c.startWriting(c.interval / 2)
+	c.SlowCalls = func(from wire.Peer, m wire.Message) time.Duration {
+		if _, asks := m.(*wire.EpochRequest); asks && from == 2 {
+			return 2 * c.interval
+		}
+		return 0
+	}
+	c.nodes[1].resume()
+	c.await("node 2 to be repaired", func() bool { return c.nodes[1].node() != nil && c.nodes[1].node().Status().Repairs > 0 })
+	c.finish()
 }

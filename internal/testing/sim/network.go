@@ -30,6 +30,9 @@ type Network struct {
 	// Blocked, if set, loses the messages, requests and replies for which it is true.
 	Blocked func(from, to wire.Peer, m wire.Message) bool
 
+	// SlowCalls, if set, returns how much later than usual the reply to a request reaches its caller.
+	SlowCalls func(from wire.Peer, request wire.Message) time.Duration
+
 	// Narrow has the links that carry only so many bytes a second. As in the transport, heartbeats
 	// overtake what is queued for one, and other messages are lost while QueueBytes are.
 	Narrow     map[[2]wire.Peer]int
@@ -152,6 +155,8 @@ func (w *World) call(from, to wire.Peer, request wire.Message, done func(wire.Me
 			carry(to, from, reply, func(reply wire.Message) {
 				if failure, ok := reply.(*wire.Failure); ok {
 					finish(nil, failure)
+				} else if w.SlowCalls != nil {
+					w.After(w.SlowCalls(from, request), func() { finish(reply, nil) })
 				} else {
 					finish(reply, nil)
 				}

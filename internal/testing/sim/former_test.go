@@ -1,0 +1,92 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// In these scenarios node 2 is replaced, and the shard stands still for some epochs. Its members
+// then lose those, so node 2 has their last copy, which it has no way to know at first (R12).
+
+// outliveNode2 plays that, and returns the last of those epochs, which it may pin.
+func (c *cluster) outliveNode2(pinned bool) (epoch uint64) {
+	c.mover = 2
+	c.await("the move", func() bool { return slices.Contains(c.shard().Leaving, 2) })
+	c.mover = 0
+	c.seals(8)
+	if epoch = c.epoch(); pinned {
+		c.pin(epoch)
+	}
+	c.blockRepairsTo(c.shard().Cut.Seq)
+	for range wire.MaxEarlier + 2 {
+		c.put(keyName(1))
+	}
+	c.wipeNodes(1, 3, 4)
+	return epoch
+}
+
+func (c *cluster) node2IsReleased() {
+	c.t.Helper()
+	c.await("node 2 to be released", func() bool { return len(c.shard().Leaving) == 0 })
+}
+
+func TestAFormerHolderStaysWhileItMayHaveAPin(t *testing.T) {
+	for name, test := range map[string]struct{ away, back func(*cluster) }{
+		"that it has yet to replay": {
+			away: func(c *cluster) {
+				c.nodes[2].stop()
+				c.seals(2)
+				c.stopAfter(func(wire.Attestation) bool { return true })
+				c.put(keyName(1))
+				c.onSend = nil
+				c.nodes[2].resume()
+			},
+			// The sealers answer only its second question, which is for the pinned cut and not for the missed one.
+			back: func(c *cluster) {
+				asked := 0
+				c.Blocked = func(from, _ wire.Peer, m wire.Message) bool {
+					if _, asks := m.(*wire.EpochRequest); !asks || from != 2 {
+						return false
+					}
+					asked++
+					return asked != 2
+				}
+			},
+		},
+		"that it cannot read": {
+			away: func(c *cluster) {
+				c.put(keys(0, keyCount)...)
+				c.seals(62) // The WAL lets go of the batches.
+				c.nodes[1].stop()
+			},
+			back: func(c *cluster) { c.failCalls(c.nodes[1:2], lapses[0], "pages", 100) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := splittingWithWindow(t, 30)
+			test.away(c)
+			pin := c.outliveNode2(true)
+			c.seals(c.window)
+			test.back(c)
+			c.nodes[1].resume()
+			if c.seals(c.window); !slices.Contains(c.shard().Leaving, 2) {
+				t.Errorf("node 2 was released, and the pins are %+v", c.health().Pins)
+			}
+			c.heal()
+			c.node2IsReleased()
+			c.awaitPins()
+			c.membersProve(pin)
+		})
+	}
+}
+
+func TestAFormerHolderStaysWhileItsLastCutIsInTheWindow(t *testing.T) {
+	c, _ := splittingWithWindow(t, 40)
+	c.put(keyName(1))
+	epoch := c.outliveNode2(false)
+	c.await("the window to pass the move", func() bool { return c.epoch() >= epoch+c.window-3 })
+	c.serves(c.nodes[1], c.keyAt(epoch, keyName(1)))
+	c.node2IsReleased()
+}
