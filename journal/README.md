@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (24)
+## Bugs: open (23)
 
 ### Lost data
 
@@ -44,7 +44,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
-- [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
@@ -58,7 +57,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (312)
+## Bugs: fixed (318)
 
 ### Lost data
 
@@ -70,6 +69,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`remove --force` took the last copy of a pinned epoch without a word](bugs/force-remove-loses-pinned-epoch.md)
 - [`remove --force` deleted one of the only two copies of a sealed write](bugs/force-remove-then-one-disk-loses-write.md)
 - [`remove --force` took a drained node that had the only copy of a shard's latest records](bugs/force-removes-last-copy.md)
+- [A former holder said that it lacked a pin which it had yet to replay or could not read, and was released with the last copy](bugs/former-holder-denies-a-pin-it-may-have.md)
 - [Starting a found disk's node, as the manual says for a lost shard, deleted the shard's last copy if that node had been replaced meanwhile](bugs/found-disk-is-erased.md)
 - [`import` took a closed connection for the end of its file, and could exit with 0 with nearly nothing imported](bugs/import-takes-eof-for-end.md)
 - [Nodes that lacked descriptors for a few seconds called intact replicas damaged, and threw away sealed batches](bugs/lack-of-descriptors-loses-shards.md)
@@ -195,6 +195,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [The TypeScript client's tests now and then hung for good](bugs/js-tests-hang-at-times.md)
 - [One false acknowledgement that named a far epoch blocked a Go client's reads for five minutes](bugs/k22-false-ack-blocks-reads.md)
 - [While roots have stopped, a node that missed the last one holds up a watch that resumes from before the window](bugs/lagging-node-holds-a-watch.md)
+- [A replica was never repaired while the sealers' answers took longer than an epoch](bugs/late-answers-keep-a-replica-from-repair.md)
 - [A sealer that was passed over with `--lost` never counts as stopped, so a plain restart during its replacement stops roots](bugs/lost-sealer-never-counts-as-stopped.md)
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
@@ -254,6 +255,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With every sealer silent, a few readers of old roots make `export` fail as `overloaded`](bugs/export-overloaded-beside-silent-sealers.md)
 - [With witnesses required, `export` went on with a folder whose root no witness had cosigned](bugs/export-resumes-unwitnessed-root.md)
 - [Each failed run of one export left another pin, so 64 retries kept anything else from being pinned](bugs/failed-exports-use-up-pins.md)
+- [A mirror that could not copy its shard was kept, and stood in the way of others](bugs/failing-mirror-is-kept.md)
 - [A mirror whose copies kept failing slowed its shard's readers for ever](bugs/failing-mirror-slows-readers.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
@@ -311,6 +313,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
 - [`pin` exited with 0 for an epoch that no node could prove any more](bugs/pin-accepts-an-epoch-without-a-copy.md)
+- [`pin` exited with 0 for an epoch that no node had, just after an election or with two members down](bugs/pin-is-confirmed-on-silence.md)
 - [Without sealers, a refusal may not name who keeps a pin from before a split](bugs/pin-referrals-assume-rising-numbers.md)
 - [`pin` exited with 0 for an epoch that only a dead node might have](bugs/pin-rests-on-a-dead-holder.md)
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
@@ -350,6 +353,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
+- [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
@@ -372,6 +376,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If one old root was lost, neither of two dead sealers of five could be replaced](bugs/two-dead-sealers-cannot-be-replaced.md)
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
+- [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
 - [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)

@@ -220,7 +220,7 @@ func (b *builder) copyPinned(a *attempt, cut *wire.ShardState, past bool) error 
 	target := repair.Target{
 		Shard: cut.Shard, Lo: cut.Lo, Hi: cut.Hi, Seq: cut.Cut.Seq, Epoch: cut.CutEpoch, Past: past,
 		Meta:   codec.Append(nil, &replica.Meta{Position: cut.Cut, Epoch: cut.CutEpoch, IDsFrom: cut.CutEpoch}),
-		Beside: a.beside, Patient: a.patient, Fits: a.claim.fits,
+		Beside: a.beside, Patient: a.patient, Fits: a.claim.fitsPinned,
 	}
 	errs := errors.New("no peer supplied the pinned cut")
 	for _, source := range a.sources {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,9 @@ type claim struct {
 	smallBytes int64 // what may be added in any case
 	mostBytes  int64 // what may be added if there is no other copy
 	takenBytes int64
+	// pinBytes is zero unless the shard has stopped in time, and so must keep its replicas. Then its newest cut is
+	// not weighed. A pin may be from when its members were larger, and may add what one such node can hold.
+	pinBytes int64
 }
 
 // stoppedInTime reports whether two members of s are about as small as this node, which may be one
@@ -52,9 +56,9 @@ func (n *Node) stoppedInTime(s *shard) bool {
 	return small >= 2
 }
 
-// newClaim returns the claim of a copy of s. It is nil if the shard has stopped in time, and so must keep its replicas.
+// newClaim returns the claim of a copy of s. It is nil if the node has no limit.
 func (n *Node) newClaim(s *shard) *claim {
-	if n.config.MaxShardBytes == 0 || n.stoppedInTime(s) {
+	if n.config.MaxShardBytes == 0 {
 		return nil
 	}
 	params, need, had := n.config.Keys.Manifest().Params, n.headroom.need, s.extent
@@ -63,12 +67,24 @@ func (n *Node) newClaim(s *shard) *claim {
 		return extentOf(v).bytes(params) - had.bytes(params) +
 			applyCopies*max(0, pageBytes-countedBytes) + max(0, pageBytes-need.LargestPageBytes)
 	}
-	return &claim{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
+	c := &claim{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
+	if n.stoppedInTime(s) {
+		c.pinBytes = n.mostShardBytes()
+	}
+	return c
+}
+
+// fitsPinned is fits for a pinned cut.
+func (c *claim) fitsPinned(v *store.Version, pageBytes int64) error {
+	if c != nil && c.pinBytes > 0 && c.added(v, pageBytes) > c.pinBytes {
+		return errOversized
+	}
+	return c.fits(v, pageBytes)
 }
 
 // fits is repair.Target.Fits.
 func (c *claim) fits(v *store.Version, pageBytes int64) error {
-	if c == nil {
+	if c == nil || c.pinBytes > 0 {
 		return nil
 	}
 	addedBytes := c.added(v, pageBytes)
@@ -108,12 +124,7 @@ func (n *Node) noteOversized(s *shard) {
 	s.oversized, s.retryAt = true, n.env.Now()+oversizedWait
 }
 
-// tooLarge reports whether a copy of s, pinned or newest, was given up for its size.
-func (s *shard) tooLarge() bool {
-	for _, c := range s.pins {
-		if c != nil && c.oversized {
-			return true
-		}
-	}
-	return s.oversized
+// pinTooLarge reports whether the copy of a pinned cut of s was given up for its size.
+func (n *Node) pinTooLarge(s *shard) bool {
+	return slices.ContainsFunc(n.pinnedCuts(s), func(c *pinnedCut) bool { return c.oversized })
 }

@@ -142,10 +142,12 @@ func (n *Node) reportHealth() {
 			continue
 		}
 		read := reads[s.Shard()]
-		if !s.ready() || !s.Linked() {
-			if r.Unready = append(r.Unready, s.Shard()); n.copyStalled(s) {
-				r.Stalled = append(r.Stalled, s.Shard())
-			}
+		unready := !s.ready() || !s.Linked()
+		if unready && n.copyStalled(s) || s.Member() && n.pinTooLarge(s) {
+			r.Stalled = append(r.Stalled, s.Shard())
+		}
+		if unready {
+			r.Unready = append(r.Unready, s.Shard())
 			continue
 		}
 		// Backups give the size too, so that a shard is counted while it has no primary.

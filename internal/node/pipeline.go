@@ -104,5 +104,5 @@ func (n *Node) stuckIn(s *shard) bool { return n.stuck() || n.declines(s) }
 
 // unfit reports whether they do so in any shard, so that the node's replicas should go elsewhere if that lasts.
 func (n *Node) unfit() bool {
-	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, (*shard).tooLarge)
+	return n.stuck() || n.upkeep.space.growing || slices.ContainsFunc(n.routes, func(s *shard) bool { return s.oversized })
 }

@@ -45,9 +45,9 @@ func (n *Node) sources(s *shard) (sources []source) {
 	return sources
 }
 
-// copyStalled reports whether this node is a learner of s that has nobody to copy from, or has just failed to.
+// copyStalled reports whether this node is a learner or mirror of s that has nobody to copy from, or has just failed to.
 func (n *Node) copyStalled(s *shard) bool {
-	return slices.Contains(s.State().Learners, n.config.Self) && (s.chore == idle && n.env.Now() < s.retryAt || len(n.sources(s)) == 0)
+	return !s.Member() && (s.chore == idle && n.env.Now() < s.retryAt || len(n.sources(s)) == 0)
 }
 
 // A source is a node to repair from. It has no peer if it only keeps old epochs, or is tried though it shows no progress.

@@ -16,3 +16,4 @@ the debug level, and fetches the page again every 16 s. Only `finishAttempt` cal
 
 **Cost.** The node counts as down for all its shards, as it does for a newest cut that it cannot hold.
 By reading, a learner takes a seat before it has the pins, so the seat may pass among small nodes, once in each `--replace-after`, until a large one gets it.
+It [passed for ever](small-nodes-trade-replicas-over-a-pin.md) if there was none, and the node no longer counts as down.

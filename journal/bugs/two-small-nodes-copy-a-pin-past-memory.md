@@ -1,5 +1,5 @@
 # Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the fixes for outgrown nodes
 
@@ -10,4 +10,9 @@ Both small nodes then copied the pin, and had 261 to 285 MiB resident, or 385 to
 **Cause.** `copyPin` (`node/pins.go`) takes its claim from `newClaim` (`node/headroom.go`), which [weighs nothing once two members are small](small-successor-copies-past-memory.md) (`stoppedInTime`).
 That speaks for the shard's newest cut, but not for a pin from before they were members. A learner takes its seat before it has the pins, so the second small node gets in, and from then on neither weighs the pin.
 
-**Test.** The tester's script, among the known issues. In the control the pin ends before the small nodes join, and they peak at 51 MiB.
+**Fix.** A pin is always weighed (`claim.fitsPinned`). With two small members it may add as much as one such node can hold, whatever else the node has: a pin that they made
+themselves passes that, and must keep its copies. To weigh it against the memory that is left was rejected for that reason. A node that refuses a pin [says so for that shard alone](small-nodes-trade-replicas-over-a-pin.md).
+
+**Test.** `TestANodeThatCannotHoldAPinSaysSoUntilThatEnds`, case "two", and `TestSmallNodesCopyAPinThatTheyMadeThemselves` for what must still be copied. The tester's script passes.
+
+**Cost.** The drained nodes keep their copies until the pin ends or larger nodes join. By reading, a small node that is full already can still pass its limit by such a pin's size while it copies that.

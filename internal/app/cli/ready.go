@@ -136,7 +136,7 @@ func probeProcess(ctx context.Context, dir string) (epoch uint64, _ error) {
 	case stats.Name != p.Self.ID.String():
 		return 0, fmt.Errorf("%s is answered by %q", p.Self.URL, stats.Name)
 	case stats.DiskStuck:
-		return 0, errors.New("its disk is full or hangs, so it takes no part in writes")
+		return 0, errors.New("its disk is full or hangs, or shards have outgrown its memory, so it does not take part in all writes")
 	}
 	return stats.Epoch, nil
 }

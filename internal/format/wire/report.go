@@ -59,7 +59,7 @@ type Report struct {
 	Pace      *Pace    // nil after an interim seal
 	Unready   []uint32 // the shards it follows whose cut at Epoch it does not hold
 	Found     []uint32 // some shards on its disk that it is not listed for, and did not see released
-	Stalled   []uint32 // the unready ones that it is to copy, and finds no source for or has just failed to
+	Stalled   []uint32 // those that it finds no source for or has just failed to copy; as a member, those with a pin too large for it
 	Loads     []Load   // the shards that it is a member of, or that were read
 	Gaps      []Gap    // of the shards that it holds, except as a mirror
 }

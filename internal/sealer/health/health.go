@@ -168,7 +168,7 @@ func (t *Tracker) Answers(s *ledger.State, p wire.Peer) bool {
 // Unreachable reports whether p's ports for clients have been found not to answer.
 func (t *Tracker) Unreachable(p wire.Peer) bool { return t.last(p).missedProbes >= unreachableProbes }
 
-// Stalled reports whether p, a learner of the shard, last said that its copy makes no progress.
+// Stalled reports whether p last said that its copy of the shard makes no progress. For a member that is the copy of a pin which outgrows its memory.
 func (t *Tracker) Stalled(p wire.Peer, shard uint32) bool {
 	return slices.Contains(t.last(p).stalled, shard)
 }

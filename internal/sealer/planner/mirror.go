@@ -154,16 +154,18 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 	surplus, need := false, max(headroom*s.demand(), r.easyRoom(s))
 	s.needs[r.state.Epoch%steadyEpochs] = need
 	due := s.calmEpochs >= calmEpochs && need >= steadyShare*slices.Max(s.needs[:])
+	failing := r.failingMirrors(s)
 	for _, p := range s.Mirrors {
 		h := r.host(p)
 		h.mirroring = true
 		needless := capacity >= need
 		surplus = surplus || needless
 		// A node's own shards come before another's readers.
-		if h.room < 0 {
+		unfit := h.room < 0 || slices.Contains(failing, p)
+		if unfit {
 			r.shun(s, h)
 		}
-		if needless && due || h.room < 0 || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
+		if needless && due || unfit || h.unwanted() || r.downFor[p.Number()] > learnerSilence {
 			r.propose(s, ledger.Change{Kind: ledger.Dismiss, Node: p})
 		} else {
 			capacity += r.capacity(h)
@@ -177,6 +179,22 @@ func (r *round) trimMirrors(s *shard) (capacity float64) {
 		r.host(p).hotReads += s.demand() / float64(len(followers))
 	}
 	return capacity
+}
+
+// failingMirrors returns those whose copies have long made no progress, though the members are well. They
+// would count as capacity, and keep the shard from being found overrun. They get a learner's patience.
+func (r *round) failingMirrors(s *shard) []wire.Peer {
+	stalled := slices.DeleteFunc(slices.Clone(s.Mirrors), func(p wire.Peer) bool { return !r.health.Stalled(p, s.Shard.Shard) })
+	if s.servedEpochs > 0 || len(s.Mirrors) == 0 {
+		s.mirrorStalls = 0
+	} else if len(stalled) > 0 && s.healthy {
+		s.mirrorStalls++
+	}
+	if s.mirrorStalls <= learnerSilence<<min(len(s.shunned), 16) {
+		return nil
+	}
+	s.mirrorStalls = 0
+	return stalled
 }
 
 // A machine is what nodes have in common when they share cores: their address

@@ -78,6 +78,7 @@ func (p *Planner) Plan(state *ledger.State, heard *health.Tracker) []ledger.Chan
 	r.planSplits()
 	r.relieveSlowNodes()
 	if state.Epoch >= p.first+settleEpochs && !r.outage {
+		r.relievePins()
 		r.spreadGrowth()
 		r.spreadSites()
 		r.spreadReplicas()

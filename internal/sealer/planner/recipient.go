@@ -150,7 +150,7 @@ func (r *round) recipient(s *shard, from *host, accept func(*host) bool) (best *
 			return false
 		}
 		// A node without room is taken only to save a replica, and only if there is no other.
-		tight := to.room < r.diskFor(s)
+		tight := to.room < r.diskFor(s) || s.outgrows(to)
 		if tight && !from.unwanted() {
 			return false
 		}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 func TestMirrorsGoOnlyWhereThereIsRoomAndLeaveWhenItRunsOut(t *testing.T) {
@@ -38,5 +39,44 @@ func TestReplicasMoveToNodesWithRoom(t *testing.T) {
 	w.down[1] = true
 	if w.run(replaceEpochs + 40); w.seats(7) > 0 || w.seats(8) == 0 || w.seats(1) > 0 {
 		t.Errorf("the small node has %d shards, the other new one %d, and the dead one %d", w.seats(7), w.seats(8), w.seats(1))
+	}
+}
+
+func TestAMirrorThatCannotCopyGivesWayToAnother(t *testing.T) {
+	w := newWorld(t, 40, 64)
+	w.run(5)
+	w.loads[0].Reads = uint64(2 * 4 * Defaults().MirrorReads)
+	w.run(3 * calmEpochs)
+	mirrors := w.Shard(0).Mirrors
+	w.stalled = map[wire.Peer][]uint32{}
+	for _, p := range mirrors {
+		w.stalled[p] = []uint32{0}
+	}
+	if w.run(learnerSilence); len(mirrors) == 0 || !slices.Equal(w.Shard(0).Mirrors, mirrors) {
+		t.Fatalf("a short stall changed the mirrors from %v to %v", mirrors, w.Shard(0).Mirrors)
+	}
+	w.run(learnerSilence)
+	if now := w.Shard(0).Mirrors; len(now) == 0 || slices.ContainsFunc(now, func(p wire.Peer) bool { return w.stalled[p] != nil }) {
+		t.Errorf("the mirrors %v cannot copy the shard, and it has %v", mirrors, now)
+	}
+}
+
+func TestASeatRestsWhenAPinFitsNoOtherNode(t *testing.T) {
+	w := newWorld(t, 3, 8)
+	w.join(nodeInfo(4))
+	w.settle(100)
+	members := slices.Clone(w.Shard(0).Members)
+	small := []wire.Peer{members[2], 1 + 2 + 3 + 4 - members[0] - members[1] - members[2]}
+	w.Apply(&ledger.Entry{Amendment: wire.Amendment{Pin: []uint64{w.Epoch}}})
+	w.stalled = map[wire.Peer][]uint32{small[0]: {0}, small[1]: {0}}
+	w.settle(100)
+	before := len(w.plans)
+	if w.run(8 * replaceEpochs); len(w.plans) > before {
+		t.Errorf("with no larger node, the planner went on to %+v", w.plans[before])
+	}
+	w.join(nodeInfo(5))
+	w.settle(100)
+	if now := w.Shard(0).Members; slices.Contains(now, small[0]) || slices.Contains(now, small[1]) {
+		t.Errorf("the pin is too large for %v, and the members are %v", small, now)
 	}
 }

@@ -52,6 +52,7 @@ type trend struct {
 	hotEpochs             uint64  // in a row with writes that a split would divide
 	calmEpochs            uint64  // in a row with more mirrors than it needs
 	servedEpochs          uint64  // in a row in which all its mirrors served
+	mirrorStalls          uint64  // in which a mirror's copy made no progress, since all served
 	mirrorsDue            uint64  // the epoch by which the mirrors last proposed for it have been granted
 	strain                float64 // how many times slower than the policy says its holders were found to be
 
@@ -68,6 +69,8 @@ type trend struct {
 	// at which each node was dismissed for not catching up, or for lack of room.
 	stalledEpochs uint64
 	shunned       map[wire.Peer]uint64
+	// tooSmall has the last epoch at which each node said that it cannot hold a pin of the shard.
+	tooSmall map[ledger.NodeBoot]uint64
 }
 
 // seat returns who will have a member's seat once the moves under way have ended.

@@ -44,6 +44,7 @@ type world struct {
 	down     map[wire.Peer]bool
 	room     map[wire.Peer]int64 // as reported
 	copying  map[wire.Peer][]uint32
+	stalled  map[wire.Peer][]uint32 // the shards that it cannot copy as a mirror, or whose pin it cannot as a member
 	counts   map[ledger.ChangeKind]int
 	copied   uint64          // records, by learners
 	plans    []ledger.Change // all so far
@@ -128,6 +129,13 @@ func (w *world) report() {
 			continue
 		}
 		r := &wire.Report{Epoch: w.Epoch, HasHealth: true, Cores: 1, Room: w.room[n.ID], Unready: w.copying[n.ID]}
+		for _, number := range w.stalled[n.ID] {
+			if s := w.Shard(number); s.Follows(n.ID) && !slices.Contains(s.Learners, n.ID) {
+				if r.Stalled = append(r.Stalled, number); !slices.Contains(s.Members, n.ID) {
+					r.Unready = append(slices.Clone(r.Unready), number)
+				}
+			}
+		}
 		if w.pace != nil {
 			r.Pace = new(w.pace(n.ID))
 		}

@@ -271,23 +271,62 @@ func TestASmallLearnerCopiesNoShardThatASmallMemberHasLeft(t *testing.T) {
 	}
 }
 
+// A second small member does not show that the pin fits, since that is from before.
 func TestANodeThatCannotHoldAPinSaysSoUntilThatEnds(t *testing.T) {
+	for name, count := range map[string]int{"one small member": 1, "two": 2} {
+		t.Run(name, func(t *testing.T) {
+			l := shortWindow()
+			l.pageRecords, l.memoryBytes = 24, 64<<20
+			c := scenario(t, l)
+			written := longFences(120)
+			pin := c.pinNew(written...)
+			c.writeAtOnce(written, deleted)
+			c.seals(10)
+			c.maxShardBytes = tightBytes * 3 / 2
+			small := c.nodes[3-count:]
+			for _, p := range small {
+				c.wipe(p)
+				c.await("the node to catch up", func() bool { return c.caughtUp(p) })
+			}
+			stalled := map[wire.Peer]bool{}
+			c.onSend = func(from, _ wire.Peer, m wire.Message) {
+				if r, ok := m.(*wire.Report); ok && r.HasHealth {
+					stalled[from] = len(r.Stalled) > 0
+				}
+			}
+			c.seals(10)
+			for _, p := range small {
+				if c.ask(p, c.keyAt(pin, written[0])) == nil || !stalled[p.ID] {
+					t.Fatalf("%v has copied the pin, or does not ask to be replaced\n%s", p.ID, c.describe())
+				}
+			}
+			if status := c.health(); status.Shards[0].Healthy != 3 || !status.Shards[0].CopiesPin {
+				t.Errorf("all members take writes and one lacks the pin, but the shard is said to be %+v", status.Shards[0])
+			}
+			c.nodes[0].stop()
+			c.put(keyName(1)) // It still serves the shard.
+			c.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
+			c.await("the node to be fit", func() bool { return !stalled[3] })
+		})
+	}
+}
+
+func TestSmallNodesCopyAPinThatTheyMadeThemselves(t *testing.T) {
 	l := shortWindow()
 	l.pageRecords, l.memoryBytes = 24, 64<<20
 	c := scenario(t, l)
-	small, written := c.nodes[2], longFences(120)
-	small.stop()
-	pin := c.pinNew(written...)
+	c.restartNodes(tightBytes * 3 / 2)
+	var written [][]byte
+	for all := longFences(120); c.outgrown == nil; written = all[:len(written)+12] {
+		c.writeAtOnce(all[len(written):][:12])
+		c.seals(2)
+	}
+	pin := c.pin(c.epoch())
 	c.writeAtOnce(written, deleted)
 	c.seals(10)
-	c.maxShardBytes = tightBytes * 3 / 2
-	small.resume()
-	c.await("the node to catch up", func() bool { return c.caughtUp(small) })
-	if c.seals(10); !small.node().Status().Stuck {
-		t.Fatalf("the node does not ask to be replaced\n%s", c.describe())
+	for _, p := range c.nodes {
+		c.wipe(p)
+		c.awaitPins()
 	}
-	c.nodes[0].stop()
-	c.put(keyName(1)) // It still serves the shard.
-	c.leadingSealer().sealer().Amend(wire.Amendment{Unpin: []uint64{pin}})
-	c.await("the node to be fit", func() bool { return !small.node().Status().Stuck })
+	c.membersProve(pin)
 }
