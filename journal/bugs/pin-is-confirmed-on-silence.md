@@ -4,7 +4,7 @@ Kind: broken promise
 Found by: reading the code
 
 **How it showed.** In a test of the sealer's desk. A new leader has heard no node yet, and the pin was confirmed though all three members then said that they lacked the epoch.
-So it was with two members down and a third that lacked it. With one copy it was confirmed before any other had been made, so one lost disk could take it.
+So it was, on real processes too, with two members down and a third that lacked it. With one copy it was confirmed before any other had been made, so one lost disk could take it.
 
 **Cause.** [The check](pin-rests-on-a-dead-holder.md) took two silent or unsure members for a copy. It also took a report from before the epoch, or from before the pin, for one, since that names no gap.
 

@@ -13,6 +13,6 @@ That speaks for the shard's newest cut, but not for a pin from before they were 
 **Fix.** A pin is always weighed (`claim.fitsPinned`). With two small members it may add as much as one such node can hold, whatever else the node has: a pin that they made
 themselves passes that, and must keep its copies. To weigh it against the memory that is left was rejected for that reason. A node that refuses a pin [says so for that shard alone](small-nodes-trade-replicas-over-a-pin.md).
 
-**Test.** `TestANodeThatCannotHoldAPinSaysSoUntilThatEnds`, case "two", and `TestSmallNodesCopyAPinThatTheyMadeThemselves` for what must still be copied. The tester's script passes.
+**Test.** `TestANodeThatCannotHoldAPinSaysSoUntilThatEnds`, case "two", and `TestSmallNodesCopyAPinThatTheyMadeThemselves` for what must still be copied. In the tester's script the small nodes peak at 153 MiB, against 282 before.
 
 **Cost.** The drained nodes keep their copies until the pin ends or larger nodes join. By reading, a small node that is full already can still pass its limit by such a pin's size while it copies that.
