@@ -60,11 +60,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (318)
+## Bugs: fixed (319)
 
 ### Lost data
 
 - [`serve` runs a copy such as `node-1.bak` in place of `node-1` about every second time, and acknowledged writes are lost with the copies](bugs/copied-folder-runs-in-place-of-its-original.md)
+- [A log that was deleted on every running member lost their shards, though each had it open](bugs/deleted-log-on-every-member.md)
 - [A repair that was cut short destroyed a shard's tables, if the start had read its steps and none of its rows](bugs/empty-looking-shard-outranks-its-tables.md)
 - [Sealers on old disks took an emptied node's answer for an absent one's, and signed an epoch twice](bugs/empty-node-excuses-absent-ones.md)
 - [Sealers that returned from their first folders voted at once, and a confirmed pin was lost although an intact disk had it](bugs/first-folders-vote-away-a-pin.md)

@@ -12,7 +12,7 @@ write while node 1 was paused. Node 2 then lost its disk, the others restarted, 
 - Before each append, the WAL looks for its segment. If that is gone or has another size, it starts a new one, and the node counts damage and makes a checkpoint.
   It does not exit: the same deletion on every node would then lose the batches that only memory has. If the folder is another, it exits, since a new segment could overwrite one there.
 - After each sync, the store looks for the file, and exits if it is gone. Later records build on the lost ones, and a start works out what to repair.
-  So deleting that file on all three members loses their shards at once, and no longer at their next restart.
+  It first [puts a deleted file back](deleted-log-on-every-member.md).
 - Each pass of the scrub opens the store's files anew, so one that is only read counts as unreadable once it is gone.
 
 An older WAL segment that is deleted alone goes unnoticed. The next checkpoint makes it needless.

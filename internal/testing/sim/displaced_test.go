@@ -62,6 +62,28 @@ func TestANodeEndsWhenALogOfItsStoreIsTakenAway(t *testing.T) {
 	}
 }
 
+func TestALogThatIsDeletedOnEveryMemberIsPutBack(t *testing.T) {
+	t.Parallel()
+	for _, suffix := range []string{".steps", ".rows"} {
+		t.Run(suffix, func(t *testing.T) {
+			c := scenario(t, oneShard)
+			c.put(keys(0, 5)...)
+			c.seals(130) // The WALs let those batches go.
+			for _, p := range c.nodes {
+				p.expectExit()
+			}
+			c.put(keyName(5))
+			c.seals(2)
+			for _, p := range c.nodes {
+				c.edit(p, suffix, displacements["deleted"])
+			}
+			c.put(keyName(6))
+			c.seals(2)
+			c.finish()
+		})
+	}
+}
+
 func TestTheScrubFindsThatAnOpenFileIsGone(t *testing.T) {
 	c := scenario(t, oneShard)
 	p := c.nodes[2]

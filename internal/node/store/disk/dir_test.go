@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -67,5 +68,29 @@ func TestNoNameIsDurableInACopyOfHardLinks(t *testing.T) {
 		if err := sync(w); err == nil || failure == nil {
 			t.Errorf("%s: got %v and the failure %v, want both", name, err, failure)
 		}
+	}
+}
+
+func TestADeletedFileIsPutBackBeforeTheWritingEnds(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "01.rows")
+	var found []byte
+	d, err := Open(vfs.Default, dir, Options{Label: []byte("test"), MaxOpen: 1, BufferBytes: 2 * hugePageBytes, Failed: func(error) { found, _ = os.ReadFile(path) }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer d.Close()
+	w, err := d.Create("01.rows")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	w.Write([]byte("sealed"))
+	if err := errors.Join(w.Sync(), os.Remove(path)); err != nil {
+		t.Fatal(err)
+	}
+	w.Write([]byte("later"))
+	if err := w.Sync(); err == nil || !bytes.Contains(found, []byte("sealed")) {
+		t.Errorf("got %v and a file of %d bytes, want an error and what was synced", err, len(found))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -139,10 +140,24 @@ func (w *Writer) syncData() error {
 			w.err = w.File.dir.fail(fmt.Errorf("fsync %s: %w", w.File.path(), err))
 		} else if f := w.File; durable.Displaced(f.dir.fs, f.path(), w.handle, f.Size()) {
 			// Later records build on the lost ones, and only a start works out what the disk still has.
-			w.err = f.dir.fail(fmt.Errorf("%s was deleted or replaced while in use; the next start fetches what is missing", f.path()))
+			err := fmt.Errorf("%s was deleted or replaced while in use; the next start fetches what is missing", f.path())
+			w.err = f.dir.fail(errors.Join(err, w.putBack()))
 		}
 	}
 	return w.err
+}
+
+// putBack writes a file anew that was deleted from the folder, since the handle may have the last copy. It replaces no other.
+func (w *Writer) putBack() error {
+	f, d := w.File, w.File.dir
+	if _, err := d.fs.Stat(f.path()); !errors.Is(err, os.ErrNotExist) || durable.CheckDir(d.fs, d.path, d.handle) != nil {
+		return nil
+	}
+	data := aligned(int(f.Size()))
+	if _, err := w.handle.ReadAt(data, 0); err != nil {
+		return err
+	}
+	return durable.WriteFile(d.fs, f.path(), data)
 }
 
 // Sync makes all that was written durable, with the file's name. It may leave
