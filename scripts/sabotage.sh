@@ -406,8 +406,11 @@ guard "the roll's doubt of a lost node" internal/sealer TestALostNodeDoesNotAnsw
 guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
 	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
 
-guard "half of the nodes beside a dead sealer" internal/sealer TestAStaleTwinAndAnOldDisk \
-	internal/sealer/rollcall.go ' && answered >= len(awaited)' ''
+guard "a new boot's doubt of what its process knew" internal/sealer TestAStaleTwinThatTakesItsNameBack \
+	internal/sealer/rollcall.go 's.boots[seat] == s.group.Boots()[seat]' 'seat >= 0'
+
+guard "the roll's doubt of a sealer that knows other boots" internal/sealer TestASealerThatWasGivenUpDoesNotVouch \
+	internal/sealer/rollcall.go ' && slices.Equal(c.Boots, s.boots)' ' && c.Asked >= s.calledAt'
 
 guard "a later term before a sealer is indispensable" internal/sealer/consensus TestOnlyAnEntryOfALaterTerm \
 	internal/sealer/consensus/ended.go ' && g.applied.Term > g.endedIn' ''

@@ -107,7 +107,7 @@ func (s *Sealer) clockOffsets() (offsets []string) {
 }
 
 func (s *Sealer) answerCheckIn(from wire.Peer, m *wire.CheckInRequest) {
-	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Whole: s.whole, Kept: s.kept}
+	answer := &wire.CheckIn{Asked: m.Asked, UnixMilli: s.env.Wall().UnixMilli(), TimerMilli: s.timerMilli(), Boots: s.boots, Whole: s.whole, Kept: s.kept}
 	answer.Heard = slices.Sorted(maps.Keys(s.heardAt))
 	for _, seat := range s.Seats.Seats() {
 		if seat.ID == s.Self {

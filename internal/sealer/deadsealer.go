@@ -54,7 +54,7 @@ func (s *Sealer) hasMet(p wire.Peer) bool {
 func (s *Sealer) endable() wire.Peer {
 	silent, left := s.group.Endable()
 	other := s.checkIns[left]
-	if !s.whole || !other.Whole || other.Asked < s.calledAt {
+	if !s.whole || !s.isWhole(other) {
 		return 0
 	}
 	// One that reaches either of them would start over at once, and each end costs an election.

@@ -1,12 +1,14 @@
 package sealer_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -55,10 +57,9 @@ func TestTwoSealersRestartInTurnBesideADeadThird(t *testing.T) {
 				w.seals(4)
 				dead := w.sealers[seat]
 				others := slices.Delete(slices.Clone(w.sealers), seat, seat+1)
-				// Two nodes of four are down, so a roll call would wait for one.
-				w.nodes[0].down, w.nodes[1].down = true, true
+				w.nodes[0].down = true // It was on the same machine, and soon counts as away.
 				end(w, dead)
-				w.run(3 * interval)
+				w.run(3*interval + time.Second)
 				for range 2 {
 					for _, p := range others {
 						p.kill()
@@ -79,6 +80,35 @@ func TestTwoSealersRestartInTurnBesideADeadThird(t *testing.T) {
 			})
 		}
 	}
+}
+
+// restartBesideADeadMachine restarts a sealer, with the given word, while another is dead and so is a node that stays on the roll.
+func (w *world) restartBesideADeadMachine(lost ...wire.Peer) {
+	dead, other := w.followers()[0], w.followers()[1]
+	w.nodes[0].down = true // That leaves the least roll there is.
+	w.seals(4)
+	dead.Kill()
+	w.nodes[1].down = true
+	w.seals(4)
+	other.kill()
+	other.lost = lost
+	other.start()
+}
+
+func TestARestartBesideADeadMachineGoesOnOnceItsNodeIsNamed(t *testing.T) {
+	w := agreeing(t)
+	w.restartBesideADeadMachine(w.nodes[0].id, w.nodes[1].id)
+	w.seals(3)
+}
+
+func TestARestartBesideADeadMachineOfThreeNeedsNoOperator(t *testing.T) {
+	w := agreeing(t)
+	w.restartBesideADeadMachine()
+	var shown error
+	if want := w.newest + 2; !w.RunUntil(time.Minute, func() bool { return w.newest >= want }) {
+		shown = errors.New("two sealers and two nodes run, and nothing is sealed")
+	}
+	known.Bug(t, "restart-waits-for-a-dead-machines-node", shown)
 }
 
 func TestASealerThatIsOnlyCutOffGoesOnWithEitherOfTheOthers(t *testing.T) {

@@ -14,7 +14,8 @@ import (
 // and if most have, their log lacks epochs that were signed. So after each start
 // the leader proposes nothing until those who would know have been heard: a majority
 // of the sealers that kept running, or else every node that is not absent, since a root is shown as soon
-// as one of those has kept it. See journal/bugs/one-epoch-signed-twice-k1.md.
+// as one of those has kept it. See journal/bugs/one-epoch-signed-twice-k1.md, and for twins
+// journal/bugs/stale-twin-beside-half-of-the-nodes.md.
 
 // rollCallLogInterval is how often a leader says that it is waiting for nodes.
 const rollCallLogInterval = 5 * time.Second
@@ -45,6 +46,9 @@ func (s *Sealer) watchBoots() {
 	if slices.Equal(s.boots, s.group.Boots()) {
 		return
 	}
+	// A process that has had to take a new boot was left out meanwhile, just as if it had been down.
+	seat := slices.Index(s.group.Sealers, s.Self)
+	s.whole = s.whole && s.boots[seat] == s.group.Boots()[seat]
 	now := s.env.Now()
 	s.boots, s.calledAt, s.heard, s.vouched = s.group.Boots(), now, map[wire.Peer]voice{}, false
 	s.checkInAt, s.rollCallLogAt = now, now+rollCallLogInterval
@@ -101,6 +105,10 @@ func (s *Sealer) callRoll() bool {
 	return s.vouched
 }
 
+// isWhole reports whether a check-in is from a whole boot. One that knows of other boots than
+// this sealer may have been replaced, or may know that this one has.
+func (s *Sealer) isWhole(c checkIn) bool { return c.Whole && slices.Equal(c.Boots, s.boots) }
+
 // sealersVouch reports whether a majority of the sealers are whole, and know of no
 // later epoch. Each root that was shown has the signature of one of them.
 func (s *Sealer) sealersVouch() bool {
@@ -109,7 +117,7 @@ func (s *Sealer) sealersVouch() bool {
 		vouching++
 	}
 	for _, c := range s.checkIns {
-		if c.Whole && c.Asked >= s.calledAt && c.Epoch <= s.ledger.Epoch {
+		if s.isWhole(c) && c.Epoch <= s.ledger.Epoch {
 			vouching++
 		}
 	}
@@ -136,7 +144,7 @@ func (s *Sealer) nodesVouch() bool {
 		}
 	}
 	var awaited, excused []wire.Peer
-	roll, answered, unused, emptied := 0, 0, 0, false
+	roll, unused, emptied := 0, 0, false
 	for _, n := range s.ledger.Nodes {
 		if n == nil || n.Standing == ledger.Gone {
 			continue
@@ -144,7 +152,6 @@ func (s *Sealer) nodesVouch() bool {
 		roll++
 		switch v, heard := s.heard[n.ID]; {
 		case heard && v.kept <= s.ledger.Epoch:
-			answered++
 			emptied = emptied || v.kept == 0 && !s.offRoll(n, shown)
 			if v.first {
 				unused++
@@ -157,16 +164,13 @@ func (s *Sealer) nodesVouch() bool {
 			awaited = append(awaited, n.ID)
 		}
 	}
-	// An indispensable leader lacks an epoch only if a twin of one of the two has sealed it. It cannot
-	// wait for the dead sealer's node, so half must do. See journal/bugs/stale-twin-beside-half-of-the-nodes.md.
-	enough := s.group.Indispensable() && answered >= len(awaited)
 	// A node that is lost, or has no root, may have had the very one that let those off the roll go on.
 	if emptied {
 		awaited = append(awaited, excused...)
 	}
 	now := s.env.Now()
 	// An earlier first start would have used over half of the nodes, and so one of these.
-	if enough || len(awaited) == 0 || founding && unused > roll/2 {
+	if len(awaited) == 0 || founding && unused > roll/2 {
 		// Those that are on no roll get a moment to show a newer root.
 		s.sealAt = max(s.sealAt, now+min(s.interval(), minWitnessWait))
 		return true

@@ -3,75 +3,228 @@ package sealer_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
-	"github.com/shardroot/shardroot/internal/testing/known"
+	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
-// This file tests a sealer that takes itself for indispensable, though a twin has sealed in its place (R14).
+// This file tests a sealer that has kept running while a twin sealed in its place (R14).
+// The world fails each test as soon as a node is shown a second root for an epoch.
 
-// sealBehindAStaleTwin cuts off the leader and the given nodes beside a dead sealer, while a copy of the leader seals on with the
-// third. That one then returns from an old disk to those that were cut off, and the rest stop. It returns the last epoch shown.
-func (w *world) sealBehindAStaleTwin(cutOff []*standIn) uint64 {
-	stale, dead, other := w.leader(), w.followers()[0], w.followers()[1]
-	dead.Kill()
-	w.seals(6)
+// nowhere is the address of a sealer whose own has gone to a twin.
+var nowhere = wire.Sealer(9)
+
+// cut isolates each of the peers, and whoever is nowhere.
+func (w *world) cut(peers ...wire.Peer) {
+	peers = append(peers, nowhere)
+	w.Blocked = func(from, to wire.Peer, _ wire.Message) bool {
+		return slices.Contains(peers, from) || slices.Contains(peers, to)
+	}
+}
+
+// fork gives p's address to a twin that starts from a copy of a disk. p runs on, nowhere.
+func (p *process) fork(disk *sim.Files) (twin *process) {
+	w := p.world
+	twin = w.addSealer(p.ID)
+	w.sealers = w.sealers[:len(w.sealers)-1]
+	w.sealers[slices.Index(w.sealers, p)] = twin
+	p.ID, twin.Skew, twin.mayFail = nowhere, p.Skew, true
+	twin.restartFrom(disk)
+	return twin
+}
+
+// oust stops a twin of p, and gives p its address back.
+func (p *process) oust(twin *process) {
+	twin.kill()
+	p.sealers[slices.Index(p.sealers, twin)] = p
+	p.ID = twin.ID
+}
+
+// forkable returns three running sealers that may stop.
+func forkable(t *testing.T) *world {
+	w := agreeing(t)
+	w.Sent = nil // A seal that a stale sealer proposed alone may be signed, and shown to nobody.
+	w.anyClock = true
+	for _, p := range w.sealers {
+		p.mayFail = true
+	}
+	return w
+}
+
+// sealBehind has a twin of stale seal with other, and stop, while the unaware nodes get no root. Then the remaining
+// nodes fall silent, other returns from an old disk, and all cuts heal. The function admitted runs once the twin is.
+func (w *world) sealBehind(stale, other *process, unaware []*standIn, admitted func()) {
 	w.run(interval / 2)
-	old, id, nowhere := other.Disk.Files.Clone(), stale.ID, wire.Sealer(9)
-	stale.ID = nowhere // Its address goes to the twin.
-	w.isolate(nowhere)
-	for _, n := range cutOff {
+	old := other.Disk.Files.Clone()
+	twin := stale.fork(stale.Disk.Files)
+	w.await("the twin to be ready", 10*interval, twin.Ready)
+	admitted()
+	for _, n := range unaware {
 		n.down = true
 	}
-	twin := w.addSealer(id)
-	w.sealers = w.sealers[:3]
-	for _, p := range []*process{stale, twin, other} {
-		p.Skew, p.mayFail = 0, true
-	}
-	w.anyClock = true
-	twin.restartFrom(stale.Disk.Files)
 	w.seals(3)
-	twin.kill()
 	for _, n := range w.nodes {
 		n.down = true
 	}
-	w.Sent = nil // The seal that the stale one proposed alone is signed, and shown to nobody.
+	killAll(twin, other)
+	w.run(interval / 10) // Their last messages would tell of the twin.
+	stale.oust(twin)
 	other.restartFrom(old)
-	stale.ID = id
-	for _, n := range cutOff {
+	w.cut()
+	for _, n := range unaware {
 		n.down = false
 		n.resume()
 	}
-	return w.newest
 }
 
-// The world fails this if an epoch is shown with two roots.
-func TestAStaleTwinAndAnOldDiskWaitForHalfOfTheNodes(t *testing.T) {
-	w := running(t, 3)
-	w.sealBehindAStaleTwin(w.nodes[:1])
+// waitsForTheLastNode requires that no root comes while the only node that knows better is silent, and that it stops the sealers.
+func (w *world) waitsForTheLastNode() {
+	w.Helper()
 	w.stalls()
-	leader := w.leader()
-	w.nodes[1].start()
-	w.await("the sealers to stop", 15*interval, func() bool { return errors.Is(leader.failure, sealer.ErrHistoryLost) })
+	w.nodes[3].start()
+	w.await("the sealers to stop", 15*interval, w.historyLost)
 }
 
-func TestAStaleTwinBesideHalfOfTheNodesShowsNoSecondRoot(t *testing.T) {
-	w := running(t, 3)
-	shownBefore := w.sealBehindAStaleTwin(w.nodes[:2])
-	var shown error
-	w.Blocked = func(_, _ wire.Peer, m wire.Message) bool {
-		notice, ok := m.(*wire.Notice)
-		if !ok {
-			return false
-		}
-		root, err := w.key.CheckSignedRoot(notice.SignedRoot)
-		if err == nil && root.Epoch <= shownBefore && string(root.Leaf()) != string(w.roots[root.Epoch]) {
-			shown = fmt.Errorf("epoch %d has two roots", root.Epoch)
-		}
-		return true
+func (w *world) historyLost() bool {
+	return slices.ContainsFunc(w.sealers, func(p *process) bool { return errors.Is(p.failure, sealer.ErrHistoryLost) })
+}
+
+func TestAStaleTwinBesideADeadSealerWaitsForEveryNode(t *testing.T) {
+	for _, unaware := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint(unaware, " of 4 know nothing"), func(t *testing.T) {
+			w := forkable(t)
+			stale, dead, other := w.leader(), w.followers()[0], w.followers()[1]
+			dead.Kill()
+			w.seals(6)
+			w.cut()
+			w.sealBehind(stale, other, w.nodes[:unaware], func() {})
+			w.waitsForTheLastNode()
+		})
 	}
-	w.run(15 * interval)
-	known.Bug(t, "stale-twin-beside-half-of-the-nodes", shown)
+}
+
+func TestASealerThatWasGivenUpDoesNotVouchForAStaleTwin(t *testing.T) {
+	for _, told := range []bool{true, false} {
+		t.Run(fmt.Sprint("it is told: ", told), func(t *testing.T) {
+			w := forkable(t)
+			stale, third, other := w.leader(), w.followers()[0], w.followers()[1]
+			w.inviteSuccessor(third)
+			w.cut(third.ID)
+			w.seals(6)
+			w.sealBehind(stale, other, w.nodes[:3], func() {})
+			w.Blocked = func(_, to wire.Peer, m wire.Message) bool {
+				_, forLog := m.(*wire.Consensus)
+				return !told && forLog && to == third.ID
+			}
+			w.waitsForTheLastNode()
+		})
+	}
+}
+
+// No sealer is given up here. The third knows of the twin, and has missed its seals.
+func TestAStaleTwinThatTakesItsNameBackHasNotKeptRunning(t *testing.T) {
+	w := forkable(t)
+	stale, third, other := w.leader(), w.followers()[0], w.followers()[1]
+	w.cut()
+	w.sealBehind(stale, other, w.nodes[:3], func() {
+		w.await("the third to be ready", 10*interval, third.Ready)
+		w.cut(third.ID)
+	})
+	w.waitsForTheLastNode()
+}
+
+// Sealers die, are given up, run twice and return from old disks, any number at once, while nodes come and go.
+func TestRandomTwinsGiveNoEpochTwoRoots(t *testing.T) {
+	t.Parallel()
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			randomTwins(newWorld(t, 3, seed))
+		})
+	}
+}
+
+func randomTwins(w *world) {
+	w.Sent, w.anyClock = nil, true
+	for _, p := range w.sealers {
+		p.Skew, p.mayFail = 0, true
+	}
+	startAll(w.sealers...)
+	w.seals(2)
+	pick := func() *process { return w.sealers[w.Rand.IntN(len(w.sealers))] }
+	meddle := func() {
+		switch p := pick(); w.Rand.IntN(8) {
+		case 0:
+			p.Kill()
+		case 1:
+			w.inviteSuccessor(p)
+			fallthrough
+		case 2:
+			w.cut(p.ID)
+		case 3:
+			w.cut()
+			startAll(w.sealers...)
+		}
+		w.run(w.UpTo(5 * interval))
+	}
+	// A root that no node has kept is not covered while a sealer that holds it runs on.
+	kept := func() bool {
+		w.run(w.UpTo(interval))
+		return w.RunUntil(interval, func() bool {
+			return !slices.ContainsFunc(w.sealers, func(p *process) bool { return p.up() && p.State() != nil && p.State().Epoch > w.newest })
+		})
+	}
+	showNodes := func(up func(*standIn) bool) {
+		for _, n := range w.nodes {
+			if wasDown := n.down; !up(n) {
+				n.down = true
+			} else if wasDown {
+				n.down = false
+				n.resume()
+			}
+		}
+	}
+	w.cut()
+	for range 3 {
+		meddle()
+		meddle()
+		stale := pick()
+		if !kept() || !stale.up() || w.historyLost() {
+			break
+		}
+		old := w.copyDisks()
+		twin := stale.fork(stale.Disk.Files)
+		w.run(w.UpTo(2 * interval))
+		showNodes(func(*standIn) bool { return w.Chance(50) })
+		meddle()
+		if !kept() {
+			break
+		}
+		// The nodes that know least come first.
+		showNodes(func(n *standIn) bool { return n.down || w.Chance(10) })
+		forgetful := slices.DeleteFunc(slices.Clone(w.sealers), func(p *process) bool { return p == twin || w.Chance(40) })
+		killAll(append(forgetful, twin)...)
+		w.run(w.UpTo(interval / 10))
+		stale.oust(twin)
+		for _, p := range forgetful {
+			p.restartFrom(old[p.ID.Number()-1])
+		}
+		if w.Chance(50) {
+			w.cut()
+		}
+		w.run(8 * interval)
+		showNodes(func(*standIn) bool { return true })
+	}
+	w.cut()
+	showNodes(func(*standIn) bool { return true })
+	stopped := func() bool { return slices.ContainsFunc(w.sealers, func(p *process) bool { return p.failure != nil }) }
+	if !stopped() {
+		startAll(w.sealers...)
+	}
+	want := w.newest + 2
+	w.await("roots, or a stop", time.Minute, func() bool { return w.newest >= want || stopped() })
 }

@@ -211,6 +211,8 @@ type CheckIn struct {
 	UnixMilli int64
 	// TimerMilli is the time on which the sealers last agreed plus what the sender has counted since, or zero.
 	TimerMilli int64
+	// Boots are the newest that the sender knows.
+	Boots []SealerBoot
 	// Whole says that the sender has signed no epoch after Epoch, in any of its boots.
 	Whole bool
 	Epoch uint64
@@ -231,6 +233,7 @@ func (m *CheckIn) Walk(c *codec.C) {
 	codec.Int(c, &m.Asked)
 	codec.Int(c, &m.UnixMilli)
 	codec.Int(c, &m.TimerMilli)
+	codec.List(c, &m.Boots)
 	c.Bool(&m.Whole)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Kept)

@@ -58,10 +58,8 @@ func (g *Group) Outlive() {
 // Once it is Current it then lacks nothing, unless that sealer had a twin.
 func (g *Group) Attested() bool { return g.attested }
 
-// Indispensable reports whether this boot holds all that was committed, unless a twin has taken its place.
-func (g *Group) Indispensable() bool { return g.indispensable(g.facts.Boots) }
-
-// indispensable is Indispensable, given the boots that this one has recorded.
+// indispensable reports whether this boot holds all that was committed, given the boots that it has recorded.
+// It cannot know of a twin that has taken its place, so this settles no roll call.
 func (g *Group) indispensable(boots []wire.SealerBoot) bool {
 	return ended(g.outlived) && boots[g.outlivedSeat] == g.outlived
 }

@@ -197,6 +197,8 @@ func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 	records = append(records, seal(t, c.Client, 50, 100)...)
 	for _, p := range others {
 		p.Kill()
+		// Three nodes are all on the roll. The sealer need not be named.
+		p.Command = append(p.Command, "--lost="+c.Nodes[2].Name)
 		Check(t, p.Start())
 		awaitReady(t, p.URL)
 	}
