@@ -11,7 +11,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Wrong answer
 
-- [Beside a dead sealer of three, a stale twin of the second and an old disk of the third sign an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
 - [When sealing has stopped, the status page of a node that missed the last root says that the node is cut off](bugs/status-page-hides-stopped-sealing.md)
 
 ### Security
@@ -28,6 +27,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew](bugs/full-members-keep-the-last-cut.md)
 - [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
+- [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A node that answers a write with status 101 hangs the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
 - [A TypeScript watcher that was away past the window fetches every value again, and on a slow link never catches up](bugs/ts-watch-rereads-every-value.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
@@ -66,7 +66,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (319)
+## Bugs: fixed (320)
 
 ### Lost data
 
@@ -144,6 +144,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
 - [A minority of wrong clocks could misdate roots](bugs/slow-clocks-win-after-a-full-stop.md)
+- [A stale twin of one sealer and an old disk of a second signed an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
 - [Seen from a site that is cut off, the status page says that sealing has stopped](bugs/status-page-in-a-minority.md)
 - [The status page of a node that was cut off said that sealing had stopped](bugs/status-page-says-sealing-stopped.md)
 - [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)

@@ -13,7 +13,7 @@ that had committed more with the silent third, and has come back with an old dis
   any boot, so nothing counts the old one's votes, and if the sealer is alive it starts over and asks both others.
 - A sealer that has applied a leader's entry under that name, after the roll call, is *indispensable*: nothing is committed without it until it records a new boot of the third.
   It says so in its answer to a poll, and that answer alone admits the other. The floor is its log, so an old disk is as safe as before.
-- The roll call that follows takes [half of the nodes](stale-twin-beside-half-of-the-nodes.md). Otherwise it would wait for the dead machine's node.
+- The roll call that follows hears [every node on the roll](stale-twin-beside-half-of-the-nodes.md). So with only three nodes it [still waits for the dead machine's](restart-waits-for-a-dead-machines-node.md).
 
 Safety does not rest on the third being dead. The evidence only decides when it is free to give that sealer up, and [silence alone is not enough](restart-beside-a-silent-sealer.md).
 Being indispensable is kept in memory, so a copy of a disk cannot claim it. A sealer that has lost its log still needs both answers.

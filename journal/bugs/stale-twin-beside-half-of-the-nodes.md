@@ -1,27 +1,45 @@
-# Beside a dead sealer of three, a stale twin of the second and an old disk of the third sign an epoch twice
-State: open
+# A stale twin of one sealer and an old disk of a second signed an epoch twice
+State: fixed
 Kind: wrong answer
 Found by: reading the code, and then shown in the simulation
 
-**How it shows.** C is dead and [counts as stopped](restart-during-replacement-k16.md). A is cut off and runs on, while a copy of it starts and seals with B. Then the copy stops, and B returns from a disk
-of before the copy, on A's side of the cut. A admits B, and the two give those epochs other roots. A node that has one of the first roots stops them, but only if they hear it in time.
+**How it showed.** A is cut off and runs on, while a copy of it starts and seals with B. Then the copy stops, and B returns from a disk of before the copy, on A's side of the cut. The two gave
+those epochs other roots, while a node that had the first ones was silent. There were three ways, by what had become of C.
 
-**Cause.** A takes itself for indispensable, and only B's lost state knew better. To both this looks like a plain restart of B, so only nodes can tell. They were not waited for, since a full roll call
-would wait for the node on C's machine.
+| C | Why the nodes were not all asked |
+|---|---|
+| is dead, and [counts as stopped](restart-during-replacement-k16.md) | A took itself for indispensable, and half of the nodes then sufficed |
+| counts as stopped, but was only cut off, and is back | A and C were a majority that had kept running |
+| admitted the copy, and then missed its seals | The same: A learnt of the copy, took a new boot, and still counted as having kept running |
 
-**What is fixed.** A sealer that was admitted by one other no longer counts as having kept running. The leader calls the roll, and goes on once half of its nodes have shown no later epoch. Both the copy's start and
-B's need that. In a registry of three machines with one dead, that is every node that is left.
+The first two came with the fix for that restart. The third is older.
 
-**What is left.** It still happens if half of the nodes have missed all the copy's roots, and every node that has one is silent. A pin or revocation that no root followed can be lost with fewer.
+**Cause.** A stale twin is an old disk that has kept running. The roll call went by what a process believed of itself.
+
+**Fix** (`sealer/rollcall.go`). Being indispensable admits a sealer, and no longer shortens the roll call. Being whole belongs to a boot, and ends when its process has to take another.
+A check-in vouches only if its sender knows the same boots as the leader.
+
+**Why that holds.** Say that a sealer has *gone back* while the process in its seat lacks what another in that seat did: an old disk, or a stale twin.
+- If one has gone back, admission keeps every commit. Whoever admitted its later boot still has that on disk, and tells it.
+- If several have, every start still begins a roll call, which ends in one of two ways. Either a majority of whole boots agree on the boots. One of them has signed each root, or has recorded the twin
+  that did, since none is admitted without a sealer of each majority; a seat that has gone back has a new boot, which is whole only after an earlier call. Or every node on the roll has answered,
+  and one of those has kept a later root if any node has.
+
+Neither step asks whether the third is dead, or who is indispensable.
+
+**What no roll call covers.** All of it takes two sealers that have gone back at once, and none needs an ended boot. It is by reading, and [the manual](../../docs/faults.md#copies-of-sealers) states it.
+A pin or revocation that no root followed is lost. A root that no node had kept by the call is replaced, and a sealer that holds it may show it later. And two stale twins of three are a majority by themselves,
+which sees no start and calls no roll.
 
 **Attempts.**
-- *The full roll call.* The copy then does not seal at all without the nodes that were cut off. But at least three nodes stay on the roll, so three machines never get past a dead one, and all six cases of
-  `TestTwoSealersRestartInTurnBesideADeadThird` fail.
-- *That, with a roll that may shrink to two nodes or half while a sealer is silent.* One case of the six still fails: a node is excused only two seals after it was missed, which is later than its sealer counts as
-  stopped. By the code, any node that dies in those seconds before a plain restart would also stop roots until the operator names it.
-- *A lease on being indispensable*, not built. It would have to outlast the longest restart of B, and each copy would have to wait that long, as would each plain restart, which looks the same.
-- *Nodes that record the sealers' boots*, not built. Any two majorities of nodes would then share one that knows of the copy. It needs new durable state on nodes, and fails if their disks were copied with the sealers'.
+- *Half of the nodes* was the first fix. A root is shown once one node has it, so no share short of all will do.
+- *Excusing a node whose port is closed.* It may have kept the copy's roots before it stopped.
+- *A roll that may shrink to two nodes beside a dead sealer.* The argument would hold. But on three machines the two nodes are copied with their sealers, so this very history would again sign twice, with no operator's word.
+- *Nodes that record the sealers' boots*, not built. It needs new durable state on nodes, and fails on three machines for the same reason.
+- *A lease on being indispensable*, not built. It would have to outlast the longest restart of B, and each plain restart would have to wait that long.
+- *Ending no boots at all* closes only the first two ways, and stops roots at every restart beside a dead sealer.
 
-**Tests.** `TestAStaleTwinAndAnOldDiskWaitForHalfOfTheNodes` for what is fixed. `TestAStaleTwinBesideHalfOfTheNodesShowsNoSecondRoot` is expected to fail.
+**Tests.** Those of `sealer/staletwin_test.go`: one for each way, and `TestRandomTwinsGiveNoEpochTwoRoots`.
 
-**Cost.** Beside a dead sealer of three, roots resume after a second's restart only once half of the nodes are up or the rest are named with `--lost`, and at least a second after those have answered.
+**Cost.** Beside a dead sealer of three, a restart of a second waits for every node on the roll, which [stops a registry of three machines](restart-waits-for-a-dead-machines-node.md).
+A sealer that has had to take a new boot is not `ready` until the next commit. A check-in carries the boots.
