@@ -406,6 +406,9 @@ guard "the roll's doubt of a lost node" internal/sealer TestALostNodeDoesNotAnsw
 guard "an emptied node's wait for a notice's root" internal/testing/sim TestNoReaderGivesAnEmptied \
 	internal/node/kept.go 'n.kept.own.Load() == 0' 'false'
 
+guard "the roll's doubt of an epoch without its root" internal/sealer TestANodeThatOnlyNamesItsEpoch \
+	internal/sealer/rollcall.go '!s.settled(epoch)' 'false'
+
 guard "a new boot's doubt of what its process knew" internal/sealer TestAStaleTwinThatTakesItsNameBack \
 	internal/sealer/rollcall.go 's.boots[seat] == s.group.Boots()[seat]' 'seat >= 0'
 

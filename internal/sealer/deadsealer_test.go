@@ -213,9 +213,7 @@ func TestRandomDeathsLoseNothing(t *testing.T) {
 }
 
 func randomDeaths(w *world) {
-	for _, n := range w.nodes {
-		n.tamper = func(r *wire.Report) { r.Witness = nil }
-	}
+	w.hideRoots()
 	w.anyClock = true
 	startAll(w.sealers...)
 	w.seals(2)

@@ -109,6 +109,31 @@ func TestASealThatWasNeverCommittedIsNotShown(t *testing.T) {
 	w.requireHistoryLost()
 }
 
+// A node whose home restarts quickly enough names its epoch without the root. Here all go on doing so.
+func TestANodeThatOnlyNamesItsEpochDoesNotAnswerForANewSeal(t *testing.T) {
+	w := running(t, 3)
+	leader := w.leader()
+	w.run(interval - 100*time.Millisecond)
+	w.isolate(leader.ID)
+	w.run(200 * time.Millisecond)
+	old := w.copyDisks()
+	w.seals(1)
+	killAll(w.sealers...)
+	w.Blocked, w.Sent = nil, nil
+	for _, n := range w.nodes {
+		n.tamper = func(r *wire.Report) { r.Witness = nil }
+	}
+	for i, p := range w.sealers {
+		p.mayFail = true
+		p.restartFrom(old[i])
+	}
+	w.stalls()
+	for _, n := range w.nodes {
+		n.tamper = nil
+	}
+	w.requireHistoryLost()
+}
+
 // Each restart waits only until the sealer is ready, which may be before the next seal.
 func TestAQuickRollingRestartWaitsForNoNode(t *testing.T) {
 	eachSize(t, func(_ *testing.T, w *world) {

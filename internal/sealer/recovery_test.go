@@ -220,15 +220,13 @@ func TestDamagedFilesDropNoShard(t *testing.T) {
 }
 
 // TestForgetfulAndLaggingSealersElectNobody is the story that plain raft gets
-// wrong. The nodes keep no root here, so only the sealers' own rule protects.
+// wrong. The nodes hide their roots here, so only the sealers' own rule protects.
 func TestForgetfulAndLaggingSealersElectNobody(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"old disk", "empty disk"} {
 		t.Run(name, func(t *testing.T) {
 			w := running(t, 3)
-			for _, n := range w.nodes {
-				n.tamper = func(r *wire.Report) { r.Witness = nil }
-			}
+			w.hideRoots()
 			leader, forgetful, lagging := w.leader(), w.followers()[0], w.followers()[1]
 			old := forgetful.Disk.Files.Clone()
 			w.isolate(lagging.ID)
@@ -449,9 +447,7 @@ func randomFaults(t *testing.T, seed uint64, anyClock bool) uint64 {
 			p.Skew = 0
 		}
 	}
-	for _, n := range w.nodes {
-		n.tamper = func(r *wire.Report) { r.Witness = nil }
-	}
+	w.hideRoots()
 	startAll(w.sealers...)
 	w.LossPercent, w.MaxDelay = w.Rand.IntN(10), time.Millisecond+w.UpTo(60*time.Millisecond)
 	w.DoublePercent, w.ReorderPercent = w.LossPercent, w.Rand.IntN(50)

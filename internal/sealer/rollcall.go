@@ -71,20 +71,28 @@ func (s *Sealer) heedEntry() {
 func (s *Sealer) mayShow(t *tally) bool { return s.vouched || t.witnessed }
 
 // keptEpoch returns the newest epoch of which a node has the root, or zero. It returns
-// wire.NoEpoch for a root that is not the log's. A false claim holds the roll call up,
+// wire.NoEpoch for a root that is not known to be the log's. A false claim holds the roll call up,
 // as silence does; only a signed root can stop the sealers.
 func (s *Sealer) keptEpoch(noticed uint64, witness []byte) (epoch uint64) {
 	if noticed != wire.NoEpoch {
 		epoch = noticed
 	}
-	root, err := verify.ParseSignedRoot(witness)
-	switch {
-	case err != nil:
-		return epoch
-	case s.contradicts(root):
+	if root, err := verify.ParseSignedRoot(witness); err == nil {
+		if s.contradicts(root) {
+			return wire.NoEpoch
+		}
+		epoch = max(epoch, root.Epoch)
+	}
+	if !s.settled(epoch) {
 		return wire.NoEpoch
 	}
-	return max(epoch, root.Epoch)
+	return epoch
+}
+
+// settled reports whether an epoch's number is enough to tell its root. For the log's last it may not be: see mayShow.
+func (s *Sealer) settled(epoch uint64) bool {
+	t := s.tallies[epoch]
+	return epoch == 0 || epoch < s.ledger.Epoch || t != nil && t.witnessed || s.shown != nil && epoch <= s.shown.state.Epoch
 }
 
 func (s *Sealer) hearKept(m *wire.Relayed) {

@@ -210,6 +210,20 @@ func (n *standIn) report(full bool) {
 	n.Send(n.id, home, r)
 }
 
+// hideRoots has the nodes show no root that could tell a leader of an epoch that it lacks.
+func (w *world) hideRoots() {
+	for _, n := range w.nodes {
+		n.tamper = func(r *wire.Report) {
+			root, err := verify.ParseSignedRoot(r.Witness)
+			if err != nil || !slices.ContainsFunc(w.sealers, func(p *process) bool {
+				return p.up() && p.Leading() && p.State() != nil && p.State().Epoch >= root.Epoch
+			}) {
+				r.Witness = nil
+			}
+		}
+	}
+}
+
 // shown returns the root that the node shows, after any tampering.
 func (n *standIn) shown() []byte {
 	r := &wire.Report{Witness: n.witness}
