@@ -8,5 +8,5 @@ the puts that would have called for folds were refused.
 
 With under 128 MiB to spare, which is where a node stops being short, any garbage is now worth a fold, the best yield first.
 
-Test: `TestScatteredDeletesFreeTheirRoomOnceItIsScarce`. In the script, 68 MiB of deletes now free 60 to 82 MiB, and puts resume.
+Test: `TestScatteredDeletesFreeTheirRoomOnceItIsScarce`. In the script, 68 MiB of deletes now free 23 to 83 MiB, and puts resume. Those folds end when the room is no longer scarce, so how much they free depends on how full the disk was.
 Cost: a node that is short of room rewrites tables for little gain.

@@ -30,4 +30,5 @@ The copy of a pin that the node had skipped made the same mistake. It now fails 
 Each read of a page tests an empty list.
 
 **Test.** `TestWhatARepairCouldNotReadStaysOutOfItsVersion`, `TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack`, and the seeded `TestCallsThatFailForAWhileLoseNothing`,
-in which 18 of 200 seeds failed before.
+in which 18 of 200 seeds failed before. In the simulation, `TestANodeThatIsRepairedWhileItsReadsFailKeepsAWholeCopy`. Its other scenarios of failed calls had no deletes,
+and a second repair hid the damage, so every seed now also loads the unharmed stores without a peer. Fewer than one seed in 1,200 reaches this bug even so.

@@ -95,12 +95,17 @@ func (c *cluster) rot(p *process, part string, spoil func(*sim.Files, string)) {
 func (c *cluster) flipBit(f *sim.Files, path string)  { f.FlipBit(path, c.Rand) }
 func (c *cluster) truncate(f *sim.Files, path string) { f.Truncate(path, c.Rand) }
 
+func (c *cluster) openStore(files *sim.Files) *store.Store {
+	s, err := store.Open(files.FS(), dataDir+"/"+node.StoreDir, store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes})
+	c.must(err)
+	return s
+}
+
 // forge gives a stopped node a store that is sound in itself and at the right
 // position, but in which a shard has one wrong record in place of all its own.
 // Only recomputing the commitment can tell (R10).
 func (c *cluster) forge(p *process) {
-	s, err := store.Open(p.Disk.Files.FS(), dataDir+"/"+node.StoreDir, store.Options{Params: c.setup.Params, PageRecords: c.pageRecords, MemoryBytes: c.memoryBytes})
-	c.must(err)
+	s := c.openStore(p.Disk.Files)
 	defer func() { c.must(s.Close()) }()
 	p.harmedAt, c.rotten[p.ID] = c.Now(), true
 	for _, shard := range s.Shards() {

@@ -314,3 +314,24 @@ func TestAReleasedNodeKeepsAShardWhoseStepsItCannotRead(t *testing.T) {
 	c.seals(10)
 	c.finish()
 }
+
+// The other two go on sealing, deletes among the rest, so its repairs skip batches.
+func TestANodeThatIsRepairedWhileItsReadsFailKeepsAWholeCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := newFragile(t, seed)
+			p := f.nodes[2]
+			if f.failCalls([]*process{p}, lapse{sim.Read, syscall.EIO}, ".table", 100); seed%2 == 1 {
+				p.Kill()
+			}
+			f.startWriting(f.interval / 20)
+			f.Run(4 * f.interval)
+			f.writeGap = 0
+			f.heal()
+			f.unharmedStoresAreWhole()
+			f.losesNothing()
+		})
+	}
+}

@@ -100,6 +100,7 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 		disaster(c, nil)
 	}
 	c.heal()
+	c.unharmedStoresAreWhole()
 	c.settle()
 	if c.Chance(25) {
 		c.oldSealers(old)
@@ -108,6 +109,28 @@ func runLayout(t *testing.T, seed uint64, l layout) *cluster {
 		c.outlast(c.victim())
 	}
 	return c
+}
+
+// unharmedStoresAreWhole requires that a disk on which no byte was harmed gives its shards without a
+// peer. A repair would hide that it does not, unless the other copies happened to be gone.
+func (c *cluster) unharmedStoresAreWhole() {
+	c.t.Helper()
+	for _, p := range c.nodes {
+		if p.harmedAt != 0 {
+			continue
+		}
+		s := c.openStore(p.Disk.Files.Clone())
+		for _, shard := range c.current {
+			// A part of a shard that was dropped on a full disk may come back, so only members count.
+			if _, stored := s.StoredSeq(shard.Shard); !stored || !slices.Contains(shard.Members, p.ID) {
+				continue
+			}
+			if _, _, err := s.Load(shard.Shard); err != nil {
+				c.t.Errorf("at %v: %v has lost data that no fault took: %v", c.Now(), p.ID, err)
+			}
+		}
+		c.must(s.Close())
+	}
 }
 
 // outlast requires that every shard takes writes while one process stays faulty.
