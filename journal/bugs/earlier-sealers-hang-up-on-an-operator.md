@@ -12,4 +12,4 @@ Found by: an independent tester of the operator's tools
 
 **Test.** `TestOnlyAnEarlierReleasesHangingUpIsARefusal`, and both ways with the real programs: at most 1 s for each command.
 
-**Cost.** A sealer of an earlier release that dies in the middle of a request is taken for one that did not understand it.
+**Cost.** A sealer of an earlier release that dies in the middle of a request looks the same. The request is not repeated, and the error says that it may still take effect.

@@ -23,6 +23,7 @@ import (
 const visitProtocol = "shardroot-visit/2"
 
 // The earlier protocol differs only in that its hosts hang up on a request that they cannot decode.
+// The export before an upgrade must not wait for them.
 const earlierVisitProtocol = "shardroot-visit/1"
 
 var visitProtocols = []string{visitProtocol, earlierVisitProtocol}
@@ -37,6 +38,9 @@ const (
 )
 
 var errNotUnderstood = wire.Failf(wire.Invalid, "the registry does not understand this request: use the release of shardroot that its sealers run")
+
+var errHungUp = wire.Failf(wire.Invalid, "a sealer of an earlier release gave no answer: use the release of shardroot that it runs; "+
+	"it either does not understand this request, or has stopped, and then the request may still take effect")
 
 // A Host answers a visitor, whose certificate is the authority's, or nil if it
 // showed none. Its errors reach the visitor as a Handler's do.
@@ -57,7 +61,8 @@ type Door struct {
 // VisitFirst is Visit for the first of doors that opens or fails, and says which that was. So one
 // that is silent costs only knockGap, and yet the request goes to no more than one.
 func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which int, _ wire.Message, _ error) {
-	if size := len(wire.Append(nil, request)); size > maxVisitRequestBytes {
+	data := sized(request)
+	if size := len(data) - headerBytes; size > maxVisitRequestBytes {
 		return 0, nil, wire.Failf(wire.Invalid, "the request has %d bytes, and a sealer takes at most %d at once", size, maxVisitRequestBytes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, visitTimeout)
@@ -66,10 +71,10 @@ func VisitFirst(ctx context.Context, doors []Door, request wire.Message) (which 
 	if first.err != nil {
 		return first.which, nil, first.err
 	}
-	reply, err := converse(ctx, first.socket, request)
+	reply, err := converse(ctx, first.socket, data)
 	earlier := first.socket.(*tls.Conn).ConnectionState().NegotiatedProtocol == earlierVisitProtocol
 	if earlier && (errors.Is(err, io.EOF) || errors.Is(err, codec.ErrMalformed)) {
-		err = errNotUnderstood
+		err = errHungUp
 	}
 	return first.which, reply, err
 }
@@ -107,10 +112,10 @@ func knock(ctx context.Context, doors []Door) opening {
 	return <-first
 }
 
-func converse(ctx context.Context, socket net.Conn, request wire.Message) (wire.Message, error) {
+func converse(ctx context.Context, socket net.Conn, request []byte) (wire.Message, error) {
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { socket.Close() })()
-	if err := writeSized(socket, request); err != nil {
+	if _, err := socket.Write(request); err != nil {
 		return nil, err
 	}
 	reply, err := readSized(socket, wire.MaxMessageBytes)
@@ -129,7 +134,7 @@ func readVisit(stranger *conns.Conn, socket *tls.Conn) (wire.Message, error) {
 	request, err := readSized(socket, maxVisitRequestBytes)
 	if errors.Is(err, codec.ErrMalformed) {
 		// The socket's buffer takes so little at once. Only a visitor that has gone fails it.
-		_ = writeSized(socket, asReply(nil, errNotUnderstood))
+		_, _ = socket.Write(sized(asReply(nil, errNotUnderstood)))
 	}
 	return request, err
 }
@@ -143,14 +148,14 @@ func (t *Transport) serveVisit(socket *tls.Conn, request wire.Message) {
 	if shown := socket.ConnectionState().PeerCertificates; len(shown) > 0 {
 		visitor = shown[0]
 	}
-	_ = writeSized(socket, asReply(t.config.Host(ctx, visitor, request))) // Only a visitor that has gone fails it.
+	_, _ = socket.Write(sized(asReply(t.config.Host(ctx, visitor, request)))) // Only a visitor that has gone fails it.
 }
 
-func writeSized(w io.Writer, m wire.Message) error {
+// sized returns m after its length.
+func sized(m wire.Message) []byte {
 	data := wire.Append(make([]byte, headerBytes), m)
 	binary.BigEndian.PutUint32(data, uint32(len(data)-headerBytes))
-	_, err := w.Write(data)
-	return err
+	return data
 }
 
 func readSized(r io.Reader, maxBytes uint32) (wire.Message, error) {

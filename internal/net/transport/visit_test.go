@@ -85,8 +85,12 @@ func TestOnlyAnEarlierReleasesHangingUpIsARefusal(t *testing.T) {
 			}
 		}()
 		_, err = Visit(t.Context(), l.Addr().String(), pki.KnownServer(nil, pki.Fingerprint(credential.Certificate())), &wire.Amendment{})
-		if err == nil || errors.Is(err, errNotUnderstood) != refuses {
+		failure, refused := errors.AsType[*wire.Failure](err)
+		if err == nil || refused != refuses {
 			t.Errorf("%s: got %v, want a refusal: %v", protocol, err, refuses)
+		}
+		if refused && (failure.Code != wire.Invalid || !strings.Contains(failure.Detail, "release") || !strings.Contains(failure.Detail, "may still take effect")) {
+			t.Errorf("%s: got %v, which must speak of releases, and allow for a crash", protocol, err)
 		}
 	}
 }
