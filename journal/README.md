@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (32)
+## Bugs: open (33)
 
 ### Lost data
 
@@ -28,6 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
+- [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
 - [A node that answers a write with status 101 hangs the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
 - [A TypeScript watcher that was away past the window fetches every value again, and on a slow link never catches up](bugs/ts-watch-rereads-every-value.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
@@ -66,7 +67,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (320)
+## Bugs: fixed (322)
 
 ### Lost data
 
@@ -159,6 +160,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A backup that sent its refunds just early enough slowed its primaries' publishers for ever](bugs/backup-stays-just-short-of-hopeless.md)
 - [A registry without the ceremony's key passed `ceremony verify` under `SHARDROOT_CONFIG`, and `dev --key` ignored the key](bugs/ceremony-key-silently-unused.md)
 - [After one `issue` had met a full disk, `revoke NAME` and `credential list` failed for every credential](bugs/failed-issue-breaks-revoke.md)
+- [A retired sealer could win its seat back through a sealer that had missed its retirement](bugs/false-log-undoes-a-retirement.md)
 - [A false notice could give a node other ports for good](bugs/false-notice-changes-own-address.md)
 - [Any peer could have a primary replaced each time that it was a little late, by saying that it was dead](bugs/false-word-of-a-dead-primary.md)
 - [Flags and config fields were accepted and then ignored](bugs/flags-taken-and-ignored.md)

@@ -139,7 +139,8 @@ func (r *Record) hear(chain []verify.Succession, seats []wire.PeerInfo, signatur
 	if old.word != nil {
 		last := old.word.Signature
 		lapsed := !seated(key, max(last.Epoch, signature.Epoch), signerOf(old.key, last))
-		later = lapsed || extends && (signature.Epoch > last.Epoch || !slices.Equal(old.seats, seats))
+		// A signer that has missed a retirement may have had its log from the retired sealer.
+		later = lapsed || extends && (signature.Epoch > last.Epoch || signature.Epoch == last.Epoch && !slices.Equal(old.seats, seats))
 	}
 	if !later {
 		return nil
