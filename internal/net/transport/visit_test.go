@@ -20,11 +20,7 @@ import (
 
 func FuzzVisit(f *testing.F) {
 	for _, m := range []wire.Message{&wire.JoinRequest{Request: []byte("x")}, &wire.Amendment{Pin: []uint64{1}, Invite: &wire.Invite{}}} {
-		var seed bytes.Buffer
-		if err := writeSized(&seed, m); err != nil {
-			f.Fatal(err)
-		}
-		f.Add(seed.Bytes())
+		f.Add(sized(m))
 	}
 	f.Add([]byte{255, 255, 255, 255})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -32,9 +28,8 @@ func FuzzVisit(f *testing.F) {
 		if err != nil {
 			return
 		}
-		var again bytes.Buffer
-		if err := writeSized(&again, m); err != nil || !bytes.HasPrefix(data, again.Bytes()) {
-			t.Errorf("%x was read as a %T that is written as %x, %v", data, m, again.Bytes(), err)
+		if again := sized(m); !bytes.HasPrefix(data, again) {
+			t.Errorf("%x was read as a %T that is written as %x", data, m, again)
 		}
 	})
 }
