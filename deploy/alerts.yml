@@ -109,7 +109,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of the batches of {{ $labels.process }} miss their seal."}
       - alert: ShardrootDataDamaged
-        expr: increase(shardroot_damaged_replicas_total[10m]) > 0
+        # What a start finds is counted before the first scrape, so it shows as no increase.
+        expr: >-
+          increase(shardroot_damaged_replicas_total[10m]) > 0
+          or shardroot_damaged_replicas_total > 0 and shardroot_serving_seconds < 600
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.process }} found damage on its disk."}
       - alert: ShardrootCertificateExpiring

@@ -153,6 +153,16 @@ tests:
     promql_expr_test:
       - {eval_time: 5m, expr: ALERTS, exp_samples: []}
       - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDataDamaged",process="node-1"}', value: 1}]}
+  - name: DataDamaged, found by a start and as much as the run before had counted
+    interval: 30s
+    input_series:
+      - {series: 'shardroot_cluster_status_age_seconds{job="shardroot",instance="c",process="sealer-1"}', values: 1x52}
+      - {series: 'shardroot_damaged_replicas_total{job="shardroot",instance="a",process="node-1"}', values: 2x51}
+      - {series: 'shardroot_serving_seconds{job="shardroot",instance="a",process="node-1"}', values: 3600+30x10 0+30x40}
+    promql_expr_test:
+      - {eval_time: 5m, expr: ALERTS, exp_samples: []}
+      - {eval_time: 7m, expr: 'count by (alertname, process) (ALERTS{alertstate="firing"})', exp_samples: [{labels: '{alertname="ShardrootDataDamaged",process="node-1"}', value: 1}]}
+      - {eval_time: 17m, expr: ALERTS, exp_samples: []}
   - name: CertificateExpiring
     interval: 30s
     input_series:

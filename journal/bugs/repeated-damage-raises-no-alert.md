@@ -1,5 +1,5 @@
 # `DataDamaged` does not fire for damage that a start finds, if the run before had counted as much
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -9,4 +9,8 @@ happened again, the counter was 2 once more before the next scrape, and no alert
 **Cause.** The rule in `deploy/alerts.yml` is `increase(shardroot_damaged_replicas_total[10m]) > 0`. A start counts its damage before it is first scraped, so Prometheus sees neither a zero nor a reset.
 [The earlier fix](damage-at-start-raises-no-alert.md) made the start count. By the same rule, Prometheus sees no rise in a node that was down for over ten minutes, whatever it had counted before.
 
-**Test.** The tester's script, among the known issues. In the control the node had counted nothing before.
+**Fix.** Nodes export `serving_seconds`, and the rule also fires on any count in the first ten minutes of that. No other rule takes the increase of something that a start counts.
+
+**Test.** A second case of `DataDamaged` in `deploy/alerts_test.yml`. The tester's script and its control pass.
+
+**Cost.** One more series for each node.

@@ -60,11 +60,13 @@ func (p *process) openNode(ctx context.Context) (machine.Machine, http.Handler, 
 	p.gate.revoked.Store(n.Revocations())
 	p.gate.reads.Store(n.Reads())
 	go p.watchStanding(ctx, func() bool { return n.Reads().Ready() == nil })
+	opened := time.Now()
 	site := api.New(api.Config{
 		Self: p.Self.ID, Reads: n.Reads(), Writer: n, MemoryBytes: p.MemoryBytes, Revoked: n.Revocations().Covers, MustSign: n.MustSign,
 		Stuck: func() bool { return n.Status().Stuck },
 		Metrics: func() []api.Metric {
-			return slices.Concat(p.metrics(), p.hostMetrics(disk), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()))
+			serving := api.Metric{Name: "serving_seconds", Help: "Time since this start opened the node's disk.", Value: time.Since(opened).Seconds()}
+			return slices.Concat(p.metrics(), p.hostMetrics(disk), nodeMetrics(n.Status()), storeMetrics(n.StoreStats()), []api.Metric{serving})
 		},
 	})
 	return n, nodeSite{webui.Wrap(site), site}, nil

@@ -43,7 +43,7 @@ func (m Machine) Ports() int { return m.Nodes*nodePorts + m.Sealers*sealerPorts 
 var validHostName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 
 // endsInNumber matches what browsers and the C library read as an IPv4 address, as they do 10.4 and 10.0.0.04. Go reads it as a name.
-var endsInNumber = regexp.MustCompile(`(?i)(^|\.)([0-9]+|0x[0-9a-f]*)\.?$`)
+var endsInNumber = regexp.MustCompile(`(?i)(^|\.)([0-9]+|0x[0-9a-f]*)\.*$`)
 
 func (m Machine) validate() error {
 	switch {

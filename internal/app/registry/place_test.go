@@ -54,7 +54,7 @@ func TestAListOfMachinesPutsAHostInOneDomain(t *testing.T) {
 func TestAnAddressHasOneSpelling(t *testing.T) {
 	for host, valid := range map[string]bool{
 		"10.0.0.4": true, "::ffff:10.0.0.4": true, "node4": true, "4.example.org.": true, "10-0-0-4": true, "0xide": true,
-		"10.4": false, "10.0.0.04": false, "010.000.000.004": false, "10.0.0.4.": false, "167772164": false, "0XA000004": false, "10.0.0.256": false,
+		"10.4": false, "10.0.0.04": false, "010.000.000.004": false, "10.0.0.4.": false, "10.0.0.4..": false, "167772164": false, "0XA000004": false, "10.0.0.256": false,
 	} {
 		spec := DefaultSpec()
 		spec.Machines = []Machine{{Host: "a", Port: DefaultPort, Nodes: 1, Sealers: 1}, {Host: "b", Port: DefaultPort, Nodes: 1}, {Host: host, Port: DefaultPort, Nodes: 1}}
