@@ -42,7 +42,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
-- [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
@@ -301,6 +300,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Retiring every seed by the manual left all configs unable to find the registry](bugs/last-seed-is-removed.md)
 - [A node that was down during an import and its pin stores the records twice, so on the advised disk it never becomes ready](bugs/late-pin-takes-room-twice.md)
 - [`get --keys-from` drops U+FEFF from the start of any key, and proves another key absent](bugs/listed-key-loses-its-mark.md)
+- [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)

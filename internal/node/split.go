@@ -23,6 +23,7 @@ const (
 // A splitPlan is a primary's progress toward a split that the sealers have reserved.
 type splitPlan struct {
 	choosing  bool   // a job is choosing at
+	number    uint32 // the last whose slice it has tried to fetch
 	at        []byte // nil until it is chosen
 	due       bool   // the epoch's last writes have had their turn
 	halfBytes int64  // the room that the half from at on will take
@@ -87,14 +88,25 @@ func (n *Node) chooseSplit(s *shard) {
 	}
 	s.split.choosing = true
 	version, state, focus := s.newestVersion(), *s.State(), s.focus
+	// Each attempt draws another number, and their slices must not pile up.
+	last := s.split.number
+	calledOff := last != 0 && last != state.SplitTo && n.shards[last] == nil
+	s.split.number = state.SplitTo
 	var at []byte
 	var halfBytes int64
+	var err error
 	n.env.Go(machine.Urgent, func() {
-		if _, err := n.config.Keys.Slice(state.SplitTo); err == nil {
+		if calledOff {
+			_ = n.config.Keys.Remove(last) // If it stays, it only takes room.
+		}
+		if _, err = n.config.Keys.Slice(state.SplitTo); err == nil {
 			at = n.splitKey(version, focus)
 			halfBytes = n.store.HalfBytes(version, at)
 		}
 	}, func() {
+		if err != nil && last != state.SplitTo {
+			n.env.Log().Warn("a split waits for its slice, and will be tried under another number if that does not come", "shard", state.Shard, "error", err)
+		}
 		if s.split.choosing = false; s.State().Generation == state.Generation {
 			s.split.at, s.split.halfBytes = at, halfBytes
 			n.touch(s)

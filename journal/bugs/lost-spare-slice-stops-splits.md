@@ -1,5 +1,5 @@
 # A spare number whose slice of the opening key is lost keeps a full shard from ever splitting
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -10,4 +10,11 @@ With the slice it split within seconds. When several shards want to split at onc
 **Cause.** `chooseSplit` (`node/split.go`) gives up without a word if it cannot get the slice. The planner calls the split off after eight epochs, and `reserve` (`sealer/ledger/change.go`)
 puts the number back at the head of the spare ones, so the next attempt draws it again.
 
-**Test.** The tester's script, among the known issues.
+**Fix.** A number that is called off goes to the end of the spare ones. An entry of an earlier release keeps the old rule, since its log must replay to the same roots.
+The primary logs that it lacks the slice.
+
+A split is also called off for want of room, again and again, and each attempt would now leave another slice on a disk that is nearly full. So the primary deletes the slice of its last attempt.
+
+**Tests.** Those of `sim/spare_test.go`, and `TestANumberThatIsCalledOffGoesLastExceptInAnEarlierLog`.
+
+**Cost.** Each lost slice that is drawn delays a split by about 25 epochs. Each attempt fetches a slice, and one may stay behind if the primary restarts or changes between two.

@@ -65,8 +65,11 @@ func (l *Ledger) reserve(s *Shard, reserve bool) bool {
 	switch {
 	case reserve && s.SplitTo == 0 && len(l.Spare) > 0:
 		s.SplitTo, l.Spare = l.Spare[0], l.Spare[1:]
-	case !reserve && s.SplitTo != 0:
+	case !reserve && s.SplitTo != 0 && l.earlier:
 		s.SplitTo, l.Spare = 0, append([]uint32{s.SplitTo}, l.Spare...)
+	case !reserve && s.SplitTo != 0:
+		// The number goes last, since the split may have failed for want of its slice.
+		s.SplitTo, l.Spare = 0, with(l.Spare, s.SplitTo)
 	default:
 		return false
 	}

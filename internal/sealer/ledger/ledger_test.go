@@ -232,6 +232,18 @@ func TestSplit(t *testing.T) {
 	}
 }
 
+func TestANumberThatIsCalledOffGoesLastExceptInAnEarlierLog(t *testing.T) {
+	for earlier, want := range map[bool][]uint32{false: {3, 2}, true: {2, 3}} {
+		l := started(t)
+		l.Spare = []uint32{2, 3}
+		cancel := Change{Kind: CancelSplit, Generation: seal(t, l, nil, Change{Kind: ReserveSplit}).Generation}
+		apply(t, l, &Entry{Seal: &Seal{Epoch: l.Epoch + 1, Changes: []Change{cancel}}, earlier: earlier})
+		if !slices.Equal(l.Spare, want) {
+			t.Errorf("earlier %t: the spare numbers are %v, want %v", earlier, l.Spare, want)
+		}
+	}
+}
+
 func TestMove(t *testing.T) {
 	l := started(t)
 	held := seal(t, l, []Cut{nextCut(l)}, Change{Kind: AddLearner, Node: 4}, Change{Kind: AddLearner, Node: 5}).Cut.Seq
