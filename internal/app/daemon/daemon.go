@@ -53,6 +53,14 @@ type process struct {
 // Run runs a node or a sealer until ctx ends. The program must exit after it,
 // since jobs may still be using the disk.
 func Run(ctx context.Context, folder *registry.Process, options Options) error {
+	options.Log = options.Log.With("process", folder.Self.ID.String())
+	if err := folder.SyncIdentity(); err != nil {
+		return err
+	}
+	// A failing file is left to the code that reads it, which can fetch it from a peer.
+	if err := folder.SyncStored(); err != nil {
+		options.Log.Warn("a file could not be synced", "err", err)
+	}
 	lock, err := lockfile.Lock(folder.Dir)
 	if err != nil {
 		return err
@@ -64,7 +72,6 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	}
 	defer claim.Close()
 	p := &process{Process: folder, Options: options}
-	p.Log = p.Log.With("process", p.Self.ID.String())
 	p.Resources = p.orShare(folder, aloneShare)
 	p.apply(p.Self.ID.IsSealer())
 	if p.ProfilePort == 0 {

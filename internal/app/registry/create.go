@@ -6,14 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -199,26 +197,4 @@ func (f *founding) commitEmptyPages(ctx context.Context) error {
 		}
 		return err
 	})
-}
-
-func syncTree(dir string) error {
-	// Syncs that run together share the file system's commits.
-	const syncsAtOnce = 64
-	var syncs errgroup.Group
-	syncs.SetLimit(syncsAtOnce)
-	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
-		if err == nil {
-			syncs.Go(func() error { return syncPath(path) })
-		}
-		return err
-	})
-	return errors.Join(err, syncs.Wait())
-}
-
-func syncPath(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }
