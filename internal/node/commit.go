@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/commitment"
@@ -123,19 +124,52 @@ func (c *committer) start() {
 			return
 		}
 		c.tidier.start()
-		c.outstanding, c.awaited = c.outstanding-len(queue), max(0, c.awaited-len(queue))
+		c.awaited = max(0, c.awaited-len(queue))
 		for _, q := range queue {
-			if c.bytes -= q.Bytes; q.child != nil {
-				c.halfBytes -= q.Child.Version.StoredBytes()
-			}
-			for _, s := range []*shard{q.shard, q.child} {
-				if s != nil {
-					s.commits--
-					c.touch(s)
-				}
+			c.settle(q)
+			if c.touch(q.shard); q.child != nil {
+				c.touch(q.child)
 			}
 		}
 	})
+}
+
+// settle counts a retirement out.
+func (c *committer) settle(q retired) {
+	c.outstanding--
+	c.bytes -= q.Bytes
+	q.shard.commits--
+	c.settleHalf(q)
+}
+
+func (c *committer) settleHalf(q retired) {
+	if q.child != nil {
+		c.halfBytes -= q.Child.Version.StoredBytes()
+		q.child.commits--
+	}
+}
+
+// deletable reports whether no job uses s, and withdraw would leave none to come. Cuts that wait for
+// room must not keep a shard whose deletion makes it. An upper half that is read from s does, and goes first.
+func (c *committer) deletable(s *shard) bool {
+	return s.atRest() || s.chore == idle && !c.running &&
+		!slices.ContainsFunc(c.queue, func(q retired) bool { return q.shard == s && q.child != nil })
+}
+
+// withdraw takes the cuts of a deletable shard out of the queue. The WAL still waits for all others (R9).
+func (c *committer) withdraw(s *shard) {
+	for i := len(c.queue) - 1; s.commits > 0; i-- {
+		switch q := &c.queue[i]; s {
+		case q.child:
+			c.settleHalf(*q)
+			q.child, q.Steps = nil, q.Steps[:1]
+		case q.shard:
+			if c.settle(*q); i < c.awaited {
+				c.awaited--
+			}
+			c.queue = slices.Delete(c.queue, i, i+1)
+		}
+	}
 }
 
 // trim ends a checkpoint, once its records are durable and the store has all that was retired before it (R9).

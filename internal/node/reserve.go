@@ -84,7 +84,7 @@ func (n *Node) hasRoomToSplit(s *shard) bool {
 // and no pin, and two other members hold the sealed cut.
 func (n *Node) expendable(s *shard, oldestEpoch uint64) (sizeBytes int64, ok bool) {
 	if s.staleSince == 0 || s.staleSince >= oldestEpoch || slices.ContainsFunc(n.pins, func(pin uint64) bool { return pin <= s.staleSince }) ||
-		!s.atRest() || s.Advances() || s.Splits() != nil || s.life == stored {
+		!n.commits.deletable(s) || s.Advances() && s.life != damaged || s.Splits() != nil || s.life == stored {
 		return 0, false
 	}
 	holders := 0
@@ -106,6 +106,7 @@ func (n *Node) dropStale(oldestEpoch uint64) {
 		*shard
 		number    uint32
 		sizeBytes int64
+		queued    bool
 	}
 	var stale []copyOf
 	for _, s := range n.ordered {
@@ -116,7 +117,7 @@ func (n *Node) dropStale(oldestEpoch uint64) {
 		}
 		if n.upkeep.space.full && !n.upkeep.dropping && n.upkeep.unread.err == nil {
 			if sizeBytes, ok := n.expendable(s, oldestEpoch); ok {
-				stale = append(stale, copyOf{s, s.Shard(), sizeBytes})
+				stale = append(stale, copyOf{s, s.Shard(), sizeBytes, s.commits > 0})
 			}
 		}
 	}
@@ -126,7 +127,9 @@ func (n *Node) dropStale(oldestEpoch uint64) {
 	n.upkeep.dropping = true // No repair starts meanwhile.
 	n.env.Go(machine.Urgent, func() {
 		stale = slices.DeleteFunc(stale, func(c copyOf) bool {
-			return n.store.HeldBytes(c.number) < c.sizeBytes+c.sizeBytes/staleShare+staleBytes
+			// An upper half that waits for its own rows keeps all its parent's.
+			_, stored := n.store.StoredSeq(c.number)
+			return (stored || !c.queued) && n.store.HeldBytes(c.number) < c.sizeBytes+c.sizeBytes/staleShare+staleBytes
 		})
 	}, func() {
 		var numbers []uint32
@@ -134,6 +137,7 @@ func (n *Node) dropStale(oldestEpoch uint64) {
 			if _, ok := n.expendable(c.shard, oldestEpoch); ok {
 				n.env.Log().Warn("the disk is full, so a replica that is far behind is deleted and will be copied anew", "shard", c.Shard())
 				n.readers.close(c.shard)
+				n.commits.withdraw(c.shard)
 				c.Reset()
 				c.life, c.unchecked, c.storedSeq, c.aging = absent, false, 0, nil
 				numbers = append(numbers, c.Shard())

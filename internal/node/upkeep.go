@@ -86,7 +86,7 @@ func (n *Node) dropShards() {
 		if n.upkeep.unread.err != nil && !s.listing.released {
 			return false // It may seem absent only because its steps could not be read.
 		}
-		return !s.listed && s.disposable() && s.atRest() && (s.Splits() == nil || !n.replays(s))
+		return !s.listed && s.disposable() && n.commits.deletable(s) && (s.Splits() == nil || !n.replays(s))
 	}
 	if n.upkeep.dropping || n.recovery.running > 0 || len(n.recovery.waiting) > 0 || !slices.ContainsFunc(n.ordered, gone) {
 		return
@@ -94,6 +94,7 @@ func (n *Node) dropShards() {
 	var dropped []uint32
 	for _, s := range n.ordered {
 		if gone(s) {
+			n.commits.withdraw(s)
 			s.Reset()
 			s.Evict()
 			dropped = append(dropped, s.Shard())

@@ -1,5 +1,5 @@
 # A node whose disk filled during writes never deletes the replicas that have moved away, and stays full
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the core
 
@@ -8,8 +8,13 @@ but it still had all 139 MiB of them, and so stayed full. [The manual](../../doc
 If nothing was written in that epoch, or the disk filled at another moment of it, the node deleted them.
 
 **Cause.** The epoch's batches are in the committer's queue (`node/commit.go`), which fails with `ErrFull` and is tried again for ever. `shard.commits` stays above zero, so `atRest` is false,
-and `dropShards` (`node/upkeep.go`) passes over exactly the shards whose deletion would make the room. `expendable` (`node/reserve.go`) has the same test, so a stale copy that is still listed should stay too. That was not run.
+and `dropShards` (`node/upkeep.go`) passes over exactly the shards whose deletion would make the room. `expendable` (`node/reserve.go`) has the same test, so a stale copy that is still listed stayed too.
 
-**A design, not built.** Take a released shard's cuts out of the queue, between two tries.
+**Fix.** Both ask `committer.deletable`, and between two tries `withdraw` takes the shard's cuts out of the queue. The WAL is still trimmed only once the store has all other cuts from before the checkpoint.
+A split's upper half is read from its parent until it is stored, so it keeps that parent and goes first. If it is stale it goes however small it is, or it would keep a stale parent for ever.
+A damaged copy is not reset while its cuts wait, so the batches that it holds no longer keep it either; no test covers that. The other uses of `atRest` start loads, checks and repairs, which free no room.
 
-**Test.** The tester's script, among the known issues. In the control nothing is written while the disk fills.
+**Test.** `TestAFullNodeDeletesAMovedReplicaWhoseCutItCannotStore`, `TestAFullNodeDeletesAStaleCopyWhoseCutItCannotStore`, `TestAFullNodeKeepsAParentOnlyWhileItsUnstoredHalfIsNeeded`
+and `TestTheWALAwaitsTheCutsThatAreNotWithdrawn`. With the tester's script the node kept 154 of 154 MiB before, and 11 MiB after.
+
+**Cost.** None on the path of writes or reads.

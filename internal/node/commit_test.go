@@ -1,0 +1,28 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/node/replica"
+)
+
+func TestTheWALAwaitsTheCutsThatAreNotWithdrawn(t *testing.T) {
+	for _, tc := range []struct {
+		queue         string // the shard of each cut
+		awaited, want int
+	}{
+		{"gk", 2, 1}, {"kg", 1, 1}, {"gk", 1, 0}, {"gkgkg", 4, 2}, {"kgg", 0, 0}, {"kkgg", 2, 2},
+	} {
+		gone, kept := new(shard), new(shard)
+		c := committer{awaited: tc.awaited, outstanding: len(tc.queue), bytes: int64(len(tc.queue))}
+		for _, name := range tc.queue {
+			s := map[rune]*shard{'g': gone, 'k': kept}[name]
+			s.commits++
+			c.queue = append(c.queue, retired{Retirement: &replica.Retirement{Bytes: 1}, shard: s})
+		}
+		left := kept.commits
+		if c.withdraw(gone); c.awaited != tc.want || len(c.queue) != left || c.outstanding != left || c.bytes != int64(left) || kept.commits != left {
+			t.Errorf("%+v: got %d awaited of %d cuts, %d outstanding and %d bytes", tc, c.awaited, len(c.queue), c.outstanding, c.bytes)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package sim_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
+)
+
+// These stories are of sealed cuts for which a store has no room.
+
+// fillBeforeStoring fills the disks of some nodes between the seal of the shard's newest cut and its commit.
+func (c *cluster) fillBeforeStoring(nodes ...*process) {
+	c.t.Helper()
+	for _, p := range nodes {
+		p.Disk.Full, p.Disk.FreeBytes = true, func() uint64 { return 0 }
+	}
+	cutSeq := c.shard().Cut.Seq
+	c.seals(2)
+	for _, p := range nodes {
+		s := c.openStore(p.Disk.Files.Clone())
+		if seq, _ := s.StoredSeq(0); seq >= cutSeq {
+			c.t.Fatalf("%v stored batch %d before its disk filled", p.ID, seq)
+		}
+		c.must(s.Close())
+	}
+}
+
+// awaitRoom waits until p has deleted most of what writeAll(large) wrote, and then gives it room.
+func (c *cluster) awaitRoom(p *process) {
+	c.t.Helper()
+	c.await("the full node to delete its copy", func() bool { return p.storeBytes() < keyCount*largeBytes/4 })
+	p.Disk.Full, p.Disk.FreeBytes = false, nil
+	c.await("it to recover", func() bool { return !p.node().Status().Stuck })
+}
+
+func TestAFullNodeDeletesAMovedReplicaWhoseCutItCannotStore(t *testing.T) {
+	l := roomLayout()
+	l.nodes, l.planner, l.scaling = 4, newPlanner, wire.Scaling{MaxShards: 1}
+	c := scenario(t, l)
+	p := c.nodes[2]
+	c.writeAll(large)
+	c.put(keyName(0))
+	c.fillBeforeStoring(p)
+	c.leadingSealer().sealer().Amend(wire.Amendment{Drain: p.ID})
+	c.await("the move", func() bool { return !slices.Contains(c.shard().Members, p.ID) })
+	c.put(keyName(0))
+	c.awaitRoom(p)
+	c.writeAll(deleted) // finish reads only the first megabyte.
+	c.finish()
+}
+
+func TestAFullNodeDeletesAStaleCopyWhoseCutItCannotStore(t *testing.T) {
+	c := scenario(t, roomLayout())
+	p := c.nodes[2]
+	c.writeAll(large)
+	c.put(keyName(0))
+	c.fillBeforeStoring(p)
+	c.writeAll(deleted)
+	c.awaitRoom(p)
+	c.finish()
+}
+
+func TestAFullNodeKeepsAParentOnlyWhileItsUnstoredHalfIsNeeded(t *testing.T) {
+	c, split := splitting(t)
+	p := c.nodes[2]
+	c.writeAll(large)
+	c.seals(2)
+	split()
+	c.fillBeforeStoring(p)
+	upper := keyName(keyCount - 1)
+	for i := range keyCount {
+		if key := keyName(i); shardOf(c.current, key).Shard == 0 {
+			c.submit(c.shard().Primary, c.newWrite(key, deleted))
+		}
+	}
+	c.seals(20)
+	if c.serves(p, c.keyAt(c.epoch(), upper)); p.storeBytes() < keyCount*largeBytes {
+		t.Fatal("the rows of the upper half are gone")
+	}
+	c.writeAll(deleted)
+	c.awaitRoom(p)
+	c.finish()
+}
