@@ -1,5 +1,5 @@
 # Nobody can copy a shard from nodes whose disks filled during a write, so it is never made anew
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the core
 
@@ -10,6 +10,11 @@ If they filled 1.5 s after the write, the shard was [made anew](../../docs/scali
 **Cause.** The sealed batch is in the WAL and in memory, but `DB.Put` (`node/store/rows/db.go`) has no room to store it. Repairs are served only from the store: `Store.Hold` (`node/store/prune.go`) answers
 `ErrNotYet` for as long as the disk is full, and every learner asks again for ever. [The earlier fix](full-nodes-give-no-copy.md) was tried on an idle shard.
 
-**A design, not built.** Serve a repair from the sealed version that reads already use, or let the learner copy the stored cut and be sent the batches after it.
+**Fix.** The store remembers the steps that a `Commit` has failed to store (`node/store/unstored.go`), and `Hold` gives their versions. `At` does not, so nothing takes them for stored.
+`Dump` and `DumpChanges` refused such a version, and now lay its batches over the rows on disk. `NotesOf` gives those steps' request ids too: without them the new members refused a retry of the last write as `recovering`.
 
-**Test.** The tester's script, among the known issues. In the control the disks fill 1.5 s later.
+**Not chosen.** A learner could copy the stored cut and be sent the later batches. That needs a new request, and a repair toward a cut that no notice names.
+
+**Test.** `TestACutIsCopiedFromMembersThatCannotStoreIt` and `TestPeersGetTheSameOfAVersionBeforeThereIsRoomForIt`. With the tester's script the shard takes writes again, also when all three members are full.
+
+**Cost.** One more look under the store's read lock for each request of a repair.

@@ -29,9 +29,7 @@ const changePages = 256
 func (s *Store) DumpChanges(v *Version, since uint64, from int, change func(Change), endPage func() bool) error {
 	g := s.newGatherer(v)
 	defer g.Release()
-	if len(g.deltas) > 0 {
-		return v.errorf("%w", ErrNotKept)
-	}
+	change, endPage = g.withUnsaved(from, since, change, endPage)
 	return g.explain(g.eachRow(from, v.dir.len(), changePages, func(i int) int64 {
 		return g.WantNewer(g.set, v.dir.fence(i), v.dir.fence(i+1), since, v.Seq())
 	}, g.Newest, func(row rows.Row, value []byte) { change(Change{row.Key(), value, row.Deleted()}) }, endPage))

@@ -59,6 +59,7 @@ func (s *Store) Commit(steps []Step) error {
 		}
 	}
 	if err := s.commit(plans); err != nil {
+		s.noteUnstored(plans)
 		return fmt.Errorf("store: committing: %w", err)
 	}
 	s.catchUp()
@@ -285,6 +286,7 @@ func (s *Store) record(p *plan, written stepRef) {
 	h.keep(&s.cache, &p.record, read && p.trace == nil)
 	h.extendTrail(&s.cache.history, p)
 	h.newest, h.editsLeft, h.rebuilding = v, p.editsLeft, nil
+	h.unstored = slices.DeleteFunc(h.unstored, func(st Step) bool { return st.To.Seq() <= v.Seq() })
 	s.mu.Unlock()
 	if p.record.link != Applied || before != nil && !sameRange(before, v) {
 		b.sizes.keep(func(slot uint32) bool { return !new(v.values.Get(slot)).IsZero() })

@@ -29,6 +29,8 @@ type history struct {
 	notesFrom uint64
 	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
 	savedSeq uint64
+	// unstored are the later steps that a Commit has failed to store, oldest first.
+	unstored []Step
 	// badValue says that a value has failed its hash since the last repair.
 	badValue bool
 	// unmendable is the checksum of the last bad value in which no one flipped bit was found.

@@ -15,6 +15,9 @@ func (s *Store) NotesOf(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byt
 	holds := func(e era) bool { return page.Within(key, e.lo, e.hi) }
 	s.mu.RLock()
 	holders := maps.Clone(s.shards)
+	for _, h := range holders {
+		notes = append(notes, h.unstoredNotes(key, firstEpoch, lastEpoch)...)
+	}
 	maps.DeleteFunc(holders, func(_ uint32, h *history) bool { return len(h.steps) == 0 || !holds(h.ranges[0]) })
 	s.mu.RUnlock()
 	for _, shard := range slices.Sorted(maps.Keys(holders)) {

@@ -22,7 +22,11 @@ var ErrNotYet = fmt.Errorf("%w yet", ErrNotKept)
 
 // Hold is At, and keeps the version from being pruned for a while. Calling it again
 // is cheap and extends the time, so a repair that outlasts the proof window still finishes.
+// It also gives a version that a Commit has failed to store.
 func (s *Store) Hold(shard uint32, seq uint64) (*Version, error) {
+	if v := s.unstoredAt(shard, seq); v != nil {
+		return v, nil
+	}
 	if head, ok := s.head(shard); ok && head.seq < seq {
 		return nil, fmt.Errorf("store: shard %d at batch %d: %w", shard, seq, ErrNotYet)
 	}

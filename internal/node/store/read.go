@@ -101,16 +101,18 @@ func (s *Store) superseded(v *Version, slot uint32) (yes bool) {
 	return yes
 }
 
-// Dump lends record the keys and values of a committed version's pages [from, to), and
+// Dump lends record the keys and values of a version's pages [from, to), and
 // calls endPage after each page, until that returns false. It is far cheaper than
 // EachValue, and checks nothing: it is for a repair, whose other end does.
 func (s *Store) Dump(v *Version, from, to int, record func(key, value []byte), endPage func() bool) error {
 	g := s.newGatherer(v)
 	defer g.Release()
-	if len(g.deltas) > 0 {
-		return v.errorf("%w", ErrNotKept)
-	}
-	return g.explain(g.eachRecord(from, to, g.Rows, func(row rows.Row, value []byte) { record(row.Key(), value) }, endPage))
+	change, endPage := g.withUnsaved(from, 0, func(c Change) {
+		if !c.Deleted {
+			record(c.Key, c.Value)
+		}
+	}, endPage)
+	return g.explain(g.eachRecord(from, to, g.Rows, func(row rows.Row, value []byte) { change(Change{Key: row.Key(), Value: value}) }, endPage))
 }
 
 // eachRecord lends record the rows that found takes from the disk of the pages [from, to), with

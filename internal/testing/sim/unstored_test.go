@@ -3,6 +3,7 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
@@ -81,4 +82,33 @@ func TestAFullNodeKeepsAParentOnlyWhileItsUnstoredHalfIsNeeded(t *testing.T) {
 	c.writeAll(deleted)
 	c.awaitRoom(p)
 	c.finish()
+}
+
+func TestACutIsCopiedFromMembersThatCannotStoreIt(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"running", "restarted"} {
+		t.Run(name, func(t *testing.T) {
+			l := oneShard
+			l.nodes, l.planner, l.scaling = 16, newPlanner, wire.Scaling{MaxShards: 1, ReplaceAfter: 5 * time.Second}
+			c := scenario(t, l)
+			c.nodes[2].stop()
+			w := c.put(keyName(0))[0]
+			if c.fillBeforeStoring(c.nodes[:2]...); name == "restarted" {
+				for _, p := range c.nodes[:2] {
+					p.stop()
+					p.resume()
+				}
+			}
+			c.await("two members with room", func() bool {
+				return len(slices.DeleteFunc(slices.Clone(c.shard().Members), func(id wire.Peer) bool { return id <= 3 })) >= 2
+			})
+			c.nodes[0].stop()
+			c.nodes[1].stop()
+			c.put(keyName(1))
+			c.serves(c.process(c.shard().Primary), c.keyAt(c.epoch(), w.Key))
+			if got := c.attempt(c.shard().Primary, w); got.Outcome != wire.Sealed {
+				t.Errorf("the write, sent again, got %+v", got)
+			}
+		})
+	}
 }

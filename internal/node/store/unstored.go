@@ -1,0 +1,90 @@
+package store
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// This file lets peers copy the sealed versions that a Commit had no room for. All
+// holders of a shard may be full, and then only such a copy lets it go on.
+
+// noteUnstored remembers the steps that a Commit has failed to store.
+func (s *Store) noteUnstored(plans []plan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range plans {
+		p := &plans[i]
+		h := p.history
+		n := len(h.unstored)
+		if n > 0 && h.unstored[n-1].To.Seq() >= p.to.Seq() || h.hasStep(p.to.Seq()) {
+			continue
+		}
+		h.unstored = append(h.unstored, Step{To: p.to, Epoch: p.record.epoch, Note: p.record.note})
+	}
+}
+
+// unstoredAt returns the version of such a step, or nil.
+func (s *Store) unstoredAt(shard uint32, seq uint64) (v *Version) {
+	s.viewHistory(shard, func(h *history) {
+		if i := slices.IndexFunc(h.unstored, func(st Step) bool { return st.To.Seq() == seq }); i >= 0 {
+			v = h.unstored[i].To
+		}
+	})
+	return v
+}
+
+// unstoredNotes is NotesOf for such steps.
+func (h *history) unstoredNotes(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byte) {
+	var lo, hi []byte
+	for i, st := range h.unstored {
+		if i == 0 && len(h.ranges) > 0 {
+			lo, hi = h.ranges[len(h.ranges)-1].lo, h.ranges[len(h.ranges)-1].hi
+		} else {
+			lo, hi = h.unstored[max(i-1, 0)].To.Range()
+		}
+		if len(st.Note) > 0 && firstEpoch <= st.Epoch && st.Epoch <= lastEpoch && page.Within(key, lo, hi) {
+			notes = append(notes, st.Note)
+		}
+	}
+	return notes
+}
+
+// withUnsaved takes the callbacks of a dump that starts at page first, and returns those to give what
+// the disk has. They add the changes of the unsaved batches after since, which replace the disk's.
+func (g *gatherer) withUnsaved(first int, since uint64, change func(Change), endPage func() bool) (func(Change), func() bool) {
+	if len(g.deltas) == 0 {
+		return change, endPage
+	}
+	dir, i := g.version.dir, first
+	var left []rows.Change // of page i
+	begin := func() {
+		left = nil
+		for _, d := range slices.Backward(g.deltas) {
+			if d.seq > since && i < dir.len() {
+				left = append(left, within(d.changes, dir.fence(i), dir.fence(i+1))...)
+			}
+		}
+		slices.SortStableFunc(left, func(a, b rows.Change) int { return bytes.Compare(a.Key, b.Key) })
+		left = slices.CompactFunc(left, func(a, b rows.Change) bool { return bytes.Equal(a.Key, b.Key) })
+	}
+	giveBelow := func(key []byte) {
+		for ; len(left) > 0 && page.Below(left[0].Key, key); left = left[1:] {
+			change(Change{left[0].Key, left[0].Value, left[0].Deleted})
+		}
+	}
+	stored := func(c Change) {
+		if giveBelow(c.Key); len(left) == 0 || !bytes.Equal(left[0].Key, c.Key) {
+			change(c)
+		}
+	}
+	begin()
+	return stored, func() bool {
+		giveBelow(nil)
+		i++
+		begin()
+		return endPage()
+	}
+}
