@@ -117,8 +117,6 @@ type ask[T any] struct {
 	blameless bool
 	// ofShard says that only a ready replica can answer.
 	ofShard bool
-	// ofRelay says that only the relays listed can answer. They wait before they refuse, and the caller asks again.
-	ofRelay bool
 	// sparing says that the link is slow, so a reply that is arriving is not asked for again.
 	sparing bool
 	// spent is how much of the read's time had passed before the ask began.
@@ -277,7 +275,7 @@ func putLast(nodes []*node, last func(*node) bool) {
 }
 
 func (s *asking[T]) mayRepeat() bool {
-	return s.only == nil && s.transient && !s.lastResort && !s.ofRelay && s.round+1 < maxRounds
+	return s.only == nil && s.transient && !s.lastResort && s.round+1 < maxRounds
 }
 
 // askNext asks the next node that a seed leads to or the round has, and reports whether there was one.

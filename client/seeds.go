@@ -29,7 +29,7 @@ func (c *Client) someSeeds() []*node {
 
 // turnToSeeds begins the seeds' turn, and reports false if they have had it or get none.
 func (s *asking[T]) turnToSeeds() bool {
-	if s.seeds != nil || s.only != nil || s.ofRelay || len(s.client.seeds) == 0 || s.client.behindFront() {
+	if s.seeds != nil || s.only != nil || len(s.client.seeds) == 0 || s.client.behindFront() {
 		return false
 	}
 	s.seeds = s.client.someSeeds()

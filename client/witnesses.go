@@ -12,7 +12,6 @@ import (
 	"golang.org/x/mod/sumdb/tlog"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
-	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -130,53 +129,10 @@ func (c *Client) cosigned(ctx context.Context, key *verify.RegistryKey, size uin
 	for _, witness := range w.witnesses {
 		request.KeyHashes = append(request.KeyHashes, witness.KeyHash())
 	}
-	body := codec.Append(nil, &request)
-	var found *verify.SignedRoot
-	var coming atomic.Bool // a relay has said that its witnesses are at work
-	question := ask[verify.SignedRoot]{
-		pace: c.slowPace, blameless: true, ofRelay: true,
-		nodes: func(int) []*node { return append([]*node(nil), w.relays...) },
-		fetch: func(ctx context.Context, relay *node) (*verify.SignedRoot, error) {
-			data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, body)
-			if codeOf(err) == httpwire.FutureEpoch {
-				coming.Store(true)
-			}
-			if err != nil {
-				return nil, err
-			}
-			return key.CheckSignedRoot(data)
-		},
-		accept: func(_ context.Context, relay *node, s *verify.SignedRoot) error {
-			failure := w.check(key, s)
-			if failure == nil && s.Checkpoint.Size < size {
-				failure = errors.New("it sent an older checkpoint")
-			}
-			if failure != nil {
-				return badProof(relay, failure)
-			}
-			w.newest.Store(s)
-			found = s
-			return nil
-		},
+	s, err := c.askRelays(ctx, key, request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
 	}
-	pool := func() bool {
-		if found = c.pooled(ctx, key, request); found != nil {
-			w.newest.Store(found)
-		}
-		w.divided.Store(found != nil)
-		return found != nil
-	}
-	if w.divided.Load() && pool() {
-		return found, nil
-	}
-	for {
-		err := question.run(ctx, c)
-		if err == nil || pool() {
-			return found, nil
-		}
-		if !coming.Swap(false) || ctx.Err() != nil {
-			return nil, fmt.Errorf("%w: epoch %d: %v", ErrNotWitnessed, size-1, err) //nolint:errorlint // A relay's fault must not pass for a node's.
-		}
-		time.Sleep(firstPause) // A relay waits before it refuses, unless it lies.
-	}
+	w.newest.Store(s)
+	return s, nil
 }

@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (28)
+## Bugs: open (27)
 
 ### Lost data
 
@@ -43,7 +43,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
-- [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [While the sealers wait for a node after a full stop, `status` exits with 4 and names nobody](bugs/status-is-refused-after-full-stop.md)
@@ -62,7 +61,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (327)
+## Bugs: fixed (328)
 
 ### Lost data
 
@@ -361,6 +360,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
 - [A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port](bugs/silent-connections-cut-the-last-publishers.md)
+- [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
