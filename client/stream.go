@@ -219,7 +219,7 @@ func newStreamDialer(settings *tls.Config) streamDialer {
 		}
 	}
 	d := streamDialer{newTransport(), newTransport()}
-	d.secureProxy.DialTLSContext = (&tls.Dialer{NetDialer: dialer}).DialContext
+	d.secureProxy.DialTLSContext = (&tls.Dialer{NetDialer: &net.Dialer{Timeout: openTimeout, KeepAlive: -1}}).DialContext
 	return d
 }
 

@@ -1,5 +1,5 @@
 # A Go client that is a second's round trip from an HTTPS front can read nothing
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -8,4 +8,8 @@ protocols failed so at 750 ms too, and passed at 600. [The manual](../../docs/go
 
 **Cause.** `Host.dial` (`internal/net/http1/host.go`) gives the connection and the TLS handshake together `dialTimeout`, which is 2 s whatever `ReadTimeout` says. They take two round trips, or three with TLS 1.2.
 
-**Test.** The tester's script, among the known issues. In the control the client uses plain HTTP over the same link.
+**Fix.** `dialTimeout` bounds only TCP's handshake. That of TLS is part of the first request, and has its time. A stream through an HTTPS proxy had the same limit, and now has `openTimeout`.
+
+**Test.** `TestASlowTLSHandshakeHasTheTimeOfItsRequest`; none for the proxy. In the tester's script `get` now takes 5.6 s.
+
+**Cost.** A front that accepts and then says nothing is waited for as one that stalls later is.

@@ -35,6 +35,7 @@ type Limits struct {
 	// slower from accepting more.
 	Connections int
 	ReplyBytes  int64
+	// DialTimeout bounds the TCP handshake alone.
 	DialTimeout time.Duration
 	// A connection is closed when it has not been used for IdleTimeout, or at most twice that.
 	IdleTimeout time.Duration
@@ -44,7 +45,7 @@ type Limits struct {
 // send a request twice, so that must do no harm. It is safe for concurrent use.
 type Host struct {
 	name, address string
-	secure        bool
+	tls           *tls.Config // nil for plain HTTP
 	limits        Limits
 	life          context.Context
 	turns         chan struct{}   // holds one for each request under way
@@ -74,8 +75,11 @@ func (c *hostConn) close() {
 // and NO_PROXY.
 func NewHost(life context.Context, u *url.URL, limits Limits) *Host {
 	h := &Host{
-		name: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)), secure: u.Scheme == "https",
+		name: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
 		limits: limits, life: life, turns: make(chan struct{}, limits.Connections), origin: u.Scheme + "://" + u.Host,
+	}
+	if u.Scheme == "https" {
+		h.tls = &tls.Config{ServerName: u.Hostname()}
 	}
 	if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil || err != nil {
 		h.proxied = &http.Transport{
@@ -172,14 +176,12 @@ func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) 
 	if err := h.life.Err(); err != nil {
 		return nil, err
 	}
-	dialer := &net.Dialer{Timeout: h.limits.DialTimeout, Deadline: deadline, KeepAlive: -1}
-	dial := dialer.DialContext
-	if h.secure {
-		dial = (&tls.Dialer{NetDialer: dialer}).DialContext
-	}
-	c, err := dial(ctx, "tcp", h.address)
+	c, err := (&net.Dialer{Timeout: h.limits.DialTimeout, Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", h.address)
 	if err != nil {
 		return nil, err
+	}
+	if h.tls != nil {
+		c = tls.Client(c, h.tls) // The first write shakes hands, in the request's time.
 	}
 	return &hostConn{Conn: NewConn(c), unwatch: context.AfterFunc(h.life, func() { c.Close() })}, nil
 }

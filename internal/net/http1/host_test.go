@@ -3,6 +3,8 @@ package http1
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
 	"net"
@@ -165,3 +167,29 @@ type recording struct {
 
 func (r recording) Read(p []byte) (int, error)  { return r.from.Read(p) }
 func (r recording) Write(p []byte) (int, error) { return len(p), nil }
+
+func TestASlowTLSHandshakeHasTheTimeOfItsRequest(t *testing.T) {
+	limits := testLimits
+	limits.DialTimeout = time.Second
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		time.Sleep(limits.DialTimeout * 3 / 2)
+		return server.TLS, nil
+	}}
+	server.StartTLS()
+	defer server.Close()
+	h := NewHost(t.Context(), &url.URL{Scheme: "https", Host: server.Listener.Addr().String()}, limits)
+	request := &Request{Target: []byte("/"), Deadline: time.Now().Add(limits.DialTimeout / 10)}
+	if _, _, err := h.Do(t.Context(), request); !errors.Is(err, os.ErrDeadlineExceeded) && !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("past the deadline: got %v", err)
+	}
+	request.Deadline = time.Time{}
+	if _, _, err := h.Do(t.Context(), request); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("with an unknown certificate: got %v", err)
+	}
+	h.tls.RootCAs = x509.NewCertPool()
+	h.tls.RootCAs.AddCert(server.Certificate())
+	if status, _, err := h.Do(t.Context(), request); status != http.StatusNotFound {
+		t.Errorf("got %d, %v", status, err)
+	}
+}
