@@ -29,6 +29,7 @@ func (r *Rebuild) eachSeen(g *gatherer, count int, at func(k int) int, depth row
 
 // findUnread marks the pages that may have rows in what Open could not read. Where the shard's
 // last version is whole without those, none of them is the newest of its key with another record.
+// Rows of later batches do not show in that version. Those of the log are taken back, and a table's name tells of its own.
 func (r *Rebuild) findUnread(set *rows.Set) error {
 	s := r.store
 	if !r.skips() || !set.Doubted() || !s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) {
@@ -45,6 +46,19 @@ func (r *Rebuild) findUnread(set *rows.Set) error {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if s.dir.UnreadIn(rows.LogSuffix) {
+		kept := r.headSeq // A Commit that is repeated does not store its rows again.
+		s.viewHistory(r.to.shard, func(h *history) { kept = max(kept, h.savedSeq) })
+		if err := set.Retract(kept); err != nil {
+			return err
+		} else if set.Folding() {
+			return ErrFolding // The shard has been trusted just now.
+		}
+	}
+	if set.HasUnreadTableAfter(r.headSeq) {
+		mark(r.to.Range())
+		return nil
 	}
 	h, g := newHasher(), s.newGatherer(head)
 	defer h.release()

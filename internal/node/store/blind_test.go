@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // The store has batch 2 and is repaired to batch 3, which undoes a part of that.
@@ -97,21 +97,73 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 	}
 }
 
+// A repair to batch 2 is cut short, the next start cannot read what it stored, and batch 3 undoes that.
 func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
+	first, second := []byte("first"), []byte("second")
+	for name, c := range map[string]struct {
+		records       int
+		hidden        string
+		stored, later []wire.Write
+	}{
+		"a new record in the log": {600, rows.LogSuffix, puts(600, 601, second), puts(600, 601, nil)},
+		"a new value in the log":  {600, rows.LogSuffix, puts(10, 11, second), puts(10, 11, first)},
+		"a deletion in the log":   {600, rows.LogSuffix, puts(10, 11, nil), puts(10, 11, first)},
+		"new records in a table":  {0, rows.TableSuffix, puts(0, 600, second), puts(0, 600, nil)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+			s := d.open(t)
+			seal(t, s, s.Empty(0, nil, nil), puts(0, c.records, first))
+			tidy(t, s)
+			v := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, c.records, first)), c.stored)
+			s = d.open(t)
+			old := filesOf(t, d, c.hidden)
+			_, err := copyRows(s, s.Rebuild, source, v)
+			if check(t, err); c.hidden == rows.TableSuffix {
+				tidy(t, s)
+			}
+			hidden := slices.DeleteFunc(filesOf(t, d, c.hidden), func(path string) bool { return slices.Contains(old, path) })
+			d.fail(syscall.EIO, hidden...)
+			if s = d.open(t); s.Unread() == nil {
+				t.Fatal("the start read everything")
+			}
+			repairTo(t, s, source, seal(t, source, v, c.later))
+			writeElsewhere := func() {
+				for other, i := s.Empty(uint32(len(s.Shards())), nil, nil), 0; i < 40; i++ {
+					other = seal(t, s, other, puts(0, 50, []byte{byte(i)}))
+					s.Prune(other.shard, other.Seq(), nil)
+					tidy(t, s)
+				}
+			}
+			d.bad = nil
+			for range 2 {
+				writeElsewhere()
+				s = d.open(t)
+				check(t, errors.Join(s.Check(0, 1), s.Check(0, 3)))
+			}
+			if left := filesOf(t, d, c.hidden); slices.Contains(left, hidden[0]) {
+				t.Errorf("the store keeps %s", hidden[0])
+			}
+		})
+	}
+}
+
+// One bad sector must not have every shard that is behind copied whole.
+func TestARepairBesideAnotherShardsUnreadFilesStoresOnlyWhatChanged(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 	s := d.open(t)
 	seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
 	tidy(t, s)
-	v := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(600, 601, []byte("second")))
-	to, err := s.Describe(0, v.Seq(), nil, nil, v.pageList())
-	check(t, err)
-	r, err := s.Rebuild(to)
-	check(t, err)
-	if differing, err := r.PutChanges(v.SlotsUsed()-1, [][]Change{{{Key: numbered(600), Value: []byte("second")}}}); err != nil || len(differing) > 0 {
-		t.Fatalf("the pages %v differ (%v)", differing, err)
+	s = d.open(t)
+	old := filesOf(t, d, "")
+	other := seal(t, s, s.Empty(1, nil, nil), puts(0, 600, []byte("first")))
+	tidy(t, s)
+	seal(t, s, other, puts(0, 1, nil))
+	d.fail(syscall.EIO, slices.DeleteFunc(filesOf(t, d, ""), func(path string) bool { return slices.Contains(old, path) || strings.HasSuffix(path, stepsSuffix) })...)
+	s = d.open(t)
+	before := s.Stats().PendingBytes
+	repairTo(t, s, source, seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 11, nil)))
+	if got := s.Stats().PendingBytes - before; got > 2*rows.KeyAt || !s.dir.UnreadIn(rows.LogSuffix) || !s.dir.UnreadIn(rows.TableSuffix) {
+		t.Errorf("the repair stored %d bytes beside %v, want one row beside an unread log and table", got, s.Unread())
 	}
-	d.fail(syscall.EIO, filesOf(t, d, rows.LogSuffix)...)
-	repairTo(t, d.open(t), source, seal(t, source, v, puts(600, 601, nil)))
-	d.bad = nil
-	known.Bug(t, "unread-rows-beyond-the-last-step", d.open(t).Check(0, 3))
 }

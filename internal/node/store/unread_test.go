@@ -90,37 +90,45 @@ func repairTo(t *testing.T, s, source *Store, v *Version) {
 
 // copyVersion stores a version of source in s, by a Rebuild or a Backfill.
 func copyVersion(s *Store, begin func(*Version) (*Rebuild, error), source *Store, v *Version) error {
+	r, err := copyRows(s, begin, source, v)
+	if err == nil {
+		_, err = r.Finish(v.Seq(), nil, nil)
+	}
+	return err
+}
+
+// copyRows is copyVersion without the step.
+func copyRows(s *Store, begin func(*Version) (*Rebuild, error), source *Store, v *Version) (*Rebuild, error) {
 	lo, hi := v.Range()
 	to, err := s.Describe(v.shard, v.Seq(), lo, hi, v.pageList())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	r, err := begin(to)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	pages, err := r.Differing()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, i := range pages {
 		p, err := source.PageAt(v, int(i))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		missing, err := r.SetPages([]uint32{i}, [][]page.Record{p.Records})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, record := range missing {
 			value, err := source.Value(v, record)
 			if err = cmp.Or(err, r.PutValues([]page.Record{record}, [][]byte{value})); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	_, err = r.Finish(v.Seq(), nil, nil)
-	return err
+	return r, nil
 }
 
 func TestAStartThatCannotReadAFileLosesNothing(t *testing.T) {

@@ -100,7 +100,7 @@ const (
 	memoryPerTable = 512
 	// A segment of the log is as large as segmentTables.
 	segmentTables = 4
-	// A record of the log is a SetID, the size of the records that its rows replace, and Rows or a Void.
+	// A record of the log is a SetID, the size of the records that its rows replace, and Rows, a Void or a Retract.
 	recordRowsAt = 16
 )
 
@@ -138,8 +138,8 @@ func Open(dir *disk.Dir, options Options) (*DB, error) {
 		if err != nil {
 			return nil, err
 		}
-		if unread {
-			db.unreadTables = append(db.unreadTables, f)
+		if unread != nil {
+			db.unreadTables = append(db.unreadTables, *unread)
 			continue
 		}
 		if t == nil {
@@ -177,6 +177,10 @@ func (s *Set) takeRecord(at seglog.Position, body []byte) {
 	defer s.mu.Unlock()
 	if data, ok := bytes.CutPrefix(body[recordRowsAt:], []byte(voidMark)); ok {
 		s.takeVoid(data, at+seglog.Position(len(body)))
+		return
+	}
+	if data, ok := bytes.CutPrefix(body[recordRowsAt:], []byte(retractMark)); ok && len(data) == 8 {
+		s.takeRetraction(binary.LittleEndian.Uint64(data), at+seglog.Position(len(body)))
 		return
 	}
 	s.take(body[recordRowsAt:], at+seglog.Position(len(body)), int64(binary.LittleEndian.Uint64(body[8:])))

@@ -348,7 +348,7 @@ func (f *fold) publish(suffix string) {
 	}
 	t.prepare()
 	f.rows = codec.Append(f.rows[:0], t)
-	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows)) + suffix
+	name := fmt.Sprintf(tableNameFormat, t.number, w.Offset(), len(f.rows), disk.Sum(f.rows), t.set, t.maxSeq) + suffix
 	w.Write(f.rows)
 	f.err = w.Publish(name)
 }
@@ -384,9 +384,8 @@ func (f *fold) install() {
 	}
 	s.parts = slices.Replace(s.parts, first, first+len(f.parts), fresh...)
 	for _, p := range f.parts {
-		s.discard(p)
-		for i := 0; s.logged > f.folded && i < len(p.chunks); i++ {
-			for row := Row(p.chunks[i].rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
+		if s.discard(p); s.logged > f.folded {
+			for row := range p.all {
 				if at := positionOf(row); at >= f.folded {
 					s.take(row[:row.Size()], at, 0)
 				}

@@ -188,7 +188,7 @@ type doubt struct {
 	patientUntil, pastUntil atomic.Int64
 	// After a start that could not read everything, these tables and the segments through this one
 	// stay. The log's lock guards them.
-	unreadTables   []*disk.File
+	unreadTables   []unreadTable
 	doubtedThrough uint32
 }
 
@@ -233,8 +233,8 @@ func (db *DB) GiveUpUnread() {
 	}
 	db.log.Lock()
 	defer db.log.Unlock()
-	for _, f := range db.unreadTables {
-		db.dir.Retire(f)
+	for _, t := range db.unreadTables {
+		db.dir.Retire(t.file)
 	}
 	db.unreadTables, db.doubtedThrough = nil, 0
 	db.trimDue.Store(true)

@@ -103,6 +103,17 @@ func (p *pending) add(r Row, at seglog.Position) {
 	p.minSeq, c.minSeq = min(p.minSeq, r.Seq()), min(c.minSeq, r.Seq())
 }
 
+// all yields the rows in the order of their arrival.
+func (p *pending) all(yield func(Row) bool) {
+	for _, c := range p.chunks {
+		for row := Row(c.rows); len(row) > 0; row = row[row.Size()+positionBytes:] {
+			if !yield(row) {
+				return
+			}
+		}
+	}
+}
+
 func (p *pending) addChunk(sizeBytes int) {
 	sizeBytes = min(max(1<<bits.Len(uint(sizeBytes-1)), minChunkBytes), maxChunkBytes)
 	before := cap(p.chunks)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/seglog"
@@ -32,6 +33,8 @@ type Set struct {
 	floor  uint64
 	// doubted says that a start could not read everything, and that the Set may have rows in what it missed.
 	doubted bool
+	// retracted says that Retract has succeeded since that start.
+	retracted atomic.Bool
 }
 
 // A part is the keys from its bound up to the next part's: at most one table, and

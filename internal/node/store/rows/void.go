@@ -20,8 +20,8 @@ type Void struct {
 	at     seglog.Position
 }
 
-// voidMark starts a record's Void. It is the length of a key that no Row has.
-const voidMark = "\x00\x00"
+// These start a record's Void, and the seq of a Retract. They are lengths of keys that no Row has.
+const voidMark, retractMark = "\x00\x00", "\xff\xff"
 
 // Walk implements codec.Walker.
 func (v *Void) Walk(c *codec.C) {
@@ -32,16 +32,28 @@ func (v *Void) Walk(c *codec.C) {
 
 // PutVoids stores voids durably. The rows of all the records that stay must be durable already.
 func (s *Set) PutVoids(voids []Void) error {
+	bodies := make([][]byte, len(voids))
+	for i := range voids {
+		bodies[i] = codec.Append(s.startRecord(voidMark), &voids[i])
+	}
+	return s.putRecords(bodies...)
+}
+
+func (s *Set) startRecord(mark string) []byte {
+	body := append(make([]byte, recordRowsAt), mark...)
+	binary.LittleEndian.PutUint64(body, uint64(s.ID))
+	return body
+}
+
+// putRecords logs records that have no values, and takes them as a start would.
+func (s *Set) putRecords(bodies ...[]byte) error {
 	log := s.db.log
 	log.Lock()
 	defer log.Unlock()
-	places, bodies := make([]seglog.Position, len(voids)), make([][]byte, len(voids))
+	places := make([]seglog.Position, len(bodies))
 	err := log.Append(func() {
-		for i := range voids {
-			body := append(make([]byte, recordRowsAt), voidMark...)
-			binary.LittleEndian.PutUint64(body, uint64(s.ID))
-			bodies[i] = codec.Append(body, &voids[i])
-			places[i] = log.Put(bodies[i], 0)
+		for i, body := range bodies {
+			places[i] = log.Put(body, 0)
 		}
 	})
 	if err != nil {
@@ -57,10 +69,16 @@ func (s *Set) PutVoids(voids []Void) error {
 // takeVoid makes pending the Void in a record that ends at a Position. The caller holds mu.
 func (s *Set) takeVoid(data []byte, at seglog.Position) {
 	v := Void{at: at}
-	if codec.Decode(slices.Clone(data), &v) == nil && s.hasten(v) {
+	if codec.Decode(slices.Clone(data), &v) == nil {
+		s.addVoid(v)
+	}
+}
+
+func (s *Set) addVoid(v Void) {
+	if s.hasten(v) {
 		s.voids = append(s.voids, v)
 	}
-	s.logged = max(s.logged, at+1)
+	s.logged = max(s.logged, v.at+1)
 }
 
 // hasten marks as due the parts in which v is pending, and reports whether there are any. The caller holds mu.
@@ -77,7 +95,7 @@ func (s *Set) hasten(v Void) (pending bool) {
 // wantVoids notes the voids that are pending in clip, which lies in p, up to the batch seq.
 func (r *Reader) wantVoids(s *Set, p *part, clip interval, seq uint64) {
 	for _, v := range s.voids {
-		if v.Seq <= seq && p.awaits(v.at) && page.Below(v.Lo, clip.hi.key) && page.Below(clip.lo.key, v.Hi) {
+		if v.Seq > 0 && v.Seq <= seq && p.awaits(v.at) && page.Below(v.Lo, clip.hi.key) && page.Below(clip.lo.key, v.Hi) {
 			r.voids = append(r.voids, Void{Lo: maxKey(v.Lo, clip.lo.key), Hi: page.MinBound(v.Hi, clip.hi.key), Seq: v.Seq})
 		}
 	}
