@@ -16,6 +16,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 	"github.com/shardroot/shardroot/internal/testing/sim"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // This file tests what may happen to the file of a sealer's log.
@@ -208,5 +209,33 @@ func TestFirstFoldersDoNotVoteInARegistryThatHasMovedOn(t *testing.T) {
 	w.seals(3)
 	if pins := behind[0].State().Pins; len(pins) != 1 {
 		t.Errorf("the pins are %v, want the one that was committed", pins)
+	}
+}
+
+// A reused disk that loses a write gives what an earlier registry had in that place.
+func TestALogThatStartsAsAnotherRegistrysIsDamaged(t *testing.T) {
+	w := running(t, 3)
+	p := w.sealers[0]
+	p.kill()
+	key, err := verify.ParseRegistryKey(w.genesis.RegistryKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	params, earlier := key.Params(), *w.genesis
+	params.ID[0]++
+	if key, err = verify.NewRegistryKey(params, *key.VerifyingKey(), key.Sealers(0)); err != nil {
+		t.Fatal(err)
+	}
+	earlier.RegistryKey = key.Bytes()
+	if err := sealer.Create(p.fs(), "earlier", &earlier); err != nil {
+		t.Fatal(err)
+	}
+	stale := p.file("earlier/log")
+	p.putFile(liveLog, append(stale, p.file(liveLog)[100:]...))
+	p.start()
+	w.seals(3)
+	p.servesHistory()
+	if got := p.State().RegistryKey; !bytes.Equal(got, w.genesis.RegistryKey) {
+		t.Error("the sealer has the other registry's ledger")
 	}
 }

@@ -128,6 +128,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 	s.history.tail = rootlog.NewTail(maxHistory)
 	group := consensus.Config{Self: config.Self, Lost: config.Lost, TrustDisk: config.TrustDisk}
 	group.CheckEntry = func(data []byte) error { return codec.Decode(data, new(ledger.Entry)) }
+	group.Foreign = func(snapshot []byte) bool { return isForeign(key, snapshot) }
 	for _, p := range config.Settings.Sealers {
 		if group.Sealers = append(group.Sealers, p.ID); p.ID != config.Self {
 			s.others = append(s.others, p.ID)
@@ -143,6 +144,16 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 		return nil, errors.Join(err, s.roots.Close())
 	}
 	return s, nil
+}
+
+// isForeign reports whether a snapshot names another registry than key does. Restore judges one that names none.
+func isForeign(key *verify.RegistryKey, snapshot []byte) bool {
+	var state ledger.State
+	if codec.Decode(snapshot, &state) != nil {
+		return false
+	}
+	named, err := verify.ParseRegistryKey(state.RegistryKey)
+	return err == nil && named.Params().ID != key.Params().ID
 }
 
 func (c *Config) check() (*verify.RegistryKey, error) {

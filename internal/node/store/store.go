@@ -160,7 +160,7 @@ func Open(fs vfs.FS, dir string, options Options) (*Store, error) {
 	}
 	var err error
 	s.dir, err = disk.Open(fs, dir, disk.Options{
-		Label:    append([]byte(label), s.params.ID[:]...),
+		Label: append([]byte(label), s.params.ID[:]...), RegistryBytes: len(s.params.ID),
 		Suffixes: []string{stepsSuffix, rows.LogSuffix, rows.TableSuffix, rows.AnnexSuffix},
 		MaxOpen:  openfiles.Node().StoreFiles, Failed: options.Failed,
 		BufferBytes: int(min(options.MemoryBytes*scratchPercent/100, maxScratchBytes) * 2 / 3),

@@ -49,6 +49,8 @@ type Config struct {
 	TrustDisk bool
 	// CheckEntry, unless nil, is shown each stored entry before Open rewrites the log.
 	CheckEntry func(entry []byte) error
+	// Foreign, unless nil, reports whether a stored snapshot is another group's. It may run in a job.
+	Foreign func(snapshot []byte) bool
 }
 
 // Check refuses a Config with which no group could work.

@@ -52,6 +52,10 @@ func (g *Group) read() (*reading, error) {
 	if r.facts, err = r.log.load(data); err != nil && !errors.Is(err, frame.ErrBroken) {
 		return nil, fmt.Errorf("%s: %w", r.path, err)
 	}
+	// A reused disk that loses a write leaves what it had there before.
+	if g.Foreign != nil && g.Foreign(must(r.log.Snapshot()).GetData()) {
+		r.log, r.facts, err = newMemory(g.Sealers), facts{}, fmt.Errorf("%w: it starts as another registry's log", frame.ErrBroken)
+	}
 	if r.flaw = flaw; flaw == nil && err != nil {
 		r.flaw = fmt.Errorf("%s: %w", r.path, err)
 	}

@@ -31,6 +31,8 @@ type Options struct {
 	// Label starts every file, in a frame. It names the format and then the registry, and
 	// later formats must keep that frame and its first word, so that this program refuses their files.
 	Label []byte
+	// RegistryBytes is how much of its end names the registry.
+	RegistryBytes int
 	// Suffixes follow numbers in hex, joined by "-", in the names of the files that are the store's.
 	Suffixes []string
 	// MaxOpen bounds the files that stay open between reads.
@@ -74,9 +76,10 @@ type Dir struct {
 
 // A File is one file of a Dir.
 type File struct {
-	dir  *Dir
-	name string
-	size atomic.Int64
+	dir   *Dir
+	name  string
+	stamp uint32
+	size  atomic.Int64
 	// A file is retired, and then gone.
 	retired, gone atomic.Bool
 
@@ -90,6 +93,13 @@ type File struct {
 // Name returns the file's name within its folder.
 func (f *File) Name() string { return f.name }
 
+// Stamp returns a number that tells the file from those of other names and registries. It is never zero.
+func (f *File) Stamp() uint32 { return f.stamp }
+
+func (d *Dir) newFile(name string) *File {
+	return &File{dir: d, name: name, stamp: Sum(slices.Concat(d.options.Label, []byte(name))) | 1}
+}
+
 // Size returns how many bytes have reached the file.
 func (f *File) Size() int64 { return f.size.Load() }
 
@@ -98,8 +108,9 @@ func (f *File) Gone() bool { return f.gone.Load() }
 
 func (f *File) path() string { return f.dir.fs.PathJoin(f.dir.path, f.name) }
 
-// Open opens or creates a folder. It changes no file, and refuses the folder if
-// any has an intact label other than its own, which would otherwise pass for damage.
+// Open opens or creates a folder. It changes no file, and refuses the folder if any has the label of another
+// format, which would otherwise pass for damage, or if more have another registry's than its own. A few of
+// those are damage: a reused disk that loses a write leaves what it had there before.
 func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 	d := &Dir{fs: fs, path: path, options: options, buffers: buffers{sizeBytes: options.BufferBytes}, bulk: make(chan struct{}, bulkTurns)}
 	d.label = frame.Append(nil, codec.Func(func(c *codec.C) { c.Fixed(options.Label) }))
@@ -114,13 +125,25 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		return nil, err
 	}
 	slices.Sort(names)
+	var own int
+	var others []*File
 	for _, name := range names {
 		bare := strings.TrimSuffix(name, durable.TempSuffix)
 		if !slices.ContainsFunc(options.Suffixes, func(suffix string) bool { return strings.HasSuffix(bare, suffix) }) {
 			continue
 		}
-		f := &File{dir: d, name: name}
-		if err := f.inspect(); err != nil {
+		f := d.newFile(name)
+		label, err := f.inspect()
+		switch {
+		case err != nil:
+		case bytes.Equal(label, options.Label):
+			own++
+		case d.isOtherRegistrys(label):
+			others = append(others, f)
+		case d.isForeign(label):
+			err = errForeign
+		}
+		if err != nil {
 			return nil, errors.Join(fmt.Errorf("%s: %w", f.path(), err), d.Close())
 		}
 		if !slices.ContainsFunc(options.Suffixes, func(suffix string) bool { return isNumbered(bare, suffix) }) {
@@ -130,6 +153,9 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		} else {
 			d.Retire(f)
 		}
+	}
+	if len(others) > own {
+		return nil, errors.Join(fmt.Errorf("%s: %w", others[0].path(), errForeign), d.Close())
 	}
 	// The process that named these files may have died before it synced the folder.
 	if err := d.handle.Sync(); err != nil {
@@ -144,23 +170,32 @@ func isNumbered(name, suffix string) bool {
 	return found && strings.Trim(numbers, "0123456789abcdef-") == ""
 }
 
-func (f *File) inspect() error {
+// inspect learns the size of a file, and returns its first frame if that is intact.
+func (f *File) inspect() (label []byte, err error) {
 	const mostLabelBytes = 512
 	info, err := f.dir.fs.Stat(f.path())
 	if err != nil {
-		return err
+		return nil, err
 	}
 	f.grew(info.Size())
 	b := NewReadGroup()
 	defer b.Release()
 	start := b.Add(f, 0, int(min(info.Size(), mostLabelBytes)))
 	if err := b.RunAtStart(); err != nil {
-		return err
+		return nil, err
 	}
-	if label, _, err := frame.Cut(b.Bytes(start)); err == nil && f.dir.isForeign(label) {
-		return fmt.Errorf("it was written by a later release, or for another registry: %w", codec.ErrVersion)
+	if payload, _, err := frame.Cut(b.Bytes(start)); err == nil {
+		label = bytes.Clone(payload)
 	}
-	return nil
+	return label, nil
+}
+
+var errForeign = fmt.Errorf("it was written by a later release, or for another registry: %w", codec.ErrVersion)
+
+// isOtherRegistrys reports whether a first frame that is not the folder's label has its format.
+func (d *Dir) isOtherRegistrys(payload []byte) bool {
+	own := d.options.Label
+	return len(payload) == len(own) && bytes.HasPrefix(payload, own[:len(own)-d.options.RegistryBytes])
 }
 
 // isForeign reports whether a file's first frame is the label of another format or registry, and so starts or

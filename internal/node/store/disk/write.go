@@ -41,7 +41,7 @@ func (d *Dir) Create(name string) (*Writer, error) {
 	if failure := d.failure.Load(); failure != nil {
 		return nil, *failure
 	}
-	w := &Writer{File: &File{dir: d, name: name}}
+	w := &Writer{File: d.newFile(name)}
 	var err error
 	if w.handle, err = d.fs.Create(w.File.path(), vfs.WriteCategoryUnspecified); durable.IsShortage(err) {
 		return nil, err // Nothing was written, so the call may be repeated.

@@ -15,18 +15,21 @@ const (
 )
 
 type header struct {
-	first                bool
+	first, stamped       bool
 	bodyBytes, tailBytes int64
 	bodySum              uint32
 }
 
-// parseHeader reads the header at an offset. Its checksum includes the offset, so
+// parseHeader reads the header at a Position in f. Its checksum includes the offset, so
 // a copy of a record inside some value is not taken for one.
-func parseHeader(data []byte, offset int64, mend bool) (h header, ok bool) {
+func (l *Log) parseHeader(data []byte, at Position, f *disk.File, mend bool) (h header, ok bool) {
 	summed := [summedBytes]byte(data)
-	want := binary.LittleEndian.Uint32(data[summedBytes:]) ^ uint32(offset)
-	ok = disk.Sum(summed[:]) == want || mend && disk.Mend(summed[:], want)
+	sum := binary.LittleEndian.Uint32(data[summedBytes:]) ^ uint32(at.Offset())
+	got, early := disk.Sum(summed[:]), at.Segment() < l.stampedFrom
+	stamped := got == sum^f.Stamp()
+	ok = stamped || early && got == sum || mend && (disk.Mend(summed[:], sum^f.Stamp()) || early && disk.Mend(summed[:], sum))
 	return header{
+		stamped:   stamped,
 		first:     summed[1]&firstFlag != 0,
 		bodyBytes: int64(binary.LittleEndian.Uint32(summed[2:])),
 		tailBytes: int64(binary.LittleEndian.Uint64(summed[6:]) & (1<<48 - 1)),
@@ -73,6 +76,7 @@ func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) 
 	w := window{reads: disk.NewReadGroup()}
 	defer w.reads.Release()
 	var lastAppend int64
+	l.stampedFrom = l.next
 	for _, s := range l.segments {
 		w.file, w.data, lastAppend = s.File, w.data[:0], 0
 		// skipped says that more than padding has been passed over, and harmed that an Append came after that.
@@ -87,7 +91,7 @@ func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) 
 				offset++
 				continue
 			}
-			h, ok := parseHeader(data, offset, !lost)
+			h, ok := l.parseHeader(data, Start(s.Number)+Position(offset), s.File, !lost)
 			if lost = !ok || offset+headerBytes+h.bodyBytes+h.tailBytes > s.File.Size(); lost {
 				offset, skipped = offset+1, true
 				continue
@@ -100,6 +104,9 @@ func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) 
 				return err
 			}
 			if body := data[:h.bodyBytes]; disk.Mend(body, h.bodySum) {
+				if h.stamped {
+					l.stampedFrom = min(l.stampedFrom, s.Number)
+				}
 				yield(Start(s.Number)+Position(offset), body)
 			} else {
 				skipped = true

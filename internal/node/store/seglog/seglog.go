@@ -4,7 +4,10 @@
 // A record is a header, a body and a tail:
 //
 //	0xa5, flags (1 byte), the lengths of the body (4) and the tail (6),
-//	the body's CRC-32C (4), and the CRC-32C of those 16 bytes xor the record's offset (4)
+//	the body's CRC-32C (4), and the CRC-32C of those 16 bytes xor the record's offset xor the file's stamp (4)
+//
+// A disk that loses a write gives back what another file had there, perhaps of another registry. The stamp
+// keeps such records out. Those of an earlier release have none, and all come before the first that has.
 //
 // No checksum covers the tail. It holds values, which are checked against their
 // hashes, so that damage to one costs nothing else. Zeros may follow an Append.
@@ -52,6 +55,8 @@ type Log struct {
 	dir          *disk.Dir
 	suffix       string
 	segmentBytes int64
+	// stampedFrom is the first segment whose records must have their stamp. It is fixed by Replay.
+	stampedFrom uint32
 
 	// Locker is held by whoever appends or trims. It is the caller's to take, so that
 	// it can bring its own view of the log up to date before the next one does either.
@@ -137,7 +142,7 @@ func (l *Log) Put(body []byte, tailBytes int64) Position {
 	binary.LittleEndian.PutUint32(h[2:], uint32(len(body)))
 	binary.LittleEndian.PutUint64(h[6:], uint64(tailBytes))
 	binary.LittleEndian.PutUint32(h[12:], disk.Sum(body))
-	binary.LittleEndian.PutUint32(h[summedBytes:], disk.Sum(h[:summedBytes])^uint32(at))
+	binary.LittleEndian.PutUint32(h[summedBytes:], disk.Sum(h[:summedBytes])^uint32(at)^l.writer.File.Stamp())
 	l.writer.Write(h)
 	l.writer.Write(body)
 	return Start(l.next-1) + Position(at+headerBytes)
@@ -237,12 +242,12 @@ func (l *Log) BytesBefore(segment uint32) (sizeBytes int64) {
 // Bodies reads the bodies of records again, and returns nil for those that are damaged,
 // unreadable or gone. They are valid until b is reset. The caller is visiting the folder.
 func (l *Log) Bodies(b *disk.ReadGroup, count int, record func(i int) (at Position, length int)) ([][]byte, error) {
-	tickets, bodies := make([]disk.Ticket, count), make([][]byte, count)
+	tickets, files, bodies := make([]disk.Ticket, count), make([]*disk.File, count), make([][]byte, count)
 	for i := range count {
 		at, length := record(i)
 		tickets[i] = -1
-		if f := l.File(at); f != nil {
-			tickets[i] = b.Add(f, at.Offset()-headerBytes, headerBytes+length)
+		if files[i] = l.File(at); files[i] != nil {
+			tickets[i] = b.Add(files[i], at.Offset()-headerBytes, headerBytes+length)
 		}
 	}
 	if err := b.Run(); err != nil {
@@ -254,7 +259,7 @@ func (l *Log) Bodies(b *disk.ReadGroup, count int, record func(i int) (at Positi
 		}
 		at, _ := record(i)
 		data := b.Bytes(t)
-		if h, ok := parseHeader(data, at.Offset()-headerBytes, true); ok && disk.Mend(data[headerBytes:], h.bodySum) {
+		if h, ok := l.parseHeader(data, at-headerBytes, files[i], true); ok && disk.Mend(data[headerBytes:], h.bodySum) {
 			bodies[i] = data[headerBytes:]
 		}
 	}

@@ -1,0 +1,58 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/sys/durable"
+)
+
+// This file tests a reused disk that loses a write, and so gives what an earlier registry had in that place.
+
+// used returns the disk of a registry's store, whose shard has so many batches.
+func used(t *testing.T, registry byte, batches int) (*vfs.MemFS, Options) {
+	fs, options := vfs.NewMem(), testOptions(6, 16, 16)
+	options.Params.ID[0] ^= registry
+	s := openStore(t, fs, options)
+	for v := s.Empty(0, nil, nil); batches > 0; batches-- {
+		v = seal(t, s, v, puts(0, 1, []byte{byte(batches)}))
+	}
+	return fs, options
+}
+
+func TestStepsOfAnotherRegistryAreNotReplayed(t *testing.T) {
+	earlier, _ := used(t, 1, 100)
+	fs, options := used(t, 0, 3)
+	path := filesOf(t, fs, stepsSuffix)[0]
+	stale, err := durable.ReadFile(earlier, path)
+	check(t, err)
+	editFile(t, fs, path, func(own []byte) []byte { return append(own, stale[len(own):]...) })
+	if seq, _ := openStore(t, fs, options).StoredSeq(0); seq != 3 {
+		t.Errorf("the shard is at batch %d, want 3", seq)
+	}
+}
+
+func TestOneLabelOfAnotherRegistryIsDamage(t *testing.T) {
+	earlier, _ := used(t, 1, 3)
+	fs, options := used(t, 0, 3)
+	labelBytes := openStore(t, fs, options).dir.Start()
+	spoil := func(suffix string) {
+		path := filesOf(t, fs, suffix)[0]
+		stale, err := durable.ReadFile(earlier, path)
+		check(t, err)
+		editFile(t, fs, path, func(own []byte) []byte { return append(bytes.Clone(stale[:labelBytes]), own[labelBytes:]...) })
+	}
+	spoil(stepsSuffix)
+	check(t, openStore(t, fs, options).Check(0, 3))
+	spoil(rows.LogSuffix)
+	for _, fs := range []vfs.FS{fs, earlier} {
+		if _, err := Open(fs, "store", options); !errors.Is(err, codec.ErrVersion) {
+			t.Errorf("a folder without its own label gave %v, want ErrVersion", err)
+		}
+	}
+}
