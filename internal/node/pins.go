@@ -88,10 +88,12 @@ func (n *Node) pinnedSeqs(s *shard) (seqs []uint64) {
 }
 
 // hasCheckedPins reports whether this boot has read all of each pinned cut of s before its newest.
-func (n *Node) hasCheckedPins(s *shard) bool {
+// With onlyStored it passes over those that the store has no step for.
+func (n *Node) hasCheckedPins(s *shard, onlyStored bool) bool {
 	storedSeq, _ := n.store.StoredSeq(s.Shard())
 	return !n.keepsPins(s) || len(n.unplaced(s)) == 0 && !slices.ContainsFunc(n.pinnedCuts(s), func(c *pinnedCut) bool {
-		return c.seq() < storedSeq && (c.standing != sound || !n.store.Has(s.Shard(), c.seq()))
+		has := n.store.Has(s.Shard(), c.seq())
+		return c.seq() < storedSeq && (has && c.standing != sound || !has && !onlyStored)
 	})
 }
 
@@ -215,6 +217,7 @@ func (n *Node) tendPins() {
 				n.checkPin(s, c)
 				return
 			case c.seq() == storedSeq: // It is looked after as the newest.
+			case !has && n.store.CopiesAfterTrust(s.Shard()):
 			case (!has || c.standing == spoiled) && s.Follows() && w.mayCopy.Load() && !n.mayHideNext(s, c):
 				n.copyPin(s, c)
 				return

@@ -47,7 +47,7 @@ func (n *Node) tickUnread() {
 	if u.firstEpoch == 0 && n.session.informed {
 		u.firstEpoch = n.epoch
 	}
-	whole, pastLacks, allWhole := n.reviewUnread()
+	whole, copying, pastLacks, allWhole := n.reviewUnread()
 	lasted := now-u.since >= store.Lasting
 	turn, readable, done := u.turn, false, false
 	u.running, u.turn = true, turn+1
@@ -57,6 +57,9 @@ func (n *Node) tickUnread() {
 		}
 		if pastLacks {
 			n.store.AwaitPast()
+		}
+		for _, number := range copying {
+			n.store.Trust(number)
 		}
 		if !lasted {
 			return
@@ -79,25 +82,30 @@ func (n *Node) tickUnread() {
 	})
 }
 
-// reviewUnread returns the shards that need nothing of what was not read, whether any other that serves may, and whether all are whole.
-func (n *Node) reviewUnread() (whole []uint32, pastLacks, allWhole bool) {
+// reviewUnread returns the shards that need nothing of what was not read: those that are whole, and those that
+// have a pin to copy once they are trusted. It also reports whether any that serves is not whole, and whether all are.
+func (n *Node) reviewUnread() (whole, copying []uint32, pastLacks, allWhole bool) {
 	u, servesSince := &n.upkeep.unread, map[*shard]uint64{}
 	allWhole = n.session.informed
 	for _, s := range n.ordered {
 		switch {
 		case s.life == serving:
 			// No repair brings the window, so its epochs from before one are waited out.
-			if servesSince[s] = cmp.Or(u.servesSince[s], n.epoch); servesSince[s] < n.session.windowStart && n.hasCheckedPins(s) {
+			servesSince[s] = cmp.Or(u.servesSince[s], n.epoch)
+			waited := servesSince[s] < n.session.windowStart
+			if waited && n.hasCheckedPins(s, false) {
 				whole = append(whole, s.Shard())
-			} else {
-				pastLacks, allWhole = true, false
+				continue
+			}
+			if pastLacks, allWhole = true, false; waited && n.store.CopiesAfterTrust(s.Shard()) && n.hasCheckedPins(s, true) {
+				copying = append(copying, s.Shard())
 			}
 		case s.listed || s.life != absent:
 			allWhole = false
 		}
 	}
 	u.servesSince = servesSince
-	return whole, pastLacks, allWhole
+	return whole, copying, pastLacks, allWhole
 }
 
 // registryIsWhole reports whether every shard and pin has copies that can be read. What was not read may be
@@ -109,11 +117,11 @@ func (n *Node) registryIsWhole() bool {
 }
 
 // mayHideNext reports whether a version of s after c, which is still needed, may be among what was not read.
-// The rows of a copy of c could then show in it.
+// The rows of a copy of c could then show in it. A pin that waits for Trust is known to be absent, and waits for c.
 func (n *Node) mayHideNext(s *shard, c *pinnedCut) bool {
 	u := &n.upkeep.unread
 	return u.err != nil && (u.firstEpoch == 0 || u.firstEpoch >= n.session.windowStart || len(n.unplaced(s)) > 0 ||
-		slices.ContainsFunc(n.pinnedSeqs(s), func(seq uint64) bool { return seq > c.seq() && !n.store.Has(s.Shard(), seq) }))
+		!n.store.CopiesAfterTrust(s.Shard()) && slices.ContainsFunc(n.pinnedSeqs(s), func(seq uint64) bool { return seq > c.seq() && !n.store.Has(s.Shard(), seq) }))
 }
 
 // unreadPins returns the past cuts that are pinned of a shard which may only look absent.

@@ -18,7 +18,7 @@ import (
 // no such row. So each old row is stored in one record with whatever keeps the next version as it is.
 
 // ErrFolding means that a Backfill or a Rebuild must be repeated shortly.
-var ErrFolding = errors.New("a fold that began earlier may leave out rows of that version")
+var ErrFolding = errors.New("that version must wait for folds")
 
 // A filling is the target of an unfinished Backfill. Folds keep its rows, and those of the next version.
 type filling struct {
@@ -33,6 +33,10 @@ type filling struct {
 // Like a Rebuild it leaves every other version that is not pruned as it was, however it ends.
 func (s *Store) Backfill(to *Version) (*Rebuild, error) {
 	r := &Rebuild{store: s, to: to, known: map[uint32]totals{}, rotten: map[uint32]bool{}, badValue: true}
+	var set *rows.Set
+	if s.viewHistory(to.shard, func(h *history) { set = h.set }); set != nil && s.hidesOnlyRows() && !s.Has(to.shard, to.Seq()) && !set.Outrank() {
+		return nil, to.errorf("%w", ErrFolding)
+	}
 	settled := false
 	s.withHistory(to.shard, func(h *history) {
 		i, found := h.search(to.Seq())

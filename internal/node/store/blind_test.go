@@ -97,6 +97,36 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 	}
 }
 
+// The same, where the start could not read a record that batch 2 deletes.
+func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
+	for _, hidden := range []string{rows.TableSuffix, rows.LogSuffix} {
+		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+		s := d.open(t)
+		seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
+		if hidden == rows.TableSuffix {
+			tidy(t, s)
+		}
+		pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 12, nil))
+		d.fail(syscall.EIO, filesOf(t, d, hidden)...)
+		s = d.open(t)
+		repairTo(t, s, source, seal(t, source, pinned, puts(20, 22, nil)))
+		s.Pin(0, []uint64{2})
+		s.Prune(0, 3, nil)
+		err := copyVersion(s, s.Backfill, source, pinned)
+		if errors.Is(err, ErrFolding) && s.CopiesAfterTrust(0) {
+			s.Trust(0)
+			tidy(t, s)
+			err = copyVersion(s, s.Backfill, source, pinned)
+		}
+		check(t, err)
+		d.bad = nil
+		s = d.open(t)
+		if err := errors.Join(s.Check(0, 2), s.Check(0, 3)); err != nil {
+			t.Errorf("%s: %v", hidden, err)
+		}
+	}
+}
+
 // A repair to batch 2 is cut short, the next start cannot read what it stored, and batch 3 undoes that.
 func TestRowsOfARepairThatWasCutShortStayOutOfALaterVersion(t *testing.T) {
 	first, second := []byte("first"), []byte("second")

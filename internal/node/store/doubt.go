@@ -35,6 +35,15 @@ func (s *Store) Continues(shard uint32) bool {
 	return set != nil && set.Doubted()
 }
 
+// hidesOnlyRows reports whether Open could not read some rows, but knows all the versions that it has.
+func (s *Store) hidesOnlyRows() bool {
+	return s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) && !s.dir.UnreadIn(stepsSuffix)
+}
+
+// CopiesAfterTrust reports whether the Backfill of a version that a shard has skipped waits for Trust.
+// Unread rows could show in that version, and nothing but folds can end them for it alone.
+func (s *Store) CopiesAfterTrust(shard uint32) bool { return s.hidesOnlyRows() && s.Continues(shard) }
+
 // Trust says that a shard has all its kept versions without what Open could not read.
 func (s *Store) Trust(shard uint32) {
 	var set *rows.Set

@@ -1,6 +1,8 @@
 package sim_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
@@ -31,4 +33,36 @@ func TestAnOldPinDoesNotOutrankAStoreThatCannotBeRead(t *testing.T) {
 	c.heal()
 	c.serves(last, c.keyAt(c.epoch(), w.Key))
 	c.finish()
+}
+
+// The node has missed the pinned cut, and its copy must neither wait for the bad sector nor go bad when that reads again.
+func TestASkippedPinIsCopiedBesideABadSector(t *testing.T) {
+	t.Parallel()
+	for _, part := range []string{".table", ".rows"} {
+		t.Run(part, func(t *testing.T) {
+			t.Parallel()
+			f := newFragile(t, *firstSeed)
+			p := f.nodes[2]
+			f.putSome()
+			p.stop()
+			f.startWriting(f.interval / 20)
+			f.seals(3)
+			pinned := f.epoch()
+			f.pin(pinned)
+			f.seals(8)
+			f.writeGap = 0
+			bad := slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool { return !strings.HasSuffix(path, part) })
+			f.failCalls([]*process{p}, lapses[0], bad[0], 100)
+			p.resume()
+			for _, s := range f.epochs[pinned].shards {
+				f.await("the pin's copy", func() bool {
+					f.Run(f.interval)
+					return f.ask(p, f.recount(pinned, s)) == nil
+				})
+			}
+			f.heal()
+			f.unharmedStoresAreWhole()
+			f.losesNothing()
+		})
+	}
 }

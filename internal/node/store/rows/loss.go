@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/disk"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -190,12 +191,15 @@ type doubt struct {
 	// stay. The log's lock guards them.
 	unreadTables   []unreadTable
 	doubtedThrough uint32
+	// unreadEnd is past all that such a start found, and before all that is logged since.
+	unreadEnd seglog.Position
 }
 
 // beginDoubt keeps every Set from being folded, since any may have rows in what Open could not read.
 func (db *DB) beginDoubt() {
+	db.unreadEnd = db.log.End() - 1
 	for _, s := range db.sets {
-		s.doubted = true
+		s.Doubt()
 	}
 	db.doubtedThrough = db.log.Last().Segment()
 	db.patientUntil.Store(int64(db.options.Now() + Lasting))
@@ -208,7 +212,7 @@ func (db *DB) AwaitPast() { db.pastUntil.Store(int64(db.options.Now() + 3*foldRe
 func (s *Set) Doubt() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.doubted = true
+	s.doubted, s.unreadEnd = true, s.db.unreadEnd
 }
 
 // Doubted reports whether the Set may have rows in what Open could not read.

@@ -53,3 +53,15 @@ func (s *Set) takeRetraction(after uint64, at seglog.Position) {
 	// The record must stay until every part is folded past those rows, as a Void does. One of batch 0 deletes nothing.
 	s.addVoid(Void{at: at})
 }
+
+// Outrank reports whether folds have replaced every table since a start that could not read everything, so
+// that no unread row of the Set can come back. If not, it asks for those folds, which wait for Trust.
+func (s *Set) Outrank() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.unreadEnd == 0 {
+		return true
+	}
+	s.logged = max(s.logged, s.unreadEnd+1)
+	return !s.hasten(Void{at: s.unreadEnd})
+}

@@ -33,6 +33,8 @@ type Set struct {
 	floor  uint64
 	// doubted says that a start could not read everything, and that the Set may have rows in what it missed.
 	doubted bool
+	// unreadEnd, unless zero, is past those rows in the log.
+	unreadEnd seglog.Position
 	// retracted says that Retract has succeeded since that start.
 	retracted atomic.Bool
 }
