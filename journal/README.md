@@ -3,11 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (26)
+## Bugs: open (24)
 
 ### Lost data
 
-- [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
+- [A pin that is copied beside unread rows and unread steps can go bad when they come back](bugs/skipped-pin-beside-unread-steps.md)
 
 ### Wrong answer
 
@@ -42,8 +42,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
-- [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
-- [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [While the sealers wait for a node after a full stop, `status` exits with 4 and names nobody](bugs/status-is-refused-after-full-stop.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
@@ -60,7 +58,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (329)
+## Bugs: fixed (332)
 
 ### Lost data
 
@@ -111,6 +109,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
+- [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
 
@@ -369,6 +368,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
+- [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
+- [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)

@@ -24,7 +24,7 @@ The copy of a pin that the node had skipped made the same mistake. It now fails 
 - Searching for the stale rows once the digest fails: pages merge and folds mix the rows, so there is no exact rule.
 - A `Void` for a pin: later versions rest on older rows, and a fold may merge the pin's rows into an older pin's before the `Void` is logged.
 
-[Two narrow cases](unread-rows-beyond-the-last-step.md) after a start with unread bytes are open.
+[Two narrow cases](unread-rows-beyond-the-last-step.md) after a start with unread bytes have a fix of their own.
 
 **Cost.** The log of rows has a new kind of record. A repair copies the whole of a blind page, and after a start with unread rows it reads the shard once more.
 Each read of a page tests an empty list.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // The store has batch 2 and is repaired to batch 3, which undoes a part of that.
@@ -99,15 +100,21 @@ func TestAPastVersionIsNotCopiedBesideRowsThatMayComeBack(t *testing.T) {
 
 // The same, where the start could not read a record that batch 2 deletes.
 func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
-	for _, hidden := range []string{rows.TableSuffix, rows.LogSuffix} {
+	for _, hidden := range [][]string{{rows.TableSuffix}, {rows.LogSuffix}, {rows.LogSuffix, stepsSuffix}} {
 		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
 		s := d.open(t)
 		seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
-		if hidden == rows.TableSuffix {
+		if hidden[0] == rows.TableSuffix {
 			tidy(t, s)
 		}
 		pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), puts(10, 12, nil))
-		d.fail(syscall.EIO, filesOf(t, d, hidden)...)
+		paths := filesOf(t, d, hidden[0])
+		if len(hidden) > 1 {
+			s = d.open(t)
+			seal(t, s, s.Empty(1, nil, nil), nil)
+			paths = append(paths, slices.Max(filesOf(t, d, hidden[1]))) // It has only the other shard's step.
+		}
+		d.fail(syscall.EIO, paths...)
 		s = d.open(t)
 		repairTo(t, s, source, seal(t, source, pinned, puts(20, 22, nil)))
 		s.Pin(0, []uint64{2})
@@ -121,7 +128,9 @@ func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
 		check(t, err)
 		d.bad = nil
 		s = d.open(t)
-		if err := errors.Join(s.Check(0, 2), s.Check(0, 3)); err != nil {
+		if check(t, s.Check(0, 3)); len(hidden) > 1 {
+			known.Bug(t, "skipped-pin-beside-unread-steps", s.Check(0, 2))
+		} else if err := s.Check(0, 2); err != nil {
 			t.Errorf("%s: %v", hidden, err)
 		}
 	}
