@@ -41,7 +41,7 @@ func (s *Store) hidesOnlyRows() bool {
 }
 
 // CopiesAfterTrust reports whether the Backfill of a version that a shard has skipped waits for Trust.
-// Unread rows could show in that version, and nothing but folds can end them for it alone.
+// Unread rows could show in that version, and nothing but folds can end them for it alone. It never waits for the disk.
 func (s *Store) CopiesAfterTrust(shard uint32) bool { return s.hidesOnlyRows() && s.Continues(shard) }
 
 // Trust says that a shard has all its kept versions without what Open could not read.
