@@ -1,5 +1,5 @@
 # One damaged `deputy.pem` fails every renewal, and `join` then retires a healthy sealer for one that cannot start
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -10,4 +10,10 @@ Found by: an independent tester of the operator's tools
 **Cause.** `openSealer` (`app/daemon/roles.go`) and `certify` (`sealer/admin/join.go`) never check the deputy against the authority. `visit` (`app/operator/operator.go`) takes the first sealer's
 answer, and `Renew` asks no other when that proves bad. `Admit` (`app/registry/join.go`) stores the certificate unchecked, and a new sealer also inherits the damaged file. A file that does not parse at all is harmless, since the next sealer is then asked.
 
-**Test.** The tester's script, among the known issues.
+**Fix.** `pki.ParseDeputy` certifies a trial key and checks the result against the authority. A sealer does that before it uses an invitation and before it certifies. If it fails, the sealer answers
+`Unavailable`, so the visitor asks the next, and no newcomer inherits the file. It also logs an error at its start. A sealer whose file is missing or unreadable now starts in the same way, and one
+whose clock is far out no longer uses an invitation that it cannot finish.
+
+**Cost.** The file is not fetched from another sealer, which would take a new message that carries a private key. The others do the work until it is copied or the sealer is replaced.
+
+**Test.** `TestASealerWithADamagedDeputyLeavesCertificatesToOthers` changes each byte of the certificate in turn. The tester's script renews and joins.

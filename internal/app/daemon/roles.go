@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/app/registry"
 	"github.com/shardroot/shardroot/internal/app/webui"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/node"
 	"github.com/shardroot/shardroot/internal/node/api"
 	"github.com/shardroot/shardroot/internal/node/reads"
@@ -94,8 +95,11 @@ func (p *process) openSealer(ctx context.Context) (machine.Machine, http.Handler
 		return nil, nil, err
 	}
 	deputy, err := userfile.ReadText(p.Path(registry.DeputyFile))
+	if err == nil {
+		_, err = pki.ParseDeputy([]byte(p.Authority), deputy)
+	}
 	if err != nil {
-		return nil, nil, err
+		p.Log.Error("leaving certificates to the other sealers; copy this file from one of them, and restart", "file", p.Path(registry.DeputyFile), "err", err)
 	}
 	desk := &admin.Desk{Log: p.Log, Welcome: wire.Welcome{Settings: p.Settings, ManifestHash: p.ManifestHash, Authority: []byte(p.Authority), Issuer: deputy}}
 	disk := newTimedDisk(vfs.Default, p.Path(registry.DataDir))

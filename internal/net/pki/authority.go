@@ -12,6 +12,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/format/wire"
 )
 
 const (
@@ -81,6 +83,22 @@ func ParseAuthority(data []byte) (*Authority, error) {
 		return nil, errors.New("pki: the certificate is not an authority's")
 	}
 	return &Authority{pair.Leaf, pair.PrivateKey}, nil
+}
+
+// ParseDeputy is ParseAuthority for a deputy, and fails unless what it certifies is good under the authority's certificate.
+func ParseDeputy(authority, data []byte) (*Authority, error) {
+	deputy, err := ParseAuthority(data)
+	if err != nil {
+		return nil, err
+	}
+	trial, err := deputy.Issue(PeerIdentity(wire.Node(1)), DefaultLifetime)
+	if err == nil {
+		_, err = NewCredential(authority, trial.PEM())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return deputy, nil
 }
 
 // Certificate returns the authority's public certificate in PEM.

@@ -64,6 +64,10 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 
 // use commits the first use of an invitation, which is for seat unless that is zero.
 func (d *Desk) use(ctx context.Context, seat wire.Peer, join *wire.Join, lost bool) (state *ledger.State, _ *ledger.Invitation, err error) {
+	// Nobody is retired for a newcomer that may get no certificate.
+	if _, err := d.deputy(); err != nil {
+		return nil, nil, err
+	}
 	if seat != 0 {
 		state, err = d.replace(ctx, wire.Amendment{Join: join}, seat, lost)
 	} else {
@@ -97,10 +101,7 @@ func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 	if info.Key != fingerprint {
 		return info, nil, wire.Failf(wire.Denied, "%v is not known by that key", p)
 	}
-	if out := d.Sealer.ClockError().Abs(); out > maxClockError {
-		return info, nil, wire.Failf(wire.Unavailable, "this sealer's clock is %v out", out.Round(time.Minute))
-	}
-	deputy, err := pki.ParseAuthority(d.Welcome.Issuer)
+	deputy, err := d.deputy()
 	if err != nil {
 		return info, nil, err
 	}
@@ -110,4 +111,16 @@ func (d *Desk) certify(state *ledger.State, p wire.Peer, key crypto.PublicKey, f
 	}
 	certificate, err := deputy.Certify(pki.PeerIdentity(p), key, pki.DefaultLifetime, host)
 	return info, certificate, err
+}
+
+// deputy returns the key with which this sealer certifies, or a failure that sends the visitor on to another.
+func (d *Desk) deputy() (*pki.Authority, error) {
+	if out := d.Sealer.ClockError().Abs(); out > maxClockError {
+		return nil, wire.Failf(wire.Unavailable, "this sealer's clock is %v out", out.Round(time.Minute))
+	}
+	deputy, err := pki.ParseDeputy(d.Welcome.Authority, d.Welcome.Issuer)
+	if err != nil {
+		return nil, wire.Failf(wire.Unavailable, "this sealer's deputy.pem is damaged: %v", err)
+	}
+	return deputy, nil
 }
