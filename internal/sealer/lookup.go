@@ -29,6 +29,9 @@ type public struct {
 	// informed is set on a leader that has had time to hear every node.
 	informed bool
 	silent   []wire.Peer // sealers that say nothing or lag, if informed
+	// An informed leader has these during its roll call.
+	awaited   []wire.Peer
+	answering map[wire.Peer]bool
 
 	clockError time.Duration
 }
@@ -52,7 +55,9 @@ func (s *Sealer) publish() {
 		p.archivedEnd = s.archived.Epoch + 1
 	}
 	if p.informed = s.term != 0 && s.env.Now()-s.ledSince > s.interval(); p.informed {
-		p.silent = s.idleSealers()
+		if p.silent = s.idleSealers(); !s.vouched {
+			p.awaited, p.answering = s.awaited, s.answering()
+		}
 	}
 	s.public.Store(p)
 }
@@ -109,7 +114,9 @@ func (s *Sealer) Ask(to wire.Peer, request wire.Message) (wire.Message, error) {
 // Answer implements machine.Machine.
 func (s *Sealer) Answer(from wire.Peer, request wire.Message) (wire.Message, error) {
 	p := s.public.Load()
-	if p.shown == nil {
+	if _, ok := request.(*wire.StatusRequest); ok {
+		return s.answerStatus(p, from)
+	} else if p.shown == nil {
 		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
 	}
 	reply, err := s.answer(p, from, request)
@@ -146,8 +153,6 @@ func (s *Sealer) answer(p *public, from wire.Peer, request wire.Message) (wire.M
 		return s.answerTile(p, r)
 	case *wire.MapRequest:
 		return s.answerMap(p.state, r.Since), nil
-	case *wire.StatusRequest:
-		return s.answerStatus(p, from)
 	}
 	if !from.IsSealer() {
 		return nil, wire.Failf(wire.Denied, "a node may not send a %T to a sealer", request)
@@ -284,11 +289,15 @@ func (s *Sealer) answerMap(state *ledger.State, since uint64) wire.Message {
 
 func (s *Sealer) answerStatus(p *public, from wire.Peer) (wire.Message, error) {
 	switch {
-	case p.informed:
+	case p.shown == nil && len(p.awaited) > 0:
+		return nil, wire.Failf(wire.Unavailable, "%v leads, and shows no root until it has heard from %v", s.Self, wire.Names(p.awaited))
+	case p.shown == nil && (p.leader == 0 || p.leader == s.Self):
+		return nil, wire.Failf(wire.Unavailable, "%v is starting", s.Self)
+	case p.informed && p.shown != nil:
 		nodes, _ := s.health.Nodes(p.state)
 		status := &wire.Status{
 			Nodes: nodes,
-			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: s.missing(p),
+			Epoch: p.shown.state.Epoch, Leader: s.Self, Down: slices.DeleteFunc(s.missing(p), func(n wire.Peer) bool { return p.answering[n] }),
 			Shards: s.health.Shards(p.state), SpareShards: uint32(s.Settings.Scaling.Spare(len(p.state.Shards), len(p.state.Spare))),
 			Faulty: p.state.Faults, Unsigned: s.unsignedInForce(p.state),
 		}

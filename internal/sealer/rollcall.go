@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/health"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -20,6 +21,9 @@ import (
 // rollCallLogInterval is how often a leader says that it is waiting for nodes.
 const rollCallLogInterval = 5 * time.Second
 
+// minRollCallSilence allows for a node that is not registered, which speaks only once a second.
+const minRollCallSilence = 3 * time.Second
+
 type rollCall struct {
 	// whole is set once this boot has applied an entry that followed a roll call.
 	// Whatever its disk had forgotten, it then has again.
@@ -30,6 +34,8 @@ type rollCall struct {
 	calledAt time.Duration
 	// heard has what each node has said since.
 	heard map[wire.Peer]voice
+	// awaited are the nodes for which this sealer last waited as the leader.
+	awaited []wire.Peer
 	// vouched is set once the log is known to have every epoch that was shown.
 	vouched       bool
 	rollCallLogAt time.Duration
@@ -39,6 +45,7 @@ type rollCall struct {
 type voice struct {
 	kept  uint64 // the epoch of its newest root
 	first bool   // it had never run before, and no sealer had registered it
+	at    time.Duration
 }
 
 // watchBoots begins a new roll call if some sealer has started, this one included.
@@ -51,7 +58,7 @@ func (s *Sealer) watchBoots() {
 	s.whole = s.whole && s.boots[seat] == s.group.Boots()[seat]
 	now := s.env.Now()
 	s.boots, s.calledAt, s.heard, s.vouched = s.group.Boots(), now, map[wire.Peer]voice{}, false
-	s.checkInAt, s.rollCallLogAt = now, now+rollCallLogInterval
+	s.checkInAt, s.rollCallLogAt, s.awaited = now, now+rollCallLogInterval, nil
 	for i := range s.outbox.messages {
 		s.outbox.messages[i].Kept = wire.NoEpoch // The node may have had newer roots since.
 	}
@@ -97,8 +104,21 @@ func (s *Sealer) settled(epoch uint64) bool {
 
 func (s *Sealer) hearKept(m *wire.Relayed) {
 	if !s.vouched && s.heard != nil && m.Kept != wire.NoEpoch {
-		s.heard[m.Node] = voice{max(s.heard[m.Node].kept, m.Kept), m.Hello != nil && m.Hello.First}
+		s.heard[m.Node] = voice{max(s.heard[m.Node].kept, m.Kept), m.Hello != nil && m.Hello.First, s.env.Now()}
 	}
+}
+
+// answering returns who is up during a roll call. Until that ends, a node that has restarted
+// cannot register and report, and a sealer tells no epoch.
+func (s *Sealer) answering() map[wire.Peer]bool {
+	up, silent := map[wire.Peer]bool{}, s.group.Silent()
+	for _, p := range s.others {
+		up[p] = !slices.Contains(silent, p)
+	}
+	for p, v := range s.heard {
+		up[p] = s.env.Now()-v.at <= max(health.Silence(s.interval()), minRollCallSilence)
+	}
+	return up
 }
 
 // callRoll reports whether the leader may add to the log.
@@ -183,7 +203,7 @@ func (s *Sealer) nodesVouch() bool {
 		s.sealAt = max(s.sealAt, now+min(s.interval(), minWitnessWait))
 		return true
 	}
-	if now >= s.rollCallLogAt {
+	if s.awaited = awaited; now >= s.rollCallLogAt {
 		s.rollCallLogAt = now + rollCallLogInterval
 		s.env.Log().Warn("waiting for nodes to show their newest roots; start them, or name any that are gone for good with --lost", "silent", wire.Names(awaited))
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/sealer"
@@ -134,4 +135,25 @@ func TestRestartOfOneSealerWaitsForNoNodes(t *testing.T) {
 		p.start()
 		w.seals(2)
 	}
+}
+
+func TestStatusDuringARollCallNamesOnlyTheSilent(t *testing.T) {
+	w := running(t, 3)
+	w.coldStart(w.copyDisks())
+	for _, n := range w.nodes[1:] {
+		n.start()
+	}
+	wantDown := func(want ...wire.Peer) {
+		t.Helper()
+		w.stalls()
+		w.run(10 * time.Second)
+		if down := ask[*wire.Status](w.leader(), &wire.StatusRequest{}).Down; !slices.Equal(down, want) {
+			t.Errorf("down = %v, want %v", down, want)
+		}
+	}
+	wantDown(w.nodes[0].id)
+	w.nodes[1].down = true
+	follower := w.followers()[0]
+	follower.kill()
+	wantDown(w.nodes[0].id, w.nodes[1].id, follower.ID)
 }

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -229,6 +230,8 @@ func TestALeaderNamesTheNodesThatItsRollCallMisses(t *testing.T) {
 	w.stalls()
 	if _, err := w.leader().Answer(0, &wire.StatusRequest{}); err == nil {
 		t.Fatal("the leader shows a root")
+	} else if !strings.Contains(err.Error(), missing.String()) {
+		t.Errorf("the refusal %q does not name %v", err, missing)
 	}
 	if down := w.leader().Missing(); !slices.Contains(down, missing) {
 		t.Errorf("down = %v, want %v among them", down, missing)

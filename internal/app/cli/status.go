@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/net/pki"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // maxNamesShown bounds the processes and shards that status names as down, for people.
@@ -32,27 +34,38 @@ func statusCommand(a *app) *cobra.Command {
 				return err
 			}
 			defer c.Close()
+			// Nodes that have had no root since they started refuse this, and still pass on the leader's view.
 			signed, err := c.Root(cmd.Context())
-			if err != nil {
+			if exit, ok := errors.AsType[*exitError](clientError(err)); err != nil && (!ok || exit.code != exitRefused) {
 				return clientError(err)
 			}
-			age := time.Since(signed.Time).Round(time.Millisecond)
 			status, err := c.Status(cmd.Context())
-			if err != nil {
-				return fmt.Errorf("the latest root is of epoch %d and %v old, but no sealer reports the cluster's health: %w", signed.Epoch, age, err)
+			if err != nil && signed == nil {
+				return fmt.Errorf("no node gives a root, and no sealer reports the cluster's health: %w", err)
+			} else if err != nil {
+				return fmt.Errorf("the latest root is of epoch %d and %v old, but no sealer reports the cluster's health: %w", signed.Epoch, ageOf(signed), err)
 			}
-			status.Epoch = signed.Epoch
 			object := struct {
 				*client.Status
-				Root        string `json:"root"`
-				RootAgeMs   int64  `json:"root_age_ms"`
+				Root        string `json:"root,omitempty"`
+				RootAgeMs   *int64 `json:"root_age_ms,omitempty"`
 				Fingerprint string `json:"key_fingerprint"`
-			}{status, signed.Root.String(), age.Milliseconds(), c.Verifier().Key().Fingerprint()}
-			return a.print(object, "epoch    %d, sealed %v ago\nroot     %v\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
-				signed.Epoch, age, signed.Root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
+			}{Status: status, Fingerprint: c.Verifier().Key().Fingerprint()}
+			root := ", says the leader\nroot     no node gives one"
+			if signed != nil {
+				age := ageOf(signed)
+				status.Epoch, object.Root, object.RootAgeMs = signed.Epoch, signed.Root.String(), new(age.Milliseconds())
+				root = fmt.Sprintf(", sealed %v ago\nroot     %v", age, signed.Root)
+			}
+			return a.print(object, "epoch    %d%s\nkey      %s\nsealers  %s; %s leads\nnodes    %s\nrecords  %s\nshards   %s%s",
+				status.Epoch, root, object.Fingerprint, describeProcesses(status.Sealers), inline([]byte(status.Leader)),
 				describeProcesses(status.Nodes), describeRecords(status), describeShards(status), a.describeDown(status.Down)+describePins(status.Pins)+a.describeTrust(status))
 		},
 	}
+}
+
+func ageOf(root *verify.SignedRoot) time.Duration {
+	return time.Since(root.Time).Round(time.Millisecond)
 }
 
 func describeProcesses(all []client.Process) string {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -60,6 +61,29 @@ func TestStatusCountsEveryShardOrSaysThatItCannot(t *testing.T) {
 	loseWithTheSealer(holders[2])
 	c.awaitStatus(t, func(s *client.Status) bool { return s.ShardsUncounted > 0 })
 	c.awaitPrinted(t, "records  at least ")
+}
+
+// No node has a root to give until the sealers have heard from all.
+func TestStatusNamesTheNodeThatAFullStartWaitsFor(t *testing.T) {
+	t.Parallel()
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = 4 })
+	seal(t, c.Client, 0, 10)
+	all := slices.Concat(c.Sealers, c.Nodes)
+	for _, p := range all {
+		p.Kill()
+	}
+	for _, p := range all[:len(all)-1] {
+		Check(t, p.Start())
+	}
+	Eventually(t, func() error {
+		out := c.Run(t, "", "status")
+		// The sealers may have died with a last root that no node has, and then show none.
+		if out.Code == 1 && strings.Contains(out.Stderr, "until it has heard from node-4") ||
+			out.Code == 0 && strings.Contains(out.Stdout, "3 of 3 up;") && strings.Contains(out.Stdout, "3 of 4 up (down: node-4)") {
+			return nil
+		}
+		return fmt.Errorf("status exited with %d after\n%s%s", out.Code, out.Stdout, out.Stderr)
+	})
 }
 
 // The recorded address is one where nothing listens. The node still dials its peers.
