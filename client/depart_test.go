@@ -22,7 +22,7 @@ import (
 func TestAWriteThatWasSignedAndNeverLeftCannotLandTwiceOrAfterARefusal(t *testing.T) {
 	c := &Client{options: Options{WritePatience: time.Hour}}
 	c.router.current.Store(&table{routes: []route{{history: new(history)}}})
-	c.router.refreshing.Store(true) // There is no node to ask for a map.
+	c.router.failover.busy.Store(true) // There is no node to ask for a map.
 	w := &writer{client: c, signer: signingtest.Signer(t, signingtest.All), room: semaphore.NewWeighted(0), lanes: map[string]*lane{}, running: true}
 	first, second := &pending{from: new(submission), startedAt: now()}, &pending{from: new(submission), startedAt: now()}
 	for i, p := range []*pending{first, second} {

@@ -65,6 +65,7 @@ type faults struct {
 	history *history      // served in place of the true one
 	doctor  func(*httpwire.Answer)
 	credit  uint64 // of its streams, unless zero
+	toldMap uint64 // the version of the map that its streams name
 	// intercept, unless nil, sees each read first, outside the lock. It may return a refusal.
 	intercept func(*http.Request) *httpwire.Error
 	// noChanges refuses all proofs of changes and diffs.

@@ -23,7 +23,7 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 	var runs []httpwire.Run
 	for number := uint64(0); ; number++ {
 		n.mu.Lock()
-		progress := httpwire.Progress{Epoch: uint64(len(n.states) - 1), CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
+		progress := httpwire.Progress{Epoch: uint64(len(n.states) - 1), MapVersion: n.faults.toldMap, CreditBytes: cmp.Or(n.faults.credit, 1<<30), Runs: runs}
 		most := n.faults.mostMessageWrites
 		n.mu.Unlock()
 		_, _ = conn.Write(httpwire.AppendFrame(nil, &progress))

@@ -92,6 +92,11 @@ func (v *verdict) decides() bool {
 	return v.outcome == Sealed || v.outcome == Superseded || v.outcome == Refused && v.reason == ConditionFailed
 }
 
+// mayHaveMoved reports whether the last attempt failed as it does at a primary that has been replaced.
+func (p *pending) mayHaveMoved() bool {
+	return p.last.reason == Unreachable || p.last.reason == NoQuorum || p.last.reason == reasonOf(wire.NotPrimary)
+}
+
 // record notes how an attempt ended, and reports whether to make another.
 func (p *pending) record(v verdict, patience time.Duration) (retry bool) {
 	p.last = v

@@ -127,9 +127,16 @@ type router struct {
 	swap  sync.RWMutex
 	byKey *keyFloors // nil until a shard is mirrored
 
-	refreshing  atomic.Bool
-	refreshedAt atomic.Int64
-	doubtedAt   atomic.Int64
+	// Asking a shard's backups has a turn of its own. A primary that is cut off may keep
+	// telling of a map that it cannot give, and would take every turn.
+	refresh, failover refresher
+	doubtedAt         atomic.Int64
+}
+
+// A refresher fetches the map once at a time.
+type refresher struct {
+	busy    atomic.Bool
+	endedAt atomic.Int64
 }
 
 // witness records that this client has read key at epoch, or with whole any of its shard's keys.
@@ -327,15 +334,16 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 }
 
 // refreshRoutes brings the table up to date in the background, unless that is being done or has just been.
-func (c *Client) refreshRoutes(first ...*node) {
-	r := &c.router
-	if now()-time.Duration(r.refreshedAt.Load()) < minRefreshGap || !r.refreshing.CompareAndSwap(false, true) {
+func (c *Client) refreshRoutes(first ...*node) { c.router.refresh.start(c, first) }
+
+func (r *refresher) start(c *Client, first []*node) {
+	if now()-time.Duration(r.endedAt.Load()) < minRefreshGap || !r.busy.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
-		defer r.refreshing.Store(false)
+		defer r.busy.Store(false)
 		_ = c.loadRoutes(c.life, false, first...) // Whoever needs the map asks again.
-		r.refreshedAt.Store(int64(now()))
+		r.endedAt.Store(int64(now()))
 	}()
 }
 

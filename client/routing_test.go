@@ -67,6 +67,25 @@ func TestAFalseMapKeepsNoWriteFromItsPrimary(t *testing.T) {
 	}
 }
 
+func TestAWriteLeavesAPrimaryThatIsCutOffFromItsPeers(t *testing.T) {
+	for name, toldMap := range map[string]uint64{"it knows of no newer map": 0, "it tells of one that it lacks": 2} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFake(t, nil)
+			f.config.Seeds = f.config.Seeds[:1] // So only the backups can tell of the failover.
+			old, cutOff := f.shards, script(answer(wire.Refused, wire.NoQuorum))
+			cutOff.toldMap, cutOff.lieOfMap = toldMap, func(m *wire.Map) { *m = old }
+			f.nodes[0].set(cutOff)
+			f.place([]wire.Peer{2, 1, 3}, "g", "p")
+			// That is too short a time for the map itself to come into doubt.
+			c := f.client(client.Options{WritePatience: 4 * time.Second})
+			if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Sealed {
+				t.Errorf("got %+v, want sealed", got)
+			}
+		})
+	}
+}
+
 func TestOneNodeDoesNotChooseAReadsError(t *testing.T) {
 	f := newFake(t, fruit)
 	lie, refusal := lies(f)["changed value"], faults{refuse: httpwire.OutsideWindow}

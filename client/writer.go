@@ -201,22 +201,19 @@ func (w *writer) settle(writes []*pending) {
 	if len(again) == 0 {
 		return
 	}
-	if p := again[0]; p.last.reason == Unreachable || p.last.reason == reasonOf(wire.NotPrimary) {
-		w.client.refreshRoutes(w.backups(p.Key)...)
+	if i := slices.IndexFunc(again, (*pending).mayHaveMoved); i >= 0 {
+		w.askBackups(again[i].Key)
 	}
 	w.retryLater(again, attempts)
 }
 
-// backups returns the holders of key other than its primary. They are the
+// askBackups fetches the map from the holders of key other than its primary. They are the
 // first to learn who succeeds it.
-func (w *writer) backups(key []byte) []*node {
+func (w *writer) askBackups(key []byte) {
 	holders := w.client.router.current.Load().find(key).holders
-	if len(holders) == 0 {
-		return nil
-	}
-	others := slices.Clone(holders[1:])
+	others := slices.Clone(holders[min(1, len(holders)):])
 	shuffle(others)
-	return others
+	w.client.router.failover.start(w.client, others)
 }
 
 // run makes steps until no write is under way.
@@ -299,7 +296,7 @@ func (w *writer) watch() {
 		w.client.doubtRoutes()
 	}
 	if ask {
-		w.client.refreshRoutes(w.backups(oldest.lo)...)
+		w.askBackups(oldest.lo)
 	}
 }
 

@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (22)
+## Bugs: open (21)
 
 ### Lost data
 
@@ -39,7 +39,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
@@ -56,7 +55,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (334)
+## Bugs: fixed (335)
 
 ### Lost data
 
@@ -328,6 +327,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes that were all at their limit of peers never gave a shard to a new node](bugs/planner-stops-at-limit-of-peers.md)
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
+- [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)

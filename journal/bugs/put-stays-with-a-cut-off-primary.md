@@ -1,5 +1,5 @@
 # A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the core
 
@@ -10,6 +10,12 @@ one write made 18 attempts and ended with `no_quorum` after 10 s. So did one `pu
 **Cause.** The node answers `no_quorum` at once. `writer.settle` (`client/writer.go`) asks the backups for the map only after `Unreachable` or `NotPrimary`, and `watch` sees no write that waits for its retry.
 That leaves `doubtRoutes`, after `suspectMapAfter`, 5 s. It asks any seed, which may be the node that is cut off, and then not again for 3 s. The Node.js publisher was not tried.
 
-**A design, not built.** Ask the backups after `NoQuorum` too.
+**Fix.** The backups are asked after `NoQuorum` too. With that alone the script still failed: the node's stream kept naming a version of the map that it could not give,
+and each such frame took the client's one turn to fetch the map. So asking the backups has a turn of its own (`router.failover`).
 
-**Test.** The tester's script, among the known issues. It counts a `put` that fails or takes over 7 s. In the control clients cannot reach the node either.
+**What is left.** After 5 s `doubtRoutes` may still take the older map from the node that is cut off. In a trace that cost the write one more attempt, since the backups are then asked at once.
+Preferring a newer map, or asking last a node that said `no_quorum`, would let a false map choose its successor.
+
+**Test.** `TestAWriteLeavesAPrimaryThatIsCutOffFromItsPeers`, with a case for each cause. The tester's script now passes.
+
+**Cost.** While a shard has no quorum, a client that writes to it asks for changes of the map up to 20 times a second.
