@@ -111,7 +111,7 @@ type ask[T any] struct {
 	anyHolder bool
 	// patient says that the caller has many questions under way, and waits for none.
 	patient bool
-	// sealed says that the epoch asked for exists, so a node that lacks it lags.
+	// sealed says that the epoch asked for exists, or may, so a node that lacks it lags.
 	sealed bool
 	// blameless says that a slow or bad answer may be the question's fault.
 	blameless bool

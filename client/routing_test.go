@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -194,5 +195,20 @@ func TestReadersBehindAFrontFirstAskAlike(t *testing.T) {
 	f.setAll(faults{lag: 1})
 	if _, err := readers[0].Get(t.Context(), []byte("kiwi")); !errors.Is(err, client.ErrStale) {
 		t.Errorf("from a front that lags: got %v, want ErrStale", err)
+	}
+}
+
+func TestAFrontThatGivesAWholeRoundToACutOffNodeIsAskedAgain(t *testing.T) {
+	f := newFake(t, fruit)
+	f.config.Front = f.nodes[0].reads.URL
+	var asked atomic.Int64
+	f.nodes[0].set(faults{intercept: func(r *http.Request) *httpwire.Error {
+		if r.URL.Query().Has("epoch") && asked.Add(1) <= 3 {
+			return httpwire.Errorf(httpwire.FutureEpoch, "not yet")
+		}
+		return nil
+	}})
+	if _, err := f.client(client.Options{}).Get(t.Context(), []byte("apple"), client.AtEpoch(1)); err != nil {
+		t.Error(err)
 	}
 }

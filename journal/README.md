@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (21)
+## Bugs: open (20)
 
 ### Lost data
 
@@ -35,7 +35,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Broken promise
 
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
-- [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
@@ -55,7 +54,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (335)
+## Bugs: fixed (336)
 
 ### Lost data
 
@@ -269,6 +268,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more](bugs/fitting-shard-is-called-too-large.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
 - [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
+- [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)

@@ -10,6 +10,8 @@ const MAX_SUSPECTS = 256;
 
 /** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
 const PASSING = ["recovering", "overloaded"];
+/** Behind a front, all attempts of a round may reach one node that is cut off. */
+const PASSING_AT_FRONT = [...PASSING, "future_epoch"];
 const MAX_ROUNDS = 6;
 const FIRST_PAUSE_MS = 100;
 /** How long a race waits for a seed before it asks the next too. */
@@ -100,7 +102,7 @@ export class Nodes {
         }
       }
       // A round that waited for a timeout has been long enough.
-      const passing = failures.some(({ error }) => error instanceof RefusedError && PASSING.includes(error.code));
+      const passing = failures.some(({ error }) => error instanceof RefusedError && (this.options.front ? PASSING_AT_FRONT : PASSING).includes(error.code));
       if (!passing || round + 1 === MAX_ROUNDS || performance.now() - beganAt > this.timeoutMs) throw new NoAnswerError(failures);
       await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
     }

@@ -61,6 +61,13 @@ test("a front's caches may answer the first attempt, and no other", async (t) =>
   assert.deepEqual(headers, [undefined, "no-cache"]);
 });
 
+test("a front that gives a whole round to a node that is cut off is asked again", async (t) => {
+  const log = new TestLog().seal(2);
+  let cutOff = 3;
+  const front = await serveFor(t, (url) => (cutOff-- > 0 ? refusal("future_epoch", [], 425) : log.answer(url)));
+  assert.equal((await (await clientOf(log, undefined, { front })).root()).epoch, 1);
+});
+
 test("relays that each have one witness serve together, and stored state needs none", async (t) => {
   const log = new TestLog().seal(3);
   const signedRoot = log.signedRoot();

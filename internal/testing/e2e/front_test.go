@@ -167,3 +167,27 @@ func TestReadsThroughNginx(t *testing.T) {
 		}
 	}
 }
+
+func TestNoNodeGetsAllAttemptsFromNginx(t *testing.T) {
+	t.Parallel()
+	var nodes [3]string
+	for i := range nodes {
+		// Its status tells which node answered.
+		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK + i) }))
+		t.Cleanup(node.Close)
+		nodes[i] = node.URL
+	}
+	front := startNginx(t, nodes).plain + httpwire.PathRoot
+	for others := range 6 {
+		reached := map[int]bool{}
+		for _, query := range []string{"?forward=1", "?forward=1&attempt=1", "?attempt=2&forward=1"} {
+			reached[statusOf(t, front+query)] = true
+			for range others {
+				statusOf(t, front)
+			}
+		}
+		if len(reached) < 2 {
+			t.Errorf("with %d requests of others after each attempt, all got %v", others, reached)
+		}
+	}
+}
