@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (19)
 
 ### Lost data
 
@@ -38,7 +38,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
@@ -54,7 +53,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (336)
+## Bugs: fixed (337)
 
 ### Lost data
 
@@ -350,6 +349,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`revoke --file` on a publisher's old certificate also revoked its renewal, for good, and did not say so](bugs/revoking-old-file-ends-renewal.md)
 - [--save exited with 0 without writing to an open file that has no name, and failed on a mounted file](bugs/save-misses-open-or-mounted-file.md)
 - [A sealer went on after a failed fsync while it mended its old roots](bugs/sealer-outlives-failed-sync-of-a-mend.md)
+- [With two witnesses that take a few seconds, a second relay makes most witnessed reads fail](bugs/second-relay-fails-slow-witnesses.md)
 - [A seed of the simulation did not always replay exactly, once a cache of the read path was full](bugs/seed-did-not-replay.md)
 - [Several `remove` commands at once take all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-at-once.md)
 - [One `remove` after another takes all of a config's seeds, and then no command finds the registry](bugs/seeds-removed-in-a-row.md)

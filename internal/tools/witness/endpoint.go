@@ -29,6 +29,8 @@ const (
 	maxConflicts = 3
 )
 
+var errOvertaken = errors.New("others give it checkpoints first")
+
 // An Endpoint is a witness and where it takes checkpoints.
 type Endpoint struct {
 	verify.Witness
@@ -51,7 +53,8 @@ func ParseEndpoint(key, address string) (Endpoint, error) {
 
 // cosign returns the witness's cosignature of s's checkpoint, checked. known is
 // the size that the witness is thought to have seen last, and is kept up to date.
-func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.PrivateKey, s *verify.SignedRoot, known *uint64) (none verify.Cosignature, err error) {
+// onConflict is called when the witness has seen another, before it is asked again.
+func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.PrivateKey, s *verify.SignedRoot, known *uint64, onConflict func()) (none verify.Cosignature, err error) {
 	key, err := c.Verifier().Key().Follow(s.Successions)
 	if err != nil {
 		return none, err
@@ -60,7 +63,7 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.P
 		var consistency []tlog.Hash
 		if size := s.Checkpoint.Size; *known > size {
 			// Nobody vouches for that size, so the next offer finds it out afresh.
-			err, *known = fmt.Errorf("it has seen a longer log, of size %d", *known), 0
+			err, *known = fmt.Errorf("%w: it has seen a longer log, of size %d", errOvertaken, *known), 0
 			return none, err
 		} else if *known > 0 && *known < size {
 			if consistency, err = c.Consistency(ctx, *known, size); err != nil {
@@ -84,8 +87,9 @@ func (w Endpoint) cosign(ctx context.Context, c *client.Client, signer ed25519.P
 		} else if *known == offered {
 			return none, fmt.Errorf("it has cosigned another log of size %d, so the log has forked", offered)
 		}
+		onConflict()
 	}
-	return none, errors.New("others keep giving it checkpoints first")
+	return none, errOvertaken
 }
 
 func (w Endpoint) post(ctx context.Context, body []byte) (status int, reply []byte, err error) {

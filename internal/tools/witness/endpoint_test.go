@@ -35,7 +35,7 @@ func offerer(t *testing.T, seenSize int) (offer func() error, offers *atomic.Int
 	t.Cleanup(c.Close)
 	var known uint64
 	return func() error {
-		_, err := Endpoint{url: server.URL}.cosign(t.Context(), c, signer, &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: 5}}, &known)
+		_, err := Endpoint{url: server.URL}.cosign(t.Context(), c, signer, &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: 5}}, &known, func() {})
 		return err
 	}, offers
 }

@@ -9,8 +9,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
+	"math/bits"
 	"net/http"
 	"slices"
 	"sync"
@@ -51,7 +53,7 @@ type progress struct {
 	feeds []feed
 	// common is the size of a checkpoint that every witness is to cosign. Slow ones
 	// skip checkpoints, and left to themselves two might never pick the same. It
-	// moves to the newest once every witness that works has reached it.
+	// moves on once every witness that works has reached it.
 	common uint64
 }
 
@@ -60,6 +62,21 @@ type feed struct {
 	keyHash  [4]byte
 	cosigned uint64 // the last size
 	failing  bool
+	// overtaken says that it fails here because it cosigns for another relay.
+	overtaken bool
+}
+
+// choose returns the newest root that will do, or nil. While another relay has one of the witnesses, clients
+// need the same checkpoint from both. Then it takes the size with most factors of two, as that relay does.
+func (p *progress) choose(willDo func(*verify.SignedRoot) bool) (chosen *verify.SignedRoot) {
+	shared := slices.ContainsFunc(p.feeds, func(f feed) bool { return f.overtaken })
+	twos := func(s *verify.SignedRoot) int { return bits.TrailingZeros64(s.Checkpoint.Size) }
+	for _, s := range slices.Backward(p.roots) {
+		if (chosen == nil || shared && twos(s) > twos(chosen)) && willDo(s) {
+			chosen = s
+		}
+	}
+	return chosen
 }
 
 // next returns the checkpoint to offer a witness that has cosigned a given size,
@@ -74,26 +91,23 @@ func (p *progress) next(cosigned uint64) *verify.SignedRoot {
 	return nil
 }
 
-// answer returns the newest root that meets a request, or nil.
+// answer returns a root that meets a request, or nil.
 func (p *progress) answer(asked *httpwire.CosignedRequest) *verify.SignedRoot {
-	for _, s := range slices.Backward(p.roots) {
+	return p.choose(func(s *verify.SignedRoot) bool {
 		lacking := asked.Need
 		for _, c := range s.Cosignatures {
 			if slices.Contains(asked.KeyHashes, c.KeyHash) {
 				lacking--
 			}
 		}
-		if lacking <= 0 && s.Checkpoint.Size >= asked.MinSize {
-			return s
-		}
-	}
-	return nil
+		return lacking <= 0 && s.Checkpoint.Size >= asked.MinSize
+	})
 }
 
-// working returns how many of some witnesses are fed here, and did not fail at their last try.
+// working returns how many of some witnesses are fed here, and at their last try cosigned, if only for another relay.
 func (p *progress) working(keyHashes [][4]byte) (n int) {
 	for _, f := range p.feeds {
-		if !f.failing && slices.Contains(keyHashes, f.keyHash) {
+		if (!f.failing || f.overtaken) && slices.Contains(keyHashes, f.keyHash) {
 			n++
 		}
 	}
@@ -134,14 +148,17 @@ func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 
 func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
 	var cosigned, known uint64 // the sizes that it has cosigned for us, and last saw
+	fail := func(overtaken bool) {
+		r.update(func(p *progress) { p.feeds[index].failing, p.feeds[index].overtaken = true, overtaken })
+	}
 	for {
 		s := r.await(ctx, func(p *progress) *verify.SignedRoot { return p.next(cosigned) })
 		if s == nil {
 			return
 		}
-		cosignature, err := w.cosign(ctx, r.client, r.signer, s, &known)
+		cosignature, err := w.cosign(ctx, r.client, r.signer, s, &known, func() { fail(true) }) // The other witnesses wait for no second try.
 		if err != nil {
-			r.update(func(p *progress) { p.feeds[index].failing = true })
+			fail(errors.Is(err, errOvertaken))
 			r.pause(ctx, "a witness did not cosign", "witness", w.Name(), "size", s.Checkpoint.Size, "error", err)
 			continue
 		}
@@ -150,7 +167,7 @@ func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
 		}
 		cosigned = s.Checkpoint.Size
 		r.update(func(p *progress) {
-			p.feeds[index].cosigned, p.feeds[index].failing = cosigned, false
+			p.feeds[index] = feed{keyHash: w.KeyHash(), cosigned: cosigned}
 			for i, kept := range p.roots {
 				if kept.Checkpoint == s.Checkpoint {
 					p.roots[i] = new(*kept)
@@ -173,8 +190,10 @@ func (r *Relay) update(change func(*progress)) {
 	p := &r.state
 	p.roots, p.feeds = slices.Clone(p.roots), slices.Clone(p.feeds)
 	change(p)
-	if len(p.roots) > 0 && !slices.ContainsFunc(p.feeds, func(f feed) bool { return !f.failing && f.cosigned < p.common }) {
-		p.common = p.roots[len(p.roots)-1].Checkpoint.Size
+	if !slices.ContainsFunc(p.feeds, func(f feed) bool { return !f.failing && f.cosigned < p.common }) {
+		if s := p.choose(func(s *verify.SignedRoot) bool { return s.Checkpoint.Size > p.common }); s != nil {
+			p.common = s.Checkpoint.Size
+		}
 	}
 	close(r.changed)
 	r.changed = make(chan struct{})
