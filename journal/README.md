@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (19)
+## Bugs: open (20)
 
 ### Lost data
 
@@ -37,6 +37,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
+- [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
 - [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
