@@ -4,7 +4,7 @@ import { type BytesOrText, EMPTY, greatest, leastBound, MAX_KEY_BYTES, toBytes, 
 import { decodeG1 } from "./curve.js";
 import { must } from "./errors.js";
 import { Follower, type TrustedRoot } from "./follower.js";
-import type { Connection, Query } from "./http.js";
+import type { Connection, Path, Query } from "./http.js";
 import { ManyRead } from "./manyread.js";
 import { type NodeOptions, Nodes } from "./nodes.js";
 import { type Kinds, parseOptions } from "./options.js";
@@ -267,7 +267,7 @@ export class Client {
   }
 
   /** Fetches a proof, unchecked, and the checked root of the epoch that it is said to be from. */
-  private async fetchProof(node: Connection, path: string, query: Query, when: When) {
+  private async fetchProof(node: Connection, path: Path, query: Query, when: When) {
     const reply = await node.get(path, { ...query, ...when, local: 1 });
     const proof = reply.base64("proof");
     const root = await this.log.rootAt(node, reply.integer("epoch"));

@@ -8,8 +8,11 @@ export class StaleRootError extends Error {
   override readonly name = "StaleRootError";
 }
 
-/** @internal A reply was still arriving when its time ran out. */
+/** @internal A reply was still arriving when its time ran out, or had waited behind others that were. */
 export class SlowReplyError extends Error {}
+
+/** @internal No reply had begun when its time ran out. */
+export class NoReplyError extends Error {}
 
 /** A node declined to answer. Nothing about a refusal is proven. */
 export class RefusedError extends Error {

@@ -65,11 +65,11 @@ export function checkParts(scheme: Scheme, root: G1, keys: readonly Uint8Array[]
   return answers;
 }
 
-/** Reads a list of parts. */
-export function readParts(r: Reader): Part[] {
+/** Reads a list of parts, which are about so many keys in all. */
+export function readParts(r: Reader, keys: number): Part[] {
   return r.list("parts", () => {
     const indexes = r.list("indexes", () => r.varint("an index"), MAX_KEYS);
     must(indexes.length > 0, "a part is about no key");
     return { indexes, proof: r.bytes("a proof") };
-  });
+  }, keys);
 }

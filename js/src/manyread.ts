@@ -60,7 +60,7 @@ export class ManyRead {
     const keys = indexes.map((i) => this.keyAt(i));
     const query = { epoch: this.header.epoch, shared: 1, local: local ? 1 : undefined };
     const r = afterHead(await node.post("keys", concat([Uint8Array.of(1), list(keys.map(withLength))]), query));
-    const parts = readParts(r);
+    const parts = readParts(r, keys.length);
     r.end();
     const answers = checkParts(this.scheme, decodeG1(this.header.root), keys, parts);
     const original = (i: number) => indexes[i] as number;

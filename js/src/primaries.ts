@@ -80,16 +80,27 @@ const beneath = new WeakMap<object, Socket>();
 
 /** Its connections can be reset. One that is only closed goes on sending what the system holds of it, which can fill a slow link for long. */
 class ResettableAgent extends Agent {
+  /** An agent learns of a socket only once it has connected. */
+  private readonly connecting = new Set<Socket>();
+
+  override destroy(): void {
+    for (const socket of this.connecting) socket.destroy(new Error("the publisher is closed"));
+    super.destroy();
+  }
+
   override createConnection(options: RequestOptions, done?: (error: Error | null, stream: Duplex) => void): undefined {
     const socket = connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true });
     const timer = setTimeout(() => socket.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
+    this.connecting.add(socket);
     const fail = (error: Error) => {
       clearTimeout(timer);
+      this.connecting.delete(socket);
       done?.(error, socket);
     };
     // Until it is connected a socket may go on to its host's next address, and TLS would be left with the closed handle.
     socket.once("error", fail).once("connect", () => {
       clearTimeout(timer);
+      this.connecting.delete(socket);
       const secure = super.createConnection({ ...options, socket: socket.off("error", fail) } as RequestOptions) as Duplex;
       beneath.set(secure, socket);
       done?.(null, secure);
@@ -187,6 +198,10 @@ export async function post(agent: Agent, url: string, body: Upload, uploadMs: nu
       const headers = { "Content-Length": body.unsentBytes };
       const sent = (posted = request(`${url}/v1/writes`, { method: "POST", agent, headers, signal: late.signal }, resolve));
       sent.on("error", reject).on("socket", (given) => (socket = given));
+      // After some replies, such as an upgrade, this is the only event.
+      sent.on("close", () => {
+        reject(new Error("the request ended without a reply"));
+      });
       handshake = setTimeout(() => mayHaveLeft() || sent.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
       body.send(sent);
     });

@@ -43,7 +43,7 @@ function readMany(r: Reader): Evidence {
     must(key.length > 0, "a key is empty");
     return key;
   });
-  return { keys, parts: readParts(r) };
+  return { keys, parts: readParts(r, keys.length) };
 }
 
 /** Parses a receipt. */

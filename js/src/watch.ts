@@ -12,7 +12,7 @@ import { compare, concat, copy, equal, type Span } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
-import { afterHead } from "./http.js";
+import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
@@ -108,12 +108,28 @@ function differences(held: readonly Held[], records: readonly RangeRecord[]): Ch
 const codesOf = (error: unknown) =>
   error instanceof NoAnswerError ? error.failures.map((f) => (f.error instanceof RefusedError ? f.error.code : undefined)) : [];
 
-/** Gives undefined in place of a NoAnswerError, for a step that there is a slower way around. Overloaded nodes and slow links are not asked for more. */
-function orNothing(error: unknown): undefined {
-  const codes = codesOf(error);
-  const overloaded = codes.includes("overloaded") && !codes.includes("outside_window") && !codes.includes("not_found");
-  if (overloaded || choked(error) || !(error instanceof NoAnswerError)) throw error;
-  return undefined;
+/** The questions of one move that compare two epochs. There is a slower way around each. */
+class Shortcuts {
+  /** The window is the same for all shards, so none is asked about again. A liar could make each question take long. */
+  private outsideWindow = false;
+
+  constructor(
+    private readonly nodes: Nodes,
+    private readonly signal: AbortSignal | undefined,
+  ) {}
+
+  /** Gives undefined in place of a NoAnswerError. Overloaded nodes and slow links are not asked for more, unless a node says that the question has no answer. */
+  async ask<T>(attempt: (node: Connection) => Promise<T>): Promise<T | undefined> {
+    try {
+      return this.outsideWindow ? undefined : await this.nodes.ask(this.signal, attempt, CANNOT_COMPARE);
+    } catch (error) {
+      const codes = codesOf(error);
+      this.outsideWindow ||= codes.includes("outside_window");
+      const hopeless = this.outsideWindow || codes.includes("not_found");
+      if (!(error instanceof NoAnswerError) || (!hopeless && (codes.includes("overloaded") || choked(error)))) throw error;
+      return undefined;
+    }
+  }
 }
 
 /** Proves each epoch's changes under a prefix. After an error it is where it was. */
@@ -179,10 +195,11 @@ export class Watcher {
   }
 
   private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
-    const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, signal);
+    const shortcuts = new Shortcuts(this.source.nodes, signal);
+    const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, shortcuts);
     const results = await inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) => {
       const older = { pages: some, moves: changed[shard]?.moves };
-      const pages = await this.refresh(older, header, signal);
+      const pages = await this.refresh(older, header, shortcuts, signal);
       return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
     });
     const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
@@ -192,7 +209,7 @@ export class Watcher {
   }
 
   /** Returns each shard's changed pages. If no node says which, as after a split, any may have. */
-  private changedPages(header: Header, signal?: AbortSignal): Promise<Changed[]> {
+  private changedPages(header: Header, shortcuts: Shortcuts): Promise<Changed[]> {
     const shards = new Map<number, HeldPage[]>();
     for (const page of this.pages) {
       if (!shards.has(page.shard)) shards.set(page.shard, []);
@@ -200,23 +217,21 @@ export class Watcher {
     }
     return inPieces([[...shards]], 1, async (piece) => {
       const [shard, pages] = piece[0] as [number, HeldPage[]];
-      const moves = await this.source.nodes
-        .ask(signal, async (node) => {
-          const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
-          const proven = this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof"));
-          return new Map(proven.map(({ slot, by }) => [slot, by]));
-        }, CANNOT_COMPARE)
-        .catch(orNothing);
+      const moves = await shortcuts.ask(async (node) => {
+        const reply = await node.get("changes", { shard, since: this.at.epoch, epoch: header.epoch, local: 1 });
+        const proven = this.source.verifier.provenMoves(shard, this.at.root, header.root, reply.base64("proof"));
+        return new Map(proven.map(({ slot, by }) => [slot, by]));
+      });
       return { pages: pages.filter((page) => moves?.has(page.slot) ?? true), moves };
     });
   }
 
   /** Proves the keys of older pages under header. It reads them whole if no node has the older epoch. */
-  private async refresh(older: Changed, header: Header, signal?: AbortSignal): Promise<ProvenPage[]> {
+  private async refresh(older: Changed, header: Header, shortcuts: Shortcuts, signal?: AbortSignal): Promise<ProvenPage[]> {
     const pages: ProvenPage[] = [];
     let [spans, held] = [spansOf(older.pages), recordsOf(older.pages)];
     while (spans.length > 0) {
-      const scans = await this.diff(spans, held, following(older), header, signal).catch(orNothing);
+      const scans = await this.diff(spans, held, following(older), header, shortcuts);
       if (!scans) break;
       pages.push(...scans.flatMap((scan) => scan.pages));
       const rest = scans.at(-1)?.rest;
@@ -228,12 +243,12 @@ export class Watcher {
     return pages;
   }
 
-  private diff(spans: readonly Span[], held: readonly Held[], proven: (statement: Statement) => boolean, header: Header, signal?: AbortSignal) {
+  private diff(spans: readonly Span[], held: readonly Held[], proven: (statement: Statement) => boolean, header: Header, shortcuts: Shortcuts) {
     const body = concat([Uint8Array.of(1), list(spans.map(({ lo, hi }) => concat([withLength(lo), withLength(hi)])))]);
     const query = { since: this.at.epoch, epoch: header.epoch, keys_only: this.keysOnly ? 1 : undefined, local: 1, format: "bin" };
-    return this.source.nodes.ask(signal, async (node) => {
+    return shortcuts.ask(async (node) => {
       const proof = afterHead(await node.post("diff", body, query)).bytes("the proof");
       return checkDiff(this.source.verifier.scheme, decodeG1(header.root), spans, held, this.keysOnly, proof, proven);
-    }, CANNOT_COMPARE);
+    });
   }
 }

@@ -7,6 +7,7 @@ import { createServer } from "node:http";
 import { join } from "node:path";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Client, NoAnswerError, toHex } from "shardroot";
 import { launchBrowser, noBrowser, serveLibrary } from "./support/browser.js";
 import { run, startCluster } from "./support/cluster.js";
@@ -163,6 +164,21 @@ test("reads of keys that choke each other take turns", async (t) => {
   const client = await connect({ nodes: undefined, front: `http://127.0.0.1:${front.address().port}`, timeoutMs: 2000 });
   const answers = await Promise.all(RECORDS.slice(7, 11).map(({ key }) => client.get(key, { epoch: loaded })));
   assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), RECORDS.slice(7, 11).map(({ value }) => value));
+});
+
+test("reads that run out of time in a queue take turns", async (t) => {
+  // As in a browser, requests wait for a connection. Three attempts have time for about 36.
+  let queue = Promise.resolve();
+  const front = await serve(async (url, request) => {
+    if (url.pathname === "/v1/key") await (queue = queue.then(() => request.socket.destroyed || sleep(250)));
+    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+  });
+  t.after(front.close);
+  const client = await connect({ nodes: undefined, front: front.url, timeoutMs: 3000 });
+  const records = RECORDS.slice(7, 57);
+  await client.get(records[0].key, { epoch: loaded });
+  const answers = await Promise.all(records.map(({ key }) => client.get(key, { epoch: loaded })));
+  assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), records.map(({ value }) => value));
 });
 
 test("reads that wait for a node that is away hold up no others", async (t) => {

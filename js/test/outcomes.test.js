@@ -1,6 +1,7 @@
 // The publisher against primaries that the tests script.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { test } from "node:test";
 import { Publisher } from "shardroot/publisher";
 import { TestLog } from "./support/log.js";
@@ -59,6 +60,22 @@ test("close ends the writes that are under way", async (t) => {
   const { publisher } = await scripted(t, () => void publisher.close(), { patienceMs: 5000 });
   assert.deepEqual(ended(await publisher.put("k", "v")), ["unknown", "canceled"]);
   await assert.rejects(publisher.put("k", "v"), /closed/);
+});
+
+test("close ends a write whose connection is being made", async (t) => {
+  const log = new TestLog().seal(2);
+  const { url } = await servePrimary(t, () => seal(log));
+  const publisher = await publisherOf(t, configOf(log, [await serveSeed(t, () => log, url.replace("127.0.0.1", "primary.test"))]));
+  t.mock.method(dns, "lookup", (_name, _options, done) => setImmediate(() => {
+    publisher.close();
+    done(null, [{ address: "127.0.0.1", family: 4 }]);
+  }));
+  assert.deepEqual(ended(await publisher.put("k", "v")), ["refused", "canceled"]);
+});
+
+test("an upgrade in place of a reply ends the attempt", { timeout: 60_000 }, async (t) => {
+  const { publisher } = await scripted(t, (_, response) => void response.socket.end("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n"), once);
+  assert.deepEqual(ended(await publisher.put("k", "v")), ["unknown", "unreachable"]);
 });
 
 test("a false acknowledgement blocks no read", async (t) => {

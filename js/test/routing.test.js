@@ -36,6 +36,23 @@ test("a seed that only refuses goes to the back, and a refusal that may pass is 
   assert.equal((await (await clientOf(log, [starting])).root()).epoch, 1);
 });
 
+test("a reply is bounded by what its path can hold, before it is parsed", async (t) => {
+  const log = new TestLog().seal(2);
+  const [root, keys] = [(client) => client.root(), (client) => client.getMany(["k"])];
+  const head = [1, 1, 0, 0];
+  for (const [call, path, lie, want] of [
+    [root, "/v1/root", { body: { padding: "x".repeat(5 << 20) } }, /too large/],
+    [root, "/v1/root", { body: { signed_root: "", consistency: Array(20_000).fill("") } }, /too many values/],
+    [root, "/v1/root", { body: { padding: '\\",[{'.repeat(20_000) } }, /signed_root is malformed/],
+    [root, "/v1/root", refusal("not_held", Array(20_000).fill("")), /http_421/],
+    [keys, "/v1/keys", { body: Buffer.from([...head, 0xff, 0x7f]) }, /the number of hashes/],
+    [keys, "/v1/keys", { body: Buffer.from([...head, 0, 2]) }, /the number of parts/],
+  ]) {
+    const liar = await serveFor(t, (url) => (url.pathname === path ? lie : log.answer(url)));
+    await assert.rejects(call(await clientOf(log, [liar])), want);
+  }
+});
+
 test("a first write waits for nodes that are starting", async (t) => {
   const log = new TestLog().seal(2);
   const seed = await serveSeed(t, () => log, (await servePrimary(t, () => seal(log))).url);

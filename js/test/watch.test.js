@@ -1,6 +1,8 @@
 // Following changes on a real cluster, whose shards split meanwhile.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { buffer } from "node:stream/consumers";
 import { after, before, test } from "node:test";
 import { Client, NoAnswerError } from "shardroot";
@@ -159,6 +161,19 @@ test("a watcher does not wait at each shard for a node that is away, but does fo
   await client.root({ minEpoch: epoch + 1 });
   lost = epoch;
   assert.deepEqual([await values(another), another.header.epoch], [["v"], epoch]);
+});
+
+test("a reply that never ends keeps no watcher from the slower way", async (t) => {
+  let asked = 0;
+  const refuser = await serveWhole((url) => (compares(url) ? OUTSIDE : undefined));
+  const endless = createServer((_, response) => response.write(`${++asked}`));
+  await once(endless.listen(0, "127.0.0.1"), "listening");
+  const liar = await serve(() => ({ status: 503, body: { error: "stale", message: "", nodes: [{ url: `http://127.0.0.1:${endless.address().port}` }] } }));
+  t.after(() => (refuser.close(), liar.close(), endless.close().closeAllConnections()));
+  const epoch = await cluster.load([{ key: `${prefix}endless`, value: "v" }]);
+  const watcher = await (await connect({ nodes: [refuser.url, liar.url], timeoutMs: 3000 })).watch({ epoch: epoch - 1 });
+  assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["v"]);
+  assert.ok(asked <= 4, `it was asked ${asked} times, and four requests go at once`);
 });
 
 test("a watcher catches up under roots that are too old to be the latest", async (t) => {
