@@ -3,45 +3,33 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (20)
+## Bugs: open (15)
 
 ### Lost data
 
 - [A pin that is copied beside unread rows and unread steps can go bad when they come back](bugs/skipped-pin-beside-unread-steps.md)
-
-### Wrong answer
-
-- [When sealing has stopped, the status page of a node that missed the last root says that the node is cut off](bugs/status-page-hides-stopped-sealing.md)
 
 ### Security
 
 - [A dishonest primary can drop writes for as long as it leads, and apply one that it said it refused](bugs/primary-censors-for-ever.md)
 - [After 1,048,576 revocations no publisher can be revoked](bugs/revocations-never-end.md)
 
-### Crash
-
-- [One reply of 64 KB from a lying node ends a Node.js reader's process](bugs/one-reply-ends-a-ts-reader.md)
-
 ### Hang
 
-- [One lying node keeps a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [A node that answers a write with status 101 hangs the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
 - [A TypeScript watcher that was away past the window fetches every value again, and on a slow link never catches up](bugs/ts-watch-rereads-every-value.md)
 - [After a full stop, three sealers wait for a successor whose `join` is unfinished, and that `join` waits for them](bugs/unfinished-join-blocks-a-full-start.md)
 
 ### Broken promise
 
-- [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once fail](bugs/browser-gets-time-out-in-its-queue.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [One TypeScript client's calls of `get` for large values overload an idle cluster, and fail](bugs/ts-gets-overload-an-idle-cluster.md)
-- [The Node.js publisher sends a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
@@ -55,7 +43,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (337)
+## Bugs: fixed (343)
 
 ### Lost data
 
@@ -136,6 +124,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A dishonest peer could make an honest node serve proofs that do not verify](bugs/short-check-weights.md)
 - [A minority of wrong clocks could misdate roots](bugs/slow-clocks-win-after-a-full-stop.md)
 - [A stale twin of one sealer and an old disk of a second signed an epoch twice](bugs/stale-twin-beside-half-of-the-nodes.md)
+- [When sealing had stopped, the status page of a node that missed the last root said that the node was cut off](bugs/status-page-hides-stopped-sealing.md)
 - [Seen from a site that is cut off, the status page says that sealing has stopped](bugs/status-page-in-a-minority.md)
 - [The status page of a node that was cut off said that sealing had stopped](bugs/status-page-says-sealing-stopped.md)
 - [The status page says that sealing has stopped when only the nodes are cut off from the sealers](bugs/status-page-without-sealers-in-reach.md)
@@ -175,6 +164,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Once the reader of the log had gone, the next line killed the process and `serve` too](bugs/closed-log-pipe-kills-serve.md)
 - [Deleting a retired sealer's folder, as told, took the opening key from another sealer on that machine, which then never started](bugs/deleting-retired-sealer-breaks-neighbour.md)
 - [Anonymous reads of many keys made a node dial until it had no files left, and it exited](bugs/forwarding-uses-up-files.md)
+- [One reply of 64 KB from a lying node ended a Node.js reader's process](bugs/one-reply-ends-a-ts-reader.md)
 - [An import can take nodes so far past memory_full that none starts again with the same --memory](bugs/outgrown-node-cannot-restart.md)
 - [When two sealers return after one of them was replaced, the successor exits as a twin, and `serve` leaves it down](bugs/retired-sealer-ends-its-successor.md)
 - [The Node.js publisher crashes its process when it reaches a node at the second address of its name](bugs/ts-publisher-fails-at-a-second-address.md)
@@ -204,6 +194,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A malformed raft message from another sealer sent a sealer into an endless loop, or made it panic](bugs/malformed-raft-message-hangs-a-sealer.md)
 - [Nodes never left a sealer that fell behind gradually, so one slow follower took shards out of service](bugs/nodes-stay-with-a-lagging-sealer.md)
 - [One retried write stopped a shard again and again, when a replica that had missed notices led beside a wiped one](bugs/old-id-stalls-shard.md)
+- [One lying node kept a TypeScript watcher from resuming past the window](bugs/one-liar-holds-a-ts-watch.md)
 - [One node stopped a witness relay with false consistency proofs](bugs/one-node-stops-the-relay.md)
 - [One repeated write stopped all writes to a shard that had a quorum for 11 s](bugs/one-retry-stalls-a-shard.md)
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
@@ -225,6 +216,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
 - [One node that stalled on a consistency proof blocked all of a TypeScript client's reads](bugs/ts-one-stalling-node-blocks-all-reads.md)
+- [A node that answered a write with status 101 hung the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
 - [A wrong map from its first seed stopped all of the Node.js publisher's writes](bugs/ts-publisher-keeps-first-seeds-map.md)
 - [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
 - [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
@@ -243,6 +235,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
+- [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)
 - [A node that found its store damaged as it started repaired it without a word](bugs/damage-at-start-raises-no-alert.md)
 - [If two pins need one damaged annex, the earlier is never mended, and its node never becomes ready](bugs/damaged-annex-keeps-pin-unmended.md)
@@ -385,6 +378,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two minutes after its first seed was cut off, the Node.js publisher's writes were refused](bugs/ts-publisher-refused-while-first-seed-cut-off.md)
 - [While one node is paused, a busy Node.js publisher ends writes as `refused` without trying the new primary](bugs/ts-publisher-refuses-beside-paused-node.md)
 - [One write to a paused node keeps the Node.js publisher from retrying the rest of the call](bugs/ts-publisher-skips-retries.md)
+- [The Node.js publisher sent a write after `close()`, if its connection was still being made](bugs/ts-publisher-writes-after-close.md)
 - [The TypeScript client told caches not to answer](bugs/ts-reads-bypass-caches.md)
 - [Once an application required a new witness, the TypeScript client refused its own stored state](bugs/ts-state-refused-after-new-witness.md)
 - [A TypeScript read waited for a silent relay once for each seed, and blamed the nodes](bugs/ts-waits-for-relay-once-per-node.md)

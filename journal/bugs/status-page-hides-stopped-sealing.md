@@ -1,5 +1,5 @@
-# When sealing has stopped, the status page of a node that missed the last root says that the node is cut off
-State: open
+# When sealing had stopped, the status page of a node that missed the last root said that the node was cut off
+State: fixed
 Kind: wrong answer
 Found by: an independent tester of the clients and connectors
 
@@ -8,4 +8,6 @@ and no node had had a root for 40 s.
 
 **Cause.** `secondOpinion` (`js/page/others.ts`) says `later` if another node has a greater epoch, however old that root is.
 
-**Test.** The tester's script, among the known issues. In the control the node is not paused, and the page says that sealing has stopped.
+**Fix.** Another node's root counts only if it came in the last 15 s: by its date, or because the page saw it come. The second keeps the verdict right on a device whose clock is fast.
+
+**Test.** "says when its node freezes, stops sealing, or serves another registry" in `js/test/page.test.js`, in which the others now stop at a later root.

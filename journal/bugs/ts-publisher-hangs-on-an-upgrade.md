@@ -1,5 +1,5 @@
-# A node that answers a write with status 101 hangs the Node.js publisher's call for good
-State: open
+# A node that answered a write with status 101 hung the Node.js publisher's call for good
+State: fixed
 Kind: hang
 Found by: an independent tester of the clients and connectors
 
@@ -8,4 +8,6 @@ Found by: an independent tester of the clients and connectors
 **Cause.** For an upgrade that nobody listens for, Node.js destroys the socket and emits neither `response` nor `error`. `post` (`js/src/primaries.ts`) waits only for those two, and its timer aborts a request that has ended.
 So no verdict comes, the map is never doubted, and the request keeps its place in the lane.
 
-**Test.** The tester's script, among the known issues. In the control the liar answers with 502, and the put is sealed.
+**Fix.** `post` also fails when its request closes, which every request does, whatever the reply.
+
+**Test.** "an upgrade in place of a reply ends the attempt" in `js/test/outcomes.test.js`. With the tester's script the put is sealed.

@@ -1,5 +1,5 @@
-# The Node.js publisher sends a write after `close()`, if its connection was still being made
-State: open
+# The Node.js publisher sent a write after `close()`, if its connection was still being made
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -8,4 +8,6 @@ Found by: an independent tester of the clients and connectors
 
 **Cause.** `ResettableAgent.createConnection` (`js/src/primaries.ts`) now gives the agent a socket only once it has connected, so `agent.destroy()` misses one that has not. `post` looks at `closed` only at its start.
 
-**Test.** The tester's script, among the known issues. In the control the connection is made, and its handshake is held up.
+**Fix.** The agent keeps the sockets that are connecting, and `destroy` ends them too.
+
+**Test.** "close ends a write whose connection is being made" in `js/test/outcomes.test.js`. With the tester's script the put ends at once as `refused`, and nothing is written.

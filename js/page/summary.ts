@@ -3,11 +3,9 @@
 import type { Health, Process, Shard, Snapshot } from "./cluster.js";
 import { byId, show } from "./dom.js";
 import { count, plural, size } from "./format.js";
-import type { Opinion } from "./others.js";
+import { LATE_ROOT_MS, type Opinion } from "./others.js";
 
 const MAX_NAMES_SHOWN = 5;
-/** Roots are late at this age. Epochs last 2 seconds unless the registry chose otherwise. */
-const LATE_ROOT_MS = 15_000;
 
 /** Sets the badge in the page's header. */
 export function showVerdict(health: Health, text: string): void {

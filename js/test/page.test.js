@@ -141,6 +141,13 @@ describe("the status page", { skip: noBrowser }, () => {
     root = others(behind);
     await shows("#verdict", /nor have the others: sealing has stopped, or the nodes are cut off from the sealers$/);
 
+    // The others got some more roots, and then stopped too.
+    const last = await (await fetch(`${cluster.urls[1]}/v1/root`)).json();
+    root = others((route) => route.fulfill({ json: last, headers: { "Access-Control-Allow-Origin": "*" } }));
+    await shows("#verdict", /it is cut off$/);
+    await page.clock.setFixedTime(Date.now() + 120_000);
+    await shows("#verdict", /nor have the others/);
+
     // The node itself judges the name, which is changed here as if the registry had been.
     status = (route) => route.continue({ url: route.request().url().replace(/registry=\w+/, `registry=${"0".repeat(64)}`) });
     await shows("#verdict", /another registry/);

@@ -161,7 +161,14 @@ import { ForkError, NoAnswerError, RefusedError as RefusedError2, toHex as toHex
 // page/others.ts
 import { Client } from "./shardroot.js";
 var NODES_ASKED = 16;
+var LATE_ROOT_MS = 15e3;
 var known;
+var newest;
+function goesOn(after, { epoch, timeMs }) {
+  if (newest?.after !== after) newest = { after, epoch, atMs: timeMs };
+  else if (epoch > newest.epoch) newest = { after, epoch, atMs: Date.now() };
+  return epoch > after && Date.now() - newest.atMs <= LATE_ROOT_MS;
+}
 async function otherNodeURLs() {
   const map2 = known ? void 0 : await getJSON("v1/map").catch(() => void 0);
   known ??= map2?.nodes.map(({ url }) => url).filter((url) => `${url}/` !== NODE_URL);
@@ -172,7 +179,7 @@ async function secondOpinion(registryKey, epoch) {
   const opinions = await Promise.all(urls.slice(0, NODES_ASKED).map(async ({ url }) => {
     try {
       const client2 = await Client.create({ registryKey, nodes: [url], maxRootAgeMs: Infinity, timeoutMs: 3e3 });
-      return (await client2.root()).epoch > epoch ? "later" : "same";
+      return goesOn(epoch, await client2.root()) ? "later" : "same";
     } catch {
       return "silent";
     }
@@ -216,8 +223,8 @@ async function followRoots(client2) {
       problem.textContent = messageOf(error);
       problem.hidden = notSealedYet(error);
       const refused = error instanceof NoAnswerError && error.failures.every((f) => f.error instanceof RefusedError2);
-      const [newest] = headers;
-      stuck = refused && newest ? { atMs: newest.timeMs, others: await secondOpinion(client2.verifier.registryKey, newest.epoch) } : void 0;
+      const [newest2] = headers;
+      stuck = refused && newest2 ? { atMs: newest2.timeMs, others: await secondOpinion(client2.verifier.registryKey, newest2.epoch) } : void 0;
       if (error instanceof ForkError) return;
       await pause(RETRY_MS);
     }
@@ -387,7 +394,6 @@ var ShardMap = class {
 
 // page/summary.ts
 var MAX_NAMES_SHOWN = 5;
-var LATE_ROOT_MS = 15e3;
 function showVerdict(health, text) {
   byId("verdict", HTMLElement).className = `badge ${health}`;
   show("verdict", text);
