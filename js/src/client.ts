@@ -214,7 +214,8 @@ export class Client {
       verifier: this.verifier,
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.root(when),
-      scan: async ({ lo, hi }, keysOnly, epoch, signal) => (await this.scan({ start: lo, end: hi, limit: 0, keysOnly }, { epoch, signal })).scan.pages,
+      scan: async ({ lo, hi }, epoch, signal) => (await this.scan({ start: lo, end: hi, limit: 0, keysOnly: true }, { epoch, signal })).scan.pages,
+      getMany: async (keys, header, signal) => (await new ManyRead(this.nodes, this.verifier.scheme, header, keys, signal).run()).answers,
     };
     const { start, end, keysOnly } = questionOf(options);
     return Watcher.start(source, { lo: start, hi: end }, keysOnly, headerOf(await this.trustedRoot(options)), options.signal);

@@ -7,11 +7,11 @@
 // The proof of which pages differ also shows by how much each digest moved. So a page that had
 // a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
-import type { Header, RangeRecord } from "./answers.js";
-import { compare, concat, copy, equal, type Span } from "./bytes.js";
+import type { Header, KeyAnswer, RangeRecord } from "./answers.js";
+import { compare, concat, copy, equal, hash, type Span } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
-import { NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
+import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
 import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
@@ -45,8 +45,9 @@ export interface WatchSource {
   /** Returns the last epoch of the log that the client follows. */
   held(): number;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
-  /** Proves all of a span. */
-  scan(span: Span, keysOnly: boolean, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
+  /** Proves all the keys and value hashes of a span. */
+  scan(span: Span, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
+  getMany(keys: Uint8Array[], header: Header, signal?: AbortSignal): Promise<KeyAnswer[]>;
 }
 
 type HeldPage = Omit<ProvenPage, "records"> & { records: Held[] };
@@ -147,7 +148,7 @@ export class Watcher {
 
   /** @internal */
   static async start(source: WatchSource, span: Span, keysOnly: boolean, header: Header, signal?: AbortSignal): Promise<Watcher> {
-    return new Watcher(source, keysOnly, header, (await source.scan(span, true, header.epoch, signal)).map(hold));
+    return new Watcher(source, keysOnly, header, (await source.scan(span, header.epoch, signal)).map(hold));
   }
 
   /** The epoch that the watcher has reached. */
@@ -202,10 +203,22 @@ export class Watcher {
       const pages = await this.refresh(older, header, shortcuts, signal);
       return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
     });
+    const changes = results.flatMap((r) => r.changes);
+    if (!this.keysOnly) await this.fetchValues(changes, header, signal);
     const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
     this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
     [this.at, this.lackedSince] = [header, undefined];
-    return { since, header: this.header, changes: results.flatMap((r) => r.changes) };
+    return { since, header: this.header, changes };
+  }
+
+  /** Gives their values to the changes that were found by their hashes. */
+  private async fetchValues(changes: readonly Change[], header: Header, signal?: AbortSignal): Promise<void> {
+    const lacking = changes.flatMap((change) => (change.deleted || change.value ? [] : change));
+    const answers = await this.source.getMany(lacking.map(({ key }) => key), header, signal);
+    for (const [i, change] of lacking.entries()) {
+      change.value = answers[i]?.value;
+      must(change.value !== undefined && equal(hash(change.value), change.valueHash), "the root proves two different answers for a key");
+    }
   }
 
   /** Returns each shard's changed pages. If no node says which, as after a split, any may have. */
@@ -226,7 +239,7 @@ export class Watcher {
     });
   }
 
-  /** Proves the keys of older pages under header. It reads them whole if no node has the older epoch. */
+  /** Proves the keys of older pages under header. It reads all their hashes if no node has the older epoch. */
   private async refresh(older: Changed, header: Header, shortcuts: Shortcuts, signal?: AbortSignal): Promise<ProvenPage[]> {
     const pages: ProvenPage[] = [];
     let [spans, held] = [spansOf(older.pages), recordsOf(older.pages)];
@@ -239,7 +252,7 @@ export class Watcher {
       const from = spans[0]?.lo;
       held = from ? held.filter(({ key }) => compare(key, from) >= 0) : [];
     }
-    for (const span of spans) for (const page of await this.source.scan(span, this.keysOnly, header.epoch, signal)) pages.push(page);
+    for (const span of spans) for (const page of await this.source.scan(span, header.epoch, signal)) pages.push(page);
     return pages;
   }
 

@@ -136,12 +136,13 @@ const OUTSIDE = { status: 410, body: { error: "outside_window", message: "" } };
 
 /** Stands in for a node that holds every shard. `divert` may answer in its place. */
 const serveWhole = (divert) =>
-  serve(async (url) => {
+  serve(async (url, request) => {
     url.searchParams.delete("local");
     const own = await divert(url);
     if (own) return own;
-    const response = await fetch(cluster.urls[0] + url.pathname + url.search);
-    return { status: response.status, body: await response.text() };
+    const body = request.method === "POST" ? await buffer(request) : undefined;
+    const response = await fetch(cluster.urls[0] + url.pathname + url.search, { method: request.method, body });
+    return { status: response.status, body: Buffer.from(await response.arrayBuffer()) };
   });
 const compares = (url) => url.searchParams.has("since");
 
@@ -174,6 +175,18 @@ test("a reply that never ends keeps no watcher from the slower way", async (t) =
   const watcher = await (await connect({ nodes: [refuser.url, liar.url], timeoutMs: 3000 })).watch({ epoch: epoch - 1 });
   assert.deepEqual((await watcher.next()).changes.map((c) => text(c.value)), ["v"]);
   assert.ok(asked <= 4, `it was asked ${asked} times, and four requests go at once`);
+});
+
+test("past the window, only the values that differ are fetched", async (t) => {
+  let bytes = 0;
+  const front = await serveFront((url, reply) => (compares(url) ? OUTSIDE : void (bytes += reply.body.length)));
+  t.after(front.close);
+  const large = "x".repeat(100_000);
+  await cluster.load(["a", "b", "c"].map((name) => ({ key: `large/${name}`, value: large })));
+  const epoch = await cluster.load([{ key: "large/b", value: "" }]);
+  const watcher = await (await connect({ nodes: undefined, front: front.url })).watch({ prefix: "large/", epoch: epoch - 1 });
+  assert.deepEqual((await watcher.next()).changes.map((c) => [text(c.key), c.value?.length]), [["large/b", 0]]);
+  assert.ok(bytes < large.length, `it fetched ${bytes} bytes`);
 });
 
 test("a watcher catches up under roots that are too old to be the latest", async (t) => {
