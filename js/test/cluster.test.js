@@ -181,6 +181,28 @@ test("reads that run out of time in a queue take turns", async (t) => {
   assert.deepEqual(answers.map(({ value }) => Buffer.from(value).toString()), records.map(({ value }) => value));
 });
 
+test("a crowd of reads of large values thins out until a node takes it", async (t) => {
+  // The rounds of one call have time for fewer than 40.
+  let underWay = 0;
+  const front = await serve(async (url) => {
+    if (url.pathname === "/v1/key") {
+      if (underWay === 4) return { status: 429, body: { error: "overloaded", message: "" } };
+      underWay++;
+      await sleep(500);
+      underWay--;
+    }
+    return { body: await (await fetch(cluster.urls[0] + url.pathname + url.search)).text() };
+  });
+  t.after(front.close);
+  const value = "x".repeat(1e6);
+  const epoch = await cluster.load([{ key: "large", value }]);
+  t.after(() => cluster.command(["delete", "large"]));
+  const client = await connect({ nodes: undefined, front: front.url });
+  await client.root({ epoch });
+  const answers = await Promise.all(Array.from({ length: 60 }, () => client.get("large", { epoch })));
+  assert.ok(answers.every((answer) => text(answer.value) === value));
+});
+
 test("reads that wait for a node that is away hold up no others", async (t) => {
   let requests = 0;
   const away = createServer((request) => requests++ === 0 && request.socket.destroy());
