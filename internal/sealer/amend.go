@@ -44,6 +44,10 @@ func (s *Sealer) Amend(a wire.Amendment) {
 // Revocations returns the committed revocations. It may be called from anywhere.
 func (s *Sealer) Revocations() *pki.Revocations { return &s.revoked }
 
+// Introduction returns the word that this sealer has on the seats, even before it is admitted, or
+// nil if they have never changed. It may be called from anywhere.
+func (s *Sealer) Introduction() *wire.Introduction { return s.Seats.Introduction() }
+
 // Nodes returns the nodes as this sealer last knew them, even before it is admitted, with
 // nil for unused numbers. It may be called from anywhere.
 func (s *Sealer) Nodes() []*ledger.Node {

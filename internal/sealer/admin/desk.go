@@ -26,10 +26,13 @@ const (
 	maxOffers     = 5
 )
 
+var errStarting = wire.Failf(wire.Unavailable, "the sealer is starting")
+
 // A Sealer is what a Desk needs of a sealer.Sealer.
 type Sealer interface {
 	Amend(wire.Amendment)
 	State() *ledger.State
+	Introduction() *wire.Introduction
 	Revocations() *pki.Revocations
 	Unaware(epoch uint64) (int, error)
 	ClockError() time.Duration
@@ -87,11 +90,11 @@ func (d *Desk) commit(ctx context.Context, a wire.Amendment) (*ledger.State, err
 // Answer is a transport.Host.
 func (d *Desk) Answer(ctx context.Context, visitor *x509.Certificate, request wire.Message) (wire.Message, error) {
 	state := d.Sealer.State()
-	if state == nil {
-		return nil, wire.Failf(wire.Unavailable, "the sealer is starting")
-	}
 	if r, ok := request.(*wire.JoinRequest); ok {
 		return d.join(ctx, state, r)
+	}
+	if state == nil {
+		return nil, errStarting
 	}
 	if visitor == nil {
 		return nil, wire.Failf(wire.Denied, "this needs a certificate")

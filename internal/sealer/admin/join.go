@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
+	"github.com/shardroot/shardroot/internal/sealer/seating"
 )
 
 // This file gives certificates to nodes and sealers. A certificate counts only
@@ -29,6 +30,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	key, fingerprint, err := pki.CheckRequest(r.Request)
 	if err != nil {
 		return nil, wire.Failf(wire.Invalid, "%v", err)
+	}
+	if state == nil {
+		return d.welcomeSeated(key, fingerprint)
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
 	// Anyone can come this far, and must not be able to add to the log.
@@ -50,8 +54,27 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	return d.welcome(state, invitation.Place.ID, key, fingerprint)
+}
+
+// welcomeSeated finishes a successor's join while this sealer is starting, which may take that very
+// successor (R14). It has no state to show yet, so it goes by its record of the seats, and refuses nobody for good.
+func (d *Desk) welcomeSeated(key crypto.PublicKey, fingerprint wire.Hash) (wire.Message, error) {
+	word := d.Sealer.Introduction()
+	if word == nil || !seating.Exact(word) || d.Sealer.Revocations().Has(fingerprint) {
+		return nil, errStarting
+	}
+	for _, seat := range word.Sealers {
+		if seat.Key == fingerprint {
+			return d.welcome(&ledger.State{RegistryKey: word.RegistryKey, Sealers: word.Sealers}, seat.ID, key, fingerprint)
+		}
+	}
+	return nil, errStarting
+}
+
+func (d *Desk) welcome(state *ledger.State, p wire.Peer, key crypto.PublicKey, fingerprint wire.Hash) (_ wire.Message, err error) {
 	welcome := d.Welcome
-	if welcome.Self, welcome.Certificate, err = d.certify(state, invitation.Place.ID, key, fingerprint); err != nil {
+	if welcome.Self, welcome.Certificate, err = d.certify(state, p, key, fingerprint); err != nil {
 		return nil, err
 	}
 	welcome.Settings.RegistryKey, welcome.Settings.Sealers = state.RegistryKey, state.Sealers

@@ -69,12 +69,22 @@ func Sign(key *verify.RegistryKey, seats []wire.PeerInfo, signer ed25519.Private
 	if seat < 0 || wire.Tenures(seats) == nil {
 		return nil
 	}
-	var epoch uint64
+	epoch := lastSuccession(key)
+	by := wire.Signature{Sealer: uint8(seat), Bytes: [ed25519.SignatureSize]byte(ed25519.Sign(signer, text(key, epoch, seats)))}
+	return &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: wire.SeatsSignature{Epoch: epoch, By: by}}
+}
+
+// Exact reports whether a word's seats reflect all the successions of its key, so that a successor may sign them in turn.
+func Exact(i *wire.Introduction) bool {
+	key, err := verify.ParseRegistryKey(i.RegistryKey)
+	return err == nil && lastSuccession(key) == i.Signature.Epoch
+}
+
+func lastSuccession(key *verify.RegistryKey) (epoch uint64) {
 	if past := key.Successions(); len(past) > 0 {
 		epoch = past[len(past)-1].Epoch
 	}
-	by := wire.Signature{Sealer: uint8(seat), Bytes: [ed25519.SignatureSize]byte(ed25519.Sign(signer, text(key, epoch, seats)))}
-	return &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: wire.SeatsSignature{Epoch: epoch, By: by}}
+	return epoch
 }
 
 // text returns what is signed. No checkpoint or succession starts as it does.

@@ -193,3 +193,33 @@ func TestABareMajorityStartsWithoutALostSealer(t *testing.T) {
 		Check(t, prove(t, c.Client, w))
 	}
 }
+
+func TestAnUnfinishedJoinIsFinishedAfterAFullStop(t *testing.T) {
+	t.Parallel()
+	c := Start(t)
+	records := seal(t, c.Client, 0, 50)
+	old, others := c.Sealers[2], c.Sealers[:2]
+	dir, invitation := t.TempDir(), c.invite(t, "--replace", old.Name)
+	obstacle := filepath.Join(dir, old.Name)
+	Check(t, os.Mkdir(obstacle, 0o700))
+	Eventually(t, func() error {
+		if out := Run(t, "", "join", "--no-serve", dir, invitation); !strings.Contains(out.Stderr, "has joined, but") {
+			return errors.New(out.Stderr)
+		}
+		return nil
+	})
+	awaitRetired(t, old)
+	for _, p := range others {
+		p.Kill()
+	}
+	for _, p := range others {
+		Check(t, p.Start())
+	}
+	Check(t, os.Remove(obstacle))
+	Run(t, "", "join", "--no-serve", dir, invitation).want(t, 0, "joined as "+old.Name)
+	Spawn(t, "serve", dir)
+	awaitMachines(t, dir)
+	for _, w := range append(records, seal(t, c.Client, 50, 100)...) {
+		Check(t, prove(t, c.Client, w))
+	}
+}
