@@ -58,3 +58,14 @@ most likely in `init`, whose setup now multiplies in constant time.
 That is 9% fewer writes in the median, and 6 to 9% in each pair. The newer commit's figure is about that of cb12d51; 4e21f80 ran faster than it did beside that one. Nothing was refused or wrong.
 
 Under overload, with 16 nodes and 5 sealers on 4 cores and 150,000 writes a second offered for 60 s, 4e21f80 sealed 32,800, 37,900 and 37,900 a second, and 77f7127 sealed 31,700, 34,200 and 35,100.
+
+## With the WAL's stamps, the fixes for unread rows, and credentials by the registry's time
+
+| | 4e21f80 | 2dd371e |
+|---|---|---|
+| Sealed writes for each CPU-second | 3,959, 4,354, 4,425 | 3,990, 4,083, 4,097 |
+| Acknowledgement p99, ms | 2,448, 2,472, 2,448 | 2,448, 2,448, 2,448 |
+| Read p99, ms | 7.0, 6.1, 6.1 | 7.0, 6.9, 7.0 |
+| Range p99, ms | 11.7, 10.7, 10.3 | 11.1, 11.8, 11.1 |
+
+That is 6% fewer writes in the median. The host was busier during the first pair. Nothing was refused or wrong. The TypeScript client was not timed.
