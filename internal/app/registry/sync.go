@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -31,9 +32,10 @@ func (p *Process) SyncStored() error {
 	return errors.Join(syncEach(p.Path(DataDir)+"/", ifOurs), syncEach(p.Path(KeyDir)+"/", ifOurs))
 }
 
-// ifOurs drops the error of a path that is missing or is somebody else's, such as lost+found.
+// ifOurs drops the error of a path that is missing, is somebody else's, such as lost+found,
+// or is on a file system that has nothing to sync, such as a read-only system image.
 func ifOurs(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
 		return nil
 	}
 	return err
