@@ -143,7 +143,7 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Node, error) {
 	}
 	n.reads, err = reads.New(reads.Config{
 		Self: config.Self, Settings: config.Settings, Store: n.store, FS: fs, Dir: fs.PathJoin(dir, pastDir),
-		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall,
+		MemoryBytes: n.memory(readsMemoryPercent), Cores: env.Cores(), Now: env.Wall, Uptime: env.Uptime,
 		Ask: n.askForReader, Within: config.Within, Replica: n.readers.prover, Damaged: n.reportDamage,
 		PinFailed: func(shard uint32, seq uint64) { n.reportFailedRead(shard, seq, nil) },
 	})

@@ -209,6 +209,7 @@ func (e *liveEnv) run() {
 }
 
 func (e *liveEnv) Now() time.Duration    { return time.Since(e.started) }
+func (e *liveEnv) Uptime() time.Duration { return e.Now() }
 func (e *liveEnv) Wall() time.Time       { return time.Now() }
 func (e *liveEnv) Rand() *rand.ChaCha8   { return e.rand }
 func (e *liveEnv) Log() *slog.Logger     { return slog.New(slog.DiscardHandler) }

@@ -1,5 +1,5 @@
 # When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the sealers and clocks
 
@@ -10,6 +10,10 @@ Found by: an independent tester of the sealers and clocks
 **Cause.** `Service.RegistryTime` (`node/reads/service.go`) adds what the time of day has moved since the newest root came, so as to [count a suspension](wrong-clock-refuses-good-credentials.md).
 A step counts too, even one to the true time.
 
-**A design, not built.** Count by a clock that runs through a suspension and takes no steps, such as `CLOCK_BOOTTIME`. Or count by the monotonic clock: the primary checks the roots' time anyway.
+**Fix.** It counts by the machine's uptime, which goes on through a suspension and takes no steps: `CLOCK_BOOTTIME` on Linux, and `CLOCK_MONOTONIC` on macOS.
+The root's age in `/v1/status` and `/metrics` had a count of its own, by Go's monotonic clock, which misses a suspension. Both now ask `RegistryTime`.
 
-**Test.** The tester's script, among the known issues. It shifts the time of one process, and not the machine's. In the control the step is an hour.
+**Test.** `TestACredentialOutlastsAStepOfTheClockButNoSuspension`. The tester's script, which shifts the time of one process, showed the bug before the fix, and passed all five attempts after.
+No real machine was suspended, and the program for macOS was only built.
+
+**Cost.** A system call for each handshake on the write port, and for each request to write or message of a stream: 365 ns, where the time of day took 61 ns. Other callers of `Newest`, such as reads, now read one clock less.

@@ -11,7 +11,7 @@ With a minute's error nothing was refused.
 **Cause.** `Standing` (`node/signatures.go`) goes by the newest root's time, "since this node's own clock may be wrong". Two checks before it go by that clock: `Credential.verify` (`net/pki/credential.go`) in the
 handshake, which allows for `maxClockSkew`, a day, and only at a certificate's start, and `publishers.check` (`node/api/publishers.go`). Clients take `forbidden` as final, and the leader's probe shows no publisher's certificate.
 
-**Fix.** Both checks of the write port go by `Service.RegistryTime`: the newest root's time plus its age. Since that root came, it counts by the time of day, so a machine that was suspended
+**Fix.** Both checks of the write port go by `Service.RegistryTime`: the newest root's time plus its age. Since that root came, it counts by [the machine's uptime](corrected-clock-refuses-credentials.md), so a machine that was suspended
 does not take an expired credential. And no process or Go client refuses a certificate as not yet valid: none is issued for later, so that only ever showed a slow clock. That also lets a slow sealer admit a new operator or node.
 
 **Not done.** The peer port still lets certificates expire by the machine's clock. By the registry's time, one root from far in the future would make all processes refuse each other, and so never get a better one.

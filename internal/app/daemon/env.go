@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/keyshare"
 	"github.com/shardroot/shardroot/internal/net/transport"
@@ -64,6 +66,12 @@ func (e *env) Now() time.Duration  { return time.Since(e.started) }
 func (e *env) Wall() time.Time     { return time.Now().Add(e.clockOffset) }
 func (e *env) Rand() *rand.ChaCha8 { return e.random }
 func (e *env) Log() *slog.Logger   { return e.log }
+
+func (e *env) Uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(uptimeClock, &now) // It fails only for a clock that the system lacks.
+	return time.Duration(now.Nano())
+}
 
 func (e *env) Learn(peers []wire.PeerInfo) {
 	e.learning.Lock()

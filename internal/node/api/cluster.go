@@ -53,9 +53,9 @@ func (s *Server) status(x *exchange) error {
 		return err
 	}
 	reply := summarize(status, m, x.q.Detail)
-	now := time.Now()
-	if newest := s.cfg.Reads.Newest(); !newest.Time.IsZero() {
-		now = newest.Time.Add(newest.Age) // This machine's clock may be wrong.
+	now := s.cfg.Reads.RegistryTime()
+	if now.IsZero() {
+		now = time.Now()
 	}
 	reply.Root, reply.RootAgeMs = root.Root[:], max(0, now.Sub(root.Time).Milliseconds())
 	return x.sendJSON(http.StatusOK, reply)

@@ -108,7 +108,8 @@ func (s *Server) metrics() []Metric {
 	}
 	rootAge, clockError := math.Inf(1), math.NaN()
 	if !newest.Time.IsZero() {
-		rootAge, clockError = newest.Age.Seconds(), (time.Since(newest.Time) - newest.Age).Seconds()
+		now := s.cfg.Reads.RegistryTime()
+		rootAge, clockError = now.Sub(newest.Time).Seconds(), time.Since(now).Seconds()
 	}
 	all := []Metric{
 		{Name: "root_age_seconds", Help: "Age of the newest root that this node serves; +Inf if it has none.", Value: rootAge},

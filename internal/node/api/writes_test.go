@@ -152,6 +152,18 @@ func TestSlowWriteDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestACredentialOutlastsAStepOfTheClockButNoSuspension(t *testing.T) {
+	s := newSite(t)
+	url, client := s.write[0].URL+"/v1/key?key=a/4", s.as(pki.Identity{Role: pki.Publisher, Name: "acme"})
+	s.Step(48 * time.Hour)
+	if r := s.do(client, http.MethodPut, url, nil); r.status != http.StatusOK {
+		t.Fatalf("after a step: got %d %s", r.status, r.body)
+	}
+	s.Step(-96 * time.Hour)
+	s.Suspend(2 * time.Hour)
+	s.do(client, http.MethodPut, url, nil).refused(httpwire.Forbidden)
+}
+
 // The node's own clock says 1970, and the machine's does not move.
 func TestCredentialsExpireByTheRegistrysTime(t *testing.T) {
 	s := newSite(t)

@@ -59,7 +59,7 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	s.openings.age()
 	s.pages.age()
 
-	v.published, v.ageThen = s.cfg.Now(), max(0, n.Age)
+	v.published, v.sealedAt = s.cfg.Now(), s.cfg.Uptime()-max(0, n.Age)
 	s.view.Store(v)
 	s.Heard(n.Epoch)
 	close(old.replaced)

@@ -54,6 +54,8 @@ type Config struct {
 	PinFailed func(shard uint32, seq uint64)
 	// Now returns the time, of which only differences matter.
 	Now func() time.Time
+	// Uptime is machine.Env's.
+	Uptime func() time.Duration
 }
 
 // tailEpochs is how far back consistency proofs come from memory.
@@ -130,8 +132,6 @@ func New(cfg Config) (*Service, error) {
 type Newest struct {
 	Epoch, MapVersion uint64
 	Time              time.Time // when it was sealed
-	// Age is how long ago that was. It does not depend on this machine's time of day.
-	Age time.Duration
 }
 
 // Newest returns the last epoch published.
@@ -140,17 +140,17 @@ func (s *Service) Newest() Newest {
 	if v.empty() {
 		return Newest{}
 	}
-	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time, Age: v.ageThen + s.cfg.Now().Sub(v.published)}
+	return Newest{Epoch: v.epoch, MapVersion: s.mapVersion(v), Time: v.latest().root.Time}
 }
 
 // RegistryTime returns the time of day by the sealers' clocks, or zero before the first epoch is published.
-// It counts on from the newest root by this machine's time of day, which alone goes on through a suspension.
+// It counts on from the newest root by this machine's uptime, so a suspension counts, and a step of its clock does not.
 func (s *Service) RegistryTime() time.Time {
 	v := s.view.Load()
 	if v.empty() {
 		return time.Time{}
 	}
-	return v.latest().root.Time.Add(v.ageThen + s.cfg.Now().Round(0).Sub(v.published))
+	return v.latest().root.Time.Add(s.cfg.Uptime() - v.sealedAt)
 }
 
 // OnNewMap has f called whenever the map's version may have risen. It must not block.

@@ -17,7 +17,7 @@ type view struct {
 	epoch       uint64
 	windowStart uint64
 	published   time.Time
-	ageThen     time.Duration // of the newest root, by the sealers' clocks
+	sealedAt    time.Duration // the Config.Uptime at which the newest root was sealed
 	replaced    chan struct{} // closed when the next epoch's view is in place
 	mapVersion  uint64
 	pins        []uint64

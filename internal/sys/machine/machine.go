@@ -58,6 +58,8 @@ type Env interface {
 	Now() time.Duration
 	// Wall returns the time of day, which may be wrong and may jump.
 	Wall() time.Time
+	// Uptime is like Now, but from any start, and goes on while the machine is suspended. It is slower to read.
+	Uptime() time.Duration
 	// Rand returns the loop's source of randomness; it is unpredictable in a
 	// real process. A job that needs randomness is given a seed drawn from it.
 	Rand() *rand.ChaCha8

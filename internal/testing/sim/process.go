@@ -208,6 +208,7 @@ func (b *boot) Now() time.Duration {
 	return elapsed + elapsed/100*time.Duration(b.drift)
 }
 
+func (b *boot) Uptime() time.Duration { return b.Now() }
 func (b *boot) Wall() time.Time       { return b.world.TrueTime().Add(b.Skew) }
 func (b *boot) Rand() *rand.ChaCha8   { return b.rand }
 func (b *boot) Log() *slog.Logger     { return b.log }

@@ -55,12 +55,12 @@ type Cluster struct {
 	// Prepared, if set, is shown each primary's new state just before it is sealed.
 	Prepared func(n *Node, state *store.Version, data commitment.Point)
 
-	tb      testing.TB
-	options Options
-	setup   *committest.Setup
-	signer  ed25519.PrivateKey
-	elapsed atomic.Int64
-	top     *commitment.Top
+	tb                          testing.TB
+	options                     Options
+	setup                       *committest.Setup
+	signer                      ed25519.PrivateKey
+	elapsed, stepped, suspended atomic.Int64
+	top                         *commitment.Top
 
 	mu         sync.Mutex // for the rest, which requests to a sealer read
 	shards     []wire.ShardState
@@ -149,7 +149,8 @@ func (c *Cluster) Restart(n *Node) {
 	n.Reads, err = reads.New(reads.Config{
 		Self: n.ID, Settings: c.Settings, Store: n.Store, MemoryBytes: c.options.MemoryBytes, Cores: 2, Ask: c.ask,
 		FS: n.Disk, Dir: PastDir, LogEpochs: c.options.LogEpochs,
-		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()) },
+		Now:     func() time.Time { return time.Unix(0, c.elapsed.Load()+c.stepped.Load()) },
+		Uptime:  func() time.Duration { return time.Duration(c.elapsed.Load() + c.suspended.Load()) },
 		Damaged: func(uint32, error) { n.Damaged.Add(1) },
 		Replica: func(shard uint32) *commitment.Prover {
 			if n.Recovering.Load() {
@@ -169,6 +170,12 @@ func (n *Node) Prover(shard uint32) *commitment.Prover { return n.provers[shard]
 
 // Wait moves the nodes' clock on.
 func (c *Cluster) Wait(d time.Duration) { c.elapsed.Add(int64(d)) }
+
+// Step sets the nodes' time of day forward or back, though no time passes.
+func (c *Cluster) Step(d time.Duration) { c.stepped.Add(int64(d)) }
+
+// Suspend lets time pass that only the nodes' uptime counts.
+func (c *Cluster) Suspend(d time.Duration) { c.suspended.Add(int64(d)) }
 
 // SetURLs says where a node is, from the next epoch on.
 func (c *Cluster) SetURLs(n *Node, url, writeURL string) {
