@@ -267,6 +267,9 @@ sabotage "keeping a pin by its batch" 'lacks shard 0 at the pinned epoch' \
 	internal/node/upkeep.go 'n.unplaced(s)}' 'n.pins}' \
 	internal/node/store/prune.go 'wanted[k] = true' ''
 
+sabotage "the doubt of a pin that was copied beside unread rows" 'the copy counts' \
+	internal/node/store/backfill.go 'record.link = exposed' ''
+
 sabotage "the scrub of pins" 'node-3 to find the damage' \
 	internal/node/pins.go 'n.upkeep.pins.scrubber.tick(n.pinnedVersions)' ''
 

@@ -359,9 +359,9 @@ func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
 			continue // It is on its way to the store.
 		case c.seq() > storedSeq:
 			gap.Unsure = unsure || !former
-		case n.store.Has(number, c.seq()) && c.standing <= sound:
+		case n.store.Has(number, c.seq()) && c.standing <= sound && n.store.Vouches(number, c.seq(), c.standing == sound):
 			continue
-		case former && c.standing == doubted && n.store.Has(number, c.seq()):
+		case former && c.standing != spoiled && n.store.Has(number, c.seq()):
 			gap.Unsure = true
 		}
 		gaps = append(gaps, gap)

@@ -25,7 +25,7 @@ The copy of a pin that the node had skipped, which it makes once the bytes have 
 - A `Void` that ends only the rows after the last step: the older row that then shows may lie in a past or an annex that the reader has not fetched.
 - Refusing the pin's copy until the unread files go: they go only once the pins are whole.
 
-**Left.** [A skipped pin beside unread steps](skipped-pin-beside-unread-steps.md). The names of tables that 4e21f80 wrote say nothing, so until they are folded only the last version is checked for them.
+**Left.** [A skipped pin beside unread steps](skipped-pin-beside-unread-steps.md) has a fix of its own. The names of tables that 4e21f80 wrote say nothing, so until they are folded only the last version is checked for them.
 
 **Cost.** The log of rows has another kind of record. A shard that is repaired beside an unread log, or that copies a skipped pin beside unread rows, has all its tables folded once. That pin waits for those
 folds, and for the shard's other pins to be whole. Writes and reads do no more work.

@@ -176,6 +176,9 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 	}
 	record := storedStep{set: h.set.ID, seq: v.Seq(), epoch: epoch, link: Rebuilt, totals: v.totals, meta: meta, whole: true, pages: wholeList(v)}
 	record.lo, record.hi = v.Range()
+	if skipped && s.rowsMayReturn(h.set) || s.isExposed(v.shard, v.Seq()) {
+		record.link = exposed
+	}
 	// A step that is only being mended keeps its place in the history.
 	err = s.readSteps(v.shard, func(h *history) []stepRef {
 		i, found := h.search(v.Seq())

@@ -12,7 +12,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
-	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // The store has batch 2 and is repaired to batch 3, which undoes a part of that.
@@ -125,15 +124,53 @@ func TestAPastVersionIsNotCopiedBesideRowsThatAStartMissed(t *testing.T) {
 			tidy(t, s)
 			err = copyVersion(s, s.Backfill, source, pinned)
 		}
-		check(t, err)
+		// Beside unread steps the copy comes first, and counts once the folds have followed.
+		if check(t, err); len(hidden) > 1 && !s.Vouches(0, 2, true) {
+			s.Trust(0)
+			tidy(t, s)
+		}
+		if !s.Vouches(0, 2, true) {
+			t.Errorf("%s: the copy does not count", hidden)
+		}
 		d.bad = nil
 		s = d.open(t)
-		if check(t, s.Check(0, 3)); len(hidden) > 1 {
-			known.Bug(t, "skipped-pin-beside-unread-steps", s.Check(0, 2))
-		} else if err := s.Check(0, 2); err != nil {
+		if err := errors.Join(s.Check(0, 2), s.Check(0, 3)); err != nil {
 			t.Errorf("%s: %v", hidden, err)
 		}
+		if got := s.Vouches(0, 2, false); got != (len(hidden) == 1) {
+			t.Errorf("%s: whether the copy counts before it is checked: %v", hidden, got)
+		}
 	}
+}
+
+// The annex has a record that the skipped batch 4 deletes.
+func TestAPastVersionBesideAnUnreadAnnexCountsOnceThatIsGone(t *testing.T) {
+	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+	s := d.open(t)
+	own, v := s.Empty(0, nil, nil), source.Empty(0, nil, nil)
+	for i := range 3 {
+		writes := puts(0, 1, make([]byte, 10000+i))
+		own, v = seal(t, s, own, writes), seal(t, source, v, writes)
+	}
+	pinned := seal(t, source, v, puts(0, 1, nil))
+	v = seal(t, source, pinned, puts(0, 1, make([]byte, 10000)))
+	repairTo(t, s, source, v)
+	tidy(t, s)
+	d.fail(syscall.EIO, filesOf(t, d, rows.AnnexSuffix)...)
+	s = d.open(t)
+	s.Pin(0, []uint64{4})
+	s.Prune(0, 5, nil)
+	check(t, copyVersion(s, s.Backfill, source, pinned))
+	s.Trust(0)
+	if tidy(t, s); !s.Vouches(0, 4, true) {
+		s.GiveUpUnread()
+		tidy(t, s)
+	}
+	if !s.Vouches(0, 4, true) {
+		t.Error("the copy does not count")
+	}
+	d.bad = nil
+	check(t, d.open(t).Check(0, 4))
 }
 
 // A repair to batch 2 is cut short, the next start cannot read what it stored, and batch 3 undoes that.

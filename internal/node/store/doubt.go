@@ -44,6 +44,31 @@ func (s *Store) hidesOnlyRows() bool {
 // Unread rows could show in that version, and nothing but folds can end them for it alone. It never waits for the disk.
 func (s *Store) CopiesAfterTrust(shard uint32) bool { return s.hidesOnlyRows() && s.Continues(shard) }
 
+// rowsMayReturn reports whether another start may find rows of a Set that this one could not read. If so it
+// asks for the folds that outrank them, which wait for Trust. No fold outranks an annex.
+func (s *Store) rowsMayReturn(set *rows.Set) bool {
+	s.mu.RLock()
+	kept := s.doubtedThrough > 0
+	s.mu.RUnlock()
+	return s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) && !set.Outrank() || kept && s.dir.UnreadIn(rows.AnnexSuffix)
+}
+
+func (s *Store) isExposed(shard uint32, seq uint64) (yes bool) {
+	s.viewHistory(shard, func(h *history) {
+		i, found := h.search(seq)
+		yes = found && h.steps[i].link == exposed
+	})
+	return yes
+}
+
+// Vouches reports whether a version that the store has may count as a copy. One that was stored beside unread rows
+// may not while those could still show in it, nor unless it has been checked since Open. It never waits for the disk.
+func (s *Store) Vouches(shard uint32, seq uint64, checked bool) bool {
+	var set *rows.Set
+	s.viewHistory(shard, func(h *history) { set = h.set })
+	return set != nil && (!s.isExposed(shard, seq) || checked && !s.rowsMayReturn(set))
+}
+
 // Trust says that a shard has all its kept versions without what Open could not read.
 func (s *Store) Trust(shard uint32) {
 	var set *rows.Set

@@ -21,6 +21,7 @@ const (
 	Applied             // by batches applied to the step before
 	Rebuilt             // by a repair, which skips the batches between
 	dropped             // it is no step, but the end of the shard's life here
+	exposed             // as Rebuilt, by a Backfill beside unread rows that nothing had outranked
 )
 
 // A storedStep is a record of the log of steps.

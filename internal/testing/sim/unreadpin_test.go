@@ -1,11 +1,13 @@
 package sim_test
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/testing/sim"
 )
 
@@ -63,6 +65,66 @@ func TestASkippedPinIsCopiedBesideABadSector(t *testing.T) {
 			f.heal()
 			f.unharmedStoresAreWhole()
 			f.losesNothing()
+		})
+	}
+}
+
+// The node has missed a pinned cut that deletes a record, and can read none of the files that tell of that record.
+func TestAPinThatUnreadRowsMaySpoilDoesNotCountAsACopy(t *testing.T) {
+	t.Parallel()
+	for name, lasts := range map[string]bool{"the reads come back": false, "the sectors are bad": true} {
+		t.Run(name, func(t *testing.T) {
+			c := scenario(t, shortWindow())
+			p := c.nodes[2]
+			c.seals(2)
+			p.stop()
+			old := p.Disk.Files.Paths()
+			p.resume()
+			c.everyReplicaServes()
+			c.put(keyName(keyCount))
+			c.seals(2)
+			p.stop()
+			c.attempt(c.shard().Primary, c.newWrite(keyName(keyCount), func(w *wire.Write) { w.Value, w.Delete = nil, true }))
+			c.seals(2)
+			pin, then := c.pin(c.epoch()), c.shard()
+			c.put(keyName(0))
+			bad := slices.DeleteFunc(p.Disk.Files.Paths(), func(path string) bool {
+				return slices.Contains(old, path) || !slices.Contains([]string{".rows", ".steps", ".wal"}, filepath.Ext(path))
+			})
+			c.failCalls([]*process{p}, lapses[0], "", 100)
+			p.Disk.Fault = func(call sim.Call, path string) error {
+				if call == sim.Read && slices.Contains(bad, path) {
+					return lapses[0].err
+				}
+				return nil
+			}
+			p.resume()
+			c.await("the pin's copy", func() bool {
+				c.Run(c.interval)
+				return c.ask(p, c.recount(pin, then)) == nil
+			})
+			c.blockRepairsTo(then.Cut.Seq)
+			// A restart must not make it count either.
+			for range 2 {
+				if status := c.health(); status.Pins[0].Short == 0 {
+					t.Error("the copy counts")
+				}
+				p.Kill()
+				c.everyReplicaServes()
+			}
+			if lasts {
+				c.Run(store.Lasting)
+				c.awaitPins()
+			}
+			p.Disk.Fault = nil
+			p.CutPower()
+			c.everyReplicaServes()
+			if err := c.ask(p, c.recount(pin, then)); lasts != (err == nil) {
+				t.Fatalf("once the disk was well, the pin gave %v", err)
+			}
+			c.heal()
+			c.awaitPins()
+			c.membersProve(pin)
 		})
 	}
 }
