@@ -35,7 +35,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (349)
+## Bugs: fixed (350)
 
 ### Lost data
 
@@ -80,6 +80,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)
 - [When running nodes' logs are replaced by exact copies, the next write is confirmed and then lost, with its shard](bugs/same-size-copy-loses-a-write.md)
 - [A `--save` that failed on a full disk destroyed the receipt that the file held](bugs/save-destroys-earlier-receipt.md)
+- [A sealer that started on another registry's volume took its log for damage, and replaced it](bugs/sealer-replaces-another-registrys-log.md)
 - [With seven sealers, all three keepers of a slice could be replaced before any successor had it](bugs/seven-sealers-lose-opening-key.md)
 - [A pin that was copied beside unread rows and unread steps counted as a copy, and could go bad when they came back](bugs/skipped-pin-beside-unread-steps.md)
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)

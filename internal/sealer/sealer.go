@@ -134,14 +134,18 @@ func New(env machine.Env, fs vfs.FS, dir string, config Config) (*Sealer, error)
 			s.others = append(s.others, p.ID)
 		}
 	}
-	if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err != nil {
-		return nil, err
-	}
-	if s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key); err != nil {
-		return nil, err
+	// Opening the archive writes to it, and only the log tells whose folder this is.
+	group.Accepted = func() (err error) {
+		if s.tables, err = archive.OpenTables(fs, fs.PathJoin(dir, "tables")); err == nil {
+			s.roots, err = archive.OpenRoots(fs, fs.PathJoin(dir, "roots"), s.key)
+		}
+		return err
 	}
 	if s.group, err = consensus.Open(seatedEnv{env, s.Seats}, fs, dir, group, (*replicated)(s)); err != nil {
-		return nil, errors.Join(err, s.roots.Close())
+		if s.roots != nil {
+			err = errors.Join(err, s.roots.Close())
+		}
+		return nil, err
 	}
 	return s, nil
 }

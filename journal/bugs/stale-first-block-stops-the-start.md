@@ -10,7 +10,7 @@ its store stopped with `written by a later release, or for another registry`. Wi
 **Cause.** A sealer kept the frames before the break in its log, and restored their snapshot without asking whose it was. The node's refusal is meant for a folder of another registry, but
 it was decided on one block of one file. It is what [an earlier fix](misplaced-block-stops-the-start.md) left.
 
-**Fix.** A sealer's log whose snapshot names another registry counts as damaged from its first byte. A store is refused only if more of its files have another registry's label than its own.
+**Fix.** A sealer's log whose snapshot names another registry counts as damaged from its first byte, [unless it is whole](sealer-replaces-another-registrys-log.md). A store is refused only if more of its files have another registry's label than its own.
 One label of another format still stops the start.
 
 **Cost.** A sealer decodes its snapshot twice at a start. A few whole files of another registry in a store are now repaired as damage, and no longer refused.

@@ -51,6 +51,8 @@ type Config struct {
 	CheckEntry func(entry []byte) error
 	// Foreign, unless nil, reports whether a stored snapshot is another group's. It may run in a job.
 	Foreign func(snapshot []byte) bool
+	// Accepted, unless nil, is called once Open has not refused the log, before it writes or restores anything.
+	Accepted func() error
 }
 
 // Check refuses a Config with which no group could work.
@@ -101,6 +103,9 @@ func Open(env machine.Env, disk vfs.FS, dir string, config Config, state State) 
 	g := &Group{Config: config, env: env, state: state}
 	g.disk, g.path, g.firstPath = disk, disk.PathJoin(dir, liveDir, logName), disk.PathJoin(dir, logName)
 	r, err := g.read()
+	if err == nil && g.Accepted != nil {
+		err = g.Accepted()
+	}
 	if err != nil {
 		return nil, err
 	}

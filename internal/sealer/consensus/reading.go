@@ -23,6 +23,12 @@ import (
 // rereadInterval is how often a sealer without a leader reads a spared file again.
 const rereadInterval = time.Second
 
+// blockBytes is the least that a disk misplaces.
+const blockBytes = 4096
+
+// ErrForeign refuses a log that another registry may still need.
+var ErrForeign = errors.New("this is the log of another registry: mount this sealer's own volume there, or an empty one, or delete the file if that registry is gone")
+
 // A reading is as much of the log as one attempt could read.
 type reading struct {
 	path  string
@@ -52,8 +58,11 @@ func (g *Group) read() (*reading, error) {
 	if r.facts, err = r.log.load(data); err != nil && !errors.Is(err, frame.ErrBroken) {
 		return nil, fmt.Errorf("%s: %w", r.path, err)
 	}
-	// A reused disk that loses a write leaves what it had there before.
+	// A reused disk that loses a write leaves what it had there before. Such a file breaks off, and a whole log does not.
 	if g.Foreign != nil && g.Foreign(must(r.log.Snapshot()).GetData()) {
+		if err == nil && !breaksInFirstBlock(data) {
+			return nil, fmt.Errorf("%s: %w", r.path, ErrForeign)
+		}
 		r.log, r.facts, err = newMemory(g.Sealers), facts{}, fmt.Errorf("%w: it starts as another registry's log", frame.ErrBroken)
 	}
 	if r.flaw = flaw; flaw == nil && err != nil {
@@ -70,6 +79,17 @@ func (g *Group) read() (*reading, error) {
 		}
 	}
 	return r, nil
+}
+
+// breaksInFirstBlock reports whether a broken frame starts there. In a short log that looks like a torn end.
+func breaksInFirstBlock(data []byte) bool {
+	for rest := data; len(rest) > 0 && len(data)-len(rest) <= blockBytes; {
+		var err error
+		if _, rest, err = frame.Cut(rest); err != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // adopt starts afresh from r.

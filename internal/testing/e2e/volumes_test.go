@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // runOn runs p, which must have ended, with its data folder leading to another.
@@ -37,6 +39,28 @@ func TestADataFolderServesOnlyItsOwner(t *testing.T) {
 	if out := c.Run(t, "", "audit", "--full"); out.Code != 0 {
 		t.Errorf("audit: %+v", out)
 	}
+}
+
+// Earlier releases left no label in a data folder.
+func TestASealerLeavesAnotherRegistrysUnlabelledFolderAsItIs(t *testing.T) {
+	t.Parallel()
+	c, other := Start(t), Start(t)
+	p, owner := c.Sealers[0], other.Sealers[0]
+	p.Kill()
+	owner.Kill()
+	labels, err := filepath.Glob(filepath.Join(owner.DataDir, registry.OwnerPrefix+"*"))
+	Check(t, err)
+	Check(t, os.Remove(labels[0]))
+	// Opening the archive would make the one anew, and delete the other.
+	Check(t, os.Remove(filepath.Join(owner.DataDir, "roots", "whole")))
+	Check(t, os.WriteFile(filepath.Join(owner.DataDir, "tables", "1"+durable.TempSuffix), nil, 0o600))
+	before := Files(t, owner.DataDir)
+	runOn(t, p, owner.DataDir, "the log of another registry")
+	if !maps.Equal(Files(t, owner.DataDir), before) {
+		t.Error("the files of the other registry were changed")
+	}
+	c.Restart(t, p)
+	other.Restart(t, owner)
 }
 
 func TestTwoNodesDoNotShareAnEmptyVolume(t *testing.T) {

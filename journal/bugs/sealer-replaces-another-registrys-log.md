@@ -1,0 +1,20 @@
+# A sealer that started on another registry's volume took its log for damage, and replaced it
+State: fixed
+Kind: lost data
+Found by: reading the code, and then shown on the real programs
+
+**How it showed.** A sealer started on the `data/` of a sealer of another registry, as v0.1.0 or 4e21f80 had left it. It logged that its log was damaged and caught up from its peers.
+It deleted the other's log, wrote over its roots and tables, and labelled the folder as its own. In today's format [the label](swapped-volumes-erase-shards.md) refused the folder, but a volume
+at `data/raft` lost its log in the same way.
+
+**Cause.** It came with [the fix for a stale first block](stale-first-block-stops-the-start.md), which judged the whole file by its snapshot.
+
+**Fix** (`sealer/consensus/reading.go`). A log with another registry's snapshot is damage only if it breaks off: before further records, or anywhere in its first 4 KiB, since a log may be shorter than the
+block that replaced it. Any other is refused. The archive is opened only once the log is accepted, since that writes to it. Only the empty file `lock` may be added to a refused folder.
+
+**What remains.** A foreign log that is itself damaged in the middle, or torn within its first 4 KiB, still passes for a stale block, if its folder has no label. A stale block that happens to be a whole log
+stops the start, and the error says to delete the file.
+
+**Test.** `TestASealerLeavesAnotherRegistrysUnlabelledFolderAsItIs` on real processes, and `TestAnotherRegistrysLogIsRefusedAndItsBlocksAreDamage`.
+
+**Cost.** None.
