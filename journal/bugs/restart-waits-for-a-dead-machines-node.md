@@ -14,6 +14,6 @@ Going on would then sign an epoch twice. Half of the nodes sufficed for a while,
 **Meanwhile.** Start the node, or restart either sealer with `--lost` and the names of the dead node and sealer. With five sealers no word is needed.
 
 **Test.** `TestARestartBesideADeadMachineOfThreeNeedsNoOperator` is expected to fail. `TestARestartBesideADeadMachineGoesOnOnceItsNodeIsNamed` takes the way on, and on real processes
-`TestTwoSealersRestartInTurnBesideAKilledMachine`.
+`TestTwoSealersRestartInTurnBesideAKilledMachine`. `TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator` shows that four nodes need no word.
 
 **Cost.** Roots stop from the restart until the operator acts.

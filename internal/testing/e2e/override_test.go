@@ -183,7 +183,18 @@ func TestJoinGivesUpWhatOnlyALostSealerHas(t *testing.T) {
 
 func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 	t.Parallel()
-	c := Start(t, func(o *devcluster.Options) { o.Nodes = 3 })
+	// Three nodes are all on the roll. The sealer need not be named.
+	restartBesideAKilledMachine(t, 3, "--lost=node-3")
+}
+
+func TestWithAFourthNodeRestartsBesideAKilledMachineNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	restartBesideAKilledMachine(t, 4)
+}
+
+// restartBesideAKilledMachine kills sealer-3 and node-3, and restarts the other sealers in turn with the flags.
+func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
+	c := Start(t, func(o *devcluster.Options) { o.Nodes = nodes })
 	records := seal(t, c.Client, 0, 50)
 	others := c.Sealers[:2]
 	c.Sealers[2].Kill()
@@ -195,10 +206,10 @@ func TestTwoSealersRestartInTurnBesideAKilledMachine(t *testing.T) {
 		return nil
 	})
 	records = append(records, seal(t, c.Client, 50, 100)...)
+	awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+8) // One node of four then counts as away.
 	for _, p := range others {
 		p.Kill()
-		// Three nodes are all on the roll. The sealer need not be named.
-		p.Command = append(p.Command, "--lost="+c.Nodes[2].Name)
+		p.Command = append(p.Command, flags...)
 		Check(t, p.Start())
 		awaitReady(t, p.URL)
 	}
