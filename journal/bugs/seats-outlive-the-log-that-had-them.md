@@ -9,13 +9,18 @@ Found by: reading the code, and then shown in the simulation
 
 **Cause.** A recorded word gives way only to one that extends it seat by seat, or that shows its signer retired (`sealer/seating`). Here a present sealer has signed seats that no later log extends.
 
-**Options**, none built.
+**Attempt.** The leader repeated a dropped `readdress` by itself, if the recorded word had the log's own successions, the seat's own key, and a higher tenure. That mended one dropped `readdress`.
+It did not mend two of one sealer, since an entry raises a tenure by one and a repeated address not at all, nor the second way. Taking the tenure from the entry would change how logs of earlier releases replay.
+And the log would rest on one sealer's word, which a false log can have shaped. It was not kept.
+
+**Other options**, none built.
 - *Let a word with more retirements overrule.* That covers only the second way. And a folder of an earlier release has new seats with no retirements, so a true but older word would overrule it.
-- *Let the leader commit the address that it has heard of.* A misled leader would then put a lie into the log.
+- *Let the leader raise the tenure of the address that its log has.* All would then look for a machine that has moved at its old address.
 - *Let the log or its leader overrule.* A leader that wakes from a pause [then ends other processes](woken-leader-ends-other-processes.md).
 - *Have a majority sign the seats.* That covers only the second way, and folders of earlier releases have no such signatures.
 
-**Meanwhile.** Repeat the `readdress` that was dropped, or replace the sealer that was misled. Both follow from the rule, and were not run.
+**Meanwhile.** Repeat each `readdress` that was dropped, in order. On the real programs a sealer that was moved next then became `ready`, and every process had its address. It did not without
+the repetition, or if only the last of two was repeated. Or replace the sealer that was misled: in the simulation all five were then ready, with the log's seats.
 
 **Tests.** `TestSeatsChangeAgainAfterTheOverrideHasDroppedAReaddress` and `TestASealerThatWasGivenAFalseLogIsCorrected` are expected to fail.
 
