@@ -2,12 +2,15 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/disk"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
@@ -54,5 +57,39 @@ func TestOneLabelOfAnotherRegistryIsDamage(t *testing.T) {
 		if _, err := Open(fs, "store", options); !errors.Is(err, codec.ErrVersion) {
 			t.Errorf("a folder without its own label gave %v, want ErrVersion", err)
 		}
+	}
+}
+
+// unstamp makes a log of steps what 4e21f80 would have written, and returns it with the offsets of its records.
+func unstamp(t *testing.T, fs vfs.FS, options Options) (data []byte, offsets []int) {
+	const headerBytes = 20
+	path, at := filesOf(t, fs, stepsSuffix)[0], int(openStore(t, fs, options).dir.Start())
+	stamp := disk.Sum(slices.Concat([]byte(label), options.Params.ID[:], []byte(fs.PathBase(path)))) | 1
+	editFile(t, fs, path, func(own []byte) []byte {
+		for data = own; at < len(data); at += headerBytes + int(binary.LittleEndian.Uint32(data[at+2:])) {
+			sum := data[at+headerBytes-4:]
+			binary.LittleEndian.PutUint32(sum, binary.LittleEndian.Uint32(sum)^stamp)
+			offsets = append(offsets, at)
+		}
+		return data
+	})
+	return data, offsets
+}
+
+func TestUnstampedStepsOfAnotherRegistryAreNotReplayed(t *testing.T) {
+	earlier, itsOptions := used(t, 1, 100)
+	stale, offsets := unstamp(t, earlier, itsOptions)
+	check(t, openStore(t, earlier, itsOptions).Check(0, 100))
+	for name, spoil := range map[string]func(own []byte) []byte{
+		"from the label on":            func([]byte) []byte { return stale },
+		"after a damaged first record": func(own []byte) []byte { return slices.Concat(own[:offsets[1]-4], []byte("junk"), stale[offsets[1]:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fs, options := used(t, 0, 3)
+			editFile(t, fs, filesOf(t, fs, stepsSuffix)[0], spoil)
+			if seq, _ := openStore(t, fs, options).StoredSeq(0); seq > 3 {
+				t.Errorf("the shard is at batch %d, and never got past 3", seq)
+			}
+		})
 	}
 }

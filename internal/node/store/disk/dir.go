@@ -80,6 +80,8 @@ type File struct {
 	name  string
 	stamp uint32
 	size  atomic.Int64
+	// stale says that Open found another registry's label on it.
+	stale bool
 	// A file is retired, and then gone.
 	retired, gone atomic.Bool
 
@@ -95,6 +97,9 @@ func (f *File) Name() string { return f.name }
 
 // Stamp returns a number that tells the file from those of other names and registries. It is never zero.
 func (f *File) Stamp() uint32 { return f.stamp }
+
+// Stale reports whether the file starts with what another registry wrote. Nothing says how far that goes.
+func (f *File) Stale() bool { return f.stale }
 
 func (d *Dir) newFile(name string) *File {
 	return &File{dir: d, name: name, stamp: Sum(slices.Concat(d.options.Label, []byte(name))) | 1}
@@ -139,7 +144,7 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		case bytes.Equal(label, options.Label):
 			own++
 		case d.isOtherRegistrys(label):
-			others = append(others, f)
+			others, f.stale = append(others, f), true
 		case d.isForeign(label):
 			err = errForeign
 		}

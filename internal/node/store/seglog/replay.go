@@ -25,7 +25,7 @@ type header struct {
 func (l *Log) parseHeader(data []byte, at Position, f *disk.File, mend bool) (h header, ok bool) {
 	summed := [summedBytes]byte(data)
 	sum := binary.LittleEndian.Uint32(data[summedBytes:]) ^ uint32(at.Offset())
-	got, early := disk.Sum(summed[:]), at.Segment() < l.stampedFrom
+	got, early := disk.Sum(summed[:]), at.Segment() < l.stampedFrom && !f.Stale()
 	stamped := got == sum^f.Stamp()
 	ok = stamped || early && got == sum || mend && (disk.Mend(summed[:], sum^f.Stamp()) || early && disk.Mend(summed[:], sum))
 	return header{
@@ -99,14 +99,14 @@ func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) 
 			if skipped = skipped || offset-intactEnd >= disk.PaddingBytes; h.first && offset > l.dir.Start() {
 				lastAppend, harmed = offset, skipped
 			}
+			if h.stamped {
+				l.stampedFrom = min(l.stampedFrom, s.Number)
+			}
 			offset += headerBytes
 			if data, err = w.at(offset, h.bodyBytes); err != nil {
 				return err
 			}
 			if body := data[:h.bodyBytes]; disk.Mend(body, h.bodySum) {
-				if h.stamped {
-					l.stampedFrom = min(l.stampedFrom, s.Number)
-				}
 				yield(Start(s.Number)+Position(offset), body)
 			} else {
 				skipped = true
@@ -114,7 +114,7 @@ func (l *Log) Replay(yield func(at Position, body []byte), damaged func(error)) 
 			offset += h.bodyBytes + h.tailBytes
 			intactEnd = offset
 		}
-		if harmed && l.dir.Unread() == nil {
+		if (harmed || s.File.Stale()) && l.dir.Unread() == nil {
 			damaged(fmt.Errorf("%s has damaged records", s.File.Name()))
 		}
 	}

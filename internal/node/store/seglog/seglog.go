@@ -7,7 +7,8 @@
 //	the body's CRC-32C (4), and the CRC-32C of those 16 bytes xor the record's offset xor the file's stamp (4)
 //
 // A disk that loses a write gives back what another file had there, perhaps of another registry. The stamp
-// keeps such records out. Those of an earlier release have none, and all come before the first that has.
+// keeps such records out. Those of an earlier release have none. They all come before the first that has,
+// and never after another registry's label.
 //
 // No checksum covers the tail. It holds values, which are checked against their
 // hashes, so that damage to one costs nothing else. Zeros may follow an Append.
