@@ -65,8 +65,8 @@ type PinStatus struct {
 	ShardsWithoutCopy     int    `json:"shards_without_copy"`
 }
 
-// An AwaitedEpoch is one that the node Name lacks of Shard. The node copies a pinned one. Any
-// other has one copy left, until it leaves the proof window.
+// An AwaitedEpoch is one that the node Name may lack of Shard. The shard's members copy a pinned one. Any
+// other has under two known copies, until it leaves the proof window.
 type AwaitedEpoch struct {
 	Name   string `json:"name"`
 	Shard  uint32 `json:"shard"`

@@ -35,7 +35,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (350)
+## Bugs: fixed (353)
 
 ### Lost data
 
@@ -71,6 +71,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A read error while the log of steps was cleaned deleted an idle shard's page list](bugs/read-error-in-cleaning-loses-idle-shard.md)
 - [A read error in a fold made it drop what it could not read, and delete the intact table](bugs/read-error-in-fold-destroys-records.md)
 - [A sealer with an old disk was ready before it had fetched the root log, so restoring the machines in turn lost old signed roots](bugs/ready-before-the-root-log-is-back.md)
+- [`ready` stops waiting for the last copy of the proof window when the node that has it restarts or pauses](bugs/ready-passes-beside-a-silent-holder.md)
+- [`ready` passes on a former holder whose new disk leaves one copy of the proof window](bugs/ready-passes-on-a-former-holder.md)
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
@@ -360,6 +362,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)
+- [A first block that 4e21f80 wrote for another registry is replayed as a node's own steps](bugs/stale-block-of-a-release-outranks-the-seal.md)
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)

@@ -471,7 +471,7 @@ guard "a pin's copies before a holder's release" internal/testing/sim TestAForme
 	internal/sealer/plan.go 's.health.KeepingIn(state, shard, p) != nil' 'false'
 
 guard "a known copy before a pin" internal/sealer/admin TestAPinNeedsACopyOfEveryShard \
-	internal/sealer/health/history.go 'mayHave < 2' 'mayHave < 1'
+	internal/sealer/health/history.go 'case 0:' 'case -1:'
 
 guard "asking for a missed cut" internal/testing/sim TestACutIsReplayedByANode \
 	internal/node/review.go 'n.askMissed()' ''

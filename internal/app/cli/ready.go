@@ -111,9 +111,10 @@ func probeHistory(ctx context.Context, folders []*registry.Process) error {
 		switch {
 		case !slices.ContainsFunc(folders, func(p *registry.Process) bool { return p.Self.ID.String() == e.Name }):
 		case e.Pinned:
-			return fmt.Errorf("%s is not ready: it has yet to copy shard %d as of the pinned epoch %d", e.Name, e.Shard, e.Epoch)
+			return fmt.Errorf("%s is not ready: shard %d has yet to be copied as of the pinned epoch %d; "+
+				"if 'status' shows no copy, start the nodes that are down, or unpin it", e.Name, e.Shard, e.Epoch)
 		default:
-			return fmt.Errorf("%s is not ready: only one other node has shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
+			return fmt.Errorf("%s is not ready: at most one other node is known to have shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
 		}
 	}
 	return nil

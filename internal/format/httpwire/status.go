@@ -91,8 +91,8 @@ type PinStatus struct {
 	ShardsWithoutCopy     int    `json:"shards_without_copy"`
 }
 
-// An AwaitedEpoch is one that a member of Shard lacks, so that no other node should be taken down. The
-// member copies a pinned one. Any other has one copy left, until it leaves the proof window.
+// An AwaitedEpoch is one that a holder of Shard may lack, so that no other node should be taken down. The
+// members copy a pinned one. Any other has under two known copies, until it leaves the proof window.
 type AwaitedEpoch struct {
 	Name   string `json:"name"`
 	Shard  uint32 `json:"shard"`

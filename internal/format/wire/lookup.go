@@ -239,7 +239,8 @@ type Status struct {
 	Faulty      []Fault
 	Unsigned    [][]byte // as in Amendment, without those that are revoked
 	Pins        []PinStatus
-	// Awaited has an entry for each member that lacks a pin that it can copy, or an epoch of the window that has one copy.
+	// Awaited has an entry for each holder that may lack an epoch which another may have, if that has under two
+	// known copies, or is a pin that the holder is to copy.
 	Awaited []ScarceEpoch
 }
 

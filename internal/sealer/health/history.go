@@ -29,7 +29,10 @@ func (t *Tracker) holders(s *ledger.State, shard *ledger.Shard, since uint64) (a
 			i, _ := slices.BinarySearchFunc(n.gaps, number, func(g wire.Gap, number uint32) int { return cmp.Compare(g.Shard, number) })
 			return i
 		}
-		all = append(all, holder{p, rank < len(shard.Members), up && n.known && n.epoch >= since, n.epoch, n.gaps[from(shard.Shard):from(shard.Shard+1)]})
+		member, gaps := rank < len(shard.Members), n.gaps[from(shard.Shard):from(shard.Shard+1)]
+		// A node that has yet to hear that it is listed names no gap either.
+		aware := member || len(gaps) > 0 || n.epoch >= shard.ChangedEpoch
+		all = append(all, holder{p, member, up && n.known && n.epoch >= since && aware, n.epoch, gaps})
 	}
 	return all
 }
@@ -94,6 +97,7 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 		sum := &status.Shards[i]
 		shard := s.Shard(sum.Shard)
 		holders := t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs))
+		holders = slices.DeleteFunc(holders, func(h holder) bool { return s.Node(h.id).Standing == ledger.Gone })
 		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
 			copies := count[has]
 			for _, h := range holders {
@@ -106,19 +110,24 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 					status.Pins[k].Lost++
 				}
 			}
-			if count[has] == 0 || !e.Pinned && count[has] > 1 {
-				return // Waiting would bring nothing back, or the next machine cannot have the last copy.
-			}
 			for _, h := range holders {
-				if answer := h.proves(e); h.member && (answer == lacks || answer == unsure) {
-					sum.CopiesPin = sum.CopiesPin || e.Pinned && answer == lacks
-					if e.Node = h.id; !awaited[h.id] {
-						awaited[h.id], status.Awaited = true, append(status.Awaited, *e)
-					}
+				sum.CopiesPin = sum.CopiesPin || e.Pinned && count[has] > 0 && h.member && h.proves(e) == lacks
+				if e.Node = h.id; h.awaited(e, count) && !awaited[h.id] {
+					awaited[h.id], status.Awaited = true, append(status.Awaited, *e)
 				}
 			}
 		})
 	}
+}
+
+// awaited reports whether no other node should be taken down after h, for the sake of e. Only a holder
+// that says so counts as a copy, and any that has not denied it may have the last.
+func (h *holder) awaited(e *wire.ScarceEpoch, count [has + 1]int) bool {
+	answer := h.proves(e)
+	if count[answer]--; answer == has || count[has]+count[unsure]+count[silent] == 0 {
+		return false
+	}
+	return count[has] < 2 || e.Pinned && h.member
 }
 
 // Keeping returns what KeepingIn does for some shard of p, and a pin if it can.

@@ -1,9 +1,11 @@
 package health
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 func TestANodeIsKeptForThePastThatOthersLack(t *testing.T) {
@@ -42,5 +44,77 @@ func TestANodeIsKeptForThePastThatOthersLack(t *testing.T) {
 		if got != c.want {
 			t.Errorf("%s: the node is kept for epoch %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+func awaitedNodes(tracker *Tracker, state *ledger.State) (nodes []wire.Peer) {
+	status := &wire.Status{Shards: tracker.Shards(state)}
+	tracker.AddHistory(state, status)
+	for _, e := range status.Awaited {
+		nodes = append(nodes, e.Node)
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+func TestANodeIsAwaitedWhileAnotherMayHaveTheLastCopy(t *testing.T) {
+	type peers = []wire.Peer
+	for name, c := range map[string]struct {
+		answers     [4]answer // of three members and a former holder
+		removed     wire.Peer
+		window, pin peers
+	}{
+		"all have it":                       {answers: [4]answer{has, has, has, has}},
+		"two copies":                        {answers: [4]answer{lacks, has, has, lacks}, pin: peers{1}},
+		"two copies and two dead nodes":     {answers: [4]answer{silent, has, has, silent}, pin: peers{1}},
+		"the former holder has the second":  {answers: [4]answer{lacks, lacks, has, has}, pin: peers{1, 2}},
+		"the former holder has lost it too": {answers: [4]answer{lacks, lacks, has, lacks}, window: peers{1, 2, 4}, pin: peers{1, 2, 4}},
+		"a new disk is not yet heard of":    {answers: [4]answer{lacks, silent, has, lacks}, window: peers{1, 2, 4}, pin: peers{1, 2, 4}},
+		"the last holder is silent":         {answers: [4]answer{lacks, lacks, silent, lacks}, window: peers{1, 2, 4}, pin: peers{1, 2, 4}},
+		"the last holder is starting":       {answers: [4]answer{lacks, lacks, unsure, lacks}, window: peers{1, 2, 4}, pin: peers{1, 2, 4}},
+		"the former holder is starting":     {answers: [4]answer{lacks, lacks, lacks, unsure}, window: peers{1, 2, 3}, pin: peers{1, 2, 3}},
+		"the silent one has been removed":   {answers: [4]answer{lacks, lacks, lacks, silent}, removed: 4},
+		"it is gone":                        {answers: [4]answer{lacks, lacks, lacks, lacks}},
+	} {
+		for gap, want := range map[wire.Gap]peers{{First: 90, Last: 95}: c.window, {First: 5, Last: 5, Pinned: true}: c.pin} {
+			tracker, state := fourNodes()
+			if state.Epoch, state.WindowEpochs = 100, 10; gap.Pinned {
+				state.Pins = []uint64{5}
+			}
+			for i, a := range c.answers {
+				n, r := state.Nodes[i+1], &wire.Report{Epoch: state.Epoch, HasHealth: true}
+				if gap.Unsure = a == unsure; a != has {
+					r.Gaps = []wire.Gap{gap}
+				}
+				if n.ID == c.removed {
+					n.Standing = ledger.Gone
+				} else if a != silent {
+					tracker.Hear(n.CurrentBoot(), r)
+				}
+			}
+			if got := awaitedNodes(tracker, state); !slices.Equal(got, want) {
+				t.Errorf("%s, pinned %v: %v are awaited, want %v", name, gap.Pinned, got, want)
+			}
+		}
+	}
+}
+
+func TestAReportFromBeforeANodeWasListedIsNoCopy(t *testing.T) {
+	tracker, state := fourNodes()
+	state.Epoch, state.WindowEpochs = 100, 10
+	shard, gaps := state.Shards[0], []wire.Gap{{First: 90, Last: 95}}
+	shard.Learners, shard.Leaving, shard.ChangedEpoch = shard.Leaving, nil, 100
+	for i, gaps := range [][]wire.Gap{gaps, gaps, nil, nil} {
+		tracker.Hear(state.Nodes[i+1].CurrentBoot(), &wire.Report{Epoch: 99, HasHealth: true, Gaps: gaps})
+	}
+	if got := awaitedNodes(tracker, state); !slices.Contains(got, 2) {
+		t.Errorf("%v are awaited, want node 2 among them", got)
+	}
+	if got := tracker.Uncopied(state, &wire.UncopiedRequest{Epoch: 92}); len(got.One) != 1 {
+		t.Errorf("got %+v, want a shard with one copy", got)
+	}
+	tracker.Hear(state.Nodes[4].CurrentBoot(), &wire.Report{Epoch: 100, HasHealth: true})
+	if got := awaitedNodes(tracker, state); len(got) > 0 {
+		t.Errorf("%v are awaited, though the learner has a second copy", got)
 	}
 }

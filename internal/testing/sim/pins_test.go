@@ -235,7 +235,7 @@ func TestAShardWithoutAQuorumDoesNotWaitForPins(t *testing.T) {
 	if want := []wire.PinStatus{{Epoch: pin, Short: 1}}; !slices.Equal(status.Pins, want) || !status.Shards[0].CopiesPin {
 		t.Errorf("with one copy, the pins are %+v and the shard is %+v, want %+v", status.Pins, status.Shards[0], want)
 	}
-	if want := []wire.ScarceEpoch{{Node: 3, Epoch: pin, Pinned: true}}; !slices.Equal(status.Awaited, want) {
+	if want := []wire.ScarceEpoch{{Node: 2, Epoch: pin, Pinned: true}, {Node: 3, Epoch: pin, Pinned: true}}; !slices.Equal(status.Awaited, want) {
 		t.Errorf("%+v are awaited, want %+v", status.Awaited, want)
 	}
 	c.finish()
