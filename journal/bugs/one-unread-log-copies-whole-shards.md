@@ -11,4 +11,29 @@ lacked it after two minutes. Before [the fix for repairs beside failed reads](re
 After such a start no shard is folded for 4 minutes at least, so `catchUp` (`node/store/tidy.go`) frees nothing, and `putRun` goes on. By reading, `Clogged` then keeps the node from all batches and further repairs.
 It is the cost for which [taking every page for blind](unread-rows-beyond-the-last-step.md) was rejected.
 
-**Test.** The tester's script, among the known issues. In the control the file can be read.
+**Tried.** Sparing a page whose unread rows agree with the new version. The peer names the keys that were written since the last version. A page is made of what the disk shows for those, and of the
+new records for all others. If that has the last version's digest, the page is not blind, and only what it lacks is fetched.
+
+| | As it is | With that |
+|---|---|---|
+| The script: most memory resident | 201 MiB | 111 MiB |
+| The script: growth of the store | 137 MiB | 3 MiB |
+| Values fetched of 2,000, if other keys were written since | 2,000 | 200 |
+| The same, if the log's own keys were written again | 2,000 | 2,000 |
+| The repaired copy, if only the first of two unread logs comes back | Whole | Does not match its digest |
+
+It was dropped for the last row. The digest says what the unread rows give together, and nothing of a part of them. The first log added records that the second deleted, and with no `Void` they came back.
+A node starts again as soon as any one of its failed reads succeeds, so a part of them is what it may get.
+
+`findUnread` has that limit too, but only for a page in which all the unread rows cancel out. Such a page is whole in the last version, and so not blind. In the same test with such logs, the copy failed
+its digest while only the first could be read, and was whole with both. It is then a damaged copy on a disk that still fails.
+
+**Not taken.**
+- Folding during the repair: a fold outranks the unread rows, which may be the last copy of a pin or of the window.
+- Ending the repair at the memory's limit: no fold comes before the shard serves, so a bad sector would keep the replica out for good.
+- Mending the last version first: peers have it only for a window, and it has the same limit.
+- A record that hides the unread stretches of the log from the new version on. That would need no copy, and could replace `Retract`. But each reader must pass over those rows, and each fold must store
+  again the older row that shows in their place, also where the stretch has a `Void` of its own. It changes the format and the path of reads, and was not tried.
+
+**Test.** The tester's script, among the known issues. In the control the file can be read. `TestARepairBesideAnUnreadLogFetchesOnlyWhatItLacks` is expected to fail.
+`TestABlindPageStaysWholeIfOnlySomeUnreadLogsComeBack` passes, and failed with the attempt.
