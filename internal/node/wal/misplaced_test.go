@@ -105,8 +105,8 @@ func TestOnlyAStampedRecordTellsOfALaterFormat(t *testing.T) {
 			}
 			return into(&got)(r)
 		})
-		if s.stamped() && !errors.Is(err, codec.ErrVersion) {
-			t.Errorf("%s: got %v, want ErrVersion", s.name(), err)
+		if s.stamped() && (!errors.Is(err, codec.ErrVersion) || len(got) != 1) {
+			t.Errorf("%s: got %v and %d records, want ErrVersion after the first", s.name(), err, len(got))
 		} else if !s.stamped() && (err != nil || l.Damage() == nil || len(got) != len(bodies)-1) {
 			t.Errorf("%s: got %v and %d records, want damage to one", s.name(), err, len(got))
 		}

@@ -273,19 +273,28 @@ func TestASmallLearnerCopiesNoShardThatASmallMemberHasLeft(t *testing.T) {
 
 // A second small member does not show that the pin fits, since that is from before.
 func TestANodeThatCannotHoldAPinSaysSoUntilThatEnds(t *testing.T) {
-	for name, count := range map[string]int{"one small member": 1, "two": 2} {
+	for name, test := range map[string]struct {
+		count    int
+		oldStore bool
+	}{"one small member": {1, false}, "two": {2, false}, "one with an old store": {1, true}} {
 		t.Run(name, func(t *testing.T) {
 			l := shortWindow()
 			l.pageRecords, l.memoryBytes = 24, 64<<20
 			c := scenario(t, l)
-			written := longFences(120)
+			small, written := c.nodes[3-test.count:], longFences(120)
+			if test.oldStore {
+				small[0].stop()
+			}
 			pin := c.pinNew(written...)
 			c.writeAtOnce(written, deleted)
 			c.seals(10)
 			c.maxShardBytes = tightBytes * 3 / 2
-			small := c.nodes[3-count:]
 			for _, p := range small {
-				c.wipe(p)
+				if test.oldStore {
+					p.resume()
+				} else {
+					c.wipe(p)
+				}
 				c.await("the node to catch up", func() bool { return c.caughtUp(p) })
 			}
 			stalled := map[wire.Peer]bool{}
