@@ -44,6 +44,9 @@ type world struct {
 	// anyClock says that a root may be dated by any sealer's clock. No two agree on the hour, so
 	// that is so whenever the one in the middle is not heard.
 	anyClock bool
+	// mayFork has a second root for an epoch only noted in forked, for the test of a known bug.
+	mayFork bool
+	forked  error
 }
 
 func newWorld(t *testing.T, sealers int, seed uint64) *world {
@@ -158,7 +161,9 @@ func (w *world) sawRoot(data []byte) *verify.SignedRoot {
 		w.Fatal(err)
 	}
 	if leaf, seen := w.roots[signed.Epoch]; seen && !bytes.Equal(leaf, signed.Leaf()) {
-		w.Fatalf("epoch %d has two roots", signed.Epoch)
+		if w.forked = fmt.Errorf("epoch %d has two roots", signed.Epoch); !w.mayFork {
+			w.Fatal(w.forked)
+		}
 	}
 	w.roots[signed.Epoch] = signed.Leaf()
 	if signed.Epoch > w.newest {

@@ -27,8 +27,8 @@ A check-in vouches only if its sender knows the same boots as the leader.
 
 Neither step asks whether the third is dead, or who is indispensable.
 
-**What no roll call covers.** All of it takes two sealers that have gone back at once, and none needs an ended boot. It is by reading, and [the manual](../../docs/faults.md#copies-of-sealers) states it.
-A pin or revocation that no root followed is lost. A root that no node had kept by the call is replaced, and a sealer that holds it may show it later. And two stale twins of three are a majority by themselves,
+**What no roll call covers.** All of it takes two sealers that have gone back at once, and none needs an ended boot. [The manual](../../docs/faults.md#copies-of-sealers) states it.
+A pin or revocation that no root followed is lost. A root that no node had kept by the call is replaced, and a sealer that holds it may [show it later](unkept-root-is-shown-late.md). And two stale twins of three are [a majority by themselves](copied-majority-signs-twice.md),
 which sees no start and calls no roll.
 
 **Attempts.**
@@ -39,7 +39,7 @@ which sees no start and calls no roll.
 - *A lease on being indispensable*, not built. It would have to outlast the longest restart of B, and each plain restart would have to wait that long.
 - *Ending no boots at all* closes only the first two ways, and stops roots at every restart beside a dead sealer.
 
-**Tests.** Those of `sealer/staletwin_test.go`: one for each way, and `TestRandomTwinsGiveNoEpochTwoRoots`.
+**Tests.** Those of `sealer/staletwin_test.go`: one for each way, and `TestRandomTwinsGiveNoEpochTwoRoots`. `sealer/goneback_test.go` has one for each way to two roots that the manual names.
 
 **Cost.** Beside a dead sealer of three, a restart of a second waits for every node on the roll, which [stops a registry of three machines](restart-waits-for-a-dead-machines-node.md).
 A sealer that has had to take a new boot is not `ready` until the next commit. A check-in carries the boots.
