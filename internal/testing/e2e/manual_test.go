@@ -204,3 +204,17 @@ func TestASampleGivesEachShardAnEqualPart(t *testing.T) {
 		return nil
 	})
 }
+
+// No machine has started yet, so no sealer can get its log from another.
+func TestTheManualMendsFirstFoldersThatWereAllEmptied(t *testing.T) {
+	t.Parallel()
+	const operations = "operations.md"
+	m := newManual(t)
+	m.follow(operations, "shardroot init")
+	m.run(`for host in $hosts; do mkdir $host && cp -r reg/machines/$host $host/shardroot && find $host -type f -exec truncate -s 0 {} +; done`)
+	steps, _, _ := strings.Cut(m.localize.Replace(shellBlock(t, operations, "lost=")), " && shardroot ready")
+	_, steps, _ = strings.Cut(steps, "\n")
+	m.run("for lost in $hosts; do\n" + steps + "'\ndone")
+	m.run(m.localize.Replace("for host in $hosts; do ssh $host shardroot ready /var/lib/shardroot; done"))
+	seal(t, m.client(), 0, 10)
+}
