@@ -20,16 +20,16 @@ func (p *Process) SyncIdentity() (err error) {
 		return err
 	}
 	machine := filepath.Dir(dir)
-	for _, name := range []string{processFile, IdentityFile, SignerFile, DeputyFile, "."} {
+	for _, name := range []string{processFile, IdentityFile, SignerFile, "."} {
 		err = errors.Join(err, ifOurs(syncPath(p.Path(name))))
 	}
 	return errors.Join(err, ifOurs(syncPath(machine)), ifOurs(syncPath(filepath.Dir(machine))))
 }
 
-// SyncStored makes durable all that it can of the process's data and opening key.
+// SyncStored makes durable all that it can of what peers have too: the process's data, opening key and deputy.
 func (p *Process) SyncStored() error {
 	// With the slash, a link to a volume is followed.
-	return errors.Join(syncEach(p.Path(DataDir)+"/", ifOurs), syncEach(p.Path(KeyDir)+"/", ifOurs))
+	return errors.Join(syncEach(p.Path(DataDir)+"/", ifOurs), syncEach(p.Path(KeyDir)+"/", ifOurs), ifOurs(syncPath(p.Path(DeputyFile))))
 }
 
 // ifOurs drops the error of a path that is missing, is somebody else's, such as lost+found,
