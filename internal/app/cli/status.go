@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/verify"
 )
@@ -41,6 +42,10 @@ func statusCommand(a *app) *cobra.Command {
 			}
 			status, err := c.Status(cmd.Context())
 			if err != nil && signed == nil {
+				// Any other refusal is about the request, and says nothing of the sealers.
+				if r, ok := errors.AsType[*client.Refusal](err); ok && r.Code != string(httpwire.Unavailable) && r.Code != string(httpwire.Recovering) {
+					return clientError(err)
+				}
 				return fmt.Errorf("no node gives a root, and no sealer reports the cluster's health: %w", err)
 			} else if err != nil {
 				return fmt.Errorf("the latest root is of epoch %d and %v old, but no sealer reports the cluster's health: %w", signed.Epoch, ageOf(signed), err)

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -84,6 +85,18 @@ func TestStatusNamesTheNodeThatAFullStartWaitsFor(t *testing.T) {
 		}
 		return fmt.Errorf("status exited with %d after\n%s%s", out.Code, out.Stdout, out.Stderr)
 	})
+}
+
+func TestStatusIsRefusedByTheFrontOfAnotherRegistry(t *testing.T) {
+	t.Parallel()
+	small := func(o *devcluster.Options) { o.Nodes, o.Sealers = 3, 1 }
+	c, other := Start(t, small), Start(t, small)
+	config, err := client.LoadConfig(c.ConfigPath())
+	Check(t, err)
+	config.Front = other.Nodes[0].URL
+	path := filepath.Join(t.TempDir(), "reader.json")
+	Check(t, config.Save(path))
+	Run(t, "", "--config", path, "status").want(t, 4, "wrong_registry")
 }
 
 // The recorded address is one where nothing listens. The node still dials its peers.
