@@ -6,6 +6,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -88,6 +89,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	last, began := errors.New("none is known"), time.Now()
+	var answer error // the last that a sealer gave, which says more than another's silence
 	for pause := roundPause; ctx.Err() == nil; pause += roundPause {
 		var unknown []error // what sealers said that may only be behind
 		var doors []transport.Door
@@ -105,8 +107,10 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 				unknown = append(unknown, err)
 			case err == nil || answered && failure.Code != wire.Unavailable:
 				return reply, err
+			case answered: // Not wrapped: it is no refusal.
+				answer = fmt.Errorf("%s\nthat was the last answer, from %s; no sealer confirmed the request in full, and it may still take effect", err.Error(), addr)
 			case ctx.Err() == nil:
-				last = fmt.Errorf("%s: %s", addr, err.Error()) // Not wrapped: it is no refusal.
+				last = fmt.Errorf("%s: %s", addr, err.Error())
 			}
 		}
 		if len(unknown) > len(sealers)/2 && time.Since(began) > newsTime {
@@ -114,7 +118,7 @@ func visit[T wire.Message](ctx context.Context, sealers []wire.PeerInfo, config 
 		}
 		wait.For(ctx, pause)
 	}
-	return reply, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last)
+	return reply, cmp.Or(answer, fmt.Errorf("no sealer confirmed the request, which may still take effect; the last was %w", last))
 }
 
 func ask[T wire.Message](ctx context.Context, o *Operator, request wire.Message) (T, error) {

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"log/slog"
@@ -63,5 +64,32 @@ func TestARequestThatNoSealerWouldReadIsRefused(t *testing.T) {
 	_, err := o.Amend(t.Context(), wire.Amendment{Unsigned: [][]byte{make([]byte, 64<<10)}})
 	if failure, ok := errors.AsType[*wire.Failure](err); !ok || !strings.Contains(failure.Detail, "at most 65536") {
 		t.Errorf("got %v, want a refusal that names the limit", err)
+	}
+}
+
+func TestASealersReasonComesFirstThoughTheLastSealerIsDown(t *testing.T) {
+	credential := pkitest.NewAuthority(t).Credential(t, pki.PeerIdentity(wire.Sealer(1)))
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	const reason = "epoch 6 is pinned, but has one copy"
+	host := func(context.Context, *x509.Certificate, wire.Message) (wire.Message, error) {
+		return nil, wire.Failf(wire.Unavailable, reason)
+	}
+	go transport.New(t.Context(), transport.Config{Credential: credential, Log: slog.New(slog.DiscardHandler), Host: host}).Serve(l)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	asked := 0
+	config := func(wire.PeerInfo) *tls.Config {
+		if asked++; asked > 2 {
+			cancel() // The second round begins.
+		}
+		return pki.KnownServer(nil, pki.Fingerprint(credential.Certificate()))
+	}
+	// An address without a port fails at once.
+	_, err = visit[*wire.Done](ctx, []wire.PeerInfo{{Addr: l.Addr().String()}, {Addr: "127.0.0.1"}}, config, &wire.Amendment{})
+	if _, refused := errors.AsType[*wire.Failure](err); err == nil || refused || !strings.HasPrefix(err.Error(), reason+"\n") {
+		t.Errorf("got %v, want no refusal, and the reason on the first line", err)
 	}
 }

@@ -28,7 +28,7 @@ func checkCopiedTwice(epoch uint64, found *wire.Uncopied) error {
 	if len(short) == 0 {
 		return nil
 	}
-	return wire.Failf(wire.Unavailable, "epoch %d is pinned, but two nodes that are up do not have shard %d as of then yet: "+
+	return wire.Failf(wire.Unavailable, "epoch %d is pinned, but fewer than two nodes that are up have shard %d as of then: "+
 		"start any that is down, and pin it again", epoch, short[0])
 }
 
