@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (13)
 
 ### Wrong answer
 
@@ -20,6 +20,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
+- [A sealer's `join` that is finished after the upgrade makes a sealer that cannot start, and no root comes](bugs/upgrade-spoils-an-unfinished-join.md)
 
 ### Broken promise
 
@@ -40,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (353)
+## Bugs: fixed (357)
 
 ### Lost data
 
@@ -176,6 +177,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Scattered deletes freed no room, so a full registry went on refusing puts](bugs/deleted-room-never-freed.md)
 - [`drain` did not end while a shard was written, if the member chosen to lead it was always the last to attest](bugs/drain-waits-for-a-far-member.md)
 - [Sealers that were 100 ms or more apart split the vote again and again, so one dead leader stopped roots for up to a minute](bugs/election-over-long-links.md)
+- [If a power cut empties every machine's first folder, the manual's steps do not start the registry](bugs/emptied-first-folders-have-no-log.md)
 - [After a full stop no root came with three of four nodes up, one of them empty, although the manual said that over half suffice](bugs/empty-node-stops-roots.md)
 - [A failover gave shards to a node that clients could not reach, and they stayed there](bugs/failover-to-unreachable-node.md)
 - [One node's false shard map kept a Go client from the honest nodes for as long as it lived](bugs/false-map-captures-go-client.md)
@@ -359,6 +361,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port](bugs/silent-connections-cut-the-last-publishers.md)
 - [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
+- [An operator's command buries a sealer's reason, or loses it if another sealer is down](bugs/silent-sealer-hides-anothers-reason.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)
 - [If the body of `POST /v1/keys` takes over 7 s, every key that another node holds is `unavailable`](bugs/slow-body-loses-other-holders.md)
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
@@ -371,6 +374,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A block of an earlier registry in the log of steps keeps a replica from being repaired](bugs/stale-block-outranks-the-seal.md)
 - [A first block of an earlier registry keeps a sealer or a node from starting](bugs/stale-first-block-stops-the-start.md)
 - [After a stall, a node's write window stayed narrow for four idle epochs](bugs/stall-narrows-the-window-for-long.md)
+- [`status` through another registry's front blames the sealers, and exits with 1](bugs/status-blames-sealers-for-a-wrong-front.md)
 - [While the sealers wait for a node after a full stop, `status` exits with 4 and names nobody](bugs/status-is-refused-after-full-stop.md)
 - [A stray file in `issued/`, such as the `._NAME.pem` of macOS, makes `revoke` fail for every credential](bugs/stray-file-blocks-revoke.md)
 - [A node could make a client save receipts and watch states that never verify](bugs/stripped-successions-spoil-receipts.md)
@@ -395,6 +399,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Draining two nodes at once put two members of a shard in one site](bugs/two-drains-share-a-site.md)
 - [A node invited onto a machine could count as another failure domain, so shards got two replicas on one machine](bugs/two-replicas-on-one-machine.md)
 - [Two small members of a shard copy a pin that larger nodes made, and take two to three times their --memory](bugs/two-small-nodes-copy-a-pin-past-memory.md)
+- [A sealer does not start if its `deputy.pem` cannot be opened](bugs/unopenable-deputy-stops-a-sealer.md)
 - [A node that has restarted a few times keeps its primaries for minutes after clients can no longer reach it](bugs/unreachable-node-waits-out-a-handback-gap.md)
 - [A node that could not read the export in its `restore` folder said nothing](bugs/unreadable-parts-ignored.md)
 - [Revoked and expired credentials kept their places among the 1,024 for unsigned writes](bugs/unsigned-list-fills-for-good.md)
