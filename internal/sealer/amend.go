@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -29,6 +30,8 @@ type amending struct {
 	logSeats []wire.PeerInfo // the ledger's, when it was last followed
 	// signedSeats is this sealer's signature of logSeats, if it has made one.
 	signedSeats *wire.SeatsSignature
+	// recalled are the seats that recallKey last looked for.
+	recalled []wire.PeerInfo
 	// lastSealed is for Nodes.
 	lastSealed atomic.Pointer[ledger.State]
 	consentAt  time.Duration
@@ -101,6 +104,31 @@ func (s *Sealer) openSeats(key *verify.RegistryKey) (err error) {
 	}
 	s.env.Learn(s.Seats.Seats())
 	return err
+}
+
+// recallKey signs the recorded seats with the registry key that the stored log has for them. An earlier
+// release recorded new seats without their successions, which a successor needs, and this sealer's start may
+// wait for that successor. The log may end in entries that were never committed, so no seats are taken from it.
+func (s *Sealer) recallKey() {
+	seats := s.Seats.Seats()
+	if s.ledger == nil || slices.Equal(seats, s.logSeats) || slices.Equal(seats, s.recalled) {
+		return
+	}
+	s.recalled = seats
+	snapshot, entries := s.group.Stored()
+	trial, err := ledger.Restore(s.key().Params(), snapshot)
+	for ; err == nil && len(entries) > 0 && !slices.Equal(trial.Sealers, seats); entries = entries[1:] {
+		var entry ledger.Entry
+		if err = codec.Decode(entries[0], &entry); err == nil {
+			trial.Apply(&entry)
+		}
+	}
+	if err != nil || !slices.Equal(trial.Sealers, seats) {
+		return // Restore and Apply report what is damaged.
+	}
+	if key, err := verify.ParseRegistryKey(trial.RegistryKey); err == nil {
+		s.learnSeats(seating.Sign(key, seats, s.Signer))
+	}
 }
 
 // learnSeats takes a word on the seats, from the log or from another sealer. It may be ahead of the log.

@@ -226,6 +226,7 @@ func (s *Sealer) Tick() {
 	s.checkIn()
 	s.watchSealers()
 	if !s.current {
+		s.recallKey()
 		return
 	}
 	s.askSignatures()
@@ -287,7 +288,7 @@ type replicated Sealer
 
 func (r *replicated) Restore(snapshot []byte) (err error) {
 	s := (*Sealer)(r)
-	s.stirred = true
+	s.stirred, s.recalled = true, nil
 	if s.ledger, err = ledger.Restore(s.key().Params(), snapshot); err != nil {
 		return err
 	}

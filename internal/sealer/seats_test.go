@@ -1,6 +1,7 @@
 package sealer_test
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"flag"
 	"fmt"
@@ -235,5 +236,46 @@ func TestALeaderNamesTheNodesThatItsRollCallMisses(t *testing.T) {
 	}
 	if down := w.leader().Missing(); !slices.Contains(down, missing) {
 		t.Errorf("down = %v, want %v among them", down, missing)
+	}
+}
+
+// An earlier release saved new seats in the settings, beside the registry key from before them.
+func TestStartingSealersFindTheKeyOfSeatsThatAnEarlierReleaseRecorded(t *testing.T) {
+	for name, apart := range map[string]bool{"each has the seats and the log": false, "one has the seats, and the other the log": true} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 3)
+			old, others := w.sealers[2], w.sealers[:2]
+			old.mayFail = true
+			successor := w.seatSuccessor(old, others[0])
+			want := successor.successor
+			w.seals(1)
+			killAll(w.sealers[:3]...)
+			for i, p := range others {
+				settings := w.config(p.ID).Settings
+				if !apart || i == 0 {
+					settings.Sealers = want.Sealers
+				}
+				var err error
+				if p.seats, err = seating.New(&settings); err == nil {
+					err = p.seats.Hear(seating.Sign(w.key, settings.Sealers, p.Signer))
+				}
+				if apart && i == 0 {
+					err = errors.Join(err, p.fs().RemoveAll(dataDir))
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			if startAll(others...); apart {
+				others = others[1:] // A join asks each in turn.
+			}
+			for _, p := range others {
+				w.await("a word for the successor", time.Second, func() bool {
+					word := p.Introduction()
+					return word != nil && slices.Equal(word.Sealers, want.Sealers) && slices.Equal(word.RegistryKey, want.RegistryKey) &&
+						seating.Signable(word, successorKey(old.ID).Public().(ed25519.PublicKey))
+				})
+			}
+		})
 	}
 }

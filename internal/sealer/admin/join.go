@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"crypto"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/x509"
 	"errors"
@@ -32,7 +33,7 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 		return nil, wire.Failf(wire.Invalid, "%v", err)
 	}
 	if state == nil {
-		return d.welcomeSeated(key, fingerprint)
+		return d.welcomeSeated(key, fingerprint, r.Signer[:])
 	}
 	join := &wire.Join{Digest: sha256.Sum256(r.Secret[:]), Key: fingerprint, Signer: r.Signer}
 	// Anyone can come this far, and must not be able to add to the log.
@@ -59,9 +60,9 @@ func (d *Desk) join(ctx context.Context, state *ledger.State, r *wire.JoinReques
 
 // welcomeSeated finishes a successor's join while this sealer is starting, which may take that very
 // successor (R14). It has no state to show yet, so it goes by its record of the seats, and refuses nobody for good.
-func (d *Desk) welcomeSeated(key crypto.PublicKey, fingerprint wire.Hash) (wire.Message, error) {
+func (d *Desk) welcomeSeated(key crypto.PublicKey, fingerprint wire.Hash, signer ed25519.PublicKey) (wire.Message, error) {
 	word := d.Sealer.Introduction()
-	if word == nil || !seating.Exact(word) || d.Sealer.Revocations().Has(fingerprint) {
+	if word == nil || !seating.Signable(word, signer) || d.Sealer.Revocations().Has(fingerprint) {
 		return nil, errStarting
 	}
 	for _, seat := range word.Sealers {

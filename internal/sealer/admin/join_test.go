@@ -49,6 +49,8 @@ func TestAStartingSealerWelcomesOnlyTheHolderOfASeat(t *testing.T) {
 	setup, signer := committest.New(t, committest.Small()), ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	registryKey, err := verify.NewRegistryKey(setup.Params, setup.VerifyingKey, []ed25519.PublicKey{signer.Public().(ed25519.PublicKey)})
 	check(err)
+	earlier, err := verify.NewRegistryKey(setup.Params, setup.VerifyingKey, []ed25519.PublicKey{ed25519.NewKeyFromSeed(signer[32:]).Public().(ed25519.PublicKey)})
+	check(err)
 	authority := pkitest.NewAuthority(t)
 	deputy, err := authority.NewDeputy()
 	check(err)
@@ -64,6 +66,7 @@ func TestAStartingSealerWelcomesOnlyTheHolderOfASeat(t *testing.T) {
 		"another has the seat":         func(s *starting) { s.word.Sealers[0].Key[0]++ },
 		"it is revoked":                func(s *starting) { s.revoked.Extend(0, []wire.Revocation{{Fingerprint: fingerprint}}) },
 		"the seats do not fit the key": func(s *starting) { s.word.Signature.Epoch++ },
+		"the key lacks its succession": func(s *starting) { s.word.RegistryKey = earlier.Bytes() },
 	} {
 		seat := wire.PeerInfo{ID: wire.Sealer(1), Addr: "127.0.0.1:1", Key: fingerprint, Tenure: 1}
 		s := &starting{word: &wire.Introduction{RegistryKey: registryKey.Bytes(), Sealers: []wire.PeerInfo{seat}}}
@@ -71,7 +74,7 @@ func TestAStartingSealerWelcomesOnlyTheHolderOfASeat(t *testing.T) {
 			change(s)
 		}
 		desk := &Desk{Sealer: s, Log: slog.New(slog.DiscardHandler), Welcome: wire.Welcome{Authority: authority.Certificate(), Issuer: deputy.PEM()}}
-		w, err := wire.As[*wire.Welcome](desk.Answer(t.Context(), nil, &wire.JoinRequest{Request: request}))
+		w, err := wire.As[*wire.Welcome](desk.Answer(t.Context(), nil, &wire.JoinRequest{Request: request, Signer: [32]byte(signer.Public().(ed25519.PublicKey))}))
 		if change != nil {
 			if failure, ok := errors.AsType[*wire.Failure](err); !ok || failure.Code != wire.Unavailable {
 				t.Errorf("%s: got %v, want Unavailable", name, err)

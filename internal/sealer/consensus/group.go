@@ -157,6 +157,17 @@ func (g *Group) AppliedFromLeader() bool { return g.fromLeader(g.applied.Term) }
 // Applied returns the index of the last entry that the state holds.
 func (g *Group) Applied() uint64 { return g.applied.Index }
 
+// Stored returns the log's snapshot and the entries after it, which need not be committed.
+func (g *Group) Stored() (snapshot []byte, entries [][]byte) {
+	whole := g.log.image(g.facts)
+	for _, e := range whole.Entries {
+		if len(e.GetData()) > 0 {
+			entries = append(entries, e.GetData())
+		}
+	}
+	return whole.Snapshot, entries
+}
+
 // Propose offers an entry, which must not be empty. It reports whether this
 // sealer put it in its log; if so it is applied unless the leadership ends.
 func (g *Group) Propose(entry []byte) bool {

@@ -74,10 +74,11 @@ func Sign(key *verify.RegistryKey, seats []wire.PeerInfo, signer ed25519.Private
 	return &wire.Introduction{RegistryKey: key.Bytes(), Sealers: seats, Signature: wire.SeatsSignature{Epoch: epoch, By: by}}
 }
 
-// Exact reports whether a word's seats reflect all the successions of its key, so that a successor may sign them in turn.
-func Exact(i *wire.Introduction) bool {
+// Signable reports whether a successor may sign a word's seats in turn: they reflect all
+// the successions of its key, and those make the successor a sealer.
+func Signable(i *wire.Introduction, successor ed25519.PublicKey) bool {
 	key, err := verify.ParseRegistryKey(i.RegistryKey)
-	return err == nil && lastSuccession(key) == i.Signature.Epoch
+	return err == nil && lastSuccession(key) == i.Signature.Epoch && seated(key, wire.NoEpoch, successor)
 }
 
 func lastSuccession(key *verify.RegistryKey) (epoch uint64) {

@@ -3,13 +3,18 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/shardroot/shardroot/internal/app/devcluster"
+	"github.com/shardroot/shardroot/internal/app/registry"
 )
 
 func TestARegistryOfTheFirstReleaseIsUpgraded(t *testing.T)  { testUpgrade(t, FirstRelease) }
@@ -96,4 +101,52 @@ func testUpgrade(t *testing.T, release string) {
 	if !maps.Equal(Files(t, filepath.Join(dir, "registry")), before) {
 		t.Errorf("%s changed an upgraded folder", release)
 	}
+}
+
+func TestAnUnfinishedJoinIsFinishedAfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	old, dir := Release(t, SecondRelease), t.TempDir()
+	config := filepath.Join(dir, "client.json")
+	dev, stdout := background(t, old, "dev", "--dir", dir, "--port=0", "--shards=4", "--slots=16",
+		"--nodes=3", "--sealers=3", "--memory=128MiB", "--epoch-interval="+EpochInterval.String())
+	if line, err := stdout.ReadString('\n'); !strings.HasPrefix(line, "ready") {
+		t.Fatalf("dev printed %q, %v", line, err)
+	}
+	invitation, err := exec.CommandContext(t.Context(), old, "invite", "127.0.0.1", "--config", config,
+		"--port", strconv.Itoa(devcluster.FreePorts(2)), "--replace", "sealer-3").Output()
+	Check(t, err)
+	newcomer := t.TempDir()
+	join, obstacle := []string{"join", "--no-serve", newcomer, string(bytes.TrimSpace(invitation))}, filepath.Join(newcomer, "sealer-3")
+	Check(t, os.Mkdir(obstacle, 0o700))
+	Eventually(t, func() error {
+		if out, _ := exec.CommandContext(t.Context(), old, join...).CombinedOutput(); !bytes.Contains(out, []byte("has joined, but")) {
+			return errors.New(string(out))
+		}
+		return nil
+	})
+	others, err := filepath.Glob(filepath.Join(dir, "registry/machines/*/sealer-[12]"))
+	Check(t, err)
+	for _, folder := range others {
+		Eventually(t, func() error {
+			p, err := registry.ReadProcess(folder)
+			if err == nil && p.Settings.Sealers[2].Tenure == 0 {
+				err = errors.New(folder + " has not recorded the successor")
+			}
+			return err
+		})
+	}
+	Check(t, dev.Process.Signal(os.Interrupt))
+	Check(t, dev.Wait())
+
+	machines, err := filepath.Glob(filepath.Join(dir, "registry/machines/*"))
+	Check(t, err)
+	for _, machine := range machines {
+		Check(t, os.RemoveAll(filepath.Join(machine, "sealer-3")))
+		Spawn(t, "serve", machine)
+	}
+	Check(t, os.Remove(obstacle))
+	Run(t, "", join...).want(t, 0, "joined as sealer-3")
+	Spawn(t, "serve", newcomer)
+	awaitMachines(t, append(machines, newcomer)...)
+	seal(t, Open(t, config), 0, 20)
 }
