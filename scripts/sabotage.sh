@@ -546,7 +546,7 @@ guard "dropping a sealer's cosignatures" internal/node/reads TestASealersCosigna
 	internal/node/reads/roots.go 'signed.Cosignatures = nil' ''
 
 guard "a watch's wait for a silent holder of its epoch" client TestRefusalsDoNotMakeAWatchSkip \
-	client/shortcut.go 's.slowerWay == nil || !s.slowerWay(commonFailure(s.failures))' 'len(s.failures) == 0'
+	client/shortcut.go 's.slowerWay == nil || !s.slowerWay(s.failure())' 'len(s.failures) == 0'
 
 guard "the bound on a node's messages" internal/net/transport TestNoMessageToOrFromANode \
 	internal/net/transport/conn.go 'peer.IsSealer() && t.config' 'peer.IsSealer() || t.config'
