@@ -6,28 +6,63 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/shardroot/shardroot/client"
+	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// cosign requires two witnesses, and returns their cosignatures of epoch 1.
-func (f *fake) cosign() (cosignatures []verify.Cosignature) {
-	newest := f.states[1].signed
-	for _, name := range []string{"x.example", "y.example"} {
-		public, private, _ := ed25519.GenerateKey(nil)
-		key := append([]byte{4}, public...)
-		sum := sha256.Sum256(append([]byte(name+"\n"), key...))
-		text := append([]byte("cosignature/v1\ntime 0\n"), f.key.CheckpointText(newest.Checkpoint)...)
-		cosignatures = append(cosignatures, verify.Cosignature{KeyHash: [4]byte(sum[:]), Bytes: [64]byte(ed25519.Sign(private, text))})
-		f.config.Witnesses.Keys = append(f.config.Witnesses.Keys, fmt.Sprintf("%s+%x+%s", name, sum[:4], base64.StdEncoding.EncodeToString(key)))
+// addWitness requires a witness, and returns what has it cosign the log that ends with an epoch.
+func (f *fake) addWitness(name string) func(epoch uint64) verify.Cosignature {
+	public, private, _ := ed25519.GenerateKey(nil)
+	key := append([]byte{4}, public...)
+	sum := sha256.Sum256(append([]byte(name+"\n"), key...))
+	f.config.Witnesses.Keys = append(f.config.Witnesses.Keys, fmt.Sprintf("%s+%x+%s", name, sum[:4], base64.StdEncoding.EncodeToString(key)))
+	return func(epoch uint64) verify.Cosignature {
+		text := append([]byte("cosignature/v1\ntime 0\n"), f.key.CheckpointText(f.signed(epoch).Checkpoint)...)
+		return verify.Cosignature{KeyHash: [4]byte(sum[:]), Bytes: [64]byte(ed25519.Sign(private, text))}
 	}
-	return cosignatures
+}
+
+func (f *fake) signed(epoch uint64) verify.SignedRoot {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return *f.states[epoch].signed
+}
+
+// cosign requires two witnesses, and returns their cosignatures of epoch 1.
+func (f *fake) cosign() []verify.Cosignature {
+	return []verify.Cosignature{f.addWitness("x.example")(1), f.addWitness("y.example")(1)}
+}
+
+// serveRelay lists a relay that answers with the epoch that choose gives, cosigned by one witness, or with its refusal.
+func (f *fake) serveRelay(cosign func(uint64) verify.Cosignature, choose func(httpwire.CosignedRequest) (uint64, httpwire.Code)) {
+	f.listRelay(func(w http.ResponseWriter, r *http.Request) {
+		var asked httpwire.CosignedRequest
+		if body, err := io.ReadAll(r.Body); err != nil || codec.Decode(body, &asked) != nil {
+			return
+		}
+		epoch, code := choose(asked)
+		if code != "" {
+			refuseAsRelay(w, code)
+			return
+		}
+		s := f.signed(epoch)
+		s.Cosignatures = []verify.Cosignature{cosign(epoch)}
+		_, _ = w.Write(s.Bytes())
+	})
+}
+
+func refuseAsRelay(w http.ResponseWriter, code httpwire.Code) {
+	w.WriteHeader(code.HTTPStatus())
+	_, _ = w.Write(must(json.Marshal(httpwire.Errorf(code, "not yet"))))
 }
 
 // addRelay lists a relay that has some cosignatures of epoch 1, once it has said so many times that they are coming.
@@ -40,8 +75,7 @@ func (f *fake) addRelay(refusals int64, cosignatures ...verify.Cosignature) {
 			_, _ = w.Write(s.Bytes())
 			return
 		}
-		w.WriteHeader(httpwire.FutureEpoch.HTTPStatus())
-		_, _ = w.Write(must(json.Marshal(httpwire.Errorf(httpwire.FutureEpoch, "not yet"))))
+		refuseAsRelay(w, httpwire.FutureEpoch)
 	})
 }
 
@@ -89,5 +123,49 @@ func TestASilentRelayHoldsUpNoOther(t *testing.T) {
 			list(f, f.cosign())
 			f.wantWitnessed(t)
 		})
+	}
+}
+
+func TestARelayWhoseWitnessFailedIsAskedAgainBesideASilentOne(t *testing.T) {
+	f := newFake(t, fruit)
+	var asked atomic.Int64
+	f.serveRelay(f.addWitness("x.example"), func(httpwire.CosignedRequest) (uint64, httpwire.Code) {
+		if asked.Add(1) <= 5 {
+			return 0, httpwire.Unavailable
+		}
+		return 1, ""
+	})
+	f.addSilentRelay()
+	f.wantWitnessed(t)
+}
+
+func TestRelaysAreSearchedForACheckpointThatAllHave(t *testing.T) {
+	f := newFake(t, fruit)
+	for range 9 {
+		f.put(nil)
+	}
+	for name, epochs := range map[string][]uint64{"x.example": {1, 3, 5, 7, 9, 10}, "y.example": {2, 4, 6, 8, 9}} {
+		f.serveRelay(f.addWitness(name), func(asked httpwire.CosignedRequest) (uint64, httpwire.Code) {
+			if i := slices.IndexFunc(epochs, func(e uint64) bool { return e+1 >= asked.MinSize }); i >= 0 && asked.Need == 1 {
+				return epochs[i], ""
+			}
+			return 0, httpwire.Unavailable
+		})
+	}
+	if _, err := f.client(client.Options{}).Get(t.Context(), []byte("apple"), client.AtEpoch(1)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAFirstReadWaitsOnceForWitnesses(t *testing.T) {
+	f := newFake(t, fruit)
+	var asked atomic.Int64
+	f.serveRelay(f.addWitness("x.example"), func(request httpwire.CosignedRequest) (uint64, httpwire.Code) {
+		asked.Add(1)
+		f.put(nil) // The witness is slower than an epoch.
+		return request.MinSize - 1, ""
+	})
+	if f.wantWitnessed(t); asked.Load() != 1 {
+		t.Errorf("the relay was asked %d times, want once", asked.Load())
 	}
 }

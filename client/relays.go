@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -10,58 +11,48 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// This file asks the relays for a cosigned root. No request waits for another, so a silent relay holds up none.
+// This file asks the relays for a cosigned root. Unlike nodes they are not tried in rounds: each is followed
+// at its own pace for as long as the read has, so a silent one holds up no other.
 
-// askRelays asks the first relay, and the others when that one fails or is slow. It asks again for as long
-// as one says that its witnesses are at work. After each failure it also tries to pool what they have.
+// askRelays returns the first root that passes the policy, with the cosignatures of one relay or of several.
+// It gives up before ctx ends only if every relay is away or at fault.
 func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request httpwire.CosignedRequest) (*verify.SignedRoot, error) {
+	// The first relay has a head start, until it is slow or has replied in vain.
+	headStart, askAll := context.WithTimeout(ctx, c.slowPace.delay())
+	defer askAll()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &c.witnessing
-	replies, pools := make(chan reply[verify.SignedRoot], len(w.relays)), make(chan *verify.SignedRoot, 1)
-	waiting, failures := map[*node]bool{}, map[*node]failed{}
-	ask := func(relays []*node) {
-		for _, relay := range relays {
-			if !waiting[relay] {
-				waiting[relay] = true
-				go func() {
-					s, err := c.askRelay(ctx, relay, key, request)
-					replies <- reply[verify.SignedRoot]{relay, s, err}
-				}()
+	offers := make(chan offer)
+	for i, relay := range w.relays {
+		go func() {
+			if i > 0 && !w.divided.Load() {
+				<-headStart.Done()
 			}
-		}
+			c.followRelay(ctx, relay, key, request, offers)
+		}()
 	}
-	ask(w.relays[:1])
-	round := time.NewTimer(c.slowPace.delay())
-	defer round.Stop()
-	roundDue, poolDue, pooling := true, w.divided.Load(), false
-	for roundDue || poolDue || pooling || len(waiting) > 0 {
-		if poolDue && !pooling {
-			poolDue, pooling = false, true
-			go func() { pools <- c.pooled(ctx, key, request) }()
-		}
+	pooled, failures, faulty := pool{}, map[*node]failed{}, map[*node]bool{}
+	for ctx.Err() == nil && slices.ContainsFunc(w.relays, func(relay *node) bool { return !faulty[relay] }) {
 		select {
-		case <-round.C:
-			roundDue = false
-			ask(w.relays)
-		case r := <-replies:
-			if r.err == nil {
-				w.divided.Store(false)
-				return r.answer, nil
+		case o := <-offers:
+			if s := o.answer; s != nil {
+				alone := w.check(key, s) == nil
+				if !alone {
+					pooled.join(key, w.witnesses, s)
+				}
+				if err := w.check(key, s); err == nil {
+					w.divided.Store(!alone)
+					return s, nil
+				} else if o.whole {
+					o.err = badProof(o.from, err)
+				}
 			}
-			if delete(waiting, r.from); ctx.Err() == nil {
-				failures[r.from], poolDue = failed{err: r.err}, true
+			if faulty[o.from] = isFault(o.err); o.err != nil && ctx.Err() == nil && (o.whole || failures[o.from].err == nil) {
+				failures[o.from] = failed{err: o.err}
 			}
-			if roundDue = roundDue || codeOf(r.err) == httpwire.FutureEpoch; roundDue {
-				round.Reset(firstPause) // A relay waits before it refuses, unless it lies.
-			}
-		case s := <-pools:
-			if pooling = false; s != nil {
-				w.divided.Store(true)
-				return s, nil
-			}
+			askAll()
 		case <-ctx.Done():
-			roundDue, poolDue, pooling, waiting = false, false, false, nil
 		}
 	}
 	if len(failures) == 0 {
@@ -70,16 +61,63 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 	return nil, commonFailure(failures)
 }
 
-// askRelay returns a relay's reply if that meets the request and passes the policy.
+// An offer is a relay's reply. The sealers have signed its root, which is large enough.
+type offer struct {
+	reply[verify.SignedRoot]
+	whole bool // it was asked for all the cosignatures that are needed
+}
+
+// isFault reports whether a relay has done worse than lack cosignatures so far. A witness that has failed may work at its next try.
+func isFault(err error) bool {
+	code := codeOf(err)
+	return err != nil && code != httpwire.FutureEpoch && code != httpwire.Unavailable && code != httpwire.Overloaded
+}
+
+// followRelay asks a relay again and again until ctx ends. If other relays may have what it
+// lacks, it also goes through the checkpoints of which it has any cosignature.
+func (c *Client) followRelay(ctx context.Context, relay *node, key *verify.RegistryKey, request httpwire.CosignedRequest, offers chan<- offer) {
+	w := &c.witnessing
+	first := request
+	if len(w.relays) > 1 {
+		first.Need = 1
+	}
+	asked := request
+	if w.divided.Load() {
+		asked = first
+	}
+	for ctx.Err() == nil {
+		s, err := c.askRelay(ctx, relay, key, asked)
+		o := offer{reply[verify.SignedRoot]{relay, s, err}, asked.Need == request.Need}
+		pause := firstPause // A relay waits before it refuses, unless it lies.
+		switch {
+		case o.whole:
+			asked = first
+		case err != nil:
+			asked = request
+		default:
+			asked.MinSize, pause = s.Checkpoint.Size+1, 0
+		}
+		if isFault(err) {
+			pause = maxHedgeDelay
+		}
+		select {
+		case offers <- o:
+		case <-ctx.Done():
+		}
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// askRelay returns a relay's reply if the sealers signed it, and it is large enough.
 func (c *Client) askRelay(ctx context.Context, relay *node, key *verify.RegistryKey, request httpwire.CosignedRequest) (*verify.SignedRoot, error) {
 	data, err := c.fetch(ctx, relay, httpwire.PathCosigned, &httpwire.Query{}, codec.Append(nil, &request))
 	if err != nil {
 		return nil, err
 	}
 	s, err := key.CheckSignedRoot(data)
-	if err == nil {
-		err = c.witnessing.check(key, s)
-	}
 	if err == nil && s.Checkpoint.Size < request.MinSize {
 		err = errors.New("it sent an older checkpoint")
 	}

@@ -18,4 +18,6 @@ Having an overtaken relay stand by would starve a witness that only it feeds. A 
 **Tests.** `TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint`, `TestAWitnessThatIsAheadCountsAsOvertaken`. The tester's script now passes. With witnesses of 6 to 8 s, 8 of 10 reads had failed; now 0 of 21 did, and the slowest took 20 s.
 Commands also passed while one of the relays was paused and resumed.
 
+With slower witnesses this was not enough, and [milestones replaced the factors of two](slowest-witnesses-outlast-reads.md).
+
 **Cost.** A client that lists only an overtaken relay waits its 30 s before it fails. That relay's reply need not be the newest that qualifies.

@@ -2,7 +2,7 @@
 
 import { concat, fromHex, toHex } from "./bytes.js";
 import { list, varint } from "./encoding.js";
-import { must, NoAnswerError, RefusedError } from "./errors.js";
+import { type Failure, must, NoAnswerError, RefusedError } from "./errors.js";
 import type { Connection } from "./http.js";
 import { Nodes } from "./nodes.js";
 import { cosignaturesOf, moveSignedRoot, Witnesses } from "./rootlog.js";
@@ -12,14 +12,18 @@ import type { ProvenRoot, Verifier } from "./verifier.js";
 const PATIENCE_MS = 30_000;
 /** A relay waits before it refuses, unless it lies. */
 const PAUSE_MS = 50;
-/** Relays are asked so often for what they have, since at one moment they may differ by a checkpoint. */
-const POOL_TRIES = 3;
-const POOL_TIMEOUT_MS = 2000;
+/** The first relay has at most so long before the others are asked too. After a fault a relay is left alone for as long. */
+const HEDGE_MS = 400;
 
-/** Reports whether a relay said that its witnesses are at work. */
-function coming(error: unknown): boolean {
-  return error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof RefusedError && f.error.code === "future_epoch");
+/** Reports whether a relay only lacks cosignatures so far. A witness that has failed may work again at its next try. */
+function lacks({ error }: Failure): boolean {
+  return error instanceof RefusedError && ["future_epoch", "unavailable"].includes(error.code);
 }
+
+const pause = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
+
+/** The good cosignatures of several relays, by checkpoint and by witness. */
+type Pool = Map<string, Map<string, Uint8Array>>;
 
 function unlessInvalid<T>(check: () => T): T | undefined {
   try {
@@ -31,13 +35,13 @@ function unlessInvalid<T>(check: () => T): T | undefined {
 
 /** The relays of a policy that requires witnesses. */
 export class Relays {
-  private readonly relays: Nodes;
+  private readonly relays: Nodes[];
   /** The last root needed the cosignatures of several relays. */
   private divided = false;
 
   constructor(private readonly policy: Witnesses) {
     if (policy.relays.length === 0) throw new RangeError("a client that requires witnesses needs the URL of a relay");
-    this.relays = new Nodes({ nodes: policy.relays, allowReferral: () => false });
+    this.relays = policy.relays.map((url) => new Nodes({ nodes: [url], allowReferral: () => false }));
   }
 
   /** Returns a root that node sent and the sealers signed, under a cosigned checkpoint. It verifies only if that log holds it. */
@@ -52,54 +56,81 @@ export class Relays {
     return relay.post("cosigned", concat([Uint8Array.of(1), varint(size), varint(need), list(this.policy.keyHashes.map(fromHex))]));
   }
 
-  /** Returns a root that passes the policy, with a log of at least that size. A call has one patience, however many nodes it asks. */
+  /**
+   * Returns a root that passes the policy, with a log of at least that size. No request waits for another, so a silent relay holds up none.
+   * A call has one patience, however many nodes it asks. It gives up sooner only if every relay is away or at fault.
+   *
+   * A witness keeps one size for a log, so the relay that is nearest to it may always move it on first, and then no relay has
+   * the cosignatures of all. So a relay that refuses is asked for each checkpoint that it has any cosignature of, and these are pooled.
+   */
   private async cosigned({ signal, beganAt }: Connection, verifier: Verifier, size: number): Promise<ProvenRoot> {
-    let pooled = this.divided ? await this.pool(signal, verifier, size) : undefined;
-    while (!pooled) {
-      try {
-        return await this.relays.ask(signal, async (relay) => {
-          const root = verifier.provenRoot(await this.post(relay, size, this.policy.need));
-          must(root.checkpoint.size >= size, "the relay sent an older checkpoint");
-          return root;
-        });
-      } catch (error) {
-        pooled = await this.pool(signal, verifier, size);
-        if (!pooled && (!coming(error) || performance.now() > beganAt + PATIENCE_MS)) throw error;
+    const { need } = this.policy;
+    const pools = this.relays.length > 1 && need > 1;
+    const pool: Pool = new Map();
+    const failures = new Map<Nodes, readonly Failure[]>();
+    const spent = new Set<Nodes>();
+    const over = new AbortController();
+    const end = () => {
+      over.abort(signal?.reason);
+    };
+    let askAll: () => void;
+    const headStart = Promise.race([pause(HEDGE_MS), new Promise<void>((resolve) => (askAll = resolve))]);
+
+    const follow = async (relay: Nodes): Promise<ProvenRoot> => {
+      // While `from` is 0 the relay is asked for all that is needed.
+      for (let from = this.divided ? size : 0; ; ) {
+        let faulty = false;
+        try {
+          const root = await relay.ask(over.signal, async (connection) => {
+            const [least, whole] = [from || size, from === 0];
+            const offer = verifier.sealedRoot(await this.post(connection, least, whole ? need : 1));
+            must(offer.checkpoint.size >= least, "the relay sent an older checkpoint");
+            const check = () => verifier.provenRoot(offer.signedRoot);
+            const alone = unlessInvalid(check);
+            const passing = alone ?? this.join(pool, verifier, offer);
+            if (passing) this.divided = !alone;
+            else if (whole) check(); // It says what is lacking.
+            from = offer.checkpoint.size + 1;
+            return passing;
+          });
+          if (root) return root;
+        } catch (error) {
+          if (!(error instanceof NoAnswerError)) throw error;
+          if (from === 0 || !failures.has(relay)) failures.set(relay, error.failures);
+          faulty = !error.failures.some(lacks);
+          from = pools && from === 0 ? size : 0;
+        }
+        askAll();
+        if (faulty || performance.now() > beganAt + PATIENCE_MS) spent.add(relay);
+        else spent.delete(relay);
+        if (spent.size === this.relays.length) throw new NoAnswerError([...failures.values()].flat());
+        if (from <= size) await pause(faulty ? HEDGE_MS : PAUSE_MS);
       }
-      await new Promise((resolve) => setTimeout(resolve, PAUSE_MS));
+    };
+
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", end);
+    try {
+      return await Promise.race(this.relays.map(async (relay, i) => {
+        if (i > 0 && !this.divided) await headStart;
+        return follow(relay);
+      }));
+    } finally {
+      signal?.removeEventListener("abort", end);
+      end();
     }
-    return pooled;
   }
 
-  /**
-   * Returns a root that passes with the cosignatures of all relays together. A witness keeps one size for a log,
-   * so the relay that is nearest to it may always move it on first, and then no relay has the cosignatures of all.
-   */
-  private async pool(signal: AbortSignal | undefined, verifier: Verifier, size: number): Promise<ProvenRoot | undefined> {
-    const { keys, keyHashes, need, relays } = this.policy;
-    const pool = new Map<string, Map<string, Uint8Array>>();
-    for (let tries = relays.length > 1 && need > 1 ? POOL_TRIES : 0; tries > 0; tries--) {
-      const least = size;
-      // The usual request reports a relay's faults.
-      const offers = await Promise.all(relays.map((url) =>
-        new Nodes({ nodes: [url], allowReferral: () => false, timeoutMs: POOL_TIMEOUT_MS })
-          .ask(signal, async (relay) => verifier.sealedRoot(await this.post(relay, least, 1)))
-          .catch(() => undefined)));
-      for (const offer of offers) {
-        if (!offer || offer.checkpoint.size < least) continue;
-        const { cosignatures, replace } = cosignaturesOf(offer.signedRoot);
-        const good = pool.get(toHex(offer.checkpoint.hash)) ?? new Map<string, Uint8Array>();
-        pool.set(toHex(offer.checkpoint.hash), good);
-        for (const [i, key] of keys.entries()) {
-          const its = cosignatures.find((c) => c.keyHash === keyHashes[i]);
-          if (its && unlessInvalid(() => verifier.provenRoot(offer.signedRoot, new Witnesses({ keys: [key] })))) good.set(key, its.encoded);
-        }
-        const root = unlessInvalid(() => verifier.provenRoot(replace([...good.values()])));
-        this.divided = root !== undefined;
-        if (root) return root;
-        size = Math.max(size, offer.checkpoint.size);
-      }
+  /** Adds an offer's good cosignatures to the pool, and returns its root if that passes with all that the pool has for it. */
+  private join(pool: Pool, verifier: Verifier, { checkpoint, signedRoot }: ProvenRoot): ProvenRoot | undefined {
+    const { keys, keyHashes, need } = this.policy;
+    const { cosignatures, replace } = cosignaturesOf(signedRoot);
+    const good = pool.get(toHex(checkpoint.hash)) ?? new Map<string, Uint8Array>();
+    pool.set(toHex(checkpoint.hash), good);
+    for (const [i, key] of keys.entries()) {
+      const its = !good.has(key) && cosignatures.find((c) => c.keyHash === keyHashes[i]);
+      if (its && unlessInvalid(() => verifier.provenRoot(signedRoot, new Witnesses({ keys: [key] })))) good.set(key, its.encoded);
     }
-    return undefined;
+    return good.size >= need ? unlessInvalid(() => verifier.provenRoot(replace([...good.values()]))) : undefined;
   }
 }

@@ -96,10 +96,31 @@ test("relays that each have one witness serve together, and stored state needs n
   assert.equal((await client.root()).epoch, 2);
 });
 
+test("a relay whose witness has failed is asked again, also beside a silent one", async (t) => {
+  const [log, witness] = [new TestLog().seal(2), newWitness("x.example")];
+  let refusals = 5;
+  const sound = await serveFor(t, () => (refusals-- > 0 ? refusal("unavailable", [], 503) : { body: log.signedRoot(1, (text) => [witness.cosign(text)]) }));
+  const relays = [await serveFor(t, () => new Promise(() => {})), sound];
+  assert.equal((await (await clientOf(log, [await log.serve(t)], { witnesses: { keys: [witness.key], relays } })).root()).epoch, 1);
+});
+
+test("relays are searched for a checkpoint that all have", async (t) => {
+  const log = new TestLog().seal(2);
+  const past = Array.from({ length: 10 }, (_, i) => (i === 0 ? log : log.seal(1)).fork());
+  const witnesses = [newWitness("x.example"), newWitness("y.example")];
+  const relays = await Promise.all([[2, 4, 6, 8, 10, 11], [3, 5, 7, 9, 10]].map((sizes, i) => serveFor(t, async (_, request) => {
+    const [, least, need] = await buffer(request);
+    const size = need === 1 && sizes.find((size) => size >= least);
+    return size ? { body: past[size - 2].signedRoot(size - 1, (text) => [witnesses[i].cosign(text)]) } : refusal("unavailable", [], 503);
+  })));
+  const node = await serveFor(t, (url) => (url.pathname === "/v1/root" ? past[0] : log).answer(url));
+  assert.equal((await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root()).epoch, 1);
+});
+
 test("a relay's failure is not met again for each node", async (t) => {
   const log = new TestLog().seal(2);
   let asked = 0;
-  const relays = [await serveFor(t, () => ++asked && refusal("unavailable", [], 503))];
+  const relays = [await serveFor(t, () => ++asked && refusal("bad_input", [], 400))];
   const client = await clientOf(log, [await log.serve(t), await log.serve(t)], { witnesses: { keys: [newWitness("x.example").key], relays } });
   const error = await client.root().catch((e) => e);
   assert.deepEqual([asked, error.failures.map((f) => f.node)], [1, relays]);

@@ -6,13 +6,13 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"io"
 	"log/slog"
-	"math/bits"
 	"net/http"
 	"slices"
 	"sync"
@@ -33,6 +33,9 @@ const (
 	// retryPause follows a failure to get a root or a cosignature.
 	retryPause      = time.Second
 	maxRequestBytes = 1 << 10
+	// The first root in each period of this length is a milestone. Every witness has the time for all of them.
+	milestonePeriod = requestTimeout
+	longestEpoch    = 2 * time.Second
 )
 
 // A Relay is the http.Handler that clients fetch cosignatures from.
@@ -53,8 +56,9 @@ type progress struct {
 	feeds []feed
 	// common is the size of a checkpoint that every witness is to cosign. Slow ones
 	// skip checkpoints, and left to themselves two might never pick the same. It
-	// moves on once every witness that works has reached it.
+	// moves to the newest once every witness that works has reached it.
 	common uint64
+	grewAt time.Time // when the newest root came
 }
 
 // A feed is how one witness is doing.
@@ -66,18 +70,24 @@ type feed struct {
 	overtaken bool
 }
 
-// choose returns the newest root that will do, or nil. While another relay has one of the witnesses, clients
-// need the same checkpoint from both. Then it takes the size with most factors of two, as that relay does.
-func (p *progress) choose(willDo func(*verify.SignedRoot) bool) (chosen *verify.SignedRoot) {
-	shared := slices.ContainsFunc(p.feeds, func(f feed) bool { return f.overtaken })
-	twos := func(s *verify.SignedRoot) int { return bits.TrailingZeros64(s.Checkpoint.Size) }
-	for _, s := range slices.Backward(p.roots) {
-		if (chosen == nil || shared && twos(s) > twos(chosen)) && willDo(s) {
-			chosen = s
+func (p *progress) add(s *verify.SignedRoot) {
+	p.roots, p.grewAt = append(p.roots[max(0, len(p.roots)+1-keptRoots):], s), time.Now()
+}
+
+// milestone returns the newest milestone if it is larger than a given size, or nil. No relay skips one, so
+// witnesses that are fed by different relays, which know nothing of each other, still cosign the same checkpoints.
+func (p *progress) milestone(after uint64) *verify.SignedRoot {
+	for i, s := range slices.Backward(p.roots) {
+		if i > 0 && s.Checkpoint.Size > after && !periodOf(s).Equal(periodOf(p.roots[i-1])) {
+			return s
 		}
 	}
-	return chosen
+	return nil
 }
+
+func periodOf(s *verify.SignedRoot) time.Time { return s.Time.Truncate(milestonePeriod) }
+
+func (p *progress) newest() *verify.SignedRoot { return p.roots[len(p.roots)-1] }
 
 // next returns the checkpoint to offer a witness that has cosigned a given size,
 // or nil. One that keeps up gets every checkpoint, and so waits for no other.
@@ -91,17 +101,26 @@ func (p *progress) next(cosigned uint64) *verify.SignedRoot {
 	return nil
 }
 
-// answer returns a root that meets a request, or nil.
+// answer returns the newest root that meets a request, or nil. A client that puts several relays' cosignatures
+// together asks for any one of its witnesses. While another relay has a witness, it gets the oldest, and can go through them all.
 func (p *progress) answer(asked *httpwire.CosignedRequest) *verify.SignedRoot {
-	return p.choose(func(s *verify.SignedRoot) bool {
+	order := slices.Backward(p.roots)
+	shared := slices.ContainsFunc(p.feeds, func(f feed) bool { return f.overtaken })
+	if shared && asked.Need == 1 && len(asked.KeyHashes) > 1 && asked.MinSize > 0 {
+		order = slices.All(p.roots)
+	}
+	for _, s := range order {
 		lacking := asked.Need
 		for _, c := range s.Cosignatures {
 			if slices.Contains(asked.KeyHashes, c.KeyHash) {
 				lacking--
 			}
 		}
-		return lacking <= 0 && s.Checkpoint.Size >= asked.MinSize
-	})
+		if lacking <= 0 && s.Checkpoint.Size >= asked.MinSize {
+			return s
+		}
+	}
+	return nil
 }
 
 // working returns how many of some witnesses are fed here, and at their last try cosigned, if only for another relay.
@@ -142,30 +161,56 @@ func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 		// Only cosignatures that were checked here are passed on.
 		s = new(*s)
 		next, s.Cosignatures = s.Checkpoint.Size, nil
-		r.update(func(p *progress) { p.roots = append(p.roots[max(0, len(p.roots)+1-keptRoots):], s) })
+		r.update(func(p *progress) { p.add(s) })
 	}
 }
 
+// awaitOffer returns the checkpoint to offer a witness next, or nil if ctx ends first. The witness
+// has cosigned a given size here, has passed another, and took so long for its last cosignature.
+func (r *Relay) awaitOffer(ctx context.Context, cosigned, passed uint64, took time.Duration) *verify.SignedRoot {
+	milestone := func(p *progress) *verify.SignedRoot { return p.milestone(max(cosigned, passed)) }
+	s := r.await(ctx, func(p *progress) *verify.SignedRoot { return cmp.Or(milestone(p), p.next(cosigned)) })
+	if s == nil {
+		return nil
+	}
+	p, _ := r.current()
+	due := periodOf(p.newest()).Add(milestonePeriod).Sub(p.newest().Time)
+	if took <= max(due, longestEpoch) {
+		return s
+	}
+	// Any other checkpoint would make it late for the next milestone.
+	ctx, cancel := context.WithDeadline(ctx, p.grewAt.Add(due+2*longestEpoch))
+	defer cancel()
+	s = r.await(ctx, milestone)
+	p, _ = r.current()
+	return cmp.Or(s, p.newest()) // While sealing stands, every relay offers the last.
+}
+
 func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
-	var cosigned, known uint64 // the sizes that it has cosigned for us, and last saw
+	var cosigned, known, passed uint64 // the sizes that it has cosigned for us, last saw, and will not go back to
+	var took time.Duration
 	fail := func(overtaken bool) {
 		r.update(func(p *progress) { p.feeds[index].failing, p.feeds[index].overtaken = true, overtaken })
 	}
 	for {
-		s := r.await(ctx, func(p *progress) *verify.SignedRoot { return p.next(cosigned) })
+		s := r.awaitOffer(ctx, cosigned, passed, took)
 		if s == nil {
 			return
 		}
+		began := time.Now()
 		cosignature, err := w.cosign(ctx, r.client, r.signer, s, &known, func() { fail(true) }) // The other witnesses wait for no second try.
 		if err != nil {
-			fail(errors.Is(err, errOvertaken))
+			overtaken := errors.Is(err, errOvertaken)
+			if fail(overtaken); overtaken {
+				passed = s.Checkpoint.Size
+			}
 			r.pause(ctx, "a witness did not cosign", "witness", w.Name(), "size", s.Checkpoint.Size, "error", err)
 			continue
 		}
 		if cosigned == 0 {
 			r.log.Info("a witness is cosigning", "witness", w.Name(), "size", s.Checkpoint.Size)
 		}
-		cosigned = s.Checkpoint.Size
+		cosigned, took = s.Checkpoint.Size, time.Since(began)
 		r.update(func(p *progress) {
 			p.feeds[index] = feed{keyHash: w.KeyHash(), cosigned: cosigned}
 			for i, kept := range p.roots {
@@ -190,10 +235,8 @@ func (r *Relay) update(change func(*progress)) {
 	p := &r.state
 	p.roots, p.feeds = slices.Clone(p.roots), slices.Clone(p.feeds)
 	change(p)
-	if !slices.ContainsFunc(p.feeds, func(f feed) bool { return !f.failing && f.cosigned < p.common }) {
-		if s := p.choose(func(s *verify.SignedRoot) bool { return s.Checkpoint.Size > p.common }); s != nil {
-			p.common = s.Checkpoint.Size
-		}
+	if len(p.roots) > 0 && !slices.ContainsFunc(p.feeds, func(f feed) bool { return !f.failing && f.cosigned < p.common }) {
+		p.common = p.newest().Checkpoint.Size
 	}
 	close(r.changed)
 	r.changed = make(chan struct{})
