@@ -26,6 +26,7 @@ import (
 // An nginx runs deploy/nginx.conf, with only its addresses and paths changed.
 type nginx struct{ plain, secure, certificate string }
 
+// startNginx leaves out the lines of a node whose URL is empty.
 func startNginx(t *testing.T, nodes [3]string) nginx {
 	t.Helper()
 	program, err := exec.LookPath("nginx")
@@ -47,6 +48,9 @@ func startNginx(t *testing.T, nodes [3]string) nginx {
 		"/var/cache/nginx", dir, "/etc/nginx", dir,
 	}
 	for i, url := range nodes {
+		if url == "" {
+			changes = append(changes, fmt.Sprintf("server 10.0.0.%d:7400", i+1), "#")
+		}
 		changes = append(changes, fmt.Sprintf("10.0.0.%d:7400", i+1), strings.TrimPrefix(url, "http://"))
 	}
 	config := "daemon off; master_process off; pid nginx.pid; events {} http { access_log off;\n"
@@ -164,6 +168,22 @@ func TestReadsThroughNginx(t *testing.T) {
 		cmd.Env, cmd.Stdin = append(os.Environ(), "SSL_CERT_FILE="+front.certificate), strings.NewReader(strings.Join(keys, "\n"))
 		if out, err := cmd.CombinedOutput(); err != nil || bytes.Count(out, []byte("\n")) != len(keys)+1 {
 			t.Errorf("%q over HTTPS: %v\n%.500s", args, err, out)
+		}
+	}
+}
+
+func TestAnyNodeCanBeTakenOutOfNginx(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	t.Cleanup(node.Close)
+	for out := range 3 {
+		nodes := [3]string{node.URL, node.URL, node.URL}
+		nodes[out] = ""
+		front := startNginx(t, nodes).plain + httpwire.PathRoot
+		for attempt := range 3 {
+			if got := statusOf(t, fmt.Sprint(front, "?attempt=", attempt)); got != http.StatusOK {
+				t.Errorf("attempt %d without node %d: got status %d, want 200", attempt, out+1, got)
+			}
 		}
 	}
 }
