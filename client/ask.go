@@ -437,6 +437,9 @@ func (s *asking[T]) fail(n *node, err error) {
 		f.err = err
 	}
 	s.failures[n] = f
+	if n.front != nil && (errors.Is(err, ErrBadProof) && !s.blameless || errors.Is(err, ErrStale)) {
+		s.transient = true // The next round may reach other nodes.
+	}
 	if errors.Is(err, ErrBadProof) {
 		if !s.blameless {
 			s.client.caughtLying(n, err)

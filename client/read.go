@@ -168,7 +168,7 @@ func newAsk[T any, P walker[T]](r *read, p *pace, path string, q *httpwire.Query
 			return fetchShared[T, P](ctx, r.client, n, path, *q)
 		},
 		// Behind a front, all attempts of a round may reach one node that is cut off.
-		sealed:    max(q.Epoch.N, q.MinEpoch) <= known || q.Epoch.Set && r.client.behindFront(),
+		sealed:    max(q.Epoch.N, q.MinEpoch) <= known || r.client.behindFront(),
 		blameless: r.root != nil, ofShard: true, ofWatch: r.ofWatch, spent: time.Duration(r.spent.Swap(0)),
 	}
 }

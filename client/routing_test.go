@@ -212,3 +212,27 @@ func TestAFrontThatGivesAWholeRoundToACutOffNodeIsAskedAgain(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFrontThatGivesAWholeRoundToAFaultyNodeIsAskedAgain(t *testing.T) {
+	for _, code := range []httpwire.Code{httpwire.FutureEpoch, httpwire.Stale, ""} { // Without a code it lies.
+		f := newFake(t, fruit)
+		f.config.Front = f.nodes[0].reads.URL
+		c := f.client(client.Options{})
+		must(c.Get(t.Context(), []byte("apple")))
+		f.put(nil)
+		var asked atomic.Int64
+		f.nodes[0].set(faults{intercept: func(r *http.Request) *httpwire.Error {
+			if code != "" && r.URL.Path == httpwire.PathKey && asked.Add(1) <= 3 {
+				return httpwire.Errorf(code, "behind")
+			}
+			return nil
+		}, doctor: func(a *httpwire.Answer) {
+			if code == "" && len(a.Proof) > 0 && asked.Add(1) <= 3 {
+				a.Proof = []byte("false")
+			}
+		}})
+		if _, err := c.Get(t.Context(), []byte("apple"), client.MinEpoch(2)); err != nil {
+			t.Errorf("after %q: %v", code, err)
+		}
+	}
+}

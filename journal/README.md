@@ -40,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (360)
+## Bugs: fixed (362)
 
 ### Lost data
 
@@ -237,6 +237,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the first sealer is cut off from the others, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-cut-off-sealer.md)
 - [While the first two sealers of five are silent, an operator's `audit --full` pins nothing, and fails past the window](bugs/audit-unpinned-beside-silent-sealers.md)
 - [A backup that lacked a dead primary's last batch made a whole repair, if it heard of the seal before the other backup](bugs/backup-asks-before-its-helper-hears.md)
+- [Behind a plain balancer, one node that is down fails some TypeScript reads](bugs/balancer-gives-a-round-to-a-faulty-node.md)
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
@@ -303,6 +304,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)
 - [With every sealer down, forward=1 and a front refuse epochs from before a shard moved and split](bugs/moved-past-needs-a-sealer.md)
 - [A new machine at a readdressed machine's old address silently takes its domain and site](bugs/new-machine-inherits-a-moved-domain.md)
+- [nginx rejects the shipped front's file once the first or second node is taken out](bugs/nginx-rejects-a-list-without-its-first-node.md)
 - [No alert reported a sealer that was behind or had lost data, or a pin without a copy](bugs/no-alert-for-sealers-or-pins.md)
 - [With the sealers down, nothing could be read if no node happened to have cached the shard map](bugs/no-reads-without-a-cached-map.md)
 - [With every sealer down, a node that had restarted could not prove epochs from before its restart](bugs/no-reads-without-the-map.md)

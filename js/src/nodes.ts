@@ -10,8 +10,8 @@ const MAX_SUSPECTS = 256;
 
 /** After one of these refusals a call goes through its nodes again, at most MAX_ROUNDS times in all, with pauses that double. */
 const PASSING = ["recovering", "overloaded"];
-/** Behind a front, all attempts of a round may reach one node that is cut off. */
-const PASSING_AT_FRONT = [...PASSING, "future_epoch"];
+/** Behind a front, all attempts of a round may reach one node that is down, cut off or lying. So these may pass too, as may all that is no refusal. */
+const PASSING_AT_FRONT = /^(future_epoch|stale|not_held|unavailable|http_5..)$/;
 const MAX_ROUNDS = 6;
 const FIRST_PAUSE_MS = 100;
 /** How long a race waits for a seed before it asks the next too. */
@@ -102,7 +102,9 @@ export class Nodes {
         }
       }
       // A round that waited for a timeout has been long enough.
-      const passing = failures.some(({ error }) => error instanceof RefusedError && (this.options.front ? PASSING_AT_FRONT : PASSING).includes(error.code));
+      const codes = failures.map(({ error }) => (error instanceof RefusedError ? error.code : ""));
+      const atFront = this.options.front && !codes.some((code) => slowerWay.includes(code));
+      const passing = codes.some((code) => PASSING.includes(code) || (atFront && (code === "" || PASSING_AT_FRONT.test(code))));
       if (!passing || round + 1 === MAX_ROUNDS || performance.now() - beganAt > this.timeoutMs) throw new NoAnswerError(failures);
       await new Promise((resolve) => setTimeout(resolve, FIRST_PAUSE_MS * 2 ** round * (0.5 + Math.random())));
     }

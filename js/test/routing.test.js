@@ -85,6 +85,16 @@ test("a front that gives a whole round to a node that is cut off is asked again"
   assert.equal((await (await clientOf(log, undefined, { front })).root()).epoch, 1);
 });
 
+test("a front that gives a whole round to a node that is down or lies is asked again", async (t) => {
+  const log = new TestLog().seal(2);
+  const faults = [() => ({ status: 502, body: "" }), (request) => (request.socket.destroy(), { body: "" }), () => refusal("unavailable", [], 503), () => refusal("stale", [], 503), () => ({ body: "{}" })];
+  for (const fault of faults) {
+    let faulty = 3;
+    const front = await serveFor(t, (url, request) => (faulty-- > 0 ? fault(request) : log.answer(url)));
+    assert.equal((await (await clientOf(log, undefined, { front })).root()).epoch, 1);
+  }
+});
+
 test("relays that each have one witness serve together, and stored state needs none", async (t) => {
   const log = new TestLog().seal(3);
   const signedRoot = log.signedRoot();
