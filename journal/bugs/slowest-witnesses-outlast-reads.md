@@ -17,4 +17,4 @@ and `TestRelaysAreSearchedForACheckpointThatAllHave`, also in TypeScript. With t
 
 **What is left.** A witness of 9 s that once overruns its 10 s gives nothing for about 29 s, since the relay must ask it for its size first. Then 4 of 40 commands failed, where 16 had.
 
-**Cost.** A slow witness may idle until the next milestone, or for up to 14 s after the last root if sealing stops. With witnesses of 0.05, 5 and 9 s, of which two were needed, the median TypeScript read rose from 9 to 12 s.
+**Cost.** A slow witness may idle until the next milestone, or for up to 14 s after the last root if sealing stops. With witnesses of 0.05, 5 and 9 s, of which two were needed, the median TypeScript read took 9 to 12 s in three runs, and 9 s in one before.
