@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (16)
 
 ### Wrong answer
 
@@ -30,6 +30,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [While the first of two name servers is silent, the Go client's calls fail](bugs/silent-name-server-fails-go-calls.md)
+- [While the first of two name servers is silent, the Node.js publisher can write nothing](bugs/silent-name-server-fails-ts-writes.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
