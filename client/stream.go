@@ -15,6 +15,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/dial"
 )
 
 const (
@@ -201,9 +202,9 @@ type streamDialer struct {
 
 func newStreamDialer(settings *tls.Config) streamDialer {
 	settings.DynamicRecordSizingDisabled = true
-	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dialer := &dial.Dialer{Timeout: dialTimeout, KeepAlive: -1}
 	// A connection that is only closed goes on sending what the system holds of it, which can fill a slow link for long.
-	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+	connect := func(ctx context.Context, network, address string) (net.Conn, error) {
 		conn, err := dialer.DialContext(ctx, network, address)
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			_ = tcp.SetLinger(0) // It fails only if the connection has.
@@ -212,14 +213,16 @@ func newStreamDialer(settings *tls.Config) streamDialer {
 	}
 	newTransport := func() *http.Transport {
 		return &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: dial,
+			Proxy: http.ProxyFromEnvironment, DialContext: connect,
 			// A connection that is not upgraded is not kept.
 			TLSClientConfig: settings, TLSHandshakeTimeout: openTimeout, MaxIdleConnsPerHost: -1,
 			MaxResponseHeaderBytes: maxErrorBytes, DisableCompression: true,
 		}
 	}
 	d := streamDialer{newTransport(), newTransport()}
-	d.secureProxy.DialTLSContext = (&tls.Dialer{NetDialer: &net.Dialer{Timeout: openTimeout, KeepAlive: -1}}).DialContext
+	d.secureProxy.DialTLSContext = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return (&dial.Dialer{Timeout: openTimeout, KeepAlive: -1}).DialTLS(ctx, address, new(tls.Config))
+	}
 	return d
 }
 

@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (16)
+## Bugs: open (12)
 
 ### Wrong answer
 
@@ -20,17 +20,13 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [While the first of two name servers is silent, a machine that restarts does not rejoin](bugs/silent-name-server-keeps-a-machine-out.md)
 
 ### Broken promise
 
-- [The Go client never reaches a name's second address while the first is silent](bugs/go-client-stays-with-a-silent-address.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [While the first of two name servers is silent, the Go client's calls fail](bugs/silent-name-server-fails-go-calls.md)
-- [While the first of two name servers is silent, the Node.js publisher can write nothing](bugs/silent-name-server-fails-ts-writes.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
@@ -44,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (362)
+## Bugs: fixed (366)
 
 ### Lost data
 
@@ -214,6 +210,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A sealer that was paused or cut off during a replacement stays out for as long as the successor leads](bugs/sealer-misses-a-replacement.md)
 - [A sealer whose disk hung stayed ready and up, so replacing another was allowed and stopped all roots](bugs/sealer-with-hung-disk-counts-as-up.md)
 - [A second sealer of three could be replaced before the first newcomer had ever run, which stopped all roots](bugs/second-replacement-passes-the-guard.md)
+- [While the first of two name servers is silent, a machine that restarts does not rejoin](bugs/silent-name-server-keeps-a-machine-out.md)
 - [After one stall in a save, `watch --state` prints nothing for ten times as long](bugs/slow-save-silences-a-watch.md)
 - [The sealers' snapshot of a very large registry could not be sent](bugs/snapshot-outgrows-a-message.md)
 - [After a repeated `invite --replace`, a pause of the new sealer and the death of another stop roots](bugs/spare-invitation-gives-up-the-successor.md)
@@ -279,6 +276,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
 - [On a slow uplink, the Go client refuses the writes that wait behind its first message](bugs/go-backlog-expires-behind-a-slow-message.md)
+- [The Go client never reaches a name's second address while the first is silent](bugs/go-client-stays-with-a-silent-address.md)
 - [Go clients that had last read in different epochs shared nothing in a front's cache](bugs/go-crowd-misses-the-front-cache.md)
 - [The Go client gives a new id to a write that it has signed, so a dishonest primary can apply it twice](bugs/go-renews-a-signed-write.md)
 - [When pages grow for want of shard numbers, nodes pass their memory budget by more and more](bugs/grown-pages-pass-memory.md)
@@ -367,6 +365,8 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [With a short window, a retry inside its two minutes ended `unknown`](bugs/short-window-loses-ids.md)
 - [A few silent connections made a write port that was short of files cut a fifth of its publishers in mid-write](bugs/silent-connections-cut-publishers.md)
 - [Silent connections still cut a few publishers in mid-write, if publishers hold 97% of a write port](bugs/silent-connections-cut-the-last-publishers.md)
+- [While the first of two name servers is silent, the Go client's calls fail](bugs/silent-name-server-fails-go-calls.md)
+- [While the first of two name servers is silent, the Node.js publisher can write nothing](bugs/silent-name-server-fails-ts-writes.md)
 - [While one of two relays is silent, Go clients fail every read that waits over a second for its witness](bugs/silent-relay-fails-go-reads.md)
 - [An operator's command buries a sealer's reason, or loses it if another sealer is down](bugs/silent-sealer-hides-anothers-reason.md)
 - [While one shard is silent, a Go client's ranges of other shards wait for tens of seconds](bugs/silent-shard-stalls-other-ranges.md)

@@ -1,5 +1,5 @@
 # The Go client never reaches a name's second address while the first is silent
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -10,4 +10,8 @@ The name server kept its order. One that rotates the addresses was not tried.
 **Cause.** `net.Dialer` tries the addresses of one family in turn, and gives each at least 2 s. That is all of `dialTimeout` (`client/node.go`), so the second gets no time, and each new dial
 (`Host.dial` in `internal/net/http1/host.go`) starts with the first again. By the code the same holds for a proxy's name, for write streams, and for `connectTimeout` between peers.
 
-**Test.** A script, among the known issues. In the control the silent address comes last.
+**Fix.** `internal/net/dial` gives each address the whole limit, and tries the next beside it after 200 ms. The first to accept is kept.
+
+**Test.** `TestASilentAddressDoesNotHideTheNext`. The tester's script passes.
+
+**Cost.** A dial holds a socket for each silent address that it is trying.

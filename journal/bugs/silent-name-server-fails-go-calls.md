@@ -1,5 +1,5 @@
 # While the first of two name servers is silent, the Go client's calls fail
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -10,4 +10,6 @@ two failed in each of two runs, after 7 to 10 s, with `dial tcp: lookup a.test: 
 `net.Dialer`, where they cover the lookup too, whatever `ReadTimeout` says. The resolver turns to the second server after 5 s. The calls that passed probably had dials that overlapped, and so kept one lookup alive.
 [Nodes dial each other so too](silent-name-server-keeps-a-machine-out.md).
 
-**Test.** A script, among the known issues. In the control both name servers answer.
+**Fix.** The same as between nodes, for reads, streams and proxies. The first lookup of a name still counts toward `ReadTimeout`.
+
+**Test.** The same too. In the tester's script all four commands pass, `put` in 7 s.

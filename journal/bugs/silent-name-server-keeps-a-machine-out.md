@@ -1,5 +1,5 @@
 # While the first of two name servers is silent, a machine that restarts does not rejoin
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the clients and connectors
 
@@ -10,4 +10,10 @@ It was ready 6 s after the name server came back. A restart [should need no oper
 **Cause.** `Transport.dial` (`internal/net/transport/dial.go`) gives `net.Dialer` a `Timeout` of `connectTimeout`, 2 s, which is meant for two SYNs. It covers the lookup too. That is canceled before the resolver turns to the
 second server, and the next dial starts with the first again. The machine's sealer did get through, probably because Go shares one lookup among dials that overlap. `visit.go` has the same limit, and `reachTimeout` is 3 s.
 
-**Test.** A script, among the known issues. In the control both name servers answer, and the machine is ready after 2 s.
+**Fix.** Peers, visits, probes, forwarded reads, witnesses and the Go client all dial through `internal/net/dial`, whose limit bounds each handshake alone. A lookup runs to its end even if its dial has given up.
+While a later one takes over 100 ms, the addresses that it gave are tried. So a caller with less time than a lookup takes, such as the 500 ms probe before a redirect, gets through on a later try.
+A literal address is dialled as before.
+
+**Test.** `TestALookupMayOutlastTheTimeout` and `TestAnImpatientCallerGetsThroughLater`. In the tester's script the machine is ready after 6 s.
+
+**Cost.** While lookups are slow, a dial to a dead machine's name fails only once its lookup has ended. If a name has moved and another server accepts at its old address, dials reach that one until a lookup ends.

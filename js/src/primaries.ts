@@ -1,9 +1,10 @@
 // Finds the primary of each key, and sends it writes over TLS. It runs in Node.js only.
 
 /// <reference types="node" />
+import dns from "node:dns";
 import type { ClientRequest, IncomingMessage } from "node:http";
 import { Agent, request, type RequestOptions } from "node:https";
-import { connect, type Socket } from "node:net";
+import { connect, isIP, type LookupFunction, type Socket } from "node:net";
 import type { Duplex } from "node:stream";
 import { TLSSocket } from "node:tls";
 import { compare, concat, EMPTY, fromHex, toBigInt } from "./bytes.js";
@@ -12,9 +13,9 @@ import { must, RefusedError } from "./errors.js";
 import { refusal, Reply } from "./http.js";
 import type { Nodes } from "./nodes.js";
 
-/** It outlasts the node's own wait for the seal. */
+/** It runs from when a request has its connection, and outlasts the node's own wait for the seal. */
 const REQUEST_TIMEOUT_MS = 12_000;
-/** A node that is paused accepts connections, and this leaves a write time for its successor. */
+/** A node that is paused accepts connections, and this leaves a write time for its successor. It covers TCP and TLS, but no lookup. */
 const HANDSHAKE_TIMEOUT_MS = 4000;
 const MAX_REPLY_BYTES = 1 << 20;
 const PIECE_BYTES = 32 << 10;
@@ -75,6 +76,20 @@ export class Routes {
   }
 }
 
+/** Who waits for the lookup of each name. */
+const lookups = new Map<string, Parameters<LookupFunction>[2][]>();
+
+/** Connections share a lookup, since Node.js runs only two at once, and each may take seconds. */
+const lookup: LookupFunction = (host, options, done) => {
+  const waiting = lookups.get(host) ?? [];
+  if (waiting.push(done) > 1) return;
+  dns.lookup(host, options, (...answer) => {
+    lookups.delete(host);
+    for (const tell of waiting) tell(...answer);
+  });
+  lookups.set(host, waiting);
+};
+
 /** The TCP connection under each one of TLS. */
 const beneath = new WeakMap<object, Socket>();
 
@@ -89,19 +104,29 @@ class ResettableAgent extends Agent {
   }
 
   override createConnection(options: RequestOptions, done?: (error: Error | null, stream: Duplex) => void): undefined {
-    const socket = connect({ host: options.host ?? undefined, port: Number(options.port), noDelay: true });
-    const timer = setTimeout(() => socket.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
+    const host = options.host ?? "localhost";
+    const socket = connect({ host, port: Number(options.port), noDelay: true, lookup });
+    let secure: Duplex | undefined;
+    let timer: NodeJS.Timeout | undefined;
+    const startTimer = () => {
+      if (!socket.destroyed) timer ??= setTimeout(() => (secure ?? socket).destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
+    };
+    const stopTimer = () => {
+      clearTimeout(timer);
+    };
+    if (isIP(host)) startTimer();
+    else socket.once("lookup", startTimer);
     this.connecting.add(socket);
     const fail = (error: Error) => {
-      clearTimeout(timer);
+      stopTimer();
       this.connecting.delete(socket);
       done?.(error, socket);
     };
     // Until it is connected a socket may go on to its host's next address, and TLS would be left with the closed handle.
     socket.once("error", fail).once("connect", () => {
-      clearTimeout(timer);
       this.connecting.delete(socket);
-      const secure = super.createConnection({ ...options, socket: socket.off("error", fail) } as RequestOptions) as Duplex;
+      secure = super.createConnection({ ...options, socket: socket.off("error", fail) } as RequestOptions) as Duplex;
+      secure.once("secureConnect", stopTimer).once("close", stopTimer);
       beneath.set(secure, socket);
       done?.(null, secure);
     });
@@ -183,12 +208,12 @@ export async function post(agent: Agent, url: string, body: Upload, uploadMs: nu
   let unread = EMPTY;
   let socket: unknown;
   let posted: ClientRequest | undefined;
-  let handshake: NodeJS.Timeout | undefined;
+  let timer: NodeJS.Timeout | undefined;
   const late = new AbortController();
-  const timer = setTimeout(() => {
+  const giveUp = () => {
     beneath.get(socket as object)?.resetAndDestroy();
     late.abort();
-  }, REQUEST_TIMEOUT_MS + uploadMs);
+  };
   // A request leaves only after a handshake, which may have been an earlier request's.
   const mayHaveLeft = () => socket instanceof TLSSocket && socket.authorized;
   let rest: Verdict;
@@ -197,12 +222,14 @@ export async function post(agent: Agent, url: string, body: Upload, uploadMs: nu
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       const headers = { "Content-Length": body.unsentBytes };
       const sent = (posted = request(`${url}/v1/writes`, { method: "POST", agent, headers, signal: late.signal }, resolve));
-      sent.on("error", reject).on("socket", (given) => (socket = given));
+      sent.on("error", reject).on("socket", (given) => {
+        socket = given;
+        timer = setTimeout(giveUp, REQUEST_TIMEOUT_MS + uploadMs);
+      });
       // After some replies, such as an upgrade, this is the only event.
       sent.on("close", () => {
         reject(new Error("the request ended without a reply"));
       });
-      handshake = setTimeout(() => mayHaveLeft() || sent.destroy(new Error(`no handshake within ${HANDSHAKE_TIMEOUT_MS} ms`)), HANDSHAKE_TIMEOUT_MS);
       body.send(sent);
     });
     let size = 0;
@@ -220,7 +247,6 @@ export async function post(agent: Agent, url: string, body: Upload, uploadMs: nu
     if (/^ERR_SSL_.*ALERT_.*(CERTIFICATE|UNKNOWN_CA)/.test((error as NodeJS.ErrnoException).code ?? "")) rest = { outcome: "refused", reason: "forbidden", detail };
     if (error instanceof RefusedError && REFUSALS.includes(error.code)) rest = { outcome: "refused", reason: error.code, detail };
   }
-  clearTimeout(handshake);
   clearTimeout(timer);
   // A node may answer early, and what has not left by now must never leave.
   if (body.unsentBytes > 0) posted?.destroy();

@@ -1,6 +1,7 @@
 // No call fails while one honest seed can lead to an answer. The Go client has the same cases, in routing_test.go.
 
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { buffer } from "node:stream/consumers";
 import { test } from "node:test";
 import { Client } from "shardroot";
@@ -151,6 +152,17 @@ test("a primary that finishes no handshake is left for its successor", async (t)
   paused.server.removeAllListeners("connection").on("connection", (socket) => t.after(() => socket.destroy()));
   const publisher = await publisherOf(t, configOf(log, [await serveSeed(t, () => log, paused.url), await serveSeed(t, () => log, right.url)]));
   assert.equal((await publisher.put("k", "v")).outcome, "sealed");
+});
+
+test("a lookup may take longer than a handshake, and connections share it", async (t) => {
+  const log = new TestLog().seal(2);
+  const { url } = await servePrimary(t, () => seal(log));
+  const config = configOf(log, [await serveSeed(t, () => log, url.replace("127.0.0.1", "slow.test"))]);
+  const publishers = [await publisherOf(t, config), await publisherOf(t, config)];
+  const { lookup } = dns;
+  const slow = t.mock.method(dns, "lookup", (_, options, done) => setTimeout(lookup, 4500, "127.0.0.1", options, done));
+  const results = await Promise.all(publishers.map((publisher) => publisher.put("k", "v")));
+  assert.deepEqual([results.map((r) => r.outcome), slow.mock.callCount()], [["sealed", "sealed"], 1]);
 });
 
 test("a write is not dated by a seed that is cut off, and keeps its id once it has left", async (t) => {

@@ -7,12 +7,14 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/net/dial"
 )
 
 const probeTimeout = 10 * time.Second
 
 // prober keeps no connections, since the processes behind them come and go.
-var prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+var prober = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DialContext: (&dial.Dialer{Timeout: probeTimeout}).DialContext, DisableKeepAlives: true}}
 
 // Probe gets a URL of a process's public port. Any status but 200 is an error that quotes the reply.
 func Probe(ctx context.Context, url string) ([]byte, error) {

@@ -2,13 +2,13 @@ package daemon
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 	"github.com/shardroot/shardroot/internal/sealer"
 	"github.com/shardroot/shardroot/internal/sealer/ledger"
@@ -69,7 +69,7 @@ func (p *process) watchReach(ctx context.Context, s *sealer.Sealer) {
 }
 
 func (t *trial) run(ctx context.Context, n *wire.PeerInfo) {
-	dialer := &net.Dialer{Timeout: reachTimeout}
+	dialer := &dial.Dialer{Timeout: reachTimeout}
 	connected := func(c net.Conn, err error) bool {
 		if err == nil {
 			c.Close()
@@ -78,8 +78,7 @@ func (t *trial) run(ctx context.Context, n *wire.PeerInfo) {
 	}
 	t.reads = connected(dialer.DialContext(ctx, "tcp", strings.TrimPrefix(n.URL, "http://")))
 	// The key shows that the address has not passed to another machine.
-	secure := &tls.Dialer{NetDialer: dialer, Config: pki.KnownServer(nil, n.Key)}
-	t.writes = connected(secure.DialContext(ctx, "tcp", strings.TrimPrefix(n.WriteURL, "https://")))
+	t.writes = connected(dialer.DialTLS(ctx, strings.TrimPrefix(n.WriteURL, "https://"), pki.KnownServer(nil, n.Key)))
 }
 
 func mostly(all []*trial, answered func(*trial) bool) bool {

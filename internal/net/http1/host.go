@@ -15,6 +15,8 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"github.com/shardroot/shardroot/internal/net/dial"
 )
 
 const (
@@ -83,7 +85,7 @@ func NewHost(life context.Context, u *url.URL, limits Limits) *Host {
 	}
 	if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil || err != nil {
 		h.proxied = &http.Transport{
-			Proxy: http.ProxyFromEnvironment, DialContext: (&net.Dialer{Timeout: limits.DialTimeout}).DialContext,
+			Proxy: http.ProxyFromEnvironment, DialContext: (&dial.Dialer{Timeout: limits.DialTimeout}).DialContext,
 			MaxIdleConnsPerHost: limits.Connections, IdleConnTimeout: limits.IdleTimeout,
 		}
 	}
@@ -176,7 +178,12 @@ func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) 
 	if err := h.life.Err(); err != nil {
 		return nil, err
 	}
-	c, err := (&net.Dialer{Timeout: h.limits.DialTimeout, Deadline: deadline, KeepAlive: -1}).DialContext(ctx, "tcp", h.address)
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
+	}
+	c, err := (&dial.Dialer{Timeout: h.limits.DialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", h.address)
 	if err != nil {
 		return nil, err
 	}

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"net"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
@@ -35,7 +35,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if t.config.Proxy != "" {
 		addr = t.config.Proxy
 	}
-	dialer := net.Dialer{Timeout: connectTimeout}
+	dialer := dial.Dialer{Timeout: connectTimeout}
 	raw, err := dialer.DialContext(t.ctx, "tcp", addr)
 	if err != nil {
 		return nil, err

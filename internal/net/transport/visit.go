@@ -15,6 +15,7 @@ import (
 	"github.com/shardroot/shardroot/internal/format/codec"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
@@ -98,7 +99,7 @@ func knock(ctx context.Context, doors []Door) opening {
 			}
 			config := door.TLS.Clone()
 			config.NextProtos = visitProtocols
-			socket, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: connectTimeout}, Config: config}).DialContext(dialing, "tcp", door.Addr)
+			socket, err := (&dial.Dialer{Timeout: connectTimeout}).DialTLS(dialing, door.Addr, config)
 			taken := false
 			once.Do(func() {
 				taken = true

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/shardroot/shardroot/internal/net/dial"
 )
 
 // newPeerClient returns a client for other nodes' public ports that holds at most so many
@@ -53,7 +55,7 @@ func (d *limitedDialer) dial(ctx context.Context, network, address string) (net.
 	if err := d.files.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := new(dial.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		d.files.Release(1)
 		return nil, err

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
+	"github.com/shardroot/shardroot/internal/net/dial"
 )
 
 const (
@@ -33,7 +34,7 @@ func (r *runner) survey(ctx context.Context) (servers, error) {
 		mu    sync.Mutex
 		all   = servers{}
 		group errgroup.Group
-		web   = &http.Client{Timeout: statsTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+		web   = &http.Client{Timeout: statsTimeout, Transport: &http.Transport{DialContext: (&dial.Dialer{Timeout: statsTimeout}).DialContext, DisableKeepAlives: true}}
 	)
 	group.SetLimit(statsAtOnce)
 	for _, p := range slices.Concat(layout.Nodes, layout.Sealers) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/crypto/rootlog"
+	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/verify"
 )
 
@@ -28,6 +29,11 @@ const (
 	// has said that it last saw another size than we thought.
 	maxConflicts = 3
 )
+
+var web = &http.Transport{
+	Proxy: http.ProxyFromEnvironment, DialContext: (&dial.Dialer{Timeout: requestTimeout}).DialContext,
+	ForceAttemptHTTP2: true, TLSHandshakeTimeout: requestTimeout, IdleConnTimeout: 90 * time.Second,
+}
 
 var errOvertaken = errors.New("others give it checkpoints first")
 
@@ -100,7 +106,7 @@ func (w Endpoint) post(ctx context.Context, body []byte) (status int, reply []by
 		return 0, nil, err
 	}
 	// The transport alone follows no redirect, so a witness cannot aim the relay elsewhere.
-	resp, err := http.DefaultTransport.RoundTrip(req)
+	resp, err := web.RoundTrip(req)
 	if err != nil {
 		return 0, nil, err
 	}
