@@ -1,0 +1,13 @@
+# In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail
+State: open
+Kind: broken promise
+Found by: an independent tester of the clients and connectors
+
+**How it showed.** Chromium read from five sound nodes through one seed, which referred it to the shard's holders. In two runs of two, all 500 reads ended with `no reply within 10000 ms`. 100 reads passed,
+and so did 500 at 50 ms. [The manual](../../docs/browser-client.md) says that one honest node is enough, and that `get` goes on with fewer at once if a reply waits behind others.
+
+**Cause.** `Connection.send` (`js/src/http.ts`) calls `noteAnswer` only for status 200. So requests that [time out in the browser's queue](browser-gets-time-out-in-its-queue.md) behind referrals do not count as slow,
+and `Turns` neither narrows nor runs them again. Also, `not_held` has status 421, on which Chromium closes the connection and sends the request once more: 100 reads made 200 requests on about 100 connections.
+The second request seems to join the end of the queue, which would explain why not even the first reads pass.
+
+**Test.** A script, among the known issues. In the control the seed holds the shard, and all pass in 62 s.
