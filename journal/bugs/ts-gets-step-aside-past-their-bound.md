@@ -1,0 +1,12 @@
+# After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again
+State: open
+Kind: broken promise
+Found by: an independent tester of the clients and connectors
+
+**How it showed.** A client with one seed had read values of 1 MB. The seed restarted, and one read failed meanwhile. Once all was well, the client started 300 calls, and 186 and 192 failed with `fetch failed`.
+The nodes had 512 MiB. [The manual](../../docs/browser-client.md) says that one honest, reachable node is enough.
+
+**Cause.** `Turns` (`js/src/turns.ts`) [bounds reads by their size](ts-gets-overload-an-idle-cluster.md) only in its main line. The seed counts as away until it answers, so each read steps aside at once, where 384 may be under way
+whatever their size. `weigh` counts an excess only in the main line too, so those that fail are not run again.
+
+**Test.** A script, among the known issues. In the control nothing is read during the restart, and all pass. With nodes of 256 MiB, one read of the control was refused as `overloaded`.
