@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (14)
 
 ### Wrong answer
 
@@ -20,7 +20,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [A TypeScript watcher that was away past the window during a bulk load of small records never catches up](bugs/ts-watch-proves-changes-key-by-key.md)
 
 ### Broken promise
 
@@ -43,7 +42,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (366)
+## Bugs: fixed (367)
 
 ### Lost data
 
@@ -226,6 +225,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A wrong map from its first seed stopped all of the Node.js publisher's writes](bugs/ts-publisher-keeps-first-seeds-map.md)
 - [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
 - [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
+- [A TypeScript watcher that was away past the window during a bulk load of small records never caught up](bugs/ts-watch-proves-changes-key-by-key.md)
 - [A TypeScript watcher that was away past the window fetched every value again, and on a slow link never caught up](bugs/ts-watch-rereads-every-value.md)
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)
 - [With one machine of five dead, a restart of two others stopped roots until the operator named the dead node](bugs/two-sealers-of-five-restart-and-roots-stop.md)

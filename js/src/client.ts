@@ -214,7 +214,7 @@ export class Client {
       verifier: this.verifier,
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.root(when),
-      scan: async ({ lo, hi }, epoch, signal) => (await this.scan({ start: lo, end: hi, limit: 0, keysOnly: true }, { epoch, signal })).scan.pages,
+      scan: async ({ lo, hi }, what, epoch, signal) => (await this.scan({ start: lo, end: hi, ...what }, { epoch, signal })).scan,
       getMany: async (keys, header, signal) => (await new ManyRead(this.nodes, this.verifier.scheme, header, keys, signal).run()).answers,
     };
     const { start, end, keysOnly } = questionOf(options);

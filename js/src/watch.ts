@@ -8,7 +8,7 @@
 // a proven digest has one again, and its opening, the dearest part of its proof, is not checked.
 
 import type { Header, KeyAnswer, RangeRecord } from "./answers.js";
-import { compare, concat, copy, equal, hash, type Span } from "./bytes.js";
+import { compare, concat, copy, equal, hash, type Span, within } from "./bytes.js";
 import { decodeG1, R } from "./curve.js";
 import { list, withLength } from "./encoding.js";
 import { must, NoAnswerError, RefusedError, StaleRootError } from "./errors.js";
@@ -16,13 +16,19 @@ import { afterHead, type Connection } from "./http.js";
 import type { Nodes } from "./nodes.js";
 import { parseOptions } from "./options.js";
 import { choked, inPieces } from "./parallel.js";
-import { checkDiff, type Held, type ProvenPage, recordOf, type Shown, type Statement } from "./range.js";
+import { checkDiff, type Held, type ProvenPage, type RangeScan, recordOf, type Shown, type Statement } from "./range.js";
 import type { Verifier } from "./verifier.js";
 
 /** Changed pages in one request. Checking more at once would freeze a page. */
 const REQUEST_PAGES = 128;
 /** For how long to ask for an epoch that is in the window and that no node holds. After a split or a move that passes sooner, and after repairs it lasts. */
 const LACKED_EPOCHS = 3;
+/** Records in one step of a rereading. The first step with values is short, since they may be large. */
+const [STEP_RECORDS, TRIAL_RECORDS] = [1000, 32];
+/** Proving a key by itself costs about as much as so many records of a range. */
+const KEY_COST_RECORDS = 3;
+/** A range is not worth more bytes of values than this for each that changed. */
+const MOST_BYTES_PER_CHANGE = 1024;
 /** These refusals say that a node may prove the newer epoch by itself, but not from the older. */
 const CANNOT_COMPARE = ["outside_window", "not_held", "not_found", "unavailable"];
 
@@ -45,8 +51,7 @@ export interface WatchSource {
   /** Returns the last epoch of the log that the client follows. */
   held(): number;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
-  /** Proves all the keys and value hashes of a span. */
-  scan(span: Span, epoch: number, signal?: AbortSignal): Promise<ProvenPage[]>;
+  scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal): Promise<RangeScan>;
   getMany(keys: Uint8Array[], header: Header, signal?: AbortSignal): Promise<KeyAnswer[]>;
 }
 
@@ -105,6 +110,14 @@ function differences(held: readonly Held[], records: readonly RangeRecord[]): Ch
   }
 }
 
+/** Reports whether so many of a scan's records differ from those held, and its values are so small, that a range is the cheaper way to them. */
+function suitsRange(held: readonly Held[], { pages }: RangeScan): boolean {
+  const [spans, records] = [spansOf(pages), recordsOf(pages)];
+  const changed = differences(held.filter(({ key }) => spans.some((span) => within(key, span))), records).filter((change) => !change.deleted).length;
+  const bytes = records.reduce((total, { value }) => total + (value?.length ?? 0), 0);
+  return records.length < changed * KEY_COST_RECORDS && bytes <= changed * MOST_BYTES_PER_CHANGE;
+}
+
 /** Returns the codes with which nodes refused a call. A failure that is no refusal has none. */
 const codesOf = (error: unknown) =>
   error instanceof NoAnswerError ? error.failures.map((f) => (f.error instanceof RefusedError ? f.error.code : undefined)) : [];
@@ -138,6 +151,8 @@ export class Watcher {
   private moving = false;
   /** The latest epoch when no node was first found to hold the next. */
   private lackedSince: number | undefined;
+  /** Whether the next move may reread values by range. That saves time and may waste bytes, so moves that fail take the two ways in turn. */
+  private byRange = true;
 
   private constructor(
     private readonly source: WatchSource,
@@ -148,7 +163,7 @@ export class Watcher {
 
   /** @internal */
   static async start(source: WatchSource, span: Span, keysOnly: boolean, header: Header, signal?: AbortSignal): Promise<Watcher> {
-    return new Watcher(source, keysOnly, header, (await source.scan(span, header.epoch, signal)).map(hold));
+    return new Watcher(source, keysOnly, header, (await source.scan(span, { limit: 0, keysOnly: true }, header.epoch, signal)).pages.map(hold));
   }
 
   /** The epoch that the watcher has reached. */
@@ -196,18 +211,18 @@ export class Watcher {
   }
 
   private async moveTo(header: Header, signal?: AbortSignal): Promise<Update> {
-    const shortcuts = new Shortcuts(this.source.nodes, signal);
+    const [shortcuts, byRange] = [new Shortcuts(this.source.nodes, signal), this.byRange];
     const changed = equal(header.root, this.at.root) ? [] : await this.changedPages(header, shortcuts);
     const results = await inPieces(changed.map(({ pages }) => pages), REQUEST_PAGES, async (some, shard) => {
       const older = { pages: some, moves: changed[shard]?.moves };
-      const pages = await this.refresh(older, header, shortcuts, signal);
+      const pages = await this.refresh(older, header, shortcuts, byRange, signal);
       return { pages: pages.map(hold), changes: differences(recordsOf(older.pages), recordsOf(pages)) };
     });
     const changes = results.flatMap((r) => r.changes);
     if (!this.keysOnly) await this.fetchValues(changes, header, signal);
     const [since, gone] = [this.at.epoch, new Set(changed.flatMap(({ pages }) => pages))];
     this.pages = [...this.pages.filter((page) => !gone.has(page)), ...results.flatMap((r) => r.pages)].sort((a, b) => compare(a.lo, b.lo));
-    [this.at, this.lackedSince] = [header, undefined];
+    [this.at, this.lackedSince, this.byRange] = [header, undefined, true];
     return { since, header: this.header, changes };
   }
 
@@ -239,8 +254,8 @@ export class Watcher {
     });
   }
 
-  /** Proves the keys of older pages under header. It reads all their hashes if no node has the older epoch. */
-  private async refresh(older: Changed, header: Header, shortcuts: Shortcuts, signal?: AbortSignal): Promise<ProvenPage[]> {
+  /** Proves the keys of older pages under header. It rereads them if no node has the older epoch. */
+  private async refresh(older: Changed, header: Header, shortcuts: Shortcuts, byRange: boolean, signal?: AbortSignal): Promise<ProvenPage[]> {
     const pages: ProvenPage[] = [];
     let [spans, held] = [spansOf(older.pages), recordsOf(older.pages)];
     while (spans.length > 0) {
@@ -252,8 +267,23 @@ export class Watcher {
       const from = spans[0]?.lo;
       held = from ? held.filter(({ key }) => compare(key, from) >= 0) : [];
     }
-    for (const span of spans) for (const page of await this.source.scan(span, header.epoch, signal)) pages.push(page);
+    for (const span of spans) for (const page of await this.reread(span, held, header, byRange, signal)) pages.push(page);
     return pages;
+  }
+
+  /** Proves all the keys and value hashes of a span. Where much has changed it takes the values along, if byRange is set. */
+  private async reread({ lo, hi }: Span, held: readonly Held[], header: Header, byRange: boolean, signal?: AbortSignal): Promise<ProvenPage[]> {
+    const pages: ProvenPage[] = [];
+    for (let step = { limit: STEP_RECORDS, keysOnly: true }; ; ) {
+      const scan = await this.source.scan({ lo, hi }, step, header.epoch, signal);
+      pages.push(...scan.pages);
+      const { next } = scan.answer;
+      if (!next) return pages;
+      lo = next;
+      const suits = !this.keysOnly && suitsRange(held, scan);
+      if (suits) this.byRange = !byRange;
+      step = suits && byRange ? { limit: step.keysOnly ? TRIAL_RECORDS : STEP_RECORDS, keysOnly: false } : { limit: STEP_RECORDS, keysOnly: true };
+    }
   }
 
   private diff(spans: readonly Span[], held: readonly Held[], proven: (statement: Statement) => boolean, header: Header, shortcuts: Shortcuts) {
