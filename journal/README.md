@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (13)
 
 ### Wrong answer
 
@@ -23,7 +23,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once fail](bugs/browser-gets-time-out-behind-referrals.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
@@ -42,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (367)
+## Bugs: fixed (368)
 
 ### Lost data
 
@@ -245,6 +244,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [`bench --keys` splits names at spaces](bugs/bench-splits-names-at-spaces.md)
 - [One run of `bench` counted 21 wrong answers that nobody could trace, and long runs ran out of memory before they compared anything](bugs/bench-wrong-answers-without-evidence.md)
 - [In Chromium, some of 2,000 calls of `get` at once failed](bugs/browser-fails-many-gets.md)
+- [In a browser 200 ms from a seed that lacks the shard, all of 500 calls of `get` at once failed](bugs/browser-gets-time-out-behind-referrals.md)
 - [In a browser 200 ms from its front, nine in ten of 1,000 calls of `get` at once failed](bugs/browser-gets-time-out-in-its-queue.md)
 - [When a node's clock jumps forward, as when a slow one is set right, it refuses valid credentials as `forbidden` until the next root](bugs/corrected-clock-refuses-credentials.md)
 - [One node that was cut off for two minutes made a fifth of all `put` commands fail](bugs/cut-off-node-fails-fresh-writes.md)

@@ -1,6 +1,7 @@
 // Bounds a client's reads of single keys. Those that share a slow link all run out of time together.
 
 import { NoAnswerError, NoReplyError } from "./errors.js";
+import { Line } from "./line.js";
 import { choked, CUTS } from "./parallel.js";
 
 /** Chromium fails the requests of a page that has somewhat over a thousand under way. */
@@ -13,46 +14,6 @@ const SIZES_RECALLED = 8;
 const QUICK_MS = 2500;
 
 const unanswered = (error: unknown) => error instanceof NoAnswerError && error.failures.some((f) => f.error instanceof NoReplyError);
-
-/** Admits up to `width` at once, and no more than `fit`, in the order in which they came. */
-class Line {
-  underWay = 0;
-  fit = Infinity;
-  private readonly waiting = new Set<() => void>();
-
-  constructor(public width: number) {}
-
-  enter(signal: AbortSignal | undefined): Promise<void> {
-    signal?.throwIfAborted();
-    return new Promise((resolve, reject) => {
-      const go = () => {
-        signal?.removeEventListener("abort", giveUp);
-        resolve();
-      };
-      const giveUp = () => {
-        this.waiting.delete(go);
-        reject(signal?.reason as Error);
-      };
-      signal?.addEventListener("abort", giveUp, { once: true });
-      this.waiting.add(go);
-      this.admit();
-    });
-  }
-
-  leave(): void {
-    this.underWay--;
-    this.admit();
-  }
-
-  private admit(): void {
-    for (const go of this.waiting) {
-      if (this.underWay >= Math.min(this.width, this.fit)) return;
-      this.waiting.delete(go);
-      this.underWay++;
-      go();
-    }
-  }
-}
 
 /** Lets reads run in the order of their calls. */
 export class Turns {

@@ -339,6 +339,23 @@ test("in Chromium", { skip: noBrowser }, async (t) => {
   });
 });
 
+test("in Chromium, reads that wait behind referrals take turns", { skip: noBrowser }, async (t) => {
+  // Six connections have time for 120 requests, and Chromium sends each twice.
+  const holder = await serveLiar(cluster.urls[0], {});
+  const seed = await serve(() => sleep(150, { status: 421, body: { error: "not_held", message: "", nodes: [{ url: holder.url }] } }));
+  const [browser, site] = await Promise.all([launchBrowser(), serveLibrary()]);
+  t.after(() => Promise.all([browser.close(), site.close(), seed.close(), holder.close()]));
+  const page = await browser.newPage();
+  await page.goto(site.url);
+  const failures = await page.evaluate(async ([options, epoch]) => {
+    const client = await (await import("/shardroot.js")).Client.create(options);
+    await client.root({ epoch });
+    const ends = await Promise.allSettled(Array.from({ length: 150 }, (_, i) => client.get(`k${i}`, { epoch })));
+    return ends.flatMap(({ reason }) => reason?.message ?? []);
+  }, [{ registryKey: cluster.registryKey, nodes: [seed.url], timeoutMs: 3000 }, loaded]);
+  assert.equal(failures.length, 0, `${failures.length} failed: ${failures[0]}`);
+});
+
 test("through nginx, from a page served over HTTPS", { skip: noBrowser || noNginx }, async (t) => {
   const [browser, front] = await Promise.all([launchBrowser(), startNginx(cluster.urls)]);
   t.after(() => Promise.all([browser.close(), front.close()]));
