@@ -154,6 +154,15 @@ describe("the status page", { skip: noBrowser }, () => {
     assert.ok(await page.isHidden("#records"));
   });
 
+  test("says that sealing has stopped while the leader reports an old root", async (t) => {
+    let fields = { root_age_ms: 90_000 };
+    const status = async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), ...fields } });
+    const { shows } = await open(t, { routes: { "/v1/status": status } });
+    await shows("#verdict.bad", /^Sealing has stopped: no new root for 90 s$/);
+    fields = {};
+    await shows("#verdict.good", /^All shards healthy$/);
+  });
+
   test("a forged answer is not shown", async (t) => {
     const forge = async (route) => {
       const response = await route.fetch();
