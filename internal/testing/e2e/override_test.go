@@ -206,7 +206,9 @@ func restartBesideAKilledMachine(t *testing.T, nodes int, flags ...string) {
 		return nil
 	})
 	records = append(records, seal(t, c.Client, 50, 100)...)
-	awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+8) // One node of four then counts as away.
+	if nodes > 3 {
+		awaitEpoch(t, c.Client, newestEpoch(t, c.Client)+8) // The dead node then counts as away.
+	}
 	for _, p := range others {
 		p.Kill()
 		p.Command = append(p.Command, flags...)
