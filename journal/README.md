@@ -3,11 +3,12 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (14)
 
 ### Wrong answer
 
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
+- [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
 - [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
 
 ### Security
