@@ -3,12 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (13)
 
 ### Wrong answer
 
 - [Copies of most sealers, started while the originals run on unheard, give an epoch two roots](bugs/copied-majority-signs-twice.md)
-- [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
 - [After two sealers have gone back at once, one that was cut off can show a root that they have replaced](bugs/unkept-root-is-shown-late.md)
 
 ### Security
@@ -42,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (369)
+## Bugs: fixed (370)
 
 ### Lost data
 
@@ -121,6 +120,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Sealers on old disks signed an epoch a second time, which only a new node had shown](bugs/newcomer-roots-signed-twice.md)
 - [A range bound of 1,025 bytes got a proof that no verifier takes](bugs/range-bound-of-1025-bytes.md)
 - [A `readdress` that was refused had moved the machine's sealer to the wrong address all the same](bugs/refused-readdress-moves-sealer.md)
+- [A `restore` that is run again at once can name an epoch that lacks the records](bugs/restore-names-too-early-an-epoch.md)
 - [`put --retry-of` exited with 4 and said "nothing was written" of a write that was in the registry](bugs/retry-of-exits-refused.md)
 - [`put --retry-of` printed `refused` for an applied write, if the credential had expired meanwhile](bugs/retry-of-expired-credential.md)
 - [A second `export` into a folder spoiled the first, or reported its old epoch as a new backup](bugs/second-export-spoils-first.md)

@@ -86,22 +86,24 @@ func Restore(ctx context.Context, c *client.Client, spans []Source, events Resto
 	if err != nil {
 		return Restored{}, err
 	}
-	if missing == 0 {
-		// The last writes of a run that was killed may have been sealed while this one counted.
-		if root, err = c.Root(ctx); err != nil {
+	var summary importer.Summary
+	if missing > 0 {
+		if summary, err = r.write(ctx, func(sealed int) { events.Written(sealed, missing) }); err != nil {
 			return Restored{}, err
 		}
-		return Restored{Records: records, Epoch: root.Epoch}, nil
+		r.epoch = max(r.epoch, summary.Epoch)
+		if _, missing, err = r.count(ctx, events.Compared); err != nil {
+			return Restored{}, err
+		} else if missing > 0 {
+			return Restored{}, fmt.Errorf("%d records are still missing; run the restore again", missing)
+		}
 	}
-	summary, err := r.write(ctx, func(sealed int) { events.Written(sealed, missing) })
-	if err != nil {
+	// The last writes of a run that was killed may have been sealed at any time during this
+	// one. The client's latest root is no older than any read that found them.
+	if root, err = c.Root(ctx); err != nil {
 		return Restored{}, err
 	}
-	r.epoch = max(r.epoch, summary.Epoch)
-	if _, missing, err = r.count(ctx, events.Compared); err == nil && missing > 0 {
-		err = fmt.Errorf("%d records are still missing; run the restore again", missing)
-	}
-	return Restored{Records: records, Written: summary.Sealed, Epoch: r.epoch}, err
+	return Restored{Records: records, Written: summary.Sealed, Epoch: root.Epoch}, nil
 }
 
 type restoring struct {
