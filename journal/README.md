@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (12)
 
 ### Wrong answer
 
@@ -27,7 +27,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [`export`, `init` and `issue` fail on a volume that is mounted within a read-only system image](bugs/read-only-parent-fails-export.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
@@ -41,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (370)
+## Bugs: fixed (371)
 
 ### Lost data
 
@@ -338,6 +337,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
+- [`export`, `init` and `issue` fail on a volume that is mounted within a read-only system image](bugs/read-only-parent-fails-export.md)
 - [No process starts from a volume that is mounted within a read-only system image](bugs/read-only-parent-stops-every-start.md)
 - [`readdress` could put two replicas of a shard, or two sealers, on one machine](bugs/readdress-mixes-domains.md)
 - [`status` failed while a sealer led that had been readdressed and had not moved yet](bugs/readdressed-leader-hides-from-status.md)

@@ -1,5 +1,5 @@
 # `export`, `init` and `issue` fail on a volume that is mounted within a read-only system image
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the operator's tools
 
@@ -8,4 +8,8 @@ Found by: an independent tester of the operator's tools
 **Cause.** `MakeDir` (`sys/durable/durable.go`) syncs the parent of a folder that already exists, and forgives only a lack of permission. Squashfs has no fsync.
 [The fix for starts](read-only-parent-stops-every-start.md) changed only `ifOurs` (`app/registry/sync.go`).
 
-**Test.** The tester's script, among the known issues. It needs `mksquashfs`. In the control the mount points are in a plain folder.
+**Fix.** Both now ask `durable.IsNotOursToSync`. The sync after `MakeDir` has made a folder itself is as strict as before.
+
+**Test.** `TestAFolderMayExistWithinAFileSystemThatCannotSync` and `TestOnlyAFolderThatOthersMadeNeedsNoSync`. The tester's script showed the bug before the fix, and it and its control pass after.
+
+**Cost.** None.

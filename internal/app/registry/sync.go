@@ -5,9 +5,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
 // This file makes folders durable. Those of a process are put in place by programs such as tar
@@ -32,10 +33,9 @@ func (p *Process) SyncStored() error {
 	return errors.Join(syncEach(p.Path(DataDir)+"/", ifOurs), syncEach(p.Path(KeyDir)+"/", ifOurs), ifOurs(syncPath(p.Path(DeputyFile))))
 }
 
-// ifOurs drops the error of a path that is missing, is somebody else's, such as lost+found,
-// or is on a file system that has nothing to sync, such as a read-only system image.
+// ifOurs drops the error of a path that is missing, or is not ours to sync.
 func ifOurs(err error) error {
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS) {
+	if errors.Is(err, fs.ErrNotExist) || durable.IsNotOursToSync(err) {
 		return nil
 	}
 	return err

@@ -31,6 +31,13 @@ func IsShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.EAGAIN)
 }
 
+// IsNotOursToSync reports whether a sync failed because its path is somebody else's, such as
+// lost+found, or is on a file system that has nothing to sync, such as a read-only system image.
+// That excuses only the sync of what was found in place, never that of the caller's own write.
+func IsNotOursToSync(err error) bool {
+	return errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
+}
+
 // ReadFile returns the contents of a file. With an error, it returns what came
 // before that.
 func ReadFile(fs vfs.FS, path string) ([]byte, error) {
@@ -133,7 +140,7 @@ func isAnother(named vfs.FileInfo, f vfs.File) bool {
 func MakeDir(fs vfs.FS, dir string) error {
 	parent := fs.PathDir(dir)
 	if _, err := fs.Stat(dir); err == nil {
-		if err := SyncDir(fs, parent); !errors.Is(err, os.ErrPermission) {
+		if err := SyncDir(fs, parent); !IsNotOursToSync(err) {
 			return err
 		}
 		return nil // Somebody else made it, in a folder that is not ours.
