@@ -1,5 +1,5 @@
 # The manual's steps do not mend emptied files behind a symbolic link
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of joins and first starts
 
@@ -8,4 +8,9 @@ the processes ran, but the founding logs were still empty, and no root came. If 
 
 **Cause.** `find` follows no links, so it deletes nothing behind them. `tar` follows them, and skips the empty files there. [The earlier fix](emptied-first-folders-have-no-log.md) covers only plain folders and mount points.
 
-**Test.** The tester's script, among the known issues. It runs the manual's own line. The control has no links.
+**Fix.** The steps now go through the names in the first folder, and delete those that are empty files on the machine, wherever they lead. So they delete only what `tar` then brings back.
+`find -L` over the whole folder would also have deleted others' empty files behind any link there.
+
+**Test.** `TestTheManualMendsEmptiedFilesBehindLinksAndDeletesNoOthers` runs the manual's own lines.
+
+**Cost.** One more `ssh`. A link to a single emptied file is replaced by a plain file.

@@ -212,9 +212,29 @@ func TestTheManualMendsFirstFoldersThatWereAllEmptied(t *testing.T) {
 	m := newManual(t)
 	m.follow(operations, "shardroot init")
 	m.run(`for host in $hosts; do mkdir $host && cp -r reg/machines/$host $host/shardroot && find $host -type f -exec truncate -s 0 {} +; done`)
-	steps, _, _ := strings.Cut(m.localize.Replace(shellBlock(t, operations, "lost=")), " && shardroot ready")
+	m.mendEveryMachine()
+}
+
+func TestTheManualMendsEmptiedFilesBehindLinksAndDeletesNoOthers(t *testing.T) {
+	t.Parallel()
+	m := newManual(t)
+	m.follow("operations.md", "shardroot init")
+	m.run(`for host in $hosts; do
+		mkdir $host && cp -r reg/machines/$host $host/volume && ln -s volume $host/shardroot
+		for data in $(find $host/volume -name data); do mv $data $host/data && ln -s ../../data $data; done
+		mkdir $host/other && ln -s ../other $host/volume/other && touch $host/other/mark
+		find $host -type f -exec truncate -s 0 {} +
+	done`)
+	m.mendEveryMachine()
+	m.run(`for host in $hosts; do ls $host/other/mark; done`)
+}
+
+// mendEveryMachine takes the steps for a lost disk on each, and requires that the registry then seals.
+func (m *manual) mendEveryMachine() {
+	m.Helper()
+	steps, _, _ := strings.Cut(m.localize.Replace(shellBlock(m.T, "operations.md", "lost=")), " && shardroot ready")
 	_, steps, _ = strings.Cut(steps, "\n")
 	m.run("for lost in $hosts; do\n" + steps + "'\ndone")
 	m.run(m.localize.Replace("for host in $hosts; do ssh $host shardroot ready /var/lib/shardroot; done"))
-	seal(t, m.client(), 0, 10)
+	seal(m.T, m.client(), 0, 10)
 }
