@@ -239,3 +239,52 @@ func TestALogThatStartsAsAnotherRegistrysIsDamaged(t *testing.T) {
 		t.Error("the sealer has the other registry's ledger")
 	}
 }
+
+// trustEmptyDisks leaves the sealers down, each with a live log that holds nothing and a founding log beside it.
+func (w *world) trustEmptyDisks(sealers ...*process) {
+	w.Helper()
+	for _, p := range sealers {
+		p.wipe()
+	}
+	for _, p := range sealers {
+		p.trustDisk = true
+		p.start()
+	}
+	w.stalls()
+	killAll(sealers...)
+	for _, p := range sealers {
+		p.trustDisk = false
+		if err := sealer.Create(p.fs(), "first", w.genesis); err != nil {
+			w.Fatal(err)
+		}
+		p.putFile(firstLog, p.file("first/log"))
+	}
+}
+
+func TestALiveLogThatHoldsNothingHidesNoFoundingLog(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3, 5} {
+		w := newWorld(t, size, 1)
+		w.trustEmptyDisks(w.sealers...)
+		startAll(w.sealers...)
+		w.seals(3)
+	}
+}
+
+func TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn(t *testing.T) {
+	w := running(t, 5)
+	leader, lost, behind := w.leader(), w.followers()[:2], w.followers()[2:]
+	w.run(interval / 10)
+	killAll(behind...)
+	leader.Amend(wire.Amendment{Pin: []uint64{2}})
+	w.await("the pin", interval/2, func() bool { return len(leader.State().Pins) > 0 })
+	leader.kill()
+	w.trustEmptyDisks(lost...)
+	startAll(slices.Concat(lost, behind)...)
+	w.stalls()
+	leader.start()
+	w.seals(3)
+	if pins := behind[0].State().Pins; len(pins) != 1 {
+		t.Errorf("the pins are %v, want the one that was committed", pins)
+	}
+}

@@ -1,5 +1,5 @@
 # After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of joins and first starts
 
@@ -9,4 +9,10 @@ After that flag, [the steps for a lost disk](../../docs/operations.md#a-lost-dis
 **Cause.** With the flag, `adopt` (`sealer/consensus/reading.go`) forgets the flaw, so `Open` writes a valid `data/raft/log` that has no snapshot.
 From then on `read` takes that file in place of `data/log`, and `replace` (`writer.go`) deletes the latter.
 
-**Test.** The tester's script, among the known issues. It runs the manual's own line. The control leaves the flag out.
+**Fix.** `read` takes a whole founding log if the live one is whole, has no snapshot or entry, and knows of no election. The sealer keeps the boots that it recalls,
+and is a learner, like one that is back from its first folder. It votes only once its peers' answers show that no log has moved on.
+
+**Test.** `TestALiveLogThatHoldsNothingHidesNoFoundingLog` and `TestOnlyAFoundingLogFillsALiveOneAndOnlyBeforeAnyElection` fail without the fix.
+`TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn` guards its limit. The tester's script showed the bug before the fix, and it and its control pass after.
+
+**Cost.** None.
