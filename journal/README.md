@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (15)
 
 ### Lost data
 
@@ -32,6 +32,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
+- [A shard that returns to a restarted node counts as damage to its disk](bugs/returning-shard-counts-as-damage.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
