@@ -114,7 +114,7 @@ func probeHistory(ctx context.Context, folders []*registry.Process) error {
 			return fmt.Errorf("%s is not ready: shard %d has yet to be copied as of the pinned epoch %d; "+
 				"if 'status' shows no copy, start the nodes that are down, or unpin it", e.Name, e.Shard, e.Epoch)
 		default:
-			return fmt.Errorf("%s is not ready: at most one other node is known to have shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
+			return fmt.Errorf("%s is not ready: at most one failure domain is known to have shard %d as of epoch %d, which has yet to leave the proof window", e.Name, e.Shard, e.Epoch)
 		}
 	}
 	return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-// This file confirms a pin as a record is confirmed: once two nodes have it. Nobody copies the window, so repairs
+// This file confirms a pin as a record is confirmed: once two failure domains have it. Nobody copies the window, so repairs
 // may have skipped an epoch on any of them. One copy is enough to commit the pin, since only that has it copied.
 
 // checkCopied refuses to pin an epoch at which no node that is up can prove some shard.
@@ -28,7 +28,7 @@ func checkCopiedTwice(epoch uint64, found *wire.Uncopied) error {
 	if len(short) == 0 {
 		return nil
 	}
-	return wire.Failf(wire.Unavailable, "epoch %d is pinned, but fewer than two nodes that are up have shard %d as of then: "+
+	return wire.Failf(wire.Unavailable, "epoch %d is pinned, but fewer than two failure domains that are up have shard %d as of then: "+
 		"start any that is down, and pin it again", epoch, short[0])
 }
 

@@ -14,6 +14,7 @@ import (
 // A holder is what one node has said of a shard's past.
 type holder struct {
 	id     wire.Peer
+	domain string
 	member bool
 	heard  bool
 	epoch  uint64 // of its report
@@ -32,7 +33,7 @@ func (t *Tracker) holders(s *ledger.State, shard *ledger.Shard, since uint64) (a
 		member, gaps := rank < len(shard.Members), n.gaps[from(shard.Shard):from(shard.Shard+1)]
 		// A node that has yet to hear that it is listed names no gap either.
 		aware := member || len(gaps) > 0 || n.epoch >= shard.ChangedEpoch
-		all = append(all, holder{p, member, up && n.known && n.epoch >= since && aware, n.epoch, gaps})
+		all = append(all, holder{p, s.Node(p).Domain, member, up && n.known && n.epoch >= since && aware, n.epoch, gaps})
 	}
 	return all
 }
@@ -60,15 +61,28 @@ func (h *holder) proves(e *wire.ScarceEpoch) answer {
 	return lacks
 }
 
-// eachEpoch lends yield the pins of a shard, and each epoch of the window at which the
-// holders' answers may change, with how many give each answer.
-func eachEpoch(s *ledger.State, shard uint32, holders []holder, yield func(e *wire.ScarceEpoch, count [has + 1]int)) {
-	visit := func(epoch uint64, pinned bool) {
-		e, count := wire.ScarceEpoch{Shard: shard, Epoch: epoch, Pinned: pinned}, [has + 1]int{}
-		for i := range holders {
-			count[holders[i].proves(&e)]++
+// copies counts the holders that pass a test. Those of one failure domain count once,
+// since a learner or a former holder may share its machine with another holder.
+func copies(holders []holder, passes func(holder) bool) (count int) {
+	for i, h := range holders {
+		counted := func(o holder) bool { return h.domain != "" && o.domain == h.domain && passes(o) }
+		if passes(h) && !slices.ContainsFunc(holders[:i], counted) {
+			count++
 		}
-		yield(&e, count)
+	}
+	return count
+}
+
+// copiesBesides counts the known copies of e that would be left without p.
+func copiesBesides(p wire.Peer, holders []holder, e *wire.ScarceEpoch) int {
+	return copies(holders, func(h holder) bool { return h.id != p && h.proves(e) == has })
+}
+
+// eachEpoch lends yield the pins of a shard, and each epoch of the window at which the
+// holders' answers may change.
+func eachEpoch(s *ledger.State, shard uint32, holders []holder, yield func(*wire.ScarceEpoch)) {
+	visit := func(epoch uint64, pinned bool) {
+		yield(&wire.ScarceEpoch{Shard: shard, Epoch: epoch, Pinned: pinned})
 	}
 	for _, pin := range s.Pins {
 		visit(pin, true)
@@ -98,21 +112,17 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 		shard := s.Shard(sum.Shard)
 		holders := t.holders(s, shard, s.Epoch-min(s.Epoch, silentEpochs))
 		holders = slices.DeleteFunc(holders, func(h holder) bool { return s.Node(h.id).Standing == ledger.Gone })
-		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
-			copies := count[has]
-			for _, h := range holders {
-				if h.member && h.proves(e) == unsure { // A former holder may stay unsure for good.
-					copies++
-				}
-			}
-			if k, _ := slices.BinarySearch(s.Pins, e.Epoch); e.Pinned && copies < len(shard.Members) {
-				if status.Pins[k].Short++; copies == 0 {
+		eachEpoch(s, sum.Shard, holders, func(e *wire.ScarceEpoch) {
+			// A former holder may stay unsure for good.
+			likely := copies(holders, func(h holder) bool { return h.proves(e) == has || h.member && h.proves(e) == unsure })
+			if k, _ := slices.BinarySearch(s.Pins, e.Epoch); e.Pinned && likely < len(shard.Members) {
+				if status.Pins[k].Short++; likely == 0 {
 					status.Pins[k].Lost++
 				}
 			}
 			for _, h := range holders {
-				sum.CopiesPin = sum.CopiesPin || e.Pinned && count[has] > 0 && h.member && h.proves(e) == lacks
-				if e.Node = h.id; h.awaited(e, count) && !awaited[h.id] {
+				sum.CopiesPin = sum.CopiesPin || e.Pinned && h.member && h.proves(e) == lacks && copiesBesides(h.id, holders, e) > 0
+				if e.Node = h.id; h.awaited(e, holders) && !awaited[h.id] {
 					awaited[h.id], status.Awaited = true, append(status.Awaited, *e)
 				}
 			}
@@ -122,12 +132,11 @@ func (t *Tracker) AddHistory(s *ledger.State, status *wire.Status) {
 
 // awaited reports whether no other node should be taken down after h, for the sake of e. Only a holder
 // that says so counts as a copy, and any that has not denied it may have the last.
-func (h *holder) awaited(e *wire.ScarceEpoch, count [has + 1]int) bool {
-	answer := h.proves(e)
-	if count[answer]--; answer == has || count[has]+count[unsure]+count[silent] == 0 {
+func (h *holder) awaited(e *wire.ScarceEpoch, holders []holder) bool {
+	if h.proves(e) == has || !slices.ContainsFunc(holders, func(o holder) bool { return o.id != h.id && o.proves(e) != lacks }) {
 		return false
 	}
-	return count[has] < 2 || e.Pinned && h.member
+	return copiesBesides(h.id, holders, e) < 2 || e.Pinned && h.member
 }
 
 // Keeping returns what KeepingIn does for some shard of p, and a pin if it can.
@@ -149,9 +158,8 @@ func (t *Tracker) KeepingIn(s *ledger.State, shard *ledger.Shard, p wire.Peer) (
 	if i < 0 {
 		return nil
 	}
-	eachEpoch(s, shard.Shard, holders, func(e *wire.ScarceEpoch, count [has + 1]int) {
-		answer := holders[i].proves(e)
-		if count[answer]--; answer != lacks && (count[has] == 0 || e.Pinned && count[has] == 1) {
+	eachEpoch(s, shard.Shard, holders, func(e *wire.ScarceEpoch) {
+		if others := copiesBesides(p, holders, e); holders[i].proves(e) != lacks && (others == 0 || e.Pinned && others == 1) {
 			e.Node, found = p, graver(found, e)
 		}
 	})
@@ -166,7 +174,7 @@ func graver(first, second *wire.ScarceEpoch) *wire.ScarceEpoch {
 	return first
 }
 
-// Uncopied returns the shards of which under two holders have said that they have a provable epoch. Silence is
+// Uncopied returns the shards that have under two known copies of a provable epoch. Silence is
 // no copy, and neither is a report from before that epoch.
 func (t *Tracker) Uncopied(s *ledger.State, r *wire.UncopiedRequest) *wire.Uncopied {
 	found := new(wire.Uncopied)
@@ -177,15 +185,12 @@ func (t *Tracker) Uncopied(s *ledger.State, r *wire.UncopiedRequest) *wire.Uncop
 		if shard == nil {
 			continue
 		}
-		copies := 0
-		for _, h := range t.holders(s, shard, max(r.Epoch, s.Epoch-min(s.Epoch, silentEpochs))) {
+		count := copies(t.holders(s, shard, max(r.Epoch, s.Epoch-min(s.Epoch, silentEpochs))), func(h holder) bool {
 			// A node that has yet to hear of the pin names no gap at it, and speaks only for the window.
 			e := wire.ScarceEpoch{Epoch: r.Epoch, Pinned: r.PinnedBy != 0 && h.epoch >= r.PinnedBy}
-			if (e.Pinned || r.Epoch >= s.WindowStart()) && h.proves(&e) == has {
-				copies++
-			}
-		}
-		switch copies {
+			return (e.Pinned || r.Epoch >= s.WindowStart()) && h.proves(&e) == has
+		})
+		switch count {
 		case 0:
 			found.None = append(found.None, shard.Shard)
 		case 1:

@@ -118,3 +118,43 @@ func TestAReportFromBeforeANodeWasListedIsNoCopy(t *testing.T) {
 		t.Errorf("%v are awaited, though the learner has a second copy", got)
 	}
 }
+
+func TestNodesOfOneFailureDomainAreOneCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		domains [4]string // of three members and a former holder
+		shared  bool      // by the nodes 3 and 4, which alone have the past
+	}{
+		"apart":               {domains: [4]string{"a", "b", "c", "d"}},
+		"without domains":     {},
+		"beside one who lost": {domains: [4]string{"a", "b", "c", "a"}},
+		"together":            {domains: [4]string{"a", "b", "c", "c"}, shared: true},
+	} {
+		tracker, state := fourNodes()
+		state.Epoch, state.WindowEpochs = 100, 10
+		hear := func(gaps ...[]wire.Gap) {
+			for i, n := range state.Nodes[1:] {
+				n.Domain = c.domains[i]
+				tracker.Hear(n.CurrentBoot(), &wire.Report{Epoch: state.Epoch, HasHealth: true, Gaps: gaps[i]})
+			}
+		}
+		expect := func(what string, got bool) {
+			if got != c.shared {
+				t.Errorf("%s: %s: %v, want %v", name, what, got, c.shared)
+			}
+		}
+		window, pin := []wire.Gap{{First: 90, Last: 95}}, []wire.Gap{{First: 5, Last: 5, Pinned: true}}
+		hear(window, window, nil, nil)
+		expect("node 2 is awaited", slices.Contains(awaitedNodes(tracker, state), 2))
+		expect("a new pin has one copy", len(tracker.Uncopied(state, &wire.UncopiedRequest{Epoch: 92}).One) == 1)
+
+		state.Pins = []uint64{5}
+		hear(pin, nil, nil, nil)
+		status := &wire.Status{Shards: tracker.Shards(state)}
+		tracker.AddHistory(state, status)
+		expect("the pin lacks a copy", status.Pins[0].Short == 1)
+		expect("node 2 is kept", tracker.Keeping(state, 2) != nil)
+		if e := tracker.Keeping(state, 4); e != nil {
+			t.Errorf("%s: node 4 is kept for %+v, which two members have", name, e)
+		}
+	}
+}

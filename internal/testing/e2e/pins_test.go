@@ -67,7 +67,7 @@ func TestReadyWaitsForPinsAndForTheWindowsLastCopy(t *testing.T) {
 			run("ready", folder, "--timeout", Patience.String())
 		}
 	}
-	says("at most one other node is known to have shard 0", "ready", folders[1], "--timeout=1s")
+	says("at most one failure domain is known to have shard 0", "ready", folders[1], "--timeout=1s")
 	stops[2]()
 	for _, w := range records {
 		Eventually(t, func() error { return prove(t, c, w, client.AtEpoch(pinned)) })
