@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (13)
 
 ### Wrong answer
 
@@ -27,7 +27,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
 - [A shard that returns to a restarted node counts as damage to its disk](bugs/returning-shard-counts-as-damage.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
@@ -42,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (374)
+## Bugs: fixed (375)
 
 ### Lost data
 
@@ -352,6 +351,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A witness that fails for five seconds fails reads, above all beside a silent relay](bugs/relay-is-not-asked-after-a-witness-failed.md)
 - [`shardroot_cluster_nodes_down` counted every removed node, for ever](bugs/removed-node-counted-down.md)
 - [Two credentials of one name did not share a rate if their rates differed, so lowering a rate raised it](bugs/renewed-name-adds-its-rates.md)
+- [Repairs beside a pin can lose the request ids from before a split](bugs/repair-beside-a-pin-loses-ids.md)
 - [A node that learned of deletes by a repair kept the deleted records on its disk](bugs/repair-keeps-garbage.md)
 - [`DataDamaged` does not fire for damage that a start finds, if the run before had counted as much](bugs/repeated-damage-raises-no-alert.md)
 - [Restarting a machine while one of its nodes is drained moves all that node's replicas out of their site](bugs/restart-in-a-drain-shares-a-site.md)

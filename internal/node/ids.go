@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/replica"
-	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
 
@@ -63,7 +62,7 @@ func (n *Node) recallIDs(s *shard) {
 	var answered []wire.Peer
 	stored, newest := false, rc.Through.Epoch
 	n.env.Go(machine.Patient, func() {
-		if stored = recallStored(n.store, rc); !stored {
+		if stored = recallStored(n.store.NotesOf, rc); !stored {
 			answered = recallFrom(n.env, sources, rc)
 		}
 	}, func() {
@@ -86,10 +85,10 @@ func (n *Node) recallIDs(s *shard) {
 	})
 }
 
-// recallStored gives rc its next cuts from a store, and reports whether that had any.
-func recallStored(s *store.Store, rc *replica.Recall) bool {
+// recallStored gives rc its next cuts from a store's notes, and reports whether those had any.
+func recallStored(notesOf func(lo []byte, firstEpoch, lastEpoch uint64) [][]byte, rc *replica.Recall) bool {
 	last := rc.Through.Epoch
-	return !rc.Done() && rc.Add(s.NotesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
+	return !rc.Done() && rc.Add(notesOf(rc.Lo, max(rc.After, last-min(last, recallEpochs))+1, last))
 }
 
 // recallFrom asks sources in turn until one has the next cuts of rc, and returns those that had none.
@@ -105,16 +104,19 @@ func recallFrom(env machine.Env, sources []source, rc *replica.Recall) (lacking 
 	return lacking
 }
 
-// skippedIDs returns the note of a repair: the unexpired ids that peers have and this store lacks.
-// Without it, each repair would leave one copy fewer of them.
+// skippedIDs returns the note of a repair: the unexpired ids that the shard's own steps lack. Without it, each repair
+// would leave one copy fewer of them. It repeats those in another shard's notes, which NotesOf may cease to give.
 func (b *builder) skippedIDs(a *attempt) []byte {
 	rc := replica.NewRecall(&wire.WantIDs{Lo: a.state.Lo, After: a.oldestID, Through: a.state.IDChain()})
 	var note replica.Note
 	for through := rc.Through; !rc.Done() && rc.Bytes() < maxRepairIDBytes; through = rc.Through {
-		if recallStored(b.store, rc) {
+		if recallStored(b.store.OwnNotesOf, rc) {
 			continue
 		}
-		if recallFrom(b.env, a.sources, rc); rc.Through == through {
+		if !recallStored(b.store.NotesOf, rc) {
+			recallFrom(b.env, a.sources, rc)
+		}
+		if rc.Through == through {
 			break
 		}
 		note.Add(rc, through.Epoch)
@@ -125,7 +127,7 @@ func (b *builder) skippedIDs(a *attempt) []byte {
 // answerIDs gives a peer the ids that the node has, however many gaps lie before or after them.
 func (n *Node) answerIDs(want *wire.WantIDs) *wire.IDs {
 	rc := replica.NewRecall(want)
-	recallStored(n.store, rc)
+	recallStored(n.store.NotesOf, rc)
 	for _, b := range n.borrowings() {
 		rc.Take(b.recall)
 	}

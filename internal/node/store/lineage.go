@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -12,12 +13,22 @@ import (
 // shard that held key just before. Those of later repairs are among them, since a repair's
 // note stands for the steps that it skipped. What cannot be read is left out.
 func (s *Store) NotesOf(key []byte, firstEpoch, lastEpoch uint64) (notes [][]byte) {
-	holds := func(e era) bool { return page.Within(key, e.lo, e.hi) }
 	s.mu.RLock()
-	holders := maps.Clone(s.shards)
-	for _, h := range holders {
+	for _, h := range s.shards {
 		notes = append(notes, h.unstoredNotes(key, firstEpoch, lastEpoch)...)
 	}
+	s.mu.RUnlock()
+	return append(notes, s.storedNotes(func(e era) bool { return page.Within(key, e.lo, e.hi) }, firstEpoch, lastEpoch)...)
+}
+
+// OwnNotesOf is NotesOf for the stored steps of the shard that starts at lo. No change to another shard takes those away.
+func (s *Store) OwnNotesOf(lo []byte, firstEpoch, lastEpoch uint64) [][]byte {
+	return s.storedNotes(func(e era) bool { return bytes.Equal(e.lo, lo) }, firstEpoch, lastEpoch)
+}
+
+func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) (notes [][]byte) {
+	s.mu.RLock()
+	holders := maps.Clone(s.shards)
 	maps.DeleteFunc(holders, func(_ uint32, h *history) bool { return len(h.steps) == 0 || !holds(h.ranges[0]) })
 	s.mu.RUnlock()
 	for _, shard := range slices.Sorted(maps.Keys(holders)) {
