@@ -41,7 +41,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (375)
+## Bugs: fixed (376)
 
 ### Lost data
 
@@ -276,6 +276,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more](bugs/fitting-shard-is-called-too-large.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
+- [A former holder that must stay holds up the shard's other releases](bugs/former-holder-holds-up-the-others.md)
 - [After a shard had moved, forward=1 and a front refused epochs that were still in the window](bugs/forward-misses-former-holders.md)
 - [Through the shipped front, one node that is cut off fails reads of sealed epochs as not sealed yet](bugs/front-fails-reads-beside-a-cut-off-node.md)
 - [A node whose disk filled during writes never deletes the replicas that have moved away, and stays full](bugs/full-node-keeps-moved-replicas.md)

@@ -198,11 +198,11 @@ func (s *Sealer) handBack(changes []ledger.Change, shard *ledger.Shard, seal *le
 	})
 }
 
-// release appends the change that lets the shard's oldest leaving holder delete
-// its data, if R12 and the proof window allow it.
+// release appends the change that lets the oldest leaving holder that R12 and the proof window
+// do not need delete its data. Only one goes with each seal, since two may count on each other's copies.
 func (s *Sealer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.Change {
 	state := &s.ledger.State
-	if !state.Outlived(shard.Left[0]) {
+	if !slices.ContainsFunc(shard.Left, state.Outlived) {
 		return changes
 	}
 	var holders []ledger.NodeBoot
@@ -211,12 +211,18 @@ func (s *Sealer) release(changes []ledger.Change, shard *ledger.Shard) []ledger.
 			holders = append(holders, nodeBoot)
 		}
 	}
-	// A shard that stood still after the holder left has the same cut at later epochs, which the members may have lost.
-	if p := shard.Leaving[0]; len(holders) < 2 || state.Node(p).Standing != ledger.Gone && s.health.KeepingIn(state, shard, p) != nil {
+	if len(holders) < 2 {
 		return changes
 	}
-	return append(changes, ledger.Change{
-		Kind: ledger.Release, Shard: shard.Shard, Generation: shard.Generation, Node: shard.Leaving[0],
-		Holders: holders[:2], HoldsSeq: shard.Cut.Seq,
-	})
+	for i, p := range shard.Leaving {
+		// A shard that stood still after the holder left has the same cut at later epochs, which the members may have lost.
+		if !state.Outlived(shard.Left[i]) || state.Node(p).Standing != ledger.Gone && s.health.KeepingIn(state, shard, p) != nil {
+			continue
+		}
+		return append(changes, ledger.Change{
+			Kind: ledger.Release, Shard: shard.Shard, Generation: shard.Generation, Node: p,
+			Holders: holders[:2], HoldsSeq: shard.Cut.Seq,
+		})
+	}
+	return changes
 }

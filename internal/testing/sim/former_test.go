@@ -5,6 +5,9 @@ import (
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/sealer"
+	"github.com/shardroot/shardroot/internal/sealer/health"
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 )
 
 // In these scenarios node 2 is replaced, and the shard stands still for some epochs. Its members
@@ -89,4 +92,33 @@ func TestAFormerHolderStaysWhileItsLastCutIsInTheWindow(t *testing.T) {
 	c.await("the window to pass the move", func() bool { return c.epoch() >= epoch+c.window-3 })
 	c.serves(c.nodes[1], c.keyAt(epoch, keyName(1)))
 	c.node2IsReleased()
+}
+
+// changing returns a cluster with two spare nodes, and a function that changes a node's part in shard 0.
+func changing(t *testing.T) (c *cluster, change func(ledger.ChangeKind, wire.Peer)) {
+	var next []ledger.Change
+	l := shortWindow()
+	l.nodes = 5
+	l.planner = func(*cluster) sealer.Planner {
+		return plannerFunc(func(*ledger.State, *health.Tracker) []ledger.Change { return next })
+	}
+	c = scenario(t, l)
+	return c, func(kind ledger.ChangeKind, p wire.Peer) {
+		changed := c.shard().ChangedEpoch
+		next = []ledger.Change{{Kind: kind, Generation: c.shard().Generation, Node: p}}
+		c.await("the change", func() bool { return c.shard().ChangedEpoch > changed })
+		next = nil
+	}
+}
+
+func TestAFormerHolderThatStaysHoldsUpNoOther(t *testing.T) {
+	c, change := changing(t)
+	change(ledger.AddLearner, 4)
+	c.pin(c.epoch())
+	change(ledger.Dismiss, 4)
+	change(ledger.Relist, 5)
+	if got := c.shard().Leaving; !slices.Equal(got, []wire.Peer{4, 5}) {
+		t.Fatalf("%v are leaving", got)
+	}
+	c.await("the release of node 5 alone", func() bool { return slices.Equal(c.shard().Leaving, []wire.Peer{4}) })
 }
