@@ -60,6 +60,13 @@ func (n *Node) logStored() {
 	n.log.add(storedRecord, codec.Append(nil, &e))
 }
 
+// logDropped takes back what logStored has said of shards that the node is about to delete.
+func (n *Node) logDropped(numbers []uint32) {
+	for _, number := range numbers {
+		n.log.add(storedRecord, codec.Append(nil, &storedEntry{{shard: number}}))
+	}
+}
+
 // noticeLoss follows an attempt, and tells if the store has less of the shard than before the start.
 func (n *Node) noticeLoss(s *shard) {
 	if s.storedSeq < s.checkpointSeq {

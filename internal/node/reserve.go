@@ -143,6 +143,7 @@ func (n *Node) dropStale(oldestEpoch uint64) {
 				numbers = append(numbers, c.Shard())
 			}
 		}
+		n.logDropped(numbers)
 		var err error
 		n.env.Go(machine.Urgent, func() {
 			for _, number := range numbers {

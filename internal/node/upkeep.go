@@ -106,6 +106,7 @@ func (n *Node) dropShards() {
 		}
 	}
 	n.reorder()
+	n.logDropped(dropped)
 	n.upkeep.dropping = true
 	var left []uint32
 	n.env.Go(machine.Urgent, func() {

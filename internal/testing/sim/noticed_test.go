@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardroot/shardroot/internal/sealer/ledger"
 	"github.com/shardroot/shardroot/internal/sys/durable"
 )
 
@@ -82,5 +83,40 @@ func TestALoneReplicaMendsAFlippedBit(t *testing.T) {
 	c.serves(p, c.keyAt(c.epoch(), w.Key))
 	if c.seals(1); p.node().Status().Damaged == 0 {
 		t.Error("the bit did no damage")
+	}
+}
+
+func TestAShardThatWasDeletedAndReturnsIsNoDamage(t *testing.T) {
+	c, change := changing(t)
+	p := c.nodes[3]
+	change(ledger.AddLearner, p.ID)
+	c.seals(62) // A checkpoint comes.
+	change(ledger.Dismiss, p.ID)
+	c.await("its release", func() bool { return !slices.Contains(c.shard().Holders(), p.ID) })
+	c.seals(3)
+	p.stop()
+	change(ledger.AddLearner, p.ID)
+	p.resume()
+	c.await("its repair", func() bool { return p.node() != nil && p.node().Status().Repairs > 0 })
+	if c.seals(1); p.node().Status().Damaged > 0 {
+		t.Error("the node counts damage")
+	}
+}
+
+func TestAStaleCopyThatWasGivenUpIsNoDamage(t *testing.T) {
+	c := scenario(t, roomLayout())
+	p := c.nodes[2]
+	c.writeAll(large)
+	c.seals(62) // A checkpoint comes.
+	c.fillAt(p, keyCount*largeBytes/2)
+	c.writeAll(deleted)
+	c.blockRepairsTo(c.shard().Cut.Seq)
+	c.await("it to give up its copy", func() bool { return p.storeBytes() < keyCount*largeBytes/2 })
+	c.seals(2)
+	p.Kill()
+	c.Blocked = nil
+	c.everyReplicaServes()
+	if c.seals(1); p.node().Status().Damaged > 0 {
+		t.Error("the node counts damage")
 	}
 }
