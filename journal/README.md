@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (13)
+## Bugs: open (12)
 
 ### Wrong answer
 
@@ -17,7 +17,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
-- [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
@@ -41,7 +40,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (378)
+## Bugs: fixed (379)
 
 ### Lost data
 
@@ -207,6 +206,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that has outgrown its memory never learns of deletes, and stays out of service](bugs/outgrown-node-misses-deletes.md)
 - [The override elected a survivor that was behind, when the one with everything answered a little later](bugs/override-elects-the-shorter-log.md)
 - [A follower that was readdressed counts as stopped at its next pause, if the lead moves meanwhile](bugs/readdressed-follower-is-given-up.md)
+- [Beside a lost pin, a damaged former holder keeps a shard's members from being `ready`](bugs/ready-waits-for-a-damaged-former-holder.md)
 - [If one sealer was far away, a killed leader got no successor](bugs/redials-put-off-elections.md)
 - [A repair kept the old values until it had all the new ones, and so filled a disk that had room for the records](bugs/repair-needs-twice-the-room.md)
 - [A repair that filled the disk took the room that the store needs to empty its log](bugs/repair-takes-the-room-for-folds.md)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/replica"
 	"github.com/shardroot/shardroot/internal/node/store"
 	"github.com/shardroot/shardroot/internal/sys/machine"
 )
@@ -340,6 +341,17 @@ func (n *Node) mayTurnUp(s *shard) bool {
 	return missed || s.Base() != nil && s.Advances() || s.life == absent && n.awaitsSplit(s) || n.upkeep.unread.err != nil
 }
 
+// mayHave reports whether a replica that does not serve may have the cut of a batch. One that was found
+// damaged still knows which steps and batches it has, and a former holder is never repaired to learn more.
+func (n *Node) mayHave(s *shard, seq uint64) bool {
+	if _, stored := n.store.StoredSeq(s.Shard()); !stored || s.life != recovering || s.Base() != nil || !s.atRest() || n.mayTurnUp(s) {
+		return true
+	}
+	held := false
+	s.Steps(func(step *replica.Step) { held = held || step.Seq == seq })
+	return held || n.store.Has(s.Shard(), seq)
+}
+
 // appendGaps appends the pins and the epochs of the window at which s cannot be proven here.
 // A former holder is released on that word, so it is sure only of what it cannot have (R12).
 func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
@@ -355,6 +367,7 @@ func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
 		case c == nil:
 			continue
 		case !serves:
+			gap.Unsure = unsure && (!former || n.mayHave(s, c.seq()))
 		case c.seq() > storedSeq && s.ready() && c.seq() <= s.Base().Seq:
 			continue // It is on its way to the store.
 		case c.seq() > storedSeq:

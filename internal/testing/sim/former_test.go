@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -121,4 +122,30 @@ func TestAFormerHolderThatStaysHoldsUpNoOther(t *testing.T) {
 		t.Fatalf("%v are leaving", got)
 	}
 	c.await("the release of node 5 alone", func() bool { return slices.Equal(c.shard().Leaving, []wire.Peer{4}) })
+}
+
+// Nobody repairs a former holder, so it must not stay unsure of a cut that it never had.
+func TestADamagedFormerHolderIsAwaitedOnlyForItsOwnCuts(t *testing.T) {
+	for name, own := range map[string]bool{"its own": true, "a later one": false} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := splittingWithWindow(t, 40)
+			p, w := c.nodes[1], c.put(keyName(2))[0]
+			c.seals(62) // The WAL lets go of the batches.
+			p.stop()
+			c.edit(p, ".table", func(data []byte) []byte { return bytes.ReplaceAll(data, w.Value, make([]byte, len(w.Value))) })
+			last := c.epoch()
+			if !own {
+				c.put(keyName(1))
+			}
+			c.outliveNode2(true)
+			p.resume()
+			c.seals(2)
+			_ = c.ask(p, c.keyAt(last, w.Key))
+			c.await("the damage to be found", func() bool { return p.node().Status().Damaged > 0 })
+			c.seals(c.window)
+			if awaited, leaving := c.health().Awaited, c.shard().Leaving; (len(awaited) > 0) != own || (len(leaving) > 0) != own {
+				t.Errorf("%+v are awaited, and %v are leaving", awaited, leaving)
+			}
+		})
+	}
 }
