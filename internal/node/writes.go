@@ -16,6 +16,9 @@ import (
 // covers the election of a new leading sealer.
 const sealSilence = 6 * time.Second
 
+// longestLag is more than any node is behind the sealers.
+const longestLag = 365 * 24 * time.Hour
+
 // A request is one call of Submit.
 type request struct {
 	decided func(i int, r wire.Result)
@@ -190,8 +193,10 @@ func (n *Node) refusal(s *shard, w *wire.Write, busy wire.Reason) wire.Reason {
 		return wire.MemoryFull
 	case !s.ready() || !s.Linked():
 		return wire.Recovering
-	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
+	case w.ID.Epoch > n.epoch+n.epochsIn(longestLag):
 		return wire.BadInput
+	case w.ID.Epoch > n.epoch+n.epochsIn(sealSilence)+n.config.Settings.JudgedLag():
+		return wire.Recovering // The epoch may be sealed: after a pause, a notice that has just come is old.
 	case n.writes.ownBytes >= n.writes.ownLimit(), n.lifeSpent(s) > 0.5:
 		return wire.Overloaded
 	}

@@ -178,7 +178,7 @@ const (
 	Recovering             // the primary is not ready yet; retry soon
 	DiskFull               // fewer than two of the shard's members have room on their disks
 	ConditionFailed        // decided in Result.Epoch; final for this id, whatever earlier attempts gave
-	BadInput               // Validate fails, or the id's epoch lies in the future
+	BadInput               // Validate fails, or the id's epoch lies far in the future
 	Forbidden              // the publisher has no right to the write, or has not signed it
 	RateLimited            // the publisher is over its rate
 	IDTooOld               // with Unknown: the table of ids does not reach back to this one (R7)

@@ -29,6 +29,20 @@ func TestR7AWriteWhoseIDIsAheadIsAppliedOnce(t *testing.T) {
 	}
 }
 
+// A node cannot tell such an id from one of a sealed epoch that it has yet to hear of, and clients take BadInput as final.
+func TestAnIDIsBadInputOnlyIfNoLagExplainsIt(t *testing.T) {
+	c := scenario(t, oneShard)
+	for _, tt := range []struct {
+		ahead uint64
+		want  wire.Reason
+	}{{uint64(time.Minute / c.interval), wire.Recovering}, {uint64(24 * time.Hour / c.interval), wire.Recovering}, {1 << 40, wire.BadInput}} {
+		w := c.newWrite(keyName(0), func(w *wire.Write) { w.ID.Epoch += tt.ahead })
+		if got := c.attempt(1, w); got.Outcome != wire.Refused || got.Reason != tt.want {
+			t.Errorf("%d epochs ahead: got %v/%v, want refused/%v", tt.ahead, got.Outcome, got.Reason, tt.want)
+		}
+	}
+}
+
 func TestWritesThatWaitForALateLoopAreBounded(t *testing.T) {
 	c := scenario(t, oneShard)
 	n := c.nodes[0].node()
