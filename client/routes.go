@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
@@ -310,16 +313,18 @@ func (c *Client) mapSources(afresh bool, first []*node) []*node {
 func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) error {
 	base := c.router.current.Load()
 	var q httpwire.Query
-	if afresh || base == nil {
-		base = nil
-	} else {
+	var reached uint64
+	if base != nil && afresh {
+		// This may go back to a lower version, which a node that is cut off has too.
+		base, reached = nil, c.log.signed.Load()
+	} else if base != nil {
 		q.Since = base.version
 	}
 	return ask[httpwire.Map]{
 		pace:  c.mapPace,
 		nodes: func(int) []*node { return c.mapSources(afresh, first) },
 		fetch: func(ctx context.Context, n *node) (*httpwire.Map, error) {
-			return fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)
+			return c.fetchMap(ctx, n, q, reached)
 		},
 		accept: func(_ context.Context, n *node, m *httpwire.Map) error {
 			if err := c.router.install(base, &m.Map, n, &c.directory, c.log.signed.Load()); err != nil {
@@ -331,6 +336,22 @@ func (c *Client) loadRoutes(ctx context.Context, afresh bool, first ...*node) er
 			return nil
 		},
 	}.run(ctx, c)
+}
+
+// fetchMap returns n's map, if n has reached an epoch. Its word for that is enough, since a liar could show true roots too.
+func (c *Client) fetchMap(ctx context.Context, n *node, q httpwire.Query, reached uint64) (*httpwire.Map, error) {
+	var check errgroup.Group
+	if reached > 0 {
+		check.Go(func() error {
+			reply, err := fetchBinary[httpwire.Answer](ctx, c, n, httpwire.PathRoot, httpwire.Query{MinEpoch: reached}, nil)
+			if err == nil && reply.Epoch < reached {
+				return fmt.Errorf("%s: %w: its shard map is from before epoch %d", n.url, ErrStale, reached)
+			}
+			return err
+		})
+	}
+	m, err := fetchBinary[httpwire.Map](ctx, c, n, httpwire.PathMap, q, nil)
+	return m, cmp.Or(err, check.Wait())
 }
 
 // refreshRoutes brings the table up to date in the background, unless that is being done or has just been.

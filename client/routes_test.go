@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"testing"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
@@ -8,6 +9,9 @@ import (
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
 )
+
+// ReplaceMap does what a doubt of the map does, and waits for it.
+func (c *Client) ReplaceMap(ctx context.Context) error { return c.loadRoutes(ctx, true) }
 
 // Whatever map a node sends, it is rejected or it routes every key.
 func FuzzShardMap(f *testing.F) {

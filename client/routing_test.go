@@ -12,6 +12,7 @@ import (
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/verify"
 )
 
 // The TypeScript client has the same cases, in js/test/routing.test.js.
@@ -87,6 +88,28 @@ func TestAWriteLeavesAPrimaryThatIsCutOffFromItsPeers(t *testing.T) {
 	}
 }
 
+func TestAMapInDoubtIsNotReplacedByThatOfANodeThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	f := newFake(t, fruit)
+	f.config.Seeds = f.config.Seeds[:2]
+	old := f.shards
+	f.place([]wire.Peer{2, 3, 4}, "g", "p")
+	f.put(nil)
+	// The map comes from node 2, so a doubt goes to node 1 first.
+	f.nodes[0].set(faults{intercept: func(*http.Request) *httpwire.Error { return httpwire.Errorf(httpwire.Unavailable, "away") }})
+	c := f.client(client.Options{WritePatience: -1})
+	wantValue(t, c, "apple", "red")
+	cutOff := script(answer(wire.Refused, wire.NoQuorum))
+	cutOff.lag, cutOff.lieOfMap = 1, func(m *wire.Map) { *m = old }
+	f.nodes[0].set(cutOff)
+	if err := c.ReplaceMap(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	if got := must(c.Put(t.Context(), []byte("k"), nil)); got.Outcome != client.Sealed {
+		t.Errorf("got %+v, want sealed", got)
+	}
+}
+
 func TestOneNodeDoesNotChooseAReadsError(t *testing.T) {
 	f := newFake(t, fruit)
 	lie, refusal := lies(f)["changed value"], faults{refuse: httpwire.OutsideWindow}
@@ -112,6 +135,27 @@ func TestAFirstReadHasOneTimeout(t *testing.T) {
 	if a, err := f.client(client.Options{ReadTimeout: time.Second}).Get(t.Context(), []byte("apple")); err == nil {
 		t.Errorf("two waits of 600 ms in a row fitted in a second: got %+v", a)
 	}
+}
+
+func TestASegmentThatWasReadAheadHasOneTimeout(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	f := newFake(t, fruit)
+	// The second shard answers too late for one timeout, and in time for a second.
+	answersAt := sync.OnceValue(func() time.Time { return time.Now().Add(timeout * 7 / 4) })
+	f.setAll(faults{intercept: func(r *http.Request) *httpwire.Error {
+		var q httpwire.Query
+		if q.Parse(r.URL.RawQuery) == nil && string(q.Start) >= "g" {
+			time.Sleep(time.Until(answersAt()))
+		}
+		return nil
+	}})
+	for _, err := range f.client(client.Options{ReadTimeout: timeout}).Range(t.Context(), verify.Question{}) {
+		if err != nil {
+			return
+		}
+	}
+	t.Error("the range waited for a segment for longer than ReadTimeout")
 }
 
 func (f *fake) pass(epochs int) (newest uint64) {

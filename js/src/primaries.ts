@@ -49,18 +49,26 @@ export class Routes {
   readonly fetchedAt = performance.now();
 
   private constructor(
-    /** The URL of the node that it is from. */
+    /** The URL of the node that was asked for it. */
     readonly source: string,
+    private readonly version: number,
     private readonly shards: { lo: Uint8Array; url: string | undefined }[],
   ) {}
 
-  static fetch(nodes: Nodes, signal: AbortSignal): Promise<Routes> {
+  /**
+   * Returns a seed's map. It may be older than the last, whose version may be false. But a
+   * seed that has not reached signedEpoch may be cut off, and then the last one stays.
+   */
+  static fetch(nodes: Nodes, signal: AbortSignal, last: Routes | undefined, signedEpoch: number): Promise<Routes> {
     return nodes.race(signal, async (node) => {
-      const map = await node.get("map", {});
+      const behind = last && node.get("root", {}).then((root) => root.integer("epoch") < signedEpoch).catch(() => true);
+      const [map, isBehind] = await Promise.all([node.get("map", {}), behind]);
+      const version = map.integer("version");
+      if (last && isBehind && version < last.version) return new Routes(node.url, last.version, last.shards);
       const writable = map.list("nodes").filter((item) => Object.hasOwn(Object(item) as object, "write_url"));
       const urls = new Map(writable.map((item) => new Reply(item)).map((n) => [n.integer("id"), n.text("write_url")]));
       const shards = map.list("routes").map((item) => new Reply(item)).map((r) => ({ lo: fromHex(r.text("lo_hex")), url: urls.get(r.integer("primary")) }));
-      return new Routes(node.url, shards.sort((a, b) => compare(a.lo, b.lo)));
+      return new Routes(node.url, version, shards.sort((a, b) => compare(a.lo, b.lo)));
     });
   }
 

@@ -136,6 +136,7 @@ function* groupsOf(writes: Pending[]): Generator<Pending[]> {
 /** Writes with one publisher's credential. Its key never leaves this process. */
 export class Publisher {
   private routes: Promise<Routes | undefined> | undefined;
+  private lastRoutes: Routes | undefined;
   private readonly closing = new AbortController();
   private readonly epochs: Epochs;
   private readonly lanes: Lanes;
@@ -233,7 +234,8 @@ export class Publisher {
   }
 
   private async fetchRoutes(): Promise<Routes | undefined> {
-    const routes = await Routes.fetch(this.client.nodes, this.closing.signal).catch(() => undefined);
+    const routes = await Routes.fetch(this.client.nodes, this.closing.signal, this.lastRoutes, this.epochs.signed).catch(() => undefined);
+    this.lastRoutes = routes ?? this.lastRoutes;
     if (routes) this.lanes.follow(routes);
     return routes;
   }

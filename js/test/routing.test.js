@@ -146,6 +146,25 @@ test("a false or old map from the first seed keeps no write from its primary", a
   }
 });
 
+test("a map in doubt gives way to an older one, unless that is from a seed that is cut off", async (t) => {
+  for (const cutOff of [true, false]) {
+    const log = new TestLog().seal(2);
+    const second = cutOff ? log.fork() : log;
+    log.seal(1);
+    let [strayed, asked] = [0, 0];
+    const newer = await servePrimary(t, () => ({ outcome: "refused", reason: "overloaded" }));
+    const older = await servePrimary(t, () => ++strayed && { outcome: "refused", reason: "no_quorum" });
+    const seeds = [await serveSeed(t, () => log, newer.url, 2 ** 40), await serveSeed(t, () => second, older.url)];
+    const counted = await serveFor(t, async (url) => {
+      if (url.pathname === "/v1/map") asked++;
+      return { body: await (await fetch(seeds[1] + url.pathname + url.search)).text() };
+    });
+    const publisher = await publisherOf(t, configOf(log, [seeds[0], counted]), { patienceMs: 0 });
+    while (asked < 2) await publisher.put("k", "v");
+    assert.equal(strayed === 0, cutOff);
+  }
+});
+
 test("a primary that finishes no handshake is left for its successor", async (t) => {
   const log = new TestLog().seal(2);
   const [paused, right] = [await servePrimary(t, assert.fail), await servePrimary(t, () => seal(log))];

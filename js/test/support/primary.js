@@ -58,10 +58,10 @@ export async function servePrimary(t, treat) {
 }
 
 /** Serves a seed until test t ends. It has a map that names one primary, and the roots of the log that `logOf` returns. */
-export async function serveSeed(t, logOf, writeURL) {
+export async function serveSeed(t, logOf, writeURL, version = 1) {
   const server = await serve((url) => {
     if (url.pathname !== "/v1/map") return logOf(url).answer(url);
-    return { body: { version: 1, nodes: [{ id: 1, url: server.url, write_url: writeURL }], routes: [{ lo_hex: "", primary: 1, members: [1] }] } };
+    return { body: { version, nodes: [{ id: 1, url: server.url, write_url: writeURL }], routes: [{ lo_hex: "", primary: 1, members: [1] }] } };
   });
   t.after(server.close);
   return server.url;
