@@ -3,7 +3,11 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (12)
+## Bugs: open (13)
+
+### Lost data
+
+- [`ready` counts a node as a copy of past epochs that it cannot read, so new disks lose the proof window](bugs/ready-counts-an-unread-window.md)
 
 ### Wrong answer
 
