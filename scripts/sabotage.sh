@@ -342,6 +342,9 @@ guard "keeping a shard that was released unseen" internal/testing/sim TestAShard
 guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
 	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital'
 
+guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
+	internal/node/pins.go 'n.readableFrom(s); first < end' 'n.readableFrom(s); false'
+
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
 	internal/node/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
 

@@ -16,7 +16,7 @@ import (
 var waits = regexp.MustCompile(`\.(store\.\w+|fs\.\w+|wal\.(Append|Rotate)|[kK]eys\.(Slice|Remove)|env\.(Call|Parallel)|service\.Publish)$`)
 
 // inMemory matches those of the store that take only its locks on the lists of steps and of shards.
-var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps|LargestPageBytes|CopiesAfterTrust|Vouches)$`)
+var inMemory = regexp.MustCompile(`\.store\.(StoredSeq|Has|Gaps|LargestPageBytes|CopiesAfterTrust|Vouches|MayHidePast|StepEpoch)$`)
 
 // TestTheLoopCallsNothingThatCanWait follows every path of calls from the loop's
 // entry points. It goes by names, within this package.

@@ -372,6 +372,8 @@ func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
 			continue // It is on its way to the store.
 		case c.seq() > storedSeq:
 			gap.Unsure = unsure || !former
+		case c.standing == presumed && c.seq() < storedSeq && n.store.Has(number, c.seq()) && n.store.MayHidePast(number):
+			gap.Unsure = true
 		case n.store.Has(number, c.seq()) && c.standing <= sound && n.store.Vouches(number, c.seq(), c.standing == sound):
 			continue
 		case former && c.standing != spoiled && n.store.Has(number, c.seq()):
@@ -384,6 +386,9 @@ func (n *Node) appendGaps(gaps []wire.Gap, s *shard) []wire.Gap {
 		newest := n.store.Gaps(number, first, func(first, last uint64) {
 			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: last, Unsure: former && n.upkeep.unread.err != nil})
 		})
+		if end := n.readableFrom(s); first < end {
+			gaps = append(gaps, wire.Gap{Shard: number, First: first, Last: end - 1, Unsure: true})
+		}
 		if first = max(first, newest+1); s.Holds() || storedSeq == s.State().Cut.Seq {
 			return gaps
 		}

@@ -108,6 +108,15 @@ func (n *Node) reviewUnread() (whole, copying []uint32, pastLacks, allWhole bool
 	return whole, copying, pastLacks, allWhole
 }
 
+// readableFrom returns the epoch from which a shard that serves needs none of the rows that were not read.
+// It began to serve with a version that had been checked, which says nothing of the ones before.
+func (n *Node) readableFrom(s *shard) uint64 {
+	if !n.store.MayHidePast(s.Shard()) {
+		return 0
+	}
+	return n.store.StepEpoch(s.Shard(), cmp.Or(n.upkeep.unread.servesSince[s], n.epoch))
+}
+
 // registryIsWhole reports whether every shard and pin has copies that can be read. What was not read may be
 // of any shard that the node once had, and the last copy of it. It waits for the sealers.
 func (n *Node) registryIsWhole() bool {

@@ -283,3 +283,19 @@ func (s *Store) Gaps(shard uint32, fromEpoch uint64, yield func(first, last uint
 	})
 	return newestEpoch
 }
+
+// MayHidePast reports whether a version that a shard had before Open may need rows that Open could not read.
+// It never waits for the disk.
+func (s *Store) MayHidePast(shard uint32) bool {
+	return s.Continues(shard) && s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix, rows.AnnexSuffix)
+}
+
+// StepEpoch returns the epoch of a shard's last step up to the given one, or 0. It never waits for the disk.
+func (s *Store) StepEpoch(shard uint32, epoch uint64) (found uint64) {
+	s.viewHistory(shard, func(h *history) {
+		if i := h.stepAt(epoch); i >= 0 {
+			found = h.steps[i].epoch
+		}
+	})
+	return found
+}

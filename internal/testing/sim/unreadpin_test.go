@@ -128,3 +128,35 @@ func TestAPinThatUnreadRowsMaySpoilDoesNotCountAsACopy(t *testing.T) {
 		})
 	}
 }
+
+// A node starts without its log of rows. A repair brings only its newest cut.
+func TestAWindowThatMayNeedUnreadRowsDoesNotCountAsACopy(t *testing.T) {
+	c := scenario(t, oneShard)
+	ailing := c.nodes[2]
+	for range 2 {
+		c.put(keys(0, keyCount)...)
+		c.seals(2)
+	}
+	ailing.stop()
+	bad := slices.DeleteFunc(ailing.Disk.Files.Paths(), func(path string) bool { return filepath.Ext(path) != ".rows" })
+	c.failCalls([]*process{ailing}, lapses[0], bad[0], 100)
+	ailing.resume()
+	awaited := func(after string, want ...wire.Peer) {
+		t.Helper()
+		c.everyReplicaServes()
+		var got []wire.Peer
+		for _, e := range c.health().Awaited {
+			got = append(got, e.Node)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("after %s, %v are awaited, want %v", after, got, want)
+		}
+	}
+	awaited("the start")
+	c.wipe(c.nodes[0])
+	awaited("one new disk", 1, 3)
+	c.wipe(c.nodes[1])
+	awaited("two new disks", 1, 2) // Node 3 may have the last copy.
+	c.seals(c.window)
+	awaited("a window")
+}
