@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/shardroot/shardroot/client"
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -157,15 +159,54 @@ func TestRelaysAreSearchedForACheckpointThatAllHave(t *testing.T) {
 	}
 }
 
-func TestAFirstReadWaitsOnceForWitnesses(t *testing.T) {
+func TestFirstReadsShareOneWitnessedRoot(t *testing.T) {
 	f := newFake(t, fruit)
 	var asked atomic.Int64
-	f.serveRelay(f.addWitness("x.example"), func(request httpwire.CosignedRequest) (uint64, httpwire.Code) {
+	f.serveRelay(f.addWitness("x.example"), func(httpwire.CosignedRequest) (uint64, httpwire.Code) {
 		asked.Add(1)
-		f.put(nil) // The witness is slower than an epoch.
-		return request.MinSize - 1, ""
+		time.Sleep(100 * time.Millisecond)
+		return 1, ""
 	})
-	if f.wantWitnessed(t); asked.Load() != 1 {
-		t.Errorf("the relay was asked %d times, want once", asked.Load())
+	c := f.client(client.Options{})
+	var reads sync.WaitGroup
+	for range 100 {
+		reads.Go(func() {
+			if _, err := c.Get(t.Context(), []byte("apple")); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if reads.Wait(); asked.Load() > int64(len(f.nodes)) {
+		t.Errorf("the relay was asked %d times, want at most once for each node", asked.Load())
+	}
+}
+
+func TestAFarReaderAsksAgainForAllCosignatures(t *testing.T) {
+	f := newFake(t, fruit)
+	fast, slow := f.addWitness("x.example"), f.addWitness("y.example")
+	var caughtUp atomic.Bool
+	f.listRelay(func(w http.ResponseWriter, r *http.Request) {
+		var asked httpwire.CosignedRequest
+		if body, err := io.ReadAll(r.Body); err != nil || codec.Decode(body, &asked) != nil {
+			return
+		}
+		epoch := asked.MinSize - 1
+		s := f.signed(epoch)
+		switch s.Cosignatures = []verify.Cosignature{fast(epoch)}; {
+		case asked.Need == 1:
+			time.Sleep(200 * time.Millisecond)
+			caughtUp.Store(f.put(nil) > 3) // An epoch passes in each round trip.
+		case caughtUp.Load():
+			s.Cosignatures = append(s.Cosignatures, slow(epoch))
+		default:
+			refuseAsRelay(w, httpwire.FutureEpoch)
+			return
+		}
+		_, _ = w.Write(s.Bytes())
+	})
+	f.addSilentRelay()
+	f.config.Seeds = f.config.Seeds[:1]
+	if _, err := f.client(client.Options{}).Root(t.Context()); err != nil {
+		t.Error(err)
 	}
 }

@@ -105,13 +105,9 @@ func (c *Client) newRead(options []ReadOption) (*read, error) {
 // beginRead is newRead for a question that the shard map routes.
 func (c *Client) beginRead(ctx context.Context, options []ReadOption) (*read, error) {
 	r, err := c.newRead(options)
-	if err != nil {
-		return r, err
-	}
-	// A first root would be old once witnesses had cosigned it, and the read would wait for them a second time.
-	if needRoot := !r.epoch.Set && c.witnessing.need == 0; r.only == nil && !c.isReady(needRoot) {
+	if err == nil && r.only == nil && !c.isReady(!r.epoch.Set) {
 		began := now()
-		err = c.ready(ctx, needRoot)
+		err = c.ready(ctx, !r.epoch.Set)
 		r.spent.Store(int64(now() - began))
 	}
 	return r, err

@@ -259,7 +259,6 @@ func (c *Client) sendRead(ctx context.Context, n *node, read keyRead) {
 func (c *Client) sendReadBatch(ctx context.Context, n *node, batch []keyRead) {
 	// Reads of the latest epoch come first, and must not wait for the others.
 	q := httpwire.Query{Local: true, Have: c.log.have(), AtHand: batch[0].query.Epoch.Set != batch[len(batch)-1].query.Epoch.Set}
-	q.Signed = !q.Have.Set && !batch[0].query.Epoch.Set
 	questions := httpwire.Questions{Items: make([]httpwire.Question, len(batch))}
 	for i := range batch {
 		asked := batch[i].query

@@ -24,13 +24,19 @@ func (c *Client) askRelays(ctx context.Context, key *verify.RegistryKey, request
 	defer cancel()
 	w := &c.witnessing
 	offers := make(chan offer)
+	follow := func(relay *node, request httpwire.CosignedRequest, atOnce bool) {
+		if !atOnce {
+			<-headStart.Done()
+		}
+		c.followRelay(ctx, relay, key, request, offers)
+	}
+	anyOne := request
+	anyOne.Need = 1
 	for i, relay := range w.relays {
-		go func() {
-			if i > 0 && !w.divided.Load() {
-				<-headStart.Done()
-			}
-			c.followRelay(ctx, relay, key, request, offers)
-		}()
+		go follow(relay, request, i == 0)
+		if len(w.relays) > 1 && w.need > 1 { // Another relay may have what this one lacks.
+			go follow(relay, anyOne, w.divided.Load())
+		}
 	}
 	pooled, failures, faulty := pool{}, map[*node]failed{}, map[*node]bool{}
 	for ctx.Err() == nil && slices.ContainsFunc(w.relays, func(relay *node) bool { return !faulty[relay] }) {
@@ -73,32 +79,18 @@ func isFault(err error) bool {
 	return err != nil && code != httpwire.FutureEpoch && code != httpwire.Unavailable && code != httpwire.Overloaded
 }
 
-// followRelay asks a relay again and again until ctx ends. If other relays may have what it
-// lacks, it also goes through the checkpoints of which it has any cosignature.
+// followRelay asks a relay again and again until ctx ends. A request for fewer
+// cosignatures than are needed goes on from each checkpoint that it gets to a later one.
 func (c *Client) followRelay(ctx context.Context, relay *node, key *verify.RegistryKey, request httpwire.CosignedRequest, offers chan<- offer) {
-	w := &c.witnessing
-	first := request
-	if len(w.relays) > 1 {
-		first.Need = 1
-	}
-	asked := request
-	if w.divided.Load() {
-		asked = first
-	}
+	asked, whole := request, request.Need == c.witnessing.need
 	for ctx.Err() == nil {
 		s, err := c.askRelay(ctx, relay, key, asked)
-		o := offer{reply[verify.SignedRoot]{relay, s, err}, asked.Need == request.Need}
+		o := offer{reply[verify.SignedRoot]{relay, s, err}, whole}
 		pause := firstPause // A relay waits before it refuses, unless it lies.
-		switch {
-		case o.whole:
-			asked = first
-		case err != nil:
-			asked = request
-		default:
-			asked.MinSize, pause = s.Checkpoint.Size+1, 0
-		}
-		if isFault(err) {
+		if asked = request; isFault(err) {
 			pause = maxHedgeDelay
+		} else if err == nil && !whole {
+			asked.MinSize, pause = s.Checkpoint.Size+1, 0
 		}
 		select {
 		case offers <- o:

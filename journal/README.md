@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (14)
 
 ### Lost data
 
@@ -27,12 +27,11 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
-- [A reader that is over a second from two relays never gets a slow witness's cosignature](bugs/far-reader-misses-a-slow-witness.md)
-- [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
+- [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
 ## Bugs: not reproduced (6)
@@ -46,7 +45,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (383)
+## Bugs: fixed (385)
 
 ### Lost data
 
@@ -142,6 +141,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [TypeScript's `checkDiff` proved a key that does not exist, given a held value hash of over 32 bytes](bugs/ts-diff-false-with-long-held-hash.md)
 - [The Node.js publisher dropped a condition that was undefined, and could call an applied write refused](bugs/ts-publisher-drops-conditions.md)
 - [`watch --until E` printed changes made after E, and exited with 0 at a later epoch](bugs/watch-passes-until.md)
+- [A witnessed `get` took the old value of a node that was cut off](bugs/witnessed-first-read-is-stale.md)
 
 ### Security
 
@@ -279,8 +279,10 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A mirror that could not copy its shard was kept, and stood in the way of others](bugs/failing-mirror-is-kept.md)
 - [A mirror whose copies kept failing slowed its shard's readers for ever](bugs/failing-mirror-slows-readers.md)
 - [A Go client that is a second's round trip from an HTTPS front can read nothing](bugs/far-https-front-fails-go-reads.md)
+- [A reader that is over a second from two relays never gets a slow witness's cosignature](bugs/far-reader-misses-a-slow-witness.md)
 - [A machine could not return from its first folder once the sealers named there had been replaced](bugs/first-folder-after-sealers-replaced.md)
 - [A client's first read could take twice `ReadTimeout`](bugs/first-read-takes-20s.md)
+- [A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses](bugs/first-reads-queue-at-divided-relays.md)
 - [If sealer-1 is replaced while it is paused or cut off, it never stops](bugs/first-sealer-never-learns-it-retired.md)
 - [A small node calls a shard that fits too large, and leaves it without a quorum for 16 s more](bugs/fitting-shard-is-called-too-large.md)
 - [`remove --force` took a node whose shards had only one other replica, for 6 s after another node had died](bugs/force-remove-stale-health.md)
@@ -396,7 +398,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node's slow clock silenced the alert that sealing has stopped](bugs/slow-clock-hides-sealing-stopped.md)
 - [With a slow witness, a Go client's first write after two idle minutes was refused](bugs/slow-witness-fails-rare-writes.md)
 - [With a witness that took longer than an epoch, a watch fell ever further behind, and then skipped changes](bugs/slow-witness-makes-watch-skip.md)
-- [With two relays and witnesses that take 9 s, most witnessed reads fail](bugs/slowest-witnesses-outlast-reads.md)
 - [A pin that is too large for a small member never gets its third copy, and that node is never ready and does not say why](bugs/small-node-never-copies-a-large-pin.md)
 - [Two small nodes passed all their replicas to each other for as long as a pin fitted neither, and were said to have a full disk](bugs/small-nodes-trade-replicas-over-a-pin.md)
 - [A small node that takes an outgrown node's place copies the shard that does not fit, and takes 2.3 times its --memory](bugs/small-successor-copies-past-memory.md)

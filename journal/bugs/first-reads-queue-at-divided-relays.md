@@ -1,5 +1,5 @@
 # A new Go client's reads fail if thousands begin at once, and no relay has all the witnesses
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the fix for the slowest witnesses
 
@@ -9,4 +9,8 @@ Before [that fix](slowest-witnesses-outlast-reads.md) the 10,000 passed in 4.6 s
 **Cause.** With witnesses, `beginRead` (`client/read.go`) no longer has one read fetch a first root for all. So each runs `askRelays` before `divided` is set, and begins with a request that the relay refuses after 1 s.
 A relay gets 256 connections, and so 256 such requests a second. The second request of each read, which would pass, waits behind all the first ones. No read looks at `witnessing.newest` again meanwhile.
 
-**Test.** The script `clients/first-reads-queue-at-divided-relays`.
+**Fix.** One read fetches a first root for all again.
+
+**Test.** `TestFirstReadsShareOneWitnessedRoot`. With the real programs all 10,000 reads pass.
+
+**Cost.** A first read [waits for witnesses twice](slowest-witnesses-outlast-reads.md) again.

@@ -1,5 +1,5 @@
-# With two relays and witnesses that take 9 s, most witnessed reads fail
-State: fixed
+# With witnesses that take 9 s, a Go client's first read can time out
+State: open
 Kind: broken promise
 Found by: an independent tester of the fix for relays that share slow witnesses
 
@@ -9,12 +9,16 @@ In three other runs all commands passed, in up to 26 s. When each relay was made
 **Cause.** There were two. Relays that [prefer sizes with many factors of two](second-relay-fails-slow-witnesses.md) meet the more seldom the slower their witnesses are.
 And a new Go client waited for witnesses twice: for a first root, and then for the later root of its answer.
 
-**Fix.** The first root of each 10 s, by the sealers' time, is a milestone, which every relay offers to every witness. A slow witness gets no other checkpoint that would make it late for that, and a fast one still gets all.
-A client goes through each relay's checkpoints in order until their cosignatures add up. A Go read that requires witnesses fetches no first root.
+**What is fixed.** The first root of each 10 s, by the sealers' time, is a milestone, which every relay offers to every witness. A slow witness gets no other checkpoint that would make it late for that, and a fast one still gets all.
+One whose last cosignature took over 10 s skips an old milestone. When each relay was made to win one witness, 0 of 120 commands failed, and 29 of 120 without milestones.
 
-**Tests.** `TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint`, which now has all pairs of speeds from 0.1 to 9.9 s, `TestAClientThatPoolsGetsTheOldestCheckpoint`, `TestAFirstReadWaitsOnceForWitnesses`,
-and `TestRelaysAreSearchedForACheckpointThatAllHave`, also in TypeScript. With the real programs none of those reads now fails, and the slowest took 19 s. With witnesses of 1 and 7 s the median `get` fell from 21 to 12 s.
+**What is left.** The second wait. Those commands take up to 26 s, so a small delay fails them. A relay that has just started may offer a milestone late, and a witness of 9 s catches up by only a second each time.
+In the minute after a single relay's start, up to 12 of 20 commands failed, though in most runs none did. Without milestones none did, unless the machine was overloaded.
+If a witness once overruns its 10 s, 15 of 40 fail, and 16 to 20 without milestones.
 
-**What is left.** A witness of 9 s that once overruns its 10 s gives nothing for about 29 s, since the relay must ask it for its size first. Then 4 of 40 commands failed, where 16 had.
+**Attempts that failed.** Fetching no first root halved the wait, but [let old values pass](witnessed-first-read-is-stale.md) and [failed crowds of reads](first-reads-queue-at-divided-relays.md).
+With milestones only while a relay is overtaken, 10 of those 120 commands failed.
 
-**Cost.** A slow witness may idle until the next milestone, or for up to 14 s after the last root if sealing stops. With witnesses of 0.05, 5 and 9 s, of which two were needed, the median TypeScript read took 9 to 12 s in three runs, and 9 s in one before.
+**Tests.** `TestAFirstReadOutlastsTheSlowestWitness` is expected to fail. `TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint` and `TestALateWitnessSkipsAnOldMilestone` show what is fixed.
+
+**Cost.** A slow witness may idle until the next milestone, or for up to 14 s after the last root if sealing stops.

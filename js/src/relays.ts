@@ -14,6 +14,8 @@ const PATIENCE_MS = 30_000;
 const PAUSE_MS = 50;
 /** The first relay has at most so long before the others are asked too. After a fault a relay is left alone for as long. */
 const HEDGE_MS = 400;
+/** A relay is asked for single cosignatures for so long, and then again for all. It would never refuse a far client, for which it always has a later checkpoint. */
+const SEARCH_MS = 1000;
 
 /** Reports whether a relay only lacks cosignatures so far. A witness that has failed may work again at its next try. */
 function lacks({ error }: Failure): boolean {
@@ -78,7 +80,7 @@ export class Relays {
 
     const follow = async (relay: Nodes): Promise<ProvenRoot> => {
       // While `from` is 0 the relay is asked for all that is needed.
-      for (let from = this.divided ? size : 0; ; ) {
+      for (let from = this.divided ? size : 0, searchBegan = performance.now(); ; ) {
         let faulty = false;
         try {
           const root = await relay.ask(over.signal, async (connection) => {
@@ -90,7 +92,7 @@ export class Relays {
             const passing = alone ?? this.join(pool, verifier, offer);
             if (passing) this.divided = !alone;
             else if (whole) check(); // It says what is lacking.
-            from = offer.checkpoint.size + 1;
+            from = performance.now() > searchBegan + SEARCH_MS ? 0 : offer.checkpoint.size + 1;
             return passing;
           });
           if (root) return root;
@@ -99,6 +101,7 @@ export class Relays {
           if (from === 0 || !failures.has(relay)) failures.set(relay, error.failures);
           faulty = !error.failures.some(lacks);
           from = pools && from === 0 ? size : 0;
+          searchBegan = performance.now();
         }
         askAll();
         if (faulty || performance.now() > beganAt + PATIENCE_MS) spent.add(relay);

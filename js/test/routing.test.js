@@ -128,6 +128,23 @@ test("relays are searched for a checkpoint that all have", async (t) => {
   assert.equal((await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root()).epoch, 1);
 });
 
+test("a far reader asks again for all cosignatures", async (t) => {
+  const log = new TestLog().seal(2);
+  const past = Array.from({ length: 10 }, (_, i) => (i === 0 ? log : log.seal(1)).fork());
+  const witnesses = [newWitness("x.example"), newWitness("y.example")];
+  let singles = 0;
+  const far = await serveFor(t, async (_, request) => {
+    const [, size, need] = await buffer(request);
+    if (need === 1) singles++;
+    await new Promise((resolve) => setTimeout(resolve, 300));
+    return singles > 0 && past[size - 2] ? { body: past[size - 2].signedRoot(size - 1, (text) => witnesses.slice(0, need).map((w) => w.cosign(text))) } : refusal("unavailable", [], 503);
+  });
+  const relays = [far, await serveFor(t, () => new Promise(() => {}))];
+  const node = await serveFor(t, (url) => (url.pathname === "/v1/root" ? past[0] : log).answer(url));
+  await (await clientOf(log, [node], { witnesses: { keys: witnesses.map((w) => w.key), relays } })).root();
+  assert.ok(singles < past.length, "it asked for single cosignatures until the relay had no more");
+});
+
 test("a relay's failure is not met again for each node", async (t) => {
   const log = new TestLog().seal(2);
   let asked = 0;

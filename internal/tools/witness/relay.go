@@ -78,11 +78,15 @@ func (p *progress) add(s *verify.SignedRoot) {
 // witnesses that are fed by different relays, which know nothing of each other, still cosign the same checkpoints.
 func (p *progress) milestone(after uint64) *verify.SignedRoot {
 	for i, s := range slices.Backward(p.roots) {
-		if i > 0 && s.Checkpoint.Size > after && !periodOf(s).Equal(periodOf(p.roots[i-1])) {
+		if s.Checkpoint.Size > after && p.isMilestone(i) {
 			return s
 		}
 	}
 	return nil
+}
+
+func (p *progress) isMilestone(i int) bool {
+	return i > 0 && !periodOf(p.roots[i]).Equal(periodOf(p.roots[i-1]))
 }
 
 func periodOf(s *verify.SignedRoot) time.Time { return s.Time.Truncate(milestonePeriod) }
@@ -101,26 +105,28 @@ func (p *progress) next(cosigned uint64) *verify.SignedRoot {
 	return nil
 }
 
-// answer returns the newest root that meets a request, or nil. A client that puts several relays' cosignatures
-// together asks for any one of its witnesses. While another relay has a witness, it gets the oldest, and can go through them all.
-func (p *progress) answer(asked *httpwire.CosignedRequest) *verify.SignedRoot {
-	order := slices.Backward(p.roots)
+// answer returns the newest root that meets a request, or nil: a node that is cut off cannot link its old root to that.
+// A client that puts several relays' cosignatures together asks for any one of its witnesses. While another relay
+// has a witness, it gets the newest milestone if one will do, since that relay has it too.
+func (p *progress) answer(asked *httpwire.CosignedRequest) (newest *verify.SignedRoot) {
 	shared := slices.ContainsFunc(p.feeds, func(f feed) bool { return f.overtaken })
-	if shared && asked.Need == 1 && len(asked.KeyHashes) > 1 && asked.MinSize > 0 {
-		order = slices.All(p.roots)
-	}
-	for _, s := range order {
+	pools := shared && asked.Need == 1 && len(asked.KeyHashes) > 1 && asked.MinSize > 0
+	for i, s := range slices.Backward(p.roots) {
 		lacking := asked.Need
 		for _, c := range s.Cosignatures {
 			if slices.Contains(asked.KeyHashes, c.KeyHash) {
 				lacking--
 			}
 		}
-		if lacking <= 0 && s.Checkpoint.Size >= asked.MinSize {
+		if lacking > 0 || s.Checkpoint.Size < asked.MinSize {
+			continue
+		}
+		if !pools || p.isMilestone(i) {
 			return s
 		}
+		newest = cmp.Or(newest, s)
 	}
-	return nil
+	return newest
 }
 
 // working returns how many of some witnesses are fed here, and at their last try cosigned, if only for another relay.
@@ -150,7 +156,11 @@ func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 	}
 	r.update(func(p *progress) { p.feeds = feeds })
 	for i, w := range witnesses {
-		feeding.Go(func() { r.feed(ctx, i, w) })
+		var known uint64 // the size that it last saw
+		cosign := func(s *verify.SignedRoot, onConflict func()) (verify.Cosignature, error) {
+			return w.cosign(ctx, r.client, r.signer, s, &known, onConflict)
+		}
+		feeding.Go(func() { r.feed(ctx, i, w.Witness, cosign) })
 	}
 	for next := uint64(0); ctx.Err() == nil; {
 		s, err := r.client.Root(ctx, client.MinEpoch(next))
@@ -168,6 +178,9 @@ func (r *Relay) Run(ctx context.Context, witnesses []Endpoint) {
 // awaitOffer returns the checkpoint to offer a witness next, or nil if ctx ends first. The witness
 // has cosigned a given size here, has passed another, and took so long for its last cosignature.
 func (r *Relay) awaitOffer(ctx context.Context, cosigned, passed uint64, took time.Duration) *verify.SignedRoot {
+	if p, _ := r.current(); took > milestonePeriod {
+		passed = p.newest().Checkpoint.Size - 1 // It is late, and an old milestone would make it late for all that follow.
+	}
 	milestone := func(p *progress) *verify.SignedRoot { return p.milestone(max(cosigned, passed)) }
 	s := r.await(ctx, func(p *progress) *verify.SignedRoot { return cmp.Or(milestone(p), p.next(cosigned)) })
 	if s == nil {
@@ -186,8 +199,8 @@ func (r *Relay) awaitOffer(ctx context.Context, cosigned, passed uint64, took ti
 	return cmp.Or(s, p.newest()) // While sealing stands, every relay offers the last.
 }
 
-func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
-	var cosigned, known, passed uint64 // the sizes that it has cosigned for us, last saw, and will not go back to
+func (r *Relay) feed(ctx context.Context, index int, w verify.Witness, cosign func(s *verify.SignedRoot, onConflict func()) (verify.Cosignature, error)) {
+	var cosigned, passed uint64 // the sizes that it has cosigned for us, and will not go back to
 	var took time.Duration
 	fail := func(overtaken bool) {
 		r.update(func(p *progress) { p.feeds[index].failing, p.feeds[index].overtaken = true, overtaken })
@@ -198,7 +211,7 @@ func (r *Relay) feed(ctx context.Context, index int, w Endpoint) {
 			return
 		}
 		began := time.Now()
-		cosignature, err := w.cosign(ctx, r.client, r.signer, s, &known, func() { fail(true) }) // The other witnesses wait for no second try.
+		cosignature, err := cosign(s, func() { fail(true) }) // The other witnesses wait for no second try.
 		if err != nil {
 			overtaken := errors.Is(err, errOvertaken)
 			if fail(overtaken); overtaken {

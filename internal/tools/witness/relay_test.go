@@ -3,29 +3,33 @@ package witness
 import (
 	"crypto/ed25519"
 	"errors"
+	"fmt"
+	"log/slog"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/shardroot/shardroot/internal/format/httpwire"
 	"github.com/shardroot/shardroot/internal/sys/wait"
+	"github.com/shardroot/shardroot/internal/testing/known"
 	"github.com/shardroot/shardroot/verify"
 )
 
-// cosignedAt runs a relay with one witness that always takes so long, from some epoch on, and returns when each size was cosigned.
-func cosignedAt(t *testing.T, takes time.Duration, first, last uint64) map[uint64]time.Duration {
+// cosignedAt runs a relay from some epoch on, and returns when a witness that always takes so long cosigned each size.
+// Another relay has moved that witness on to the size seen, and always overtakes this one at a second witness.
+func cosignedAt(t *testing.T, takes time.Duration, seen, first, last uint64) map[uint64]time.Duration {
 	at := map[uint64]time.Duration{}
 	takes += time.Microsecond // No cosignature comes at the same instant as a root, so each run is the same.
 	synctest.Test(t, func(t *testing.T) {
-		began, r := time.Now(), NewRelay(nil, ed25519.PrivateKey{}, nil)
-		r.state.feeds = make([]feed, 1)
-		go func() {
-			var cosigned uint64
-			for s := r.awaitOffer(t.Context(), 0, 0, 0); s != nil && wait.For(t.Context(), takes); s = r.awaitOffer(t.Context(), cosigned, 0, takes) {
-				cosigned, at[s.Checkpoint.Size] = s.Checkpoint.Size, time.Since(began)
-				r.update(func(p *progress) { p.feeds[0].cosigned = cosigned })
+		began, r := time.Now(), NewRelay(nil, ed25519.PrivateKey{}, slog.New(slog.DiscardHandler))
+		r.state.feeds = []feed{{}, {failing: true, overtaken: true}}
+		go r.feed(t.Context(), 0, verify.Witness{}, func(s *verify.SignedRoot, _ func()) (verify.Cosignature, error) {
+			if !wait.For(t.Context(), takes) || s.Checkpoint.Size < seen {
+				return verify.Cosignature{}, errOvertaken
 			}
-		}()
+			at[s.Checkpoint.Size] = time.Since(began)
+			return verify.Cosignature{}, nil
+		})
 		for size := first; size <= last; size++ {
 			time.Sleep(time.Until(began.Add(time.Duration(size) * longestEpoch)))
 			s := &verify.SignedRoot{Header: verify.Header{Time: time.Now()}, Checkpoint: verify.Checkpoint{Size: size}}
@@ -40,10 +44,10 @@ func TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint(t *testing.T) {
 	const last, patience = 98, 26 * time.Second // A client has 30 s for all of a read.
 	speeds := []time.Duration{100 * time.Millisecond, 3 * time.Second, 4100 * time.Millisecond, 7 * time.Second, 9 * time.Second, 9900 * time.Millisecond}
 	for _, one := range speeds {
-		a := cosignedAt(t, one, 1, last)
+		a := cosignedAt(t, one, 0, 1, last)
 		for _, other := range speeds {
 			for first := uint64(1); first <= 5; first++ {
-				b := cosignedAt(t, other, first, last)
+				b := cosignedAt(t, other, 0, first, last)
 				// Once sealing stands, both cosign the last.
 				met := max(a[last], b[last])
 				if a[last] == 0 || b[last] == 0 {
@@ -62,6 +66,26 @@ func TestRelaysThatShareSlowWitnessesOfferTheSameCheckpoint(t *testing.T) {
 	}
 }
 
+// A new Go client waits for the cosignatures of a first root, and then for those of its answer's.
+func TestAFirstReadOutlastsTheSlowestWitness(t *testing.T) {
+	const last, patience = 40, 30 * time.Second
+	at := cosignedAt(t, 9*time.Second, 0, 4, last)
+	witnessed := func(asked time.Duration) time.Duration {
+		size := uint64(asked / longestEpoch)
+		for size < last && at[size] == 0 {
+			size++
+		}
+		return at[size]
+	}
+	var shown error
+	for began := 10 * time.Second; began < 30*time.Second; began += time.Second {
+		if waited := witnessed(witnessed(began)) - began; waited > patience {
+			shown = fmt.Errorf("a read that begins at %v waits for %v", began, waited)
+		}
+	}
+	known.Bug(t, "slowest-witnesses-outlast-reads", shown)
+}
+
 func TestAWitnessThatCosignsForAnotherRelayIsAtWork(t *testing.T) {
 	keyHashes := [][4]byte{{0}, {1}, {2}}
 	p := progress{feeds: []feed{{keyHash: keyHashes[0]}, {keyHash: keyHashes[1], failing: true, overtaken: true}, {keyHash: keyHashes[2], failing: true}}}
@@ -70,18 +94,44 @@ func TestAWitnessThatCosignsForAnotherRelayIsAtWork(t *testing.T) {
 	}
 }
 
-func TestAClientThatPoolsGetsTheOldestCheckpoint(t *testing.T) {
-	keyHashes := [][4]byte{{0}, {1}}
-	p := progress{feeds: []feed{{overtaken: true}}}
-	for size := range uint64(5) {
-		p.roots = append(p.roots, &verify.SignedRoot{Checkpoint: verify.Checkpoint{Size: size + 1}, Cosignatures: []verify.Cosignature{{}}})
+func TestAWitnessThatHasPassedAMilestoneIsOfferedTheNewestCheckpoint(t *testing.T) {
+	const seen = 7 // The milestones are 5 and 10.
+	if at := cosignedAt(t, 100*time.Millisecond, seen, 1, 9); at[seen] == 0 {
+		t.Errorf("size %d was not cosigned, only %v", seen, at)
 	}
-	for want, asked := range map[uint64]httpwire.CosignedRequest{2: {MinSize: 2, Need: 1, KeyHashes: keyHashes}, 5: {MinSize: 2, Need: 1, KeyHashes: keyHashes[:1]}} {
-		if got := p.answer(&asked).Checkpoint.Size; got != want {
-			t.Errorf("%+v: got size %d, want %d", asked, got, want)
+}
+
+func TestALateWitnessSkipsAnOldMilestone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := NewRelay(nil, ed25519.PrivateKey{}, nil)
+		r.update(func(p *progress) { p.roots, p.grewAt = rootsUpTo(14), time.Now() })
+		time.AfterFunc(longestEpoch, func() { r.update(func(p *progress) { p.roots = rootsUpTo(15) }) })
+		if s := r.awaitOffer(t.Context(), 5, 0, 18*time.Second); s.Checkpoint.Size != 15 {
+			t.Errorf("got size %d, want 15", s.Checkpoint.Size)
 		}
-		if got := (&progress{roots: p.roots}).answer(&asked).Checkpoint.Size; got != 5 {
-			t.Errorf("%+v, with no other relay: got size %d, want 5", asked, got)
+	})
+}
+
+// rootsUpTo returns roots with one cosignature each. Every fifth is a milestone.
+func rootsUpTo(last uint64) (roots []*verify.SignedRoot) {
+	for size := uint64(1); size <= last; size++ {
+		header := verify.Header{Time: time.Unix(0, 0).Add(time.Duration(size) * longestEpoch)}
+		roots = append(roots, &verify.SignedRoot{Header: header, Checkpoint: verify.Checkpoint{Size: size}, Cosignatures: []verify.Cosignature{{}}})
+	}
+	return roots
+}
+
+// An old checkpoint would let the answer of a node that is cut off pass.
+func TestAnOldRootGetsARecentCheckpoint(t *testing.T) {
+	keyHashes := [][4]byte{{0}, {1}}
+	for _, c := range []struct {
+		shared      bool
+		witnesses   int
+		least, want uint64
+	}{{true, 2, 2, 10}, {true, 2, 11, 13}, {true, 2, 0, 13}, {true, 1, 2, 13}, {false, 2, 2, 13}} {
+		p := progress{roots: rootsUpTo(13), feeds: []feed{{overtaken: c.shared}}}
+		if got := p.answer(&httpwire.CosignedRequest{MinSize: c.least, Need: 1, KeyHashes: keyHashes[:c.witnesses]}); got.Checkpoint.Size != c.want {
+			t.Errorf("%+v: got size %d", c, got.Checkpoint.Size)
 		}
 	}
 }
