@@ -7,7 +7,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Lost data
 
-- [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
+- [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
 
 ### Wrong answer
 
@@ -45,7 +45,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (385)
+## Bugs: fixed (386)
 
 ### Lost data
 
@@ -90,6 +90,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
 - [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
+- [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)
 - [Replacing the sealers in turn could destroy the opening key, since `ready` did not wait for a newcomer to fetch it](bugs/replacing-sealers-loses-opening-key.md)
 - [A node goes on confirming writes in files that were deleted under it](bugs/running-node-misses-deleted-files.md)

@@ -348,6 +348,12 @@ guard "doubting the window beside unread rows" internal/testing/sim TestAWindowT
 guard "the check of a pinned cut against the sealed one" internal/testing/sim TestAPinnedCutThatIsNot \
 	internal/node/builder.go 'err = b.checker(a, &a.state)(version.Values())' '_ = version'
 
+guard "blind pages in a repair in place" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
+	internal/node/store/blind.go 'files > 1' 'false'
+
+guard "remembering blind pages between attempts" internal/node/store TestARepairInPlaceStaysWholeIfOnlySome \
+	internal/node/store/blind.go 'maps.Copy(lacking, h.lacking)' ''
+
 guard "undoing a flipped bit in a block" internal/node/store TestAFlippedBitInAnyFile \
 	internal/node/store/rows/loss.go '!disk.Mend(rows, sum)' 'true'
 

@@ -16,10 +16,14 @@ import (
 // skips reports whether the Rebuild passes over batches, and so has to mind blind pages.
 func (r *Rebuild) skips() bool { return r.past == nil && r.to.Seq() > r.headSeq }
 
+// minds reports whether rows that lie unread in so many files make a page blind. A Rebuild that stays at its
+// batch is right with none of them and with all, but a record may come back without its deletion.
+func (r *Rebuild) minds(files int) bool { return r.skips() || r.past == nil && files > 1 }
+
 // eachSeen is g.each for the rows that the Rebuild may build on.
 func (r *Rebuild) eachSeen(g *gatherer, count int, at func(k int) int, depth rows.Depth, yield func(k int, stored []rows.Item) bool) error {
 	return g.each(count, at, depth, func(k int, stored []rows.Item) bool {
-		if i := uint32(at(k)); r.blind[i] || g.Partial() && r.skips() {
+		if i := uint32(at(k)); r.blind[i] || g.Partial() && r.minds(r.unreadFiles+1) {
 			r.blind[i] = true
 			stored = slices.DeleteFunc(stored, func(item rows.Item) bool { return item.Row.Seq() < r.to.Seq() })
 		}
@@ -32,17 +36,18 @@ func (r *Rebuild) eachSeen(g *gatherer, count int, at func(k int) int, depth row
 // Rows of later batches do not show in that version. Those of the log are taken back, and a table's name tells of its own.
 func (r *Rebuild) findUnread(set *rows.Set) error {
 	s := r.store
-	if !r.skips() || !set.Doubted() || !s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) {
+	if !set.Doubted() || !s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) {
 		return nil
 	}
-	mark := func(lo, hi []byte) {
-		for i := r.to.dir.find(lo); i < r.to.dir.len() && page.Below(r.to.dir.fence(i), hi); i++ {
-			r.blind[uint32(i)] = true
-		}
+	if r.unreadFiles = set.UnreadFiles(); !r.minds(r.unreadFiles) {
+		return nil
+	}
+	if !r.skips() {
+		return r.markLacking(r.to)
 	}
 	head, err := s.At(r.to.shard, r.headSeq)
 	if s.dir.UnreadIn(stepsSuffix) || errors.Is(err, ErrDamaged) || errors.Is(err, ErrNotKept) {
-		mark(r.to.Range()) // Its last version is not known.
+		r.mark(r.to.Range()) // Its last version is not known.
 		return nil
 	} else if err != nil {
 		return err
@@ -57,18 +62,41 @@ func (r *Rebuild) findUnread(set *rows.Set) error {
 		}
 	}
 	if set.HasUnreadTableAfter(r.headSeq) {
-		mark(r.to.Range())
+		r.mark(r.to.Range())
 		return nil
 	}
+	return r.markLacking(head)
+}
+
+func (r *Rebuild) mark(lo, hi []byte) {
+	for i := r.to.dir.find(lo); i < r.to.dir.len() && page.Below(r.to.dir.fence(i), hi); i++ {
+		r.blind[uint32(i)] = true
+	}
+}
+
+// A keyRange has the fences of a page.
+type keyRange struct{ lo, hi string }
+
+// markLacking marks the pages in which the shard's last version is not whole, or was not before an earlier attempt.
+func (r *Rebuild) markLacking(head *Version) error {
+	s, lacking := r.store, map[keyRange]bool{}
 	h, g := newHasher(), s.newGatherer(head)
 	defer h.release()
 	defer g.Release()
-	return g.each(head.dir.len(), func(i int) int { return i }, rows.Heads, func(i int, items []rows.Item) bool {
+	err := g.each(head.dir.len(), func(i int) int { return i }, rows.Heads, func(i int, items []rows.Item) bool {
 		if h.spare = g.page(h.spare[:0], h, i, items); h.check(&s.params, head, i, h.spare) != nil {
-			mark(head.dir.fence(i), head.dir.fence(i+1))
+			lacking[keyRange{string(head.dir.fence(i)), string(head.dir.fence(i + 1))}] = true
 		}
 		return true
 	})
+	s.withHistory(head.shard, func(h *history) {
+		maps.Copy(lacking, h.lacking)
+		h.lacking = lacking
+	})
+	for keys := range lacking {
+		r.mark([]byte(keys.lo), []byte(keys.hi))
+	}
+	return err
 }
 
 // voidBlind ends the older rows of the blind pages, once it has seen that they are whole without them.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // The store has batch 2 and is repaired to batch 3, which undoes a part of that.
@@ -242,4 +243,77 @@ func TestARepairBesideAnotherShardsUnreadFilesStoresOnlyWhatChanged(t *testing.T
 	if got := s.Stats().PendingBytes - before; got > 2*rows.KeyAt || !s.dir.UnreadIn(rows.LogSuffix) || !s.dir.UnreadIn(rows.TableSuffix) {
 		t.Errorf("the repair stored %d bytes beside %v, want one row beside an unread log and table", got, s.Unread())
 	}
+}
+
+// Batch 2 adds two records and replaces one. Batch 3 deletes one of the two, and puts the old value back.
+var (
+	done   = puts(599, 602, []byte("second"))
+	undone = slices.Concat(puts(599, 600, []byte("first")), puts(600, 601, nil))
+)
+
+// The store has batch 3, and is repaired to it without the files of batches 2 and 3.
+func TestARepairInPlaceStaysWholeIfOnlySomeFilesComeBack(t *testing.T) {
+	for name, c := range map[string]struct{ folded, retried bool }{
+		"two logs":                     {},
+		"a table and a log":            {folded: true},
+		"two logs, at the second try": {retried: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+			s := d.open(t)
+			seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
+			v := seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first")))
+			var files [2][]string
+			for i, writes := range [][]wire.Write{done, undone} {
+				s = d.open(t)
+				own, _, err := s.Head(0)
+				check(t, err)
+				seal(t, s, own, writes)
+				v, files[i] = seal(t, source, v, writes), []string{slices.Max(filesOf(t, d, rows.LogSuffix))}
+				if c.folded && i == 0 {
+					tidy(t, s)
+					files[i] = filesOf(t, d, rows.TableSuffix)
+				}
+			}
+			d.fail(syscall.EIO, slices.Concat(files[:]...)...)
+			if s = d.open(t); c.retried {
+				_, err := copyRows(s, s.Rebuild, source, v)
+				check(t, err)
+			}
+			repairTo(t, s, source, v)
+			for _, still := range [][]string{files[1], files[0], nil} {
+				d.bad = nil
+				d.fail(syscall.EIO, still...)
+				s = d.open(t)
+				check(t, s.Check(0, 3))
+			}
+			for range 2 {
+				check(t, errors.Join(s.Check(0, 1), s.Check(0, 2), s.Check(0, 3)))
+				tidy(t, s)
+				s = d.open(t)
+			}
+		})
+	}
+}
+
+// The same, where one log has both batches.
+func TestARepairInPlaceStaysWholeIfAPartOfALogComesBack(t *testing.T) {
+	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+	s := d.open(t)
+	seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first")))
+	v := seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first")))
+	s = openStore(t, d, testOptions(8, 16, 16))
+	own, _, err := s.Head(0)
+	check(t, err)
+	seal(t, s, s.Empty(2, nil, nil), puts(0, 100, make([]byte, 4<<10)))
+	own = seal(t, s, own, done)
+	seal(t, s, s.Empty(1, nil, nil), puts(0, 100, make([]byte, 4<<10)))
+	seal(t, s, own, undone)
+	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)))
+	repairTo(t, d.open(t), source, seal(t, source, seal(t, source, v, done), undone))
+	d.spared = func(offset int64) bool { return 200<<10 < offset && offset < 600<<10 }
+	shown := d.open(t).Check(0, 3)
+	d.bad = nil
+	check(t, d.open(t).Check(0, 3))
+	known.Bug(t, "part-of-an-unread-log-comes-back", shown)
 }

@@ -38,6 +38,8 @@ type history struct {
 	// rebuilding is the target of an unfinished repair.
 	rebuilding *Version
 	filling    *filling
+	// lacking has the pages that unread rows were missing from, until a repair has ended those. It is replaced, never changed.
+	lacking map[keyRange]bool
 	// pinned are the batches whose steps stay outside the window.
 	pinned []uint64
 }

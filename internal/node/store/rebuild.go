@@ -32,6 +32,8 @@ type Rebuild struct {
 	headSeq  uint64
 	// blind has the pages that may have rows which cannot be read for now.
 	blind map[uint32]bool
+	// unreadFiles counts the files that Open could not read, and that may have such rows.
+	unreadFiles int
 	// bare says that the disk had no record of the shard, so that none can be stale.
 	bare    bool
 	losses  uint64        // of the store, before it began
@@ -346,7 +348,7 @@ func (r *Rebuild) Finish(epoch uint64, meta, note []byte) (v *Version, err error
 	if err := s.writeSteps([]*plan{&p}); err != nil {
 		return nil, v.errorf("%w", err)
 	}
-	s.withHistory(v.shard, func(h *history) { h.badValue = h.badValue && !r.badValue })
+	s.withHistory(v.shard, func(h *history) { h.badValue, h.lacking = h.badValue && !r.badValue, nil })
 	p.history.set.Repaired()
 	return v, nil
 }

@@ -24,6 +24,7 @@ import (
 type ailingDisk struct {
 	vfs.FS
 	bad     func(path string) error
+	spared  func(offset int64) bool
 	now     time.Duration
 	damaged int // times that the store has said so
 }
@@ -31,7 +32,7 @@ type ailingDisk struct {
 func newAilingDisk(mem *vfs.MemFS) *ailingDisk {
 	d := new(ailingDisk)
 	d.FS = errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileReadAt && d.bad != nil {
+		if op.Kind == errorfs.OpFileReadAt && d.bad != nil && (d.spared == nil || !d.spared(op.Offset)) {
 			return d.bad(op.Path)
 		}
 		return nil

@@ -39,6 +39,17 @@ func (d *Dir) UnreadIn(suffixes ...string) bool {
 	return slices.ContainsFunc(d.holes, func(h hole) bool { return slices.Contains(suffixes, path.Ext(h.file.name)) })
 }
 
+// UnreadFiles counts the files with a suffix in which such a read failed.
+func (d *Dir) UnreadFiles(suffix string) int {
+	files := map[*File]bool{}
+	for _, h := range d.holes {
+		if path.Ext(h.file.name) == suffix {
+			files[h.file] = true
+		}
+	}
+	return len(files)
+}
+
 // ReadsAgain repeats one of the reads that failed at the start, each in its turn,
 // and reports whether it now succeeds.
 func (d *Dir) ReadsAgain(turn int) bool {

@@ -25,6 +25,19 @@ func (s *Set) HasUnreadTableAfter(seq uint64) bool {
 	return slices.ContainsFunc(s.db.unreadTables, func(t unreadTable) bool { return t.set == s.ID && t.maxSeq > seq })
 }
 
+// UnreadFiles counts the logs and tables that Open could not read, and that may have rows of the Set.
+func (s *Set) UnreadFiles() int {
+	s.db.log.Lock()
+	defer s.db.log.Unlock()
+	count := s.db.dir.UnreadFiles(LogSuffix)
+	for _, t := range s.db.unreadTables {
+		if t.set == s.ID || t.set == 0 {
+			count++
+		}
+	}
+	return count
+}
+
 // Retract durably takes back the pending rows and voids from after a batch, with those that Open could not
 // read. Later calls have none of those left to mind, and do nothing. A fold that is under way may keep some.
 func (s *Set) Retract(after uint64) error {
