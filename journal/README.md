@@ -45,7 +45,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (386)
+## Bugs: fixed (387)
 
 ### Lost data
 
@@ -74,6 +74,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose store could not be read at its start copied an old pin, which then outranked and deleted the last copy of the shard](bugs/pin-outranks-unread-shard.md)
 - [A replica that had missed some notices pruned pinned epochs when they left the window](bugs/pin-pruned-after-missed-notices.md)
 - [A pinned epoch could no longer be proven after the nodes' disks were replaced one at a time](bugs/pinned-epoch-lost-by-wipes.md)
+- [A pin that is copied over a pruned step counts while unread rows could spoil it](bugs/pruned-pin-counts-beside-unread-rows.md)
 - [A read error at a start made a node skip its log of rows, and then delete it](bugs/read-error-at-start-deletes-row-log.md)
 - [A read error at a start made a node skip its log of steps, and then delete it](bugs/read-error-at-start-deletes-steps.md)
 - [A read error at a start made a node delete intact tables](bugs/read-error-at-start-deletes-tables.md)

@@ -194,7 +194,10 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 		return nil
 	}, func(_ []stepRef, stored []*storedStep) error {
 		if len(stored) > 0 && stored[0] != nil {
-			record.link, record.previousSeq, record.note = stored[0].link, stored[0].previousSeq, slices.Clone(stored[0].note)
+			if record.link != exposed {
+				record.link = stored[0].link
+			}
+			record.previousSeq, record.note = stored[0].previousSeq, slices.Clone(stored[0].note)
 		}
 		return nil
 	})

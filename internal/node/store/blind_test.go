@@ -317,3 +317,24 @@ func TestARepairInPlaceStaysWholeIfAPartOfALogComesBack(t *testing.T) {
 	check(t, d.open(t).Check(0, 3))
 	known.Bug(t, "part-of-an-unread-log-comes-back", shown)
 }
+
+// The step of batch 2 stays only for the page list of batch 3.
+func TestAPrunedVersionThatIsCopiedBesideUnreadRowsDoesNotCount(t *testing.T) {
+	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+	s := d.open(t)
+	seal(t, s, seal(t, s, seal(t, s, s.Empty(0, nil, nil), puts(0, 600, []byte("first"))), done), undone)
+	pinned := seal(t, source, seal(t, source, source.Empty(0, nil, nil), puts(0, 600, []byte("first"))), done)
+	s = d.open(t)
+	seal(t, s, s.Empty(1, nil, nil), done)
+	d.fail(syscall.EIO, slices.Max(filesOf(t, d, rows.LogSuffix)), slices.Max(filesOf(t, d, stepsSuffix)))
+	s = d.open(t)
+	s.Prune(0, 3, nil)
+	s.Pin(0, []uint64{2})
+	if check(t, copyVersion(s, s.Backfill, source, pinned)); s.Vouches(0, 2, true) {
+		t.Error("the copy counts")
+	}
+	s.Trust(0)
+	if tidy(t, s); !s.Vouches(0, 2, true) {
+		t.Error("the copy does not count after the folds")
+	}
+}
