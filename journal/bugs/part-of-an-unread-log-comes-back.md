@@ -12,6 +12,7 @@ The next start could read the put alone, and the page did not match its digest. 
 By reading, a crash between a repair's rows and its `Void` leaves the same state beside two files, since those pages then look whole.
 
 **Tried.** Blind pages beside one file too. The test then passes, but every start beside one bad log [copies whole shards into memory](one-unread-log-copies-whole-shards.md), which is far likelier.
+In that bug's script, with no write missed, the node had 210 MiB resident in place of 107, its store grew by 140 MiB in place of 2, and the shard was not whole after 90 s.
 A record that hides the unread stretches from the newest version on would need no copy. It changes the format, and was not tried.
 
 **Test.** `TestARepairInPlaceStaysWholeIfAPartOfALogComesBack` is expected to fail.

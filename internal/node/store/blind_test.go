@@ -254,8 +254,8 @@ var (
 // The store has batch 3, and is repaired to it without the files of batches 2 and 3.
 func TestARepairInPlaceStaysWholeIfOnlySomeFilesComeBack(t *testing.T) {
 	for name, c := range map[string]struct{ folded, retried bool }{
-		"two logs":                     {},
-		"a table and a log":            {folded: true},
+		"two logs":                    {},
+		"a table and a log":           {folded: true},
 		"two logs, at the second try": {retried: true},
 	} {
 		t.Run(name, func(t *testing.T) {
