@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (14)
+## Bugs: open (15)
 
 ### Lost data
 
@@ -27,6 +27,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Broken promise
 
+- [After one lookup of 150 ms, the Go client stays with whoever has a name's old address](bugs/go-client-stays-at-a-names-old-address.md)
 - [On a very slow uplink, the writes that the Go client sends first end `unknown`](bugs/go-first-message-outlasts-its-ids.md)
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
