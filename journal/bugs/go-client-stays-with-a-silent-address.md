@@ -14,4 +14,4 @@ The name server kept its order. One that rotates the addresses was not tried.
 
 **Test.** `TestASilentAddressDoesNotHideTheNext`. The tester's script passes.
 
-**Cost.** A dial holds a socket for each silent address that it is trying.
+**Cost.** A dial holds a socket for each silent address that it is trying, [up to three](dial-holds-a-socket-for-every-address.md).

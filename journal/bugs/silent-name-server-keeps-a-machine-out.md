@@ -11,9 +11,9 @@ It was ready 6 s after the name server came back. A restart [should need no oper
 second server, and the next dial starts with the first again. The machine's sealer did get through, probably because Go shares one lookup among dials that overlap. `visit.go` has the same limit, and `reachTimeout` is 3 s.
 
 **Fix.** Peers, visits, probes, forwarded reads, witnesses and the Go client all dial through `internal/net/dial`, whose limit bounds each handshake alone. A lookup runs to its end even if its dial has given up.
-While a later one takes over 100 ms, the addresses that it gave are tried. So a caller with less time than a lookup takes, such as the 500 ms probe before a redirect, gets through on a later try.
+Its answer [stands for a short time](go-client-stays-at-a-names-old-address.md). So a caller with less time than a lookup takes, such as the 500 ms probe before a redirect, gets through on a later try.
 A literal address is dialled as before.
 
 **Test.** `TestALookupMayOutlastTheTimeout` and `TestAnImpatientCallerGetsThroughLater`. In the tester's script the machine is ready after 6 s.
 
-**Cost.** While lookups are slow, a dial to a dead machine's name fails only once its lookup has ended. If a name has moved and another server accepts at its old address, dials reach that one until a lookup ends.
+**Cost.** While lookups are slow, a dial to a dead machine's name fails only once its lookup has ended.

@@ -8,19 +8,22 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
 const (
 	// addressGap is how long an address may be silent before the next is tried beside it.
 	addressGap = 200 * time.Millisecond
-	// slowLookup is how long a lookup may take before the name's last addresses are tried beside it.
-	slowLookup = 100 * time.Millisecond
-	maxNames   = 1 << 14
+	// maxAttempts bounds the sockets that one dial holds.
+	maxAttempts  = 3
+	maxAnswerAge = 5 * time.Second
 )
 
 // A Dialer is a net.Dialer whose Timeout bounds each handshake by itself.
@@ -28,44 +31,34 @@ const (
 type Dialer net.Dialer
 
 // DialContext returns a connection to the first of the host's addresses that accepts one.
+// It fails with ECONNREFUSED only if no address leaves a doubt that the port is closed.
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	return Through(ctx, d.Resolver, (*net.Dialer)(d).DialContext, network, address)
+}
+
+// A Connector opens one socket to a literal address, within a time limit of its own.
+type Connector func(ctx context.Context, network, address string) (net.Conn, error)
+
+// Through is DialContext for a caller who opens each socket itself. The resolver may be nil.
+func Through(ctx context.Context, resolver *net.Resolver, connect Connector, network, address string) (net.Conn, error) {
 	host, port, _ := net.SplitHostPort(address) // A net.Dialer reports the error.
 	if _, err := netip.ParseAddr(host); err == nil || host == "" {
-		return (*net.Dialer)(d).DialContext(ctx, network, address)
+		return connect(ctx, network, address)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		untried, answers = lookUp(d.Resolver, host)
-		tried            = map[string]bool{}
-		next             = time.After(slowLookup)
-		attempts         = make(chan attempt)
-		running          int
-		failure          error
-	)
-	for answers != nil || running > 0 {
-		select {
-		case a := <-answers:
-			untried, answers = a.addresses, nil
-			if a.err != nil {
-				failure = &net.OpError{Op: "dial", Net: network, Err: a.err}
-			}
-		case a := <-attempts:
-			if a.err == nil {
-				return a.conn, nil
-			}
-			running, failure = running-1, cmp.Or(failure, a.err)
-		case <-next:
-		case <-ctx.Done():
-			return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
-		}
-		if i := slices.IndexFunc(untried, func(ip string) bool { return !tried[ip] }); i >= 0 {
-			go d.try(ctx, network, net.JoinHostPort(untried[i], port), attempts)
-			tried[untried[i]] = true
-			untried, running, next = untried[i+1:], running+1, time.After(addressGap)
-		}
+	l := lookUp(resolver, host)
+	select {
+	case <-l.done:
+	case <-ctx.Done():
+		return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
 	}
-	return nil, cmp.Or[error](failure, &net.AddrError{Err: "no address", Addr: host})
+	if len(l.ips) == 0 {
+		return nil, &net.OpError{Op: "dial", Net: network, Err: cmp.Or[error](l.err, &net.AddrError{Err: "no address", Addr: host})}
+	}
+	conn, err := connect.race(ctx, network, l.ips, port)
+	if err != nil {
+		lookups.CompareAndDelete(host, l) // The name may have moved.
+	}
+	return conn, err
 }
 
 // DialTLS is DialContext and then a handshake of TLS. The server's name is the host's, unless config has one.
@@ -92,14 +85,53 @@ func (d *Dialer) DialTLS(ctx context.Context, address string, config *tls.Config
 }
 
 type attempt struct {
-	conn net.Conn
-	err  error
+	address string
+	conn    net.Conn
+	err     error
 }
 
-func (d *Dialer) try(ctx context.Context, network, address string, attempts chan<- attempt) {
-	conn, err := (*net.Dialer)(d).DialContext(ctx, network, address)
+// doubt ranks failures by the room that they leave for a server that runs.
+func (a attempt) doubt() int {
+	is := func(err error) bool { return errors.Is(a.err, err) }
+	switch {
+	case strings.HasPrefix(a.address, "[") && (is(syscall.ENETUNREACH) || is(syscall.EADDRNOTAVAIL) || is(syscall.EAFNOSUPPORT)):
+		return 0 // This machine has no IPv6.
+	case is(syscall.ECONNREFUSED):
+		return 1
+	}
+	return 2
+}
+
+// race returns the first connection to be made, or else the failure that leaves most doubt.
+func (connect Connector) race(ctx context.Context, network string, ips []string, port string) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attempts := make(chan attempt)
+	var failures []attempt
+	for started := 0; len(failures) < len(ips); {
+		var next <-chan time.Time
+		if started < min(len(ips), len(failures)+maxAttempts) {
+			go connect.try(ctx, network, net.JoinHostPort(ips[started], port), attempts)
+			started, next = started+1, time.After(addressGap)
+		}
+		select {
+		case a := <-attempts:
+			if a.err == nil {
+				return a.conn, nil
+			}
+			failures = append(failures, a)
+		case <-next:
+		case <-ctx.Done():
+			return nil, &net.OpError{Op: "dial", Net: network, Err: ctx.Err()}
+		}
+	}
+	return nil, slices.MaxFunc(failures, func(a, b attempt) int { return a.doubt() - b.doubt() }).err
+}
+
+func (connect Connector) try(ctx context.Context, network, address string, attempts chan<- attempt) {
+	conn, err := connect(ctx, network, address)
 	select {
-	case attempts <- attempt{conn, err}:
+	case attempts <- attempt{address, conn, err}:
 	case <-ctx.Done():
 		if err == nil {
 			conn.Close()
@@ -107,35 +139,35 @@ func (d *Dialer) try(ctx context.Context, network, address string, attempts chan
 	}
 }
 
-type answer struct {
-	addresses []string
-	err       error
+type lookup struct {
+	done chan struct{}
+	ips  []string
+	err  error
 }
 
-// found has what the last lookup of each name gave.
-var found = struct {
-	sync.Mutex
-	addresses map[string][]string
-}{addresses: map[string][]string{}}
+// lookups has, by name, each *lookup that runs or has just ended.
+var lookups sync.Map
 
-// lookUp starts a lookup, which the resolver shares among those who want it, and returns what the last one gave.
-// A lookup outlasts its dial, so a caller who has less time than lookups take gets through on a later try.
-func lookUp(resolver *net.Resolver, host string) (last []string, _ <-chan answer) {
-	answers := make(chan answer, 1)
+// lookUp joins or starts a lookup. It outlasts its dial, and its answer stands for as long again as it took,
+// so a caller who has less time than lookups take gets through on a prompt retry.
+// No older answer is used: another server may have the address by now, and the caller would keep that connection.
+func lookUp(resolver *net.Resolver, host string) *lookup {
+	l := &lookup{done: make(chan struct{})}
+	if other, ok := lookups.LoadOrStore(host, l); ok {
+		return other.(*lookup)
+	}
 	go func() {
+		defer close(l.done)
+		forget := func() { lookups.CompareAndDelete(host, l) }
+		began := time.Now()
 		ips, err := cmp.Or(resolver, net.DefaultResolver).LookupIPAddr(context.Background(), host)
-		addresses := inOrder(ips)
-		found.Lock()
-		defer found.Unlock()
-		if len(found.addresses) >= maxNames {
-			clear(found.addresses)
+		if l.ips, l.err = inOrder(ips), err; err != nil {
+			forget()
+			return
 		}
-		found.addresses[host] = addresses
-		answers <- answer{addresses, err}
+		time.AfterFunc(min(time.Since(began), maxAnswerAge), forget)
 	}()
-	found.Lock()
-	defer found.Unlock()
-	return found.addresses[host], answers
+	return l
 }
 
 // inOrder gives the second place to the other family, since all of IPv6 or IPv4 may be silent.

@@ -6,11 +6,13 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -22,6 +24,7 @@ const (
 	timeout = time.Second
 	// Only the sound address is really dialled.
 	sound, silent, refusing = "127.0.0.1", "127.0.0.2", "127.0.0.3"
+	unroutable              = "::1"
 )
 
 // A world has one name, its name server, and a port that accepts and says nothing.
@@ -51,6 +54,8 @@ func newWorld(t *testing.T, ips ...string) *world {
 		switch address {
 		case sound + w.port:
 			return nil
+		case "[" + unroutable + "]" + w.port:
+			return syscall.ENETUNREACH
 		case silent + w.port:
 			<-ctx.Done()
 			return ctx.Err()
@@ -71,9 +76,10 @@ func (w *world) answer(c net.Conn) {
 	reply := slices.Concat(query[:4], []byte{0x85, 0x80, 0, 1, 0, 0, 0, 0, 0, 0}, query[14:typeAt+4])
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if wantsIPv4 := query[typeAt+1] == 1; wantsIPv4 {
-		for _, ip := range w.ips {
-			reply = slices.Concat(reply, []byte{0xc0, 12, 0, 1, 0, 1, 0, 0, 0, 0, 0, 4}, netip.MustParseAddr(ip).AsSlice())
+	for _, text := range w.ips {
+		const typeA = 1
+		if kind, ip := query[typeAt+1], netip.MustParseAddr(text); ip.Is4() == (kind == typeA) {
+			reply = slices.Concat(reply, []byte{0xc0, 12, 0, kind, 0, 1, 0, 0, 0, 0, 0, byte(ip.BitLen() / 8)}, ip.AsSlice())
 			reply[9]++
 		}
 	}
@@ -131,6 +137,44 @@ func TestANameThatMovesIsFollowedAtOnce(t *testing.T) {
 	w.ips = []string{sound}
 	time.AfterFunc(timeout/2, w.mu.Unlock)
 	w.wantDial(t, time.Minute, nil)
+}
+
+func TestASlowLookupLeadsToNoOldAddress(t *testing.T) {
+	w := newWorld(t, sound)
+	began := time.Now()
+	w.wantDial(t, time.Minute, nil)
+	time.Sleep(time.Since(began) + timeout)
+	w.mu.Lock()
+	w.ips = []string{refusing}
+	time.AfterFunc(timeout/2, w.mu.Unlock)
+	w.wantDial(t, time.Minute, syscall.ECONNREFUSED)
+}
+
+func TestADialIsRefusedOnlyIfNoAddressLeavesDoubt(t *testing.T) {
+	for ips, want := range map[[2]string]error{
+		{silent, refusing}: context.DeadlineExceeded, {refusing, silent}: context.DeadlineExceeded,
+		{refusing, "127.0.0.4"}: syscall.ECONNREFUSED, {unroutable, refusing}: syscall.ECONNREFUSED,
+	} {
+		t.Run(fmt.Sprint(ips), func(t *testing.T) { newWorld(t, ips[:]...).wantDial(t, time.Minute, want) })
+	}
+}
+
+func TestADialHoldsFewSockets(t *testing.T) {
+	w := newWorld(t, "127.0.0.4", "127.0.0.5", "127.0.0.6", "127.0.0.7", "127.0.0.8", "127.0.0.9")
+	var open, tried atomic.Int32
+	w.ControlContext = func(ctx context.Context, _, _ string, _ syscall.RawConn) error {
+		tried.Add(1)
+		defer open.Add(-1)
+		if n := open.Add(1); n > 3 {
+			t.Errorf("%d sockets are open", n)
+		}
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	w.wantDial(t, time.Minute, context.DeadlineExceeded)
+	if n := int(tried.Load()); n != len(w.ips) {
+		t.Errorf("%d of %d addresses were tried", n, len(w.ips))
+	}
 }
 
 func TestAnUnknownNameFails(t *testing.T) {

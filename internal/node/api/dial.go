@@ -45,17 +45,22 @@ const maxConnsPerNode, maxIdleConns = 128, 256
 
 type limitedDialer struct {
 	files *semaphore.Weighted
-	// timeout is needed since a Transport goes on dialling for a request that has ended.
+	// timeout bounds each socket, since a Transport goes on dialling for a request that has ended.
 	timeout time.Duration
 }
 
+// dial holds no file while it waits for a lookup. If that outlasts the request, a later one gets the connection.
 func (d *limitedDialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	return dial.Through(ctx, nil, d.connect, network, address)
+}
+
+func (d *limitedDialer) connect(ctx context.Context, network, address string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, d.timeout)
 	defer cancel()
 	if err := d.files.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	conn, err := new(dial.Dialer).DialContext(ctx, network, address)
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
 	if err != nil {
 		d.files.Release(1)
 		return nil, err
