@@ -1,0 +1,13 @@
+# When failed reads come back, a node can delete the newer of its two copies of a shard
+State: open
+Kind: lost data
+Found by: an independent tester of the store
+
+**How it showed.** A node started with `EIO` on its store's files, and copied its shard. At its next start those files could be read, and the new ones could not. It was repaired, was ready,
+and was one of the two members that confirmed a write. The other lost its disk, and the reads came back. The node started again and deleted its copy with the write. It logged that it "had shard 0
+as of batch 3, and has lost what came after batch 1". The shard stayed down, though no byte of that node's disk had been harmed.
+
+**Cause.** The first start finds no trace of the shard, and begins life 65,537. The second sees only life 1, and goes on with it. The third sees both, and `replaySteps` and `Dropped`
+(`node/store/steps.go`, `store.go`) keep the higher number, whatever batch each has reached. So a life that is continued beside unread steps can be outranked by an older copy in them.
+
+**Test.** The tester's script, among the known issues. In the control the second start can read all its files.
