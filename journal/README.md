@@ -46,7 +46,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (390)
+## Bugs: fixed (395)
 
 ### Lost data
 
@@ -104,8 +104,12 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Repeating the manual's start loop destroyed the keys of sealers that had been replaced on their own machines](bugs/start-loop-destroys-successors.md)
 - [Unpacking the first folders again reset every sealer's log unnoticed, and the registry did not return from its next restart](bugs/start-loop-twice-resets-sealers.md)
 - [Asking an emptied node for the status lets sealers on old disks sign an epoch twice](bugs/status-hides-an-emptied-node.md)
+- [A start forgets steps that pass over one which their own start could not read](bugs/steps-that-bypass-unread-ones.md)
 - [A node that started on another node's `data/` deleted that node's shards at once, so swapped volumes lost every record](bugs/swapped-volumes-erase-shards.md)
 - [Two nodes ran on one `data/`, acknowledged writes, and lost them at the next clean restart](bugs/two-nodes-share-one-data-folder.md)
+- [Two starts that cannot read the store give their copies one life, which goes bad when the reads come back](bugs/two-unread-starts-share-a-life.md)
+- [When failed reads come back, a node can delete the newer of its two copies of a shard](bugs/unread-copy-outranks-a-later-one.md)
+- [If a start cannot read that a shard once left the node, the node deletes its later copy when the read comes back](bugs/unread-drop-ends-a-later-copy.md)
 - [After a start with unread bytes, a repair can leave a copy that goes bad when they come back](bugs/unread-rows-beyond-the-last-step.md)
 - [If the old tables could not be read for a moment, the upgrade converted nothing and deleted the store of v0.1.0](bugs/upgrade-deletes-unread-store.md)
 - [One flipped bit in the footer of an old table made the upgrade drop the node's whole store](bugs/upgrade-one-bit-drops-store.md)
@@ -298,6 +302,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A write port that was full of idle connections closed those of distant publishers instead](bugs/full-port-drops-far-publishers.md)
 - [On a slow link, `get` of a large value fails as `not_held`, while `get --keys-from` reads it](bugs/get-hedges-on-slow-link.md)
 - [`GetMany` always failed on a slow link once its answers took over 10 s in all](bugs/get-many-fails-on-slow-link.md)
+- [An unread file of steps stays after the node says that it goes](bugs/given-up-steps-stay.md)
 - [On a slow uplink, the Go client refuses the writes that wait behind its first message](bugs/go-backlog-expires-behind-a-slow-message.md)
 - [In a network split, a Go client went back to a cut-off node's map, and failed writes to healthy shards](bugs/go-client-keeps-a-cut-off-nodes-map.md)
 - [After one lookup of 150 ms, the Go client stays with whoever has a name's old address](bugs/go-client-stays-at-a-names-old-address.md)

@@ -187,8 +187,17 @@ sabotage "keeping unread history that is needed" 'FAIL: TestUnreadHistoryGoes' \
 sabotage "numbering new files past the unread ones" 'did not outlast' \
 	internal/node/store/rows/table.go 'db.log.Pass(seglog.Start(uint32(number >> segmentShift)))' ''
 
-sabotage "numbering new lives past the unread ones" 'did not outlast' \
-	internal/node/store/doubt.go 's.lastLife += unreadLives' ''
+guard "numbering new lives apart from the unread ones" internal/node/store TestTheLastVersionOutlasts \
+	internal/node/store/doubt.go ' + s.dir.NamesHash()/2' ''
+
+guard "ranking lives by their batches" internal/node/store TestTheLastVersionOutlasts \
+	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
+
+guard "keeping all lives beside unread steps" internal/node/store TestTheLastVersionOutlasts \
+	internal/node/store/store.go ' && !s.dir.UnreadIn(stepsSuffix)' ''
+
+guard "logging which lives go on beside unread steps" internal/node/store TestTheLastVersionOutlasts \
+	internal/node/store/doubt.go 'err := s.moveSteps(doubted)' 'err := error(nil)'
 
 sabotage "the check of a page against its digest" 'want ErrDamaged|Load gave' \
 	internal/node/store/gather.go 'if h.matches(params, v, i, e) {' 'if h.matches(params, v, i, e) || true {'

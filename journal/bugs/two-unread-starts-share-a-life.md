@@ -1,5 +1,5 @@
 # Two starts that cannot read the store give their copies one life, which goes bad when the reads come back
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the store
 
@@ -11,4 +11,7 @@ It harms one copy. With one other disk left, even a write behind, the shard reco
 A start that reads everything joins their rows, and the deleted record is back. By reading, a node with several shards can also give the later copy the lower number, and then
 [deletes it](unread-copy-outranks-a-later-one.md).
 
-**Test.** The tester's script, among the known issues. In the control the first of the two starts can read its files.
+**Fix.** Numbers [no longer rank lives](unread-copy-outranks-a-later-one.md), so they need only differ. Such a start draws its first from a hash of the folder's file names, which any
+trace of a life changes. Two lives of a shard then share a number once in 2^31. The number of the newest segment would not do: it can fall, and leaves no bits to count lives with.
+
+**Test.** `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`, and the tester's script with its control.

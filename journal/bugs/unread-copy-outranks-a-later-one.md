@@ -1,5 +1,5 @@
 # When failed reads come back, a node can delete the newer of its two copies of a shard
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the store
 
@@ -10,4 +10,9 @@ as of batch 3, and has lost what came after batch 1". The shard stayed down, tho
 **Cause.** The first start finds no trace of the shard, and begins life 65,537. The second sees only life 1, and goes on with it. The third sees both, and `replaySteps` and `Dropped`
 (`node/store/steps.go`, `store.go`) keep the higher number, whatever batch each has reached. So a life that is continued beside unread steps can be outranked by an older copy in them.
 
-**Test.** The tester's script, among the known issues. In the control the second start can read all its files.
+**Fix.** The current life is the one that has reached the latest batch since the shard's last `dropped` mark, and of two such the one that is later in the log (`node/store/lives.go`).
+The log's order alone would not do: a replay of the WAL can commit an older batch later. A start with unread steps deletes no life, and its cleaning copies no step that it found.
+
+**Cost.** Such a start keeps the rows of ended lives, on disk and pending in memory, until it gives the unread files up. The past epochs of the life that loses still go with it.
+
+**Test.** `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`, and the tester's script with its control.

@@ -1,5 +1,5 @@
 # If a start cannot read that a shard once left the node, the node deletes its later copy when the read comes back
-State: open
+State: fixed
 Kind: lost data
 Found by: an independent tester of the store
 
@@ -12,4 +12,9 @@ It needs no such timing if the shard has already moved back, and the start canno
 go into it. With the mark back, `replaySteps` ends the life, the steps after the mark included. A node that is not given the shard at once drops it again, and is safe.
 As in [a related bug](unread-copy-outranks-a-later-one.md), nothing records that a life went on beside unread steps.
 
-**Test.** The tester's script, among the known issues. In the control the file can be read.
+**Fix.** A mark ends only the steps before it. Beside unread steps, `Head` checks the shard's pages and appends its last step again, since an idle shard counts as a copy without any commit.
+A split's upper half begins a new life if it finds rows whose steps may be unread. The seeded test found that its rows would otherwise show in their version.
+
+**Cost.** Such a start reads each shard's pages once more, and replays no WAL onto one that is not whole. On a full disk the step is not appended, and an idle shard stays exposed until its next commit.
+
+**Test.** `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`, and the tester's script with its control.

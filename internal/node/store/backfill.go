@@ -229,6 +229,7 @@ func (r *Rebuild) finishPast(epoch uint64, meta []byte) (*Version, error) {
 func (s *Store) insertStep(h *history, st stepRef, r *storedStep) {
 	i, found := h.search(st.seq)
 	st.adjacent = i > 0 && st.link == Applied && r.previousSeq == h.steps[i-1].seq
+	st.bypassed = i < len(h.steps) && h.steps[i].bypassed
 	if s.account(&st, 1); found {
 		s.release(&h.steps[i])
 		h.steps[i] = st

@@ -114,6 +114,10 @@ func (s *Store) noteSaved(plans []*plan) {
 // shard's stored state.
 func (s *Store) plan(st Step, previous *plan) (plan, error) {
 	v := st.To
+	inherits := v.top.inherits()
+	if inherits {
+		s.setAsideUnplaced(v.shard)
+	}
 	p := s.newPlan(v, st.Epoch, st.Meta)
 	p.record.note, p.served = st.Note, st.Served
 	var before *Version
@@ -136,7 +140,6 @@ func (s *Store) plan(st Step, previous *plan) (plan, error) {
 		return plan{}, v.errorf("batch %d is already committed", p.record.previousSeq)
 	}
 	base, unsaved := v.unsaved()
-	inherits := v.top.inherits()
 	if !stored && !inherits && base.seq > 0 || stored && base.shard == v.shard && base.seq > p.record.previousSeq || !stored && !s.keeps(base) {
 		return plan{}, v.errorf("it builds on batch %d: %w", base.seq, ErrNotKept)
 	}
@@ -256,7 +259,7 @@ func (s *Store) writeSteps(plans []*plan) error {
 	s.steps.Lock()
 	defer s.steps.Unlock()
 	written := make([]stepRef, len(plans))
-	err := s.steps.Append(func() {
+	err := s.appendSteps(func() {
 		var body []byte
 		for i, p := range plans {
 			body = codec.Append(body[:0], &p.record)

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"errors"
+
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
 )
@@ -13,8 +15,9 @@ import (
 // Lasting is how long a read that the disk fails is taken to be one that will soon succeed.
 const Lasting = rows.Lasting
 
-// unreadLives is more lives than can lie unread beyond the newest one that was read.
-const unreadLives = 1 << 16
+// Such a start cannot know which numbers the unread lives have. It draws its own from those that follow
+// firstDrawnLife, by the names of the files: a start that has left a trace of a life has added one.
+const firstDrawnLife = 1 << 30
 
 // Unread returns the error of the first read that failed in Open, or nil.
 func (s *Store) Unread() error { return s.dir.Unread() }
@@ -24,11 +27,49 @@ func (s *Store) ReadsAgain(turn int) bool { return s.dir.ReadsAgain(turn) }
 
 func (s *Store) beginDoubt() {
 	s.doubtedThrough = s.steps.Last().Segment()
-	s.lastLife += unreadLives
+	s.lastLife = firstDrawnLife + s.dir.NamesHash()/2
+}
+
+// mayBeOutranked reports whether unread steps may have ended the life that a segment's steps are of. The caller holds mu.
+func (s *Store) mayBeOutranked(segment uint32) bool {
+	return segment <= s.doubtedThrough && s.dir.UnreadIn(stepsSuffix)
+}
+
+// resume moves a shard's last step past any unread ones, so that no Drop among them ends its life: the shard may count as a copy
+// even if nothing is committed. That version must be whole, or the remains of an ended life could come to outrank a good one.
+func (s *Store) resume(head *Version) error {
+	doubted := func(h *history, i int) bool {
+		return shardOf(h.set.ID) == head.shard && i == len(h.steps)-1 && s.mayBeOutranked(h.steps[i].at.Segment())
+	}
+	due := false
+	if s.viewHistory(head.shard, func(h *history) { due = len(h.steps) > 0 && doubted(h, len(h.steps)-1) }); !due {
+		return nil
+	}
+	if _, err := s.verify(head); err != nil {
+		return err
+	}
+	s.steps.Lock()
+	defer s.steps.Unlock()
+	err := s.moveSteps(doubted)
+	if errors.Is(err, ErrDiskFull) {
+		return nil // A full node still serves.
+	}
+	return err
+}
+
+// setAsideUnplaced has a split's upper half begin a new life, if it has rows whose steps
+// may be unread. Those may be of a later version, in which the half's own would show.
+func (s *Store) setAsideUnplaced(shard uint32) {
+	s.withHistory(shard, func(h *history) {
+		if len(h.steps) == 0 && s.dir.UnreadIn(stepsSuffix) && h.found && s.doubtedThrough > 0 {
+			s.doubtedSets = append(s.doubtedSets, h.set)
+			delete(s.shards, shard)
+		}
+	})
 }
 
 // Continues reports whether Open found something of a shard that awaits Trust. What is stored of
-// any other begins a new life, which ends whatever the unread bytes have of it.
+// any other begins a new life, which ends whatever the unread bytes have of it, once it has come as far.
 func (s *Store) Continues(shard uint32) bool {
 	var set *rows.Set
 	s.viewHistory(shard, func(h *history) { set = h.set })
@@ -81,6 +122,9 @@ func (s *Store) Trust(shard uint32) {
 func (s *Store) GiveUpUnread() {
 	s.mu.Lock()
 	sets := s.doubtedSets
+	if s.dir.UnreadIn(stepsSuffix) {
+		s.givenUpThrough = max(s.givenUpThrough, s.doubtedThrough)
+	}
 	s.doubtedThrough, s.doubtedSets = 0, nil
 	s.mu.Unlock()
 	for _, set := range sets {

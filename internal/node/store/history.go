@@ -20,6 +20,8 @@ type history struct {
 	newest *Version
 	kept   []keptStep // the latest steps of a small shard that is read
 	trail  []*trace   // those of a large one
+	// found says that Open found rows of it.
+	found bool
 	// editsLeft is how many more bytes of edits may be stored before the whole page list is again.
 	editsLeft int
 	// floor is the seq of the step in force when the window starts.
@@ -59,7 +61,12 @@ type stepRef struct {
 	whole    bool // it has the whole page list
 	// pruned says that it stays only because a later step's page list builds on it, or for its note.
 	pruned bool
+	// bypassed says that a later step builds on an earlier one. One of the starts that wrote them could not read the other's.
+	bypassed bool
 }
+
+// startsChain reports whether no page list from this step on builds on an earlier one.
+func (st *stepRef) startsChain() bool { return st.whole && !st.bypassed }
 
 const stepMemoryBytes = int(unsafe.Sizeof(stepRef{})) * 3 / 2
 

@@ -117,7 +117,7 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	for i := floor - 1; i >= 0; i-- {
 		st := h.steps[i]
 		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
-		if st.pruned && h.steps[first].whole && (h.notesFrom == 0 || st.epoch < h.notesFrom) {
+		if st.pruned && h.steps[first].startsChain() && (h.notesFrom == 0 || st.epoch < h.notesFrom) {
 			s.release(&st)
 			h.steps[first].adjacent = false
 			continue
@@ -148,7 +148,8 @@ func (s *Store) Drop(shard uint32) error {
 		return nil
 	}
 	// The mark outlasts the shard's steps, since the log is cleaned oldest first.
-	err := s.steps.Append(func() { s.steps.Put(codec.Append(nil, &storedStep{set: gone.set.ID, link: dropped}), 0) })
+	s.unmarked = append(s.unmarked, gone.set.ID)
+	err := s.appendSteps(func() {})
 	if errors.Is(err, ErrDiskFull) {
 		err = nil
 	}
@@ -158,4 +159,18 @@ func (s *Store) Drop(shard uint32) error {
 		return fmt.Errorf("store: dropping shard %d: %w", shard, err)
 	}
 	return nil
+}
+
+// appendSteps is the log's Append, after the marks of the lives that have been dropped. The caller holds its lock.
+func (s *Store) appendSteps(write func()) error {
+	err := s.steps.Append(func() {
+		for _, id := range s.unmarked {
+			s.steps.Put(codec.Append(nil, &storedStep{set: id, link: dropped}), 0)
+		}
+		write()
+	})
+	if err == nil {
+		s.unmarked = nil
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/shardroot/shardroot/internal/format/codec"
@@ -59,82 +58,6 @@ func (r *storedStep) ref(at seglog.Position, length int) stepRef {
 	return stepRef{seq: r.seq, epoch: r.epoch, at: at, length: uint32(length), link: r.link, whole: r.whole}
 }
 
-// A life is what the log of steps says of a shard's latest life.
-type life struct {
-	id      rows.SetID
-	dropped bool
-	steps   []foundStep
-}
-
-type foundStep struct {
-	stepRef
-	previousSeq uint64
-	lo, hi      []byte
-}
-
-func (s *Store) replaySteps(damaged func(error)) (map[uint32]*life, error) {
-	lives := map[uint32]*life{}
-	return lives, s.steps.Replay(func(at seglog.Position, body []byte) {
-		var r storedStep
-		if codec.Decode(body, &r) != nil || int(shardOf(r.set)) >= s.params.Shards() {
-			return // It is like a lost one.
-		}
-		l := lives[shardOf(r.set)]
-		if l == nil || l.id < r.set {
-			l = &life{id: r.set}
-			lives[shardOf(r.set)], s.lastLife = l, max(s.lastLife, lifeOf(r.set))
-		}
-		if l.id == r.set {
-			l.dropped = l.dropped || r.link == dropped
-			l.steps = append(l.steps, foundStep{r.ref(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
-		}
-	}, damaged)
-}
-
-// adopt makes the histories from what both logs and the tables hold.
-func (s *Store) adopt(lives map[uint32]*life) {
-	// A life that has rows and no step is an unfinished repair. It may have begun at a start that could not
-	// read an earlier one, so it ends only a life that has no step either. If this start could not read
-	// everything, it may be finished after all, and the earlier one is kept beside it.
-	unread := s.Unread() != nil
-	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
-	for _, set := range sets {
-		shard := shardOf(set.ID)
-		if l := lives[shard]; l != nil && !l.dropped && l.id < set.ID && !unread {
-			set.Drop()
-			continue
-		}
-		if h := s.shards[shard]; h != nil && unread {
-			s.doubtedSets = append(s.doubtedSets, h.set)
-		} else if h != nil {
-			h.set.Drop()
-		}
-		s.shards[shard] = &history{set: set}
-	}
-	for _, shard := range slices.Sorted(maps.Keys(lives)) {
-		l := lives[shard]
-		if s.shards[shard] == nil && !l.dropped {
-			if s.shards[shard] = (&history{set: s.db.NewSet(l.id)}); unread {
-				s.shards[shard].set.Doubt()
-			}
-		}
-		h := s.shards[shard]
-		if h == nil || h.set.ID != l.id {
-			continue
-		}
-		// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend.
-		slices.SortStableFunc(l.steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })
-		for i, st := range l.steps {
-			n := len(h.steps) - 1
-			if (i+1 == len(l.steps) || l.steps[i+1].seq != st.seq) && (st.whole || n >= 0 && h.steps[n].seq == st.previousSeq) {
-				s.addStep(h, st.stepRef, st.previousSeq, st.lo, st.hi)
-				// A restart forgets what was pruned, but not what folds have thrown away.
-				h.floor = min(h.set.Floor(), st.seq)
-			}
-		}
-	}
-}
-
 // readSteps reads the steps that choose returns of a shard's history, and lends them to use.
 func (s *Store) readSteps(shard uint32, choose func(*history) []stepRef, use func(steps []stepRef, stored []*storedStep) error) error {
 	defer s.dir.Leave(s.dir.Visit())
@@ -166,7 +89,7 @@ func (s *Store) readVersion(shard uint32, seq uint64) (v *Version, last storedSt
 			return nil
 		}
 		first := end
-		for !h.steps[first].whole {
+		for !h.steps[end].whole && !h.steps[first].startsChain() {
 			first--
 		}
 		return h.steps[first : end+1]
@@ -174,13 +97,16 @@ func (s *Store) readVersion(shard uint32, seq uint64) (v *Version, last storedSt
 		if len(steps) == 0 {
 			return ErrNotKept
 		}
-		chain := make([]storedStep, len(stored))
-		for i, r := range stored {
-			if r == nil {
+		var chain []storedStep
+		for i, r := range slices.Backward(stored) {
+			if n := len(chain) - 1; n >= 0 && (chain[n].whole || chain[n].previousSeq < steps[i].seq) {
+				continue
+			} else if r == nil {
 				return errBadStep
 			}
-			chain[i] = *r
+			chain = append(chain, *r)
 		}
+		slices.Reverse(chain)
 		last = chain[len(chain)-1]
 		last.lo, last.hi, last.pages, last.meta, last.note = nil, nil, nil, slices.Clone(last.meta), slices.Clone(last.note)
 		v, err = s.replay(shard, seq, chain)
@@ -205,7 +131,8 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 	return v, err
 }
 
-// Head returns a shard's last committed version and the Meta of that step. It reads no records.
+// Head returns a shard's last committed version and the Meta of that step.
+// It reads no records, unless Open could not read all steps.
 func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
@@ -224,6 +151,9 @@ func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 			h.newest = cmp.Or(h.newest, v)
 		}
 	})
+	if err := s.resume(v); err != nil {
+		return nil, nil, err
+	}
 	return v, step.meta, nil
 }
 

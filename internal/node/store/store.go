@@ -113,11 +113,14 @@ type Store struct {
 	damaged              func(shard uint32, err error)
 	pastFailed           func(shard uint32, seq uint64)
 
+	// unmarked are the dropped lives whose marks have found no room yet. The lock of steps guards it.
+	unmarked []rows.SetID
+
 	// holding is held while a version is read to be held.
 	holding sync.Mutex
 	mu      sync.RWMutex
 	shards  map[uint32]*history
-	// lastLife is the number of the newest life of any shard.
+	// lastLife is the number after which those of new lives follow.
 	lastLife uint32
 	// stepBytes is how much of each segment of the log of steps is still needed.
 	stepBytes map[uint32]int64
@@ -127,9 +130,11 @@ type Store struct {
 	// epoch is the latest of any step, and oldestEpoch the start of the window.
 	epoch, oldestEpoch uint64
 	// After a start that could not read everything, the segments of steps through this
-	// one stay, and so do these rows of earlier lives.
+	// one stay, and so do these rows of other lives.
 	doubtedThrough uint32
 	doubtedSets    []*rows.Set
+	// givenUpThrough is the last segment that is to be cleaned because it may have unread steps.
+	givenUpThrough uint32
 }
 
 // Open opens or creates the store in dir, which needs no room if it exists. Of a damaged
@@ -178,7 +183,7 @@ func (s *Store) start(options Options) (err error) {
 	share := func(percent int64) int64 { return options.MemoryBytes * percent / 100 }
 	s.values.init(share(valuesPercent), &s.cache)
 	s.steps = seglog.New(s.dir, stepsSuffix, rows.SegmentBytes(share(filesPercent))/2)
-	lives, err := s.replaySteps(options.Noticed)
+	found, err := s.replaySteps(options.Noticed)
 	if err != nil {
 		return err
 	}
@@ -190,8 +195,7 @@ func (s *Store) start(options Options) (err error) {
 		MemoryBytes: share(filesPercent), ScarceBytes: options.ScarceBytes, Needs: s.needs, Log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)),
 		Dropped: func(id rows.SetID) bool {
 			s.lastLife = max(s.lastLife, lifeOf(id))
-			l := lives[shardOf(id)]
-			return l != nil && (id < l.id || id == l.id && l.dropped)
+			return found[shardOf(id)].ended(id) && !s.dir.UnreadIn(stepsSuffix) // An unread step may go on with it.
 		},
 		Check: s.checkNewest, CheckPast: s.checkPast, Now: now, Noticed: options.Noticed,
 		GaveUp: func(id rows.SetID) {
@@ -212,7 +216,7 @@ func (s *Store) start(options Options) (err error) {
 		s.beginDoubt()
 	}
 	s.cache.init(options.MemoryBytes-share(valuesPercent)-min(share(scratchPercent), maxScratchBytes), share(historyPercent), s.db)
-	s.adopt(lives)
+	s.adopt(found)
 	s.squeezedPendingBytes.Store(s.cache.fullBytes)
 	s.limitPending()
 	s.cleanThrough = s.steps.Last().Segment()

@@ -73,23 +73,36 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 	if s.steps.Last().Segment() == oldest.Number {
 		s.steps.Roll()
 	}
+	// A copy would say that its life is the current one.
+	err = s.moveSteps(func(h *history, i int) bool {
+		return h.steps[i].at.Segment() == oldest.Number && !s.mayBeOutranked(oldest.Number)
+	})
+	if err != nil {
+		return false, err
+	}
+	s.trimSteps(seglog.Start(oldest.Number + 1))
+	return true, nil
+}
+
+// moveSteps appends the chosen steps to the log again, if they can be read. The caller holds its lock.
+func (s *Store) moveSteps(chosen func(h *history, i int) bool) error {
 	var shards []uint32
 	var steps []stepRef
 	s.mu.RLock()
 	for _, shard := range slices.Sorted(maps.Keys(s.shards)) {
-		for _, st := range s.shards[shard].steps {
-			if st.at.Segment() == oldest.Number {
+		for i, st := range s.shards[shard].steps {
+			if chosen(s.shards[shard], i) {
 				shards, steps = append(shards, shard), append(steps, st)
 			}
 		}
 	}
 	s.mu.RUnlock()
-	// Only this function deletes segments, so they need no Visit.
+	// Segments are deleted only under that lock, so they need no Visit.
 	reads := disk.NewReadGroup()
 	defer reads.Release()
 	bodies, err := s.steps.Bodies(reads, len(steps), func(i int) (seglog.Position, int) { return steps[i].at, int(steps[i].length) })
 	if err != nil {
-		return false, err
+		return err
 	}
 	err = s.steps.Append(func() {
 		for i, body := range bodies {
@@ -99,7 +112,7 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 		}
 	})
 	if err != nil {
-		return false, err
+		return err
 	}
 	// A crash here leaves each of those steps twice.
 	for i, moved := range steps {
@@ -116,8 +129,7 @@ func (s *Store) cleanSteps() (cleaned bool, err error) {
 			}
 		}
 	}
-	s.trimSteps(seglog.Start(oldest.Number + 1))
-	return true, nil
+	return nil
 }
 
 // trimSteps trims the log of steps before p, and keeps the segments that are or may be needed. The caller holds its lock.
@@ -133,12 +145,12 @@ const stepHeaderBytes = 32
 
 func (s *Store) worthCleaning() bool {
 	oldest, totalBytes := s.steps.Oldest()
-	if totalBytes < s.db.FoldRoomBytes()/4 {
-		return false
-	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if oldest.Number > s.cleanThrough {
+	if oldest.File != nil && oldest.Number <= s.givenUpThrough {
+		return true
+	}
+	if totalBytes < s.db.FoldRoomBytes()/4 || oldest.Number > s.cleanThrough {
 		return false
 	}
 	var neededBytes int64

@@ -8,6 +8,7 @@ package disk
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -57,6 +58,8 @@ type Dir struct {
 	// holes are the reads that failed at the start, and unread is the first one's error.
 	holes  []hole
 	unread error
+	// namesHash is of the names that the folder had then.
+	namesHash [sha256.Size]byte
 
 	// Reads counts requests to the device, and the others what they and the writes moved.
 	Reads, ReadBytes, WrittenBytes atomic.Uint64
@@ -130,6 +133,7 @@ func Open(fs vfs.FS, path string, options Options) (*Dir, error) {
 		return nil, err
 	}
 	slices.Sort(names)
+	d.namesHash = sha256.Sum256([]byte(strings.Join(names, "/")))
 	var own int
 	var others []*File
 	for _, name := range names {

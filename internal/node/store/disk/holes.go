@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"encoding/binary"
 	"path"
 	"slices"
 )
@@ -62,3 +63,6 @@ func (d *Dir) ReadsAgain(turn int) bool {
 	t := b.Add(h.file, h.at, h.length)
 	return !h.file.retired.Load() && b.Run() == nil && b.Bytes(t) != nil
 }
+
+// NamesHash returns a hash of the names of the files at the start, which are known even if no byte is.
+func (d *Dir) NamesHash() uint32 { return binary.LittleEndian.Uint32(d.namesHash[:]) }

@@ -1,0 +1,120 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardroot/shardroot/internal/format/codec"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/node/store/seglog"
+)
+
+// This file tells a start which life of each shard is the current one. Their numbers do not, since a start that
+// cannot read some steps goes on with whichever life it finds. Only sealed history is stored, so it is the life
+// that has reached the latest batch since the shard was last dropped, and of two such the one that said so last.
+
+// lives is what the log of steps says of a shard.
+type lives struct {
+	steps map[rows.SetID][]foundStep
+	// current has reached seq, or else is the life that was dropped last.
+	current rows.SetID
+	seq     uint64
+	dropped bool
+}
+
+type foundStep struct {
+	stepRef
+	previousSeq uint64
+	lo, hi      []byte
+}
+
+func (s *Store) replaySteps(damaged func(error)) (map[uint32]*lives, error) {
+	found := map[uint32]*lives{}
+	return found, s.steps.Replay(func(at seglog.Position, body []byte) {
+		var r storedStep
+		if codec.Decode(body, &r) != nil || int(shardOf(r.set)) >= s.params.Shards() {
+			return // It is like a lost one.
+		}
+		l := found[shardOf(r.set)]
+		if l == nil {
+			l = &lives{steps: map[rows.SetID][]foundStep{}}
+			found[shardOf(r.set)] = l
+		}
+		s.lastLife = max(s.lastLife, lifeOf(r.set))
+		if r.link == dropped || r.seq >= l.seq {
+			l.current, l.seq, l.dropped = r.set, r.seq, r.link == dropped
+		}
+		if r.link != dropped {
+			l.steps[r.set] = append(l.steps[r.set], foundStep{r.ref(at, len(body)), r.previousSeq, slices.Clone(r.lo), slices.Clone(r.hi)})
+		}
+	}, damaged)
+}
+
+// ended reports whether a life is neither the current one, nor a repair that may have begun since. l may be nil.
+func (l *lives) ended(id rows.SetID) bool {
+	if l == nil {
+		return false
+	} else if id == l.current {
+		return l.dropped
+	}
+	return id < l.current || l.steps[id] != nil
+}
+
+// adopt makes the histories from what both logs and the tables hold.
+func (s *Store) adopt(found map[uint32]*lives) {
+	// A life that has rows and no step is an unfinished repair. It may have begun at a start that could not
+	// read an earlier one, so it ends only a life that has no step either. If this start could not read
+	// all steps, it may be finished after all, and the earlier one is kept beside it.
+	unread := s.Unread() != nil
+	setAside := func(set *rows.Set) {
+		if unread {
+			s.doubtedSets = append(s.doubtedSets, set)
+		} else {
+			set.Drop()
+		}
+	}
+	sets := slices.SortedFunc(slices.Values(s.db.Sets()), func(a, b *rows.Set) int { return cmp.Compare(a.ID, b.ID) })
+	for _, set := range sets {
+		shard := shardOf(set.ID)
+		if l := found[shard]; l.ended(set.ID) || l != nil && !l.dropped && l.current != set.ID && !s.dir.UnreadIn(stepsSuffix) {
+			setAside(set)
+			continue
+		}
+		if h := s.shards[shard]; h != nil {
+			setAside(h.set)
+		}
+		s.shards[shard] = &history{set: set, found: true}
+	}
+	for _, shard := range slices.Sorted(maps.Keys(found)) {
+		l := found[shard]
+		if s.shards[shard] == nil && !l.dropped {
+			if s.shards[shard] = (&history{set: s.db.NewSet(l.current)}); unread {
+				s.shards[shard].set.Doubt()
+			}
+		}
+		if h := s.shards[shard]; h != nil && h.set.ID == l.current {
+			s.adoptSteps(h, l.steps[l.current])
+		}
+	}
+}
+
+// adoptSteps gives h those of its life's steps whose page lists can be made.
+func (s *Store) adoptSteps(h *history, steps []foundStep) {
+	// Cleaning moves steps within the log. Of two with one seq, the later is a copy or a mend, and replaces the other.
+	slices.SortStableFunc(steps, func(a, b foundStep) int { return cmp.Compare(a.seq, b.seq) })
+	for _, st := range steps {
+		if !st.whole {
+			base, ok := h.search(st.previousSeq)
+			if !ok || st.previousSeq >= st.seq {
+				continue
+			}
+			for i := base + 1; i < len(h.steps); i++ {
+				h.steps[i].bypassed = true
+			}
+		}
+		s.addStep(h, st.stepRef, st.previousSeq, st.lo, st.hi)
+		// A restart forgets what was pruned, but not what folds have thrown away.
+		h.floor = min(h.set.Floor(), st.seq)
+	}
+}

@@ -1,0 +1,235 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardroot/shardroot/internal/crypto/page"
+	"github.com/shardroot/shardroot/internal/format/wire"
+	"github.com/shardroot/shardroot/internal/node/store/rows"
+)
+
+// A sealedBatch is a version of the source, and the writes or the split that made it.
+type sealedBatch struct {
+	to, half *Version
+	writes   []wire.Write
+}
+
+// A saga takes a store through starts that cannot read some files, as a node would.
+type saga struct {
+	*testing.T
+	rng       *rand.Rand
+	disk      *ailingDisk
+	source, s *Store
+	sealed    [][]sealedBatch // by shard
+	// serving has the versions that this start has found or made whole, and owed the latest of any start since a Drop.
+	serving, owed map[uint32]*Version
+}
+
+func (g *saga) newest(shard uint32) *Version { return g.sealed[shard][len(g.sealed[shard])-1].to }
+
+func (g *saga) serve(how string, v *Version) {
+	g.Logf("%s shard %d at batch %d in life %x", how, v.shard, v.Seq(), lifeOf(g.s.shards[v.shard].set.ID))
+	if g.serving[v.shard] = v; g.owed[v.shard] == nil && v.Seq() == g.newest(v.shard).Seq() || g.owed[v.shard] != nil && g.owed[v.shard].Seq() < v.Seq() {
+		g.owed[v.shard] = v
+	}
+}
+
+func (g *saga) start(hidden []string) {
+	g.Logf("start without %v", hidden)
+	g.disk.fail(syscall.EIO, hidden...)
+	g.s, g.serving = g.disk.open(g.T), map[uint32]*Version{}
+	for _, shard := range g.s.Shards() {
+		// The WAL is replayed before the pages are checked.
+		if v, _, err := g.s.Head(shard); err == nil && len(hidden) > 0 && g.rng.IntN(2) == 0 {
+			g.Log("replayed:", g.replay(v, func(*Version) {}))
+		}
+		if v, _, err := g.s.Load(shard); err == nil {
+			g.serve("loaded", v)
+		} else if g.Log(err); !errors.Is(err, ErrDamaged) {
+			g.FailNow()
+		}
+	}
+	for shard, want := range g.owed {
+		if v := g.serving[shard]; len(hidden) == 0 && (v == nil || v.Seq() < want.Seq() || g.s.Check(shard, v.Seq()) != nil) {
+			g.Fatalf("shard %d has lost batch %d", shard, want.Seq())
+		}
+	}
+}
+
+func (g *saga) someFiles() (paths []string) {
+	for _, suffix := range []string{stepsSuffix, rows.LogSuffix, rows.TableSuffix} {
+		thirds := g.rng.IntN(4)
+		paths = append(paths, slices.DeleteFunc(filesOf(g, g.disk, suffix), func(string) bool { return g.rng.IntN(3) >= thirds })...)
+	}
+	return paths
+}
+
+func (g *saga) write(shard uint32) {
+	v, first, gone := g.newest(shard), g.rng.IntN(60), g.rng.IntN(80)
+	lo, hi := v.Range()
+	writes := append(puts(first, first+g.rng.IntN(1+g.rng.IntN(60)), fmt.Append(nil, v.Seq())), puts(gone, gone+5, nil)...)
+	empty := g.rng.IntN(4) == 0
+	writes = slices.DeleteFunc(writes, func(w wire.Write) bool { return empty || !page.Within(w.Key, lo, hi) })
+	g.sealed[shard] = append(g.sealed[shard], sealedBatch{to: apply(g, g.source, v, writes), writes: writes})
+}
+
+func (g *saga) split(shard uint32) {
+	v := g.newest(shard)
+	if at := g.source.SplitKey(v); at != nil && len(g.sealed) < 3 {
+		left, right, err := g.source.Split(v, v.Seq()+1, at, uint32(len(g.sealed)))
+		check(g, err)
+		g.sealed[shard] = append(g.sealed[shard], sealedBatch{to: left, half: right})
+		g.sealed = append(g.sealed, []sealedBatch{{to: right}})
+	}
+}
+
+// replay applies the batches that follow v, and commits some of them.
+func (g *saga) replay(v *Version, committed func(*Version)) (err error) {
+	for _, b := range g.sealed[v.shard] {
+		var half *Version
+		if b.to.Seq() <= v.Seq() {
+			continue
+		} else if b.half != nil {
+			v, half, err = g.s.Split(v, b.to.Seq(), b.half.dir.fence(0), b.half.shard)
+		} else if v, _, err = g.s.Apply(v, b.to.Seq(), b.writes); err == nil && g.rng.IntN(3) == 0 {
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		steps := []Step{{To: v, Epoch: v.Seq()}}
+		if half != nil && !slices.Contains(g.s.Shards(), half.shard) {
+			steps = append(steps, Step{To: half, Epoch: v.Seq()})
+		}
+		if err := g.s.Commit(steps); err != nil {
+			return err
+		}
+		for _, st := range steps {
+			committed(st.To)
+		}
+	}
+	return nil
+}
+
+func (g *saga) follow(shard uint32) {
+	if v := g.serving[shard]; v != nil {
+		check(g, g.replay(v, func(v *Version) { g.serve("committed", v) }))
+	}
+}
+
+func (g *saga) repair(shard uint32) {
+	repairTo(g.T, g.s, g.source, g.newest(shard))
+	g.serve("repaired", g.s.Newest(shard))
+}
+
+func (g *saga) act() {
+	shard := uint32(g.rng.IntN(len(g.sealed)))
+	switch n := g.rng.IntN(20); {
+	case n < 7:
+		for range 1 + g.rng.IntN(3) {
+			g.write(shard)
+		}
+		g.follow(shard)
+	case n < 8:
+		g.split(shard)
+		g.follow(shard)
+	case n < 13:
+		g.repair(shard)
+	case n < 14:
+		_, err := copyRows(g.s, g.s.Rebuild, g.source, g.newest(shard))
+		check(g, err)
+		g.Logf("left a repair of shard %d to batch %d", shard, g.newest(shard).Seq())
+	case n < 16:
+		g.Logf("drop shard %d", shard)
+		check(g, g.s.Drop(shard))
+		delete(g.serving, shard)
+		delete(g.owed, shard)
+	case n < 17:
+		for _, shard := range slices.Sorted(maps.Keys(g.owed)) {
+			g.repair(shard)
+		}
+		for _, shard := range g.s.Shards() {
+			g.repair(shard)
+		}
+		g.Log("give up")
+		g.s.GiveUpUnread()
+		for _, shard := range g.s.Unfinished() {
+			check(g, g.s.Drop(shard)) // A node keeps those of shards that have left only while something is unread.
+		}
+		tidy(g, g.s)
+	default:
+		if v := g.serving[shard]; v != nil {
+			g.s.Prune(shard, v.Seq(), nil)
+		}
+		g.Log("tidy")
+		tidy(g, g.s)
+	}
+}
+
+func TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles(t *testing.T) {
+	for seed := range uint64(1000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			g := &saga{T: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newAilingDisk(vfs.NewMem()), owed: map[uint32]*Version{}}
+			g.source = openStore(t, vfs.NewMem(), smallFiles())
+			g.sealed = [][]sealedBatch{{{to: g.source.Empty(0, nil, nil)}}}
+			g.write(0)
+			g.start(nil)
+			for range 4 {
+				for range 1 + g.rng.IntN(5) {
+					for range g.rng.IntN(10) {
+						g.act()
+					}
+					g.start(g.someFiles())
+				}
+				for range g.rng.IntN(6) {
+					g.act()
+				}
+				g.start(nil)
+			}
+		})
+	}
+}
+
+func TestStepsThatBypassUnreadOnesAreAllKept(t *testing.T) {
+	d := newAilingDisk(vfs.NewMem())
+	s := d.open(t)
+	seal(t, s, s.Empty(0, nil, nil), puts(0, 200, []byte("first")))
+	for _, seqs := range [][]uint64{{2, 3, 6}, {2, 4, 5, 7}} {
+		d.fail(syscall.EIO, filesOf(t, d, stepsSuffix)[1:]...)
+		s = d.open(t)
+		v, _, err := s.Load(0)
+		check(t, err)
+		for seq := uint64(2); seq <= 7; seq++ {
+			if v = apply(t, s, v, puts(int(seq)*20, int(seq)*20+1, []byte("later"))); slices.Contains(seqs, seq) {
+				check(t, s.Commit([]Step{{To: v, Epoch: seq}}))
+			}
+		}
+	}
+	d.bad = nil
+	s = d.open(t)
+	for seq := uint64(1); seq <= 7; seq++ {
+		s.Prune(0, seq, nil)
+		check(t, s.Check(0, seq))
+	}
+}
+
+func TestUnreadStepsGoOnceTheyAreGivenUp(t *testing.T) {
+	d := newAilingDisk(vfs.NewMem())
+	s := d.open(t)
+	seal(t, s, s.Empty(0, nil, nil), nil)
+	d.fail(syscall.EIO, stepsSuffix)
+	s = d.open(t)
+	s.GiveUpUnread()
+	if tidy(t, s); len(filesOf(t, d, stepsSuffix)) > 0 {
+		t.Error("the file has stayed")
+	}
+}
