@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (15)
+## Bugs: open (16)
 
 ### Lost data
 
@@ -21,6 +21,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 
 ### Hang
 
+- [In a browser far from its seed, a crowd of reads for a silent shard holds up reads of all others](bugs/browser-gets-wait-behind-a-silent-shard.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
