@@ -1,5 +1,5 @@
-# In a browser far from its seed, a crowd of reads for a silent shard holds up reads of all others
-State: open
+# In a browser far from its seed, a crowd of reads for a silent shard held up reads of all others
+State: fixed
 Kind: hang
 Found by: an independent tester of the TypeScript client
 
@@ -10,4 +10,8 @@ That read had no answer in 60 s, and by then 2 of the 500 had ended. 200 calls d
 **Cause.** Status 421 now counts as an answer, so requests that time out behind referrals choke. Each choked read divides the width of `Turns` (`js/src/turns.ts`) by 8, so one crowd takes it to 1, and all are queued again.
 Only a success widens it, and below the full width no read steps aside. So they run one at a time, for three timeouts each, and later calls wait behind them. By that sum 500 take four hours, unless a holder returns.
 
-**Test.** A script, among the known issues. In the control the seed is 10 ms away, and the read takes 56 ms.
+**Fix.** The fix for referrals is undone, so only status 200 counts as an answer.
+
+**Cost.** [That bug](browser-gets-time-out-behind-referrals.md) is open again.
+
+**Test.** "reads that run out of time behind a referral are not run again" in `js/test/cluster.test.js`.

@@ -4,7 +4,6 @@ import { base64 } from "@scure/base";
 import { concat, EMPTY, fromHex, HASH_BYTES } from "./bytes.js";
 import { Reader } from "./encoding.js";
 import { must, NoReplyError, RefusedError, SlowReplyError, VerificationError } from "./errors.js";
-import { Line } from "./line.js";
 
 /** The paths under /v1, each with room for its largest proof and signed root, and for its records again as escaped JSON text. */
 const MAX_BYTES = { consistency: 64 << 10, root: 4 << 20, cosigned: 4 << 20, key: 20 << 20, changes: 16 << 20, diff: 16 << 20, keys: 64 << 20, range: 64 << 20, map: 64 << 20 };
@@ -14,10 +13,6 @@ const [MAX_VALUES, MAX_MAP_VALUES] = [1 << 14, 1 << 23];
 /** A consistency proof has at most two hashes for each level of the log. */
 const MAX_HASHES = 128;
 const MAX_MESSAGE_CHARS = 300;
-/** The status of `not_held`. */
-const MISDIRECTED = 421;
-/** On that status a browser sends the request again from the end of its queue, and shows only the second reply. So that queue is kept short. */
-const MOST_AT_NODE = "location" in globalThis ? 24 : Infinity;
 
 export type Path = keyof typeof MAX_BYTES;
 
@@ -131,8 +126,6 @@ interface Place {
 
 /** In the order in which they began. All clients of a page share its connections. */
 const places = new Set<Place>();
-/** By the URL of each node that has requests under way. */
-const lines = new Map<string, Line>();
 
 function noteAnswer(answered: Place): void {
   const now = performance.now();
@@ -141,19 +134,6 @@ function noteAnswer(answered: Place): void {
     if (place.origin !== answered.origin) continue;
     place.queued ||= behind && now > place.lateAt;
     behind ||= place === answered;
-  }
-}
-
-/** Runs send, which begins a request to a node, once few enough others wait for their replies to begin. */
-async function inLine(node: string, signal: AbortSignal, send: () => Promise<Response>): Promise<Response> {
-  const line = lines.get(node) ?? new Line(MOST_AT_NODE);
-  lines.set(node, line);
-  await line.enter(signal);
-  try {
-    return await send();
-  } finally {
-    line.leave();
-    if (line.underWay === 0) lines.delete(node);
   }
 }
 
@@ -212,12 +192,10 @@ export class Connection {
       const cache = this.front && this.front.attempt === undefined ? "default" : "no-store";
       // A redirect would hide which node answered, and could lead to any path. With "error" in place of "manual",
       // Node.js 20 fails a POST that gets status 421, and the referrals in that reply are lost.
-      const send = () => fetch(target, { ...init, signal: request.signal, cache, redirect: "manual", credentials: "omit" });
-      const response = await (this.front ? send() : inLine(this.url, request.signal, send));
+      const response = await fetch(target, { ...init, signal: request.signal, cache, redirect: "manual", credentials: "omit" });
       arriving = true;
-      // A node may wait before any other refusal, which then says nothing of the link.
-      if (response.status === 200 || response.status === MISDIRECTED) noteAnswer(place);
       if (response.status !== 200) throw refusal(response.status, textOf((await readBody(response, MAX_REFUSAL_BYTES)) ?? EMPTY));
+      noteAnswer(place);
       const body = await readBody(response, MAX_BYTES[path]);
       must(body !== undefined, "the reply is too large");
       return body;

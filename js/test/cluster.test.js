@@ -260,6 +260,17 @@ test("reads that wait for a node that is away hold up no others", async (t) => {
   assert.equal(Buffer.from(value).toString(), RECORDS[7].value);
 });
 
+test("reads that run out of time behind a referral are not run again", async (t) => {
+  const seed = await serve((url) => {
+    return url.searchParams.get("key_hex") === "00" ? sleep(1100, { status: 421, body: { error: "not_held", message: "" } }) : new Promise(() => {});
+  });
+  t.after(seed.close);
+  const client = await connect({ nodes: [seed.url], timeoutMs: 2000 });
+  const sent = t.mock.method(globalThis, "fetch").mock;
+  await Promise.all([0, 1].map((byte) => assert.rejects(client.get(Uint8Array.of(byte)), NoAnswerError)));
+  assert.equal(sent.callCount(), 2);
+});
+
 test("an option that would be ignored is refused", async () => {
   const client = await connect();
   for (const options of [{ reverse: true }, { keysOnly: "false" }, { after: "A1" }, "A"]) await assert.rejects(client.range(options), RangeError);
@@ -375,23 +386,6 @@ test("in Chromium", { skip: noBrowser }, async (t) => {
     }, [options, loaded]);
     assert.deepEqual(got, { value: "value 2", present: false, records: 2500, advanced: true, caught: [liar.url] });
   });
-});
-
-test("in Chromium, reads that wait behind referrals take turns", { skip: noBrowser }, async (t) => {
-  // Six connections have time for 120 requests, and Chromium sends each twice.
-  const holder = await serveLiar(cluster.urls[0], {});
-  const seed = await serve(() => sleep(150, { status: 421, body: { error: "not_held", message: "", nodes: [{ url: holder.url }] } }));
-  const [browser, site] = await Promise.all([launchBrowser(), serveLibrary()]);
-  t.after(() => Promise.all([browser.close(), site.close(), seed.close(), holder.close()]));
-  const page = await browser.newPage();
-  await page.goto(site.url);
-  const failures = await page.evaluate(async ([options, epoch]) => {
-    const client = await (await import("/shardroot.js")).Client.create(options);
-    await client.root({ epoch });
-    const ends = await Promise.allSettled(Array.from({ length: 150 }, (_, i) => client.get(`k${i}`, { epoch })));
-    return ends.flatMap(({ reason }) => reason?.message ?? []);
-  }, [{ registryKey: cluster.registryKey, nodes: [seed.url], timeoutMs: 3000 }, loaded]);
-  assert.equal(failures.length, 0, `${failures.length} failed: ${failures[0]}`);
 });
 
 test("through nginx, from a page served over HTTPS", { skip: noBrowser || noNginx }, async (t) => {
