@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (18)
+## Bugs: open (17)
 
 ### Lost data
 
@@ -25,7 +25,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
 - [After a short outage, a TypeScript client's reads of large values wait for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
-- [A TypeScript watcher's reread forgets at each step that the link is slow, and never catches up](bugs/ts-reread-forgets-a-slow-link.md)
 
 ### Broken promise
 
@@ -49,7 +48,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (395)
+## Bugs: fixed (396)
 
 ### Lost data
 
@@ -248,6 +247,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A wrong map from its first seed stopped all of the Node.js publisher's writes](bugs/ts-publisher-keeps-first-seeds-map.md)
 - [The Node.js publisher kept sending to a primary that was cut off](bugs/ts-publisher-stuck-on-cut-off-node.md)
 - [The Node.js publisher kept sending to a paused primary, call after call](bugs/ts-publisher-stuck-on-silent-primary.md)
+- [A TypeScript watcher's reread forgot at each step that the link was slow, and never caught up](bugs/ts-reread-forgets-a-slow-link.md)
 - [A TypeScript watcher that was away past the window during a bulk load of small records never caught up](bugs/ts-watch-proves-changes-key-by-key.md)
 - [A TypeScript watcher that was away past the window fetched every value again, and on a slow link never caught up](bugs/ts-watch-rereads-every-value.md)
 - [A second relay could stop all witnessed reads that one relay served](bugs/two-relays-starve-each-other.md)

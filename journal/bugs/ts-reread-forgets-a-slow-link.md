@@ -1,5 +1,5 @@
-# A TypeScript watcher's reread forgets at each step that the link is slow, and never catches up
-State: open
+# A TypeScript watcher's reread forgot at each step that the link was slow, and never caught up
+State: fixed
 Kind: hang
 Found by: an independent tester of the TypeScript client
 
@@ -10,4 +10,6 @@ Each call of `next` fetched 3.7 MB in 62 s, and failed with `outside_window`. Be
 **Cause.** `Client.scan` (`js/src/client.ts`) keeps the size of segment that the link can carry in a local variable, `most`. `Watcher.reread` (`js/src/watch.ts`) now calls it for each 1,000 records, and not once for a span.
 So every step asks for 1,000 again, and waits out a timeout at each of three holders before it asks for 125.
 
-**Test.** A script, among the known issues. In the control a new watcher reads the same hashes over that link, in 36 s.
+**Fix.** `Client.scan` takes that size and returns it, and `Watcher.reread` carries it through a span. It keeps one for hashes and one for values, so that large values do not shorten the segments of hashes.
+
+**Test.** "a slow link is found out once, and not at each step" in `js/test/reread.test.js`.

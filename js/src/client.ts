@@ -214,17 +214,17 @@ export class Client {
       verifier: this.verifier,
       held: () => (this.log.head?.checkpoint.size ?? 0) - 1,
       root: (when) => this.root(when),
-      scan: async ({ lo, hi }, what, epoch, signal) => (await this.scan({ start: lo, end: hi, ...what }, { epoch, signal })).scan,
+      scan: ({ lo, hi }, what, epoch, signal, most) => this.scan({ start: lo, end: hi, ...what }, { epoch, signal }, most),
       getMany: async (keys, header, signal) => (await new ManyRead(this.nodes, this.verifier.scheme, header, keys, signal).run()).answers,
     };
     const { start, end, keysOnly } = questionOf(options);
     return Watcher.start(source, { lo: start, hi: end }, keysOnly, headerOf(await this.trustedRoot(options)), options.signal);
   }
 
-  private async scan(question: RangeQuestion, options: ReadOptions) {
+  /** Asks for up to `most` records at a time, and for fewer on a slow link. It returns the number at which it ended. */
+  private async scan(question: RangeQuestion, options: ReadOptions, most = SEGMENT_RECORDS) {
     const scan = new RangeScan(this.verifier.scheme, question);
     const segments: Uint8Array[] = [];
-    let most = SEGMENT_RECORDS;
     const addSegment = (rest: RangeQuestion, when: When): Promise<TrustedRoot> =>
       this.nodes.ask(options.signal, async (node) => {
         const query = {
@@ -246,7 +246,7 @@ export class Client {
       });
     const root = await addSegment(question, this.when(options));
     for (let rest = scan.rest; rest; rest = scan.rest) await addSegment(rest, { epoch: root.header.epoch });
-    return { scan, root, segments };
+    return { scan, root, segments, most };
   }
 
   private trustedRoot(options: ReadOptions): Promise<TrustedRoot> {

@@ -51,7 +51,8 @@ export interface WatchSource {
   /** Returns the last epoch of the log that the client follows. */
   held(): number;
   root(when: { epoch?: number; minEpoch?: number; signal?: AbortSignal }): Promise<Header>;
-  scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal): Promise<RangeScan>;
+  /** `most` is how many records the link carries in one request, as far as is known before and after. */
+  scan(span: Span, what: { limit: number; keysOnly: boolean }, epoch: number, signal?: AbortSignal, most?: number): Promise<{ scan: RangeScan; most: number }>;
   getMany(keys: Uint8Array[], header: Header, signal?: AbortSignal): Promise<KeyAnswer[]>;
 }
 
@@ -163,7 +164,7 @@ export class Watcher {
 
   /** @internal */
   static async start(source: WatchSource, span: Span, keysOnly: boolean, header: Header, signal?: AbortSignal): Promise<Watcher> {
-    return new Watcher(source, keysOnly, header, (await source.scan(span, { limit: 0, keysOnly: true }, header.epoch, signal)).pages.map(hold));
+    return new Watcher(source, keysOnly, header, (await source.scan(span, { limit: 0, keysOnly: true }, header.epoch, signal)).scan.pages.map(hold));
   }
 
   /** The epoch that the watcher has reached. */
@@ -274,8 +275,11 @@ export class Watcher {
   /** Proves all the keys and value hashes of a span. Where much has changed it takes the values along, if byRange is set. */
   private async reread({ lo, hi }: Span, held: readonly Held[], header: Header, byRange: boolean, signal?: AbortSignal): Promise<ProvenPage[]> {
     const pages: ProvenPage[] = [];
+    let [mostHashes, mostValues] = [STEP_RECORDS, STEP_RECORDS];
     for (let step = { limit: STEP_RECORDS, keysOnly: true }; ; ) {
-      const scan = await this.source.scan({ lo, hi }, step, header.epoch, signal);
+      const { scan, most } = await this.source.scan({ lo, hi }, step, header.epoch, signal, step.keysOnly ? mostHashes : mostValues);
+      if (step.keysOnly) mostHashes = most;
+      mostValues = Math.min(mostValues, most);
       pages.push(...scan.pages);
       const { next } = scan.answer;
       if (!next) return pages;

@@ -24,7 +24,7 @@ before(async () => {
 after(() => cluster.stop());
 
 /** Starts a watcher whose next epoch has left the window. So has the latest, for the requests that `late` picks. */
-async function away(t, prefix, late = () => false) {
+async function away(t, prefix, late = () => false, options = {}) {
   const cost = { keys: new Set(), bytes: 0 };
   const front = await serve(async (url, request) => {
     const old = url.searchParams.has("since") || (url.pathname !== "/v1/root" && url.searchParams.get("epoch") === `${left + 1}`);
@@ -37,7 +37,7 @@ async function away(t, prefix, late = () => false) {
     return { status: response.status, body };
   });
   t.after(front.close);
-  const client = await Client.create({ registryKey: cluster.registryKey, front: front.url });
+  const client = await Client.create({ registryKey: cluster.registryKey, front: front.url, ...options });
   await client.root({ minEpoch: loaded });
   const watcher = await client.watch({ prefix, epoch: left });
   const catchUp = async () => assert.deepEqual((await watcher.next()).changes.map((c) => ({ key: text(c.key), value: text(c.value) })), NEW[prefix]);
@@ -68,4 +68,17 @@ test("a watcher that runs out of the window one way takes the other", async (t) 
   late = undefined;
   await unlucky.catchUp();
   assert.ok(unlucky.cost.keys.size < 2000, `it asked for ${unlucky.cost.keys.size} keys`);
+});
+
+test("a slow link is found out once, and not at each step", async (t) => {
+  const { catchUp } = await away(t, "small/", undefined, { timeoutMs: 2000 });
+  const [{ fetch }, stalledAt] = [globalThis, new Set()];
+  t.mock.method(globalThis, "fetch", async (target, init) => {
+    const query = new URL(target).searchParams;
+    if (Number(query.get("limit")) <= 125) return fetch(target, init);
+    stalledAt.add(query.get("start_hex"));
+    return new Response(new ReadableStream({ start: (body) => init.signal.addEventListener("abort", () => body.error(init.signal.reason)) }));
+  });
+  await catchUp();
+  assert.equal(stalledAt.size, 1);
 });
