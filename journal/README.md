@@ -24,7 +24,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
-- [After a short outage, a TypeScript client's reads of large values wait for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
 
 ### Broken promise
 
@@ -34,6 +33,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
+- [After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
 - [The Node.js publisher spends a write's patience on the lookup of a dead primary's name](bugs/ts-write-waits-for-a-dead-primarys-name.md)
 - [After many splits the upgrade from v0.1.0 needs several times the store's size free](bugs/upgrade-after-splits-needs-more-room.md)
 
@@ -241,6 +241,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
 - [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
+- [After a short outage, a TypeScript client's reads of large values waited for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
 - [One node that stalled on a consistency proof blocked all of a TypeScript client's reads](bugs/ts-one-stalling-node-blocks-all-reads.md)
 - [A node that answered a write with status 101 hung the Node.js publisher's call for good](bugs/ts-publisher-hangs-on-an-upgrade.md)
@@ -427,7 +428,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Two processes could be given one address, spelt in two ways](bugs/taken-address-in-another-case.md)
 - [An unsigned log size held a witnessed TypeScript read for 30 s](bugs/ts-false-size-stalls-witnessed-read.md)
 - [One TypeScript client's calls of `get` for large values overloaded an idle cluster, and failed](bugs/ts-gets-overload-an-idle-cluster.md)
-- [After one failed read, a TypeScript client's calls of `get` for large values overloaded an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
 - [Large values for several nodes all time out together on a slow uplink, and end `unknown`](bugs/ts-large-values-share-a-slow-uplink.md)
 - [In Node.js 20, the TypeScript client never saw a `not_held` reply to a POST](bugs/ts-post-loses-referrals.md)
 - [Over a slow uplink, the Node.js publisher stores nothing of a large call, and ends it all as `unknown`](bugs/ts-publisher-fails-on-slow-uplink.md)

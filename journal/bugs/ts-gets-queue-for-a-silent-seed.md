@@ -1,5 +1,5 @@
-# After a short outage, a TypeScript client's reads of large values wait for a silent seed a few at a time
-State: open
+# After a short outage, a TypeScript client's reads of large values waited for a silent seed a few at a time
+State: fixed
 Kind: hang
 Found by: an independent tester of the TypeScript client
 
@@ -11,4 +11,10 @@ Each read then succeeds at the next seed, so `Turns` (`js/src/turns.ts`) never l
 
 It is not lifted for other errors than `NoReplyError` either. With an only seed whose machine was off, each connection failed after 3 s with `EHOSTUNREACH`. 100 reads took 77 s to fail, where they once took 6 s.
 
-**Test.** A script, among the known issues. In the control no read falls into the outage, and the 40 take 13 s.
+**Fix.** The bound on reads aside is undone.
+
+**Options.** Picking the node after the wait would not help the only seed. And with any bound, reads for a silent node need two timeouts to fail, where one did.
+
+**Cost.** [The overload](ts-gets-step-aside-past-their-bound.md) is open again.
+
+**Test.** "reads of large values wait for a silent seed together" in `js/test/cluster.test.js`.

@@ -1,5 +1,5 @@
-# After one failed read, a TypeScript client's calls of `get` for large values overloaded an idle node again
-State: fixed
+# After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again
+State: open
 Kind: broken promise
 Found by: an independent tester of the clients and connectors
 
@@ -9,9 +9,7 @@ The nodes had 512 MiB. [The manual](../../docs/browser-client.md) says that one 
 **Cause.** `Turns` (`js/src/turns.ts`) [bounds reads by their size](ts-gets-overload-an-idle-cluster.md) only in its main line. The seed counts as away until it answers, so each read steps aside at once, where 384 may be under way
 whatever their size. `weigh` counts an excess only in the main line too, so those that fail are not run again.
 
-**Fix.** The bound holds for each line, and an excess is counted over both. Reads now wait longer aside, so `Nodes.ask` does not count that wait against a call's rounds, or its patience for witnesses.
-Once a read aside gets no reply, that line's bound is lifted until the next proof comes. Otherwise reads for a silent node would run out of time four at once.
+**Attempts that failed.** With the bound on both lines, and an excess counted over both, all 300 passed. But reads then [waited for a silent seed four at a time](ts-gets-queue-for-a-silent-seed.md), so that was undone.
+Counting the excess over both lines, without the bound, left 182 of 300 failing. A bound needs each read to pick its node after its wait, and must give way to every kind of slow failure.
 
-**Cost.** While values are large, reads for a silent node may take twice as long to fail.
-
-**Test.** "reads of large values from a seed that was away" in `js/test/cluster.test.js`. The tester's script and its control pass.
+**Test.** A script, among the known issues. In the control nothing is read during the restart, and all pass. With nodes of 256 MiB, one read of the control was refused as `overloaded`.

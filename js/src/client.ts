@@ -178,11 +178,11 @@ export class Client {
     options = parseOptions(options, READ_OPTIONS);
     const bytes = keyOf(key);
     const when = this.when(options);
-    const attempt = async (node: Connection) => {
+    return this.turns.run(options.signal, (stepAside) => this.nodes.ask(options.signal, async (node) => {
+      if (this.nodes.isAway(node.url)) await stepAside();
       const { root, proof } = await this.fetchProof(node, "key", { key_hex: toHex(bytes) }, when);
       return { ...this.verifier.checkKey(root.header.root, bytes, proof), ...proven(root, { question: bytes, proofs: [proof] }) };
-    };
-    return this.turns.run(options.signal, (stepAside) => this.nodes.ask(options.signal, attempt, [], stepAside));
+    }));
   }
 
   /** Proves the record or the absence of each of keys, at one epoch. It proves all of them or fails. */

@@ -79,24 +79,17 @@ export class Nodes {
   /**
    * Runs attempt, which must verify what it fetches, on one node after another until it succeeds. After the refusals
    * in slowerWay the caller gets its proof by other questions, so then a node that is away is not waited for again.
-   * Before such a node is asked, beforeAway may hold the call back, at no cost to its time.
    */
-  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = [], beforeAway?: () => Promise<void>): Promise<T> {
-    let beganAt = performance.now();
-    const connect: Connect = (url, front) => this.connector(signal, beganAt)(url, front);
+  async ask<T>(signal: AbortSignal | undefined, attempt: (node: Connection) => Promise<T>, slowerWay: readonly string[] = []): Promise<T> {
+    const beganAt = performance.now();
+    const connect = this.connector(signal, beganAt);
     for (let round = 0; ; round++) {
       const [failures, spent]: [Failure[], string[]] = [[], []];
       const needless = (url: string) => {
         const codes = failures.flatMap(({ error }) => (error instanceof RefusedError ? error.code : []));
         return this.away.has(url) && codes.length > 0 && codes.every((code) => slowerWay.includes(code));
       };
-      for await (let node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent, needless)) {
-        if (beforeAway && this.isAway(node.url)) {
-          const heldAt = performance.now();
-          await beforeAway();
-          beganAt += performance.now() - heldAt;
-          node = connect(node.url);
-        }
+      for await (const node of this.options.front ? this.throughFront(connect) : this.direct(connect, failures, spent, needless)) {
         try {
           const result = await attempt(node);
           // A seed that refuses, or names nodes that stall, would otherwise have the first turn in every call.
@@ -172,7 +165,7 @@ export class Nodes {
   }
 
   /** Reports whether a node gave no reply when it was last asked. A front's silence may be that of one shard. */
-  private isAway(url: string): boolean {
+  isAway(url: string): boolean {
     return !this.options.front && this.away.has(url);
   }
 

@@ -41,15 +41,13 @@ export class Turns {
         await aside.enter(signal);
         line = aside;
       };
-      const [beganAt, cuts, excesses, number, beside] = [performance.now(), this.cuts, this.excesses, ++this.begun, this.underWay - 1];
+      const [beganAt, cuts, excesses, number, beside] = [performance.now(), this.cuts, this.excesses, ++this.begun, main.underWay + aside.underWay - 1];
       try {
         const result = await read(stepAside);
         if (performance.now() - beganAt < QUICK_MS) main.width = Math.min(main.width + 1, MOST_AT_ONCE);
         this.weigh(result.proofBytes);
         return result;
       } catch (error) {
-        // Silent nodes send nothing, and their reads would run out of time a few at once.
-        if (line === aside && unanswered(error)) aside.fit = Infinity;
         // Sizes are known only once a crowd has begun.
         if (!excused && this.excesses > excesses && error instanceof NoAnswerError && !choked(error)) {
           excused = true;
@@ -59,20 +57,16 @@ export class Turns {
         if (!choked(error) && this.cuts > cuts && unanswered(error)) continue;
         if (!choked(error) || (beside === 0 && this.begun === number)) throw error;
         this.cuts++;
-        main.width = Math.max(1, Math.floor(Math.min(main.width, this.underWay) / CUTS));
+        main.width = Math.max(1, Math.floor(Math.min(main.width, main.underWay + aside.underWay) / CUTS));
       } finally {
         line?.leave();
       }
     }
   }
 
-  private get underWay(): number {
-    return this.main.underWay + this.aside.underWay;
-  }
-
   private weigh(proofBytes: number): void {
     this.usualBytes += (proofBytes - this.usualBytes) / SIZES_RECALLED;
-    this.main.fit = this.aside.fit = Math.max(FEWEST_AT_ONCE, Math.floor(MOST_BYTES / this.usualBytes));
-    if (this.underWay > this.main.fit) this.excesses++;
+    this.main.fit = Math.max(FEWEST_AT_ONCE, Math.floor(MOST_BYTES / this.usualBytes));
+    if (this.main.underWay > this.main.fit) this.excesses++;
   }
 }

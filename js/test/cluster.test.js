@@ -203,7 +203,7 @@ test("a crowd of reads of large values thins out until a node takes it", async (
   assert.ok(answers.every((answer) => text(answer.value) === value));
 });
 
-test("reads of large values from a seed that was away", async (t) => {
+test("reads of large values wait for a silent seed together", async (t) => {
   let treat, last;
   const seed = await serve(async (url, request) => {
     url.searchParams.delete("local");
@@ -216,29 +216,14 @@ test("reads of large values from a seed that was away", async (t) => {
   t.after(() => cluster.command(["delete", "large"]));
   const client = await connect({ nodes: [seed.url], timeoutMs: 4000 });
   const get = () => client.get("large", { epoch });
-  const lose = () => ((treat = (request) => void request.socket.destroy()), assert.rejects(get(), NoAnswerError));
   for (let i = 0; i < 16; i++) await get();
 
-  await t.test("go a few at once, and lose no rounds by waiting", async () => {
-    await lose();
-    let [requests, underWay, most] = [0, 0, 0];
-    treat = async () => {
-      if (++requests === 40) return { status: 429, body: { error: "overloaded", message: "" } };
-      most = Math.max(most, ++underWay);
-      await sleep(500);
-      underWay--;
-    };
-    await Promise.all(Array.from({ length: 40 }, get));
-    assert.ok(most <= 4, `${most} were under way`);
-  });
-
-  await t.test("run out of time together if it stays silent", async () => {
-    await lose();
-    let [requests, ended, most] = [0, 0, 0];
-    treat = () => new Promise(() => (most = Math.max(most, ++requests - ended)));
-    await Promise.all(Array.from({ length: 16 }, () => assert.rejects(get(), NoAnswerError).then(() => ended++)));
-    assert.ok(most > 4, `${most} were under way`);
-  });
+  treat = (request) => void request.socket.destroy();
+  await assert.rejects(get(), NoAnswerError);
+  let [requests, ended, most] = [0, 0, 0];
+  treat = () => new Promise(() => (most = Math.max(most, ++requests - ended)));
+  await Promise.all(Array.from({ length: 16 }, () => assert.rejects(get(), NoAnswerError).then(() => ended++)));
+  assert.equal(most, 16);
 });
 
 test("reads that wait for a node that is away hold up no others", async (t) => {
