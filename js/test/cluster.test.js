@@ -246,14 +246,14 @@ test("reads that wait for a node that is away hold up no others", async (t) => {
 });
 
 test("reads that run out of time behind a referral are not run again", async (t) => {
-  const seed = await serve((url) => {
-    return url.searchParams.get("key_hex") === "00" ? sleep(1100, { status: 421, body: { error: "not_held", message: "" } }) : new Promise(() => {});
+  const client = await connect({ nodes: [cluster.urls[0]], timeoutMs: 1000 });
+  const { mock } = t.mock.method(globalThis, "fetch", async (url, { signal }) => {
+    if (url.searchParams.get("key_hex") === "00") return sleep(600, Response.json({ error: "not_held", message: "" }, { status: 421 }));
+    await once(signal, "abort");
+    throw signal.reason;
   });
-  t.after(seed.close);
-  const client = await connect({ nodes: [seed.url], timeoutMs: 2000 });
-  const sent = t.mock.method(globalThis, "fetch").mock;
   await Promise.all([0, 1].map((byte) => assert.rejects(client.get(Uint8Array.of(byte)), NoAnswerError)));
-  assert.equal(sent.callCount(), 2);
+  assert.equal(mock.callCount(), 2);
 });
 
 test("an option that would be ignored is refused", async () => {
