@@ -44,6 +44,9 @@ export interface Verdict {
 /** Reports whether a verdict speaks for the request id, and so for every attempt. */
 export const decides = (v: Verdict) => v.outcome === "sealed" || v.outcome === "superseded" || (v.outcome === "refused" && v.reason === "condition_failed");
 
+/** Reports whether an attempt ended since the primary's name did not resolve. */
+export const lookupFailed = (v: Verdict) => v.reason === "unreachable" && v.detail?.startsWith("getaddrinfo ") === true;
+
 /** The shard map, which nobody vouches for. A wrong one only sends a write to a node that refuses it. */
 export class Routes {
   readonly fetchedAt = performance.now();

@@ -15,7 +15,7 @@ import { Epochs } from "./epochs.js";
 import { Client, NoAnswerError, RefusedError, StaleRootError, VerificationError } from "./index.js";
 import { type Ending, type Item, Lanes } from "./lanes.js";
 import { type Kinds, parseList, parseOptions } from "./options.js";
-import { decides, newAgent, Routes, type Verdict } from "./primaries.js";
+import { decides, lookupFailed, newAgent, Routes, type Verdict } from "./primaries.js";
 import { MAX_GROUP_WRITES, SHORT_BYTES, Signer, type Signed, type Statement } from "./signing.js";
 
 const DEFAULT_PATIENCE_MS = 10_000;
@@ -74,6 +74,8 @@ interface Pending {
   wasSigned: boolean;
   /** How long it has only waited for its turn. That is no failure, and uses none of its patience. */
   excusedMs: number;
+  /** Its longest attempt that ended in a failed lookup. That one is excused, or a dead primary's name would leave no time for the successor. */
+  lookupMs: number;
   last: Verdict;
 }
 
@@ -91,7 +93,7 @@ function pendingOf(write: Write): Pending {
   const id = retryOf === undefined ? concat([uint(8, 0), randomBytes(SHORT_BYTES)]) : fromHex(retryOf);
   const condition = ifAbsent ? "absent" : ifValueHash && toBytes(ifValueHash);
   const statement: Statement = { epoch: Number(toBigInt(id.subarray(0, 8))), nonce: id.subarray(8), key, value, condition };
-  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, excusedMs: 0, last: { outcome: "refused" } };
+  return { statement, inDoubt: retryOf !== undefined, left: retryOf !== undefined, wasSigned: false, excusedMs: 0, lookupMs: 0, last: { outcome: "refused" } };
 }
 
 /** Gives a write that has never left a newer id. */
@@ -214,8 +216,9 @@ export class Publisher {
       const waited = performance.now() - started;
       for (const p of some) {
         p.excusedMs = Math.min(p.excusedMs, waited);
-        const { last, inDoubt, excusedMs } = p;
-        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && waited - excusedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
+        const { last, inDoubt } = p;
+        const usedMs = Math.max(0, waited - p.excusedMs - p.lookupMs);
+        const again = !decides(last) && last.reason !== "forbidden" && last.reason !== "bad_input" && usedMs < this.patienceMs * (inDoubt ? DOUBT_PATIENCE : 1);
         if (again) due.push(p);
         else open--;
       }
@@ -258,12 +261,14 @@ export class Publisher {
       }
       ended(some);
     };
+    const sentAt = performance.now();
     const hear = async (endings: Ending[]) => {
       await this.epochs.confirm(Math.max(0, ...endings.map(({ verdict }) => (decides(verdict) ? (verdict.epoch ?? 0) : 0))));
       end(endings.map(({ write, verdict, excusedMs }) => {
         const p = writes[write.index] as Pending;
         record(p, verdict, this.epochs.signed);
         p.excusedMs += excusedMs;
+        if (lookupFailed(verdict)) p.lookupMs = Math.max(p.lookupMs, performance.now() - sentAt);
         return p;
       }));
     };

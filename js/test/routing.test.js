@@ -201,6 +201,19 @@ test("a lookup may take longer than a handshake, and connections share it", asyn
   assert.deepEqual([results.map((r) => r.outcome), slow.mock.callCount()], [["sealed", "sealed"], 1]);
 });
 
+test("a lookup that fails after the patience has run out leaves a write one more attempt", async (t) => {
+  const patienceMs = 2000;
+  const log = new TestLog().seal(2);
+  const successor = await servePrimary(t, () => seal(log));
+  const seeds = [await serveSeed(t, () => log, "https://dead.test:1"), await serveSeed(t, () => log, successor.url)];
+  const silent = t.mock.method(dns, "lookup", (host, _, done) => setTimeout(done, patienceMs + 100, new Error(`getaddrinfo EAI_AGAIN ${host}`)));
+  for (const [known, outcome, lookups] of [[seeds, "sealed", 1], [seeds.slice(0, 1), "refused", 2]]) {
+    silent.mock.resetCalls();
+    const publisher = await publisherOf(t, configOf(log, known), { patienceMs });
+    assert.deepEqual([(await publisher.put("k", "v")).outcome, silent.mock.callCount()], [outcome, lookups]);
+  }
+});
+
 test("a write is not dated by a seed that is cut off, and keeps its id once it has left", async (t) => {
   const log = new TestLog().seal(2, Date.now() - 150_000);
   const cutOff = log.fork();

@@ -1,0 +1,14 @@
+# In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds
+State: open
+Kind: broken promise
+Found by: an independent tester of the dialling
+
+**How it shows.** The second of three machines died, and lookups of its name got no answer. Other names resolved at once.
+A `put` to a shard whose primary it had been was refused as `unreachable` after 34 s, in three runs of three. The package of ee7c81b refused it after 18 s.
+[The manual](../../docs/faults.md) says that a dead node's shards get new primaries, and clients resend.
+
+**Cause.** Node.js runs two lookups at once by default, and cannot cancel one. Maps and roots are read with `fetch`, which makes a lookup for each new connection.
+Two for the dead name hold up those of the other seeds. With `UV_THREADPOOL_SIZE=64` the write was sealed in 21 s.
+Reads would have to share lookups, as writes do, but `fetch` takes no lookup function. No fix has been tried.
+
+**Test.** A script, among the known issues. In the control the dead machine's name resolves.
