@@ -8,12 +8,13 @@ and 2 s later the sealers were started. The writes to its shards were answered `
 The node gave a `root_age_seconds` of 0 where the others gave 45, and `SealingStopped` goes by the least.
 
 With a pause of 4 s the writes began 3 s after the expiry, and with one of 45 s, 44 s after it. Past 5 s it shows only if the node reads its socket before the connection's deadline fires.
+It showed in 4 runs of 4 with the short pause, 2 of 9 with the longer, and none of 3 with one of 640 s.
 The writes must come within 8 s of the pause's end, and the node must keep its primaries. With sealers that were paused, and not killed, they ended as `not_primary`.
 
 **Cause.** `Publish` (`node/reads/publish.go`) takes a notice's `Age` as of now, though the notice may have waited in a socket. So `RegistryTime`, which had counted through the pause, steps back by its length,
 and the handshake and `publishers.check` pass. The notice also renews `noticeAt`, so the node does not refuse with `no_quorum`. `Standing` goes by the newest root, which is from before the expiry.
 
-The same follows if the sealer that is left has its clock set back during the outage, and then sends the notice that the node had missed.
+The same follows if the sealer that is left has [its clock set back](sealers-clock-step-refuses-credentials.md) during the outage, and then sends the notice that the node had missed.
 
 **A design, not built.** Let no notice move `RegistryTime` back by more than clocks drift, unless the roots' own time has stepped back.
 
