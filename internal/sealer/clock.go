@@ -63,6 +63,8 @@ type clocks struct {
 	jury       jury
 	datedAt    time.Duration // when the time was last known, or was last said not to be
 
+	uptimeStart time.Time // the agreed time when Env.Uptime was zero, as of when it was last known
+
 	clockError     time.Duration
 	clockWarningAt time.Duration
 }
@@ -74,6 +76,9 @@ func (s *Sealer) checkIn() {
 		return
 	}
 	agreed, known := s.timeOfDay()
+	if known {
+		s.uptimeStart = agreed.Add(-s.env.Uptime())
+	}
 	s.checkInAt = now + checkInInterval
 	for _, p := range s.others {
 		s.env.Send(p, &wire.CheckInRequest{Asked: now})
@@ -138,7 +143,7 @@ func (s *Sealer) takeCheckIn(from wire.Peer, m *wire.CheckIn) {
 // one is right. If those are far apart, the sealers' timers choose among them, or else the nodes.
 func (s *Sealer) timeOfDay() (time.Time, bool) {
 	now, own := s.env.Now(), s.env.Wall().UnixMilli()
-	walls := s.candidates(own, func(c *wire.CheckIn) int64 { return c.UnixMilli })
+	walls := s.walls(own)
 	if len(walls) == 0 {
 		return time.Time{}, false
 	}
@@ -156,6 +161,29 @@ func (s *Sealer) timeOfDay() (time.Time, bool) {
 	}
 	best, ok := s.jury.choose(now, walls, best)
 	return time.UnixMilli(best), ok
+}
+
+// estimateTime returns the time of day even while that is in doubt. It counts on from when the time was last
+// known, so no step of one clock moves it. But it is never later than most clocks say, since they may have been set back.
+func (s *Sealer) estimateTime() time.Time {
+	own := s.env.Wall().UnixMilli()
+	walls := s.walls(own)
+	if s.uptimeStart.IsZero() {
+		if len(walls) > 0 {
+			own = nearest(walls, own)
+		}
+		return time.UnixMilli(own)
+	}
+	counted := s.uptimeStart.Add(s.env.Uptime()).UnixMilli()
+	if len(walls) > 0 {
+		counted = min(counted, slices.Max(walls))
+	}
+	return time.UnixMilli(counted)
+}
+
+// walls returns the candidates among the sealers' times of day.
+func (s *Sealer) walls(own int64) []int64 {
+	return s.candidates(own, func(c *wire.CheckIn) int64 { return c.UnixMilli })
 }
 
 // candidates returns, in order, the readings of one kind between which the truth lies if most

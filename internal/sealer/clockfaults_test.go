@@ -127,3 +127,46 @@ func TestAClockJumpsWhileASealerAndMostNodesAreDown(t *testing.T) {
 		w.datesTruly()
 	}
 }
+
+func TestNoStepOfAClockChangesTheAgeInNotices(t *testing.T) {
+	t.Parallel()
+	tellsTruly := func(w *world) {
+		w.Helper()
+		for _, n := range w.nodes {
+			if n.toldAhead.Abs() > time.Second {
+				w.Fatalf("by its notice of epoch %d, %v is %v from the true time", n.epoch, n.id, n.toldAhead)
+			}
+		}
+	}
+	for _, skew := range []time.Duration{day, -day} {
+		t.Run(fmt.Sprint("one steps by ", skew), func(t *testing.T) {
+			w := running(t, 3)
+			w.rightClocks()
+			for _, p := range w.sealers {
+				for _, to := range []time.Duration{skew, 0} {
+					w.seals(1)
+					w.run(interval - 60*time.Millisecond)
+					p.Skew = to
+					w.run(interval / 2)
+					tellsTruly(w)
+				}
+			}
+		})
+	}
+	t.Run("all are set back", func(t *testing.T) {
+		w := running(t, 3)
+		for before := 100 * time.Millisecond; before < time.Second; before += 100 * time.Millisecond {
+			for _, p := range w.sealers {
+				p.Skew = day
+			}
+			w.seals(3)
+			w.run(interval - before)
+			w.wrongClocks(0)
+			for w.seals(1); w.sawRoot(w.newestRoot).Time.Sub(w.TrueTime()) > time.Hour; {
+				w.seals(1)
+			}
+			w.run(interval / 4)
+			tellsTruly(w)
+		}
+	})
+}

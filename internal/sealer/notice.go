@@ -197,7 +197,7 @@ func (s *Sealer) notify() {
 		})
 	}, func() {
 		s.notifying = false
-		age := s.env.Wall().Sub(time.UnixMilli(e.state.UnixMilli)) - s.clockError
+		age := s.estimateTime().Sub(time.UnixMilli(e.state.UnixMilli))
 		tellers := 0
 		for i, n := range nodes {
 			if len(e.state.Absences) > 0 && tellers < keptTellers && e.state.Absence(n.ID) == nil {

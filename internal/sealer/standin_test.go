@@ -147,6 +147,8 @@ type standIn struct {
 	spoke      bool
 	shards     []wire.ShardState
 	registered uint64 // the newest epoch that anyone had seen when this boot began
+
+	toldAhead time.Duration // of the true time, by the last notice
 }
 
 func (n *standIn) start() {
@@ -253,6 +255,7 @@ func (n *standIn) receive(from wire.Peer, m wire.Message) {
 			n.Fatalf("%v began after epoch %d, and was told of epoch %d (R11)", n.id, n.registered, m.Epoch)
 		}
 		n.checkShards(m.SignedRoot, m.Shards)
+		n.toldAhead = n.sawRoot(m.SignedRoot).Time.Add(m.Age).Sub(n.TrueTime())
 		if !n.greeted {
 			n.home = from.Number() - 1
 		}
