@@ -1,5 +1,5 @@
 # A node that was paused while sealing stopped takes writes of an expired credential, and they are sealed
-State: open
+State: fixed
 Kind: security
 Found by: an independent tester of the registry's time
 
@@ -16,6 +16,12 @@ and the handshake and `publishers.check` pass. The notice also renews `noticeAt`
 
 The same follows if the sealer that is left has [its clock set back](sealers-clock-step-refuses-credentials.md) during the outage, and then sends the notice that the node had missed.
 
-**A design, not built.** Let no notice move `RegistryTime` back by more than clocks drift, unless the roots' own time has stepped back.
+**Fix.** A delay can only make a notice's estimate of the time too early, so a node goes by the highest of the recent ones (`node/reads/clock.go`). An estimate counts for three to six epochs
+in which notices keep coming. A pause counts as one epoch, and a backlog that is read at once as none. A root that is dated before the last drops all earlier estimates.
 
-**Test.** The tester's script, among the known issues. In the control the node is paused just after the root.
+**Not done.** The first notice after a node's start, or after roots have stepped back, has none to be compared with. If just that one is late, the node's time is early until the next.
+A late notice still renews `noticeAt`, so the node takes valid writes for 8 s more before it says `no_quorum`.
+
+**Test.** `TestRegistryTimeFollowsNoticesButNotTheirDelays`. The tester's script showed the bug before the fix, and passes after it, as does its control.
+
+**Cost.** An estimate that is too high now lasts about six epochs, where it lasted one. So does a setting back of most sealers' clocks by less than the time between two roots, which a node cannot tell from a delay.

@@ -1,5 +1,5 @@
 # When one sealer's clock jumps forward just before a root, its nodes refuse valid credentials as `forbidden` until the next
-State: open
+State: fixed
 Kind: broken promise
 Found by: an independent tester of the registry's time
 
@@ -11,6 +11,11 @@ Found by: an independent tester of the registry's time
 and not at all while most sealers are down. So any step since then goes into the age, and from there into the node's `RegistryTime`.
 A step back during an outage makes an old root look new, and [admits an expired credential](late-notice-admits-expired-credential.md).
 
-**A design, not built.** Count on from the last agreed time by the sealer's uptime.
+**Fix.** `estimateTime` (`sealer/clock.go`) counts on from the last agreed time by the machine's uptime. That alone gave an age of a day just after all clocks were set back by a day,
+so the estimate is also never later than most clocks say. A sealer that has known no agreed time since its start takes the candidate for the median that is nearest to its own clock.
 
-**Test.** The tester's script, among the known issues. It shifts the time of one process, and not the machine's. In the control the step is an hour.
+**Not done.** If such a sealer has no readings from a majority either, it goes by its own clock, as before.
+
+**Test.** `TestNoStepOfAClockChangesTheAgeInNotices`. The tester's script, which shifts the time of one process, showed the bug before the fix, and passes after it, as does its control.
+
+**Cost.** A reading of the uptime for each check-in and each batch of notices.

@@ -59,7 +59,12 @@ func (s *Service) Publish(n *wire.Notice, versions []*store.Version) error {
 	s.openings.age()
 	s.pages.age()
 
-	v.published, v.sealedAt = s.cfg.Now(), s.cfg.Uptime()-max(0, n.Age)
+	// A root that is dated before the last shows that the earlier estimates were wrong.
+	if !old.empty() && !root.Time.Before(old.latest().root.Time) {
+		v.clock = old.clock
+	}
+	v.clock = v.clock.hear(root.Time.Add(max(0, n.Age)), s.cfg.Uptime(), s.cfg.Settings.EpochInterval)
+	v.published = s.cfg.Now()
 	s.view.Store(v)
 	s.Heard(n.Epoch)
 	close(old.replaced)

@@ -144,13 +144,13 @@ func (s *Service) Newest() Newest {
 }
 
 // RegistryTime returns the time of day by the sealers' clocks, or zero before the first epoch is published.
-// It counts on from the newest root by this machine's uptime, so a suspension counts, and a step of its clock does not.
+// It counts on from recent notices by this machine's uptime, so a suspension counts, and a step of its clock does not.
 func (s *Service) RegistryTime() time.Time {
 	v := s.view.Load()
 	if v.empty() {
 		return time.Time{}
 	}
-	return v.latest().root.Time.Add(s.cfg.Uptime() - v.sealedAt)
+	return v.clock.at(s.cfg.Uptime())
 }
 
 // OnNewMap has f called whenever the map's version may have risen. It must not block.

@@ -17,7 +17,7 @@ type view struct {
 	epoch       uint64
 	windowStart uint64
 	published   time.Time
-	sealedAt    time.Duration // the Config.Uptime at which the newest root was sealed
+	clock       clock
 	replaced    chan struct{} // closed when the next epoch's view is in place
 	mapVersion  uint64
 	pins        []uint64

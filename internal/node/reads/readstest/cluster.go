@@ -48,6 +48,8 @@ type Cluster struct {
 	SealersDown atomic.Bool
 	// SealersBusy makes them refuse it as one too many.
 	SealersBusy atomic.Bool
+	// RootTime, if set, dates the roots in place of the machine's clock.
+	RootTime time.Time
 	// Tamper, if set, changes each Notice on its way.
 	Tamper func(*wire.Notice)
 	// TamperReply, if set, returns what a node gets in place of a sealer's answer.

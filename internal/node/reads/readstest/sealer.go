@@ -1,6 +1,7 @@
 package readstest
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ func (c *Cluster) record(changed []wire.ShardState, reports []commitment.Report)
 		numbers[i] = uint32(i)
 	}
 	point := c.top.Root()
-	header := verify.Header{Epoch: uint64(len(c.epochs)), Root: point.Bytes(), Time: time.Now().Truncate(time.Millisecond)}
+	header := verify.Header{Epoch: uint64(len(c.epochs)), Root: point.Bytes(), Time: cmp.Or(c.RootTime, time.Now()).Truncate(time.Millisecond)}
 	e := sealedEpoch{header: header}
 	for i, opening := range c.top.Open(numbers) {
 		e.shards = append(e.shards, wire.SealedShard{ShardState: c.shards[i], TopA: opening.A, TopB: opening.B})
