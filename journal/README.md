@@ -48,7 +48,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (399)
+## Bugs: fixed (400)
 
 ### Lost data
 
@@ -337,6 +337,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A spare number whose slice of the opening key is lost keeps a full shard from ever splitting](bugs/lost-spare-slice-stops-splits.md)
 - [Two rivals who published the same release could both exit with 7, and publish nothing](bugs/manifest-rivals-both-lose.md)
 - [`get --keys-from` with `--node` overloads a small idle node by itself, and fails](bugs/many-keys-overload-an-idle-node.md)
+- [A second of failed reads on every replica lost the request ids of the last cut](bugs/mended-step-loses-ids.md)
 - [Reads of one shard put its mirrors on nodes without room, whose own shards then refused puts](bugs/mirrors-fill-disks.md)
 - [A misplaced block inside a WAL segment keeps a node from starting, or is replayed as its own](bugs/misplaced-block-in-the-wal.md)
 - [A misplaced block at the head of a file keeps a process from starting](bugs/misplaced-block-stops-the-start.md)

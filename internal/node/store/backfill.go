@@ -231,7 +231,7 @@ func (s *Store) insertStep(h *history, st stepRef, r *storedStep) {
 	st.adjacent = i > 0 && st.link == Applied && r.previousSeq == h.steps[i-1].seq
 	st.bypassed = i < len(h.steps) && h.steps[i].bypassed
 	if s.account(&st, 1); found {
-		s.release(&h.steps[i])
+		s.replace(h, h.steps[i], st.link)
 		h.steps[i] = st
 		h.cutTrail(&s.cache.history, len(h.trail)) // It knows where the old record had its digests.
 	} else {

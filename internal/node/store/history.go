@@ -29,6 +29,9 @@ type history struct {
 	holds []hold
 	// notesFrom, unless zero, is the epoch from which steps stay for their notes, outside the window too.
 	notesFrom uint64
+	// replaced are steps that a repair wrote anew, and that stay for notes which it may have failed to read.
+	// They are never moved: a start takes the later of two records for the step.
+	replaced []stepRef
 	// savedSeq is the last batch whose rows a Commit has stored, even if its step then found no room.
 	savedSeq uint64
 	// unstored are the later steps that a Commit has failed to store, oldest first.
@@ -85,7 +88,7 @@ type hold struct {
 // addStep records a step, which is the shard's newest or replaces that. The caller holds mu.
 func (s *Store) addStep(h *history, st stepRef, previousSeq uint64, lo, hi []byte) {
 	if n := len(h.steps) - 1; n >= 0 && h.steps[n].seq == st.seq {
-		s.release(&h.steps[n])
+		s.replace(h, h.steps[n], st.link)
 		h.steps = h.steps[:n]
 	}
 	n := len(h.steps)
@@ -110,6 +113,15 @@ func (s *Store) account(st *stepRef, sign int) {
 func (s *Store) release(st *stepRef) {
 	s.account(st, -1)
 	s.cleanThrough = s.steps.Last().Segment()
+}
+
+// replace takes a step that gives way to one of the same batch. The caller holds mu.
+func (s *Store) replace(h *history, old stepRef, by Link) {
+	if by == Rebuilt || by == exposed {
+		h.replaced = append(h.replaced, old)
+	} else {
+		s.release(&old) // Its link was read and taken over, and so was its note.
+	}
 }
 
 // eraOf returns the index of the era that a step lies in.

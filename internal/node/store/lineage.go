@@ -27,14 +27,22 @@ func (s *Store) OwnNotesOf(lo []byte, firstEpoch, lastEpoch uint64) [][]byte {
 }
 
 func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) (notes [][]byte) {
+	holders := map[uint32][]stepRef{} // with their replaced steps
 	s.mu.RLock()
-	holders := maps.Clone(s.shards)
-	maps.DeleteFunc(holders, func(_ uint32, h *history) bool { return len(h.steps) == 0 || !holds(h.ranges[0]) })
+	for shard, h := range s.shards {
+		if len(h.steps) > 0 && holds(h.ranges[0]) {
+			holders[shard] = slices.Clone(h.replaced)
+		}
+	}
 	s.mu.RUnlock()
-	for _, shard := range slices.Sorted(maps.Keys(holders)) {
+	read := func(shard uint32, among func(*history) []stepRef) {
 		_ = s.readSteps(shard, func(h *history) (chosen []stepRef) {
-			first, _ := slices.BinarySearchFunc(h.steps, firstEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
-			for _, st := range h.steps[first:] {
+			if len(h.steps) == 0 {
+				return nil // It was dropped meanwhile.
+			}
+			steps := among(h)
+			first, _ := slices.BinarySearchFunc(steps, firstEpoch, func(st stepRef, epoch uint64) int { return cmp.Compare(st.epoch, epoch) })
+			for _, st := range steps[first:] {
 				if (st.epoch <= lastEpoch || st.link == Rebuilt) && holds(h.ranges[h.eraOf(st.seq-min(st.seq, 1))]) {
 					chosen = append(chosen, st)
 				}
@@ -48,6 +56,13 @@ func (s *Store) storedNotes(holds func(era) bool, firstEpoch, lastEpoch uint64) 
 			}
 			return nil
 		})
+	}
+	for _, shard := range slices.Sorted(maps.Keys(holders)) {
+		read(shard, func(h *history) []stepRef { return h.steps })
+		// Each is read alone, since one that is unreadable for good fails all that are read with it.
+		for _, st := range holders[shard] {
+			read(shard, func(*history) []stepRef { return []stepRef{st} })
+		}
 	}
 	return notes
 }

@@ -117,7 +117,7 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	for i := floor - 1; i >= 0; i-- {
 		st := h.steps[i]
 		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
-		if st.pruned && h.steps[first].startsChain() && (h.notesFrom == 0 || st.epoch < h.notesFrom) {
+		if st.pruned && h.steps[first].startsChain() && !h.keepsNote(st) {
 			s.release(&st)
 			h.steps[first].adjacent = false
 			continue
@@ -127,7 +127,16 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	}
 	h.steps = slices.Delete(h.steps, 0, first)
 	h.ranges = h.ranges[h.eraOf(h.steps[0].seq):]
+	h.replaced = slices.DeleteFunc(h.replaced, func(st stepRef) bool {
+		if h.keepsNote(st) {
+			return false
+		}
+		s.release(&st)
+		return true
+	})
 }
+
+func (h *history) keepsNote(st stepRef) bool { return h.notesFrom != 0 && st.epoch >= h.notesFrom }
 
 // Drop deletes a shard. It works on a full disk too, but a restart may then find a part
 // of the shard again, as a damaged one.
@@ -138,8 +147,8 @@ func (s *Store) Drop(shard uint32) error {
 	s.withHistory(shard, func(h *history) {
 		gone = h
 		delete(s.shards, shard)
-		for i := range h.steps {
-			s.release(&h.steps[i])
+		for _, st := range slices.Concat(h.steps, h.replaced) {
+			s.release(&st)
 		}
 		h.forget(&s.cache.history, len(h.kept))
 		h.cutTrail(&s.cache.history, len(h.trail))
