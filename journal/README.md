@@ -48,7 +48,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (400)
+## Bugs: fixed (401)
 
 ### Lost data
 
@@ -369,6 +369,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A power cut soon after a machine's first start empties its keys, and the manual's steps do not bring it back](bugs/power-cut-empties-first-folder.md)
 - [A `put` or `import` that begins while all nodes are starting gives up after under 2 s, not the documented 10](bugs/put-gives-up-on-starting-nodes.md)
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
+- [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
 - [A segment of a Go client's range could take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)

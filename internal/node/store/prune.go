@@ -117,7 +117,10 @@ func (s *Store) pruneSteps(h *history, floor int, pinnedEpochs []uint64) {
 	for i := floor - 1; i >= 0; i-- {
 		st := h.steps[i]
 		st.pruned = st.pruned || !wanted[i] && h.holdOf(st.seq) < 0
-		if st.pruned && h.steps[first].startsChain() && !h.keepsNote(st) {
+		next := h.steps[first]
+		// Only the range before a split tells NotesOf that the split's note is the upper half's too.
+		beforeSplit := next.adjacent && h.keepsNote(next) && h.eraOf(st.seq) != h.eraOf(next.seq)
+		if st.pruned && next.startsChain() && !h.keepsNote(st) && !beforeSplit {
 			s.release(&st)
 			h.steps[first].adjacent = false
 			continue

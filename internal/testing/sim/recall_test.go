@@ -66,3 +66,22 @@ func TestARepairedHalfKeepsItsOwnIDs(t *testing.T) {
 		})
 	}
 }
+
+// Only the step before a split tells that the split's note is the upper half's too.
+func TestAHalfOfAQuietShardRecallsTheIDsOfItsSplit(t *testing.T) {
+	c, split := splitting(t)
+	c.put(keys(0, keyCount)...)
+	c.seals(140) // Its step does not stay for its note.
+	late := c.newWrite(keyName(keyCount - 1))
+	split()
+	c.seals(30)
+	for _, p := range c.nodes {
+		p.CutPower()
+	}
+	c.put(keyName(0), keyName(keyCount-1))
+	c.seals(30)
+	if got := c.attempt(shardOf(c.current, late.Key).Primary, late); got.Outcome != wire.Sealed {
+		t.Errorf("%v got %v/%v", late, got.Outcome, got.Reason)
+	}
+	c.finish()
+}
