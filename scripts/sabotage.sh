@@ -321,7 +321,7 @@ guard "the bound on a raft message's term" internal/sealer/consensus TestNoRaftM
 	internal/sealer/consensus/messages.go 'const maxCount = math.MaxInt64' 'const maxCount = math.MaxUint64'
 
 guard "a folder of its own for the live log" internal/sealer TestFilesPutOverALiveLog \
-	internal/sealer/consensus/reading.go 'if errors.Is(live.flaw, fs.ErrNotExist) {' 'if _, err := g.disk.Stat(g.firstPath); err == nil {'
+	internal/sealer/consensus/reading.go 'if errors.Is(flaw, fs.ErrNotExist) {' 'if _, err := g.disk.Stat(g.firstPath); err == nil {'
 
 guard "the nodes' word on a disputed time" internal/sealer TestWrongClocksAfterAFullStop \
 	internal/sealer/clock.go 'best, ok := s.jury.choose(now, walls, best)' 'ok := true'

@@ -1,5 +1,5 @@
 # After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry
-State: fixed
+State: open
 Kind: hang
 Found by: an independent tester of joins and first starts
 
@@ -9,10 +9,7 @@ After that flag, [the steps for a lost disk](../../docs/operations.md#a-lost-dis
 **Cause.** With the flag, `adopt` (`sealer/consensus/reading.go`) forgets the flaw, so `Open` writes a valid `data/raft/log` that has no snapshot.
 From then on `read` takes that file in place of `data/log`, and `replace` (`writer.go`) deletes the latter.
 
-**Fix.** `read` takes a whole founding log if the live one is whole, has no snapshot or entry, and knows of no election. The sealer keeps the boots that it recalls,
-and is a learner, like one that is back from its first folder. It votes only once its peers' answers show that no log has moved on.
+**Test.** The tester's script, among the known issues. It runs the manual's own line. The control leaves the flag out.
 
-**Test.** `TestALiveLogThatHoldsNothingHidesNoFoundingLog` and `TestOnlyAFoundingLogFillsALiveOneAndOnlyBeforeAnyElection` fail without the fix.
-`TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn` guards its limit. The tester's script showed the bug before the fix, and it and its control pass after.
-
-**Cost.** None.
+**An attempt that failed.** `read` took a founding log in place of a live one that held nothing and knew of no election. But sealers that lose their logs in a registry
+with roots leave the same files. They then [outvoted the last whole log](founding-logs-outvote-the-last-log.md), for which they had waited before. That is worse, so it was undone.

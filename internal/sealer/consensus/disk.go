@@ -21,7 +21,7 @@ import (
 //
 // A sealer writes it in liveDir, which no first folder has, so that unpacking one
 // again replaces nothing. The log beside liveDir is the founding one, or that of
-// an earlier release. It is read only while there is no other that holds anything.
+// an earlier release. It is read only while there is no other.
 const (
 	logName     = "log"
 	liveDir     = "raft"

@@ -45,27 +45,12 @@ type sparing struct {
 
 // read may run in a job. An error means that the file is not for this process to judge.
 func (g *Group) read() (*reading, error) {
-	live, err := g.readFile(g.path)
-	if err != nil {
-		return nil, err
-	}
-	if errors.Is(live.flaw, fs.ErrNotExist) {
-		return g.readFile(g.firstPath)
-	}
-	// TrustDisk on an empty disk leaves a log that holds nothing. Unless that knows of an election, a
-	// founding log may fill it. The sealer stays a learner until admit finds that no log has moved on.
-	if live.flaw == nil && live.log.last().Index == 0 && live.facts.Term <= founding.Term {
-		if first, err := g.readFile(g.firstPath); err == nil && first.flaw == nil && first.log.last() == founding {
-			first.facts.Boots, first.facts.Learner = live.facts.Boots, true
-			return first, nil
-		}
-	}
-	return live, nil
-}
-
-func (g *Group) readFile(path string) (*reading, error) {
-	r := &reading{path: path, log: newMemory(g.Sealers)}
+	r := &reading{path: g.path, log: newMemory(g.Sealers)}
 	data, flaw := durable.ReadFile(g.disk, r.path)
+	if errors.Is(flaw, fs.ErrNotExist) {
+		r.path = g.firstPath
+		data, flaw = durable.ReadFile(g.disk, r.path)
+	}
 	if flaw != nil && !errors.Is(flaw, fs.ErrNotExist) && !durable.IsUnreadable(flaw) {
 		return nil, flaw
 	}

@@ -197,7 +197,7 @@ func (w *writer) replace(data []byte) error {
 	if w.file != nil {
 		err = w.file.Close()
 	} else {
-		_ = w.disk.Remove(w.firstPath) // If it stays, or comes back, it replaces no entry.
+		_ = w.disk.Remove(w.firstPath) // If it stays, or comes back, it is not read.
 	}
 	w.file, w.fileBytes = file, int64(len(data))
 	return err
