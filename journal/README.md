@@ -50,7 +50,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [One slow machine or disk near the peak got 1% of the writes refused](bugs/slow-machine-gets-writes-refused.md)
 - [With no fault, some write missed its seal every 10 to 20 s, and took 4.1 to 4.6 s](bugs/write-misses-its-seal.md)
 
-## Bugs: fixed (400)
+## Bugs: fixed (401)
 
 ### Lost data
 
@@ -243,6 +243,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A split that lacked the room to copy its upper half left the shard refusing puts and deletes](bugs/split-wedges-disk.md)
 - [A node whose log was not being read froze at its next line](bugs/stalled-log-reader-freezes-node.md)
 - [Repeating the manual's start loop made sealers forget a replacement, so no root came after the next full stop](bugs/start-loop-forgets-a-replacement.md)
+- [With `--trust-disk`, sealers back from first folders do not wait for the last whole log](bugs/trust-disk-passes-over-a-founding-log.md)
 - [After a short outage, a TypeScript client's reads of large values waited for a silent seed a few at a time](bugs/ts-gets-queue-for-a-silent-seed.md)
 - [One lying seed failed every read of a TypeScript client that also had an honest one](bugs/ts-liar-uses-up-honest-seed.md)
 - [One node that stalled on a consistency proof blocked all of a TypeScript client's reads](bugs/ts-one-stalling-node-blocks-all-reads.md)

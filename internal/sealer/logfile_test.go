@@ -196,13 +196,7 @@ func TestFirstFoldersDoNotVoteInARegistryThatHasMovedOn(t *testing.T) {
 	leader.Amend(wire.Amendment{Pin: []uint64{2}})
 	w.await("the pin", interval/2, func() bool { return len(leader.State().Pins) > 0 })
 	leader.kill()
-	for _, p := range lost {
-		p.kill()
-		p.Disk.Files = sim.NewFiles()
-		if err := sealer.Create(p.fs(), dataDir, w.genesis); err != nil {
-			t.Fatal(err)
-		}
-	}
+	w.refound(lost...)
 	startAll(slices.Concat(lost, behind)...)
 	w.run(10 * time.Second)
 	leader.start()
@@ -237,5 +231,99 @@ func TestALogThatStartsAsAnotherRegistrysIsDamaged(t *testing.T) {
 	p.servesHistory()
 	if got := p.State().RegistryKey; !bytes.Equal(got, w.genesis.RegistryKey) {
 		t.Error("the sealer has the other registry's ledger")
+	}
+}
+
+// trustEmptyDisks leaves the sealers down, each with a live log that holds nothing and a founding log beside it.
+func (w *world) trustEmptyDisks(sealers ...*process) {
+	w.Helper()
+	for _, p := range sealers {
+		p.wipe()
+	}
+	for _, p := range sealers {
+		p.trustDisk = true
+		p.start()
+	}
+	w.stalls()
+	killAll(sealers...)
+	for _, p := range sealers {
+		p.trustDisk = false
+		if err := sealer.Create(p.fs(), "first", w.genesis); err != nil {
+			w.Fatal(err)
+		}
+		p.putFile(firstLog, p.file("first/log"))
+	}
+}
+
+func TestFoundingLogsBesideEmptyOnesDoNotVoteInARegistryThatHasMovedOn(t *testing.T) {
+	w := running(t, 5)
+	leader, lost, behind := w.leader(), w.followers()[:2], w.followers()[2:]
+	w.run(interval / 10)
+	killAll(behind...)
+	leader.Amend(wire.Amendment{Pin: []uint64{2}})
+	w.await("the pin", interval/2, func() bool { return len(leader.State().Pins) > 0 })
+	leader.kill()
+	w.trustEmptyDisks(lost...)
+	startAll(slices.Concat(lost, behind)...)
+	w.stalls()
+	leader.start()
+	w.seals(3)
+	if pins := behind[0].State().Pins; len(pins) != 1 {
+		t.Errorf("the pins are %v, want the one that was committed", pins)
+	}
+}
+
+// refound leaves the sealers down, each with the disk of its first folder.
+func (w *world) refound(sealers ...*process) {
+	w.Helper()
+	for _, p := range sealers {
+		p.kill()
+		p.Disk.Files = sim.NewFiles()
+		if err := sealer.Create(p.fs(), dataDir, w.genesis); err != nil {
+			w.Fatal(err)
+		}
+	}
+}
+
+func startTrusting(sealers ...*process) {
+	for _, p := range sealers {
+		p.trustDisk = true
+		p.start()
+	}
+}
+
+func TestTrustedFoundingLogsWaitForTheLastLog(t *testing.T) {
+	t.Parallel()
+	for name, lose := range map[string]func(*world, ...*process){
+		"first folders":        (*world).refound,
+		"after an empty start": (*world).trustEmptyDisks,
+		"after an empty start and a plain one": func(w *world, lost ...*process) {
+			w.trustEmptyDisks(lost...)
+			startAll(lost...)
+			w.stalls()
+			killAll(lost...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := running(t, 5)
+			killAll(w.sealers...)
+			lose(w, w.sealers[:4]...)
+			startTrusting(w.sealers[:4]...)
+			w.stalls()
+			w.sealers[4].start()
+			w.seals(3)
+		})
+	}
+}
+
+func TestAFirstStartTakesTrustDisk(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{1, 3, 5} {
+		w := newWorld(t, size, 1)
+		startTrusting(w.sealers[1:]...)
+		w.run(5 * time.Second)
+		killAll(w.sealers[1:]...)
+		startTrusting(w.sealers...)
+		w.seals(3)
 	}
 }

@@ -167,8 +167,8 @@ func (g *Group) admit() {
 	}
 	slices.SortFunc(positions, wire.LogPosition.Compare)
 	furthest := positions[len(positions)-1]
-	// Nothing has been lost while no log has moved on.
-	if g.raft == nil && g.flaw == nil && g.facts.Vote == 0 && g.log.last() == founding && !founding.Before(furthest) {
+	// Nothing has been lost while no log has moved on, unless the operator says so.
+	if !g.TrustDisk && g.raft == nil && g.flaw == nil && g.facts.Vote == 0 && g.log.last() == founding && !founding.Before(furthest) {
 		g.facts.Learner = false
 	}
 	// Any quorum's furthest position will do, so take the nearest of those. The

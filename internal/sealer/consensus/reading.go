@@ -99,6 +99,10 @@ func (g *Group) adopt(r *reading) error {
 	if g.TrustDisk && !durable.IsUnreadable(r.flaw) {
 		g.flaw = nil
 	}
+	// Only the operator can tell first folders that stand for lost disks from a first start.
+	if g.TrustDisk && g.log.last() == founding {
+		g.facts.Learner = true
+	}
 	snap := must(g.log.Snapshot())
 	if !raft.IsEmptySnap(snap) && g.log.snapshotIndex() > g.applied.Index {
 		if err := g.restore(snap); err != nil {

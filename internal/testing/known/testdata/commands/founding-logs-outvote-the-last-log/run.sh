@@ -1,6 +1,6 @@
 #!/bin/bash
-# Four sealers of five lose their logs. They are started with --trust-disk, and then sent their first folders.
-# The fifth, whose disk is whole, starts 15 s after them. In the control it starts before them.
+# Four sealers of five lose their logs. They are sent their first folders, and started with no flag.
+# The fifth, whose disk is whole, starts after them. In the control the four have --trust-disk.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/cluster.sh"
 
@@ -24,12 +24,17 @@ trust() {
 }
 
 lose
-trust
-stop 1 2 3 4
 for n in 1 2 3 4; do tar -C "$W/first/127.0.0.$n" -c . | tar -C "$(dir $n)" -x --skip-old-files; done
-! control || { start 5 && within 30 curl -sf -o /dev/null "$(url 5)/livez"; }
+if ! control; then
+	for n in 1 2 3 4; do : >"$W/log.$n"; done
+	start 1 2 3 4
+	within 30 grep -q 'this sealer leads' "$W"/log.[1-4] || say "the four elected nobody"
+	sleep 2
+	stop 1 2 3 4
+fi
 trust
-control || { sleep 15 && start 5; }
+sleep 5
+start 5
 ! within 30 resumed || behaves "the four took sealer-5's log, and roots resumed"
 grep -h 'lost part of their history' "$W"/log.* | tail -1
 
