@@ -17,7 +17,8 @@ done
 for n in 1 2 3; do within 30 grep -q must_catch_up=true "$W/log.$n" || broken "sealer-$n was not admitted"; done
 stop 1 2 3
 
-resend 1 2 3
+find "$W"/reg/machines/*/sealer-*/data -maxdepth 1 -name log -empty -delete
+for n in 1 2 3; do tar -C "$W/first/127.0.0.$n" -c . | tar -C "$(dir $n)" -x --skip-old-files || broken tar; done
 start 1 2 3
 write() { "$PROGRAM" put key value >/dev/null 2>&1; }
 ! within 20 write || behaves "the first folders brought the logs back, and a write was sealed"
