@@ -102,12 +102,6 @@ func (l *link) limit() {
 	l.width = max(l.width, 1)
 }
 
-func (l *link) limited() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.width > 0
-}
-
 // leave ends a turn. Requests that choked together narrow the link once.
 func (l *link) leave(p passage, choked, quick bool) {
 	l.mu.Lock()

@@ -3,9 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
 	"iter"
-	"time"
 
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/crypto/proof"
@@ -75,8 +73,10 @@ func (c *Client) scan(ctx context.Context, q verify.Question, options []ReadOpti
 		if q, more = q.After(&s.Range); !yield(s) || !more {
 			return nil
 		}
-		if s, err = ahead.next(ctx, q); err != nil {
-			return err
+		if s = ahead.take(ctx, q); s == nil {
+			if s, err = r.segment(ctx, q); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -123,11 +123,6 @@ func (r *read) firstSegment(ctx context.Context, q verify.Question) (*Segment, e
 
 // segment proves the start of the answer to q.
 func (r *read) segment(ctx context.Context, q verify.Question) (*Segment, error) {
-	return r.segmentAfter(ctx, q, 0)
-}
-
-// segmentAfter is segment when some of its time is spent already.
-func (r *read) segmentAfter(ctx context.Context, q verify.Question, spent time.Duration) (*Segment, error) {
 	c := r.client
 	query := r.query()
 	query.Start, query.End, query.KeysOnly, query.Limit = q.Start, q.End, q.KeysOnly, httpwire.MaxRangeRecords
@@ -138,7 +133,7 @@ func (r *read) segmentAfter(ctx context.Context, q verify.Question, spent time.D
 	if query.Limit > httpwire.DefaultRangeRecords {
 		p = c.bulkPace
 	}
-	a := newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
+	return s, newAsk(r, p, httpwire.PathRange, &query, r.holders(proof.Question(q).First()),
 		func(ctx context.Context, n *node, reply *httpwire.Answer) (err error) {
 			if s.Basis, err = r.basis(ctx, n, &reply.Head); err != nil {
 				return err
@@ -154,9 +149,7 @@ func (r *read) segmentAfter(ctx context.Context, q verify.Question, spent time.D
 			}
 			s.Range, s.Proof = *proven, reply.Proof
 			return nil
-		})
-	a.spent += spent
-	return s, a.run(ctx, c)
+		}).run(ctx, c)
 }
 
 // A readAhead fetches and checks the later shards of an ascending range in parallel. It
@@ -174,29 +167,10 @@ type prefetch struct {
 	segments chan *Segment
 	stop     context.CancelFunc
 	near     chan struct{} // closed when it is among the nearShards
-	failure  *error        // that ended it, once segments is closed
 }
 
-// next returns the first segment of the answer to q. The wait for a read ahead that fails
-// counts against the segment's time, except on a slow link, where it may have been for a turn.
-func (a *readAhead) next(ctx context.Context, q verify.Question) (*Segment, error) {
-	began := now()
-	s, failure := a.take(ctx, q)
-	if s != nil {
-		return s, nil
-	}
-	if failure == nil || errors.Is(failure, context.Canceled) || a.client.downlink.limited() {
-		return a.segment(ctx, q)
-	}
-	s, err := a.segmentAfter(ctx, q, now()-began)
-	if errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-		err = failure // It had the time to learn more.
-	}
-	return s, err
-}
-
-// take returns the first segment of the answer to q. If it has none it returns nil, and any error that it met.
-func (a *readAhead) take(ctx context.Context, q verify.Question) (*Segment, error) {
+// take returns the first segment of the answer to q, or nil if it has none.
+func (a *readAhead) take(ctx context.Context, q verify.Question) *Segment {
 	for len(a.spans) > 0 && !page.Below(q.Start, a.spans[0].hi) {
 		a.spans[0].stop()
 		if a.spans = a.spans[1:]; len(a.spans) >= nearShards {
@@ -204,17 +178,17 @@ func (a *readAhead) take(ctx context.Context, q verify.Question) (*Segment, erro
 		}
 	}
 	if a.only != nil || q.Descending {
-		return nil, nil
+		return nil
 	}
 	a.extend(ctx, q)
 	for s := range a.spans[0].segments {
 		// A segment that was asked with a higher limit may go on past this one.
 		if bytes.Equal(s.Question.Start, q.Start) && (s.Question.Limit == q.Limit || len(s.Records) < q.Limit) {
-			return s, nil
+			return s
 		}
 		a.spans[0].stop()
 	}
-	return nil, *a.spans[0].failure
+	return nil
 }
 
 // extend starts spans for the shards from q.Start on.
@@ -228,7 +202,7 @@ func (a *readAhead) extend(ctx context.Context, q verify.Question) {
 			}
 		}
 		ctx, stop := context.WithCancel(ctx)
-		s := prefetch{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{}), new(error)}
+		s := prefetch{t.find(q.Start).hi, make(chan *Segment, segmentsAhead), stop, make(chan struct{})}
 		if len(a.spans) < nearShards {
 			close(s.near)
 		}
@@ -243,7 +217,6 @@ func (r *read) fill(ctx context.Context, into prefetch, q verify.Question) {
 	for {
 		s, err := r.segment(ctx, q)
 		if err != nil {
-			*into.failure = err
 			return
 		}
 		select {

@@ -35,7 +35,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A shard that turns hot answers late for seconds, and a flood of its readers can fail](bugs/hot-shard-starts-cold.md)
 - [One small log that a start cannot read makes a node copy whole shards into memory, past its --memory](bugs/one-unread-log-copies-whole-shards.md)
 - [A write that an overloaded node has taken can wait 3.7 s for its answer, where it once waited 3](bugs/overload-delays-taken-writes.md)
-- [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
+- [A segment of a Go client's range can take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [With witnesses that take 9 s, a Go client's first read can time out](bugs/slowest-witnesses-outlast-reads.md)
 - [After one failed read, a TypeScript client's calls of `get` for large values overload an idle node again](bugs/ts-gets-step-aside-past-their-bound.md)
 - [In Node.js, unanswered lookups of one seed's name keep a publisher from the other seeds](bugs/ts-lookups-queue-behind-a-dead-name.md)
@@ -363,6 +363,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [Nodes whose pages have outgrown their memory refused deletes too, so the shard could never shrink](bugs/outgrown-nodes-refuse-deletes.md)
 - [The manual's steps for the override stopped the nodes that they needed](bugs/override-steps-stop-the-nodes.md)
 - [Anonymous reads of /v1/pages in JSON took a small node well past its memory budget](bugs/pages-json-passes-memory-budget.md)
+- [A range or export fails if its own process is stopped for 10 s](bugs/paused-reader-fails-its-range.md)
 - [With the sealers paused, a watch within the window stopped at a split](bugs/paused-sealers-stop-a-watch.md)
 - [While the sealers were silent, requests for the status made the shipped nginx front refuse reads that the nodes could answer](bugs/paused-sealers-take-the-front-down.md)
 - [`pin` exited with 0 for an epoch that no node could prove any more](bugs/pin-accepts-an-epoch-without-a-copy.md)
@@ -375,7 +376,6 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A lone write stays with a primary that is cut off from its peers for 5 s or more after the failover, and can be refused](bugs/put-stays-with-a-cut-off-primary.md)
 - [The upper half of a quiet shard could not recall the request ids of its split](bugs/quiet-split-hides-ids.md)
 - [Anonymous range reads of one shard took over half of the other shards' writes](bugs/range-flood-starves-other-writes.md)
-- [A segment of a Go client's range could take twice `ReadTimeout` to fail](bugs/range-segment-gets-two-timeouts.md)
 - [A publisher with several connections got more writes through one node than its rate](bugs/rate-limit-exceeded.md)
 - [`export`, `init` and `issue` fail on a volume that is mounted within a read-only system image](bugs/read-only-parent-fails-export.md)
 - [No process starts from a volume that is mounted within a read-only system image](bugs/read-only-parent-stops-every-start.md)

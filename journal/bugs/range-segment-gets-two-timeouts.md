@@ -1,14 +1,13 @@
-# A segment of a Go client's range could take twice `ReadTimeout` to fail
-State: fixed
+# A segment of a Go client's range can take twice `ReadTimeout` to fail
+State: open
 Kind: broken promise
 Found by: an independent tester of the core
 
-**How it showed.** In network splits, four segments failed only after 11 to 17 s.
+**How it shows.** In network splits, four segments failed only after 11 to 17 s.
 
-**Cause.** A range waited for the segment that it was reading ahead. If that failed, it asked again with a whole new timeout.
+**Cause.** A range waits for the segment that it is reading ahead (`client/range.go`). If that fails, it asks again with a whole new timeout.
 
-**Fix.** The wait counts against the second try (`readAhead.next` in `client/range.go`), except on a slow link, where the manual allows more time.
+**Tried.** Counting the wait against the second try. Ranges and exports then failed if all nodes paused for 13 s, and [if their own process did](paused-reader-fails-its-range.md).
+A long job that fails is worse than an error that comes late, so that was undone.
 
-**Test.** `TestASegmentThatWasReadAheadHasOneTimeout`.
-
-**Cost.** A range no longer outlasts a shard that is silent for between one and two timeouts.
+**Test.** `TestASegmentThatWasReadAheadHasOneTimeout` is expected to fail.
