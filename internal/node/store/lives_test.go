@@ -14,6 +14,7 @@ import (
 	"github.com/shardroot/shardroot/internal/crypto/page"
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/node/store/rows"
+	"github.com/shardroot/shardroot/internal/testing/known"
 )
 
 // A sealedBatch is a version of the source, and the writes or the split that made it.
@@ -231,5 +232,63 @@ func TestUnreadStepsGoOnceTheyAreGivenUp(t *testing.T) {
 	s.GiveUpUnread()
 	if tidy(t, s); len(filesOf(t, d, stepsSuffix)) > 0 {
 		t.Error("the file has stayed")
+	}
+}
+
+func TestAPinOutlastsALifeThatBeganBesideIt(t *testing.T) {
+	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+	s, pinned := d.open(t), puts(0, 20, []byte("pinned"))
+	seal(t, s, s.Empty(0, nil, nil), pinned)
+	d.fail(syscall.EIO, filesOf(t, d, "")...)
+	repairTo(t, d.open(t), source, seal(t, source, seal(t, source, source.Empty(0, nil, nil), pinned), puts(0, 20, []byte("later"))))
+	d.bad = nil
+	s = d.open(t)
+	s.Pin(0, []uint64{1})
+	check(t, s.Check(0, 2))
+	known.Bug(t, "outranked-copy-takes-its-past", s.Check(0, 1))
+}
+
+func TestAnIdleCopyOnAFullDiskOutlastsAnUnreadDrop(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		small, source := newSmallDisk(1<<30), openStore(t, vfs.NewMem(), smallFiles())
+		d, v := newAilingDisk(small), seal(t, source, source.Empty(0, nil, nil), puts(0, 5, []byte("idle")))
+		s := d.open(t)
+		repairTo(t, s, source, v)
+		seal(t, s, s.Empty(1, nil, nil), puts(0, 1, []byte("keeps the log")))
+		check(t, d.open(t).Drop(0))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, stepsSuffix)))
+		if full {
+			small.sizeBytes.Store(0)
+		}
+		s = d.open(t)
+		_, _, err := s.Load(0)
+		check(t, err)
+		d.bad = nil
+		if _, _, err = d.open(t).Load(0); full {
+			known.Bug(t, "unread-drop-on-a-full-disk", err)
+		} else {
+			check(t, err)
+		}
+	}
+}
+
+func TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt(t *testing.T) {
+	for _, replayed := range []bool{false, true} {
+		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+		v, passing := seal(t, source, source.Empty(0, nil, nil), puts(0, 5, []byte("first"))), puts(5, 6, []byte("passing"))
+		repairTo(t, d.open(t), source, v)
+		repairTo(t, d.open(t), source, seal(t, source, seal(t, source, v, passing), puts(5, 6, nil)))
+		d.fail(syscall.EIO, slices.Max(filesOf(t, d, stepsSuffix)))
+		s := d.open(t)
+		v, _, err := s.Load(0)
+		if check(t, err); replayed {
+			seal(t, s, v, passing)
+		}
+		d.bad = nil
+		if err := d.open(t).Check(0, 3); replayed {
+			known.Bug(t, "replay-below-an-unread-repair", err)
+		} else {
+			check(t, err)
+		}
 	}
 }

@@ -29,7 +29,7 @@ type ailingDisk struct {
 	damaged int // times that the store has said so
 }
 
-func newAilingDisk(mem *vfs.MemFS) *ailingDisk {
+func newAilingDisk(mem vfs.FS) *ailingDisk {
 	d := new(ailingDisk)
 	d.FS = errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileReadAt && d.bad != nil && (d.spared == nil || !d.spared(op.Offset)) {
