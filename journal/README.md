@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (24)
+## Bugs: open (25)
 
 ### Lost data
 
@@ -28,6 +28,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
+- [A killed sealer does not count as stopped if its name also has a silent address](bugs/stopped-sealer-has-a-silent-address.md)
 - [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
 
 ### Broken promise
