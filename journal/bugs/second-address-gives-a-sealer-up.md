@@ -14,4 +14,4 @@ That was so in three runs of three, and in none of three on ee7c81b. [The manual
 
 **Test.** `TestADialIsRefusedOnlyIfNoAddressLeavesDoubt`. In the tester's script the write is sealed.
 
-**Cost.** A stopped sealer whose name also has a silent address is treated like one whose machine is silent.
+**Cost.** A stopped sealer whose name also has a silent address was treated like one whose machine is silent, until [a later fix](stopped-sealer-has-a-silent-address.md).

@@ -1,5 +1,5 @@
 # A killed sealer does not count as stopped if its name also has a silent address
-State: open
+State: fixed
 Kind: hang
 Found by: an independent tester of the dialling
 
@@ -8,6 +8,10 @@ The leader never logged that it counts as stopped. The other follower restarted 
 That was so in three runs of three, and in none of three on ee7c81b. [The manual](../../docs/faults.md#when-the-sealers-do-not-resume) says that a restart does not wait for a sealer whose port refuses connections.
 
 **Cause.** `Connector.race` (`internal/net/dial`) returns the failure that leaves most doubt, here the timeout at an address on which the sealer never answered. So `endDeadSealer` sees no `ECONNREFUSED`.
-That is the recorded cost of [an earlier fix](second-address-gives-a-sealer-up.md). A refusal at the address of the last connection would tell the two cases apart.
+That is the recorded cost of [an earlier fix](second-address-gives-a-sealer-up.md).
 
-**Test.** A script, among the known issues. In the control each name has one address.
+**Fix.** Peers dial through a `Redialer`, which reports the failure at the address of its last connection.
+
+**Test.** `TestARedialFailsAsTheAddressOfItsLastConnectionDoes`. The testers' scripts for both bugs pass.
+
+**Cost.** One address in memory for each peer.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/shardroot/shardroot/internal/format/wire"
 	"github.com/shardroot/shardroot/internal/net/conns"
-	"github.com/shardroot/shardroot/internal/net/dial"
 	"github.com/shardroot/shardroot/internal/net/pki"
 )
 
@@ -35,8 +34,7 @@ func (t *Transport) dial(to wire.Peer, addr, protocol string) (*tls.Conn, error)
 	if t.config.Proxy != "" {
 		addr = t.config.Proxy
 	}
-	dialer := dial.Dialer{Timeout: connectTimeout}
-	raw, err := dialer.DialContext(t.ctx, "tcp", addr)
+	raw, err := t.dialer.DialContext(t.ctx, "tcp", addr)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import { noSetUp, PORT, SR, start, timed, until, WORK } from "./lib.mjs";
 
 /** The addresses of each name, in the order in which they are given. */
 export const zone = { "a.test": ["127.0.1.1"], "b.test": ["127.0.1.2"], "c.test": ["127.0.1.3"] };
+const HOSTS = Object.keys(zone);
 
 /** The names for which neither server answers, and how long other answers take. */
 export const lookups = { unanswered: new Set(), delayMs: 0 };
@@ -33,9 +34,8 @@ export const run = (program, ...args) => timed(() => new Promise((resolve) => {
   execFile(program, args, { timeout: 60_000 }, (error, out, err) => resolve({ code: error ? (error.code ?? 1) : 0, said: (out + err).trim().split("\n").at(-1) }));
 }));
 
-/** Runs `init`, and `serve` for each name of the zone. */
+/** Runs `init`, and `serve` for each of three machines. */
 export async function namedRegistry() {
-  const HOSTS = Object.keys(zone);
   const dir = join(WORK, "reg");
   const made = await run(SR, "init", "--dir", dir, "--port", `${PORT}`, "--shards", "4", "--slots", "32", ...HOSTS);
   if (made.code !== 0) noSetUp(made.said);
