@@ -100,6 +100,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A running sealer whose root log was deleted stayed ready, and old roots were lost at the next restart](bugs/ready-with-deleted-root-log.md)
 - [A former holder was released, and deleted the last copy of a pinned epoch](bugs/released-holder-had-the-last-pin.md)
 - [A node that had been replaced deleted the last copy of a shard after four minutes of failed reads](bugs/released-node-deletes-what-it-cannot-read.md)
+- [A shard that has rows and no step goes bad if it is repaired just after unread files are given up](bugs/repair-after-unread-rows-are-given-up.md)
 - [A repair beside reads that failed left a copy that went bad once the disk was well](bugs/repair-beside-failed-reads.md)
 - [A node that missed no write is repaired beside two unread logs, and goes bad if only the first comes back](bugs/repair-in-place-ends-no-unread-rows.md)
 - [A node that could not read its store fetched the newest cut, which then ended the last copy of a pin](bugs/repair-outranks-an-unread-pin.md)

@@ -36,7 +36,16 @@ func (r *Rebuild) eachSeen(g *gatherer, count int, at func(k int) int, depth row
 // Rows of later batches do not show in that version. Those of the log are taken back, and a table's name tells of its own.
 func (r *Rebuild) findUnread(set *rows.Set) error {
 	s := r.store
-	if !set.Doubted() || !s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) {
+	if !s.dir.UnreadIn(rows.TableSuffix, rows.LogSuffix) {
+		return nil
+	}
+	if !set.Doubted() {
+		// GiveUpUnread also trusts rows that have no version to be whole in.
+		s.viewHistory(r.to.shard, func(h *history) {
+			if h.found && len(h.steps) == 0 && r.skips() {
+				r.mark(r.to.Range())
+			}
+		})
 		return nil
 	}
 	if r.unreadFiles = set.UnreadFiles(); !r.minds(r.unreadFiles) {

@@ -162,9 +162,6 @@ func (g *saga) act() {
 		}
 		g.Log("give up")
 		g.s.GiveUpUnread()
-		for _, shard := range g.s.Unfinished() {
-			check(g, g.s.Drop(shard)) // A node keeps those of shards that have left only while something is unread.
-		}
 		tidy(g, g.s)
 	default:
 		if v := g.serving[shard]; v != nil {
@@ -176,7 +173,7 @@ func (g *saga) act() {
 }
 
 func TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles(t *testing.T) {
-	for seed := range uint64(1000) {
+	for seed := range uint64(1500) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			g := &saga{T: t, rng: rand.New(rand.NewPCG(seed, 0)), disk: newAilingDisk(vfs.NewMem()), owed: map[uint32]*Version{}}
