@@ -6,6 +6,7 @@ Found by: an independent tester of the dialling
 **How it shows.** The second of three machines died, and lookups of its name got no answer. Other names resolved at once.
 A `put` to a shard whose primary it had been was refused as `unreachable` after 34 s, in three runs of three. The package of ee7c81b refused it after 18 s.
 [The manual](../../docs/faults.md) says that a dead node's shards get new primaries, and clients resend.
+At 80 writes a second, about 2,350 of 3,540 failed in three runs of six, most of them for shards with healthy primaries. None did with 64 threads.
 
 **Cause.** Node.js runs two lookups at once by default, and cannot cancel one. Maps and roots are read with `fetch`, which makes a lookup for each new connection.
 Two for the dead name hold up those of the other seeds. With `UV_THREADPOOL_SIZE=64` the write was sealed in 21 s.
