@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (26)
+## Bugs: open (27)
 
 ### Lost data
 
@@ -11,6 +11,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [A node that missed no write is repaired beside one unread log, and goes bad if only a part of it comes back](bugs/part-of-an-unread-log-comes-back.md)
 - [Batches that are stored below an unread repair spoil its version when the read comes back](bugs/replay-below-an-unread-repair.md)
 - [On a full disk, an unread mark that a shard once left can still end its idle copy](bugs/unread-drop-on-a-full-disk.md)
+- [Beside unread steps a node does not replay the only copy of a confirmed write, and the shard stays down](bugs/unread-steps-withhold-the-wal.md)
 
 ### Wrong answer
 
