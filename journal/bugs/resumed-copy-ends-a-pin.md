@@ -1,0 +1,12 @@
+# When failed reads come back, a node can keep the copy of a shard that lacks its pins
+State: open
+Kind: lost data
+Found by: an independent tester of the store
+
+**How it showed.** A shard moved off a node and back, and two epochs were pinned. One start had `EIO` on the newest `*.steps` and `*.rows` files, and nothing was written meanwhile.
+With the reads back, the node deleted its copies of both pins. The other two members lost their disks at that moment, and the pins were gone. Before 66fd72c0 they proved.
+
+**Cause.** That start goes on with the life that was dropped, and repairs it to the batch that the unread one has. Of two such lives `replaySteps` (`node/store/lives.go`) keeps the one that is later in the log.
+By reading, `checkOutranked` (`node/builder.go`) does not guard even a pin's last copy here, since it takes a life that is continued to outrank nothing.
+
+**Test.** The tester's script, among the known issues. In the control the files can be read.
