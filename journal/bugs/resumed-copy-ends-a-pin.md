@@ -9,4 +9,8 @@ With the reads back, the node deleted its copies of both pins. The other two mem
 **Cause.** That start goes on with the life that was dropped, and repairs it to the batch that the unread one has. Of two such lives `replaySteps` (`node/store/lives.go`) keeps the one that is later in the log.
 By reading, `checkOutranked` (`node/builder.go`) does not guard even a pin's last copy here, since it takes a life that is continued to outrank nothing.
 
+**What failed.** On a tie, having a life that a `dropped` mark names lose to one that none does. If the unread life has lost rows, that deletes the only whole copy of the newest batch,
+as `TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept` shows. By reading, the choice would also flip once the mark is cleaned from the log. A fix has to keep both lives until one has been checked.
+Removing `Continues` from `checkOutranked` is not enough either, since `unreadPins` lists pins only for a shard that looks absent.
+
 **Test.** The tester's script, among the known issues. In the control the files can be read.

@@ -289,3 +289,24 @@ func TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt(t *testing.T) {
 		}
 	}
 }
+
+// The later life has lost its rows, so it must not win just because no Drop has named it.
+func TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
+	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+	first := apply(t, source, source.Empty(0, nil, nil), puts(0, 10, []byte("first")))
+	second := apply(t, source, first, puts(5, 15, []byte("second")))
+	repairTo(t, d.open(t), source, first)
+	earlier := slices.Concat(filesOf(t, d, rows.LogSuffix), filesOf(t, d, rows.TableSuffix))
+	s := d.open(t)
+	check(t, s.Drop(0))
+	repairTo(t, s, source, second)
+	for _, path := range slices.Concat(filesOf(t, d, rows.LogSuffix), filesOf(t, d, rows.TableSuffix)) {
+		if !slices.Contains(earlier, path) {
+			check(t, d.Remove(path))
+		}
+	}
+	d.fail(syscall.EIO, filesOf(t, d, stepsSuffix)[1:]...)
+	repairTo(t, d.open(t), source, second)
+	d.bad = nil
+	check(t, d.open(t).Check(0, second.Seq()))
+}
