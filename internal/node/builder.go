@@ -45,6 +45,8 @@ type attempt struct {
 	patient bool // no reader or writer waits for it
 	// oldestID is the oldest epoch that a request id may still name.
 	oldestID uint64
+	// replayTo, unless 0, is a cut that the WAL reaches and no peer has supplied.
+	replayTo uint64
 
 	// stored says that the store has the shard, as of the batch storedSeq.
 	stored    bool
@@ -91,8 +93,11 @@ func (b *builder) load(a *attempt) error {
 	if err := b.fetchKey(a); err != nil {
 		return err
 	}
-	number := a.state.Shard
-	version, rawMeta, err := b.store.Head(number)
+	number, head := a.state.Shard, b.store.Head
+	if a.replayTo > a.storedSeq {
+		head = b.store.UncheckedHead
+	}
+	version, rawMeta, err := head(number)
 	if err != nil {
 		return err
 	}

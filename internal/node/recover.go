@@ -258,6 +258,7 @@ func (n *Node) newAttempt(s *shard) *attempt {
 		a.slice = s.slice
 	}
 	if s.chore == loading || s.chore == checking {
+		a.replayTo = s.fallback.replayTo
 		return a
 	}
 	a.chore, a.sources, s.unchecked = repairing, n.sources(s), false

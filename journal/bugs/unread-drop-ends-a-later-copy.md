@@ -15,6 +15,6 @@ As in [a related bug](unread-copy-outranks-a-later-one.md), nothing records that
 **Fix.** A mark ends only the steps before it. Beside unread steps, `Head` checks the shard's pages and appends its last step again, since an idle shard counts as a copy without any commit.
 A split's upper half begins a new life if it finds rows whose steps may be unread. The seeded test found that its rows would otherwise show in their version.
 
-**Cost.** Such a start reads each shard's pages once more, and replays no WAL onto one that is not whole. On a full disk the step is not appended, and an idle shard stays exposed until its next commit.
+**Cost.** Such a start reads each shard's pages once more, and replays no WAL onto one that is not whole, [unless no peer can repair it](unread-steps-withhold-the-wal.md). On a full disk the step is not appended, and an idle shard stays exposed until its next commit.
 
 **Test.** `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`, and the tester's script with its control.

@@ -134,6 +134,18 @@ func (s *Store) At(shard uint32, seq uint64) (*Version, error) {
 // Head returns a shard's last committed version and the Meta of that step.
 // It reads no records, unless Open could not read all steps.
 func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
+	if v, meta, err = s.UncheckedHead(shard); err == nil {
+		err = s.resume(v)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	return v, meta, nil
+}
+
+// UncheckedHead is Head, but reads no records even beside unread steps. It is a last resort: what is committed
+// on it outranks those steps, whole or not. The version may count as a copy only after a Load or a repair.
+func (s *Store) UncheckedHead(shard uint32) (v *Version, meta []byte, err error) {
 	head, ok := s.head(shard)
 	if !ok {
 		return nil, nil, fmt.Errorf("store: shard %d: %w", shard, ErrNotFound)
@@ -151,9 +163,6 @@ func (s *Store) Head(shard uint32) (v *Version, meta []byte, err error) {
 			h.newest = cmp.Or(h.newest, v)
 		}
 	})
-	if err := s.resume(v); err != nil {
-		return nil, nil, err
-	}
 	return v, step.meta, nil
 }
 

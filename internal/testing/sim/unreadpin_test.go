@@ -160,3 +160,40 @@ func TestAWindowThatMayNeedUnreadRowsDoesNotCountAsACopy(t *testing.T) {
 	c.seals(c.window)
 	awaited("a window")
 }
+
+// Node 1 has the last write only in its WAL, and can read no page but that write's. Node 2 has all the others.
+func TestAWALIsReplayedBesideUnreadStepsIfNoPeerHasTheCut(t *testing.T) {
+	c := scenario(t, oneShard)
+	last, behind, lost := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.put(keys(0, 16)...)
+	c.seals(62) // The WAL lets go of the batches.
+	last.stop()
+	bad := slices.DeleteFunc(last.Disk.Files.Paths(), func(path string) bool {
+		return !slices.Contains([]string{".rows", ".table", ".steps"}, filepath.Ext(path))
+	})
+	last.resume()
+	c.everyReplicaServes()
+	var later [][]byte
+	for _, key := range keys(0, 24) {
+		later = append(later, append([]byte("z"), key...))
+	}
+	c.put(later...)
+	c.seals(2)
+	behind.stop()
+	c.failCalls([]*process{last}, lapse{sim.Write, lapses[0].err}, ".rows", 100)
+	w := c.put(later[len(later)-1])[0]
+	last.stop()
+	c.replaceDisk(lost, sim.NewFiles())
+	last.Disk.Fault = func(call sim.Call, path string) error {
+		if call == sim.Read && slices.Contains(bad, path) {
+			return lapses[0].err
+		}
+		return nil
+	}
+	last.resume()
+	c.seals(3)
+	behind.resume()
+	c.everyReplicaServes()
+	c.serves(behind, c.keyAt(c.epoch(), w.Key))
+	c.finish()
+}
