@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (27)
+## Bugs: open (28)
 
 ### Lost data
 
@@ -27,6 +27,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 ### Hang
 
 - [Sealers that return from first folders elect each other, and never take the last whole log if it comes late](bugs/founding-logs-outvote-the-last-log.md)
+- [A killed sealer that had started after the leader does not count as stopped if its name also has a silent address](bugs/late-sealer-has-a-silent-address.md)
 - [While the machine of one sealer of three is silent, a restart of a second stops roots until the operator names the first](bugs/restart-beside-a-silent-sealer.md)
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)

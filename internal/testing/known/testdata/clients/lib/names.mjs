@@ -2,11 +2,10 @@
 import { execFile, execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { join } from "node:path";
-import { noSetUp, PORT, SR, start, timed, until, WORK } from "./lib.mjs";
+import { noSetUp, PORT, sleep, SR, start, timed, until, WORK } from "./lib.mjs";
 
 /** The addresses of each name, in the order in which they are given. */
 export const zone = { "a.test": ["127.0.1.1"], "b.test": ["127.0.1.2"], "c.test": ["127.0.1.3"] };
-const HOSTS = Object.keys(zone);
 
 /** The names for which neither server answers, and how long other answers take. */
 export const lookups = { unanswered: new Set(), delayMs: 0 };
@@ -34,14 +33,19 @@ export const run = (program, ...args) => timed(() => new Promise((resolve) => {
   execFile(program, args, { timeout: 60_000 }, (error, out, err) => resolve({ code: error ? (error.code ?? 1) : 0, said: (out + err).trim().split("\n").at(-1) }));
 }));
 
-/** Runs `init`, and `serve` for each of three machines. */
-export async function namedRegistry() {
+/** Runs `init`, and `serve` for each name of the zone. The machine named `late` starts 5 s after those before it. */
+export async function namedRegistry({ late } = {}) {
+  const HOSTS = Object.keys(zone);
   const dir = join(WORK, "reg");
   const made = await run(SR, "init", "--dir", dir, "--port", `${PORT}`, "--shards", "4", "--slots", "32", ...HOSTS);
   if (made.code !== 0) noSetUp(made.said);
   const configFile = join(dir, "client.json");
   const serve = (host) => start(host, [SR, "serve", join(dir, "machines", host), "--bind", zone[host][0], "--memory", "256MiB"]);
-  const machines = Object.fromEntries(HOSTS.map((host) => [host, serve(host)]));
+  const machines = {};
+  for (const host of HOSTS) {
+    if (host === late) await sleep(5000);
+    machines[host] = serve(host);
+  }
   const cli = (...args) => run(SR, "--config", configFile, ...args);
   /** Signals a machine's `serve` and its children. */
   function signal(host, name) {
