@@ -3,7 +3,7 @@
 Design decisions and bugs, with the options, numbers and wrong guesses that the manual leaves out.
 The testers named here were models. `scripts/journal-index.sh` writes this page.
 
-## Bugs: open (28)
+## Bugs: open (29)
 
 ### Lost data
 
@@ -32,6 +32,7 @@ The testers named here were models. `scripts/journal-index.sh` writes this page.
 - [While one machine of three is dead, a restart of a second sealer stops roots until the operator names the dead node](bugs/restart-waits-for-a-dead-machines-node.md)
 - [A process that has heard of seats which the sealers' log does not have takes no further change of seats](bugs/seats-outlive-the-log-that-had-them.md)
 - [After `--trust-disk` on emptied founding logs, the manual's steps do not start the registry](bugs/trust-disk-hides-the-founding-log.md)
+- [After a first start with `--trust-disk` has waited for a sealer, no start without the flag gives a root](bugs/trust-disk-outlasts-a-first-start.md)
 
 ### Broken promise
 
