@@ -11,4 +11,3 @@ With the read back, a page of batch 3 did not match its digest. Without that com
 **Cause.** A repair stores only how its version differs from the rows that it sees, so it has no deletion of that key. The start goes on in the same life, and cannot know of the later version. No fix was tried.
 
 **Test.** `TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt` is expected to fail.
-Of 12,000 seeds of `TestTheLastVersionOutlastsStartsThatCannotReadSomeFiles`, 6304 fails. It too commits batches below an unread repair, but its page goes bad before any read is back. Its cause was not traced.

@@ -290,6 +290,34 @@ func TestBatchesReplayedBelowAnUnreadRepairDoNotShowInIt(t *testing.T) {
 	}
 }
 
+func TestBatchesReplayedPastAnUnreadRepairOutlastItsVoid(t *testing.T) {
+	for _, rowsUnread := range []bool{false, true} {
+		d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
+		first, later := seal(t, source, source.Empty(0, nil, nil), puts(0, 60, []byte("first"))), puts(60, 61, []byte("later"))
+		second := seal(t, source, first, later)
+		s := d.open(t)
+		seal(t, s, s.Empty(0, nil, nil), puts(0, 60, []byte("first")))
+		earlier := filesOf(t, d, rows.LogSuffix)
+		d.fail(syscall.EIO, earlier...)
+		repairTo(t, d.open(t), source, second)
+		logs := slices.Sorted(slices.Values(filesOf(t, d, rows.LogSuffix)))
+		hidden := []string{slices.Max(filesOf(t, d, stepsSuffix))}
+		if rowsUnread {
+			hidden = append(hidden, logs[len(earlier):len(logs)-1]...) // The Void is in the last.
+		}
+		d.fail(syscall.EIO, hidden...)
+		s = d.open(t)
+		v, _, err := s.Load(0)
+		check(t, err)
+		seal(t, s, v, later)
+		if err := s.Check(0, 2); rowsUnread {
+			known.Bug(t, "void-of-an-unread-repair", err)
+		} else {
+			check(t, err)
+		}
+	}
+}
+
 // The later life has lost its rows, so it must not win just because no Drop has named it.
 func TestOfTwoLivesAtOneBatchTheOneRepairedLastIsKept(t *testing.T) {
 	d, source := newAilingDisk(vfs.NewMem()), openStore(t, vfs.NewMem(), smallFiles())
