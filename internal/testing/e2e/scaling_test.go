@@ -93,7 +93,10 @@ func TestOneShardSplitsAndSpreadsAndEveryEpochStaysProvable(t *testing.T) {
 func TestAppendsLeaveFullShardsAndPagesGrowWhenNumbersRunOut(t *testing.T) {
 	t.Parallel()
 	const maxShards, step = 3, 40
-	c := Start(t, tinyShards, func(o *devcluster.Options) { o.Nodes, o.Spec.Scaling.MaxShards = 3, maxShards })
+	// A primary forgets where writes go after an epoch without any, so each step must make the next epoch.
+	c := Start(t, tinyShards, func(o *devcluster.Options) {
+		o.Nodes, o.Spec.Scaling.MaxShards, o.Spec.EpochInterval = 3, maxShards, 2*time.Second
+	})
 	entry := func(n int) client.Write {
 		return client.Write{Key: fmt.Appendf(nil, "log/%08d", n), Value: record(n).Value}
 	}
