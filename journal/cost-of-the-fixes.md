@@ -69,3 +69,14 @@ Under overload, with 16 nodes and 5 sealers on 4 cores and 150,000 writes a seco
 | Range p99, ms | 11.7, 10.7, 10.3 | 11.1, 11.8, 11.1 |
 
 That is 6% fewer writes in the median. The host was busier during the first pair. Nothing was refused or wrong. The TypeScript client was not timed.
+
+## With all fixes
+
+| | 4e21f80 | 5978694 |
+|---|---|---|
+| Sealed writes for each CPU-second | 3,765, 4,368, 3,927 | 3,561, 3,859, 3,679 |
+| Acknowledgement p99, ms | 2,472, 2,448, 2,522 | 2,472, 2,448, 2,448 |
+| Read p99, ms | 8.5, 6.4, 7.4 | 7.8, 7.5, 7.7 |
+| Range p99, ms | 15.0, 10.5, 12.4 | 13.7, 12.4, 13.6 |
+
+That is 6% fewer writes in the median, and 5 to 12% in each pair. Both sealed 44,020 a second, and nothing was refused or wrong. A whole run took 93 s where it took 74.
