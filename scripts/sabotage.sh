@@ -348,8 +348,10 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
 	internal/node/found.go 's.listing.released || s.life == absent' 'true'
 
+# Ranking lives by their batches guards the same copy, so that goes too.
 guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \
-	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital'
+	internal/node/pins.go 's.repair.vital || n.upkeep.unread.err != nil' 's.repair.vital' \
+	internal/node/store/lives.go 'r.seq >= l.seq' 'r.set >= l.current'
 
 guard "doubting the window beside unread rows" internal/testing/sim TestAWindowThatMayNeedUnreadRows \
 	internal/node/pins.go 'n.readableFrom(s); first < end' 'n.readableFrom(s); false'
