@@ -285,7 +285,7 @@ sabotage "the scrub of pins" 'node-3 to find the damage' \
 judges=(./internal/testing/sim -run 'SplitIsReplayed|AHalfWaits|AParent')
 
 sabotage "a half's wait for all its parents" 'FAIL: TestAHalfWaits' \
-	internal/node/recover.go 's.life == stored || s.life == absent && n.awaitsSplit(s)' 's.life == stored'
+	internal/node/recover.go 's.state == stored || s.state == absent && n.awaitsSplit(s)' 's.state == stored'
 
 sabotage "a half's word that its split was sealed" 'FAIL: .*MissedItsSeal' \
 	internal/node/notice.go 'sh.LearnSplits(n.stateOf)' ''
@@ -346,7 +346,7 @@ guard "the memory of recent amendments" internal/sealer/ledger TestALateCopy \
 	internal/sealer/ledger/amend.go 'slices.Contains(l.Recent, a.ID)' 'false'
 
 guard "keeping a shard that was released unseen" internal/testing/sim TestAShardComesBack \
-	internal/node/found.go 's.listing.released || s.life == absent' 'true'
+	internal/node/found.go 's.listing.released || s.state == absent' 'true'
 
 # Ranking lives by their batches guards the same copy, so that goes too.
 guard "holding back a pin while the store is unread" internal/testing/sim TestAnOldPinDoesNotOutrank \

@@ -89,7 +89,7 @@ func (n *Node) retire(s *shard) {
 // it. A half that has moved on without it is left out of the commit.
 func (n *Node) adopt(r *replica.Retirement) *shard {
 	child := n.shards[r.Child.Version.Shard()]
-	if child == nil || child.life != absent || child.chore != idle || child.Base() != nil {
+	if child == nil || child.state != absent || child.chore != idle || child.Base() != nil {
 		r.Steps = r.Steps[:1]
 		return nil
 	}

@@ -29,11 +29,11 @@ type task struct {
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
 	from, steps := s.Uncomputed()
-	if len(steps) == 0 || s.life == damaged {
+	if len(steps) == 0 || s.state == damaged {
 		return nil
 	}
 	t := &task{
-		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.life != serving,
+		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.state != serving,
 		fromSeq: from.Seq, from: from.Computed, steps: steps,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {

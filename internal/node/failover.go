@@ -102,7 +102,7 @@ func (n *Node) reviewLastSealed(s *shard) {
 		p := n.peers.byID[id]
 		return p != nil && p.pulse.Boot != 0 && (p.broken || now-p.heardAt > p.pulse.Next+quietAfter)
 	}
-	if s.life == serving && !slices.ContainsFunc(state.Members, quiet) {
+	if s.state == serving && !slices.ContainsFunc(state.Members, quiet) {
 		return
 	}
 	// The wait before a repair starts again, but only once for each gap, or it might never end.

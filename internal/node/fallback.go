@@ -52,10 +52,10 @@ func (n *Node) fallBack(a *attempt) bool {
 		f.wait = min(max(2*f.wait, minFallbackWait), maxFallbackWait)
 		f.dueAt = now + f.wait
 	}
-	if now < f.dueAt || !a.stored || s.life == damaged || !s.Reaches(a.storedSeq) {
+	if now < f.dueAt || !a.stored || s.state == damaged || !s.Reaches(a.storedSeq) {
 		return false
 	}
-	f.dueAt, f.replayTo, s.life = 0, s.State().Cut.Seq, stored
+	f.dueAt, f.replayTo, s.state = 0, s.State().Cut.Seq, stored
 	n.readers.close(s)
 	return true
 }
@@ -65,6 +65,6 @@ func (n *Node) fallBack(a *attempt) bool {
 func (n *Node) halfIsBusy(s *shard) bool {
 	return slices.ContainsFunc(s.Splits(), func(number uint32) bool {
 		half := n.shards[number]
-		return half != nil && half.life == absent && !half.atRest()
+		return half != nil && half.state == absent && !half.atRest()
 	})
 }

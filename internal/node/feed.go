@@ -146,7 +146,7 @@ func (n *Node) welcome(newcomers []newcomer) {
 		state := c.shard.State()
 		if p := n.peers.byID[c.id]; p != nil && feeder(state, c.id) == n.config.Self {
 			n.resend(c.shard, p, state.Cut.Seq)
-		} else if c.id == n.config.Self && c.shard.life != absent {
+		} else if c.id == n.config.Self && c.shard.state != absent {
 			n.askResend(c.shard, state.Cut.Seq)
 		}
 	}

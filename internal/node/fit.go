@@ -98,7 +98,7 @@ func (n *Node) weigh() *OutgrownError {
 	fenceBytes := 0
 	for _, s := range n.ordered {
 		var largeBytes int64
-		if s.measure(s.newestVersion()); s.life == absent {
+		if s.measure(s.newestVersion()); s.state == absent {
 			s.extent = extent{}
 		} else if largeBytes = n.store.LargestPageBytes(s.Shard()); largeBytes > 0 {
 			largest = append(largest, largeBytes)

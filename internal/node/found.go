@@ -37,4 +37,4 @@ func (n *Node) reviewListings() (found []uint32) {
 }
 
 // disposable reports whether deleting a shard that is not listed can lose nothing.
-func (s *shard) disposable() bool { return s.listing.released || s.life == absent }
+func (s *shard) disposable() bool { return s.listing.released || s.state == absent }

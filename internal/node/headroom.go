@@ -30,8 +30,8 @@ type headroom struct {
 	takenBytes atomic.Int64  // by the copies under way
 }
 
-// A claim is one copy's part of the headroom.
-type claim struct {
+// A reservation is one copy's part of the headroom.
+type reservation struct {
 	room *headroom
 	// added returns what the node would need more with a version that has a page of the given size.
 	added      func(v *store.Version, pageBytes int64) int64
@@ -56,8 +56,8 @@ func (n *Node) stoppedInTime(s *shard) bool {
 	return small >= 2
 }
 
-// newClaim returns the claim of a copy of s. It is nil if the node has no limit.
-func (n *Node) newClaim(s *shard) *claim {
+// newReservation returns the reservation of a copy of s. It is nil if the node has no limit.
+func (n *Node) newReservation(s *shard) *reservation {
 	if n.config.MaxShardBytes == 0 {
 		return nil
 	}
@@ -67,52 +67,52 @@ func (n *Node) newClaim(s *shard) *claim {
 		return extentOf(v).bytes(params) - had.bytes(params) +
 			applyCopies*max(0, pageBytes-countedBytes) + max(0, pageBytes-need.LargestPageBytes)
 	}
-	c := &claim{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
+	r := &reservation{room: &n.headroom, added: added, smallBytes: n.config.MaxShardBytes / 16, mostBytes: n.mostShardBytes() - need.ShardBytes}
 	if n.stoppedInTime(s) {
-		c.pinBytes = n.mostShardBytes()
+		r.pinBytes = n.mostShardBytes()
 	}
-	return c
+	return r
 }
 
 // fitsPinned is fits for a pinned cut.
-func (c *claim) fitsPinned(v *store.Version, pageBytes int64) error {
-	if c != nil && c.pinBytes > 0 && c.added(v, pageBytes) > c.pinBytes {
+func (r *reservation) fitsPinned(v *store.Version, pageBytes int64) error {
+	if r != nil && r.pinBytes > 0 && r.added(v, pageBytes) > r.pinBytes {
 		return errOversized
 	}
-	return c.fits(v, pageBytes)
+	return r.fits(v, pageBytes)
 }
 
 // fits is repair.Target.Fits.
-func (c *claim) fits(v *store.Version, pageBytes int64) error {
-	if c == nil || c.pinBytes > 0 {
+func (r *reservation) fits(v *store.Version, pageBytes int64) error {
+	if r == nil || r.pinBytes > 0 {
 		return nil
 	}
-	addedBytes := c.added(v, pageBytes)
-	if addedBytes <= max(c.smallBytes, c.takenBytes) {
+	addedBytes := r.added(v, pageBytes)
+	if addedBytes <= max(r.smallBytes, r.takenBytes) {
 		return nil
 	}
-	if addedBytes > c.mostBytes {
-		c.end(false)
+	if addedBytes > r.mostBytes {
+		r.end(false)
 		return errOversized
 	}
-	allBytes := c.room.takenBytes.Add(addedBytes - c.takenBytes)
-	if c.takenBytes = addedBytes; allBytes > c.room.leftBytes.Load() {
-		c.end(false)
+	allBytes := r.room.takenBytes.Add(addedBytes - r.takenBytes)
+	if r.takenBytes = addedBytes; allBytes > r.room.leftBytes.Load() {
+		r.end(false)
 		return errNoTurn
 	}
 	return nil
 }
 
-// end gives the claim back. What is kept stays counted until the next review weighs it.
-func (c *claim) end(kept bool) {
-	if c == nil {
+// end gives the reservation back. What is kept stays counted until the next review weighs it.
+func (r *reservation) end(kept bool) {
+	if r == nil {
 		return
 	}
 	if kept {
-		c.room.leftBytes.Add(-c.takenBytes)
+		r.room.leftBytes.Add(-r.takenBytes)
 	}
-	c.room.takenBytes.Add(-c.takenBytes)
-	c.takenBytes = 0
+	r.room.takenBytes.Add(-r.takenBytes)
+	r.takenBytes = 0
 }
 
 // noteOversized follows a repair of s that has failed for its size.

@@ -11,10 +11,10 @@ func TestOnlyItsOwnSizeMakesACopyTooLarge(t *testing.T) {
 	const leftBytes = 100
 	var room headroom
 	room.leftBytes.Store(leftBytes)
-	begin := func() *claim {
-		return &claim{room: &room, mostBytes: leftBytes, added: func(_ *store.Version, pageBytes int64) int64 { return pageBytes }}
+	begin := func() *reservation {
+		return &reservation{room: &room, mostBytes: leftBytes, added: func(_ *store.Version, pageBytes int64) int64 { return pageBytes }}
 	}
-	take := func(c *claim, pageBytes int64, want error) {
+	take := func(c *reservation, pageBytes int64, want error) {
 		t.Helper()
 		if err := c.fits(nil, pageBytes); !errors.Is(err, want) {
 			t.Fatalf("a page of %d bytes: got %v, want %v", pageBytes, err, want)

@@ -50,7 +50,7 @@ func (c *computer) enqueue(s *shard, needed bool) {
 	if needed {
 		queue = &c.needed
 	}
-	*queue = append(*queue, waitingShard{s, c.env.Now(), s.life != serving})
+	*queue = append(*queue, waitingShard{s, c.env.Now(), s.state != serving})
 }
 
 // delay returns for how long the oldest shard has been waiting for a core, replays aside.

@@ -65,7 +65,7 @@ func (c *readControl) close(s *shard) {
 
 // offer gives readers a shard's sealed state, for the epochs that were published without it.
 func (c *readControl) offer(s *shard) {
-	if s.life == serving && s.Holds() {
+	if s.state == serving && s.Holds() {
 		c.service.Offer(s.Base().Version)
 	}
 }

@@ -72,7 +72,7 @@ type owedRefunds struct {
 
 // giveRefunds follows the computing of another node's batches.
 func (n *Node) giveRefunds(s *shard, steps []*replica.Step) {
-	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.life == serving && !n.silent(p) {
+	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.state == serving && !n.silent(p) {
 		for _, step := range steps {
 			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: step.Seq})
 			p.refunds.bytes += len(step.Raw)

@@ -8,7 +8,7 @@ import (
 	"github.com/shardroot/shardroot/internal/node/replica"
 )
 
-// A life is how far a shard has come on this node.
+// A state is how far a shard has come on this node.
 //
 //	absent ─────founded, repaired or split off────┐
 //	                                              v
@@ -21,14 +21,14 @@ import (
 // A shard that serves goes on doing so, for the epochs that it has, while it is
 // repaired for being behind. One that recovers can be found damaged too. One that no
 // peer repairs is stored again, if its store and its batches lead to the sealed cut.
-type life uint8
+type state uint8
 
 const (
-	absent     life = iota // the store has nothing of it
-	stored                 // the store has it, and it has yet to be loaded
-	recovering             // it has yet to reproduce the sealed commitment (R10)
-	serving                // its prover is offered to the read path
-	damaged                // it is to be reset as soon as no job uses it
+	absent     state = iota // the store has nothing of it
+	stored                  // the store has it, and it has yet to be loaded
+	recovering              // it has yet to reproduce the sealed commitment (R10)
+	serving                 // its prover is offered to the read path
+	damaged                 // it is to be reset as soon as no job uses it
 )
 
 // A chore is what a job is doing to a shard, or is queued to. A shard has one at a time.
@@ -49,7 +49,7 @@ type shard struct {
 	slice  *commitment.Slice // set with the first base, as is prover
 	prover *commitment.Prover
 
-	life    life
+	state   state
 	chore   chore
 	commits int           // its retirements that have not reached the store
 	retryAt time.Duration // when a chore that failed may be tried again
@@ -97,7 +97,7 @@ type shard struct {
 }
 
 // ready reports whether s can take the next batch.
-func (s *shard) ready() bool { return s.life == serving && s.Base() != nil }
+func (s *shard) ready() bool { return s.state == serving && s.Base() != nil }
 
 // atRest reports whether no job uses s, or will.
 func (s *shard) atRest() bool { return s.chore == idle && s.commits == 0 }
@@ -114,21 +114,21 @@ func (n *Node) shard(number uint32) *shard {
 
 // advance takes a shard as far as it can go without waiting.
 func (n *Node) advance(s *shard) {
-	if s.life != damaged {
+	if s.state != damaged {
 		n.retire(s)
 	}
-	if s.life == damaged {
+	if s.state == damaged {
 		if s.atRest() {
 			s.Reset()
-			s.life = recovering
+			s.state = recovering
 		}
 		s.Evict()
 		return
 	}
 	// A replica serves once it has reproduced the sealed commitment (R10). One
 	// that is leaving is no longer told of it, and is checked read by read.
-	if s.life == recovering && !s.unchecked && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
-		s.life = serving
+	if s.state == recovering && !s.unchecked && s.listed && (s.Holds() || !s.Follows() && s.Base() != nil) {
+		s.state = serving
 		n.readers.open(s)
 		n.logStart(s)
 	}
@@ -139,9 +139,9 @@ func (n *Node) advance(s *shard) {
 	}
 	n.reviewCheck(s)
 	if s.chore == idle && s.Advances() && s.Head().Version == nil && n.env.Now() >= s.retryAt {
-		n.computer.enqueue(s, s.life == serving && !n.standsBy(s))
+		n.computer.enqueue(s, s.state == serving && !n.standsBy(s))
 	}
-	if s.life == serving {
+	if s.state == serving {
 		before := len(n.session.report.Attestations)
 		n.session.report.Attestations = s.Attest(n.session.report.Attestations)
 		if len(n.session.report.Attestations) > before && s.turn.expectedSeq != 0 {
@@ -152,12 +152,12 @@ func (n *Node) advance(s *shard) {
 
 // damage takes a replica out of service until it is repaired.
 func (n *Node) damage(s *shard, err error) {
-	if s.life == damaged {
+	if s.state == damaged {
 		return
 	}
 	n.env.Log().Warn("a replica is damaged, and will be repaired", "shard", s.Shard(), "error", err)
 	n.counts.Damaged++
-	s.life = damaged
+	s.state = damaged
 	n.doubtPins(s)
 	n.readers.close(s)
 	n.touch(s)
@@ -166,7 +166,7 @@ func (n *Node) damage(s *shard, err error) {
 // reportDamage is damage for callers off the loop.
 func (n *Node) reportDamage(number uint32, err error) {
 	n.env.Post(func() {
-		if s := n.shards[number]; s != nil && s.life == serving {
+		if s := n.shards[number]; s != nil && s.state == serving {
 			n.damage(s, err)
 		}
 	})

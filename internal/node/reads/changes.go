@@ -23,7 +23,7 @@ func (s *Service) Changes(dst []byte, since, epoch uint64, shard uint32) ([]byte
 		return nil, httpwire.Errorf(httpwire.NotFound, "shard %d split after epoch %d", shard, since)
 	}
 	for _, src := range []source{older, newer} {
-		if err := s.inTurn(s.gate.usual, src, key, func(t *line.Turn) error { return s.checkState(t, src, key) }); err != nil {
+		if err := s.inTurn(s.lines.usual, src, key, func(t *line.Turn) error { return s.checkState(t, src, key) }); err != nil {
 			return nil, err
 		}
 	}

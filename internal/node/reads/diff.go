@@ -21,7 +21,7 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 		return nil, err
 	}
 	// A wrong older state would make this node's diff fail, and look like a lie.
-	if err := s.inTurn(s.gate.usual, older, first, func(t *line.Turn) error { return s.checkState(t, older, first) }); err != nil {
+	if err := s.inTurn(s.lines.usual, older, first, func(t *line.Turn) error { return s.checkState(t, older, first) }); err != nil {
 		return nil, err
 	}
 	var runs []proof.Run
@@ -33,7 +33,7 @@ func (s *Service) Diff(dst []byte, since, epoch uint64, spans []proof.Span, keys
 		pages++
 		return p, olderErr
 	}
-	err = s.inTurn(s.gate.slow, newer, first, func(t *line.Turn) error {
+	err = s.inTurn(s.lines.slow, newer, first, func(t *line.Turn) error {
 		if runs, err = proof.Diff(spans, from); olderErr != nil {
 			return nil // It says nothing against the newer state.
 		} else if err != nil {

@@ -7,12 +7,12 @@ const slowShare = 8
 
 // Pace lets about perSecond reads of shards that are not hot through, or with zero any number.
 func (s *Service) Pace(perSecond float64) {
-	s.gate.usual.Pace(perSecond)
-	s.gate.slow.Pace(perSecond / slowShare)
+	s.lines.usual.Pace(perSecond)
+	s.lines.slow.Pace(perSecond / slowShare)
 }
 
 // Queued reports whether such reads have queued for their turns since the last call.
-func (s *Service) Queued() bool { return s.gate.usual.Queued() }
+func (s *Service) Queued() bool { return s.lines.usual.Queued() }
 
 // A read of many records costs as much as one of a key for each recordsPerRead, and for each bytesPerRead.
 const recordsPerRead, bytesPerRead = 16, 16 << 10
@@ -20,10 +20,10 @@ const recordsPerRead, bytesPerRead = 16, 16 << 10
 // charge counts a turn's work beyond one read of a key, so that a pace holds back costly reads as it does many.
 func (s *Service) charge(t *line.Turn, records, bytes int) {
 	surplus := records/recordsPerRead + bytes/bytesPerRead
-	if t.Reads = 1 + surplus; t.Line() == s.gate.slow {
+	if t.Reads = 1 + surplus; t.Line() == s.lines.slow {
 		t.Reads = max(1, t.Reads/slowShare)
 	}
-	if t.Line() == s.gate.hot {
+	if t.Line() == s.lines.hot {
 		s.hotSurplus.Add(uint64(surplus))
 	} else {
 		s.surplus.Add(uint64(surplus))

@@ -68,7 +68,7 @@ func (s *Service) TakeReadCounts(elapsed time.Duration) map[uint32]uint64 {
 // slow down, and nothing is refused unless its wait grows long.
 func (s *Service) Hold(paced bool, perSecond float64) {
 	s.heat.paced = paced
-	s.gate.hot.Pace(perSecond)
+	s.lines.hot.Pace(perSecond)
 }
 
 // Paced reports whether Hold keeps readers back at any time. It has the same caller.

@@ -25,7 +25,7 @@ func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			s := &Service{
-				gate: newGate(2, memoryBytes), pages: newCache[scheme.Scalar, *keptPage](memoryBytes / 4),
+				lines: newLines(2, memoryBytes), pages: newCache[scheme.Scalar, *keptPage](memoryBytes / 4),
 				large: largePages{limitBytes: memoryBytes, room: semaphore.NewWeighted(memoryBytes)},
 			}
 			s.SetLargestPage(test.pageBytes)
@@ -37,7 +37,7 @@ func TestReadsOfLargePagesShareTheirMemory(t *testing.T) {
 					s.large.give(taken)
 					return err
 				}
-				if err := s.inTurn(s.gate.usual, source{}, nil, func(*line.Turn) error { inner = read(left - 1); return nil }); err != nil {
+				if err := s.inTurn(s.lines.usual, source{}, nil, func(*line.Turn) error { inner = read(left - 1); return nil }); err != nil {
 					t.Fatal(err)
 				}
 				return inner

@@ -102,7 +102,7 @@ func (b *keyBatch) answer(lookups []Lookup) {
 		if w.err = l.Err; l.Err == nil {
 			w.slot = w.state.Slot(l.Key)
 			if w.holding.countRead(); queue == nil {
-				queue = s.gate.lineOf(w.holding)
+				queue = s.lines.lineOf(w.holding)
 			}
 		}
 	}

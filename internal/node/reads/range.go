@@ -29,9 +29,9 @@ func (s *Service) Range(dst []byte, epoch uint64, q proof.Question) ([]byte, err
 		return nil, err
 	}
 	src.holding.countRead()
-	queue := s.gate.lineOf(src.holding)
+	queue := s.lines.lineOf(src.holding)
 	if q.Limit > maxShortRange {
-		queue = s.gate.slow
+		queue = s.lines.slow
 	}
 	err = s.inTurn(queue, src, first, func(t *line.Turn) error {
 		dst, err = s.appendSegment(t, dst, src, q)

@@ -182,10 +182,10 @@ func (s *Service) readyKey(dst []byte, epoch uint64, key []byte) (_ Found, ok bo
 		}
 	}
 	t.holding.countRead()
-	if s.gate.hot.Paced() {
+	if s.lines.hot.Paced() {
 		// A read whose turn does not come is answered all the same. A refusal would cost more.
 		var turn line.Turn
-		_ = turn.Enter(s.gate.hot)
+		_ = turn.Enter(s.lines.hot)
 		turn.Leave()
 	}
 	opened := proof.Opened{Shard: t.shard, Slot: slot, DeedLo: t.lo, DeedHi: t.hi, Tree: e.Tree, Compressed: &r.opening}

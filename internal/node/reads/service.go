@@ -79,7 +79,7 @@ type Service struct {
 	tail      *rootlog.Tail
 	past      *past
 	directory directory
-	gate      gate
+	lines     lines
 	large     largePages
 	heat      heat
 	openings  *cache[slotName, *opening]
@@ -116,7 +116,7 @@ func New(cfg Config) (*Service, error) {
 		lagEpochs: lagEpochs(cfg.Settings.EpochInterval),
 		tail:      rootlog.NewTail(tailEpochs),
 		past:      newPast(),
-		gate:      newGate(cfg.Cores, cfg.MemoryBytes),
+		lines:     newLines(cfg.Cores, cfg.MemoryBytes),
 		large:     largePages{limitBytes: cfg.MemoryBytes, room: semaphore.NewWeighted(cfg.MemoryBytes)},
 		openings:  newCache[slotName, *opening](cfg.MemoryBytes / 16 * openingsShare),
 		pages:     newCache[scheme.Scalar, *keptPage](cfg.MemoryBytes / 16 * pagesShare),

@@ -19,8 +19,8 @@ const (
 	strayWait = 50 * time.Millisecond
 )
 
-// A gate has a line for each kind of read, so that no kind can starve another.
-type gate struct {
+// lines has one line for each kind of read, so that no kind can starve another.
+type lines struct {
 	usual *line.Line
 	hot   *line.Line // reads of hot shards, which the node may pace
 	// slow has the reads that take milliseconds. It leaves nearly half of the cores to the rest.
@@ -30,26 +30,26 @@ type gate struct {
 	stray *line.Line
 }
 
-func newGate(cores int, memoryBytes int64) gate {
+func newLines(cores int, memoryBytes int64) lines {
 	turns := max(2, min(turnsPerCore*cores, int(memoryBytes/turnBytes)))
-	return gate{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)), stray: line.NewWithWait(1, strayWait)}
+	return lines{usual: line.New(turns), hot: line.New(turns), slow: line.New(min(turns, cores/2+1)), stray: line.NewWithWait(1, strayWait)}
 }
 
 // lineOf returns the line for a short read of h, which may be nil.
-func (g *gate) lineOf(h *holding) *line.Line {
+func (l *lines) lineOf(h *holding) *line.Line {
 	if h.isHot() {
-		return g.hot
+		return l.hot
 	}
-	return g.usual
+	return l.usual
 }
 
 // derivingLine returns the line in which to derive terms of h, which may be nil.
 func (s *Service) derivingLine(h *holding) *line.Line {
 	if h == nil || h.isHot() {
-		return s.gate.slow
+		return s.lines.slow
 	}
 	if holders := h.holders.Load(); holders.member && holders.Primary != s.cfg.Self {
-		return s.gate.stray
+		return s.lines.stray
 	}
-	return s.gate.slow
+	return s.lines.slow
 }
