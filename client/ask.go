@@ -166,7 +166,7 @@ type asking[T any] struct {
 }
 
 func (a ask[T]) run(ctx context.Context, c *Client) error {
-	if c.life.Err() != nil {
+	if c.lifetime.Err() != nil {
 		return ErrClosed
 	}
 	if a.pace == c.bulkPace || a.pace == c.rangePace { // Even a short range may have large values.
@@ -228,7 +228,7 @@ func (s *asking[T]) await(ctx context.Context, firstSilence time.Duration) error
 				return s.giveUp(ctx)
 			}
 			timer.Reset(s.onSilence(ctx))
-		case <-s.client.life.Done():
+		case <-s.client.lifetime.Done():
 			return ErrClosed
 		case <-ctx.Done():
 			return s.giveUp(ctx)
@@ -317,7 +317,7 @@ func (s *asking[T]) send(ctx context.Context, n *node, patient bool) {
 // was sent reads whose time has run out would never get to the others.
 func (s *asking[T]) withdraw() {
 	for _, a := range s.waiting {
-		a.ticket.claim()
+		a.ticket.take()
 	}
 }
 
@@ -333,7 +333,7 @@ func (s *asking[T]) move(ctx context.Context) bool {
 		return false
 	}
 	n := s.relief(last.to)
-	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.claim() {
+	if n == nil || s.waitingFor(n) >= 0 || !last.ticket.take() {
 		return n != nil
 	}
 	s.transient = true // The node that it leaves has not failed, and is worth another round.

@@ -10,7 +10,7 @@ import (
 // The last node's failure comes only once the deadline has passed, so that no
 // node is blamed. A nil error would make Get return an unproven absence.
 func TestRunningOutOfTimeIsAnError(t *testing.T) {
-	c := &Client{life: t.Context(), options: Options{ReadTimeout: 50 * time.Millisecond}}
+	c := &Client{lifetime: t.Context(), options: Options{ReadTimeout: 50 * time.Millisecond}}
 	err := ask[int]{
 		pace:  newPace(time.Second, time.Second),
 		nodes: func(int) []*node { return []*node{{}} },

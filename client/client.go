@@ -65,9 +65,9 @@ type Client struct {
 	verifier *verify.Verifier
 	seeds    []*node
 
-	life   context.Context // It ends background work at Close.
-	end    context.CancelFunc
-	closed atomic.Bool
+	lifetime context.Context // It ends background work at Close.
+	end      context.CancelFunc
+	closed   atomic.Bool
 
 	directory  directory
 	router     router
@@ -110,8 +110,8 @@ func New(config Config, options Options) (*Client, error) {
 	}
 	options.MaxPendingBytes = max(cmp.Or(options.MaxPendingBytes, DefaultMaxPendingBytes), minPendingBytes)
 	c := &Client{options: options, verifier: verifier, starting: semaphore.NewWeighted(1)}
-	c.life, c.end = context.WithCancel(context.Background())
-	c.directory.life = c.life
+	c.lifetime, c.end = context.WithCancel(context.Background())
+	c.directory.lifetime = c.lifetime
 	if err := c.useWitnesses(config.Witnesses); err != nil {
 		return nil, fmt.Errorf("client config: %w", err)
 	}

@@ -13,16 +13,16 @@ import (
 // This file holds back a primary's decision until the sealers' signatures show that its epoch has
 // come. Later reads must be no older, and one false epoch would otherwise fail them all.
 
-// A claim is some writes that one node has decided, in epochs that were not known to be signed.
+// A decision is some writes that one node has decided, in epochs that were not known to be signed.
 // writer.mu guards it.
-type claim struct{ writes []*pending }
+type decision struct{ writes []*pending }
 
 // unconfirmed reports whether p was decided in an epoch after signed.
 func (p *pending) unconfirmed(signed uint64) bool { return p.decided() && p.last.epoch > signed }
 
 // conclude settles writes that a node has answered, each once its epoch is known to be signed.
 func (w *writer) conclude(answered []*pending, from []*node) {
-	held, epoch, signed := new(claim), uint64(0), w.client.log.signed.Load()
+	held, epoch, signed := new(decision), uint64(0), w.client.log.signed.Load()
 	answered = slices.DeleteFunc(answered, func(p *pending) bool {
 		if !p.unconfirmed(signed) {
 			return false
@@ -32,7 +32,7 @@ func (w *writer) conclude(answered []*pending, from []*node) {
 	})
 	if len(held.writes) > 0 {
 		w.mu.Lock()
-		w.claims[held] = true
+		w.held[held] = true
 		if slices.ContainsFunc(held.writes, w.abandoned) {
 			w.sweepDue.Store(true) // The last sweep may have come too early for it.
 			w.wakeToFlush()
@@ -51,11 +51,11 @@ func (w *writer) settleInTurn(writes []*pending) {
 	}
 }
 
-// confirm settles a claim whose last epoch is that. A decision that no root bears out resolves nothing.
-func (w *writer) confirm(held *claim, epoch uint64, from []*node) {
+// confirm settles a decision whose last epoch is that. A decision that no root bears out resolves nothing.
+func (w *writer) confirm(held *decision, epoch uint64, from []*node) {
 	err := w.client.seekSigned(epoch, from)
 	w.mu.Lock()
-	delete(w.claims, held)
+	delete(w.held, held)
 	w.mu.Unlock()
 	signed := w.client.log.signed.Load()
 	for _, p := range held.writes {
@@ -66,11 +66,11 @@ func (w *writer) confirm(held *claim, epoch uint64, from []*node) {
 	w.settleInTurn(held.writes)
 }
 
-// recallClaims takes the abandoned writes out of their claims, and ends their attempts.
-func (w *writer) recallClaims() (taken []*pending) {
+// recallHeld takes the abandoned writes out of their decisions, and ends their attempts.
+func (w *writer) recallHeld() (taken []*pending) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	for held := range w.claims {
+	for held := range w.held {
 		held.writes = slices.DeleteFunc(held.writes, func(p *pending) bool {
 			if !w.abandoned(p) {
 				return false
@@ -88,7 +88,7 @@ func (c *Client) seekSigned(epoch uint64, first []*node) (err error) {
 	for tries, led := 0, false; tries < 2 && !led && c.log.signed.Load() < epoch; tries++ {
 		_, err, _ = c.log.seeking.Do(strconv.FormatUint(epoch, 10), func() (any, error) {
 			led = true
-			return nil, c.askSigned(c.life, epoch, first, func(*verify.SignedRoot) bool { return true })
+			return nil, c.askSigned(c.lifetime, epoch, first, func(*verify.SignedRoot) bool { return true })
 		})
 	}
 	return err

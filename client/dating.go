@@ -46,7 +46,7 @@ func (c *Client) recentEpoch(ctx context.Context) (uint64, error) {
 	if now()-time.Duration(c.log.datedAt.Load()) >= maxIDEpochAge {
 		// After a pause every caller waits for the one poll. If it fails, the primary's stream tells of the epoch.
 		polled := c.log.seeking.DoChan("latest", func() (any, error) {
-			limited, cancel := context.WithTimeout(c.life, followUpTimeout)
+			limited, cancel := context.WithTimeout(c.lifetime, followUpTimeout)
 			defer cancel()
 			defer func() { c.log.datedAt.Store(int64(now())) }()
 			return nil, c.askSigned(limited, c.log.signed.Load(), nil, isRecent)

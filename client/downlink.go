@@ -120,7 +120,7 @@ func (l *link) leave(p passage, choked, quick bool) {
 // failedForLink reports whether err, with which the ask has just ended, is the link's doing.
 func (s *asking[T]) failedForLink(ctx context.Context, err error) bool {
 	c := s.client
-	return err != nil && ctx.Err() == nil && c.life.Err() == nil &&
+	return err != nil && ctx.Err() == nil && c.lifetime.Err() == nil &&
 		(now()-s.began >= c.options.ReadTimeout || telling(err) == 0) && s.choked((c.options.ReadTimeout-s.spent)/4)
 }
 

@@ -49,7 +49,7 @@ type fakeNode struct {
 	*fake
 	id            wire.Peer
 	reads, writes *httptest.Server
-	life          context.Context // of its streams
+	lifetime      context.Context // of its streams
 	end           context.CancelFunc
 
 	// These are guarded by fake.mu.
@@ -87,7 +87,7 @@ func newFake(t testing.TB, records map[string]string) *fake {
 	f.config = client.Config{RegistryKey: f.key.Bytes(), CA: string(authority.Certificate()), Certificate: publisher}
 	for i := range 4 {
 		n := &fakeNode{fake: f, id: wire.Node(i + 1), requests: map[string]int{}}
-		n.life, n.end = context.WithCancel(context.Background())
+		n.lifetime, n.end = context.WithCancel(context.Background())
 		n.reads, n.writes = httptest.NewServer(n), httptest.NewUnstartedServer(n)
 		settings := authority.Credential(t, pki.PeerIdentity(n.id)).ServerConfig(tls.RequireAndVerifyClientCert, time.Now)
 		n.writes.TLS = &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return settings, nil }}

@@ -18,7 +18,7 @@ func (n *fakeNode) serveStream(w http.ResponseWriter) {
 		return
 	}
 	defer conn.Close()
-	defer context.AfterFunc(n.life, func() { conn.Close() })()
+	defer context.AfterFunc(n.lifetime, func() { conn.Close() })()
 	_, _ = io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+httpwire.StreamProtocol+"\r\n\r\n") // A failure shows in the next read.
 	var runs []httpwire.Run
 	for number := uint64(0); ; number++ {
@@ -46,7 +46,7 @@ func (n *fakeNode) answer(number uint64, writes []wire.Write) (runs []httpwire.R
 	n.mu.Lock()
 	n.requests[httpwire.PathWrites]++
 	n.mu.Unlock()
-	if n.await(n.life, func() bool { return n.faults.stall != httpwire.PathWrites }); n.life.Err() != nil {
+	if n.await(n.lifetime, func() bool { return n.faults.stall != httpwire.PathWrites }); n.lifetime.Err() != nil {
 		return nil
 	}
 	n.mu.Lock()

@@ -70,7 +70,7 @@ func (c *Client) useFront(address string) error {
 	registry := c.verifier.Key().Fingerprint()[:httpwire.RegistryDigits]
 	for attempt := range uint64(frontAttempts) {
 		// A directory gives a URL one node, so each attempt has its own.
-		n, err := (&directory{life: c.life}).node(u.Scheme + "://" + u.Host)
+		n, err := (&directory{lifetime: c.lifetime}).node(u.Scheme + "://" + u.Host)
 		if err != nil {
 			return fmt.Errorf("front: %w", err)
 		}

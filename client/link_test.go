@@ -115,7 +115,7 @@ func TestOnlyASlowLinkIsNarrowed(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				time.Sleep(time.Until(processStart) + time.Hour) // The bubble's clock starts long before the process did.
-				c := &Client{life: t.Context(), options: Options{ReadTimeout: 10 * time.Second}, bulkPace: newPace(maxHedgeDelay, maxBulkHedgeDelay)}
+				c := &Client{lifetime: t.Context(), options: Options{ReadTimeout: 10 * time.Second}, bulkPace: newPace(maxHedgeDelay, maxBulkHedgeDelay)}
 				silent, other := new(node), new(node)
 				go func() {
 					for tick := time.Tick(time.Second); ; {

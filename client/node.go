@@ -110,9 +110,9 @@ func (n *node) heard() {
 
 // A directory gives each URL one node.
 type directory struct {
-	life  context.Context // It ends the nodes' connections.
-	mu    sync.Mutex
-	nodes map[string]*node
+	lifetime context.Context // It ends the nodes' connections.
+	mu       sync.Mutex
+	nodes    map[string]*node
 }
 
 func (d *directory) node(address string) (*node, error) {
@@ -132,7 +132,7 @@ func (d *directory) node(address string) (*node, error) {
 	if d.nodes == nil || len(d.nodes) >= maxKnownNodes {
 		d.nodes = map[string]*node{}
 	}
-	n := &node{url: address, host: http1.NewHost(d.life, u, http1.Limits{
+	n := &node{url: address, host: http1.NewHost(d.lifetime, u, http1.Limits{
 		Connections: maxConnsPerNode, ReplyBytes: httpwire.MaxReplyBytes, DialTimeout: dialTimeout, IdleTimeout: idleConnTimeout,
 	})}
 	n.arriving = n.noteSending

@@ -201,7 +201,7 @@ func (c *Client) Get(ctx context.Context, key []byte, options ...ReadOption) (*A
 // The key must not change until then. When such reads follow each other closely, they
 // wait a few milliseconds to share a request, which halves what they cost a node.
 func (c *Client) StartGet(ctx context.Context, key []byte, done func(*Answer, error), options ...ReadOption) {
-	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.life.Err() == nil && ctx.Err() == nil {
+	if r, err := c.newRead(options); err == nil && c.isReady(true) && c.lifetime.Err() == nil && ctx.Err() == nil {
 		if a, answer, err := r.keyAsk(key); err == nil && a.start != nil {
 			quick := func(reply *httpwire.Answer) bool { return r.unchecked && c.log.get(reply.Epoch) != nil }
 			a.launch(ctx, c, quick, func(err error) { done(r.conclude(answer, err)) })

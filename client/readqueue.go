@@ -114,16 +114,16 @@ func (q *readQueue) observe(took time.Duration, most int) {
 	}
 }
 
-// A ticket stands for a read in a queue. It is claimed once: by the queue to send
+// A ticket stands for a read in a queue. It is taken once: by the queue to send
 // the read, or by the reader to withdraw it. A read that never waited has none.
 type ticket struct {
-	claimed atomic.Bool
-	leftAt  atomic.Int64 // when the queue sent the read, or zero
+	taken  atomic.Bool
+	leftAt atomic.Int64 // when the queue sent the read, or zero
 }
 
-func (t *ticket) open() bool { return t != nil && !t.claimed.Load() }
+func (t *ticket) open() bool { return t != nil && !t.taken.Load() }
 
-func (t *ticket) claim() bool { return t.open() && !t.claimed.Swap(true) }
+func (t *ticket) take() bool { return t.open() && !t.taken.Swap(true) }
 
 // unlock ends a change of the queue.
 func (q *readQueue) unlock() {
@@ -211,7 +211,7 @@ func (q *readQueue) lend(batch []keyRead, keys int) []keyRead {
 // fill moves reads from q to batch, until that has so many keys. The caller holds q.mu.
 func (q *readQueue) fill(batch []keyRead, keys int) []keyRead {
 	for ; len(q.reads) > 0 && len(batch) < keys; q.reads = q.reads[1:] {
-		if read := &q.reads[0]; read.wanted() && read.ticket.claim() {
+		if read := &q.reads[0]; read.wanted() && read.ticket.take() {
 			read.ticket.leftAt.Store(int64(now()))
 			batch = append(batch, *read)
 		}

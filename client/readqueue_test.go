@@ -37,7 +37,7 @@ func TestAbandonedReadsAreNotSent(t *testing.T) {
 // StartGet's reads carry the caller's context, which outlives their own time.
 func TestAReadThatTimedOutLeavesItsQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, n := &Client{life: t.Context(), options: Options{ReadTimeout: time.Second}}, new(node)
+		c, n := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Second}}, new(node)
 		n.latestReads.senders = minWindow
 		ended := make(chan error, 1)
 		queuedAsk(c, n).launch(t.Context(), c, nil, func(err error) { ended <- err })
@@ -52,7 +52,7 @@ func TestAReadThatTimedOutLeavesItsQueue(t *testing.T) {
 
 func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, overrun, mirror := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		c, overrun, mirror := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
 		overrun.latestReads.senders, mirror.latestReads.senders = minWindow, minWindow
 		a, ended := queuedAsk(c, overrun), make(chan error, 1)
 		a.relief = func(*node) *node { return mirror }
@@ -71,7 +71,7 @@ func TestAQueuedReadMovesAndIsSentOnce(t *testing.T) {
 
 func TestAHotShardsBacklogIsNotHedgedHoweverSilentItsNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, overrun, other := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		c, overrun, other := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
 		overrun.latestReads.senders, other.latestReads.senders = minWindow, minWindow
 		a, ended := queuedAsk(c, overrun), make(chan error, 1)
 		a.nodes = func(int) []*node { return []*node{overrun, other} }
@@ -126,7 +126,7 @@ func TestPatientReadsOfABusyQueueTravelTogether(t *testing.T) {
 			t.Errorf("the end of another request sent %d reads early and left %d senders, want 0 and 1", len(batch), q.senders)
 		}
 		for i, ticket := range tickets {
-			if !ticket.claim() {
+			if !ticket.take() {
 				t.Errorf("read %d did not wait", i)
 			}
 		}
@@ -212,7 +212,7 @@ func TestReadsOfNamedEpochsLeaveWithTheLatest(t *testing.T) {
 
 func TestAWaitForCompanyDoesNotPutOffLaterHedges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, n, other := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
+		c, n, other := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node), new(node)
 		n.latestReads.senders, other.latestReads.senders = minWindow, minWindow
 		n.heardAt.Store(int64(now() - time.Second))
 		a := queuedAsk(c, n)

@@ -83,7 +83,7 @@ func TestACopyingMirrorGetsOneReadAtATimeUntilItAnswers(t *testing.T) {
 // A new mirror knows the shard map long before it has the shard.
 func TestOnlyAnAnswerAboutAShardEndsAMirrorsCopying(t *testing.T) {
 	for _, ofShard := range []bool{false, true} {
-		c, n := &Client{life: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node)
+		c, n := &Client{lifetime: t.Context(), options: Options{ReadTimeout: time.Minute}}, new(node)
 		n.copyingUntil.Store(1)
 		n.probed.Store(true)
 		err := ask[int]{

@@ -363,7 +363,7 @@ func (r *refresher) start(c *Client, first []*node) {
 	}
 	go func() {
 		defer r.busy.Store(false)
-		_ = c.loadRoutes(c.life, false, first...) // Whoever needs the map asks again.
+		_ = c.loadRoutes(c.lifetime, false, first...) // Whoever needs the map asks again.
 		r.endedAt.Store(int64(now()))
 	}()
 }
@@ -373,7 +373,7 @@ func (r *refresher) start(c *Client, first []*node) {
 func (c *Client) doubtRoutes() {
 	r := &c.router
 	if at := r.doubtedAt.Load(); (at == 0 || now()-time.Duration(at) > minReloadGap) && r.doubtedAt.CompareAndSwap(at, int64(now())) {
-		go func() { _ = c.loadRoutes(c.life, true) }() // Whoever still doubts the map asks again.
+		go func() { _ = c.loadRoutes(c.lifetime, true) }() // Whoever still doubts the map asks again.
 	}
 }
 

@@ -101,7 +101,7 @@ func every(*pending) bool { return true }
 // openStream gives l a stream, unless it has one. The caller holds mu.
 func (w *writer) openStream(l *lane) *stream {
 	if l.stream == nil {
-		ctx, end := context.WithCancelCause(w.client.life)
+		ctx, end := context.WithCancelCause(w.client.lifetime)
 		l.stream = &stream{end: end, started: make(chan struct{}), usedAt: now(), narrowBytes: w.narrow[l.url]}
 		delete(w.narrow, l.url)
 		go w.runStream(ctx, l, l.stream)

@@ -40,7 +40,7 @@ type writer struct {
 	mu      sync.Mutex
 	lanes   map[string]*lane // by the primary's URL
 	retries []retry
-	claims  map[*claim]bool
+	held    map[*decision]bool
 	// Writes last left at flushedAt, and may leave again at flushAt.
 	flushedAt, flushAt time.Duration
 	hadCompany         bool // several left then
@@ -56,7 +56,7 @@ type writer struct {
 func newWriter(c *Client, signer *signing.Signer, settings *tls.Config) *writer {
 	return &writer{
 		client: c, signer: signer, dialer: newStreamDialer(settings), room: semaphore.NewWeighted(c.options.MaxPendingBytes),
-		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, claims: map[*claim]bool{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
+		settling: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/3)), lanes: map[string]*lane{}, held: map[*decision]bool{}, narrow: map[string]int64{}, alarm: time.NewTimer(0),
 	}
 }
 
@@ -315,7 +315,7 @@ func (w *writer) followPrimaries(t *table) {
 // sweep ends the writes that are abandoned.
 func (w *writer) sweep() {
 	waiting, sent := w.recall(func(_ *lane, p *pending) bool { return w.abandoned(p) }, Canceled)
-	sent = append(sent, w.recallClaims()...)
+	sent = append(sent, w.recallHeld()...)
 	for _, p := range waiting {
 		p.last.reason = Canceled
 	}

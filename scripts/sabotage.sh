@@ -372,7 +372,7 @@ guard "undoing a flipped bit in an old table" internal/testing/fixtures TestAFli
 	internal/node/upgrade/tables.go '!mend(data)' 'true'
 
 guard "the label on a data folder" internal/app/registry TestALabelledDataFolder \
-	internal/app/registry/claim.go 'entry.Name() != c.label' 'false'
+	internal/app/registry/datalock.go 'entry.Name() != l.label' 'false'
 
 guard "the width of a check's weights" internal/crypto/commitment TestTheWeightsOf \
 	internal/crypto/commitment/checker.go 'rand.Int64N(1<<62)' 'rand.Int64N(1<<8)'

@@ -155,28 +155,28 @@ func (s *Sealer) rhythm(now time.Duration) {
 	}
 }
 
-// check gives a verdict to each shard's best claim, and then calls done.
+// check gives a verdict to each shard's best candidate, and then calls done.
 func (s *Sealer) check(done func()) {
-	claims := s.pool.unchecked(&s.ledger.State)
-	if len(claims) == 0 {
+	candidates := s.pool.unchecked(&s.ledger.State)
+	if len(candidates) == 0 {
 		done()
 		return
 	}
-	batches := min(s.env.Cores(), (len(claims)+minCheckBatch-1)/minCheckBatch)
+	batches := min(s.env.Cores(), (len(candidates)+minCheckBatch-1)/minCheckBatch)
 	seeds := make([][32]byte, batches)
 	for i := range seeds {
 		_, _ = s.env.Rand().Read(seeds[i][:]) // It never fails.
 	}
-	failed := make([][]*claim, batches)
+	failed := make([][]*candidate, batches)
 	s.checking = true
 	startedAt := s.env.Now()
 	s.background(machine.Urgent, func() {
 		s.env.Parallel(batches, func(i int) {
-			failed[i] = s.misfits(claims[i*len(claims)/batches:(i+1)*len(claims)/batches], rand.NewChaCha8(seeds[i]))
+			failed[i] = s.misfits(candidates[i*len(candidates)/batches:(i+1)*len(candidates)/batches], rand.NewChaCha8(seeds[i]))
 		})
 	}, func() {
 		s.checking, s.checkTime = false, s.checkTime+s.env.Now()-startedAt
-		for _, c := range claims {
+		for _, c := range candidates {
 			c.verdict = good
 		}
 		for _, c := range slices.Concat(failed...) {
@@ -187,15 +187,15 @@ func (s *Sealer) check(done func()) {
 	})
 }
 
-// misfits returns the claims that fail condition 8, for either half of a split.
-func (s *Sealer) misfits(claims []*claim, random *rand.ChaCha8) (failed []*claim) {
-	var owners []*claim
+// misfits returns the candidates that fail condition 8, for either half of a split.
+func (s *Sealer) misfits(candidates []*candidate, random *rand.ChaCha8) (failed []*candidate) {
+	var owners []*candidate
 	var shards []uint32
 	var reports []commitment.Report
-	add := func(c *claim, shard uint32, m wire.Commitment) {
+	add := func(c *candidate, shard uint32, m wire.Commitment) {
 		owners, shards, reports = append(owners, c), append(shards, shard), append(reports, commitment.Report(m))
 	}
-	for _, c := range claims {
+	for _, c := range candidates {
 		if add(c, c.Shard, c.Commitment); c.Split != nil {
 			add(c, c.Split.Child, c.Split.Commitment)
 		}

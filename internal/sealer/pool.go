@@ -20,48 +20,48 @@ const (
 	bad
 )
 
-// A claim is an attestation that waits for its partner and for the seal.
-type claim struct {
+// A candidate is an attestation that waits for its partner and for the seal.
+type candidate struct {
 	*wire.Attestation
 	by      ledger.NodeBoot
 	verdict verdict
 	until   uint64 // the last epoch that a seal of it may follow (R17)
 }
 
-// A pool holds the claims of each shard number.
-type pool []shardClaims
+// A pool holds the candidates of each shard number.
+type pool []shardCandidates
 
-// shardClaims are one shard's claims, in order of arrival.
-type shardClaims struct {
-	claims []*claim
-	// Since the ledger last changed, pruned says that the dead claims were dropped,
+// shardCandidates are one shard's candidates, in order of arrival.
+type shardCandidates struct {
+	candidates []*candidate
+	// Since the ledger last changed, pruned says that the dead candidates were dropped,
 	// and seen that unchecked has nothing more to find.
 	pruned, seen bool
 }
 
-// ledgerChanged has every claim looked at afresh.
+// ledgerChanged has every candidate looked at afresh.
 func (p pool) ledgerChanged() {
 	for i := range p {
 		p[i].pruned, p[i].seen = false, false
 	}
 }
 
-// reject gives c a bad verdict, which may make another claim its shard's best.
-func (p pool) reject(c *claim) { c.verdict, p[c.Shard].seen = bad, false }
+// reject gives c a bad verdict, which may make another candidate its shard's best.
+func (p pool) reject(c *candidate) { c.verdict, p[c.Shard].seen = bad, false }
 
 // live reports whether c can be sealed now or after entries not yet applied here.
-func (c *claim) live(s *ledger.State, shard *ledger.Shard) bool {
+func (c *candidate) live(s *ledger.State, shard *ledger.Shard) bool {
 	return c.Generation >= shard.Generation && c.Base.Seq >= shard.Cut.Seq && c.Head.Seq > c.Base.Seq && s.Epoch <= c.until &&
 		s.IsCurrent(c.by) && slices.Contains(shard.Members, c.by.Node)
 }
 
 // fits reports whether c continues the shard's sealed cut.
-func (c *claim) fits(shard *ledger.Shard) bool {
+func (c *candidate) fits(shard *ledger.Shard) bool {
 	return c.Generation == shard.Generation && c.Base == shard.Cut
 }
 
-// agrees reports whether two claims name the same state.
-func (c *claim) agrees(d *claim) bool {
+// agrees reports whether two candidates name the same state.
+func (c *candidate) agrees(d *candidate) bool {
 	if c.Head != d.Head || c.Generation != d.Generation || c.Base != d.Base || c.Data != d.Data ||
 		c.Judged != d.Judged || c.IDs != d.IDs || (c.Split == nil) != (d.Split == nil) {
 		return false
@@ -70,13 +70,13 @@ func (c *claim) agrees(d *claim) bool {
 }
 
 func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judgedLag uint64) {
-	c, shard := &claim{Attestation: a, by: by, until: a.Judged + judgedLag}, s.Shard(a.Shard)
+	c, shard := &candidate{Attestation: a, by: by, until: a.Judged + judgedLag}, s.Shard(a.Shard)
 	if shard == nil || !c.live(s, shard) {
 		return
 	}
-	claims := p.prune(s, shard)
+	candidates := p.prune(s, shard)
 	oldest, count := 0, 0
-	for i, old := range slices.Backward(claims) {
+	for i, old := range slices.Backward(candidates) {
 		if old.by != by {
 			continue
 		}
@@ -89,49 +89,49 @@ func (p pool) add(s *ledger.State, by ledger.NodeBoot, a *wire.Attestation, judg
 		}
 	}
 	if count >= maxClaims {
-		claims = slices.Delete(claims, oldest, oldest+1)
+		candidates = slices.Delete(candidates, oldest, oldest+1)
 	}
-	p[a.Shard].claims, p[a.Shard].seen = append(claims, c), false
+	p[a.Shard].candidates, p[a.Shard].seen = append(candidates, c), false
 }
 
-// prune drops the shard's claims that can never be sealed, and returns the rest.
-func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*claim {
+// prune drops the shard's candidates that can never be sealed, and returns the rest.
+func (p pool) prune(s *ledger.State, shard *ledger.Shard) []*candidate {
 	h := &p[shard.Shard]
 	if !h.pruned {
-		h.claims, h.pruned = slices.DeleteFunc(h.claims, func(c *claim) bool { return !c.live(s, shard) }), true
+		h.candidates, h.pruned = slices.DeleteFunc(h.candidates, func(c *candidate) bool { return !c.live(s, shard) }), true
 	}
-	return h.claims
+	return h.candidates
 }
 
-// best returns the highest claim of the primary that another member agrees with,
-// and that member's. It passes over bad claims, and over unchecked ones if asked.
-func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *claim) {
-	claims := p.prune(s, shard)
-	for _, c := range slices.Backward(claims) {
+// best returns the highest candidate of the primary that another member agrees with,
+// and that member's. It passes over bad candidates, and over unchecked ones if asked.
+func (p pool) best(s *ledger.State, shard *ledger.Shard, checkedOnly bool) (primary, backup *candidate) {
+	candidates := p.prune(s, shard)
+	for _, c := range slices.Backward(candidates) {
 		if c.by.Node != shard.Primary || !c.fits(shard) || len(c.Terms) == 0 || c.verdict == bad ||
 			checkedOnly && c.verdict != good || primary != nil && c.Head.Seq <= primary.Head.Seq {
 			continue
 		}
-		if i := slices.IndexFunc(claims, func(d *claim) bool { return d.by.Node != c.by.Node && d.agrees(c) }); i >= 0 {
-			primary, backup = c, claims[i]
+		if i := slices.IndexFunc(candidates, func(d *candidate) bool { return d.by.Node != c.by.Node && d.agrees(c) }); i >= 0 {
+			primary, backup = c, candidates[i]
 		}
 	}
 	return primary, backup
 }
 
-// unchecked returns the claims that would be sealed now, if they were checked.
+// unchecked returns the candidates that would be sealed now, if they were checked.
 // Each must then get a verdict.
-func (p pool) unchecked(s *ledger.State) (claims []*claim) {
+func (p pool) unchecked(s *ledger.State) (candidates []*candidate) {
 	for i, shard := range s.Shards {
-		if len(p[i].claims) == 0 || p[i].seen {
+		if len(p[i].candidates) == 0 || p[i].seen {
 			continue
 		}
 		p[i].seen = true
 		if c, _ := p.best(s, shard, false); c != nil && c.verdict == unchecked {
-			claims = append(claims, c)
+			candidates = append(candidates, c)
 		}
 	}
-	return claims
+	return candidates
 }
 
 // cuts returns the best checked cut of each shard that has one, by ascending number.
@@ -140,7 +140,7 @@ func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 	cuts = make([]ledger.Cut, 0, len(s.Shards))
 	sums := func(m *wire.Commitment) ledger.Sums { return ledger.Sums{Data: m.Data, Top: m.Terms[1:]} }
 	for i, shard := range s.Shards {
-		if len(p[i].claims) == 0 {
+		if len(p[i].candidates) == 0 {
 			continue
 		}
 		c, backup := p.best(s, shard, true)
@@ -161,7 +161,7 @@ func (p pool) cuts(s *ledger.State, judgedFrom uint64) (cuts []ledger.Cut) {
 
 // attester returns the boot of node that attested cut, if one did.
 func (p pool) attester(cut *ledger.Cut, node wire.Peer) (ledger.NodeBoot, bool) {
-	for _, c := range p[cut.Shard].claims {
+	for _, c := range p[cut.Shard].candidates {
 		if c.by.Node == node && c.Head == cut.Head && c.Data == cut.Data {
 			return c.by, true
 		}

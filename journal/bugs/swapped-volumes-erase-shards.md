@@ -7,7 +7,7 @@ Found by: an independent tester of the operator's procedures
 
 **Cause.** Nothing in `data/` said whose it was. A node deletes the shards that the sealers do not list for it.
 
-**Fix.** `Process.ClaimData` (`app/registry/claim.go`) runs before anything reads `data/`, for nodes and sealers alike. It refuses a folder with another's label, and locks it.
+**Fix.** `Process.LockData` (`app/registry/datalock.go`) runs before anything reads `data/`, for nodes and sealers alike. It refuses a folder with another's label, and locks it.
 
 - The label is the name of an empty file, with the process's number and the start of its key's fingerprint. Content could be damaged, and would need a rule
   for that. The key tells registries apart, and the sealers that have had one seat.

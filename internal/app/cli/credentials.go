@@ -28,7 +28,7 @@ func init() {
 
 const (
 	authorityFlag = "authority"
-	// defaultCredentialDays is the life of a publisher's or operator's certificate.
+	// defaultCredentialDays is the lifetime of a publisher's or operator's certificate.
 	defaultCredentialDays = 365
 	maxCredentialDays     = 3650
 )

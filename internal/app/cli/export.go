@@ -54,7 +54,7 @@ func exportCommand(a *app) *cobra.Command {
 			return err
 		}
 		defer c.Close()
-		lock, err := backup.Claim(args[0])
+		lock, err := backup.Lock(args[0])
 		if err != nil {
 			return err
 		}

@@ -66,11 +66,11 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 		return err
 	}
 	defer lock.Close()
-	claim, err := folder.ClaimData()
+	dataLock, err := folder.LockData()
 	if err != nil {
 		return err
 	}
-	defer claim.Close()
+	defer dataLock.Close()
 	p := &process{Process: folder, Options: options}
 	p.Resources = p.orShare(folder, aloneShare)
 	p.apply(p.Self.ID.IsSealer())
@@ -104,13 +104,13 @@ func Run(ctx context.Context, folder *registry.Process, options Options) error {
 	p.env = newEnv(ctx, p.Resources, config)
 	p.env.gate, p.env.clockOffset = p.gate, p.ClockOffset
 	p.env.Learn(nil)
-	go p.watchClaim(ctx, claim)
+	go p.watchDataLock(ctx, dataLock)
 	go p.env.Serve(ports.peers)
 	var site lateHandler
 	p.serveHTTP(ports, &site)
 	m, handler, err := open(ctx)
 	if err == nil {
-		err = claim.Label()
+		err = dataLock.Label()
 	}
 	if err != nil {
 		if errors.Is(err, context.Canceled) {

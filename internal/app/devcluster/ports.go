@@ -15,10 +15,10 @@ const (
 	maxPortTries             = 200
 )
 
-// claims holds a UDP socket on the number of each port that FreePorts gave out.
+// reserved holds a UDP socket on the number of each port that FreePorts gave out.
 // That leaves the TCP port usable, and keeps FreePorts in this and every other
 // process away from it, even while the port's server is stopped.
-var claims struct {
+var reserved struct {
 	sync.Mutex
 	sockets []*net.UDPConn
 }
@@ -27,19 +27,19 @@ var claims struct {
 // that no other call is given while this process lives. If it finds none, using
 // them reports which is busy.
 func FreePorts(count int) (first int) {
-	claims.Lock()
-	defer claims.Unlock()
+	reserved.Lock()
+	defer reserved.Unlock()
 	for range maxPortTries {
 		first = minFreePort + rand.N(maxFreePort-minFreePort)
-		if checkPorts(first, count) == nil && claim(first, count) {
+		if checkPorts(first, count) == nil && reserve(first, count) {
 			break
 		}
 	}
 	return first
 }
 
-// claim claims all of the ports or none.
-func claim(first, count int) bool {
+// reserve reserves all of the ports or none.
+func reserve(first, count int) bool {
 	var sockets []*net.UDPConn
 	for port := first; port < first+count; port++ {
 		socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.ParseIP(host), Port: port})
@@ -51,7 +51,7 @@ func claim(first, count int) bool {
 		}
 		sockets = append(sockets, socket)
 	}
-	claims.sockets = append(claims.sockets, sockets...)
+	reserved.sockets = append(reserved.sockets, sockets...)
 	return true
 }
 

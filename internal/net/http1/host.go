@@ -49,7 +49,7 @@ type Host struct {
 	name, address string
 	tls           *tls.Config // nil for plain HTTP
 	limits        Limits
-	life          context.Context
+	lifetime      context.Context
 	turns         chan struct{}   // holds one for each request under way
 	proxied       *http.Transport // nil unless the environment names a proxy for the server
 	origin        string
@@ -64,7 +64,7 @@ type Host struct {
 type hostConn struct {
 	*Conn
 	request []byte
-	unwatch func() bool // stops watching the Host's life
+	unwatch func() bool // stops watching the Host's lifetime
 }
 
 func (c *hostConn) close() {
@@ -73,12 +73,12 @@ func (c *hostConn) close() {
 }
 
 // NewHost returns the Host for an http or https URL, whose path is ignored. When
-// life ends, so do its connections and requests. It obeys HTTP_PROXY, HTTPS_PROXY
+// lifetime ends, so do its connections and requests. It obeys HTTP_PROXY, HTTPS_PROXY
 // and NO_PROXY.
-func NewHost(life context.Context, u *url.URL, limits Limits) *Host {
+func NewHost(lifetime context.Context, u *url.URL, limits Limits) *Host {
 	h := &Host{
 		name: u.Host, address: net.JoinHostPort(u.Hostname(), cmp.Or(u.Port(), u.Scheme)),
-		limits: limits, life: life, turns: make(chan struct{}, limits.Connections), origin: u.Scheme + "://" + u.Host,
+		limits: limits, lifetime: lifetime, turns: make(chan struct{}, limits.Connections), origin: u.Scheme + "://" + u.Host,
 	}
 	if u.Scheme == "https" {
 		h.tls = &tls.Config{ServerName: u.Hostname()}
@@ -130,7 +130,7 @@ func (h *Host) Do(ctx context.Context, r *Request) (status int, body []byte, err
 func (h *Host) doProxied(ctx context.Context, r *Request) (int, []byte, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer context.AfterFunc(h.life, cancel)()
+	defer context.AfterFunc(h.lifetime, cancel)()
 	if !r.Deadline.IsZero() {
 		defer time.AfterFunc(time.Until(r.Deadline), cancel).Stop()
 	}
@@ -175,7 +175,7 @@ func (h *Host) takeTurn(ctx context.Context, deadline time.Time) error {
 }
 
 func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) {
-	if err := h.life.Err(); err != nil {
+	if err := h.lifetime.Err(); err != nil {
 		return nil, err
 	}
 	if !deadline.IsZero() {
@@ -190,7 +190,7 @@ func (h *Host) dial(ctx context.Context, deadline time.Time) (*hostConn, error) 
 	if h.tls != nil {
 		c = tls.Client(c, h.tls) // The first write shakes hands, in the request's time.
 	}
-	return &hostConn{Conn: NewConn(c), unwatch: context.AfterFunc(h.life, func() { c.Close() })}, nil
+	return &hostConn{Conn: NewConn(c), unwatch: context.AfterFunc(h.lifetime, func() { c.Close() })}, nil
 }
 
 // A silence is a failure before the first byte of a reply.

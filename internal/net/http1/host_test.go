@@ -29,7 +29,7 @@ type peer struct {
 	closed  chan struct{} // told of each connection's end
 }
 
-func newPeer(life context.Context, t *testing.T, limits Limits) *peer {
+func newPeer(lifetime context.Context, t *testing.T, limits Limits) *peer {
 	p := &peer{stalled: make(chan struct{}, 9), closed: make(chan struct{}, 9)}
 	p.Server = httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
@@ -58,7 +58,7 @@ func newPeer(life context.Context, t *testing.T, limits Limits) *peer {
 	}
 	p.Start()
 	t.Cleanup(p.Close)
-	p.host = NewHost(life, &url.URL{Scheme: "http", Host: p.Listener.Addr().String()}, limits)
+	p.host = NewHost(lifetime, &url.URL{Scheme: "http", Host: p.Listener.Addr().String()}, limits)
 	return p
 }
 
@@ -106,9 +106,9 @@ func TestBadRepliesAreErrors(t *testing.T) {
 }
 
 func TestAStalledRequestEnds(t *testing.T) {
-	life, end := context.WithCancel(t.Context())
+	lifetime, end := context.WithCancel(t.Context())
 	ctx, cancel := context.WithCancel(t.Context())
-	p, ended := newPeer(life, t, testLimits), make(chan error)
+	p, ended := newPeer(lifetime, t, testLimits), make(chan error)
 	soon := func(when string) {
 		_, _, err := p.host.Do(t.Context(), &Request{Target: []byte("/stall"), Deadline: time.Now().Add(20 * time.Millisecond)})
 		if timeout, ok := errors.AsType[net.Error](err); !errors.Is(err, os.ErrDeadlineExceeded) && (!ok || !timeout.Timeout()) {

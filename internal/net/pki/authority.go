@@ -153,7 +153,7 @@ func (a *Authority) sign(template *x509.Certificate, key crypto.PublicKey, lifet
 	return certificatePEM(der), nil
 }
 
-// RenewalDue returns when two thirds of a certificate's life are over.
+// RenewalDue returns when two thirds of a certificate's lifetime are over.
 func RenewalDue(cert *x509.Certificate) time.Time {
 	return cert.NotAfter.Add(-cert.NotAfter.Sub(cert.NotBefore.Add(maxClockSkew)) / 3)
 }

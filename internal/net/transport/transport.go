@@ -168,10 +168,10 @@ func (t *Transport) Serve(l net.Listener) {
 			config.ClientAuth = tls.RequestClientCert // A machine that joins has none.
 		}
 	}
-	gate := newGate(t.config.Credential.Identity().Peer())
-	config.GetConfigForClient = gate.enter
+	throttle := newThrottle(t.config.Credential.Identity().Peer())
+	config.GetConfigForClient = throttle.enter
 	_ = conns.ServeTLS(l, t.config.Log, t.strangers, func(c *conns.UnderTLS) { // It ends only when l is closed.
-		t.serveInbound(c, tls.Server(&gated{UnderTLS: c, gate: gate}, config))
+		t.serveInbound(c, tls.Server(&throttled{UnderTLS: c, throttle: throttle}, config))
 	})
 }
 

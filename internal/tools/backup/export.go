@@ -20,9 +20,9 @@ import (
 	"github.com/shardroot/shardroot/verify"
 )
 
-// Claim makes dir if it is missing, and locks it until the result is closed. It leaves
+// Lock makes dir if it is missing, and locks it until the result is closed. It leaves
 // a folder alone that is not empty and holds no export.
-func Claim(dir string) (io.Closer, error) {
+func Lock(dir string) (io.Closer, error) {
 	entries, err := durable.Entries(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -46,7 +46,7 @@ func Claim(dir string) (io.Closer, error) {
 	return lockfile.Lock(dir)
 }
 
-// Begin starts an export of the epoch that when names, in a claimed folder that holds
+// Begin starts an export of the epoch that when names, in a locked folder that holds
 // none. The reader's config that it keeps there gets only config's public fields.
 func Begin(ctx context.Context, c *client.Client, config client.Config, dir string, when ...client.ReadOption) (*Export, error) {
 	m, err := fetchManifest(ctx, c, when)

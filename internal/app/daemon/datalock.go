@@ -9,14 +9,14 @@ import (
 	"github.com/shardroot/shardroot/internal/sys/wait"
 )
 
-const claimInterval = 250 * time.Millisecond
+const dataLockInterval = 250 * time.Millisecond
 
-// watchClaim ends the process once its data folder is no longer the one that it locked, as
+// watchDataLock ends the process once its data folder is no longer the one that it locked, as
 // when a volume is mounted late. It would confirm writes in files that no restart finds, and
 // create new ones among another folder's.
-func (p *process) watchClaim(ctx context.Context, claim *registry.Claim) {
-	for wait.For(ctx, claimInterval) {
-		if claim.Lost() {
+func (p *process) watchDataLock(ctx context.Context, lock *registry.DataLock) {
+	for wait.For(ctx, dataLockInterval) {
+		if lock.Lost() {
 			p.env.Fail(fmt.Errorf("%s was removed, replaced or mounted over while in use", p.Path(registry.DataDir)))
 		}
 	}

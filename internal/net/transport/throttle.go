@@ -19,41 +19,41 @@ const (
 	sealerHint = "from-sealer"
 )
 
-// A gate lets a few inbound handshakes compute at a time, and turns away those
+// A throttle lets a few inbound handshakes compute at a time, and turns away those
 // that would wait long. Thousands that shared the cores would all time out
 // together, and keep the process's loop from running meanwhile.
-type gate struct {
+type throttle struct {
 	turns           chan struct{}
 	sealers, others *conns.Line
 }
 
 func halfTheCores() chan struct{} { return make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)) }
 
-func newGate(self wire.Peer) *gate {
-	g := &gate{turns: make(chan struct{}, nodeTurns), sealers: conns.NewLine(), others: conns.NewLine()}
+func newThrottle(self wire.Peer) *throttle {
+	th := &throttle{turns: make(chan struct{}, nodeTurns), sealers: conns.NewLine(), others: conns.NewLine()}
 	if self.IsSealer() {
-		g.turns = halfTheCores()
+		th.turns = halfTheCores()
 	}
-	return g
+	return th
 }
 
-// A gated connection holds a turn from the peer's first flight to our answer.
+// A throttled connection holds a turn from the peer's first flight to our answer.
 // It never waits for the peer in between, so a slow one cannot keep a turn.
-type gated struct {
+type throttled struct {
 	*conns.UnderTLS
-	gate    *gate
-	holding atomic.Bool
+	throttle *throttle
+	holding  atomic.Bool
 }
 
-// enter is a tls.Config's GetConfigForClient, for connections that are *gated.
-func (g *gate) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c := hello.Conn.(*gated)
+// enter is a tls.Config's GetConfigForClient, for connections that are *throttled.
+func (th *throttle) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*throttled)
 	if hello.ServerName == sealerHint {
-		return nil, c.Await(g.sealers, nil)
+		return nil, c.Await(th.sealers, nil)
 	}
-	return nil, c.Await(g.others, func(ctx context.Context) error {
+	return nil, c.Await(th.others, func(ctx context.Context) error {
 		select {
-		case g.turns <- struct{}{}:
+		case th.turns <- struct{}{}:
 			c.holding.Store(true)
 			return nil
 		case <-ctx.Done():
@@ -62,18 +62,18 @@ func (g *gate) enter(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	})
 }
 
-func (c *gated) leave() {
+func (c *throttled) leave() {
 	if c.holding.Swap(false) {
-		<-c.gate.turns
+		<-c.throttle.turns
 	}
 }
 
-func (c *gated) Write(b []byte) (int, error) {
+func (c *throttled) Write(b []byte) (int, error) {
 	c.leave()
 	return c.Conn.Write(b)
 }
 
-func (c *gated) Close() error {
+func (c *throttled) Close() error {
 	c.leave()
 	return c.Conn.Close()
 }

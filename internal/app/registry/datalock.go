@@ -17,43 +17,43 @@ import (
 // owner-node-3-9f86d081884c7d65. A name cannot be half written, and needs no room to be read.
 const OwnerPrefix = "owner-"
 
-// A Claim is a process's hold on its data folder, which may be a volume of its own.
-type Claim struct {
+// A DataLock is a process's hold on its data folder, which may be a volume of its own.
+type DataLock struct {
 	*lockfile.Held
 	dir, label string
 }
 
-// ClaimData locks the process's data folder, which it creates if need be. It refuses a folder
+// LockData locks the process's data folder, which it creates if need be. It refuses a folder
 // that is in use or is another process's, and changes nothing in such a one.
-func (p *Process) ClaimData() (*Claim, error) {
+func (p *Process) LockData() (*DataLock, error) {
 	// The key tells apart the processes of two registries, and the sealers of one seat.
-	c := &Claim{dir: p.Path(DataDir), label: fmt.Sprintf("%s%v-%x", OwnerPrefix, p.Self.ID, p.Self.Key[:8])}
-	err := durable.MakeDir(vfs.Default, c.dir)
+	l := &DataLock{dir: p.Path(DataDir), label: fmt.Sprintf("%s%v-%x", OwnerPrefix, p.Self.ID, p.Self.Key[:8])}
+	err := durable.MakeDir(vfs.Default, l.dir)
 	if err == nil {
-		err = c.checkOwner()
+		err = l.checkOwner()
 	}
 	if err == nil {
-		c.Held, err = lockfile.Lock(c.dir)
+		l.Held, err = lockfile.Lock(l.dir)
 	}
 	if err != nil {
 		return nil, err
 	}
 	// Another may have labelled it and ended meanwhile.
-	if err := c.checkOwner(); err != nil {
-		return nil, errors.Join(err, c.Close())
+	if err := l.checkOwner(); err != nil {
+		return nil, errors.Join(err, l.Close())
 	}
-	return c, nil
+	return l, nil
 }
 
-func (c *Claim) checkOwner() error {
-	entries, err := os.ReadDir(c.dir)
+func (l *DataLock) checkOwner() error {
+	entries, err := os.ReadDir(l.dir)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if owner, isLabel := strings.CutPrefix(entry.Name(), OwnerPrefix); isLabel && entry.Name() != c.label {
+		if owner, isLabel := strings.CutPrefix(entry.Name(), OwnerPrefix); isLabel && entry.Name() != l.label {
 			return fmt.Errorf("%s holds the data of %s, and this is %s: mount this process's own volume there, or an empty one",
-				c.dir, owner, strings.TrimPrefix(c.label, OwnerPrefix))
+				l.dir, owner, strings.TrimPrefix(l.label, OwnerPrefix))
 		}
 	}
 	return nil
@@ -61,10 +61,10 @@ func (c *Claim) checkOwner() error {
 
 // Label marks the folder as this process's for good. Earlier releases left no label, so it
 // comes after the checks that the data is of this registry, and before any is deleted.
-func (c *Claim) Label() error {
-	f, err := os.OpenFile(filepath.Join(c.dir, c.label), os.O_RDONLY|os.O_CREATE, 0o600)
+func (l *DataLock) Label() error {
+	f, err := os.OpenFile(filepath.Join(l.dir, l.label), os.O_RDONLY|os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Sync(), f.Close(), durable.SyncDir(vfs.Default, c.dir))
+	return errors.Join(f.Sync(), f.Close(), durable.SyncDir(vfs.Default, l.dir))
 }

@@ -15,22 +15,22 @@ import (
 	"github.com/shardroot/shardroot/internal/net/conns"
 )
 
-func (g *gate) greet(name string) (net.Conn, error) {
+func (th *throttle) greet(name string) (net.Conn, error) {
 	near, far := net.Pipe()
 	far.Close()
-	c := &gated{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near), conns.NewLine()), gate: g}
-	_, err := g.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
+	c := &throttled{UnderTLS: conns.NewUnderTLS(conns.NewPort(conns.Limits{}).Admit(near), conns.NewLine()), throttle: th}
+	_, err := th.enter(&tls.ClientHelloInfo{Conn: c, ServerName: name})
 	return c, err
 }
 
 // Anyone can say that it is a sealer.
 func TestHandshakesArePacedUnderEitherName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate(wire.Sealer(1))
+		th := newThrottle(wire.Sealer(1))
 		for _, name := range []string{"", sealerHint} {
 			began := time.Now()
 			for range 1000 * runtime.GOMAXPROCS(0) {
-				c, err := g.greet(name)
+				c, err := th.greet(name)
 				if c.Close(); err != nil {
 					t.Fatal(err)
 				}
@@ -42,12 +42,12 @@ func TestHandshakesArePacedUnderEitherName(t *testing.T) {
 	})
 }
 
-func TestGateTurnsAwayNodesButNotSealers(t *testing.T) { synctest.Test(t, testGateTurnsAway) }
+func TestThrottleTurnsAwayNodesButNotSealers(t *testing.T) { synctest.Test(t, testThrottleTurnsAway) }
 
-func testGateTurnsAway(t *testing.T) {
-	g := newGate(wire.Sealer(1))
-	g.turns = make(chan struct{}, 1)
-	enter := g.greet
+func testThrottleTurnsAway(t *testing.T) {
+	th := newThrottle(wire.Sealer(1))
+	th.turns = make(chan struct{}, 1)
+	enter := th.greet
 	for how, leave := range map[string]func(net.Conn){
 		"writing": func(c net.Conn) { _, _ = c.Write([]byte{0}) },
 		"closing": func(c net.Conn) { c.Close() },
@@ -62,7 +62,7 @@ func testGateTurnsAway(t *testing.T) {
 		if _, err := enter(sealerHint); err != nil {
 			t.Errorf("a sealer: %v, want it let through", err)
 		}
-		if leave(first); len(g.turns) != 0 {
+		if leave(first); len(th.turns) != 0 {
 			t.Fatalf("%s does not give the turn back", how)
 		}
 	}

@@ -15,8 +15,8 @@ func processIn(dir string, id wire.Peer, key byte) *Process {
 
 func TestALabelledDataFolderIsRefusedToOthers(t *testing.T) {
 	dir := t.TempDir()
-	claim := func(id wire.Peer, key byte, label bool) error {
-		c, err := processIn(dir, id, key).ClaimData()
+	lock := func(id wire.Peer, key byte, label bool) error {
+		c, err := processIn(dir, id, key).LockData()
 		if err != nil {
 			return err
 		}
@@ -27,12 +27,12 @@ func TestALabelledDataFolderIsRefusedToOthers(t *testing.T) {
 		return nil
 	}
 	// The first gives up before its label, as on the store of another registry.
-	for i, err := range []error{claim(2, 2, false), claim(1, 1, true), claim(1, 1, true)} {
+	for i, err := range []error{lock(2, 2, false), lock(1, 1, true), lock(1, 1, true)} {
 		if err != nil {
-			t.Fatalf("claim %d: %v", i, err)
+			t.Fatalf("lock %d: %v", i, err)
 		}
 	}
-	for name, err := range map[string]error{"another node": claim(2, 2, true), "the same number with another key": claim(1, 2, true)} {
+	for name, err := range map[string]error{"another node": lock(2, 2, true), "the same number with another key": lock(1, 2, true)} {
 		if err == nil || !strings.Contains(err.Error(), "holds the data of node-1-01") {
 			t.Errorf("%s: got %v, want a refusal that names the owner", name, err)
 		}
@@ -40,16 +40,16 @@ func TestALabelledDataFolderIsRefusedToOthers(t *testing.T) {
 }
 
 // The kernel's locks keep out other processes only, so the test runs itself as the second.
-func TestAnEmptyDataFolderIsClaimedByOneProcess(t *testing.T) {
+func TestAnEmptyDataFolderIsLockedByOneProcess(t *testing.T) {
 	const variable = "SHARDROOT_TEST_CLAIM"
 	if dir := os.Getenv(variable); dir != "" {
-		if _, err := processIn(dir, 2, 2).ClaimData(); err == nil || !strings.Contains(err.Error(), "in use") {
+		if _, err := processIn(dir, 2, 2).LockData(); err == nil || !strings.Contains(err.Error(), "in use") {
 			t.Errorf("got %v, want the folder to be in use", err)
 		}
 		return
 	}
 	dir := t.TempDir()
-	c, err := processIn(dir, 1, 1).ClaimData()
+	c, err := processIn(dir, 1, 1).LockData()
 	if err != nil {
 		t.Fatal(err)
 	}
