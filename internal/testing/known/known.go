@@ -1,7 +1,7 @@
 // Package known marks the tests that show a bug which is not fixed yet. Such a test still runs,
 // and fails once its bug is gone, so that the mark goes too.
 //
-// Each bug has a name, a row in the README's known issues, and a file in journal/bugs whose
+// Each bug has a name, a row in docs/known-issues.md, and a file in journal/bugs whose
 // state is open. The package's own tests keep those in step.
 package known
 
@@ -11,7 +11,7 @@ import "testing"
 func Bug(t testing.TB, name string, shown error) {
 	t.Helper()
 	if shown == nil {
-		t.Errorf("the known bug %s did not show; if it is fixed, make this a plain test, and update the README and journal/bugs/%[1]s.md", name)
+		t.Errorf("the known bug %s did not show; if it is fixed, make this a plain test, and update docs/known-issues.md and journal/bugs/%[1]s.md", name)
 	}
 	BugAtTimes(t, name, shown)
 }

@@ -15,7 +15,7 @@ import (
 var (
 	header   = regexp.MustCompile(`\A# .+\nState: (fixed|open|not reproduced)\nKind: .+\nFound by: .+\n`)
 	mark     = regexp.MustCompile(`known\.Bug(?:AtTimes)?\(t, "([a-z0-9-]+)"`)
-	journals = regexp.MustCompile(`\(journal/bugs/([a-z0-9-]+)\.md\)`)
+	journals = regexp.MustCompile(`\(\.\./journal/bugs/([a-z0-9-]+)\.md\)`)
 )
 
 func read(t *testing.T, path string) string {
@@ -58,11 +58,10 @@ func TestEachOpenBugHasATestARowAndAJournalFile(t *testing.T) {
 			t.Errorf("the journal's index lacks %s; run scripts/journal-index.sh", path)
 		}
 	}
-	_, section, _ := strings.Cut(read(t, filepath.Join(root, "README.md")), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	listed := captured(journals, read(t, filepath.Join(root, "docs", "known-issues.md")))
 
-	lists := map[string][]string{"a marked test": tested, "an open file in journal/bugs": open, "a link in the README's known issues": captured(journals, section)}
-	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, captured(journals, section))))) {
+	lists := map[string][]string{"a marked test": tested, "an open file in journal/bugs": open, "a link in docs/known-issues.md": listed}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(slices.Concat(tested, open, listed)))) {
 		for what, list := range lists {
 			if !slices.Contains(list, name) {
 				t.Errorf("the known bug %s lacks %s", name, what)
