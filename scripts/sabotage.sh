@@ -115,7 +115,7 @@ sabotage "an emptied sealer's wait for all" 'FAIL: TestEmptiedSealersWait' \
 judges=(./internal/testing/sim -run 'ForAWhile|LacksDescriptors|NoPeerCanRepair')
 
 sabotage "keeping logged batches until a store has them" 'FAIL' \
-	internal/node/replica/chain.go ' && (!s.Logged || s.Seq <= storedSeq)' ''
+	internal/node/replica/chain.go ' && (!b.Logged || b.Seq <= storedSeq)' ''
 
 sabotage "going back to a replica's own store" 'FAIL' \
 	internal/node/fallback.go 'now < f.dueAt ||' 'true ||'
@@ -506,7 +506,7 @@ guard "a half's wait for a missed cut" internal/testing/sim TestASplitIsReplayed
 	internal/node/replica/chain.go 'missed || r.base == nil' 'missed && false || r.base == nil'
 
 guard "the first shard's split at a missed seal" internal/node/replica TestASplitOutlasts \
-	internal/node/replica/vet.go 'string(s.Batch.SplitAt) == string(r.state.Lo)' 'string(s.least) == string(r.state.Lo)'
+	internal/node/replica/vet.go 'string(b.Body.SplitAt) == string(r.state.Lo)' 'string(b.least) == string(r.state.Lo)'
 
 guard "leaving a displaced WAL segment" internal/node/wal TestNoAppendGoes \
 	internal/node/wal/wal.go '!durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)' 'true || !durable.Displaced(l.fs, l.filePath, l.file, l.fileBytes)'

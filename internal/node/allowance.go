@@ -78,8 +78,8 @@ func (a *allowance) count(shards []*shard, ownBytes, othersBytes int64) {
 	for _, s := range shards {
 		size := int64(s.IntakeBytes())
 		a.heldBytes += size
-		s.Steps(func(step *replica.Step) {
-			size, a.heldBytes = size+int64(len(step.Raw)), a.heldBytes+step.MemoryBytes()
+		s.Batches(func(batch *replica.Batch) {
+			size, a.heldBytes = size+int64(len(batch.Raw)), a.heldBytes+batch.MemoryBytes()
 		})
 		if s.Leads() {
 			a.ownBytes += size

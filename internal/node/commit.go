@@ -202,9 +202,9 @@ func (n *Node) checkpoint() {
 	n.commits.checkpointing, n.commits.checkpointAt, n.log.next.checkpoint = true, n.env.Now(), true
 	n.commits.awaited = n.commits.outstanding
 	for _, s := range n.ordered {
-		s.Steps(func(step *replica.Step) {
-			if step.Logged {
-				n.log.add(batchRecord, step.Raw)
+		s.Batches(func(batch *replica.Batch) {
+			if batch.Logged {
+				n.log.add(batchRecord, batch.Raw)
 			}
 		})
 	}

@@ -19,8 +19,8 @@ type task struct {
 	replays bool // the shard does not serve yet
 	fromSeq uint64
 	from    replica.Computed
-	steps   []*replica.Step // a job reads only their batches
-	writes  int             // or as many as would take as long
+	batches []*replica.Batch // a job reads only their bodies
+	writes  int              // or as many as would take as long
 
 	results []replica.Computed
 	err     error
@@ -28,19 +28,19 @@ type task struct {
 
 // newTask returns the work that s has, or nil.
 func newTask(s *shard, keepTerms bool) *task {
-	from, steps := s.Uncomputed()
-	if len(steps) == 0 || s.state == damaged {
+	from, batches := s.Uncomputed()
+	if len(batches) == 0 || s.state == damaged {
 		return nil
 	}
 	t := &task{
 		shard: s, slice: s.slice, prover: s.prover, prepare: keepTerms, attests: s.Leads(), replays: s.state != serving,
-		fromSeq: from.Seq, from: from.Computed, steps: steps,
+		fromSeq: from.Seq, from: from.Computed, batches: batches,
 	}
 	if t.prepare && !t.prover.Ready(!t.attests) {
 		t.writes = from.Version.SlotsUsed() / coldSlotsPerWrite
 	}
-	for _, step := range steps {
-		t.writes += max(1, len(step.Batch.Writes))
+	for _, batch := range batches {
+		t.writes += max(1, len(batch.Body.Writes))
 	}
 	return t
 }
@@ -61,10 +61,10 @@ func (c *computer) compute(tasks []*task) {
 }
 
 func (c *computer) apply(t *task) (err error) {
-	t.results = make([]replica.Computed, len(t.steps))
+	t.results = make([]replica.Computed, len(t.batches))
 	version := t.from.Version
-	for i, step := range t.steps {
-		r, b := &t.results[i], &step.Batch
+	for i, batch := range t.batches {
+		r, b := &t.results[i], &batch.Body
 		if b.SplitTo == 0 {
 			r.Version, r.Applied, err = c.store.Apply(version, b.Seq, b.Writes)
 		} else if err = c.checkHalf(t, version, b.SplitAt); err == nil {

@@ -123,12 +123,12 @@ func (n *Node) resendSealed(s *shard, p *peer, seq uint64) {
 	k := &s.lastSealed
 	for i, raw := range k.batches {
 		if k.seq+uint64(i+1) > seq+uint64(len(k.batches)) {
-			n.sendBatch(p, s, &replica.Step{Raw: raw})
+			n.sendBatch(p, s, &replica.Batch{Raw: raw})
 		}
 	}
-	for _, step := range s.After(seq) {
-		if !s.Leads() && step.Seq <= s.State().Cut.Seq {
-			n.sendBatch(p, s, step)
+	for _, batch := range s.After(seq) {
+		if !s.Leads() && batch.Seq <= s.State().Cut.Seq {
+			n.sendBatch(p, s, batch)
 		}
 	}
 }

@@ -88,13 +88,13 @@ func (n *Node) feeds(s *shard, p *peer) bool {
 }
 
 // feed sends a batch, unless it is nil, to the followers that get theirs from this node.
-func (n *Node) feed(s *shard, step *replica.Step) {
-	if step == nil || !s.Leads() && len(s.State().Mirrors) == 0 {
+func (n *Node) feed(s *shard, batch *replica.Batch) {
+	if batch == nil || !s.Leads() && len(s.State().Mirrors) == 0 {
 		return
 	}
 	for _, id := range s.State().Followers() {
 		if p := n.peers.byID[id]; p != nil && n.feeds(s, p) {
-			n.sendBatch(p, s, step)
+			n.sendBatch(p, s, batch)
 		}
 	}
 }
@@ -104,14 +104,14 @@ func (n *Node) resend(s *shard, p *peer, seq uint64) {
 	n.resendSealed(s, p, seq)
 	switch {
 	case s.Leads() && s.State().Follows(p.id):
-		for _, step := range s.After(seq) {
-			n.sendBatch(p, s, step)
+		for _, batch := range s.After(seq) {
+			n.sendBatch(p, s, batch)
 		}
 	case n.feeds(s, p):
 		// A mirror that is still copying has batches, but no chain.
-		s.Steps(func(step *replica.Step) {
-			if step.Seq > seq {
-				n.sendBatch(p, s, step)
+		s.Batches(func(batch *replica.Batch) {
+			if batch.Seq > seq {
+				n.sendBatch(p, s, batch)
 			}
 		})
 	}

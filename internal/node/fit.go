@@ -82,9 +82,9 @@ func (s *shard) newestVersion() *store.Version {
 	if s.Base() == nil {
 		return nil
 	}
-	for _, step := range slices.Backward(s.After(0)) {
-		if step.Version != nil {
-			return step.Version
+	for _, batch := range slices.Backward(s.After(0)) {
+		if batch.Version != nil {
+			return batch.Version
 		}
 	}
 	return s.Base().Version

@@ -50,16 +50,16 @@ func (e *epochEntry) Walk(c *codec.C) {
 	})
 }
 
-type loggedStep struct {
+type loggedBatch struct {
 	shard *shard
-	step  *replica.Step
+	batch *replica.Batch
 }
 
 // An appendJob is what one fsync covers.
 type appendJob struct {
 	since   time.Duration // when the first record came
 	records []wal.Record
-	steps   []loggedStep
+	batches []loggedBatch
 	// With a checkpoint, the records start a new segment and repeat every batch
 	// that is neither in the store nor queued for it.
 	checkpoint bool
@@ -105,13 +105,13 @@ func (n *Node) openLog() (err error) {
 
 func (n *Node) replay(record []byte) error {
 	if body, ok := bytes.CutPrefix(record, []byte{batchRecord}); ok {
-		step, err := replica.Parse(body, 0)
+		batch, err := replica.Parse(body, 0)
 		if err != nil {
 			return err
 		}
 		// Neither a load nor a repair has any use for a batch that the store has.
-		if s := n.shard(step.Batch.Shard); step.Seq > s.storedSeq {
-			s.Receive(step)
+		if s := n.shard(batch.Body.Shard); batch.Seq > s.storedSeq {
+			s.Receive(batch)
 		}
 		return nil
 	}
@@ -151,10 +151,10 @@ func (l *writeAhead) add(kind byte, body []byte) {
 	l.soon()
 }
 
-// addStep logs a batch, and touches its shard once that is durable.
-func (l *writeAhead) addStep(s *shard, step *replica.Step) {
-	l.add(batchRecord, step.Raw)
-	l.next.steps = append(l.next.steps, loggedStep{s, step})
+// addBatch logs a batch, and touches its shard once that is durable.
+func (l *writeAhead) addBatch(s *shard, batch *replica.Batch) {
+	l.add(batchRecord, batch.Raw)
+	l.next.batches = append(l.next.batches, loggedBatch{s, batch})
 }
 
 // logEpoch is logCuts, unless the record would only pile up before a stuck disk.
@@ -206,7 +206,7 @@ func (l *writeAhead) start() {
 		}
 		if l.full = errors.Is(err, wal.ErrFull); l.full {
 			l.next = appendJob{
-				l.env.Now(), append(job.records, l.next.records...), append(job.steps, l.next.steps...), job.checkpoint || l.next.checkpoint,
+				l.env.Now(), append(job.records, l.next.records...), append(job.batches, l.next.batches...), job.checkpoint || l.next.checkpoint,
 			}
 			l.running = false
 			return
@@ -219,8 +219,8 @@ func (l *writeAhead) start() {
 		l.longestWait = max(l.longestWait, l.waited())
 		// A crash from here on leaves these batches in the log, ahead of the
 		// store, where a restart finds them. Only now may they be attested (R1).
-		for _, logged := range job.steps {
-			logged.step.Durable = true
+		for _, logged := range job.batches {
+			logged.batch.Durable = true
 			l.touch(logged.shard)
 		}
 		if job.checkpoint {

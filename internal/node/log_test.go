@@ -56,7 +56,7 @@ func TestAReplayKeepsNoBatchThatTheStoreHas(t *testing.T) {
 		}
 	}
 	var got []uint64
-	n.shard(3).Steps(func(step *replica.Step) { got = append(got, step.Seq) })
+	n.shard(3).Batches(func(batch *replica.Batch) { got = append(got, batch.Seq) })
 	if want := []uint64{3, 4}; !slices.Equal(got, want) {
 		t.Errorf("kept the batches %v, want %v", got, want)
 	}
@@ -72,8 +72,8 @@ func FuzzReplay(f *testing.F) {
 			t.Errorf("a record was refused with %v, and left something behind", err)
 		}
 		for _, s := range n.shards {
-			s.Steps(func(step *replica.Step) {
-				if got := codec.Append([]byte{batchRecord}, &step.Batch); !bytes.Equal(got, record) {
+			s.Batches(func(batch *replica.Batch) {
+				if got := codec.Append([]byte{batchRecord}, &batch.Body); !bytes.Equal(got, record) {
 					t.Errorf("%x was replayed as %x", record, got)
 				}
 			})

@@ -288,11 +288,11 @@ func (n *Node) onReplicate(from wire.Peer, m *wire.Replicate) {
 }
 
 // sendBatch sends a batch of s, with its proofs if the peer is one that attests.
-func (n *Node) sendBatch(p *peer, s *shard, step *replica.Step) {
-	b := wire.ProvenBatch{Raw: step.Raw}
+func (n *Node) sendBatch(p *peer, s *shard, batch *replica.Batch) {
+	b := wire.ProvenBatch{Raw: batch.Raw}
 	if slices.Contains(s.State().Members, p.id) {
-		b.Proofs = step.Evidence.Proofs
-		p.outSize += step.Evidence.ProofBytes
+		b.Proofs = batch.Evidence.Proofs
+		p.outSize += batch.Evidence.ProofBytes
 	}
 	p.out.Batches = append(p.out.Batches, b)
 	if p.outSize += len(b.Raw); p.outSize >= maxReplicateBytes {

@@ -77,12 +77,12 @@ func (n *Node) finishTask(t *task) {
 	case t.err != nil:
 		n.damage(s, t.err)
 	default:
-		for i, step := range t.steps {
-			step.Computed = t.results[i]
-			n.writes.speed.Computed(len(step.Batch.Writes), t.attests)
+		for i, batch := range t.batches {
+			batch.Computed = t.results[i]
+			n.writes.speed.Computed(len(batch.Body.Writes), t.attests)
 		}
-		n.giveRefunds(s, t.steps)
-		n.sendTerms(s, t.steps[len(t.steps)-1].Seq)
+		n.giveRefunds(s, t.batches)
+		n.sendTerms(s, t.batches[len(t.batches)-1].Seq)
 		n.anticipate(s)
 	}
 }

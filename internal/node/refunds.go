@@ -48,18 +48,18 @@ type sentBatch struct {
 	bytes int
 }
 
-func (d *debt) add(step *replica.Step, now time.Duration) {
+func (d *debt) add(batch *replica.Batch, now time.Duration) {
 	if d.batches == nil {
 		d.batches = map[wire.Refund]sentBatch{}
 	}
-	d.batches[wire.Refund{Shard: step.Batch.Shard, Seq: step.Seq}] = sentBatch{now, len(step.Raw)}
+	d.batches[wire.Refund{Shard: batch.Body.Shard, Seq: batch.Seq}] = sentBatch{now, len(batch.Raw)}
 }
 
 // expectRefunds notes a batch that this node has just closed.
-func (n *Node) expectRefunds(s *shard, step *replica.Step) {
+func (n *Node) expectRefunds(s *shard, batch *replica.Batch) {
 	for _, id := range s.State().Members {
 		if p := n.peers.byID[id]; p != nil {
-			p.debt.add(step, n.env.Now())
+			p.debt.add(batch, n.env.Now())
 		}
 	}
 }
@@ -71,11 +71,11 @@ type owedRefunds struct {
 }
 
 // giveRefunds follows the computing of another node's batches.
-func (n *Node) giveRefunds(s *shard, steps []*replica.Step) {
+func (n *Node) giveRefunds(s *shard, batches []*replica.Batch) {
 	if p := n.peers.byID[s.State().Primary]; p != nil && s.Member() && s.state == serving && !n.silent(p) {
-		for _, step := range steps {
-			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: step.Seq})
-			p.refunds.bytes += len(step.Raw)
+		for _, batch := range batches {
+			p.refunds.list = append(p.refunds.list, wire.Refund{Shard: s.Shard(), Seq: batch.Seq})
+			p.refunds.bytes += len(batch.Raw)
 		}
 	}
 }
@@ -106,8 +106,8 @@ func (n *Node) onRefunds(p *peer, refunds []wire.Refund) {
 
 // inLine reports whether a backup is still working its way to a batch, or its attestation
 // to the sealers. Sending the batch again would only add to what holds them up.
-func (n *Node) inLine(s *shard, step *replica.Step) bool {
-	if _, waited := s.Waited(); step.Seq <= s.flow.refundSeq && waited < maxLag {
+func (n *Node) inLine(s *shard, batch *replica.Batch) bool {
+	if _, waited := s.Waited(); batch.Seq <= s.flow.refundSeq && waited < maxLag {
 		return true
 	}
 	return slices.ContainsFunc(s.State().Members, func(id wire.Peer) bool {
@@ -115,7 +115,7 @@ func (n *Node) inLine(s *shard, step *replica.Step) bool {
 			return false
 		}
 		d := &n.peers.byID[id].debt
-		b, owed := d.batches[wire.Refund{Shard: s.Shard(), Seq: step.Seq}]
+		b, owed := d.batches[wire.Refund{Shard: s.Shard(), Seq: batch.Seq}]
 		return owed && b.at >= d.paidUpTo && n.env.Now()-max(b.at, d.paidAt) < hopelessLag/2
 	})
 }
@@ -124,9 +124,9 @@ func (n *Node) inLine(s *shard, step *replica.Step) bool {
 func (n *Node) countFinished(s *shard) {
 	var bytes int64
 	if s.Leads() {
-		for _, step := range s.After(0) {
-			if step.Version != nil && step.Seq <= s.flow.refundSeq {
-				bytes += int64(len(step.Raw))
+		for _, batch := range s.After(0) {
+			if batch.Version != nil && batch.Seq <= s.flow.refundSeq {
+				bytes += int64(len(batch.Raw))
 			}
 		}
 	}

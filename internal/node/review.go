@@ -108,9 +108,9 @@ func (n *Node) reviewGaps(s *shard) {
 	case now < s.askAt:
 	case s.Leads():
 		s.askAt = now + n.config.Settings.EpochInterval
-		for _, step := range s.After(s.State().Cut.Seq) {
-			if !n.inLine(s, step) {
-				n.feed(s, step)
+		for _, batch := range s.After(s.State().Cut.Seq) {
+			if !n.inLine(s, batch) {
+				n.feed(s, batch)
 			}
 		}
 	default:

@@ -109,12 +109,12 @@ func (n *Node) closeBatches(s *shard) {
 	}
 	closed := false
 	if s.due && !s.rests() {
-		step := n.closeBatch(s)
-		if closed = step != nil; closed {
+		batch := n.closeBatch(s)
+		if closed = batch != nil; closed {
 			n.counts.Batches++
-			n.expectRefunds(s, step)
+			n.expectRefunds(s, batch)
 		}
-		n.feed(s, step)
+		n.feed(s, batch)
 		s.due = s.IntakeBytes() > 0
 	}
 	n.nameCut(s)

@@ -179,7 +179,7 @@ func (h host) Now() time.Duration { return h.n.env.Now() }
 
 func (h host) OldestID(judged uint64) uint64 { return h.n.oldestID(judged) }
 
-func (h host) Log(r *replica.Replica, s *replica.Step) { h.n.log.addStep(h.n.shards[r.Shard()], s) }
+func (h host) Log(r *replica.Replica, s *replica.Batch) { h.n.log.addBatch(h.n.shards[r.Shard()], s) }
 
 func (h host) Decide(t replica.Ticket, result wire.Result) {
 	if result.Outcome == wire.Sealed {

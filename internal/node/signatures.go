@@ -29,8 +29,8 @@ type arrival struct {
 	wire.ProvenBatch
 	from  *peer
 	epoch uint64 // that it knew on sending the batch
-	step  *replica.Step
-	err   error // why there is no step
+	batch *replica.Batch
+	err   error // why there is no batch
 }
 
 // signatures is the stage that parses and checks the batches of other nodes. One job
@@ -115,42 +115,42 @@ func (c *signatures) start() {
 	})
 }
 
-// check runs in a job. A batch whose proofs are false or missing still becomes a
-// step, since it needs none if it turns out to be sealed already.
+// check runs in a job. A batch whose proofs are false or missing is still
+// kept, since it needs none if it turns out to be sealed already.
 //
-// A step keeps no proof, since that would keep the whole message alive.
+// A batch keeps no proof, since that would keep the whole message alive.
 func (c *signatures) check(arrivals []arrival) {
 	var writes []*wire.Write
-	var proven []*replica.Step
+	var proven []*replica.Batch
 	for i := range arrivals {
 		a := &arrivals[i]
-		if a.step, a.err = replica.Parse(a.Raw, a.from.id); a.err != nil {
+		if a.batch, a.err = replica.Parse(a.Raw, a.from.id); a.err != nil {
 			continue
 		}
 		// An honest primary leaves them out once it knows the batch to be sealed, which this
 		// node may not know yet. So their lack keeps a batch from being attested, and is no fault.
-		if a.step.Evidence.Checked = len(a.Proofs) == len(a.step.Batch.Writes); !a.step.Evidence.Checked {
+		if a.batch.Evidence.Checked = len(a.Proofs) == len(a.batch.Body.Writes); !a.batch.Evidence.Checked {
 			continue
 		}
 		for j := range a.Proofs {
-			w := &a.step.Batch.Writes[j]
+			w := &a.batch.Body.Writes[j]
 			w.Proof, writes = a.Proofs[j], append(writes, w)
 		}
-		proven = append(proven, a.step)
+		proven = append(proven, a.batch)
 	}
 	publishers, seen := c.checker.Check(writes), map[*signing.Publisher]bool{}
 	for _, w := range writes {
 		w.Proof = wire.WriteProof{}
 	}
-	for _, step := range proven {
-		n := len(step.Batch.Writes)
+	for _, batch := range proven {
+		n := len(batch.Body.Writes)
 		if slices.Contains(publishers[:n], nil) {
-			step.Evidence.Fault = errForged
+			batch.Evidence.Fault = errForged
 		} else {
 			clear(seen)
 			for _, p := range publishers[:n] {
 				if !seen[p] {
-					seen[p], step.Evidence.Signers = true, append(step.Evidence.Signers, p.Signer())
+					seen[p], batch.Evidence.Signers = true, append(batch.Evidence.Signers, p.Signer())
 				}
 			}
 		}
@@ -170,11 +170,11 @@ func (n *Node) onChecked(a *arrival) {
 		}
 		return
 	}
-	if s := n.shards[a.step.Batch.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
-		n.writes.heldBytes += a.step.MemoryBytes() - int64(len(a.Raw))
-		n.heat.followed += uint64(len(a.step.Batch.Writes))
-		if s.Receive(a.step) && !s.Leads() {
-			n.feed(s, a.step)
+	if s := n.shards[a.batch.Body.Shard]; s != nil && s.listed && s.chore != outrun && !n.declines(s) {
+		n.writes.heldBytes += a.batch.MemoryBytes() - int64(len(a.Raw))
+		n.heat.followed += uint64(len(a.batch.Body.Writes))
+		if s.Receive(a.batch) && !s.Leads() {
+			n.feed(s, a.batch)
 		}
 		n.touch(s)
 	}

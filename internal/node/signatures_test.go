@@ -20,7 +20,7 @@ func TestACheckedBatchKeepsNoProof(t *testing.T) {
 		t.Fatal(err)
 	}
 	(&signatures{checker: checker}).check(arrivals)
-	if w := arrivals[0].step.Batch.Writes[0]; w.Proof.Group != nil {
+	if w := arrivals[0].batch.Body.Writes[0]; w.Proof.Group != nil {
 		t.Errorf("got %+v, want a write without its proof", w)
 	}
 }

@@ -57,12 +57,12 @@ func focusOf(v *store.Version, writes []wire.Write) focus {
 
 // closeBatch closes a batch of writes, and notes where they go if they are many
 // or the shard is about to split.
-func (n *Node) closeBatch(s *shard) *replica.Step {
-	before, step := s.Head(), s.Close()
-	if step != nil && (len(step.Batch.Writes) >= focusKeys || s.State().SplitTo != 0) {
-		s.focus = focusOf(before.Version, step.Batch.Writes)
+func (n *Node) closeBatch(s *shard) *replica.Batch {
+	before, batch := s.Head(), s.Close()
+	if batch != nil && (len(batch.Body.Writes) >= focusKeys || s.State().SplitTo != 0) {
+		s.focus = focusOf(before.Version, batch.Body.Writes)
 	}
-	return step
+	return batch
 }
 
 // splitKey returns the key at which v should split, or nil.

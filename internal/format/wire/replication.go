@@ -10,7 +10,7 @@ import (
 
 func init() { register(1, &Replicate{}, &WantIDs{}, &IDs{}) }
 
-// A Batch is one step of a shard's history. Its chain hash is the SHA-256 of
+// A Batch is one link of a shard's history. Its chain hash is the SHA-256 of
 // its encoding, which is also what the WAL holds.
 type Batch struct {
 	Shard      uint32

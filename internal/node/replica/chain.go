@@ -9,26 +9,26 @@ import (
 
 // Receive takes a batch from a peer, or one replayed from the WAL, and reports
 // whether it was new.
-func (r *Replica) Receive(s *Step) bool {
-	if s.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, s.from) && !r.passedOn(s)) {
+func (r *Replica) Receive(b *Batch) bool {
+	if b.from != 0 && (!r.Follows() || !slices.Contains(r.state.Members, b.from) && !r.passedOn(b)) {
 		return false
 	}
-	if r.linked && len(r.loose) == 0 && r.extends(s, r.Head()) {
-		r.link(s)
+	if r.linked && len(r.loose) == 0 && r.extends(b, r.Head()) {
+		r.link(b)
 		return true
 	}
-	same := func(t *Step) bool { return t.Position == s.Position }
+	same := func(t *Batch) bool { return t.Position == b.Position }
 	if i := slices.IndexFunc(r.chain, same); i >= 0 {
-		if s.from == r.state.Primary {
-			r.chain[i].adopt(s)
+		if b.from == r.state.Primary {
+			r.chain[i].adopt(b)
 		}
 		return false
 	}
 	i := slices.IndexFunc(r.loose, same)
 	if i < 0 {
-		r.loose = append(r.loose, s)
-	} else if s.from == r.state.Primary {
-		r.loose[i].adopt(s)
+		r.loose = append(r.loose, b)
+	} else if b.from == r.state.Primary {
+		r.loose[i].adopt(b)
 	}
 	if r.base != nil {
 		r.relink()
@@ -36,16 +36,16 @@ func (r *Replica) Receive(s *Step) bool {
 	return i < 0
 }
 
-// passedOn reports whether s came from one mirror to another. Neither attests.
-func (r *Replica) passedOn(s *Step) bool {
-	return slices.Contains(r.state.Mirrors, r.self) && slices.Contains(r.state.Mirrors, s.from)
+// passedOn reports whether b came from one mirror to another. Neither attests.
+func (r *Replica) passedOn(b *Batch) bool {
+	return slices.Contains(r.state.Mirrors, r.self) && slices.Contains(r.state.Mirrors, b.from)
 }
 
 // Missing reports whether the replica holds batches beyond a gap.
 func (r *Replica) Missing() bool { return r.linked && len(r.loose) > 0 }
 
 // After returns the chain's batches after seq, for a follower that lacks them.
-func (r *Replica) After(seq uint64) []*Step {
+func (r *Replica) After(seq uint64) []*Batch {
 	i, _ := slices.BinarySearchFunc(r.chain, seq+1, bySeq)
 	return r.chain[i:]
 }
@@ -54,55 +54,55 @@ func (r *Replica) After(seq uint64) []*Step {
 // them. It keeps those that it has logged after storedSeq. It may have attested them, and
 // the repair may find that no peer's store has them either (R9).
 func (r *Replica) Shed(storedSeq uint64) {
-	r.loose = slices.DeleteFunc(r.loose, func(s *Step) bool { return r.sheds(s, storedSeq) })
+	r.loose = slices.DeleteFunc(r.loose, func(b *Batch) bool { return r.sheds(b, storedSeq) })
 }
 
 // SheddableBytes returns the memory of the batches that Shed would drop.
 func (r *Replica) SheddableBytes(storedSeq uint64) (bytes int64) {
-	for _, s := range r.loose {
-		if r.sheds(s, storedSeq) {
-			bytes += s.MemoryBytes()
+	for _, b := range r.loose {
+		if r.sheds(b, storedSeq) {
+			bytes += b.MemoryBytes()
 		}
 	}
 	return bytes
 }
 
-func (r *Replica) sheds(s *Step, storedSeq uint64) bool {
-	return s.Seq <= r.state.Cut.Seq && (!s.Logged || s.Seq <= storedSeq)
+func (r *Replica) sheds(b *Batch, storedSeq uint64) bool {
+	return b.Seq <= r.state.Cut.Seq && (!b.Logged || b.Seq <= storedSeq)
 }
 
 // Reaches reports whether a replica without a base has every batch from after storedSeq to the sealed cut.
 func (r *Replica) Reaches(storedSeq uint64) bool {
 	cut := r.state.Cut
-	for _, s := range slices.Backward(slices.SortedFunc(slices.Values(r.loose), func(a, b *Step) int { return bySeq(a, b.Seq) })) {
-		if cut.Seq > storedSeq && s.Position == cut {
-			cut = wire.Position{Seq: s.Seq - 1, Hash: s.Batch.Previous}
+	for _, b := range slices.Backward(slices.SortedFunc(slices.Values(r.loose), func(a, b *Batch) int { return bySeq(a, b.Seq) })) {
+		if cut.Seq > storedSeq && b.Position == cut {
+			cut = wire.Position{Seq: b.Seq - 1, Hash: b.Body.Previous}
 		}
 	}
 	return cut.Seq == storedSeq
 }
 
-func bySeq(s *Step, seq uint64) int { return cmp.Compare(s.Seq, seq) }
+func bySeq(b *Batch, seq uint64) int { return cmp.Compare(b.Seq, seq) }
 
-// extends reports whether s is the current primary's next batch after head.
-func (r *Replica) extends(s, head *Step) bool {
-	return s.follows(head) && s.Batch.Generation == r.state.Generation &&
-		(s.from == 0 || s.from == r.state.Primary || r.passedOn(s)) && !r.splitting(head) && r.fits(s)
+// extends reports whether b is the current primary's next batch after head.
+func (r *Replica) extends(b, head *Batch) bool {
+	return b.follows(head) && b.Body.Generation == r.state.Generation &&
+		(b.from == 0 || b.from == r.state.Primary || r.passedOn(b)) && !r.splitting(head) && r.fits(b)
 }
 
 // splitting reports whether head ended the current generation with a split.
-func (r *Replica) splitting(head *Step) bool {
-	return head.Batch.SplitTo != 0 && head.Batch.Generation == r.state.Generation
+func (r *Replica) splitting(head *Batch) bool {
+	return head.Body.SplitTo != 0 && head.Body.Generation == r.state.Generation
 }
 
-func (r *Replica) link(s *Step) {
-	r.chain = append(r.chain, s)
-	if s.linkedAt == 0 {
-		s.linkedEpoch, s.linkedAt = r.epoch, r.host.Now()
+func (r *Replica) link(b *Batch) {
+	r.chain = append(r.chain, b)
+	if b.linkedAt == 0 {
+		b.linkedEpoch, b.linkedAt = r.epoch, r.host.Now()
 	}
-	if !s.Logged {
-		s.Logged = true
-		r.host.Log(r, s)
+	if !b.Logged {
+		b.Logged = true
+		r.host.Log(r, b)
 	}
 }
 
@@ -112,7 +112,7 @@ func (r *Replica) link(s *Step) {
 // Sequence numbers alone prove nothing, since each generation numbers its batches
 // from the sealed cut on (R5). A batch's hash covers the hash of the one before, so
 // the path from the cut's hash back to the base holds exactly the sealed batches.
-// When the cut is out of reach, the same holds for a step that this replica knows
+// When the cut is out of reach, the same holds for a batch that this replica knows
 // to have been sealed earlier, and the chain ends there.
 //
 // Any other batch is dropped in two cases only (R9). At or below the base it is
@@ -127,8 +127,8 @@ func (r *Replica) relink() {
 		return
 	}
 	pool := append(r.chain, r.loose...) //nolint:gocritic // Both are rebuilt below.
-	slices.SortStableFunc(pool, func(a, b *Step) int { return bySeq(a, b.Seq) })
-	var sealed []*Step
+	slices.SortStableFunc(pool, func(a, b *Batch) int { return bySeq(a, b.Seq) })
+	var sealed []*Batch
 	if r.linked = false; r.known {
 		sealed, r.linked = ancestors(pool, r.base.Position, r.state.Cut)
 	}
@@ -137,27 +137,27 @@ func (r *Replica) relink() {
 		sealed, _ = ancestors(pool, r.base.Position, r.replay)
 	}
 	r.chain, r.loose = nil, nil
-	for _, s := range pool {
+	for _, b := range pool {
 		switch {
-		case len(sealed) > 0 && s == sealed[len(sealed)-1]:
+		case len(sealed) > 0 && b == sealed[len(sealed)-1]:
 			sealed = sealed[:len(sealed)-1]
-			r.link(s)
-		case r.linked && len(sealed) == 0 && r.extends(s, r.Head()):
-			r.link(s)
-		case s.Seq <= r.base.Seq:
-			r.release(s, false)
-		case r.linked && (s.Seq <= r.state.Cut.Seq || s.Batch.Generation < r.state.Generation):
+			r.link(b)
+		case r.linked && len(sealed) == 0 && r.extends(b, r.Head()):
+			r.link(b)
+		case b.Seq <= r.base.Seq:
+			r.release(b, false)
+		case r.linked && (b.Seq <= r.state.Cut.Seq || b.Body.Generation < r.state.Generation):
 			// Committed state shows that it can never be sealed (R9).
-			r.release(s, true)
+			r.release(b, true)
 		default:
-			r.release(s, false)
-			r.loose = append(r.loose, s)
+			r.release(b, false)
+			r.loose = append(r.loose, b)
 		}
 	}
 }
 
 // followPassed raises replay to the newest cut that the pool reaches, if that is not the sealed one.
-func (r *Replica) followPassed(pool []*Step) {
+func (r *Replica) followPassed(pool []*Batch) {
 	r.passed = slices.DeleteFunc(r.passed, func(cut wire.Position) bool { return cut.Seq <= r.base.Seq })
 	if r.linked {
 		return
@@ -172,14 +172,14 @@ func (r *Replica) followPassed(pool []*Step) {
 	}
 }
 
-// ancestors returns the steps from cut back to just after base, newest first,
+// ancestors returns the batches from cut back to just after base, newest first,
 // and whether the pool, which is sorted by seq, has them all.
-func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
-	var path []*Step
-	for _, s := range slices.Backward(pool) {
-		if cut.Seq > base.Seq && s.Position == cut {
-			path = append(path, s)
-			cut = wire.Position{Seq: s.Seq - 1, Hash: s.Batch.Previous}
+func ancestors(pool []*Batch, base, cut wire.Position) ([]*Batch, bool) {
+	var path []*Batch
+	for _, b := range slices.Backward(pool) {
+		if cut.Seq > base.Seq && b.Position == cut {
+			path = append(path, b)
+			cut = wire.Position{Seq: b.Seq - 1, Hash: b.Body.Previous}
 		}
 	}
 	if cut != base {
@@ -191,13 +191,13 @@ func ancestors(pool []*Step, base, cut wire.Position) ([]*Step, bool) {
 // Splits returns the shards that the replica's batches make: those in its chain,
 // and those that wait for a base or for word of a missed cut.
 func (r *Replica) Splits() (children []uint32) {
-	steps := r.chain
+	batches := r.chain
 	if _, missed := r.Missed(); missed || r.base == nil {
-		steps = slices.Concat(steps, r.loose)
+		batches = slices.Concat(batches, r.loose)
 	}
-	for _, s := range steps {
-		if s.Batch.SplitTo != 0 {
-			children = append(children, s.Batch.SplitTo)
+	for _, b := range batches {
+		if b.Body.SplitTo != 0 {
+			children = append(children, b.Body.SplitTo)
 		}
 	}
 	return children
@@ -207,12 +207,12 @@ func (r *Replica) Splits() (children []uint32) {
 // as a split that is the upper half's sealed cut. Its batches may be one of only
 // two copies of that half, and a repair would skip them.
 func (r *Replica) LearnSplits(stateOf func(shard uint32) *wire.ShardState) {
-	for _, s := range r.loose {
-		if s.Batch.SplitTo == 0 || s.Seq <= r.replay.Seq {
+	for _, b := range r.loose {
+		if b.Body.SplitTo == 0 || b.Seq <= r.replay.Seq {
 			continue
 		}
-		if child := stateOf(s.Batch.SplitTo); child != nil && child.Cut == wire.ChildPosition(s.Position, child.Shard) {
-			r.Replay(Mark{wire.Mark{Seq: s.Seq, Epoch: child.CutEpoch}, unknownSeq}, s.Position)
+		if child := stateOf(b.Body.SplitTo); child != nil && child.Cut == wire.ChildPosition(b.Position, child.Shard) {
+			r.Replay(Mark{wire.Mark{Seq: b.Seq, Epoch: child.CutEpoch}, unknownSeq}, b.Position)
 			r.relink()
 			return
 		}

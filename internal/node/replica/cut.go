@@ -122,8 +122,8 @@ func (es entries) merge(more entries) (all entries, repeated bool) {
 	return all, repeated
 }
 
-// A draft is the cut that would be sealed with the steps after base, up to head.
-// It grows a step at a time, as the steps are attested.
+// A draft is the cut that would be sealed with the batches after base, up to head.
+// It grows a batch at a time, as the batches are attested.
 type draft struct {
 	base, head wire.Position
 	entries    entries
@@ -133,15 +133,15 @@ type draft struct {
 	lastTo     lastWrites
 }
 
-// draftOf returns the draft of the chain's first n steps, which must be computed.
+// draftOf returns the draft of the chain's first n batches, which must be computed.
 func (r *Replica) draftOf(n int) *draft {
-	d, steps := &r.draft, r.chain[:n]
-	done := slices.IndexFunc(steps, func(s *Step) bool { return s.Position == d.head }) + 1
+	d, batches := &r.draft, r.chain[:n]
+	done := slices.IndexFunc(batches, func(b *Batch) bool { return b.Position == d.head }) + 1
 	if d.base != r.base.Position || done == 0 {
 		*d, done = draft{base: r.base.Position, judged: wire.NoEpoch}, 0
 	}
-	for _, s := range steps[done:] {
-		d.add(s)
+	for _, b := range batches[done:] {
+		d.add(b)
 	}
 	if done < n {
 		d.sum = d.entries.sum()
@@ -149,24 +149,24 @@ func (r *Replica) draftOf(n int) *draft {
 	return d
 }
 
-// add takes the next step. Of the applied writes to a key, only the last is Sealed.
-func (d *draft) add(s *Step) {
-	wire.PrefetchWrites(s.Batch.Writes)
+// add takes the next batch. Of the applied writes to a key, only the last is Sealed.
+func (d *draft) add(b *Batch) {
+	wire.PrefetchWrites(b.Body.Writes)
 	var room [64]idEntry
-	fresh := append(room[:0], make([]idEntry, len(s.Batch.Writes))...)
+	fresh := append(room[:0], make([]idEntry, len(b.Body.Writes))...)
 	var superseded []wire.Fingerprint
 	d.lastTo.reserve(len(d.entries) + len(fresh))
-	for i := range s.Batch.Writes {
-		w := &s.Batch.Writes[i]
+	for i := range b.Body.Writes {
+		w := &b.Body.Writes[i]
 		fresh[i] = idEntry{w.Fingerprint(), wire.Refused}
-		if s.Applied[i] {
+		if b.Applied[i] {
 			if earlier := d.lastTo.swap(w); earlier != nil {
 				superseded = append(superseded, earlier.Fingerprint())
 			}
 			fresh[i].outcome = wire.Sealed
 		}
 	}
-	d.head, d.judged = s.Position, min(d.judged, s.Batch.Judged)
+	d.head, d.judged = b.Position, min(d.judged, b.Body.Judged)
 	d.entries, d.repeated = d.entries.merge(sorted(fresh))
 	for _, id := range superseded {
 		d.entries.find(id).outcome = wire.Superseded

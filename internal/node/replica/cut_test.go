@@ -38,13 +38,13 @@ func TestOnlyTheLastWriteToAKeyIsSealed(t *testing.T) {
 	var d draft
 	var writes []wire.Write
 	for seq := range uint64(12) {
-		s := new(Step)
+		s := new(Batch)
 		for i := range 1 << seq {
 			w := writeOf(fmt.Sprint(random.IntN(2000)), seq<<32|uint64(i))
-			s.Batch.Writes, s.Applied, last[string(w.Key)] = append(s.Batch.Writes, w), append(s.Applied, true), w.Fingerprint()
+			s.Body.Writes, s.Applied, last[string(w.Key)] = append(s.Body.Writes, w), append(s.Applied, true), w.Fingerprint()
 		}
 		d.add(s)
-		writes = append(writes, s.Batch.Writes...)
+		writes = append(writes, s.Body.Writes...)
 	}
 	for _, w := range writes {
 		if got := d.entries.find(w.Fingerprint()).outcome; (got == wire.Sealed) != (last[string(w.Key)] == w.Fingerprint()) {

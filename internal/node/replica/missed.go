@@ -19,12 +19,12 @@ func (r *Replica) Missed() (epoch uint64, ok bool) {
 	}
 	head := r.Head()
 	epoch, loggedSeq := wire.NoEpoch, head.Seq
-	for _, s := range r.loose {
-		if !s.Logged {
+	for _, b := range r.loose {
+		if !b.Logged {
 			continue
 		}
-		if loggedSeq = max(loggedSeq, s.Seq); s.follows(head) {
-			epoch = min(epoch, s.Batch.Judged+1)
+		if loggedSeq = max(loggedSeq, b.Seq); b.follows(head) {
+			epoch = min(epoch, b.Body.Judged+1)
 		}
 	}
 	if i := slices.IndexFunc(r.marks, func(m Mark) bool { return m.Seq > head.Seq }); i >= 0 && r.marks[i].After <= head.Seq {

@@ -46,7 +46,7 @@ type waiter struct {
 }
 
 type place struct {
-	step  *Step
+	batch *Batch
 	index int
 }
 
@@ -75,15 +75,15 @@ func (r *Replica) mayExtend() bool {
 // Close orders the queued writes into a batch, and returns it, or nil if there
 // is none yet. It waits until the batch before is computed, so batches grow,
 // and cost less for each write, when the node is busy.
-func (r *Replica) Close() *Step {
+func (r *Replica) Close() *Batch {
 	if len(r.intake) == 0 || !r.mayExtend() || !r.Head().computed() {
 		return nil
 	}
 	if r.pending == nil {
 		r.pending = make(map[wire.Fingerprint]place, len(r.intake))
 	}
-	s := &Step{waiters: make([]waiter, 0, len(r.intake))}
-	s.Batch.Writes = make([]wire.Write, 0, len(r.intake))
+	b := &Batch{waiters: make([]waiter, 0, len(r.intake))}
+	b.Body.Writes = make([]wire.Write, 0, len(r.intake))
 	size, taken, held, oldest := 0, 0, 0, r.host.OldestID(r.epoch)
 	var proofs wire.ProofMeter
 	for ; taken < len(r.intake) && size < MaxBatchBytes && proofs.Bytes < maxProofBytes; taken++ {
@@ -96,7 +96,7 @@ func (r *Replica) Close() *Step {
 		r.intakeBytes -= w.Size()
 		id := w.Fingerprint()
 		if at, ok := r.pending[id]; ok {
-			at.step.waiters = append(at.step.waiters, waiter{at.index, t})
+			at.batch.waiters = append(at.batch.waiters, waiter{at.index, t})
 		} else if result, ok := r.ids.find(id, w.ID.Epoch); ok {
 			r.host.Decide(t, result)
 		} else if standing := r.host.Standing(w.Proof.Group.Signer, r.epoch); standing == Undated {
@@ -117,9 +117,9 @@ func (r *Replica) Close() *Step {
 				r.host.Decide(t, tooOld)
 			}
 		} else {
-			r.pending[id] = place{s, len(s.Batch.Writes)}
-			s.waiters = append(s.waiters, waiter{len(s.Batch.Writes), t})
-			s.Batch.Writes = append(s.Batch.Writes, *w)
+			r.pending[id] = place{b, len(b.Body.Writes)}
+			b.waiters = append(b.waiters, waiter{len(b.Body.Writes), t})
+			b.Body.Writes = append(b.Body.Writes, *w)
 			size += w.Size()
 			proofs.Add(&w.Proof)
 		}
@@ -130,57 +130,57 @@ func (r *Replica) Close() *Step {
 		r.intake = nil
 	}
 	r.mostPending = max(r.mostPending, len(r.pending))
-	if len(s.Batch.Writes) == 0 {
+	if len(b.Body.Writes) == 0 {
 		return nil
 	}
-	s.Evidence.ProofBytes = proofs.Bytes
-	return r.extend(s, size)
+	b.Evidence.ProofBytes = proofs.Bytes
+	return r.extend(b, size)
 }
 
 // CloseSplit ends the generation with a batch that gives the keys from at
 // upward to the shard that the sealers reserved. It returns nil if it cannot.
-func (r *Replica) CloseSplit(at []byte) *Step {
+func (r *Replica) CloseSplit(at []byte) *Batch {
 	if r.state.SplitTo == 0 || !r.mayExtend() || !r.state.Covers(at) || string(at) == string(r.state.Lo) {
 		return nil
 	}
-	return r.extend(&Step{Batch: wire.Batch{SplitTo: r.state.SplitTo, SplitAt: at}}, len(at))
+	return r.extend(&Batch{Body: wire.Batch{SplitTo: r.state.SplitTo, SplitAt: at}}, len(at))
 }
 
-func (r *Replica) extend(s *Step, size int) *Step {
-	head, b := r.Head(), &s.Batch
-	b.Shard, b.Generation, b.Seq, b.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
-	b.Judged, s.vetted = r.epoch, true
-	s.Evidence.Proofs = make([]wire.WriteProof, len(b.Writes))
-	for i := range b.Writes {
-		s.Evidence.Proofs[i] = b.Writes[i].Proof
+func (r *Replica) extend(b *Batch, size int) *Batch {
+	head, body := r.Head(), &b.Body
+	body.Shard, body.Generation, body.Seq, body.Previous = r.Shard(), r.state.Generation, head.Seq+1, head.Hash
+	body.Judged, b.vetted = r.epoch, true
+	b.Evidence.Proofs = make([]wire.WriteProof, len(body.Writes))
+	for i := range body.Writes {
+		b.Evidence.Proofs[i] = body.Writes[i].Proof
 	}
-	s.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), b)
-	s.Position = wire.Position{Seq: b.Seq, Hash: sha256.Sum256(s.Raw)}
-	r.led = b.Generation
-	r.link(s)
-	return s
+	b.Raw = codec.Append(make([]byte, 0, size+batchHeaderBytes), body)
+	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(b.Raw)}
+	r.led = body.Generation
+	r.link(b)
+	return b
 }
 
-// release lets go of the writes waiting on a step that left the chain. Unless
-// the step is known to be dead, it may have been sealed, or may yet be.
-func (r *Replica) release(s *Step, dead bool) {
-	r.answer(s, func(w waiter) {
+// release lets go of the writes waiting on a batch that left the chain. Unless
+// the batch is known to be dead, it may have been sealed, or may yet be.
+func (r *Replica) release(b *Batch, dead bool) {
+	r.answer(b, func(w waiter) {
 		if dead {
-			r.host.Readmit(w.ticket, &s.Batch.Writes[w.index])
+			r.host.Readmit(w.ticket, &b.Body.Writes[w.index])
 		} else {
 			r.host.Decide(w.ticket, wire.Result{Outcome: wire.Unknown, Reason: wire.NotPrimary})
 		}
 	})
 }
 
-func (r *Replica) answer(s *Step, f func(waiter)) {
-	waiters := s.waiters
+func (r *Replica) answer(b *Batch, f func(waiter)) {
+	waiters := b.waiters
 	if len(waiters) > 0 {
-		wire.PrefetchWrites(s.Batch.Writes)
+		wire.PrefetchWrites(b.Body.Writes)
 	}
-	s.waiters = nil
+	b.waiters = nil
 	for _, w := range waiters {
-		delete(r.pending, s.Batch.Writes[w.index].Fingerprint())
+		delete(r.pending, b.Body.Writes[w.index].Fingerprint())
 		f(w)
 	}
 	if len(r.pending) == 0 && r.mostPending > keptWrites {

@@ -16,8 +16,8 @@ import (
 type Host interface {
 	// Now returns the node's clock.
 	Now() time.Duration
-	// Log queues a step for the WAL, in order, and sets Durable once it is synced.
-	Log(r *Replica, s *Step)
+	// Log queues a batch for the WAL, in order, and sets Durable once it is synced.
+	Log(r *Replica, b *Batch)
 	// Decide answers a write.
 	Decide(t Ticket, result wire.Result)
 	// Readmit takes back a write that is in no batch that can be sealed.
@@ -44,16 +44,16 @@ type Replica struct {
 	epoch uint64 // the epoch of state
 	marks []Mark // sealed cuts after base, ascending
 
-	base       *Step   // nil until it is loaded or repaired
-	chain      []*Step // base's descendants, in order
-	loose      []*Step // batches that do not join the chain yet
-	linked     bool    // the sealed cut is base or in the chain
+	base       *Batch   // nil until it is loaded or repaired
+	chain      []*Batch // base's descendants, in order
+	loose      []*Batch // batches that do not join the chain yet
+	linked     bool     // the sealed cut is base or in the chain
 	ids        IDs
 	want       want
 	recalling  bool
 	draft      draft
 	accusation accusation
-	// replay is the newest step that an earlier boot retired. A replica that
+	// replay is the newest batch that an earlier boot retired. A replica that
 	// cannot reach the sealed cut still goes that far before it is repaired, or
 	// the epochs since its last flush would no longer be provable here (R16).
 	replay wire.Position
@@ -86,11 +86,11 @@ func (r *Replica) Shard() uint32 { return r.state.Shard }
 // State returns the sealers' record of the shard. It must not be changed.
 func (r *Replica) State() *wire.ShardState { return &r.state }
 
-// Base returns the newest sealed step that the replica has computed, or nil.
-func (r *Replica) Base() *Step { return r.base }
+// Base returns the newest sealed batch that the replica has computed, or nil.
+func (r *Replica) Base() *Batch { return r.base }
 
-// Head returns the newest step of the chain, or the base.
-func (r *Replica) Head() *Step {
+// Head returns the newest batch of the chain, or the base.
+func (r *Replica) Head() *Batch {
 	if len(r.chain) == 0 {
 		return r.base
 	}
@@ -151,7 +151,7 @@ func (r *Replica) Unlist() {
 
 // SetBase starts the replica from a sealed state that was loaded, repaired or
 // split off, with the table of ids that goes with it.
-func (r *Replica) SetBase(base *Step, ids IDs) {
+func (r *Replica) SetBase(base *Batch, ids IDs) {
 	r.base, r.ids, r.want = base, ids, want{}
 	r.relink()
 }
@@ -162,60 +162,60 @@ func (r *Replica) Reset() {
 	if r.led != 0 && r.led == r.state.Generation {
 		r.abdicated = r.led
 	}
-	for _, s := range r.chain {
-		r.release(s, false)
-		s.Computed, s.attested = Computed{}, false
+	for _, b := range r.chain {
+		r.release(b, false)
+		b.Computed, b.attested = Computed{}, false
 	}
 	r.base, r.linked, r.draft = nil, false, draft{}
 	r.loose, r.chain = append(r.chain, r.loose...), nil
 }
 
-// Steps calls f for each batch held beyond the base.
-func (r *Replica) Steps(f func(*Step)) {
-	for _, s := range r.chain {
-		f(s)
+// Batches calls f for each batch held beyond the base.
+func (r *Replica) Batches(f func(*Batch)) {
+	for _, b := range r.chain {
+		f(b)
 	}
-	for _, s := range r.loose {
-		f(s)
+	for _, b := range r.loose {
+		f(b)
 	}
 }
 
-// Uncomputed returns the steps that are yet to be applied, and the one before them.
-func (r *Replica) Uncomputed() (from *Step, steps []*Step) {
+// Uncomputed returns the batches that are yet to be applied, and the one before them.
+func (r *Replica) Uncomputed() (from *Batch, batches []*Batch) {
 	from = r.base
-	for i, s := range r.chain {
-		if !s.computed() {
+	for i, b := range r.chain {
+		if !b.computed() {
 			return from, slices.Clone(r.chain[i:])
 		}
-		from = s
+		from = b
 	}
 	return nil, nil
 }
 
-// Attest appends an attestation for each unsealed step that is durable and
+// Attest appends an attestation for each unsealed batch that is durable and
 // computed (R1), vetted (R17), and not yet attested since the last word from the sealers.
 func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 	if len(r.chain) == 0 || !r.Holds() || !r.Member() {
 		return to
 	}
-	for i, s := range r.chain {
-		if !s.Durable || !s.computed() {
+	for i, b := range r.chain {
+		if !b.Durable || !b.computed() {
 			break
 		}
-		if s.attested {
+		if b.attested {
 			continue
 		}
 		d := r.draftOf(i + 1)
-		if !r.vet(s, d) {
+		if !r.vet(b, d) {
 			break
 		}
-		s.attested = true
+		b.attested = true
 		a := wire.Attestation{
-			Shard: r.Shard(), Generation: s.Batch.Generation,
-			Base: r.state.Cut, Head: s.Position, Commitment: s.Commitment, Judged: d.judged, IDs: d.sum,
+			Shard: r.Shard(), Generation: b.Body.Generation,
+			Base: r.state.Cut, Head: b.Position, Commitment: b.Commitment, Judged: d.judged, IDs: d.sum,
 		}
-		if s.Child != nil {
-			a.Split = &wire.Split{Child: s.Batch.SplitTo, At: s.Batch.SplitAt, Commitment: s.Child.Commitment}
+		if b.Child != nil {
+			a.Split = &wire.Split{Child: b.Body.SplitTo, At: b.Body.SplitAt, Commitment: b.Child.Commitment}
 		}
 		to = append(to, a)
 	}
@@ -224,17 +224,17 @@ func (r *Replica) Attest(to []wire.Attestation) []wire.Attestation {
 
 // Reattest makes Attest repeat itself, for sealers that may not have heard.
 func (r *Replica) Reattest() {
-	for _, s := range r.chain {
-		s.attested = false
+	for _, b := range r.chain {
+		b.attested = false
 	}
 }
 
 // Waited returns for how many epochs, and how long, the oldest batch that
 // could be sealed has not been.
 func (r *Replica) Waited() (epochs uint64, elapsed time.Duration) {
-	for _, s := range r.chain {
-		if r.linked && s.Seq > r.state.Cut.Seq {
-			return r.epoch - s.linkedEpoch, r.host.Now() - s.linkedAt
+	for _, b := range r.chain {
+		if r.linked && b.Seq > r.state.Cut.Seq {
+			return r.epoch - b.linkedEpoch, r.host.Now() - b.linkedAt
 		}
 	}
 	return 0, 0

@@ -34,7 +34,7 @@ func newBench(t *testing.T, self wire.Peer) *bench {
 	b := &bench{t: t, results: map[uint32]wire.Result{}}
 	b.state = wire.ShardState{Generation: 1, Primary: 1, PrimaryBoot: boot, Members: []wire.Peer{1, 2, 3}}
 	b.Replica = New(b, self, boot, 0)
-	b.SetBase(&Step{Computed: Computed{Version: new(store.Version)}}, IDs{})
+	b.SetBase(&Batch{Computed: Computed{Version: new(store.Version)}}, IDs{})
 	b.SetState(&b.state, 0)
 	return b
 }
@@ -44,7 +44,7 @@ func (b *bench) OldestID(uint64) uint64                 { return b.oldestID }
 func (b *bench) Standing(*wire.Signer, uint64) Standing { return b.standing }
 func (b *bench) Accused(*Replica)                       {}
 func (b *bench) WantsIDs(*Replica)                      {}
-func (b *bench) Log(*Replica, *Step)                    {}
+func (b *bench) Log(*Replica, *Batch)                   {}
 func (b *bench) Decide(t Ticket, r wire.Result)         { b.results[t.Index] = r }
 func (b *bench) Readmit(t Ticket, _ *wire.Write)        { b.readmitted = append(b.readmitted, t.Index) }
 func (b *bench) attestations() []wire.Attestation       { return b.Attest(nil) }
@@ -59,17 +59,17 @@ func (b *bench) put(ticket uint32, id byte, key string) {
 }
 
 func (b *bench) compute() {
-	_, steps := b.Uncomputed()
-	for _, s := range steps {
+	_, batches := b.Uncomputed()
+	for _, s := range batches {
 		s.Version = new(store.Version)
-		for _, w := range s.Batch.Writes {
+		for _, w := range s.Body.Writes {
 			s.Applied = append(s.Applied, w.Condition == wire.Always)
 		}
 	}
 }
 
 // batch closes and computes a batch of one write.
-func (b *bench) batch(id byte) *Step {
+func (b *bench) batch(id byte) *Batch {
 	b.put(uint32(id), id, string([]byte{id}))
 	s := b.Close()
 	b.compute()
@@ -109,7 +109,7 @@ func (b *bench) outwait() {
 	b.Close()
 }
 
-func (b *bench) receive(s *Step, from wire.Peer) {
+func (b *bench) receive(s *Batch, from wire.Peer) {
 	parsed, err := Parse(s.Raw, from)
 	if err != nil {
 		b.t.Fatal(err)
@@ -126,7 +126,7 @@ func (b *bench) advance(cut wire.Position) {
 }
 
 // seal has the replica close, attest and retire a cut, as it is sealed.
-func (b *bench) seal(s *Step) {
+func (b *bench) seal(s *Batch) {
 	b.hear()
 	s.Durable = true
 	attested := b.attestations()
@@ -146,7 +146,7 @@ func (b *bench) repaired() *bench {
 	return r
 }
 
-// hear gives the replica the sealers' state, and returns how many steps it retires.
+// hear gives the replica the sealers' state, and returns how many batches it retires.
 func (b *bench) hear() (retired int) {
 	b.SetState(&b.state, b.epoch)
 	for b.compute(); ; retired++ {
@@ -250,7 +250,7 @@ func TestR7MissedCutsLeaveIDsUnknown(t *testing.T) {
 	}
 	backup.state.Generation, backup.state.Primary = 2, 2
 	if got := backup.hear(); got != cuts || !backup.Holds() {
-		t.Fatalf("retired %d steps, want %d", got, cuts)
+		t.Fatalf("retired %d batches, want %d", got, cuts)
 	}
 	backup.batch(0)
 	backup.outwait()
@@ -361,7 +361,7 @@ func TestR8APrimaryThatLostItsChainStopsLeading(t *testing.T) {
 	b.batch(0)
 	b.Reset()
 	b.Shed(b.State().Cut.Seq)
-	b.SetBase(&Step{Computed: Computed{Version: new(store.Version)}}, IDs{})
+	b.SetBase(&Batch{Computed: Computed{Version: new(store.Version)}}, IDs{})
 	if b.Leads() {
 		t.Error("it leads the same generation again")
 	}
@@ -417,14 +417,14 @@ func TestR10AnotherCommitmentIsNotServed(t *testing.T) {
 
 func TestBatchesMayComeTwiceAndOutOfOrder(t *testing.T) {
 	primary, backup := newBench(t, 1), newBench(t, 2)
-	steps := []*Step{primary.batch(0), primary.batch(1), primary.batch(2)}
+	batches := []*Batch{primary.batch(0), primary.batch(1), primary.batch(2)}
 	for _, i := range []int{2, 0, 2, 0} {
-		backup.receive(steps[i], 1)
+		backup.receive(batches[i], 1)
 	}
 	if !backup.Missing() {
 		t.Error("the gap went unnoticed")
 	}
-	if backup.receive(steps[1], 1); backup.Head().Position != steps[2].Position || backup.Missing() {
+	if backup.receive(batches[1], 1); backup.Head().Position != batches[2].Position || backup.Missing() {
 		t.Errorf("the head is %d, want 3", backup.Head().Seq)
 	}
 }

@@ -82,7 +82,7 @@ func (r *Replica) addMark(m Mark) {
 	}
 }
 
-// Replay notes, from the WAL, that an earlier boot retired a step under a mark.
+// Replay notes, from the WAL, that an earlier boot retired a batch under a mark.
 func (r *Replica) Replay(m Mark, retired wire.Position) {
 	r.addMark(m)
 	if retired.Seq > r.replay.Seq {
@@ -90,7 +90,7 @@ func (r *Replica) Replay(m Mark, retired wire.Position) {
 	}
 }
 
-// A Retirement is a sealed step on its way to the store.
+// A Retirement is a sealed cut on its way to the store.
 type Retirement struct {
 	Mark  Mark
 	To    wire.Position
@@ -99,7 +99,7 @@ type Retirement struct {
 	// Bytes is the memory of those batches, as a replay would hold them.
 	Bytes int64
 	// After a split, the upper half starts from Child and ChildIDs.
-	Child    *Step
+	Child    *Batch
 	ChildIDs IDs
 }
 
@@ -112,7 +112,7 @@ type Retirement struct {
 // cut's commitment. That cut is compared before it becomes the base, which also
 // vouches for the earlier ones, as its commitment was moved from theirs (R10).
 //
-// The steps leave the chain before the store has them. That is safe because the
+// The batches leave the chain before the store has them. That is safe because the
 // WAL keeps their batches until the store has flushed the Retirement (R9).
 func (r *Replica) Retire() (*Retirement, error) {
 	if !r.Advances() {
@@ -134,11 +134,11 @@ func (r *Replica) Retire() (*Retirement, error) {
 	// it no longer vouches for their ids.
 	mark := r.marks[0]
 	exact := mark.After == r.base.Seq && mark.Seq <= r.Head().Seq
-	steps := r.chain[:1]
+	batches := r.chain[:1]
 	if exact {
-		steps = r.chain[:mark.Seq-r.base.Seq]
+		batches = r.chain[:mark.Seq-r.base.Seq]
 	}
-	last := steps[len(steps)-1]
+	last := batches[len(batches)-1]
 	if !last.computed() {
 		return nil, nil
 	}
@@ -149,43 +149,43 @@ func (r *Replica) Retire() (*Retirement, error) {
 	out := &Retirement{Mark: mark, To: last.Position}
 	var note []byte
 	if exact {
-		cut := r.decide(steps, mark.Epoch)
+		cut := r.decide(batches, mark.Epoch)
 		r.ids.add(cut)
 		note = cut.encode()
 	} else {
 		r.release(last, false)
 		r.ids, r.want = NoIDs(mark.Epoch), want{}
 	}
-	for _, s := range steps {
-		out.Raw, out.Bytes = append(out.Raw, s.Raw), out.Bytes+s.MemoryBytes()
+	for _, b := range batches {
+		out.Raw, out.Bytes = append(out.Raw, b.Raw), out.Bytes+b.MemoryBytes()
 	}
-	r.base = &Step{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
+	r.base = &Batch{Position: last.Position, Computed: Computed{Version: last.Version, Commitment: last.Commitment}}
 	if r.known && r.base.Position == r.state.Cut {
 		r.learnChain()
 	}
 	out.Steps = []store.Step{storeStep(r.base, &r.ids, mark.Epoch, note)}
 	if last.Child != nil {
-		out.Child = &Step{Position: wire.ChildPosition(last.Position, last.Batch.SplitTo), Computed: *last.Child}
+		out.Child = &Batch{Position: wire.ChildPosition(last.Position, last.Body.SplitTo), Computed: *last.Child}
 		out.ChildIDs = r.ids.split(mark.Epoch)
 		out.Steps = append(out.Steps, storeStep(out.Child, &out.ChildIDs, mark.Epoch, nil))
 	}
-	r.chain = slices.Delete(r.chain, 0, len(steps))
+	r.chain = slices.Delete(r.chain, 0, len(batches))
 	return out, nil
 }
 
-func storeStep(s *Step, ids *IDs, epoch uint64, note []byte) store.Step {
-	meta := Meta{Position: s.Position, Epoch: epoch, IDsFrom: ids.storedFrom, IDChain: ids.chain}
-	return store.Step{To: s.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
+func storeStep(b *Batch, ids *IDs, epoch uint64, note []byte) store.Step {
+	meta := Meta{Position: b.Position, Epoch: epoch, IDsFrom: ids.storedFrom, IDChain: ids.chain}
+	return store.Step{To: b.Version, Epoch: epoch, Meta: codec.Append(nil, &meta), Note: note}
 }
 
 // decide answers the writes in one cut that are waited for, and returns its ids.
-func (r *Replica) decide(steps []*Step, epoch uint64) *cutIDs {
-	d := r.draftOf(len(steps))
+func (r *Replica) decide(batches []*Batch, epoch uint64) *cutIDs {
+	d := r.draftOf(len(batches))
 	cut := &cutIDs{epoch: epoch, entries: d.entries, sum: d.sum}
 	r.draft = draft{}
-	for _, s := range steps {
-		r.answer(s, func(w waiter) {
-			r.host.Decide(w.ticket, cut.entries.find(s.Batch.Writes[w.index].Fingerprint()).result(epoch))
+	for _, b := range batches {
+		r.answer(b, func(w waiter) {
+			r.host.Decide(w.ticket, cut.entries.find(b.Body.Writes[w.index].Fingerprint()).result(epoch))
 		})
 	}
 	return cut

@@ -63,56 +63,56 @@ func (r *Replica) Accusation() error {
 
 // fits reports whether a batch of the current generation can be applied to this
 // shard at all. One that cannot is kept away from the store.
-func (r *Replica) fits(s *Step) bool {
-	if s.least != nil && (!r.state.Covers(s.least) || !r.state.Covers(s.greatest)) ||
-		s.Batch.SplitTo != 0 && string(s.Batch.SplitAt) == string(r.state.Lo) {
-		r.Accuse(s.from, s.Seq, errOutOfRange)
+func (r *Replica) fits(b *Batch) bool {
+	if b.least != nil && (!r.state.Covers(b.least) || !r.state.Covers(b.greatest)) ||
+		b.Body.SplitTo != 0 && string(b.Body.SplitAt) == string(r.state.Lo) {
+		r.Accuse(b.from, b.Seq, errOutOfRange)
 		return false
 	}
 	// The primary may have heard of the reservation first.
-	return s.Batch.SplitTo == 0 || s.Batch.SplitTo == r.state.SplitTo
+	return b.Body.SplitTo == 0 || b.Body.SplitTo == r.state.SplitTo
 }
 
-// vet reports whether a computed step may be attested, given the draft that ends
+// vet reports whether a computed batch may be attested, given the draft that ends
 // with it. The replica must hold the sealed cut, so that its table has the newest
-// ids. A step's ancestors never change, so it needs to pass only once.
-func (r *Replica) vet(s *Step, d *draft) bool {
-	if s.vetted {
+// ids. A batch's ancestors never change, so it needs to pass only once.
+func (r *Replica) vet(b *Batch, d *draft) bool {
+	if b.vetted {
 		return true
 	}
-	known, err := r.judge(s, d)
+	known, err := r.judge(b, d)
 	if err != nil {
-		r.Accuse(s.from, s.Seq, err)
+		r.Accuse(b.from, b.Seq, err)
 	}
-	s.vetted = known && err == nil
-	return s.vetted
+	b.vetted = known && err == nil
+	return b.vetted
 }
 
-// judge returns what is wrong with a step, and whether the replica can tell.
-func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
-	b := &s.Batch
+// judge returns what is wrong with a batch, and whether the replica can tell.
+func (r *Replica) judge(b *Batch, d *draft) (known bool, _ error) {
+	body := &b.Body
 	switch {
-	case s.Evidence.Fault != nil:
-		return true, s.Evidence.Fault
-	case !s.Evidence.Checked || b.Judged > r.epoch:
+	case b.Evidence.Fault != nil:
+		return true, b.Evidence.Fault
+	case !b.Evidence.Checked || body.Judged > r.epoch:
 		return false, nil
 	case d.repeated:
 		return true, errReplay
 	}
 	known = true
-	for _, signer := range s.Evidence.Signers {
-		switch r.host.Standing(signer, b.Judged) {
+	for _, signer := range b.Evidence.Signers {
+		switch r.host.Standing(signer, body.Judged) {
 		case Barred:
 			return true, errBarred
 		case Expired, Undated:
 			known = false
 		}
 	}
-	oldest := r.host.OldestID(b.Judged)
-	for i := range b.Writes {
-		w := &b.Writes[i]
+	oldest := r.host.OldestID(body.Judged)
+	for i := range body.Writes {
+		w := &body.Writes[i]
 		switch _, sealed := r.ids.find(w.Fingerprint(), w.ID.Epoch); {
-		case w.ID.Epoch > b.Judged:
+		case w.ID.Epoch > body.Judged:
 			// It could be sealed no later than its id's epoch, where no lookup would find it.
 			return true, errEarlyID
 		case w.ID.Epoch < oldest:
@@ -131,5 +131,5 @@ func (r *Replica) judge(s *Step, d *draft) (known bool, _ error) {
 // Stale reports whether an unsealed batch was judged more than lag epochs ago. The
 // sealers will not take it, so only a new generation lets the shard go on.
 func (r *Replica) Stale(lag uint64) bool {
-	return r.linked && slices.ContainsFunc(r.After(r.state.Cut.Seq), func(s *Step) bool { return s.Batch.Judged < r.epoch-min(r.epoch, lag) })
+	return r.linked && slices.ContainsFunc(r.After(r.state.Cut.Seq), func(b *Batch) bool { return b.Body.Judged < r.epoch-min(r.epoch, lag) })
 }

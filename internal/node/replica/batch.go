@@ -13,13 +13,13 @@ import (
 	"github.com/shardroot/shardroot/internal/node/store"
 )
 
-// A Step is a batch and what came of it. A base that was loaded or repaired is
-// a Step without a batch.
-type Step struct {
+// A Batch is a batch's body and what came of it. A base that was loaded or repaired is
+// a Batch without a body.
+type Batch struct {
 	wire.Position
-	Batch wire.Batch
-	Raw   []byte // the batch's encoding
-	// Logged and Durable say that the step was queued for the WAL, and synced.
+	Body wire.Batch
+	Raw  []byte // the batch's encoding
+	// Logged and Durable say that the batch was queued for the WAL, and synced.
 	Logged, Durable bool
 	Computed
 	Evidence Evidence
@@ -55,58 +55,58 @@ type Computed struct {
 	Child   *Computed         // the upper half, after a split
 }
 
-// DecodedWriteBytes is what a Step holds for each write, beside its encoding.
+// DecodedWriteBytes is what a Batch holds for each write, beside its encoding.
 const DecodedWriteBytes = int64(unsafe.Sizeof(wire.Write{}))
 
-// MemoryBytes returns what the step's batch takes, encoded and decoded.
-func (s *Step) MemoryBytes() int64 {
-	return int64(len(s.Raw)) + int64(len(s.Batch.Writes))*DecodedWriteBytes
+// MemoryBytes returns what the batch takes, encoded and decoded.
+func (b *Batch) MemoryBytes() int64 {
+	return int64(len(b.Raw)) + int64(len(b.Body.Writes))*DecodedWriteBytes
 }
 
-func (s *Step) computed() bool { return s.Version != nil }
+func (b *Batch) computed() bool { return b.Version != nil }
 
 // Parse decodes a batch from a peer, or from the WAL if from is zero, and hashes
 // its writes. It may be called off the loop.
-func Parse(raw []byte, from wire.Peer) (*Step, error) {
-	s := &Step{Raw: raw, from: from, Logged: from == 0, Durable: from == 0}
-	b := &s.Batch
-	if err := codec.Decode(raw, b); err != nil {
+func Parse(raw []byte, from wire.Peer) (*Batch, error) {
+	b := &Batch{Raw: raw, from: from, Logged: from == 0, Durable: from == 0}
+	body := &b.Body
+	if err := codec.Decode(raw, body); err != nil {
 		return nil, fmt.Errorf("batch: %w", err)
 	}
-	if (b.SplitTo == 0) != (len(b.SplitAt) == 0) || (b.SplitTo == 0) == (len(b.Writes) == 0) || len(b.SplitAt) > wire.MaxKeyBytes {
-		return nil, fmt.Errorf("shard %d, batch %d: it must have either writes or a split", b.Shard, b.Seq)
+	if (body.SplitTo == 0) != (len(body.SplitAt) == 0) || (body.SplitTo == 0) == (len(body.Writes) == 0) || len(body.SplitAt) > wire.MaxKeyBytes {
+		return nil, fmt.Errorf("shard %d, batch %d: it must have either writes or a split", body.Shard, body.Seq)
 	}
-	s.least, s.greatest = b.SplitAt, b.SplitAt
-	for i := range b.Writes {
-		w := &b.Writes[i]
+	b.least, b.greatest = body.SplitAt, body.SplitAt
+	for i := range body.Writes {
+		w := &body.Writes[i]
 		if err := w.Validate(); err != nil {
-			return nil, fmt.Errorf("shard %d, batch %d, write %d: %w", b.Shard, b.Seq, i, err)
+			return nil, fmt.Errorf("shard %d, batch %d, write %d: %w", body.Shard, body.Seq, i, err)
 		}
 		w.Hash()
-		if i == 0 || bytes.Compare(w.Key, s.least) < 0 {
-			s.least = w.Key
+		if i == 0 || bytes.Compare(w.Key, b.least) < 0 {
+			b.least = w.Key
 		}
-		if bytes.Compare(w.Key, s.greatest) > 0 {
-			s.greatest = w.Key
+		if bytes.Compare(w.Key, b.greatest) > 0 {
+			b.greatest = w.Key
 		}
 	}
-	s.Position = wire.Position{Seq: b.Seq, Hash: sha256.Sum256(raw)}
-	return s, nil
+	b.Position = wire.Position{Seq: body.Seq, Hash: sha256.Sum256(raw)}
+	return b, nil
 }
 
-// adopt takes from the primary's copy of a batch what s, an earlier copy, lacks. So
-// neither a restart nor a member that passes the batch on first can keep s from
+// adopt takes from the primary's copy of a batch what b, an earlier copy, lacks. So
+// neither a restart nor a member that passes the batch on first can keep b from
 // being attested. What was found wrong with another member's proofs is dropped even if
 // the primary sends none, since it would now be held against the primary.
-func (s *Step) adopt(primarys *Step) {
-	if s.from != 0 && s.from != primarys.from {
-		s.from, s.Evidence = primarys.from, Evidence{}
+func (b *Batch) adopt(primarys *Batch) {
+	if b.from != 0 && b.from != primarys.from {
+		b.from, b.Evidence = primarys.from, Evidence{}
 	}
 	if primarys.Evidence.Checked {
-		s.Evidence = primarys.Evidence
+		b.Evidence = primarys.Evidence
 	}
 }
 
-func (s *Step) follows(parent *Step) bool {
-	return s.Seq == parent.Seq+1 && s.Batch.Previous == parent.Hash
+func (b *Batch) follows(parent *Batch) bool {
+	return b.Seq == parent.Seq+1 && b.Body.Previous == parent.Hash
 }
