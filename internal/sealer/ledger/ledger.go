@@ -99,6 +99,9 @@ func (l *Ledger) index() error {
 	if slices.ContainsFunc(l.Absences, func(a Absence) bool { return l.Node(a.Node) == nil }) {
 		return errors.New("ledger: an unknown node is absent")
 	}
+	if slices.ContainsFunc(l.Lapses, func(a Lapse) bool { return l.Node(a.Node) == nil }) {
+		return errors.New("ledger: an unknown node is down")
+	}
 	for i, s := range l.Shards {
 		if s == nil {
 			continue

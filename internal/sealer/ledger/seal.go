@@ -54,6 +54,9 @@ func (l *Ledger) seal(e *Seal) {
 	for i := range e.Changes {
 		l.change(&e.Changes[i], &before)
 	}
+	if !e.Interim {
+		l.countLapses(e.Changes)
+	}
 }
 
 // MinInterimSpan is at least Settings.NoticedSeals, for any interval that has interim seals.

@@ -96,6 +96,7 @@ type State struct {
 	Shards       []*Shard  // by number; nil if unused
 	Nodes        []*Node   // by number; nil if unused
 	Absences     []Absence // by ascending node
+	Lapses       []Lapse   // by ascending node
 	Spare        []uint32  // the shard numbers that are neither used nor reserved
 	Pinned       []wire.Pin
 	Pins         []uint64 // the epochs in Pinned, ascending
@@ -152,10 +153,11 @@ func (s *State) twoMembers(shard *Shard, a, b NodeBoot) bool {
 	return a.Node != b.Node && s.speaks(a, shard.Members) && s.speaks(b, shard.Members)
 }
 
-const signedSnapshotVersion, snapshotVersion = 2, 3
+const signedSnapshotVersion, interimSnapshotVersion, snapshotVersion = 2, 3, 4
 
 // Walk implements codec.Walker; the encoding is the log's snapshot. Version 1 ends
-// with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs.
+// with the revocations, and lacks their epochs. Version 2 ends with the shards' IDs,
+// and version 3 with the absences.
 func (s *State) Walk(c *codec.C) {
 	version := uint8(snapshotVersion)
 	c.Versions(&version, snapshotVersion)
@@ -184,7 +186,7 @@ func (s *State) Walk(c *codec.C) {
 			shard.IDs.Walk(c)
 		}
 	}
-	if version < snapshotVersion {
+	if version < interimSnapshotVersion {
 		for i := range s.Unsigned {
 			s.Unsigned[i].Until = wire.NoEpoch
 		}
@@ -201,4 +203,8 @@ func (s *State) Walk(c *codec.C) {
 	codec.Each(c, &s.Recent, codec.Uint[uint64])
 	s.Interims.Walk(c)
 	codec.List(c, &s.Absences)
+	if version < snapshotVersion {
+		return
+	}
+	codec.List(c, &s.Lapses)
 }
